@@ -1,0 +1,55 @@
+//! What the core is told from outside.
+
+use std::time::Duration;
+
+use deputy_proto::{Instant, ServerId, Timestamp};
+
+/// Both clocks, read together. `instant` must keep counting while the machine sleeps.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    pub instant: Instant,
+    pub wall: Timestamp,
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub shards: u16,
+    pub servers: Vec<ServerId>,
+    /// What operators see this client as.
+    pub label: String,
+    /// Answer no change until it is saved.
+    pub synchronous: bool,
+    /// The longest that a cache in front of the core, such as the kernel's, may keep an answer.
+    /// With `Some`, the core sends purges, and keeps a removed inode until it is forgotten.
+    pub front_cache: Option<Duration>,
+    /// How long a batch stays open for more records when nobody is waiting for it.
+    pub linger: Duration,
+    /// A batch closes when it has this many records.
+    pub batch_records: u32,
+    /// A batch closes when it has this many bytes of contents.
+    pub batch_bytes: usize,
+    /// Unsaved records allowed for each shard, however little credit a crowded shard gives.
+    pub min_backlog_records: u32,
+    /// Unsaved bytes of contents allowed. Fewer are, while the object store is slow.
+    pub max_backlog_bytes: usize,
+    /// Inodes and entries to keep. Beyond that, the least recently used rights go back.
+    pub cache_items: usize,
+}
+
+impl Config {
+    pub fn new(shards: u16, servers: Vec<ServerId>, label: String) -> Config {
+        Config {
+            shards,
+            servers,
+            label,
+            synchronous: false,
+            front_cache: None,
+            linger: Duration::from_millis(100),
+            batch_records: 1024,
+            batch_bytes: 8 << 20,
+            min_backlog_records: 64,
+            max_backlog_bytes: 128 << 20,
+            cache_items: 1_000_000,
+        }
+    }
+}

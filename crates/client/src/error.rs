@@ -1,0 +1,53 @@
+//! Why a call fails. Each variant names the errno that a mount turns it into.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum FsError {
+    /// `ENOENT`
+    #[error("no such file or directory")]
+    NotFound,
+    /// `EEXIST`
+    #[error("the name exists")]
+    Exists,
+    /// `ENOTDIR`
+    #[error("not a directory")]
+    NotDir,
+    /// `EISDIR`
+    #[error("is a directory")]
+    IsDir,
+    /// `ENOTEMPTY`
+    #[error("the directory is not empty")]
+    NotEmpty,
+    /// `EINVAL`
+    #[error("invalid argument")]
+    Invalid,
+    /// `EPERM`
+    #[error("not permitted")]
+    NotPermitted,
+    /// `EMLINK`
+    #[error("too many links")]
+    TooManyLinks,
+    /// `EFBIG`
+    #[error("the file would be too large")]
+    TooLarge,
+    /// `EBADF`
+    #[error("no such handle")]
+    BadHandle,
+    /// `ESTALE`: the inode is gone, or is not what the caller expected. Resolve the path again.
+    #[error("stale inode")]
+    Stale,
+    /// `EAGAIN`
+    #[error("the lock is held by another")]
+    Locked,
+    /// `EINTR`
+    #[error("interrupted")]
+    Interrupted,
+    /// `ENOLCK` for a lock, else `ENOSPC`
+    #[error("the session has reached a limit")]
+    Exhausted,
+    /// `EBUSY`: nothing was done.
+    #[error("another client is alive but could not hand over in time")]
+    Busy,
+    /// `EIO`
+    #[error("unsaved changes were lost when the session was evicted")]
+    Lost,
+}

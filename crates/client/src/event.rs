@@ -1,0 +1,50 @@
+//! What the core asks of its surroundings.
+
+use bytes::Bytes;
+use deputy_proto::{Ino, PackId, Refusal, Request, ServerId, ShardId};
+
+use crate::{CallId, Done, FsError};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PurgeId(pub u64);
+
+#[derive(Debug)]
+pub enum Event {
+    /// A call that had to wait has ended.
+    Done { id: CallId, result: Result<Done, FsError> },
+    /// Send this, in order, connecting first if need be. If that fails, or anything sent or received on
+    /// the connection may have been dropped, call `on_disconnect`.
+    Send { server: ServerId, shard: ShardId, request: Request },
+    /// Store these bytes, end to end, then call `on_uploaded`. Keep trying until it works, and serve
+    /// reads of the pack from memory meanwhile.
+    Upload { pack: PackId, parts: Vec<Bytes> },
+    /// Make the front cache drop the attributes of `ino` and, if it is a directory, every name in it,
+    /// present or absent; then call `on_purged`. Calls go on being answered meanwhile, and the core
+    /// stops waiting once those answers have expired by themselves, so a purge may block.
+    Purge { id: PurgeId, ino: Ino },
+    /// A session was ended against this client's will. `paths` names some of what was lost.
+    Evicted { shard: ShardId, lost_records: u64, paths: Vec<String> },
+    /// A server closed the connection and said why. The core tries again by itself.
+    Refused { server: ServerId, refusal: Refusal },
+}
+
+/// Totals since the client started, and a few levels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Creates, mkdirs, symlinks, links, renames, unlinks and rmdirs answered.
+    pub changes: u64,
+    /// Those of them that a shard has confirmed.
+    pub saved_changes: u64,
+    /// Round trips that some call had to wait for, syncs aside.
+    pub blocking_round_trips: u64,
+    /// Questions put to shards.
+    pub asks: u64,
+    pub recalls: u64,
+    /// Records that were unsaved when the latest recall arrived.
+    pub unsaved_at_last_recall: u64,
+    pub evictions: u64,
+    pub unsaved_records: u64,
+    pub unsaved_bytes: u64,
+    pub cached_items: u64,
+    pub waiting_calls: u64,
+}

@@ -1,0 +1,57 @@
+//! The one encoding of messages, records, log entries and checkpoints.
+
+use serde::{Deserialize, Serialize};
+
+/// The version of every encoded type in this crate. Peers compare it when they connect.
+pub const VERSION: u16 = 1;
+/// The largest encoded [`Request`](crate::Request) that a server accepts.
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// The largest encoded [`Reply`](crate::Reply) that a client accepts. A listing is one reply.
+pub const MAX_REPLY_BYTES: usize = 1 << 30;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("{0}")]
+    Invalid(#[from] postcard::Error),
+    #[error("{0} stray bytes after the end")]
+    Trailing(usize),
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut out = Vec::new();
+    encode_into(value, &mut out);
+    out
+}
+
+/// Appends the encoding of `value` to `out`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
+    postcard::serialize_with_flavor(value, Append(out)).expect("our types always encode");
+}
+
+/// Decodes a value that fills `bytes` exactly.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(DecodeError::Trailing(rest.len())),
+    }
+}
+
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! One type for each kind of id, so that none can stand in for another.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($repr:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $repr);
+
+        impl $name {
+            /// The id that follows this one.
+            #[must_use]
+            pub fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+id! {
+    /// One Raft group and the part of the tree that it keeps. Shards are numbered from 0.
+    ShardId(u16)
+}
+id! {
+    /// One server process and its disk.
+    ServerId(u32)
+}
+id! {
+    /// One client's standing with one shard. The shard numbers them from 1 and never reuses a number.
+    SessionId(u32)
+}
+id! {
+    /// A batch's place in its session's stream, from 1. As a watermark, 0 means "none yet".
+    Seq(u64)
+}
+id! {
+    /// A client's number for a question. It rises with time and is never reused.
+    AskId(u64)
+}
+id! {
+    /// A shard's number for a recall.
+    RecallId(u64)
+}
+id! {
+    /// Who is at the other end of a connection, as proved by its certificate.
+    Principal(u128)
+}
+id! {
+    /// An inode number. The top 16 bits name the shard that issued it.
+    Ino(u64)
+}
+
+impl Ino {
+    /// The root directory, which lives on shard 0.
+    pub const ROOT: Ino = Ino(1);
+    const SERIAL_BITS: u32 = 48;
+
+    /// The lowest number that `shard` may issue.
+    pub fn first_of(shard: ShardId) -> Ino {
+        Ino(u64::from(shard.0) << Self::SERIAL_BITS | (Self::ROOT.0 + 1))
+    }
+
+    /// The shard that issued this number. It keeps the inode, or knows where it went.
+    pub fn origin(self) -> ShardId {
+        ShardId((self.0 >> Self::SERIAL_BITS) as u16)
+    }
+}
+
+/// The object that holds the file contents written in one batch.
+///
+/// Only that batch can make a file point into it. So once the batch is applied, or can no longer be,
+/// the part of the pack that is in use only ever shrinks: collection needs no lock and no count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PackId {
+    pub shard: ShardId,
+    pub session: SessionId,
+    pub batch: Seq,
+}
+
+/// A change that spans shards. Its fate is decided in the stream of `session` at `coordinator`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxnId {
+    pub coordinator: ShardId,
+    pub session: SessionId,
+    pub number: u64,
+}

@@ -1,0 +1,31 @@
+//! The vocabulary of Deputy: ids, the records that clients stream, and the messages around them.
+//!
+//! Encodings are positional. Any change to a type here that is serialised needs a new [`VERSION`].
+
+mod attr;
+mod codec;
+mod entries;
+mod extents;
+mod ids;
+mod lock;
+mod message;
+mod name;
+pub mod probe;
+mod record;
+mod right;
+mod time;
+
+pub use attr::{Attr, Kind, Target};
+pub use codec::{DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, VERSION, decode, encode, encode_into};
+pub use entries::Entries;
+pub use extents::{Extent, Extents, MAX_FILE_BYTES};
+pub use ids::{AskId, Ino, PackId, Principal, RecallId, Seq, ServerId, SessionId, ShardId, TxnId};
+pub use lock::{Lock, LockFamily, LockOwner};
+pub use message::{
+    Batch, Glimpse, MAX_ASKS, MAX_LABEL_BYTES, MAX_REACH, Note, Outcome, RANGE_SIZE, Refusal, Reply, Request,
+    Usage, Want,
+};
+pub use name::{MAX_NAME_BYTES, Name, NameRange};
+pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal, Settings};
+pub use right::{Body, Demand, Grant, Mode, Need, Recall, Span};
+pub use time::{Instant, Timestamp};

@@ -1,0 +1,194 @@
+//! What clients and shards say to each other. Each direction of a connection keeps its order.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AskId, Attr, Entries, Grant, Ino, Instant, Lock, Need, Recall, Seq, ServerId, SessionId, ShardId, TxnId,
+};
+
+/// Inode numbers are granted in multiples of this.
+pub const RANGE_SIZE: u64 = 1000;
+/// The most questions that a session may have unanswered.
+pub const MAX_ASKS: usize = 256;
+/// The most inodes that one question may fetch ahead.
+pub const MAX_REACH: u32 = 8192;
+/// The longest label that a session may have.
+pub const MAX_LABEL_BYTES: usize = 256;
+
+/// From a client to a shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Opens a session, or resumes one. `sent` comes back in the reply, and starts the lease.
+    Hello {
+        sent: Instant,
+        resume: Option<SessionId>,
+        label: String,
+    },
+    /// `draining` says that the client is working on every recall it has heard of, but is held up.
+    Renew {
+        sent: Instant,
+        draining: bool,
+    },
+    Batch(Batch),
+    /// Outside the stream, since it may have to wait. Forgotten at the next `Hello`; safe to repeat.
+    Ask {
+        id: AskId,
+        want: Want,
+    },
+    /// Ends a session, or lets an ended one be forgotten. No program has seen the `unused` numbers.
+    Goodbye {
+        session: SessionId,
+        unused: Vec<Range<Ino>>,
+    },
+}
+
+/// Records that apply together.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub seq: Seq,
+    /// An encoded `Vec<Record>`. It goes into the log as it came.
+    pub records: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Want {
+    /// A right on `ino`. If nobody minds, also up to `reach` inodes in and below `ino` and `also`.
+    Right {
+        ino: Ino,
+        need: Need,
+        also: Vec<Ino>,
+        reach: u32,
+    },
+    /// This many more ranges of inode numbers.
+    Numbers {
+        ranges: u32,
+    },
+    /// Takes a lock if it is free or, with `test`, only looks. Never waits.
+    Lock {
+        ino: Ino,
+        lock: Lock,
+        test: bool,
+    },
+    Usage,
+}
+
+/// From a shard to a client.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The client resends its batches after `saved`, and asks its questions again.
+    Welcome {
+        sent: Instant,
+        session: SessionId,
+        saved: Seq,
+        lease: Duration,
+    },
+    /// Rights may be used until `sent + lease`.
+    Renewed {
+        sent: Instant,
+        lease: Duration,
+    },
+    /// Batches up to `through` are saved. The client should keep at most `credit` records unsaved.
+    Saved {
+        through: Seq,
+        credit: u32,
+    },
+    /// `outcome` reflects this session's batches up to `saved`, and none after.
+    Answer {
+        id: AskId,
+        saved: Seq,
+        outcome: Outcome,
+    },
+    Recall(Recall),
+    /// The session is over. `saved` is its final watermark, unless that was forgotten long ago.
+    Ended {
+        session: SessionId,
+        saved: Option<Seq>,
+    },
+    /// This server does not lead the shard, or no longer does. The client starts again with `Hello`.
+    NotLeader {
+        leader: Option<ServerId>,
+    },
+    /// The connection is closed after this. The session is not harmed.
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The right that was asked for, then any that were fetched ahead.
+    Granted(Vec<Grant>),
+    Glimpse(Glimpse),
+    /// The directory lives on that shard now.
+    Moved(ShardId),
+    /// There is no such inode, and never will be again.
+    Gone,
+    /// The holder is alive, but could not give up its right within the recall timeout.
+    Busy,
+    /// The session has reached a limit on what it may hold.
+    Exhausted,
+    Numbers(Range<Ino>),
+    /// The lock in the way, if any.
+    Conflict(Option<Lock>),
+    Usage(Usage),
+}
+
+/// An inode as it was at some moment after it was asked for. It answers that call and may not be cached.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Glimpse {
+    pub attr: Attr,
+    /// A directory's parent.
+    pub parent: Ino,
+    /// All entries for a listing; the one, if it exists, for a lookup.
+    pub entries: Entries,
+    /// For a lookup, the entry's inode, if this shard can vouch for it too.
+    pub child: Option<Attr>,
+}
+
+/// What one shard keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub inodes: u64,
+    /// The sum of the sizes of files.
+    pub bytes: u64,
+}
+
+/// Why a server ended a connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("malformed message: {0}")]
+    Malformed(String),
+    #[error("message of {bytes} bytes is over the limit of {limit}")]
+    Oversized { bytes: u64, limit: u64 },
+    #[error("batch {got} is out of order: expected batch {expected}")]
+    OutOfOrder { got: Seq, expected: Seq },
+    #[error("protocol version {theirs} is not spoken here: this server speaks version {ours}")]
+    Version { theirs: u16, ours: u16 },
+    #[error("there is no shard {0}")]
+    NoSuchShard(ShardId),
+    #[error("session {0} belongs to another client")]
+    NotYours(SessionId),
+    #[error("this certificate does not allow that")]
+    Forbidden,
+    #[error("over a limit: {0}")]
+    Limit(String),
+    #[error("the session overstepped its rights and was evicted: {0}")]
+    Overstepped(String),
+}
+
+/// From one shard to another. Notes may be lost, repeated or reordered; senders repeat them until heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Note {
+    /// From a coordinator to a participant.
+    Decided { txn: TxnId, committed: bool },
+    /// The participant has saved the decision.
+    Finished { txn: TxnId },
+    /// The participant has lost the client, and needs the decision.
+    InDoubt { txn: TxnId },
+    /// A directory that had moved away is removed, so its origin can stop forwarding.
+    Removed { dir: Ino },
+    /// The origin has stopped forwarding.
+    Unforwarded { dir: Ino },
+}

@@ -1,0 +1,140 @@
+//! Names in a directory, and ranges of them.
+
+use std::fmt;
+use std::ops::Deref;
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+
+/// The longest name that an entry may have.
+pub const MAX_NAME_BYTES: usize = 255;
+/// A range's upper bound may be one byte longer than any name.
+const MAX_BOUND_BYTES: usize = MAX_NAME_BYTES + 1;
+
+/// Any short string of bytes, ordered bytewise. Not every one [names an entry](Name::is_entry).
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name(SmallVec<[u8; 32]>);
+
+impl Name {
+    /// `None` if `bytes` is longer than [`MAX_NAME_BYTES`].
+    pub fn new(bytes: &[u8]) -> Option<Name> {
+        (bytes.len() <= MAX_NAME_BYTES).then(|| Name(SmallVec::from_slice(bytes)))
+    }
+
+    /// Whether POSIX lets a directory hold this name.
+    pub fn is_entry(&self) -> bool {
+        !matches!(&**self, b"" | b"." | b"..")
+            && self.len() <= MAX_NAME_BYTES
+            && !self.iter().any(|&byte| byte == b'/' || byte == 0)
+    }
+}
+
+// Not derived: `SmallVec` would clone byte by byte, and names are cloned on every hot path.
+impl Clone for Name {
+    fn clone(&self) -> Name {
+        Name(SmallVec::from_slice(self))
+    }
+}
+
+impl Deref for Name {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.escape_ascii().fmt(f)
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{self}\"")
+    }
+}
+
+impl Serialize for Name {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Name {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Name, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        if bytes.len() > MAX_BOUND_BYTES {
+            return Err(D::Error::custom("name too long"));
+        }
+        Ok(Name(SmallVec::from_slice(bytes)))
+    }
+}
+
+/// The names from `start` up to, but not including, `end`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NameRange {
+    pub start: Name,
+    pub end: Name,
+}
+
+impl NameRange {
+    /// The range that holds `name` and nothing else.
+    pub fn only(name: &Name) -> NameRange {
+        let mut end = name.clone();
+        end.0.push(0);
+        NameRange { start: name.clone(), end }
+    }
+
+    /// The range of all names that begin with the first `len` bytes of `name`.
+    pub fn sharing_prefix(name: &Name, len: usize) -> NameRange {
+        let prefix = &name[..len];
+        let end = match prefix.iter().rposition(|&byte| byte != u8::MAX) {
+            Some(last) => {
+                let mut end = SmallVec::from_slice(&prefix[..=last]);
+                end[last] += 1;
+                end
+            }
+            None => SmallVec::from_elem(u8::MAX, MAX_BOUND_BYTES),
+        };
+        NameRange { start: Name(SmallVec::from_slice(prefix)), end: Name(end) }
+    }
+
+    /// Whether this is the range of [`only`](NameRange::only) one name.
+    pub fn is_single(&self) -> bool {
+        self.end.split_last() == Some((&0, &self.start))
+    }
+
+    pub fn contains(&self, name: &[u8]) -> bool {
+        *self.start <= *name && *name < *self.end
+    }
+
+    pub fn overlaps(&self, other: &NameRange) -> bool {
+        self.start < other.end && other.start < self.end
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn names() -> impl Strategy<Value = Name> {
+        prop::collection::vec(prop::sample::select(vec![0, 1, b'a', 254, 255]), 0..4)
+            .prop_map(|bytes| Name::new(&bytes).unwrap())
+    }
+
+    proptest! {
+        #[test]
+        fn ranges_hold_what_they_are_named_for(name in names(), other in names(), len in 0..4usize) {
+            let len = len.min(name.len());
+            let prefixed = NameRange::sharing_prefix(&name, len);
+            prop_assert_eq!(prefixed.contains(&other), other.starts_with(&name[..len]));
+            prop_assert_eq!(NameRange::only(&name).contains(&other), other == name);
+            prop_assert!(NameRange::only(&name).is_single());
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! What a client puts in its stream. A record reports something already done: it never waits, and a
+//! shard refuses it only if the client had no right to do it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Attr, Ino, LockOwner, Name, RecallId, ShardId, Span, Target, Timestamp, TxnId};
+
+/// The longest target that a symlink may have.
+pub const MAX_LINK_BYTES: usize = 4095;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    /// A new inode and its first name. The session holds the inode for writing from birth.
+    /// `settings` and `edits` are as of the end of the batch; `time` is when the name appeared.
+    Create {
+        place: Place,
+        target: Target,
+        time: Timestamp,
+        settings: Settings,
+        edits: Edits,
+        link: Bytes,
+    },
+    /// New attributes and contents.
+    Update {
+        ino: Ino,
+        settings: Settings,
+        edits: Edits,
+    },
+    /// A change whose inodes all live on this shard.
+    Change(Change),
+
+    /// Gives up writing the whole of `ino`, and keeps reading it.
+    Downgrade {
+        ino: Ino,
+    },
+    /// Gives up every right on `ino` that overlaps `span`.
+    Release {
+        ino: Ino,
+        span: Span,
+    },
+    /// Completes a recall: everything done before it was answered is earlier in the stream.
+    Answer {
+        recall: RecallId,
+    },
+    /// Keeps `ino`, which is open here, alive after its rights are released.
+    Pin {
+        ino: Ino,
+    },
+    Unpin {
+        ino: Ino,
+    },
+    /// In the stream, so that what was written under a lock is saved before anyone else can take it.
+    Unlock {
+        ino: Ino,
+        owner: LockOwner,
+        first: u64,
+        last: u64,
+    },
+
+    /// This shard's promise to apply its part of `change` if `txn` commits.
+    Prepare {
+        txn: TxnId,
+        change: Change,
+    },
+    /// The fate of this session's transaction `number`: `change` if it commits, else `None`.
+    /// Sent only once every participant has saved its `Prepare`, or one of them never will.
+    Decide {
+        number: u64,
+        change: Option<Change>,
+        participants: Vec<ShardId>,
+    },
+    /// Tells a participant the fate, so that later records can build on it without waiting.
+    Finish {
+        txn: TxnId,
+        committed: bool,
+    },
+}
+
+/// A change that involves inodes which already exist, and so may span shards.
+///
+/// It states every fact that it relies on. Each shard involved gets the same `Change`, and checks and
+/// applies the part that concerns its own inodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    Link {
+        place: Place,
+        target: Target,
+        time: Timestamp,
+    },
+    Unlink {
+        place: Place,
+        removed: Removal,
+        time: Timestamp,
+    },
+    Rename {
+        from: Place,
+        to: Place,
+        target: Target,
+        replaced: Option<Removal>,
+        time: Timestamp,
+    },
+    /// Moves an empty directory from the shard that issued its number to `home`. No name changes.
+    Relocate {
+        dir: Ino,
+        home: ShardId,
+        parent: Ino,
+        attr: Attr,
+    },
+}
+
+/// A name in a directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub dir: Ino,
+    pub name: Name,
+}
+
+/// An inode that loses a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    pub target: Target,
+    /// Whether the session keeps its right even if that was the last name, as for an open file.
+    pub retained: bool,
+}
+
+/// The attributes that a client sets outright. The kind never changes, and links are counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub perm: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub size: u64,
+    pub atime: Timestamp,
+    pub mtime: Timestamp,
+    pub ctime: Timestamp,
+}
+
+/// Changes to a file's contents, applied in order.
+pub type Edits = SmallVec<[Edit; 1]>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// Makes a hole.
+    Clear { start: u64, end: u64 },
+    /// Points into the pack of this record's batch. Several edits may point to the same bytes.
+    Put { offset: u64, len: u32, pack_offset: u32 },
+}

@@ -1,0 +1,107 @@
+//! Rights: what a client may answer by itself, how it asks for one, and how it is asked to give one up.
+//!
+//! Rights on an inode form a two-level lock. Between different sessions:
+//!
+//! | held \ wanted | read whole | write whole | read names  | write names |
+//! |---------------|------------|-------------|-------------|-------------|
+//! | read whole    |            | conflict    |             | conflict    |
+//! | write whole   | conflict   | conflict    | conflict    | conflict    |
+//! | read names    |            | conflict    |             | if overlap  |
+//! | write names   | conflict   | conflict    | if overlap  | if overlap  |
+//!
+//! So any right at all on a directory fixes its permissions, its parent and its existence.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Attr, Entries, Extents, Ino, Name, NameRange, RecallId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mode {
+    Read,
+    Write,
+}
+
+/// How much of an inode a right covers.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Span {
+    /// Its attributes and all its contents or entries.
+    Whole,
+    /// Some names of a directory, whether or not they exist.
+    Names(NameRange),
+}
+
+impl Span {
+    pub fn overlaps(&self, other: &Span) -> bool {
+        match (self, other) {
+            (Span::Names(a), Span::Names(b)) => a.overlaps(b),
+            _ => true,
+        }
+    }
+}
+
+/// What a client is trying to do. The shard chooses the right that suits.
+///
+/// The first three may be answered with a [`Glimpse`](crate::Glimpse), which leaves a busy writer
+/// its right. The rest always end in a grant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// See the attributes.
+    Stat,
+    /// See every entry.
+    List,
+    /// See one entry. A client that expects to create the name says which `creating` range would
+    /// serve it, and so spares the create a second round trip.
+    Lookup { name: Name, creating: Option<NameRange> },
+    /// Keep a directory where it is, without disturbing those who write names in it.
+    Anchor,
+    /// Hold the whole inode.
+    Whole(Mode),
+    /// Make, replace or remove one entry. The client could use all of `range`, which contains `name`.
+    Change { name: Name, range: NameRange },
+}
+
+/// A right, with the state that it covers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    pub ino: Ino,
+    pub mode: Mode,
+    pub span: Span,
+    pub attr: Attr,
+    pub body: Body,
+}
+
+/// What an inode holds besides its attributes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    File(Extents),
+    /// Only the entries in the grant's span.
+    Dir {
+        parent: Ino,
+        entries: Entries,
+    },
+    Symlink(Bytes),
+    Special,
+}
+
+/// How much a recall asks of the holder, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Demand {
+    /// Save what you have done so far. If you have gone idle, stop writing too.
+    Mark,
+    /// Stop writing.
+    Share,
+    /// Stop reading and writing.
+    Leave,
+}
+
+/// The holder replies with [`Record::Answer`](crate::Record::Answer) in its stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recall {
+    pub id: RecallId,
+    pub ino: Ino,
+    pub span: Span,
+    pub demand: Demand,
+    /// Inodes that the asker is likely to want next. The holder gives up those that it is done with.
+    pub also: Vec<Ino>,
+}
