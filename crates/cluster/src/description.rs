@@ -1,0 +1,163 @@
+//! What `cluster.toml` says, and what makes it valid.
+
+use std::collections::HashSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use deputy_proto::{ServerId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+
+/// The version of the file's format.
+pub const FORMAT: u32 = 1;
+pub const MAX_SHARDS: u16 = 1024;
+
+/// Drawn at random when a cluster is made, so that no disk or node can stray into another cluster.
+pub type ClusterId = uuid::Uuid;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    pub version: u32,
+    pub id: ClusterId,
+    /// Fixed for the cluster's life.
+    pub shards: u16,
+    /// Copies of each shard.
+    pub replicas: u16,
+    /// How long a silent holder keeps a right that another client needs.
+    #[serde(with = "humantime_serde")]
+    pub recall_timeout: Duration,
+    /// How long a silent session lasts if nobody needs what it holds.
+    #[serde(with = "humantime_serde")]
+    pub reconnect_window: Duration,
+    /// Added to every round trip between a client and a server, to try a network out on one machine.
+    #[serde(with = "humantime_serde", default, skip_serializing_if = "Duration::is_zero")]
+    pub added_round_trip: Duration,
+    /// The directory of certificates and keys.
+    pub credentials: PathBuf,
+    pub store: Store,
+    #[serde(rename = "server")]
+    pub servers: Vec<Server>,
+    /// Where relative paths start.
+    #[serde(skip)]
+    pub base: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Server {
+    pub id: ServerId,
+    /// Where clients, operators and other servers reach it.
+    pub address: Address,
+    /// What it binds, if that is not `address`: behind a proxy or address translation.
+    pub listen: Option<Address>,
+    /// Where it serves Prometheus metrics, in plain HTTP.
+    pub metrics: Option<Address>,
+}
+
+/// Where the contents of files are kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]
+pub enum Store {
+    /// A directory that every node can reach.
+    Directory { path: PathBuf },
+    /// A bucket of any S3 service. See [`Cluster::store_keys`].
+    S3 { endpoint: Option<String>, region: String, bucket: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    #[error("shards must be between 1 and {MAX_SHARDS}, not {0}")]
+    Shards(u16),
+    #[error("replicas must be between 1 and the number of servers ({servers}), not {replicas}")]
+    Replicas { replicas: u16, servers: usize },
+    #[error("two servers have the id {0}")]
+    SameId(ServerId),
+    #[error("the address {0} is used twice")]
+    SameAddress(Address),
+    #[error("recall_timeout must be between 1s and 1h")]
+    RecallTimeout,
+    #[error("reconnect_window must be between recall_timeout and 24h")]
+    ReconnectWindow,
+    #[error("the added round trip must be at most 1s")]
+    RoundTrip,
+}
+
+impl Cluster {
+    /// A new cluster of one shard, with a fresh id and the default timeouts.
+    pub fn new(base: PathBuf, servers: Vec<Server>) -> Cluster {
+        Cluster {
+            version: FORMAT,
+            id: ClusterId::new_v4(),
+            shards: 1,
+            replicas: servers.len().min(3) as u16,
+            recall_timeout: Duration::from_secs(5),
+            reconnect_window: Duration::from_secs(45),
+            added_round_trip: Duration::ZERO,
+            credentials: "credentials".into(),
+            store: Store::Directory { path: "store".into() },
+            servers,
+            base,
+        }
+    }
+
+    pub fn server(&self, id: ServerId) -> Option<&Server> {
+        self.servers.iter().find(|server| server.id == id)
+    }
+
+    pub fn server_ids(&self) -> Vec<ServerId> {
+        self.servers.iter().map(|server| server.id).collect()
+    }
+
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards).map(ShardId)
+    }
+
+    /// [`Cluster::store`], with a path that can be opened.
+    pub fn resolved_store(&self) -> Store {
+        match &self.store {
+            Store::Directory { path } => Store::Directory { path: self.base.join(path) },
+            remote @ Store::S3 { .. } => remote.clone(),
+        }
+    }
+
+    pub fn validate(&self) -> Result<(), Invalid> {
+        const SECOND: Duration = Duration::from_secs(1);
+        if !(1..=MAX_SHARDS).contains(&self.shards) {
+            return Err(Invalid::Shards(self.shards));
+        }
+        if !(1..=self.servers.len()).contains(&usize::from(self.replicas)) {
+            return Err(Invalid::Replicas { replicas: self.replicas, servers: self.servers.len() });
+        }
+        if !(SECOND..=3600 * SECOND).contains(&self.recall_timeout) {
+            return Err(Invalid::RecallTimeout);
+        }
+        if !(self.recall_timeout..=24 * 3600 * SECOND).contains(&self.reconnect_window) {
+            return Err(Invalid::ReconnectWindow);
+        }
+        if self.added_round_trip > SECOND {
+            return Err(Invalid::RoundTrip);
+        }
+        let (mut ids, mut addresses) = (HashSet::new(), HashSet::new());
+        for server in &self.servers {
+            if !ids.insert(server.id) {
+                return Err(Invalid::SameId(server.id));
+            }
+            if !addresses.insert(&server.address) {
+                return Err(Invalid::SameAddress(server.address.clone()));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Server {
+    pub fn new(id: ServerId, address: Address) -> Server {
+        Server { id, address, listen: None, metrics: None }
+    }
+
+    pub fn listen_address(&self) -> &Address {
+        self.listen.as_ref().unwrap_or(&self.address)
+    }
+}

@@ -1,0 +1,15 @@
+//! The description of a cluster, which every node and tool reads from `cluster.toml`.
+//!
+//! The file holds no secret, and says where things are rather than what state they are in: which servers
+//! keep a shard is a matter for that shard's log. Relative paths in it start at the file's directory, so
+//! that directory can be copied to another machine as it is.
+
+mod address;
+mod credentials;
+mod description;
+mod file;
+
+pub use address::{Address, AddressError};
+pub use credentials::StoreKeys;
+pub use description::{Cluster, ClusterId, FORMAT, Invalid, MAX_SHARDS, Server, Store};
+pub use file::{Error, FILE_NAME};

@@ -1,0 +1,35 @@
+//! Structured logs, on standard error.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::Context;
+use tracing_subscriber::EnvFilter;
+
+/// Libraries speak only when something is wrong.
+const DEFAULT_FILTER: &str = "warn,deputy=info";
+
+#[derive(clap::Args)]
+#[group(id = "logging")]
+#[command(next_help_heading = "Logging")]
+pub(crate) struct Args {
+    /// What to log: a level, or a list of module=level
+    #[arg(long, global = true, env = "DEPUTY_LOG", value_name = "FILTER", default_value = DEFAULT_FILTER)]
+    log: String,
+    /// Log one JSON object a line
+    #[arg(long, global = true, env = "DEPUTY_LOG_JSON")]
+    log_json: bool,
+}
+
+pub(crate) fn start(args: &Args) -> anyhow::Result<()> {
+    let filter = EnvFilter::try_new(&args.log).with_context(|| format!("--log {}", args.log))?;
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal());
+    if args.log_json {
+        logs.json().flatten_event(true).init();
+    } else {
+        logs.init();
+    }
+    Ok(())
+}
