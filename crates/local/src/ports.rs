@@ -1,0 +1,80 @@
+//! Loopback ports that stay a cluster's own, even while its nodes are down.
+//!
+//! That a port can be bound now says little: the kernel may lend it to an outgoing connection, or another
+//! cluster may pick it before our server starts or restarts. So ports come from outside the kernel's own
+//! range, and each is claimed by a symbolic link to its cluster's directory, which lapses with that directory.
+
+use std::fs::{self, File};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+
+/// Well-known services mostly sit below this.
+const LOWEST: u16 = 10_000;
+
+/// Claims `count` free ports for as long as the directory `owner` exists.
+pub fn reserve_ports(owner: &Path, count: usize) -> Result<Vec<SocketAddr>> {
+    let claims = std::env::temp_dir().join(format!("deputy-ports-{}", rustix::process::geteuid().as_raw()));
+    let ports = claim(&claims, owner, candidates(), count)
+        .with_context(|| format!("cannot reserve ports in {}", claims.display()))?;
+    ensure!(ports.len() == count, "{count} free ports are needed, and there are only {}", ports.len());
+    Ok(ports)
+}
+
+fn candidates() -> Vec<u16> {
+    let lent = ephemeral_ports().unwrap_or(32_768..=60_999);
+    let mut ports: Vec<u16> = (LOWEST..=u16::MAX).collect();
+    fastrand::shuffle(&mut ports);
+    // Some machines lend nearly every port, and there we have to take our chance.
+    ports.sort_by_key(|port| lent.contains(port));
+    ports
+}
+
+fn ephemeral_ports() -> Option<RangeInclusive<u16>> {
+    let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let (low, high) = range.trim().split_once('\t')?;
+    Some(low.parse().ok()?..=high.parse().ok()?)
+}
+
+fn claim(claims: &Path, owner: &Path, candidates: Vec<u16>, count: usize) -> io::Result<Vec<SocketAddr>> {
+    fs::create_dir_all(claims)?;
+    let lock = File::open(claims)?;
+    lock.lock()?;
+    for claim in fs::read_dir(claims)? {
+        let claim = claim?.path();
+        if !claim.exists() {
+            fs::remove_file(claim)?;
+        }
+    }
+    let link = |address: &SocketAddr| claims.join(address.port().to_string());
+    candidates
+        .into_iter()
+        .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
+        .filter(|address| !link(address).exists() && TcpListener::bind(address).is_ok())
+        .take(count)
+        .map(|address| symlink(owner, link(&address)).map(|()| address))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_is_taken_while_it_is_bound_or_its_owner_exists() {
+        let [claims, first, second] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let ours = reserve_ports(claims.path(), 3).unwrap();
+        let ports: Vec<u16> = ours.iter().map(SocketAddr::port).collect();
+        let _bound = TcpListener::bind(ours[0]).unwrap();
+        let take = |owner: &Path, count| claim(claims.path(), owner, ports.clone(), count).unwrap();
+
+        assert_eq!(take(first.path(), 1), [ours[1]]);
+        assert_eq!(take(second.path(), 3), [ours[2]]);
+        first.close().unwrap();
+        assert_eq!(take(second.path(), 3), [ours[1]]);
+    }
+}
