@@ -1,0 +1,66 @@
+//! Where servers are.
+//!
+//! A node starts from its own description of the cluster. When servers are added or removed, the new list
+//! spreads as a [`Roster`]: from the operator to servers, between servers, and from servers to clients.
+//! An address is only a hint, since TLS proves who answers there.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread::{self, JoinHandle};
+
+use deputy_proto::ServerId;
+use serde::{Deserialize, Serialize};
+
+/// Each server's `host:port`.
+pub type Addresses = BTreeMap<ServerId, String>;
+
+/// The cluster's servers. The greater roster wins, so that two of one generation also settle on one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Roster {
+    /// How many changes of membership there have been. Generation 0 is a node's own file, and never spreads.
+    pub generation: u64,
+    pub addresses: Addresses,
+}
+
+/// The first address that `name` has. Blocks if it takes a name server.
+pub(crate) fn resolve(name: &str) -> io::Result<SocketAddr> {
+    name.to_socket_addrs()?.next().ok_or_else(|| io::Error::other("the name has no address"))
+}
+
+/// A `host:port` for an event loop, which must not wait for a name server.
+pub(crate) struct Location {
+    pub(crate) name: String,
+    known: Arc<Mutex<Option<SocketAddr>>>,
+    lookup: Option<JoinHandle<()>>,
+}
+
+impl Location {
+    pub(crate) fn new(name: String) -> Location {
+        let known = Arc::new(Mutex::new(name.parse().ok()));
+        let mut location = Location { name, known, lookup: None };
+        location.refresh();
+        location
+    }
+
+    pub(crate) fn address(&self) -> Option<SocketAddr> {
+        *self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Looks the name up again in the background, unless that is under way or needless.
+    pub(crate) fn refresh(&mut self) {
+        if self.name.parse::<SocketAddr>().is_ok() || self.lookup.as_ref().is_some_and(|t| !t.is_finished()) {
+            return;
+        }
+        let (name, known) = (self.name.clone(), self.known.clone());
+        let lookup = move || {
+            if let Ok(address) = resolve(&name) {
+                *known.lock().unwrap_or_else(PoisonError::into_inner) = Some(address);
+            }
+            // However many connections fail meanwhile, ask at most once in this long.
+            thread::sleep(crate::pulse::VISIT_INTERVAL);
+        };
+        self.lookup = thread::Builder::new().name("resolve".into()).spawn(lookup).ok();
+    }
+}

@@ -1,0 +1,141 @@
+//! A link for a thread that has nothing else to do. Heartbeats go out, and are missed, while it waits.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use deputy_proto::{Refusal, ServerId, decode};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::addresses::resolve;
+use crate::pulse::VISIT_INTERVAL;
+use crate::{Credentials, Link, LinkError, MAX_GREETING_BYTES, Outbox, Purpose, Scratch, Traffic, Verdict};
+
+pub struct BlockingLink {
+    link: Link,
+    scratch: Scratch,
+    next_visit: Instant,
+}
+
+impl BlockingLink {
+    pub fn new(link: Link) -> BlockingLink {
+        BlockingLink { link, scratch: Scratch::default(), next_visit: Instant::now() + VISIT_INTERVAL }
+    }
+
+    /// Connects to `server` at `host:port`, and waits for its verdict.
+    pub fn dial(
+        credentials: &Credentials,
+        server: ServerId,
+        address: &str,
+        purpose: Purpose,
+        patience: Duration,
+    ) -> Result<BlockingLink, LinkError> {
+        let mut link = BlockingLink::new(Link::dial(credentials, server, resolve(address)?, purpose)?);
+        link.receive_with(MAX_GREETING_BYTES, Some(patience), Verdict::read)?;
+        Ok(link)
+    }
+
+    pub fn send<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), LinkError> {
+        self.link.send(message);
+        self.drain()
+    }
+
+    /// Returns once the socket has taken all of `frames`.
+    pub fn send_all(&mut self, frames: Outbox) -> Result<(), LinkError> {
+        self.link.send_all(frames);
+        self.drain()
+    }
+
+    /// The next message. Without `patience`, waits for as long as the other end lives.
+    pub fn receive<T: DeserializeOwned>(
+        &mut self,
+        limit: usize,
+        patience: Option<Duration>,
+    ) -> Result<T, LinkError> {
+        self.receive_with(limit, patience, |frame| {
+            decode(frame).map_err(|e| Refusal::Malformed(e.to_string()))
+        })
+    }
+
+    pub fn receive_with<T>(
+        &mut self,
+        limit: usize,
+        patience: Option<Duration>,
+        parse: impl FnOnce(&[u8]) -> Result<T, Refusal>,
+    ) -> Result<T, LinkError> {
+        let deadline = patience.map(|patience| Instant::now() + patience);
+        loop {
+            if let Some(frame) = self.link.next_frame(limit)? {
+                return Ok(parse(frame)?);
+            }
+            if self.link.fill(&mut self.scratch)? {
+                continue;
+            }
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                return Err(LinkError::Silent);
+            }
+            self.visit_if_due()?;
+            self.link.flush()?;
+            self.wait(deadline)?;
+        }
+    }
+
+    /// For an owner that is busy, or only sends: call this about once a second. It expects only heartbeats.
+    pub fn keep_alive(&mut self) -> Result<(), LinkError> {
+        if Instant::now() < self.next_visit {
+            return Ok(());
+        }
+        self.link.assume_readable();
+        self.skip_heartbeats()?;
+        self.visit_if_due()?;
+        self.link.flush().map(drop)
+    }
+
+    /// The bytes moved since the last call.
+    pub fn take_traffic(&mut self) -> Traffic {
+        self.link.take_traffic()
+    }
+
+    fn drain(&mut self) -> Result<(), LinkError> {
+        while !self.link.flush()? {
+            self.wait(None)?;
+            self.skip_heartbeats()?;
+            self.visit_if_due()?;
+        }
+        Ok(())
+    }
+
+    /// Reads up to the start of the next message, and leaves that for `receive`.
+    fn skip_heartbeats(&mut self) -> Result<(), LinkError> {
+        while self.link.announced_bytes().is_none() && self.link.fill(&mut self.scratch)? {}
+        Ok(())
+    }
+
+    fn visit_if_due(&mut self) -> Result<(), LinkError> {
+        let now = Instant::now();
+        if now < self.next_visit {
+            return Ok(());
+        }
+        self.next_visit = now + VISIT_INTERVAL;
+        self.link.visit()
+    }
+
+    fn wait(&mut self, deadline: Option<Instant>) -> io::Result<()> {
+        let until = deadline.map_or(self.next_visit, |deadline| deadline.min(self.next_visit));
+        let timeout = Timespec::try_from(until.saturating_duration_since(Instant::now())).ok();
+        let mut wanted = PollFlags::empty();
+        wanted.set(PollFlags::IN, !self.link.is_readable());
+        wanted.set(PollFlags::OUT, self.link.wants_write());
+        let mut sockets = [PollFd::new(&self.link, wanted)];
+        match poll(&mut sockets, timeout.as_ref()) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        if !sockets[0].revents().difference(PollFlags::OUT).is_empty() {
+            self.link.assume_readable();
+        }
+        Ok(())
+    }
+}

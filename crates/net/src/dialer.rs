@@ -1,0 +1,296 @@
+//! The clients' side of the wire, for one client or thousands on one thread.
+//!
+//! The owner alternates `turn` with draining `poll_event`, and sends whenever it likes. Each client has at most
+//! one connection to each server, made when it first sends. When one ends, whatever is sent on it is dropped
+//! until the owner has been handed `Disconnected`; so a new connection never starts in mid-conversation.
+//!
+//! An added round trip holds back all that arrives, for that long and in order. An exchange takes the same
+//! whichever end starts it, at one timer where half each way would need two.
+
+mod alarm;
+mod line;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deputy_proto::{Reply, Request, ServerId, ShardId};
+use mio::{Events, Poll, Token};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use self::alarm::Alarm;
+use self::line::Line;
+use crate::addresses::Location;
+use crate::{
+    Addresses, Credentials, Link, LinkError, Purpose, Roster, Rounds, Scratch, ToClient, ToServer, Traffic,
+};
+
+const WAKER: Token = Token(usize::MAX);
+const ALARM: Token = Token(usize::MAX - 1);
+const EVENTS_PER_TURN: usize = 1024;
+
+/// The owner's name for one of its clients.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientKey(pub u32);
+
+#[derive(Debug)]
+pub enum DialEvent {
+    Reply {
+        client: ClientKey,
+        server: ServerId,
+        shard: ShardId,
+        reply: Reply,
+    },
+    /// Anything since the last reply may have been lost. The next send connects again.
+    Disconnected {
+        client: ClientKey,
+        server: ServerId,
+        reason: String,
+    },
+    /// The cluster consists of these servers now. For every client.
+    Servers(Vec<ServerId>),
+}
+
+/// Ends the current `turn`, or the next, from any thread.
+#[derive(Clone)]
+pub struct Waker(Arc<mio::Waker>);
+
+impl Waker {
+    pub fn wake(&self) {
+        self.0.wake().expect("an eventfd takes any write");
+    }
+}
+
+pub struct Dialer {
+    credentials: Credentials,
+    locations: BTreeMap<ServerId, Location>,
+    roster: Roster,
+    round_trip: Duration,
+    poll: Poll,
+    ready: Events,
+    waker: Waker,
+    alarm: Alarm,
+    lines: Slab<Line>,
+    slots: FxHashMap<(ClientKey, ServerId), usize>,
+    /// Lines that have something to write.
+    dirty: Vec<usize>,
+    /// Lines that have something to send, and when they may connect.
+    dials: BinaryHeap<Reverse<(Instant, usize)>>,
+    /// Events and when they are due, in that order. Servers send only what clients have asked for, or recalls.
+    events: VecDeque<(Instant, DialEvent)>,
+    rounds: Rounds,
+    /// When the latest turn ended.
+    now: Instant,
+    scratch: Scratch,
+    traffic: Traffic,
+}
+
+impl Dialer {
+    /// `round_trip` is added to the network's own.
+    pub fn new(credentials: &Credentials, addresses: Addresses, round_trip: Duration) -> io::Result<Dialer> {
+        let poll = Poll::new()?;
+        let now = Instant::now();
+        Ok(Dialer {
+            credentials: credentials.clone(),
+            locations: addresses.into_iter().map(|(server, name)| (server, Location::new(name))).collect(),
+            roster: Roster::default(),
+            round_trip,
+            waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
+            alarm: Alarm::new(poll.registry(), ALARM)?,
+            poll,
+            ready: Events::with_capacity(EVENTS_PER_TURN),
+            lines: Slab::new(),
+            slots: FxHashMap::default(),
+            dirty: Vec::new(),
+            dials: BinaryHeap::new(),
+            events: VecDeque::new(),
+            rounds: Rounds::new(now),
+            now,
+            scratch: Scratch::default(),
+            traffic: Traffic::default(),
+        })
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// Totals over all connections, past and present.
+    pub fn traffic(&self) -> Traffic {
+        self.traffic
+    }
+
+    /// Queues `request`. It leaves at the next `flush` or `turn`.
+    pub fn send(&mut self, client: ClientKey, server: ServerId, shard: ShardId, request: &Request) {
+        let lines = &mut self.lines;
+        let slot =
+            *self.slots.entry((client, server)).or_insert_with(|| lines.insert(Line::new(client, server)));
+        let line = &mut self.lines[slot];
+        if line.is_idle() {
+            self.dials.push(Reverse((line.earliest_dial(), slot)));
+        }
+        if line.queue(&ToServer { shard, request }) {
+            self.dirty.push(slot);
+        }
+    }
+
+    /// Closes `client`'s connections without a word, and forgets it.
+    pub fn hang_up(&mut self, client: ClientKey) {
+        self.slots.retain(|&(owner, _), slot| {
+            if owner == client {
+                self.lines.remove(*slot);
+            }
+            owner != client
+        });
+        self.dirty.retain(|&slot| self.lines.contains(slot));
+        self.dials.retain(|&Reverse((_, slot))| self.lines.contains(slot));
+        self.events.retain(|(_, event)| match event {
+            DialEvent::Reply { client: owner, .. } | DialEvent::Disconnected { client: owner, .. } => {
+                *owner != client
+            }
+            DialEvent::Servers(_) => true,
+        });
+    }
+
+    /// Connects and writes as far as that goes without waiting.
+    pub fn flush(&mut self) {
+        while let Some(&Reverse((due, slot))) = self.dials.peek()
+            && due <= Instant::now()
+        {
+            self.dials.pop();
+            if let Err(error) = self.dial(slot) {
+                self.fail(slot, &error);
+            }
+        }
+        while let Some(slot) = self.dirty.pop() {
+            if let Err(error) = self.lines[slot].flush(&mut self.traffic) {
+                // A server that closes a connection says why first.
+                let error = self.receive(slot).err().unwrap_or(error);
+                self.fail(slot, &error);
+            }
+        }
+        let event = self.events.iter().map(|&(due, _)| due).find(|&due| due > self.now);
+        let dial = self.dials.peek().map(|&Reverse((due, _))| due);
+        self.alarm.set([event, dial].into_iter().flatten().fold(self.rounds.due(), Instant::min));
+    }
+
+    /// Flushes, waits up to `timeout` (rounded up to a millisecond) for something to happen, and reads.
+    /// It may return with no event.
+    pub fn turn(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        self.flush();
+        let has_event = self.events.front().is_some_and(|&(due, _)| due <= self.now);
+        match self.poll.poll(&mut self.ready, if has_event { Some(Duration::ZERO) } else { timeout }) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        let ready = std::mem::replace(&mut self.ready, Events::with_capacity(0));
+        for event in &ready {
+            let Token(slot) = event.token();
+            if event.token() == ALARM {
+                self.alarm.on_ring();
+            } else if let Some(line) = self.lines.get_mut(slot) {
+                line.on_ready(event);
+                let result = self.receive(slot);
+                self.conclude(slot, result);
+            }
+        }
+        self.ready = ready;
+
+        self.now = Instant::now();
+        for slot in self.rounds.take(self.now, self.lines.capacity()) {
+            if let Some(line) = self.lines.get_mut(slot) {
+                let result = line.visit();
+                self.conclude(slot, result);
+            }
+        }
+        self.flush();
+        Ok(())
+    }
+
+    pub fn poll_event(&mut self) -> Option<DialEvent> {
+        let (_, event) = self.events.pop_front_if(|(due, _)| *due <= self.now)?;
+        if let DialEvent::Disconnected { client, server, .. } = event {
+            self.lines[self.slots[&(client, server)]].on_reported();
+        }
+        Some(event)
+    }
+
+    fn dial(&mut self, slot: usize) -> Result<(), LinkError> {
+        let line = &mut self.lines[slot];
+        let location =
+            self.locations.get(&line.server).ok_or_else(|| io::Error::other("not in the cluster"))?;
+        let address = location.address().ok_or_else(|| io::Error::other("the name is not resolved"))?;
+        let mut link = Link::dial(&self.credentials, line.server, address, Purpose::Sessions)?;
+        link.register(self.poll.registry(), Token(slot))?;
+        line.open(link);
+        Ok(())
+    }
+
+    fn receive(&mut self, slot: usize) -> Result<(), LinkError> {
+        let Line { client, server, .. } = self.lines[slot];
+        while let Some(message) = self.lines[slot].receive(&mut self.scratch)? {
+            match message {
+                ToClient::Reply(shard, reply) => {
+                    self.report(DialEvent::Reply { client, server, shard, reply })
+                }
+                ToClient::Roster(roster) => self.adopt(roster),
+            }
+        }
+        Ok(())
+    }
+
+    /// Follows up on reading or visiting, either of which may leave something to write.
+    fn conclude(&mut self, slot: usize, result: Result<(), LinkError>) {
+        match result {
+            Ok(()) if self.lines[slot].mark_dirty() => self.dirty.push(slot),
+            Ok(()) => {}
+            Err(error) => self.fail(slot, &error),
+        }
+    }
+
+    fn fail(&mut self, slot: usize, error: &LinkError) {
+        let line = &mut self.lines[slot];
+        line.fail(&mut self.traffic);
+        let (client, server) = (line.client, line.server);
+        let reason = match self.locations.get_mut(&server) {
+            Some(location) => {
+                location.refresh();
+                format!("server {server} at {}: {error}", location.name)
+            }
+            None => format!("server {server}: {error}"),
+        };
+        if let LinkError::Refused(refusal) = error {
+            let reply = Reply::Refused(refusal.clone());
+            self.report(DialEvent::Reply { client, server, shard: ShardId(0), reply });
+        }
+        self.report(DialEvent::Disconnected { client, server, reason });
+    }
+
+    fn adopt(&mut self, roster: Roster) {
+        if roster <= self.roster {
+            return;
+        }
+        // A known server keeps its address: this machine may reach it by another route than servers do.
+        self.locations.retain(|server, _| roster.addresses.contains_key(server));
+        for (&server, name) in &roster.addresses {
+            self.locations.entry(server).or_insert_with(|| Location::new(name.clone()));
+        }
+        self.report(DialEvent::Servers(roster.addresses.keys().copied().collect()));
+        self.roster = roster;
+    }
+
+    fn report(&mut self, event: DialEvent) {
+        self.events.push_back((Instant::now() + self.round_trip, event));
+    }
+}
+
+/// Readable when a `turn` would not wait, provided that a `flush` or `turn` has followed the latest `send`.
+impl AsFd for Dialer {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.poll.registry().as_fd()
+    }
+}

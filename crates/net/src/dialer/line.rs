@@ -1,0 +1,137 @@
+//! One client's dealings with one server, across the connections that come and go.
+
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use deputy_proto::{MAX_REPLY_BYTES, Request, ServerId, decode};
+use mio::event::Event;
+
+use super::ClientKey;
+use crate::{Link, LinkError, MAX_GREETING_BYTES, Outbox, Scratch, ToClient, ToServer, Traffic, Verdict};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+/// Short, because a client that is looking for a leader waits this out at each dead server.
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// A connection with more than this unwritten is given up. A client's backlog keeps it far below.
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+
+pub(super) struct Line {
+    pub(super) client: ClientKey,
+    pub(super) server: ServerId,
+    state: State,
+    /// It is on the dialer's list of lines to flush.
+    dirty: bool,
+    earliest_dial: Instant,
+    backoff: Duration,
+}
+
+enum State {
+    Idle,
+    /// Waiting for its time to connect, which is at most `MAX_BACKOFF` away.
+    Waiting(Outbox),
+    Open {
+        link: Box<Link>,
+        admitted: bool,
+    },
+    /// The connection has ended, and the client doesn't know yet.
+    Failed,
+}
+
+impl Line {
+    pub(super) fn new(client: ClientKey, server: ServerId) -> Line {
+        let earliest_dial = Instant::now();
+        Line { client, server, state: State::Idle, dirty: false, earliest_dial, backoff: MIN_BACKOFF }
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        matches!(self.state, State::Idle)
+    }
+
+    pub(super) fn earliest_dial(&self) -> Instant {
+        self.earliest_dial
+    }
+
+    /// True if the line now needs a flush that it didn't need before.
+    pub(super) fn queue(&mut self, message: &ToServer<&Request>) -> bool {
+        if self.is_idle() {
+            self.state = State::Waiting(Outbox::default());
+        }
+        match &mut self.state {
+            State::Waiting(outbox) => outbox.push(message),
+            State::Open { link, .. } => link.send(message),
+            State::Idle | State::Failed => {}
+        }
+        self.mark_dirty()
+    }
+
+    /// True if the line now needs a flush that it didn't need before.
+    pub(super) fn mark_dirty(&mut self) -> bool {
+        matches!(self.state, State::Open { .. }) && !mem::replace(&mut self.dirty, true)
+    }
+
+    /// The link is flushed when its socket becomes writable.
+    pub(super) fn open(&mut self, mut link: Link) {
+        if let State::Waiting(outbox) = mem::replace(&mut self.state, State::Idle) {
+            link.send_all(outbox);
+        }
+        self.state = State::Open { link: Box::new(link), admitted: false };
+    }
+
+    pub(super) fn on_ready(&mut self, event: &Event) {
+        if let State::Open { link, .. } = &mut self.state {
+            link.on_ready(event);
+        }
+    }
+
+    /// The next message, or `None` when the socket is empty.
+    pub(super) fn receive(&mut self, scratch: &mut Scratch) -> Result<Option<ToClient>, LinkError> {
+        let State::Open { link, admitted } = &mut self.state else { return Ok(None) };
+        loop {
+            let limit = if *admitted { MAX_REPLY_BYTES } else { MAX_GREETING_BYTES };
+            match link.next_frame(limit).map_err(io::Error::other)? {
+                Some(frame) if *admitted => return Ok(Some(decode(frame).map_err(io::Error::other)?)),
+                Some(frame) => {
+                    Verdict::read(frame)?;
+                    *admitted = true;
+                    self.backoff = MIN_BACKOFF;
+                }
+                None => {
+                    if !link.fill(scratch)? {
+                        return Ok(None);
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) fn flush(&mut self, traffic: &mut Traffic) -> Result<(), LinkError> {
+        self.dirty = false;
+        let State::Open { link, .. } = &mut self.state else { return Ok(()) };
+        link.flush()?;
+        *traffic += link.take_traffic();
+        if link.queued_bytes() > MAX_QUEUED_BYTES {
+            return Err(io::Error::other("the server is not reading").into());
+        }
+        Ok(())
+    }
+
+    pub(super) fn visit(&mut self) -> Result<(), LinkError> {
+        match &mut self.state {
+            State::Open { link, .. } => link.visit(),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn fail(&mut self, traffic: &mut Traffic) {
+        if let State::Open { mut link, .. } = mem::replace(&mut self.state, State::Failed) {
+            *traffic += link.take_traffic();
+        }
+        // Jitter, so that thousands of clients don't come back to a restarted server in step.
+        self.earliest_dial = Instant::now() + self.backoff.mul_f64(0.5 + fastrand::f64() / 2.0);
+        self.backoff = MAX_BACKOFF.min(self.backoff * 2);
+    }
+
+    pub(super) fn on_reported(&mut self) {
+        self.state = State::Idle;
+    }
+}

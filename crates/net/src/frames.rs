@@ -1,0 +1,165 @@
+//! Frames: a little-endian `u32` length, then that many bytes. An empty frame is a heartbeat.
+
+use deputy_proto::{Refusal, encode_into};
+use serde::Serialize;
+
+const HEADER_BYTES: usize = 4;
+/// An empty buffer that has grown past this is freed, since there may be thousands of them.
+const IDLE_CAPACITY_BYTES: usize = 16 << 10;
+
+/// A queue of bytes that is contiguous, and copies what remains only when that is the smaller part.
+#[derive(Default)]
+struct Buffer {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl Buffer {
+    fn pending(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+
+    fn reclaim(&mut self) {
+        if self.start < self.bytes.len() - self.start {
+            return;
+        }
+        if self.bytes.capacity() > IDLE_CAPACITY_BYTES && self.start > 0 {
+            self.bytes = self.pending().to_vec();
+        } else {
+            self.bytes.drain(..self.start);
+        }
+        self.start = 0;
+    }
+}
+
+/// Frames on their way out.
+#[derive(Default)]
+pub struct Outbox(Buffer);
+
+impl Outbox {
+    pub fn push<T: Serialize + ?Sized>(&mut self, message: &T) {
+        let bytes = &mut self.0.bytes;
+        let header = bytes.len();
+        bytes.extend([0; HEADER_BYTES]);
+        encode_into(message, bytes);
+        // No receiver accepts a frame as long as the fallback says.
+        let len = u32::try_from(bytes.len() - header - HEADER_BYTES).unwrap_or(u32::MAX);
+        bytes[header..][..HEADER_BYTES].copy_from_slice(&len.to_le_bytes());
+    }
+
+    /// Adds bytes that carry their own framing.
+    pub fn push_framed(&mut self, frames: &[u8]) {
+        self.0.bytes.extend_from_slice(frames);
+    }
+
+    pub fn append(&mut self, other: Outbox) {
+        if self.is_empty() {
+            *self = other;
+        } else {
+            self.push_framed(other.pending());
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.pending().len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub(crate) fn push_heartbeat(&mut self) {
+        self.push_framed(&[0; HEADER_BYTES]);
+    }
+
+    pub(crate) fn pending(&self) -> &[u8] {
+        self.0.pending()
+    }
+
+    pub(crate) fn consume(&mut self, bytes: usize) {
+        self.0.start += bytes;
+        self.0.reclaim();
+    }
+}
+
+/// Bytes that have arrived. It grows with them, never with what a header merely announces.
+#[derive(Default)]
+pub(crate) struct Inbox(Buffer);
+
+impl Inbox {
+    pub(crate) fn extend(&mut self, bytes: &[u8]) {
+        self.0.reclaim();
+        self.0.bytes.extend_from_slice(bytes);
+    }
+
+    /// The length of the next frame that is no heartbeat, once its header is here.
+    pub(crate) fn announced(&mut self) -> Option<usize> {
+        loop {
+            match u32::from_le_bytes(*self.0.pending().first_chunk()?) {
+                0 => self.0.start += HEADER_BYTES,
+                len => return Some(len as usize),
+            }
+        }
+    }
+
+    /// The next frame, once all of it is here. One that is over `limit` is refused by its header.
+    pub(crate) fn next(&mut self, limit: usize) -> Result<Option<&[u8]>, Refusal> {
+        match self.announced() {
+            Some(len) if len > limit => Err(Refusal::Oversized { bytes: len as u64, limit: limit as u64 }),
+            Some(len) if self.0.pending().len() >= HEADER_BYTES + len => {
+                self.0.start += HEADER_BYTES + len;
+                Ok(Some(&self.0.bytes[self.0.start - len..self.0.start]))
+            }
+            _ => {
+                self.0.reclaim();
+                Ok(None)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::decode;
+
+    use super::*;
+
+    #[test]
+    fn frames_survive_any_cut_and_heartbeats_vanish() {
+        let messages: Vec<Vec<u8>> = [0, 1, 300, 40_000, 2].map(|len| vec![len as u8; len]).into();
+        for cut in [1, 3, 7, 4096, usize::MAX] {
+            let (mut outbox, mut inbox, mut got) = (Outbox::default(), Inbox::default(), Vec::new());
+            for message in &messages {
+                outbox.push_heartbeat();
+                outbox.push(message);
+            }
+            while !outbox.is_empty() {
+                let len = cut.min(outbox.len());
+                inbox.extend(&outbox.pending()[..len]);
+                outbox.consume(len);
+                while let Some(frame) = inbox.next(1 << 20).unwrap() {
+                    got.push(decode::<Vec<u8>>(frame).unwrap());
+                }
+            }
+            assert_eq!(got, messages);
+            assert!(inbox.0.bytes.capacity().max(outbox.0.bytes.capacity()) <= IDLE_CAPACITY_BYTES);
+        }
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_before_its_body() {
+        let mut inbox = Inbox::default();
+        inbox.extend(&101u32.to_le_bytes());
+        assert_eq!(inbox.next(100), Err(Refusal::Oversized { bytes: 101, limit: 100 }));
+    }
+
+    #[test]
+    fn heartbeats_do_not_pile_up() {
+        let mut inbox = Inbox::default();
+        for _ in 0..100_000 {
+            inbox.extend(&[0; HEADER_BYTES]);
+            assert_eq!(inbox.next(100), Ok(None));
+        }
+        assert!(inbox.0.bytes.capacity() <= IDLE_CAPACITY_BYTES);
+    }
+}

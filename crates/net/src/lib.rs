@@ -1,0 +1,32 @@
+//! Deputy's connections.
+//!
+//! Every connection is TCP, then TLS 1.3 with a certificate on both sides, then length-prefixed frames.
+//! The first frame each way is a greeting, which compares versions and says what the connection is for.
+//! A [`Link`] is one such connection, and never blocks. A [`Dialer`] drives the links of any number of
+//! clients from one thread; a [`BlockingLink`] suits a thread that has only one.
+
+mod addresses;
+mod authority;
+mod blocking;
+mod credentials;
+mod dialer;
+mod frames;
+mod greeting;
+mod link;
+mod message;
+mod metrics;
+mod pulse;
+mod role;
+
+pub use addresses::{Addresses, Roster};
+pub use authority::Authority;
+pub use blocking::BlockingLink;
+pub use credentials::{CredentialError, Credentials};
+pub use dialer::{ClientKey, DialEvent, Dialer, Waker};
+pub use frames::Outbox;
+pub use greeting::{Greeting, MAX_GREETING_BYTES, Purpose, Verdict};
+pub use link::{Link, LinkError, Scratch, Traffic};
+pub use message::{ToClient, ToServer};
+pub use metrics::serve_metrics;
+pub use pulse::Rounds;
+pub use role::Role;

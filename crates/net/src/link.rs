@@ -1,0 +1,272 @@
+//! One connection: frames over TLS over a non-blocking socket.
+//!
+//! `send` only queues, so that everything for one connection in one turn of a loop leaves in one write.
+//! The owner passes on readiness, alternates `next_frame` with `fill`, calls `flush` after queueing or
+//! filling (the handshake answers itself), and calls `visit` once a second. Any error ends the link.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::mem;
+use std::net::{Shutdown, SocketAddr};
+use std::ops::AddAssign;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use deputy_proto::{Principal, Refusal, ServerId};
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use rustls::pki_types::ServerName;
+use rustls::{ClientConnection, Connection, ServerConnection};
+use serde::{Deserialize, Serialize};
+
+use crate::frames::{Inbox, Outbox};
+use crate::pulse::Pulse;
+use crate::role::identify;
+use crate::{Credentials, Greeting, Purpose, Role};
+
+/// The most that one read takes, and so how far input can run past the frame in hand.
+const READ_BYTES: usize = 64 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("TLS: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("{0}")]
+    Refused(#[from] Refusal),
+    #[error("closed by the other end")]
+    Closed,
+    #[error("no answer in time")]
+    Silent,
+}
+
+/// Bytes through sockets, TLS included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+impl AddAssign for Traffic {
+    fn add_assign(&mut self, other: Traffic) {
+        self.sent_bytes += other.sent_bytes;
+        self.received_bytes += other.received_bytes;
+    }
+}
+
+/// Room for one read, shared by all the links of a thread.
+pub struct Scratch(Box<[u8]>);
+
+impl Default for Scratch {
+    fn default() -> Scratch {
+        Scratch(vec![0; READ_BYTES].into())
+    }
+}
+
+pub struct Link {
+    socket: TcpStream,
+    tls: Connection,
+    inbox: Inbox,
+    outbox: Outbox,
+    /// The socket may have input. Readiness is edge-triggered, so this stays set until a read disproves it.
+    readable: bool,
+    /// The other end has gone, so there is an end of file or an error to read after the last bytes.
+    hung_up: bool,
+    pulse: Pulse,
+    traffic: Traffic,
+}
+
+impl Link {
+    /// Starts connecting to `address`, where only `server`'s certificate will do, and queues the greeting.
+    pub fn dial(
+        credentials: &Credentials,
+        server: ServerId,
+        address: SocketAddr,
+        purpose: Purpose,
+    ) -> Result<Link, LinkError> {
+        let mut link = Link::dial_ungreeted(credentials, server, address)?;
+        link.send(&Greeting::new(purpose));
+        Ok(link)
+    }
+
+    /// As `dial`, but the first frame is the caller's.
+    pub fn dial_ungreeted(
+        credentials: &Credentials,
+        server: ServerId,
+        address: SocketAddr,
+    ) -> Result<Link, LinkError> {
+        let socket = TcpStream::connect(address)?;
+        let name = ServerName::try_from(Role::Server(server).dns_name()).map_err(io::Error::other)?;
+        Link::new(socket, ClientConnection::new(credentials.dialling.clone(), name)?.into())
+    }
+
+    pub fn accept(credentials: &Credentials, socket: TcpStream) -> Result<Link, LinkError> {
+        Link::new(socket, ServerConnection::new(credentials.accepting.clone())?.into())
+    }
+
+    fn new(socket: TcpStream, tls: Connection) -> Result<Link, LinkError> {
+        socket.set_nodelay(true)?;
+        Ok(Link {
+            socket,
+            tls,
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
+            readable: false,
+            hung_up: false,
+            pulse: Pulse::default(),
+            traffic: Traffic::default(),
+        })
+    }
+
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
+    }
+
+    /// Who is at the other end, once the handshake has proved it.
+    pub fn peer(&self) -> Option<(Role, Principal)> {
+        identify(self.tls.peer_certificates().filter(|_| !self.tls.is_handshaking())?.first()?)
+    }
+
+    pub fn on_ready(&mut self, event: &Event) {
+        self.hung_up |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.hung_up;
+    }
+
+    pub(crate) fn is_readable(&self) -> bool {
+        self.readable
+    }
+
+    pub(crate) fn assume_readable(&mut self) {
+        self.readable = true;
+    }
+
+    /// Reads once, if there may be anything. False means that it is time to wait for readiness.
+    pub fn fill(&mut self, scratch: &mut Scratch) -> Result<bool, LinkError> {
+        let mut input = self.read(scratch)?;
+        let progress = !input.is_empty();
+        while !input.is_empty() {
+            if self.tls.read_tls(&mut input)? == 0 {
+                // Bytes after TLS's own end of file.
+                return Err(LinkError::Closed);
+            }
+            if let Err(error) = self.tls.process_new_packets() {
+                // The alert tells the other end why, if it can be sent.
+                let _ = self.tls.write_tls(&mut self.socket);
+                return Err(error.into());
+            }
+            let mut reader = self.tls.reader();
+            while let Ok(plain @ [_, ..]) = reader.fill_buf() {
+                let len = plain.len();
+                self.inbox.extend(plain);
+                reader.consume(len);
+            }
+        }
+        Ok(progress)
+    }
+
+    /// As `fill`, but throws the input away.
+    pub fn discard(&mut self, scratch: &mut Scratch) -> Result<bool, LinkError> {
+        self.inbox = Inbox::default();
+        Ok(!self.read(scratch)?.is_empty())
+    }
+
+    fn read<'a>(&mut self, scratch: &'a mut Scratch) -> Result<&'a [u8], LinkError> {
+        while self.readable {
+            match self.socket.read(&mut scratch.0) {
+                Ok(0) => return Err(LinkError::Closed),
+                Ok(len) => {
+                    // A short read has emptied the socket; asking again would double the system calls.
+                    self.readable = len == scratch.0.len() || self.hung_up;
+                    self.traffic.received_bytes += len as u64;
+                    self.pulse.heard();
+                    return Ok(&scratch.0[..len]);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(&[])
+    }
+
+    /// The next frame, if all of it has been read. One that is over `limit` is refused by its header.
+    pub fn next_frame(&mut self, limit: usize) -> Result<Option<&[u8]>, Refusal> {
+        self.inbox.next(limit)
+    }
+
+    /// The length of the next frame, once its header has been read.
+    pub fn announced_bytes(&mut self) -> Option<usize> {
+        self.inbox.announced()
+    }
+
+    pub fn send<T: Serialize + ?Sized>(&mut self, message: &T) {
+        self.outbox.push(message);
+    }
+
+    pub fn send_all(&mut self, frames: Outbox) {
+        self.outbox.append(frames);
+    }
+
+    /// Bytes that wait for the socket, apart from at most 64 KiB inside TLS. Bounding them is the owner's job.
+    pub fn queued_bytes(&self) -> usize {
+        self.outbox.len()
+    }
+
+    /// Writes what the socket will take. True if nothing is left.
+    pub fn flush(&mut self) -> Result<bool, LinkError> {
+        loop {
+            if !self.outbox.is_empty() && !self.tls.is_handshaking() {
+                let len = self.tls.writer().write(self.outbox.pending())?;
+                self.outbox.consume(len);
+            }
+            if !self.tls.wants_write() {
+                return Ok(self.outbox.is_empty());
+            }
+            match self.tls.write_tls(&mut self.socket) {
+                Ok(len) => {
+                    self.traffic.sent_bytes += len as u64;
+                    self.pulse.spoke();
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    pub(crate) fn wants_write(&self) -> bool {
+        self.tls.wants_write()
+    }
+
+    /// Tells the other end that nothing more will come, once `flush` has returned true.
+    pub fn finish_writing(&mut self) -> io::Result<()> {
+        self.socket.shutdown(Shutdown::Write)
+    }
+
+    /// Queues a heartbeat if one is due, and fails if the other end has been silent for too long.
+    /// Input that the owner has chosen not to read counts as heard.
+    pub fn visit(&mut self) -> Result<(), LinkError> {
+        if self.readable {
+            self.pulse.heard();
+        }
+        if self.pulse.visit() && self.outbox.is_empty() {
+            self.outbox.push_heartbeat();
+        }
+        if self.pulse.is_dead() { Err(LinkError::Silent) } else { Ok(()) }
+    }
+
+    /// The bytes moved since the last call.
+    pub fn take_traffic(&mut self) -> Traffic {
+        mem::take(&mut self.traffic)
+    }
+}
+
+impl AsFd for Link {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
