@@ -1,0 +1,54 @@
+//! Which blocks of a pack are in use.
+
+use std::ops::Range;
+
+use crate::format::blocks_of;
+
+/// A set of block numbers, at one bit each.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BlockSet(Vec<u64>);
+
+impl BlockSet {
+    /// Adds the blocks that hold `len` bytes from `offset`.
+    pub fn insert_bytes(&mut self, offset: u32, len: u32) {
+        let Range { mut start, end } = blocks_of(offset, len);
+        self.0.resize(self.0.len().max(end.div_ceil(64) as usize), 0);
+        while start < end {
+            let bits = (64 - start % 64).min(end - start);
+            self.0[start as usize / 64] |= u64::MAX >> (64 - bits) << (start % 64);
+            start += bits;
+        }
+    }
+
+    pub fn contains(&self, block: u32) -> bool {
+        self.0.get(block as usize / 64).is_some_and(|word| word >> (block % 64) & 1 == 1)
+    }
+
+    pub fn count(&self) -> u32 {
+        self.0.iter().map(|word| word.count_ones()).sum()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u32> {
+        (0..self.0.len() as u32 * 64).filter(|&block| self.contains(block))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn agrees_with_a_btree(spans in prop::collection::vec((0..1u32 << 20, 0..1u32 << 19), 0..5)) {
+            let mut set = BlockSet::default();
+            spans.iter().for_each(|&(offset, len)| set.insert_bytes(offset, len));
+            let model: BTreeSet<u32> = spans.iter().flat_map(|&(offset, len)| blocks_of(offset, len)).collect();
+            prop_assert_eq!(set.count() as usize, model.len());
+            prop_assert!(set.iter().eq(model));
+        }
+    }
+}

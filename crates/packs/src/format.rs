@@ -1,0 +1,335 @@
+//! A pack as it is stored: a header, then blocks, each followed by its checksum. No I/O happens here.
+//!
+//! ```text
+//! "DPAK"  version:u32  len:u32  runs:u32  (first:u32 end:u32) * runs  checksum:u64      little-endian
+//! (bytes  checksum:u64) for each block in each run
+//! ```
+//!
+//! Block `n` holds the pack's bytes from `n * BLOCK_BYTES`. Only the last is short, and it always is, even
+//! if that leaves it empty: so a pack cannot be cut off unnoticed. Blocks in no run are holes, left by
+//! compaction.
+//!
+//! A block's checksum covers the cluster, the pack and the block's number. **Whatever passes it is the right
+//! bytes, however they were found.** Readers therefore guess the layout and read the header only when the
+//! guess fails, and a pack may be rewritten under them at any time.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use deputy_proto::PackId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::BlockSet;
+
+pub const BLOCK_BYTES: u32 = 4096;
+const MAGIC: &[u8; 4] = b"DPAK";
+const VERSION: u32 = 1;
+const CHECKSUM_BYTES: usize = 8;
+/// What a full block takes in the object.
+pub const SLOT_BYTES: u64 = BLOCK_BYTES as u64 + CHECKSUM_BYTES as u64;
+const FIXED_HEADER_BYTES: usize = 16;
+const RUN_BYTES: usize = 8;
+
+/// The blocks that hold `len` bytes from `offset`.
+pub fn blocks_of(offset: u32, len: u32) -> Range<u32> {
+    let end = (u64::from(offset) + u64::from(len)).div_ceil(BLOCK_BYTES.into()) as u32;
+    if len == 0 { 0..0 } else { offset / BLOCK_BYTES..end }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Damage {
+    #[error("it is not a pack")]
+    NotAPack,
+    #[error("it has format version {0}, and this program reads version {VERSION}")]
+    Version(u32),
+    #[error("it ends inside its header of {header_bytes} bytes")]
+    Short { header_bytes: usize },
+    #[error("its header is corrupt, or is another pack's")]
+    Header,
+    #[error("block {0} is cut off or fails its checksum")]
+    Block(u32),
+}
+
+/// What ties checksums to one pack of one cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct Seal(u64);
+
+impl Seal {
+    pub fn new(cluster: &str, PackId { shard, session, batch }: PackId) -> Seal {
+        let identity = format!("{cluster}/{shard}/{session}/{batch}");
+        Seal(xxh3_64_with_seed(identity.as_bytes(), VERSION.into()))
+    }
+
+    /// `block` is `None` for the header.
+    fn checksum(self, block: Option<u32>, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        let seed = xxh3_64_with_seed(&block.unwrap_or(u32::MAX).to_le_bytes(), self.0);
+        xxh3_64_with_seed(bytes, seed).to_le_bytes()
+    }
+
+    /// Appends the checksum of `out[start..]`.
+    fn close(self, block: Option<u32>, out: &mut Vec<u8>, start: usize) {
+        out.extend(self.checksum(block, &out[start..]));
+    }
+
+    fn is_closed(self, block: Option<u32>, sealed: &[u8]) -> bool {
+        sealed.split_last_chunk().is_some_and(|(bytes, checksum)| self.checksum(block, bytes) == *checksum)
+    }
+}
+
+/// What a reader finds in one block's place.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Block {
+    Intact(Bytes),
+    /// Compacted away, or past the end.
+    Hole,
+    Damaged,
+}
+
+/// Which blocks an object holds, and so where each one is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// The bytes that the pack was written with.
+    len: u32,
+    /// In order, disjoint, none empty, and none past the last block.
+    runs: Vec<Range<u32>>,
+}
+
+impl Layout {
+    /// A pack as its client writes it.
+    pub fn whole(len: u32) -> Layout {
+        Layout { len, runs: std::iter::once(0..len / BLOCK_BYTES + 1).collect() }
+    }
+
+    /// The layout that an object of this size has if it was never compacted.
+    pub fn guess(object_bytes: u64) -> Option<Layout> {
+        let body = object_bytes.checked_sub(header_bytes(1) as u64)?;
+        let last = (body % SLOT_BYTES).checked_sub(CHECKSUM_BYTES as u64)?;
+        u32::try_from(body / SLOT_BYTES * u64::from(BLOCK_BYTES) + last).ok().map(Layout::whole)
+    }
+
+    /// Reads the header at the start of `object`.
+    pub fn parse(seal: Seal, object: &[u8]) -> Result<Layout, Damage> {
+        let prefix = |header_bytes| object.get(..header_bytes).ok_or(Damage::Short { header_bytes });
+        let mut fixed = prefix(FIXED_HEADER_BYTES)?.strip_prefix(MAGIC).ok_or(Damage::NotAPack)?;
+        let (version, len, run_count) = (fixed.get_u32_le(), fixed.get_u32_le(), fixed.get_u32_le());
+        let block_count = len / BLOCK_BYTES + 1;
+        if version != VERSION {
+            return Err(Damage::Version(version));
+        }
+        if run_count > block_count {
+            return Err(Damage::Header);
+        }
+        let header = prefix(header_bytes(run_count as usize))?;
+        let mut rest = &header[FIXED_HEADER_BYTES..];
+        let runs: Vec<_> = (0..run_count).map(|_| rest.get_u32_le()..rest.get_u32_le()).collect();
+        let in_order = runs.iter().flat_map(|run| [run.start, run.end]).is_sorted_by(|a, b| a < b);
+        let in_bounds = runs.last().is_none_or(|run| run.end <= block_count);
+        if seal.is_closed(None, header) && in_order && in_bounds {
+            Ok(Layout { len, runs })
+        } else {
+            Err(Damage::Header)
+        }
+    }
+
+    pub fn header(&self, seal: Seal) -> Vec<u8> {
+        let mut out = MAGIC.to_vec();
+        let runs = self.runs.iter().flat_map(|run| [run.start, run.end]);
+        [VERSION, self.len, self.runs.len() as u32].into_iter().chain(runs).for_each(|n| out.put_u32_le(n));
+        seal.close(None, &mut out, 0);
+        out
+    }
+
+    pub fn content_bytes(&self) -> u32 {
+        self.len
+    }
+
+    /// How many blocks the pack was written with.
+    pub fn block_count(&self) -> u32 {
+        self.len / BLOCK_BYTES + 1
+    }
+
+    /// Whether the object holds all of `len` bytes from `offset`.
+    pub fn holds(&self, offset: u32, len: u32) -> bool {
+        let blocks = blocks_of(offset, len);
+        offset.checked_add(len).is_some_and(|end| end <= self.len)
+            && (blocks.is_empty() || self.run_of(blocks.start).is_some_and(|run| blocks.end <= run.end))
+    }
+
+    /// The part of the object that has whichever of `blocks` it holds.
+    pub fn locate(&self, blocks: Range<u32>) -> Range<u64> {
+        self.position(blocks.start)..self.position(blocks.end)
+    }
+
+    pub fn object_bytes(&self) -> u64 {
+        self.position(self.block_count())
+    }
+
+    /// Checks each of `blocks`, given what the object has [in their place](Layout::locate).
+    pub fn unseal(&self, seal: Seal, blocks: Range<u32>, mut stored: Bytes) -> Vec<Block> {
+        let unseal = |block| {
+            if self.run_of(block).is_none() {
+                return Block::Hole;
+            }
+            let len = self.block_bytes(block);
+            let mut slot = stored.split_to(stored.len().min(len + CHECKSUM_BYTES));
+            if slot.len() < len + CHECKSUM_BYTES || !seal.is_closed(Some(block), &slot) {
+                return Block::Damaged;
+            }
+            slot.truncate(len);
+            Block::Intact(slot)
+        };
+        blocks.map(unseal).collect()
+    }
+
+    /// The stored form of `blocks`, whose bytes are next in `contents`.
+    pub fn seal(&self, seal: Seal, blocks: Range<u32>, contents: &mut impl Buf) -> Vec<u8> {
+        let place = self.locate(blocks.clone());
+        let mut out = Vec::with_capacity((place.end - place.start) as usize);
+        for block in blocks.start..blocks.end.min(self.block_count()) {
+            let start = out.len();
+            out.put(contents.take(self.block_bytes(block)));
+            seal.close(Some(block), &mut out, start);
+        }
+        out
+    }
+
+    fn run_of(&self, block: u32) -> Option<&Range<u32>> {
+        self.runs.get(self.runs.partition_point(|run| run.end <= block)).filter(|run| run.contains(&block))
+    }
+
+    fn block_bytes(&self, block: u32) -> usize {
+        (self.len - block * BLOCK_BYTES).min(BLOCK_BYTES) as usize
+    }
+
+    /// Where the first block from `block` on begins, or else the object ends.
+    fn position(&self, block: u32) -> u64 {
+        let before: u32 = self.runs.iter().map(|run| block.clamp(run.start, run.end) - run.start).sum();
+        let last = self.block_count() - 1;
+        let has_passed_last = block > last && self.run_of(last).is_some();
+        let unfilled = if has_passed_last { BLOCK_BYTES - self.len % BLOCK_BYTES } else { 0 };
+        header_bytes(self.runs.len()) as u64 + u64::from(before) * SLOT_BYTES - u64::from(unfilled)
+    }
+}
+
+fn header_bytes(runs: usize) -> usize {
+    FIXED_HEADER_BYTES + runs * RUN_BYTES + CHECKSUM_BYTES
+}
+
+/// `object` with holes in place of all blocks but `keep`.
+///
+/// Fails if one of those is damaged: the fault may be in this copy alone, and must not be made permanent.
+pub fn compact(seal: Seal, object: &Bytes, keep: &BlockSet) -> Result<Vec<u8>, Damage> {
+    let old = Layout::parse(seal, object)?;
+    let mut runs: Vec<Range<u32>> = Vec::new();
+    let mut body = Vec::new();
+    let mut rest = &object[header_bytes(old.runs.len())..];
+    for block in old.runs.iter().cloned().flatten() {
+        let slot = rest.split_off(..old.block_bytes(block) + CHECKSUM_BYTES).ok_or(Damage::Block(block))?;
+        if !keep.contains(block) {
+            continue;
+        }
+        if !seal.is_closed(Some(block), slot) {
+            return Err(Damage::Block(block));
+        }
+        body.extend_from_slice(slot);
+        match runs.last_mut() {
+            Some(run) if run.end == block => run.end += 1,
+            _ => runs.push(block..block + 1),
+        }
+    }
+    Ok([Layout { len: old.len, runs }.header(seal), body].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{Seq, SessionId, ShardId};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const PACK: PackId = PackId { shard: ShardId(1), session: SessionId(2), batch: Seq(3) };
+
+    fn contents(len: u32) -> Vec<u8> {
+        (0..len).map(|at| (at % 251) as u8).collect()
+    }
+
+    fn object(seal: Seal, contents: &[u8]) -> Bytes {
+        let layout = Layout::whole(contents.len() as u32);
+        [layout.header(seal), layout.seal(seal, 0..layout.block_count(), &mut &*contents)].concat().into()
+    }
+
+    fn read(seal: Seal, layout: &Layout, object: &Bytes, block: u32) -> Block {
+        let place = layout.locate(block..block + 1);
+        let clamp = |at: u64| object.len().min(at as usize);
+        layout.unseal(seal, block..block + 1, object.slice(clamp(place.start)..clamp(place.end))).remove(0)
+    }
+
+    fn lengths() -> impl Strategy<Value = u32> {
+        (0..9u32, prop::sample::select(vec![0, 1, 7, 8, 2000, 4095])).prop_map(|(n, rest)| n * 4096 + rest)
+    }
+
+    #[test]
+    fn the_stored_bytes_are_pinned() {
+        let hex: String = object(Seal::new("c", PACK), b"hi").iter().map(|b| format!("{b:02x}")).collect();
+        assert_eq!(
+            hex,
+            "4450414b01000000020000000100000000000000010000001aede4833c5d29ee68696bb989b8301e0c00"
+        );
+    }
+
+    #[test]
+    fn another_version_is_named() {
+        let seal = Seal::new("c", PACK);
+        let mut object = object(seal, b"hi").to_vec();
+        object[4] = 2;
+        assert_eq!(Layout::parse(seal, &object), Err(Damage::Version(2)));
+    }
+
+    #[test]
+    fn a_block_is_valid_only_in_its_own_place() {
+        let (seal, layout) = (Seal::new("c", PACK), Layout::whole(2 * BLOCK_BYTES));
+        let object = object(seal, &[0; 2 * BLOCK_BYTES as usize]);
+        for other in [Seal::new("d", PACK), Seal::new("c", PackId { batch: Seq(4), ..PACK })] {
+            assert_eq!(read(other, &layout, &object, 0), Block::Damaged);
+        }
+        assert_eq!(layout.unseal(seal, 1..2, object.slice(header_bytes(1)..)), [Block::Damaged]);
+    }
+
+    proptest! {
+        #[test]
+        fn compaction_keeps_offsets_and_a_stale_layout_is_never_wrong(len in lengths(), keep: [u16; 2]) {
+            let (seal, contents) = (Seal::new("c", PACK), contents(len));
+            let mut object = object(seal, &contents);
+            let mut stale = Layout::guess(object.len() as u64).unwrap();
+            prop_assert_eq!(&stale, &Layout::parse(seal, &object).unwrap());
+            for (mask, left) in [(keep[0], keep[0]), (keep[1], keep[0] & keep[1])] {
+                let mut set = BlockSet::default();
+                (0..16).filter(|n| mask >> n & 1 == 1).for_each(|n| set.insert_bytes(n * BLOCK_BYTES, 1));
+                object = compact(seal, &object, &set).unwrap().into();
+                let layout = Layout::parse(seal, &object).unwrap();
+                prop_assert_eq!(layout.object_bytes(), object.len() as u64);
+                for (block, bytes) in (0..).zip(contents.chunks(BLOCK_BYTES as usize)) {
+                    let right = Block::Intact(Bytes::copy_from_slice(bytes));
+                    let is_kept = left >> block & 1 == 1;
+                    prop_assert_eq!(layout.holds(block * BLOCK_BYTES, bytes.len() as u32), is_kept);
+                    let found = read(seal, &layout, &object, block);
+                    prop_assert_eq!(&found, if is_kept { &right } else { &Block::Hole });
+                    let guessed = read(seal, &stale, &object, block);
+                    prop_assert!(guessed == found || guessed == Block::Damaged);
+                }
+                stale = layout;
+            }
+        }
+
+        #[test]
+        fn any_flipped_bit_or_cut_is_noticed(len in lengths(), at: prop::sample::Index, bit in 0..9u8) {
+            let seal = Seal::new("c", PACK);
+            let mut object = object(seal, &contents(len)).to_vec();
+            let at = at.index(object.len());
+            if bit == 8 { object.truncate(at) } else { object[at] ^= 1 << bit }
+            let mut all = BlockSet::default();
+            all.insert_bytes(0, len + 1);
+            prop_assert!(compact(seal, &object.into(), &all).is_err());
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! Writing and reading packs, for any number of clients in one process.
+//!
+//! No method blocks. A callback runs either before its method returns or on one of the store's threads,
+//! with no lock held; it must not block either. Nothing fails because the store is away or full: it waits.
+//! Callers bound what waits here, by their backlog of unsaved bytes and their calls in progress.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deputy_proto::PackId;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, try_join_all};
+use lru::LruCache;
+use object_store::PutPayload;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+use crate::Store;
+use crate::cache::{Ahead, Cache};
+use crate::fetch::{self, CHUNK_BLOCKS, Chunk, ChunkId, Failure};
+use crate::format::{BLOCK_BYTES, Block, Layout, blocks_of};
+use crate::parts::{Parts, join};
+use crate::retry::Outage;
+use crate::store::Objects;
+
+pub const DEFAULT_CACHE_BYTES: usize = 256 << 20;
+/// Uploads beyond this many wait their turn, and so do fetches.
+const MAX_UPLOADS: usize = 48;
+const MAX_FETCHES: usize = 64;
+/// Compacted packs whose headers are remembered.
+const MAX_LAYOUTS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// They were collected, so the file has changed since the read was planned. Plan it again.
+    #[error("the bytes are no longer in the store")]
+    Gone,
+    /// The log says which object, and how.
+    #[error("the store's copy of the bytes is damaged")]
+    Damaged,
+}
+
+/// Totals since the start, and two levels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    pub uploads: u64,
+    pub uploaded_bytes: u64,
+    /// Chunks asked of the store, read-ahead included.
+    pub fetches: u64,
+    pub fetched_bytes: u64,
+    /// Fetches that some read had to wait for.
+    pub blocking_fetches: u64,
+    /// Attempts that failed because the store was away or full.
+    pub retries: u64,
+    pub damaged_reads: u64,
+    pub pending_uploads: u64,
+    pub cached_bytes: u64,
+}
+
+#[derive(Clone)]
+pub struct Packs {
+    inner: Arc<Inner>,
+    /// Keeps the threads alive. Tasks hold only `inner`, or they would keep themselves alive.
+    _store: Store,
+}
+
+impl Packs {
+    pub fn new(store: Store, cache_bytes: usize) -> Packs {
+        let state = State {
+            uploading: FxHashMap::default(),
+            fetching: FxHashMap::default(),
+            cache: Cache::new(cache_bytes),
+            layouts: LruCache::new(MAX_LAYOUTS),
+            counters: Counters::default(),
+        };
+        let inner = Inner {
+            objects: store.objects.clone(),
+            runtime: store.runtime().handle().clone(),
+            upload_turns: Semaphore::new(MAX_UPLOADS),
+            fetch_turns: Semaphore::new(MAX_FETCHES),
+            outage: Outage::default(),
+            state: Mutex::new(state),
+        };
+        Packs { inner: Arc::new(inner), _store: store }
+    }
+
+    /// Stores `parts`, end to end, and calls `done` once they are durable. They can be read at once.
+    pub fn upload(&self, pack: PackId, parts: Vec<Bytes>, done: impl FnOnce() + Send + 'static) {
+        let (inner, parts) = (self.inner.clone(), Arc::new(Parts::new(parts)));
+        inner.state.lock().uploading.insert(pack, parts.clone());
+        self.inner.runtime.spawn(async move {
+            inner.upload(pack, parts).await;
+            done();
+        });
+    }
+
+    /// Calls `done` with exactly `len` bytes from `offset`: before returning, if they are in memory.
+    pub fn read(
+        &self,
+        pack: PackId,
+        offset: u32,
+        len: u32,
+        done: impl FnOnce(Result<Bytes, ReadError>) + Send + 'static,
+    ) {
+        if let Some(bytes) = self.read_cached(pack, offset, len) {
+            return done(Ok(bytes));
+        }
+        let inner = self.inner.clone();
+        self.inner.runtime.spawn(async move {
+            let chunks = try_join_all(chunks_of(pack, offset, len).map(|id| inner.chunk(id))).await;
+            let result = chunks.and_then(|chunks| assemble(&chunks, offset, len));
+            if result == Err(ReadError::Damaged) {
+                inner.state.lock().counters.damaged_reads += 1;
+            }
+            done(result);
+        });
+    }
+
+    /// `len` bytes from `offset`, if they are in memory.
+    pub fn read_cached(&self, pack: PackId, offset: u32, len: u32) -> Option<Bytes> {
+        let mut state = self.inner.state.lock();
+        if let Some(parts) = state.uploading.get(&pack).cloned() {
+            drop(state);
+            return parts.read(offset, len);
+        }
+        let chunks: Option<Vec<_>> =
+            chunks_of(pack, offset, len).map(|id| self.inner.cached(&mut state, id)).collect();
+        drop(state);
+        assemble(&chunks?, offset, len).ok()
+    }
+
+    pub fn counters(&self) -> Counters {
+        let state = self.inner.state.lock();
+        let (pending_uploads, cached_bytes) = (state.uploading.len() as u64, state.cache.bytes() as u64);
+        Counters { pending_uploads, cached_bytes, ..state.counters }
+    }
+}
+
+struct Inner {
+    objects: Arc<Objects>,
+    runtime: Handle,
+    upload_turns: Semaphore,
+    fetch_turns: Semaphore,
+    outage: Outage,
+    state: Mutex<State>,
+}
+
+struct State {
+    uploading: FxHashMap<PackId, Arc<Parts>>,
+    /// An attempt leaves here before anyone learns its result, so whoever tries again starts a new one.
+    fetching: FxHashMap<ChunkId, Fetch>,
+    cache: Cache,
+    layouts: LruCache<PackId, Arc<Layout>>,
+    counters: Counters,
+}
+
+struct Fetch {
+    result: Shared<BoxFuture<'static, Result<Arc<Chunk>, Failure>>>,
+    is_awaited: bool,
+}
+
+impl Inner {
+    async fn upload(&self, pack: PackId, parts: Arc<Parts>) {
+        // The turn comes first, so that only so many packs are in memory twice.
+        let _turn = self.upload_turns.acquire().await;
+        let len = u32::try_from(parts.len()).expect("a batch's contents are far below 4 GiB");
+        let (layout, seal, mut contents) = (Layout::whole(len), self.objects.seal(pack), parts.reader());
+        let ids = (0..layout.block_count().div_ceil(CHUNK_BLOCKS)).map(|index| ChunkId { pack, index });
+        // Each chunk has its own allocation, so that the cache can let go of one at a time.
+        let stored: Vec<Bytes> =
+            ids.clone().map(|id| layout.seal(seal, id.blocks(), &mut contents).into()).collect();
+        let object: PutPayload = [layout.header(seal).into()].into_iter().chain(stored.clone()).collect();
+        for failures in 0.. {
+            let Err(error) = self.objects.put(pack, object.clone()).await else { break };
+            self.state.lock().counters.retries += 1;
+            self.outage.wait(failures, &error).await;
+        }
+        let chunks: Vec<_> = ids
+            .zip(stored)
+            .map(|(id, stored)| (id, Chunk::unseal(&self.objects, id, &layout, stored)))
+            .collect();
+        let mut state = self.state.lock();
+        chunks.into_iter().for_each(|(id, chunk)| state.cache.insert(id, Arc::new(chunk), 0));
+        state.uploading.remove(&pack);
+        state.counters.uploads += 1;
+        state.counters.uploaded_bytes += u64::from(len);
+    }
+
+    fn cached(self: &Arc<Inner>, state: &mut State, id: ChunkId) -> Option<Arc<Chunk>> {
+        let mut ahead = Vec::new();
+        let chunk = state.cache.get(id, &mut ahead);
+        for Ahead { id, window } in ahead {
+            if state.fetching.len() < MAX_FETCHES && !state.uploading.contains_key(&id.pack) {
+                self.start_fetch(state, id, window);
+            }
+        }
+        chunk
+    }
+
+    /// Gets a chunk that a file points into, however long that takes.
+    async fn chunk(self: &Arc<Inner>, id: ChunkId) -> Result<Arc<Chunk>, ReadError> {
+        let mut failures = 0;
+        let mut was_missing = false;
+        loop {
+            let error = match self.attempt(id).await {
+                Ok(chunk) => return Ok(chunk),
+                Err(Failure::Damaged(_)) => return Err(ReadError::Damaged),
+                Err(Failure::Store(error)) => error,
+                // The first miss may have been a read-ahead's, from before the pack was written, or have come
+                // just before the store did. Only a miss between two good probes counts.
+                Err(Failure::NotFound) => match self.objects.probe().await {
+                    Ok(()) if was_missing => return Err(ReadError::Gone),
+                    Ok(()) => {
+                        was_missing = true;
+                        continue;
+                    }
+                    Err(error) => error,
+                },
+            };
+            was_missing = false;
+            self.state.lock().counters.retries += 1;
+            self.outage.wait(failures, &error).await;
+            failures += 1;
+        }
+    }
+
+    async fn attempt(self: &Arc<Inner>, id: ChunkId) -> Result<Arc<Chunk>, Failure> {
+        let result = {
+            let mut state = self.state.lock();
+            if let Some(chunk) = self.cached(&mut state, id) {
+                return Ok(chunk);
+            }
+            let window = state.cache.window_after_miss(id);
+            let fetch = self.start_fetch(&mut state, id, window);
+            let (result, was_awaited) =
+                (fetch.result.clone(), std::mem::replace(&mut fetch.is_awaited, true));
+            state.counters.blocking_fetches += u64::from(!was_awaited);
+            result
+        };
+        let chunk = result.await?;
+        // This is the chunk's first use, which sets off its read-ahead.
+        self.cached(&mut self.state.lock(), id);
+        Ok(chunk)
+    }
+
+    fn start_fetch<'a>(self: &Arc<Inner>, state: &'a mut State, id: ChunkId, window: u32) -> &'a mut Fetch {
+        state.fetching.entry(id).or_insert_with(|| {
+            let task = self.runtime.spawn(self.clone().fetch(id, window));
+            let objects = self.objects.clone();
+            let result =
+                task.map(move |ended| ended.map_err(|error| Failure::Store(objects.error(error)))?);
+            Fetch { result: result.boxed().shared(), is_awaited: false }
+        })
+    }
+
+    async fn fetch(self: Arc<Inner>, id: ChunkId, window: u32) -> Result<Arc<Chunk>, Failure> {
+        let _turn = self.fetch_turns.acquire().await;
+        let mut layout = self.state.lock().layouts.get(&id.pack).cloned();
+        let result = fetch::chunk(&self.objects, id, &mut layout).await.map(Arc::new);
+        if let Some(damage) = fetch::damage_in(id, &result) {
+            tracing::error!(object = %self.objects.path(id.pack), %damage, "a pack is damaged");
+        }
+        let mut state = self.state.lock();
+        state.fetching.remove(&id);
+        state.counters.fetches += 1;
+        if let Some(layout) = layout {
+            state.layouts.put(id.pack, layout);
+        }
+        if let Ok(chunk) = &result {
+            state.counters.fetched_bytes += chunk.stored_bytes as u64;
+            // Damage is not remembered, so that restoring the object is all it takes to repair it.
+            if chunk.is_intact() {
+                state.cache.insert(id, chunk.clone(), window);
+            }
+        }
+        result
+    }
+}
+
+fn chunks_of(pack: PackId, offset: u32, len: u32) -> impl Iterator<Item = ChunkId> {
+    let blocks = blocks_of(offset, len);
+    (blocks.start / CHUNK_BLOCKS..blocks.end.div_ceil(CHUNK_BLOCKS)).map(move |index| ChunkId { pack, index })
+}
+
+/// Cuts a read's bytes out of the chunks that it touches.
+fn assemble(chunks: &[Arc<Chunk>], offset: u32, len: u32) -> Result<Bytes, ReadError> {
+    let blocks = blocks_of(offset, len);
+    let first_chunk = blocks.start / CHUNK_BLOCKS;
+    let bytes_of = |block: u32| {
+        let chunk = &chunks[(block / CHUNK_BLOCKS - first_chunk) as usize];
+        match chunk.blocks.get((block % CHUNK_BLOCKS) as usize) {
+            Some(Block::Intact(bytes)) => Ok(bytes),
+            Some(Block::Damaged) => Err(ReadError::Damaged),
+            Some(Block::Hole) | None => Err(ReadError::Gone),
+        }
+    };
+    blocks.clone().try_for_each(|block| bytes_of(block).map(drop))?;
+    join(blocks.flat_map(bytes_of), (offset % BLOCK_BYTES) as usize, len as usize).ok_or(ReadError::Gone)
+}

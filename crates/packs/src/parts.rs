@@ -1,0 +1,80 @@
+//! A pack that is still in memory, in the pieces that programs wrote.
+
+use bytes::{Buf, Bytes};
+
+pub(crate) struct Parts {
+    /// Each with the offset at which it ends. None is empty.
+    parts: Vec<(usize, Bytes)>,
+}
+
+impl Parts {
+    pub(crate) fn new(parts: Vec<Bytes>) -> Parts {
+        let ends = parts.into_iter().filter(|part| !part.is_empty()).scan(0, |end, part| {
+            *end += part.len();
+            Some((*end, part))
+        });
+        Parts { parts: ends.collect() }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.parts.last().map_or(0, |(end, _)| *end)
+    }
+
+    /// `None` if the pack is too short.
+    pub(crate) fn read(&self, offset: u32, len: u32) -> Option<Bytes> {
+        let (start, stop) = (offset as usize, offset as usize + len as usize);
+        let rest = &self.parts[self.parts.partition_point(|(end, _)| *end <= start)..];
+        let skip = rest.first().map_or(0, |(end, part)| start - (end - part.len()));
+        (stop <= self.len()).then(|| join(rest.iter().map(|(_, part)| part), skip, len as usize))?
+    }
+
+    pub(crate) fn reader(&self) -> impl Buf + Send {
+        Reader { parts: &self.parts, at: 0, len: self.len() }
+    }
+}
+
+/// `len` bytes of `pieces`, from `skip` bytes into the first. Copies only if they span several.
+pub(crate) fn join<'a>(
+    mut pieces: impl Iterator<Item = &'a Bytes>,
+    skip: usize,
+    len: usize,
+) -> Option<Bytes> {
+    if len == 0 {
+        return Some(Bytes::new());
+    }
+    let first = pieces.next()?;
+    if skip + len <= first.len() {
+        return Some(first.slice(skip..skip + len));
+    }
+    let mut out = Vec::with_capacity(len);
+    out.extend_from_slice(first.get(skip..)?);
+    while out.len() < len {
+        let piece = pieces.next()?;
+        out.extend_from_slice(&piece[..piece.len().min(len - out.len())]);
+    }
+    Some(out.into())
+}
+
+struct Reader<'a> {
+    /// From the one that `at` is in.
+    parts: &'a [(usize, Bytes)],
+    at: usize,
+    len: usize,
+}
+
+impl Buf for Reader<'_> {
+    fn remaining(&self) -> usize {
+        self.len - self.at
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.parts.first().map_or(&[], |(end, part)| &part[part.len() - (end - self.at)..])
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.at += count;
+        while self.parts.first().is_some_and(|(end, _)| *end <= self.at) {
+            self.parts = &self.parts[1..];
+        }
+    }
+}
