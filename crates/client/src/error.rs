@@ -50,4 +50,7 @@ pub enum FsError {
     /// `EIO`
     #[error("unsaved changes were lost when the session was evicted")]
     Lost,
+    /// `EIO`. Only whoever fetches a [`Piece::Packed`](crate::Piece::Packed) can find this out.
+    #[error("the file's contents are damaged or missing in the object store")]
+    Unreadable,
 }
