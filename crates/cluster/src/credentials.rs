@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use deputy_proto::ServerId;
 use serde::{Deserialize, Serialize};
 
-use crate::file::Problem;
+use crate::file::{Problem, replace};
 use crate::{Cluster, Error};
 
 /// What lets a node into an S3 store.
@@ -55,5 +55,10 @@ impl Cluster {
             Err(error) => Err(error.into()),
         };
         keys.map_err(|problem| Error::new(&path, problem))
+    }
+
+    pub fn save_store_keys(&self, keys: &StoreKeys) -> Result<(), Error> {
+        let path = self.store_keys_file();
+        replace(&path, keys, 0o600).map_err(|problem| Error::new(&path, problem))
     }
 }

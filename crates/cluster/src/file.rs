@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Cluster, FORMAT, Invalid};
 
@@ -49,7 +49,10 @@ impl Cluster {
 
     /// Replaces the file atomically and durably.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
-        write(self, path).map_err(|problem| Error::new(path, problem))
+        self.validate()
+            .map_err(Problem::from)
+            .and_then(|()| replace(path, self, 0o644))
+            .map_err(|problem| Error::new(path, problem))
     }
 }
 
@@ -70,12 +73,11 @@ fn read(path: &Path) -> Result<Cluster, Problem> {
     Ok(cluster)
 }
 
-fn write(cluster: &Cluster, path: &Path) -> Result<(), Problem> {
-    cluster.validate()?;
+pub(crate) fn replace(path: &Path, contents: &impl Serialize, mode: u32) -> Result<(), Problem> {
     let directory = directory_of(path)?;
     let mut file =
-        tempfile::Builder::new().permissions(Permissions::from_mode(0o644)).tempfile_in(&directory)?;
-    file.write_all(toml::to_string(cluster)?.as_bytes())?;
+        tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(&directory)?;
+    file.write_all(toml::to_string(contents)?.as_bytes())?;
     file.as_file().sync_all()?;
     file.persist(path).map_err(io::Error::from)?;
     Ok(File::open(directory)?.sync_all()?)

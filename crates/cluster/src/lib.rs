@@ -8,8 +8,10 @@ mod address;
 mod credentials;
 mod description;
 mod file;
+mod option;
 
 pub use address::{Address, AddressError};
 pub use credentials::StoreKeys;
 pub use description::{Cluster, ClusterId, FORMAT, Invalid, MAX_SHARDS, Server, Store};
 pub use file::{Error, FILE_NAME};
+pub use option::ClusterOption;
