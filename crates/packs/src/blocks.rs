@@ -24,12 +24,12 @@ impl BlockSet {
         self.0.get(block as usize / 64).is_some_and(|word| word >> (block % 64) & 1 == 1)
     }
 
-    pub fn count(&self) -> u32 {
-        self.0.iter().map(|word| word.count_ones()).sum()
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = u32> {
-        (0..self.0.len() as u32 * 64).filter(|&block| self.contains(block))
+    pub fn count(&self) -> u32 {
+        self.0.iter().map(|word| word.count_ones()).sum()
     }
 }
 
@@ -48,7 +48,8 @@ mod tests {
             spans.iter().for_each(|&(offset, len)| set.insert_bytes(offset, len));
             let model: BTreeSet<u32> = spans.iter().flat_map(|&(offset, len)| blocks_of(offset, len)).collect();
             prop_assert_eq!(set.count() as usize, model.len());
-            prop_assert!(set.iter().eq(model));
+            prop_assert_eq!(set.is_empty(), model.is_empty());
+            prop_assert!((0..1000).filter(|&block| set.contains(block)).eq(model));
         }
     }
 }

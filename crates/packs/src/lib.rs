@@ -1,16 +1,24 @@
 //! File contents, kept as packs in an object store.
 //!
-//! A client writes and reads through [`Packs`], which reaches the directory or bucket through a [`Store`].
+//! A client writes and reads through [`Packs`]. The leader of each shard runs a [`Collector`].
+//! Both reach the directory or bucket through a [`Store`].
 
 mod blocks;
 mod cache;
+mod collector;
 mod fetch;
 pub mod format;
+mod listing;
 mod packs;
 mod parts;
 mod retry;
 mod store;
+mod survey;
+mod sweep;
 
 pub use blocks::BlockSet;
+pub use collector::{Collector, Source};
 pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs, ReadError};
 pub use store::{Store, StoreError};
+pub use survey::{Condition, Depth, Fault};
+pub use sweep::{Census, Round, Sweeper};

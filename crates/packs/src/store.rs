@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use deputy_cluster::{Cluster, StoreKeys};
-use deputy_proto::PackId;
+use deputy_proto::{PackId, ShardId};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
@@ -115,6 +115,11 @@ impl Store {
         self.runtime().block_on(self.objects.probe())
     }
 
+    /// Whether any client has stored a pack for `shard`. Blocks.
+    pub fn has_packs(&self, shard: ShardId) -> Result<bool, StoreError> {
+        self.runtime().block_on(self.objects.list(shard)).map(|packs| !packs.is_empty())
+    }
+
     pub(crate) fn runtime(&self) -> &Runtime {
         self.threads.0.as_ref().expect("taken only on drop")
     }
@@ -170,12 +175,12 @@ impl Drop for Threads {
 
 /// Single attempts at the store's operations.
 pub(crate) struct Objects {
-    backend: Box<dyn ObjectStore>,
+    pub(crate) backend: Box<dyn ObjectStore>,
     name: String,
     root: Path,
     cluster: String,
     /// Where `root` is, if it is in a file system.
-    directory: Option<PathBuf>,
+    pub(crate) directory: Option<PathBuf>,
     has_seen_marker: AtomicBool,
 }
 
@@ -238,7 +243,11 @@ impl Objects {
     }
 
     pub(crate) fn path(&self, pack: PackId) -> Path {
-        self.root.clone().join(pack.shard.to_string()).join(format!("{}-{}", pack.session, pack.batch))
+        self.shard_path(pack.shard).join(format!("{}-{}", pack.session, pack.batch))
+    }
+
+    pub(crate) fn shard_path(&self, shard: ShardId) -> Path {
+        self.root.clone().join(shard.to_string())
     }
 
     pub(crate) fn error(&self, why: impl Display) -> StoreError {

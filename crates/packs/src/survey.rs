@@ -1,0 +1,94 @@
+//! What the store really holds of given packs, for checking a file system against it.
+
+use deputy_proto::PackId;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
+
+use crate::fetch::{self, CHUNK_BLOCKS, ChunkId, Failure};
+use crate::format::{Block, Damage, Layout, blocks_of};
+use crate::store::Objects;
+use crate::{Store, StoreError};
+
+const CONCURRENT_PACKS: usize = 32;
+
+/// How much of each pack to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Depth {
+    Headers,
+    Contents,
+}
+
+/// Why some bytes of a pack cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    #[error("the pack is not in the store")]
+    NoPack,
+    #[error("the pack does not have those bytes")]
+    NoBytes,
+    #[error("the pack is damaged: {0}")]
+    Damaged(Damage),
+}
+
+/// The state of one pack.
+pub struct Condition(Result<Readable, Fault>);
+
+struct Readable {
+    layout: Layout,
+    /// In order.
+    damaged: Vec<u32>,
+}
+
+impl Condition {
+    /// What stands in the way of reading `len` bytes from `offset`.
+    pub fn fault(&self, offset: u32, len: u32) -> Option<Fault> {
+        match &self.0 {
+            Err(fault) => Some(*fault),
+            Ok(Readable { layout, .. }) if !layout.holds(offset, len) => Some(Fault::NoBytes),
+            Ok(Readable { damaged, .. }) => {
+                let blocks = blocks_of(offset, len);
+                let first = damaged.get(damaged.partition_point(|&block| block < blocks.start));
+                first
+                    .filter(|block| blocks.contains(block))
+                    .map(|&block| Fault::Damaged(Damage::Block(block)))
+            }
+        }
+    }
+}
+
+impl Store {
+    /// Blocks. Collection goes on meanwhile, so a fault counts only if a file needs those bytes *afterwards*.
+    pub fn survey(
+        &self,
+        packs: impl IntoIterator<Item = PackId>,
+        depth: Depth,
+    ) -> Result<FxHashMap<PackId, Condition>, StoreError> {
+        let examine = async |pack| match examine(&self.objects, pack, depth).await {
+            Ok(readable) => Ok((pack, Condition(Ok(readable)))),
+            Err(Failure::NotFound) => {
+                self.objects.probe().await.map(|()| (pack, Condition(Err(Fault::NoPack))))
+            }
+            Err(Failure::Damaged(damage)) => Ok((pack, Condition(Err(Fault::Damaged(damage))))),
+            Err(Failure::Store(error)) => Err(error),
+        };
+        self.probe()?;
+        self.runtime()
+            .block_on(stream::iter(packs).map(examine).buffer_unordered(CONCURRENT_PACKS).try_collect())
+    }
+}
+
+async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Readable, Failure> {
+    let (layout, header) = fetch::layout(objects, pack).await?;
+    let mut damaged = Vec::new();
+    // An object of the wrong size is known to be damaged; reading it tells which files that hurts.
+    if depth == Depth::Contents || header.object_bytes != layout.object_bytes() {
+        let mut known = Some(layout.clone().into());
+        for index in 0..layout.block_count().div_ceil(CHUNK_BLOCKS) {
+            let id = ChunkId { pack, index };
+            let chunk = fetch::chunk(objects, id, &mut known).await?;
+            damaged.extend(
+                id.blocks().zip(chunk.blocks).filter(|(_, block)| *block == Block::Damaged).map(|(n, _)| n),
+            );
+        }
+    }
+    Ok(Readable { layout, damaged })
+}
