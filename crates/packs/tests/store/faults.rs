@@ -1,0 +1,95 @@
+//! A store that is away makes callers wait. One that is damaged makes them fail, and only where it is.
+
+use deputy_cluster::{Cluster, ClusterId};
+use deputy_packs::format::{Damage, SLOT_BYTES};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Depth, Fault, Packs, ReadError, Store, Sweeper};
+
+use crate::site::{MIB, SHARD, Shard, Site, eventually, pack, read, start_read, start_upload, wait};
+
+crate::on_both_stores!(
+    uploads_and_reads_wait_out_an_outage,
+    a_store_that_was_never_created_takes_nothing,
+    a_flipped_bit_spoils_one_block_until_it_is_repaired,
+    a_pack_cut_short_is_damaged_and_not_gone,
+    one_pack_under_the_name_of_another_is_refused,
+);
+
+fn uploads_and_reads_wait_out_an_outage(mut site: Site) {
+    site.write(pack(1), 2 * MIB);
+    let (writer, reader, store) = (site.client(), site.client(), site.store());
+    site.take_away();
+    let (upload, fetch) = (start_upload(&writer, pack(2), 2 * MIB), start_read(&reader, pack(1), 5, MIB));
+    eventually(|| writer.counters().retries >= 3 && reader.counters().retries >= 3);
+    assert!(upload.try_recv().is_err() && fetch.try_recv().is_err());
+    assert_eq!(read(&writer, pack(2), 123, MIB), Ok(()));
+    assert!(Sweeper::new(store.clone(), SHARD).sweep(|| Some(Shard::new(9, &[]))).is_err());
+    assert!(store.survey([pack(1)], Depth::Headers).is_err());
+
+    site.bring_back();
+    wait(upload);
+    assert_eq!(wait(fetch), Ok(()));
+    assert_eq!(read(&reader, pack(2), 0, 2 * MIB), Ok(()));
+}
+
+#[test]
+fn what_garage_has_confirmed_survives_its_being_killed_under_load() {
+    let mut site = Site::garage();
+    let writer = site.client();
+    let uploads: Vec<_> = (1..=60).map(|batch| start_upload(&writer, pack(batch), MIB + 1)).collect();
+    for confirmed in [1, 20, 40] {
+        eventually(|| writer.counters().uploads >= confirmed);
+        site.take_away();
+        site.bring_back();
+    }
+    uploads.into_iter().for_each(wait);
+    let reader = site.client();
+    (1..=60).for_each(|batch| assert_eq!(read(&reader, pack(batch), 0, MIB + 1), Ok(())));
+}
+
+fn a_store_that_was_never_created_takes_nothing(site: Site) {
+    let store = Store::open(&Cluster { id: ClusterId::new_v4(), ..site.cluster.clone() }).unwrap();
+    assert!(store.probe().unwrap_err().to_string().contains("is not this cluster's"));
+    let packs = Packs::new(store.clone(), DEFAULT_CACHE_BYTES);
+    let upload = start_upload(&packs, pack(1), 10);
+    eventually(|| packs.counters().retries >= 2);
+    assert!(!store.has_packs(SHARD).unwrap());
+    store.create().unwrap();
+    wait(upload);
+    assert!(store.has_packs(SHARD).unwrap());
+}
+
+fn a_flipped_bit_spoils_one_block_until_it_is_repaired(site: Site) {
+    let flip = |object: &mut Vec<u8>| object[300 * SLOT_BYTES as usize + 1000] ^= 4;
+    site.write(pack(1), 2 * MIB);
+    site.tamper(pack(1), flip);
+    let reader = site.client();
+    assert_eq!(read(&reader, pack(1), 300 * 4096 - 1, 2), Err(ReadError::Damaged));
+    assert_eq!(read(&reader, pack(1), 0, 300 * 4096), Ok(()));
+    assert_eq!(read(&reader, pack(1), 301 * 4096, 4096), Ok(()));
+    let condition = &site.store().survey([pack(1)], Depth::Contents).unwrap()[&pack(1)];
+    assert_eq!(condition.fault(0, 300 * 4096), None);
+    assert_eq!(condition.fault(0, 2 * MIB), Some(Fault::Damaged(Damage::Block(300))));
+
+    site.tamper(pack(1), flip);
+    assert_eq!(read(&reader, pack(1), 0, 2 * MIB), Ok(()));
+}
+
+fn a_pack_cut_short_is_damaged_and_not_gone(site: Site) {
+    site.write(pack(1), 2 * MIB);
+    // At each of these the rest would pass for a whole pack, but for its last block.
+    let boundary = |blocks| 32 + blocks * SLOT_BYTES as usize;
+    for len in [boundary(300) + 8, boundary(300), boundary(256), boundary(10) + 100, 20, 0] {
+        site.tamper(pack(1), |object| object.truncate(len));
+        assert_eq!(read(&site.client(), pack(1), 400 * 4096, 1), Err(ReadError::Damaged), "cut to {len}");
+        let condition = &site.store().survey([pack(1)], Depth::Headers).unwrap()[&pack(1)];
+        assert!(matches!(condition.fault(400 * 4096, 1), Some(Fault::Damaged(_))), "cut to {len}");
+    }
+}
+
+fn one_pack_under_the_name_of_another_is_refused(site: Site) {
+    (1..=2).for_each(|batch| site.write(pack(batch), 10_000));
+    let mut first = Vec::new();
+    site.tamper(pack(1), |object| first = object.clone());
+    site.tamper(pack(2), |object| *object = first);
+    assert_eq!(read(&site.client(), pack(2), 0, 100), Err(ReadError::Damaged));
+}

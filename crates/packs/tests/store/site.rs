@@ -1,0 +1,195 @@
+//! A store for one test, with a back door for doing it harm.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, channel};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use deputy_cluster::Cluster;
+use deputy_garage::Garage;
+use deputy_packs::{Census, DEFAULT_CACHE_BYTES, Packs, ReadError, Store};
+use deputy_proto::{Extent, PackId, Seq, SessionId, ShardId};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tempfile::TempDir;
+
+pub(crate) const MIB: u32 = 1 << 20;
+pub(crate) const SHARD: ShardId = ShardId(3);
+/// Only so that a hang ends with a message.
+const PATIENCE: Duration = Duration::from_secs(180);
+
+pub(crate) struct Site {
+    pub(crate) cluster: Cluster,
+    pub(crate) garage: Option<Garage>,
+    dir: TempDir,
+}
+
+impl Site {
+    pub(crate) fn directory() -> Site {
+        Site::new(None)
+    }
+
+    pub(crate) fn garage() -> Site {
+        Site::new(Some(Garage::start()))
+    }
+
+    fn new(garage: Option<Garage>) -> Site {
+        let dir = tempfile::tempdir().unwrap();
+        let mut cluster = Cluster::new(dir.path().to_owned(), Vec::new());
+        garage.iter().for_each(|garage| garage.host(&mut cluster));
+        let site = Site { cluster, garage, dir };
+        site.store().create().unwrap();
+        site
+    }
+
+    pub(crate) fn store(&self) -> Store {
+        Store::open(&self.cluster).unwrap()
+    }
+
+    /// A client with nothing cached.
+    pub(crate) fn client(&self) -> Packs {
+        Packs::new(self.store(), DEFAULT_CACHE_BYTES)
+    }
+
+    /// Stores a pack of `len` bytes of its [`contents`].
+    pub(crate) fn write(&self, pack: PackId, len: u32) {
+        wait(start_upload(&self.client(), pack, len));
+    }
+
+    /// Where the store is, if it is a directory.
+    pub(crate) fn root(&self) -> PathBuf {
+        self.dir.path().join("store")
+    }
+
+    /// The name of `pack` under the root.
+    pub(crate) fn name(&self, pack: PackId) -> String {
+        format!("{}/{}/{}-{}", self.cluster.id, pack.shard, pack.session, pack.batch)
+    }
+
+    /// Changes the stored form of `pack` behind everyone's back.
+    pub(crate) fn tamper(&self, pack: PackId, edit: impl FnOnce(&mut Vec<u8>)) {
+        let backend: Box<dyn ObjectStore> = match &self.garage {
+            None => Box::new(LocalFileSystem::new_with_prefix(self.root()).unwrap()),
+            Some(garage) => Box::new(
+                AmazonS3Builder::new()
+                    .with_endpoint(garage.endpoint())
+                    .with_allow_http(true)
+                    .with_region(deputy_garage::REGION)
+                    .with_bucket_name(deputy_garage::BUCKET)
+                    .with_access_key_id(deputy_garage::ACCESS_KEY_ID)
+                    .with_secret_access_key(deputy_garage::SECRET_ACCESS_KEY)
+                    .build()
+                    .unwrap(),
+            ),
+        };
+        let path = self.name(pack).into();
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut object = backend.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
+            edit(&mut object);
+            backend.put(&path, object.into()).await.unwrap();
+        });
+    }
+
+    /// Kills the service, or leaves an empty mount point where the directory was.
+    pub(crate) fn take_away(&mut self) {
+        match &mut self.garage {
+            Some(garage) => garage.kill(),
+            None => {
+                fs::rename(self.root(), self.dir.path().join("away")).unwrap();
+                fs::create_dir(self.root()).unwrap();
+            }
+        }
+    }
+
+    pub(crate) fn bring_back(&mut self) {
+        match &mut self.garage {
+            Some(garage) => garage.restart(),
+            None => fs::rename(self.dir.path().join("away"), self.root()).expect("nothing was put there"),
+        }
+    }
+}
+
+/// A shard whose one session has had its batches up to `saved` applied.
+#[derive(Clone)]
+pub(crate) struct Shard {
+    saved: Seq,
+    extents: Vec<Extent>,
+}
+
+impl Shard {
+    /// Each of `files` is a batch, an offset in its pack and a length.
+    pub(crate) fn new(saved: u64, files: &[(u64, u32, u32)]) -> Shard {
+        let extent = |&(batch, pack_offset, len)| Extent { offset: 0, len, pack: pack(batch), pack_offset };
+        Shard { saved: Seq(saved), extents: files.iter().map(extent).collect() }
+    }
+}
+
+impl Census for Shard {
+    fn may_yet_claim(&self, pack: PackId) -> bool {
+        pack.batch > self.saved
+    }
+
+    fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.extents.iter().copied()
+    }
+}
+
+pub(crate) fn pack(batch: u64) -> PackId {
+    PackId { shard: SHARD, session: SessionId(7), batch: Seq(batch) }
+}
+
+/// Bytes that are found in no other place of any pack.
+pub(crate) fn contents(pack: PackId, offset: u32, len: u32) -> Bytes {
+    let word = |n: u32| (pack.batch.0 << 32 | u64::from(n)).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes();
+    let words: Vec<_> = (offset / 8..=(offset + len) / 8).map(word).collect();
+    Bytes::from(words.into_flattened()).slice(offset as usize % 8..).slice(..len as usize)
+}
+
+/// In parts of uneven sizes, some of them empty.
+pub(crate) fn start_upload(packs: &Packs, pack: PackId, len: u32) -> Receiver<()> {
+    let (mut rest, mut parts) = (contents(pack, 0, len), Vec::new());
+    while !rest.is_empty() {
+        parts.push(rest.split_to(rest.len().min(parts.len() % 5 * 7001)));
+    }
+    let (done, receiver) = channel();
+    packs.upload(pack, parts, move || done.send(()).unwrap());
+    receiver
+}
+
+/// Yields no bytes: they are compared here, so that no test can overlook wrong ones.
+pub(crate) fn start_read(
+    packs: &Packs,
+    pack: PackId,
+    offset: u32,
+    len: u32,
+) -> Receiver<Result<(), ReadError>> {
+    let (done, receiver) = channel();
+    packs.read(pack, offset, len, move |result| {
+        let check =
+            |bytes| assert!(bytes == contents(pack, offset, len), "wrong bytes at {offset} of {pack:?}");
+        done.send(result.map(check)).unwrap();
+    });
+    receiver
+}
+
+#[track_caller]
+pub(crate) fn read(packs: &Packs, pack: PackId, offset: u32, len: u32) -> Result<(), ReadError> {
+    wait(start_read(packs, pack, offset, len))
+}
+
+#[track_caller]
+pub(crate) fn wait<T>(receiver: Receiver<T>) -> T {
+    receiver.recv_timeout(PATIENCE).unwrap()
+}
+
+#[track_caller]
+pub(crate) fn eventually(mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "waited in vain");
+        sleep(Duration::from_millis(5));
+    }
+}
