@@ -24,9 +24,13 @@ pub struct Roster {
     pub addresses: Addresses,
 }
 
-/// The first address that `name` has. Blocks if it takes a name server.
-pub(crate) fn resolve(name: &str) -> io::Result<SocketAddr> {
-    name.to_socket_addrs()?.next().ok_or_else(|| io::Error::other("the name has no address"))
+/// An address that `name` has. Blocks if it takes a name server.
+///
+/// IPv4 is preferred, so that a server and its clients choose alike among `localhost`'s two.
+pub fn resolve(name: &str) -> io::Result<SocketAddr> {
+    name.to_socket_addrs()?
+        .min_by_key(SocketAddr::is_ipv6)
+        .ok_or_else(|| io::Error::other("the name has no address"))
 }
 
 /// A `host:port` for an event loop, which must not wait for a name server.

@@ -33,7 +33,7 @@ impl BlockingLink {
         patience: Duration,
     ) -> Result<BlockingLink, LinkError> {
         let mut link = BlockingLink::new(Link::dial(credentials, server, resolve(address)?, purpose)?);
-        link.receive_with(MAX_GREETING_BYTES, Some(patience), Verdict::read)?;
+        link.receive_with(MAX_GREETING_BYTES, patience, Verdict::read)?;
         Ok(link)
     }
 
@@ -48,37 +48,45 @@ impl BlockingLink {
         self.drain()
     }
 
-    /// The next message. Without `patience`, waits for as long as the other end lives.
-    pub fn receive<T: DeserializeOwned>(
-        &mut self,
-        limit: usize,
-        patience: Option<Duration>,
-    ) -> Result<T, LinkError> {
-        self.receive_with(limit, patience, |frame| {
-            decode(frame).map_err(|e| Refusal::Malformed(e.to_string()))
-        })
+    /// The next message, which must come within `patience`.
+    pub fn receive<T: DeserializeOwned>(&mut self, limit: usize, patience: Duration) -> Result<T, LinkError> {
+        self.receive_with(limit, patience, parse)
+    }
+
+    /// The next message, or `None` after a while, so that the caller can see whether to go on waiting.
+    pub fn try_receive<T: DeserializeOwned>(&mut self, limit: usize) -> Result<Option<T>, LinkError> {
+        self.next_frame(limit, VISIT_INTERVAL / 4, parse)
     }
 
     pub fn receive_with<T>(
         &mut self,
         limit: usize,
-        patience: Option<Duration>,
+        patience: Duration,
         parse: impl FnOnce(&[u8]) -> Result<T, Refusal>,
     ) -> Result<T, LinkError> {
-        let deadline = patience.map(|patience| Instant::now() + patience);
+        self.next_frame(limit, patience, parse)?.ok_or(LinkError::Silent)
+    }
+
+    fn next_frame<T>(
+        &mut self,
+        limit: usize,
+        patience: Duration,
+        parse: impl FnOnce(&[u8]) -> Result<T, Refusal>,
+    ) -> Result<Option<T>, LinkError> {
+        let deadline = Instant::now() + patience;
         loop {
+            self.visit_if_due()?;
             if let Some(frame) = self.link.next_frame(limit)? {
-                return Ok(parse(frame)?);
+                return Ok(Some(parse(frame)?));
             }
             if self.link.fill(&mut self.scratch)? {
                 continue;
             }
-            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
-                return Err(LinkError::Silent);
+            if Instant::now() >= deadline {
+                return Ok(None);
             }
-            self.visit_if_due()?;
             self.link.flush()?;
-            self.wait(deadline)?;
+            self.wait(deadline.min(self.next_visit))?;
         }
     }
 
@@ -89,8 +97,7 @@ impl BlockingLink {
         }
         self.link.assume_readable();
         self.skip_heartbeats()?;
-        self.visit_if_due()?;
-        self.link.flush().map(drop)
+        self.visit_if_due()
     }
 
     /// The bytes moved since the last call.
@@ -100,7 +107,7 @@ impl BlockingLink {
 
     fn drain(&mut self) -> Result<(), LinkError> {
         while !self.link.flush()? {
-            self.wait(None)?;
+            self.wait(self.next_visit)?;
             self.skip_heartbeats()?;
             self.visit_if_due()?;
         }
@@ -119,11 +126,11 @@ impl BlockingLink {
             return Ok(());
         }
         self.next_visit = now + VISIT_INTERVAL;
-        self.link.visit()
+        self.link.visit()?;
+        self.link.flush().map(drop)
     }
 
-    fn wait(&mut self, deadline: Option<Instant>) -> io::Result<()> {
-        let until = deadline.map_or(self.next_visit, |deadline| deadline.min(self.next_visit));
+    fn wait(&mut self, until: Instant) -> io::Result<()> {
         let timeout = Timespec::try_from(until.saturating_duration_since(Instant::now())).ok();
         let mut wanted = PollFlags::empty();
         wanted.set(PollFlags::IN, !self.link.is_readable());
@@ -138,4 +145,8 @@ impl BlockingLink {
         }
         Ok(())
     }
+}
+
+fn parse<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Refusal> {
+    decode(frame).map_err(|error| Refusal::Malformed(error.to_string()))
 }

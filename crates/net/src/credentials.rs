@@ -76,7 +76,10 @@ impl Credentials {
         roots.add(authority)?;
         let roots = Arc::new(roots);
         // Both ends are ours, so offer only the fastest suite.
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small and quick to build")]
+        #[allow(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, but is small and quick to build"
+        )]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
             ..ring::default_provider()

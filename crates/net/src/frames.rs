@@ -92,6 +92,10 @@ impl Inbox {
         self.0.bytes.extend_from_slice(bytes);
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.0.pending().len()
+    }
+
     /// The length of the next frame that is no heartbeat, once its header is here.
     pub(crate) fn announced(&mut self) -> Option<usize> {
         loop {

@@ -18,7 +18,7 @@ mod metrics;
 mod pulse;
 mod role;
 
-pub use addresses::{Addresses, Roster};
+pub use addresses::{Addresses, Roster, resolve};
 pub use authority::Authority;
 pub use blocking::BlockingLink;
 pub use credentials::{CredentialError, Credentials};

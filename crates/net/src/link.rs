@@ -131,6 +131,10 @@ impl Link {
         identify(self.tls.peer_certificates().filter(|_| !self.tls.is_handshaking())?.first()?)
     }
 
+    pub fn remote_address(&self) -> Option<SocketAddr> {
+        self.socket.peer_addr().ok()
+    }
+
     pub fn on_ready(&mut self, event: &Event) {
         self.hung_up |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.hung_up;
@@ -170,8 +174,18 @@ impl Link {
 
     /// As `fill`, but throws the input away.
     pub fn discard(&mut self, scratch: &mut Scratch) -> Result<bool, LinkError> {
-        self.inbox = Inbox::default();
+        self.drop_input();
         Ok(!self.read(scratch)?.is_empty())
+    }
+
+    /// Frees what has been read. Frames make no sense after this.
+    pub fn drop_input(&mut self) {
+        self.inbox = Inbox::default();
+    }
+
+    /// Bytes that have been read, and not yet taken as frames.
+    pub fn unread_bytes(&self) -> usize {
+        self.inbox.len()
     }
 
     fn read<'a>(&mut self, scratch: &'a mut Scratch) -> Result<&'a [u8], LinkError> {
@@ -199,7 +213,7 @@ impl Link {
     }
 
     /// The length of the next frame, once its header has been read.
-    pub fn announced_bytes(&mut self) -> Option<usize> {
+    pub(crate) fn announced_bytes(&mut self) -> Option<usize> {
         self.inbox.announced()
     }
 

@@ -59,3 +59,22 @@ fn answer(mut socket: TcpStream, render: &impl Fn() -> String) -> io::Result<()>
     socket.set_write_timeout(Some(PATIENCE))?;
     socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_metrics_are_served_and_nonsense_harms_nobody() {
+        let address = serve_metrics("127.0.0.1:0", || "up 1\n".to_owned()).unwrap();
+        let ask = |request: &[u8]| {
+            let (mut socket, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+            let _reset = socket.write_all(request).and_then(|()| socket.read_to_string(&mut answer));
+            answer
+        };
+        assert_eq!(ask(&[0xff; 100]), "");
+        assert_eq!(ask(format!("GET /{}", "x".repeat(MAX_REQUEST_BYTES)).as_bytes()), "");
+        assert!(ask(b"GET / HTTP/1.1\r\n\r\n").starts_with("HTTP/1.1 404"));
+        assert!(ask(b"GET /metrics?x=1 HTTP/1.1\r\nHost: a\r\n\r\n").ends_with("\r\n\r\nup 1\n"));
+    }
+}

@@ -11,7 +11,7 @@ use rustls::pki_types::CertificateDer;
 
 const DOMAIN: &str = ".deputy.invalid";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
     /// Serves clients and replicates shards, as this server and no other.
     Server(ServerId),
