@@ -62,16 +62,17 @@ impl Cache {
     pub(crate) fn get(&mut self, id: ChunkId, ahead: &mut Vec<Ahead>) -> Option<Arc<Chunk>> {
         let entry = self.entries.get_mut(&id)?;
         let (chunk, window) = (entry.chunk.clone(), std::mem::take(&mut entry.window));
-        let (mut id, mut chunks_in_pack) = (id, Some(chunk.chunks_in_pack));
-        // The length of a pack is not known until its first chunk is here, so the window stops there.
+        // A pack's length is known only once its first chunk is here. Until then, only that chunk is asked
+        // for, and the pack is taken to be as long as the one before.
+        let (mut id, mut chunks_in_pack, mut is_length_known) = (id, chunk.chunks_in_pack, true);
         for _ in 0..window {
-            let Some(count) = chunks_in_pack else { break };
-            id = successor(id, count);
+            id = successor(id, chunks_in_pack);
             let cached = self.entries.peek(&id);
             if id.index == 0 {
-                chunks_in_pack = cached.map(|entry| entry.chunk.chunks_in_pack);
+                chunks_in_pack = cached.map_or(chunks_in_pack, |entry| entry.chunk.chunks_in_pack);
+                is_length_known = cached.is_some();
             }
-            if cached.is_none() {
+            if cached.is_none() && (is_length_known || id.index == 0) {
                 ahead.push(Ahead { id, window: self.limit(2 * window) });
             }
         }
