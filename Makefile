@@ -6,7 +6,7 @@ BUILD_PACKAGES := build-essential protobuf-compiler
 MOUNT_PACKAGES := fuse3 mount util-linux
 DEMO_PACKAGES  := $(MOUNT_PACKAGES) linux-source-6.1 xz-utils
 TEST_PACKAGES  := $(MOUNT_PACKAGES) git libacl1-dev pkg-config prometheus rsync
-LINT_TOOLS     := cargo-deny@0.22.3 cargo-machete@0.10.1
+LINT_TOOLS     := cargo-deny@0.22.3 cargo-machete@0.9.1
 TEST_TOOLS     := fsx@0.3.2 garage@2.5.0 pjdfstest@0.2.2
 PREFIX         ?= /usr/local
 
