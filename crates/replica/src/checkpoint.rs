@@ -1,0 +1,126 @@
+//! The format of a checkpoint, on disk and on its way to a follower.
+//!
+//! ```text
+//! "DEPUTYCP"  version:u16  frame(header)  frame(chunk)...  end
+//! frame = length:u32  checksum:u32  payload          end = 0xffffffff:u32  checksum:u32
+//! ```
+//!
+//! Numbers are little-endian. Each checksum is the CRC-32 of every length and payload so far, so frames
+//! cannot be dropped, swapped or cut off unnoticed. No payload is decoded before it has been checked.
+
+use std::io::{self, Read, Write};
+
+use crc32fast::Hasher;
+use deputy_proto::{VERSION, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::Position;
+use crate::machine::Machine;
+use crate::membership::Membership;
+
+const MAGIC: [u8; 8] = *b"DEPUTYCP";
+const END: u32 = u32::MAX;
+/// A length is not trusted with more memory than this before its bytes have arrived.
+const MAX_RESERVED_BYTES: u32 = 4 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// The last entry applied.
+    pub position: Position,
+    /// The membership at that entry.
+    pub members: Membership,
+}
+
+pub struct Checkpoint<M: Machine> {
+    pub header: Header,
+    pub snapshot: M::Snapshot,
+    /// Its size when written.
+    pub bytes: u64,
+}
+
+/// Writes a checkpoint, and returns its size.
+pub fn write<M: Machine>(mut out: impl Write, header: &Header, snapshot: &M::Snapshot) -> io::Result<u64> {
+    let preamble = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
+    out.write_all(&preamble)?;
+    let mut bytes = preamble.len() as u64;
+    let mut hasher = Hasher::new();
+    let mut frame = |length: u32, payload: &[u8]| {
+        hasher.update(&length.to_le_bytes());
+        hasher.update(payload);
+        out.write_all([length.to_le_bytes(), hasher.clone().finalize().to_le_bytes()].as_flattened())?;
+        bytes += 8 + payload.len() as u64;
+        out.write_all(payload)
+    };
+    for payload in std::iter::once(encode(header)).chain(M::to_chunks(snapshot)) {
+        let length = u32::try_from(payload.len()).ok().filter(|length| *length != END);
+        frame(length.ok_or_else(|| invalid("a chunk is larger than 4 GiB"))?, &payload)?;
+    }
+    frame(END, &[])?;
+    Ok(bytes)
+}
+
+/// Reads a checkpoint. Damage gives [`io::ErrorKind::InvalidData`] or [`io::ErrorKind::UnexpectedEof`].
+pub fn read<M: Machine>(input: impl Read) -> io::Result<Checkpoint<M>> {
+    let mut frames = Frames { input, hasher: Hasher::new(), bytes: 0, has_ended: false };
+    if frames.array()? != MAGIC {
+        return Err(invalid("it is not a checkpoint"));
+    }
+    let version = u16::from_le_bytes(frames.array()?);
+    if version != VERSION {
+        return Err(invalid(format!("its format is version {version}, and this program reads {VERSION}")));
+    }
+    let header: Header = decode(&frames.next()?.unwrap_or_default()).map_err(invalid)?;
+    if !header.members.is_valid() {
+        return Err(invalid("its membership is impossible"));
+    }
+    let mut outcome = Ok(());
+    let chunks = std::iter::from_fn(|| frames.next().map_err(|error| outcome = Err(error)).ok()?);
+    let snapshot = M::from_chunks(chunks.fuse());
+    outcome?;
+    let snapshot = snapshot.map_err(invalid)?;
+    if frames.next()?.is_some() {
+        return Err(invalid("it has chunks to spare"));
+    }
+    Ok(Checkpoint { header, snapshot, bytes: frames.bytes })
+}
+
+struct Frames<R> {
+    input: R,
+    hasher: Hasher,
+    bytes: u64,
+    has_ended: bool,
+}
+
+impl<R: Read> Frames<R> {
+    fn array<const N: usize>(&mut self) -> io::Result<[u8; N]> {
+        let mut array = [0; N];
+        self.input.read_exact(&mut array)?;
+        self.bytes += N as u64;
+        Ok(array)
+    }
+
+    fn next(&mut self) -> io::Result<Option<Vec<u8>>> {
+        if self.has_ended {
+            return Ok(None);
+        }
+        let start = self.bytes;
+        let length = u32::from_le_bytes(self.array()?);
+        let checksum = u32::from_le_bytes(self.array()?);
+        self.has_ended = length == END;
+        let mut payload = Vec::new();
+        if !self.has_ended {
+            payload.reserve_exact(length.min(MAX_RESERVED_BYTES) as usize);
+            self.bytes += self.input.by_ref().take(length.into()).read_to_end(&mut payload)? as u64;
+        }
+        self.hasher.update(&length.to_le_bytes());
+        self.hasher.update(&payload);
+        if self.hasher.clone().finalize() != checksum {
+            return Err(invalid(format!("the frame at byte {start} fails its checksum")));
+        }
+        Ok((!self.has_ended).then_some(payload))
+    }
+}
+
+fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why)
+}

@@ -1,0 +1,46 @@
+//! What a replica is told when it starts.
+
+use std::time::Duration;
+
+use deputy_proto::{ServerId, ShardId};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub shard: ShardId,
+    pub server: ServerId,
+    /// Every server of the cluster: whom to ask about the shard when the disk doesn't say.
+    pub servers: Vec<ServerId>,
+    /// Must differ at every start, because peers tell one life of a replica from the next by it.
+    pub seed: u64,
+    pub limits: Limits,
+}
+
+/// Sizes and speeds. Safety depends on none of them, and replicas need not agree.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The unit of every timer. A leader is suspected after 16 to 24 silent ticks.
+    pub tick: Duration,
+    /// A checkpoint is due once the log since the last one has outgrown both that checkpoint and this.
+    pub checkpoint_after_bytes: u64,
+    /// Applied entries stay in memory up to this size. Older ones are read back for a follower that needs them.
+    pub cached_log_bytes: u64,
+    /// A follower refuses entries while it has this much left to write or apply.
+    pub backlog_bytes: u64,
+    /// An append carries up to this much, or one larger entry.
+    pub append_bytes: u64,
+    /// The size of the pieces in which a checkpoint travels.
+    pub chunk_bytes: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            tick: Duration::from_millis(50),
+            checkpoint_after_bytes: 64 << 20,
+            cached_log_bytes: 16 << 20,
+            backlog_bytes: 128 << 20,
+            append_bytes: 1 << 20,
+            chunk_bytes: 1 << 20,
+        }
+    }
+}

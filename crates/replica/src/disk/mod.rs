@@ -1,0 +1,100 @@
+//! A server's disk.
+//!
+//! ```text
+//! identity              whose disk this is, and the version of its formats
+//! log/                  every shard's log and standing, in one raft-engine
+//! checkpoints/N         shard N's checkpoint; beside it N.new while it is replaced, N.incoming while fetched
+//! ```
+//!
+//! Damage is reported and then treated as absence: the start-up rule covers both. A failed sync stops the
+//! process, because the kernel may have dropped the data and would not say so twice.
+
+mod checkpoints;
+mod error;
+mod files;
+mod identity;
+mod log;
+
+use std::path::Path;
+
+use deputy_proto::{ServerId, ShardId};
+
+pub(crate) use self::checkpoints::Checkpoints;
+pub use self::error::DiskError;
+pub use self::identity::Identity;
+pub(crate) use self::log::{Log, LogReader, LogWriter};
+use crate::machine::Machine;
+use crate::placement::initial_placement;
+use crate::storage::{Finished, Job, LogWrite, Outcome, Stored, Task};
+
+/// Makes `dir` the disk of a founder of a new cluster, unless it has been used before.
+///
+/// Every founder must be given the same `servers` and `replicas`. Formatting a lost disk by mistake does no
+/// harm while another holds the data: it is then merely a very old copy.
+pub fn format(
+    dir: &Path,
+    identity: Identity,
+    servers: &[ServerId],
+    replicas: usize,
+) -> Result<(), DiskError> {
+    let log = open(dir, identity)?;
+    for shard in (0..identity.shards).map(ShardId) {
+        let placement = initial_placement(shard, servers, replicas);
+        let mut writer = log.writer(shard);
+        if placement.contains(&identity.server)
+            && log.is_blank(shard)
+            && !Checkpoints::new(dir, shard).exists()
+        {
+            writer.write(vec![LogWrite::founding(placement)])?;
+        }
+    }
+    Ok(())
+}
+
+/// Opens the disk, or claims a blank one.
+pub(crate) fn open(dir: &Path, identity: Identity) -> Result<Log, DiskError> {
+    let lock = identity::claim(dir, identity)?;
+    checkpoints::prepare(dir)?;
+    Log::open(dir, lock)
+}
+
+pub(crate) fn load<M: Machine>(log: &LogReader, checkpoints: &Checkpoints) -> Stored<M> {
+    let checkpoint = checkpoints.load().unwrap_or_else(|error| {
+        tracing::error!(%error, "the checkpoint is damaged; the shard must be fetched from another server");
+        None
+    });
+    let (standing, entries) = log.load(checkpoint.as_ref().map_or(0, |found| found.header.position.index));
+    Stored { standing, checkpoint, entries }
+}
+
+pub(crate) fn run<M: Machine>(job: Job<M>, log: &LogReader, checkpoints: &Checkpoints) -> Finished<M> {
+    Finished(match job.0 {
+        Task::Save { header, snapshot } => {
+            let bytes = noted(checkpoints.save::<M>(&header, &snapshot));
+            Outcome::Saved { position: header.position, bytes }
+        }
+        Task::Receive { offset, bytes } => {
+            Outcome::Received { is_written: noted(checkpoints.receive(offset, &bytes)).is_some() }
+        }
+        Task::Install { position, bytes } => Outcome::Installed(noted(checkpoints.install(position, bytes))),
+        Task::DiscardIncoming => {
+            noted(checkpoints.discard_incoming());
+            Outcome::Discarded
+        }
+        Task::DiscardCheckpoint => {
+            noted(checkpoints.discard());
+            Outcome::Discarded
+        }
+        Task::ReadChunk { to, checkpoint, offset, len } => {
+            Outcome::Chunk { to, checkpoint, offset, bytes: noted(checkpoints.read_chunk(offset, len)) }
+        }
+        Task::ReadLog { to, first, last } => {
+            Outcome::Entries { to, first, entries: noted(log.read(first, last)) }
+        }
+    })
+}
+
+/// The replica makes do when a job fails. The operator should still hear of it.
+fn noted<T>(outcome: Result<T, DiskError>) -> Option<T> {
+    outcome.inspect_err(|error| tracing::warn!(%error, "disk work failed")).ok()
+}

@@ -1,0 +1,127 @@
+//! Who holds a shard, who should, and the next step from the one to the other.
+//!
+//! Each step is one log entry and changes one voter at most, so any old majority meets any new one.
+//! The goal is in the log too, so a move goes on under whoever leads next.
+
+use deputy_proto::ServerId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Rises by one with each step. 0 stands for a membership that is not known.
+    pub version: u64,
+    pub voters: Vec<ServerId>,
+    /// These receive the log, but count for nothing yet.
+    pub learners: Vec<ServerId>,
+    /// The servers that should be the voters, in the order in which they are preferred as leader.
+    pub placement: Vec<ServerId>,
+}
+
+impl Membership {
+    pub(crate) fn founding(placement: Vec<ServerId>) -> Membership {
+        Membership { version: 1, voters: placement.clone(), learners: Vec::new(), placement }
+    }
+
+    /// Whether the shard is held by exactly the servers of its placement.
+    pub fn is_settled(&self) -> bool {
+        self.is_known()
+            && self.learners.is_empty()
+            && self.voters.len() == self.placement.len()
+            && self.placement.iter().all(|server| self.voters.contains(server))
+    }
+
+    pub fn contains(&self, server: ServerId) -> bool {
+        self.members().any(|member| member == server)
+    }
+
+    pub(crate) fn is_known(&self) -> bool {
+        self.version > 0
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        let members: Vec<_> = self.members().collect();
+        !self.voters.is_empty()
+            && all_differ(&members)
+            && !self.placement.is_empty()
+            && all_differ(&self.placement)
+    }
+
+    pub(crate) fn members(&self) -> impl Iterator<Item = ServerId> + '_ {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    pub(crate) fn placed(&self, placement: Vec<ServerId>) -> Membership {
+        Membership { version: self.version + 1, placement, ..self.clone() }
+    }
+
+    /// The step that `leader` can take now. `is_fit` says who is up and has caught up.
+    ///
+    /// A voter leaves only after its successor has joined, and only if a fit majority remains.
+    /// A leader never removes itself: it hands over, and its successor does that.
+    pub(crate) fn next_step(
+        &self,
+        leader: ServerId,
+        is_fit: impl Fn(ServerId) -> bool,
+    ) -> Option<Membership> {
+        let is_wanted = |server: &ServerId| self.placement.contains(server);
+        let mut next = Membership { version: self.version + 1, ..self.clone() };
+        if !self.learners.iter().all(is_wanted) {
+            next.learners.retain(is_wanted);
+        } else if self.voters.len() > self.placement.len() {
+            let surplus = self.voters.iter().filter(|voter| !is_wanted(voter) && **voter != leader);
+            let leaver = surplus.min_by_key(|voter| is_fit(**voter))?;
+            next.voters.retain(|voter| voter != leaver);
+        } else if let Some(&ready) = self.learners.iter().find(|learner| is_fit(**learner)) {
+            next.learners.retain(|learner| *learner != ready);
+            next.voters.push(ready);
+        } else {
+            next.learners.push(*self.placement.iter().find(|server| !self.contains(**server))?);
+        }
+        let fit = next.voters.iter().filter(|voter| **voter == leader || is_fit(**voter)).count();
+        (fit >= next.majority()).then_some(next)
+    }
+}
+
+fn all_differ(servers: &[ServerId]) -> bool {
+    servers.iter().enumerate().all(|(at, server)| !servers[..at].contains(server))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ids(numbers: &[u32]) -> Vec<ServerId> {
+        numbers.iter().copied().map(ServerId).collect()
+    }
+
+    /// The voters after each step that leader 0 takes from {0, 1, 2}.
+    fn walk(placement: &[u32], down: &[u32]) -> Vec<Vec<ServerId>> {
+        let start = Membership::founding(ids(&[0, 1, 2])).placed(ids(placement));
+        let step = |members: &Membership| members.next_step(ServerId(0), |server| !down.contains(&server.0));
+        std::iter::successors(step(&start), step).map(|members| members.voters).collect()
+    }
+
+    #[test]
+    fn a_dead_voter_leaves_after_its_successor_has_joined() {
+        assert_eq!(walk(&[0, 1, 3], &[2]), [ids(&[0, 1, 2]), ids(&[0, 1, 2, 3]), ids(&[0, 1, 3])]);
+    }
+
+    #[test]
+    fn a_learner_that_is_down_never_votes() {
+        assert_eq!(walk(&[0, 1, 3], &[3]), [ids(&[0, 1, 2])]);
+    }
+
+    #[test]
+    fn no_step_gives_up_a_working_majority() {
+        assert!(walk(&[0, 1], &[1]).is_empty());
+    }
+
+    #[test]
+    fn a_leader_does_not_remove_itself() {
+        assert_eq!(walk(&[1, 2, 3], &[]).last(), Some(&ids(&[0, 1, 2, 3])));
+    }
+}

@@ -1,0 +1,131 @@
+//! One replica's disk, in memory, for simulations. It holds only what has been synced; a clone is an old copy.
+
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use deputy_proto::ServerId;
+
+use crate::checkpoint;
+use crate::entry::Entry;
+use crate::machine::Machine;
+use crate::storage::{Finished, Job, LogWrite, Outcome, Standing, Stored, Task};
+
+pub struct MemoryDisk<M> {
+    contents: Contents,
+    machine: PhantomData<fn() -> M>,
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    standing: Standing,
+    entries: Vec<Entry>,
+    checkpoint: Bytes,
+    incoming: Vec<u8>,
+}
+
+impl<M> Clone for MemoryDisk<M> {
+    fn clone(&self) -> Self {
+        MemoryDisk { contents: self.contents.clone(), machine: PhantomData }
+    }
+}
+
+impl<M: Machine> MemoryDisk<M> {
+    pub fn blank() -> Self {
+        MemoryDisk { contents: Contents::default(), machine: PhantomData }
+    }
+
+    /// The disk of a founder of a new shard.
+    pub fn formatted(placement: Vec<ServerId>) -> Self {
+        let mut disk = Self::blank();
+        disk.write(&LogWrite::founding(placement));
+        disk
+    }
+
+    pub fn load(&self) -> Stored<M> {
+        let Contents { standing, entries, checkpoint, .. } = self.contents.clone();
+        Stored { standing, entries, checkpoint: checkpoint::read(&checkpoint[..]).ok() }
+    }
+
+    /// Carries out a write, sync included.
+    pub fn write(&mut self, write: &LogWrite) {
+        let Contents { standing, entries, .. } = &mut self.contents;
+        *standing = write.standing.clone();
+        if write.clear {
+            entries.clear();
+        }
+        if let (Some(new), Some(old)) = (write.entries.first(), entries.first()) {
+            let kept = new.position.index.checked_sub(old.position.index).map(|kept| kept as usize);
+            entries.truncate(kept.filter(|kept| *kept <= entries.len()).expect("a write leaves no hole"));
+        }
+        entries.extend_from_slice(&write.entries);
+        if let Some(trim) = write.trim {
+            entries.retain(|entry| entry.position.index > trim);
+        }
+    }
+
+    /// Carries out a job, syncs included.
+    pub fn run(&mut self, job: Job<M>) -> Finished<M> {
+        let Contents { entries, checkpoint, incoming, .. } = &mut self.contents;
+        Finished(match job.0 {
+            Task::Save { header, snapshot } => {
+                let mut file = Vec::new();
+                let bytes = checkpoint::write::<M>(&mut file, &header, &snapshot).ok();
+                *checkpoint = file.into();
+                Outcome::Saved { position: header.position, bytes }
+            }
+            Task::Receive { offset, bytes } => {
+                let range = offset as usize..offset as usize + bytes.len();
+                incoming.resize(incoming.len().max(range.end), 0);
+                incoming[range].copy_from_slice(&bytes);
+                Outcome::Received { is_written: true }
+            }
+            Task::Install { position, bytes } => {
+                let mut file = std::mem::take(incoming);
+                file.truncate(bytes as usize);
+                let read = checkpoint::read(&file[..]).ok().filter(|read| read.header.position == position);
+                if read.is_some() {
+                    *checkpoint = file.into();
+                }
+                Outcome::Installed(read)
+            }
+            Task::DiscardIncoming => {
+                incoming.clear();
+                Outcome::Discarded
+            }
+            Task::DiscardCheckpoint => {
+                checkpoint.clear();
+                Outcome::Discarded
+            }
+            Task::ReadChunk { to, checkpoint: position, offset, len } => {
+                let bytes = checkpoint.get(offset as usize..offset as usize + len as usize);
+                Outcome::Chunk { to, checkpoint: position, offset, bytes: bytes.map(Bytes::copy_from_slice) }
+            }
+            Task::ReadLog { to, first, last } => {
+                let start = entries.binary_search_by_key(&first, |entry| entry.position.index).ok();
+                let found = start.and_then(|start| entries.get(start..=start + (last - first) as usize));
+                Outcome::Entries { to, first, entries: found.map(<[Entry]>::to_vec) }
+            }
+        })
+    }
+
+    /// Loses the last `count` entries, though they were synced.
+    pub fn tear_log(&mut self, count: usize) {
+        let entries = &mut self.contents.entries;
+        entries.truncate(entries.len().saturating_sub(count));
+    }
+
+    /// Changes one byte of the checkpoint, if there is one.
+    pub fn damage_checkpoint(&mut self) {
+        let mut file = self.contents.checkpoint.to_vec();
+        let middle = file.len() / 2;
+        if let Some(byte) = file.get_mut(middle) {
+            *byte = byte.wrapping_add(1);
+        }
+        self.contents.checkpoint = file.into();
+    }
+
+    /// The size of the log and the checkpoint.
+    pub fn bytes(&self) -> u64 {
+        self.contents.checkpoint.len() as u64 + self.contents.entries.iter().map(Entry::bytes).sum::<u64>()
+    }
+}

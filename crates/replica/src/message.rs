@@ -1,0 +1,92 @@
+//! What the replicas of one shard say to each other. Any of it may be lost, repeated or reordered.
+
+use bytes::Bytes;
+use deputy_proto::ServerId;
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{Entry, Position};
+use crate::membership::Membership;
+use crate::raft_message::RaftMessage;
+
+/// One life of one replica, from a start to the next crash. Random, because no disk is trusted to count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Life(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage {
+    pub(crate) sender: Life,
+    /// The life that the message is meant for. A probe is for any.
+    pub(crate) addressee: Option<Life>,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Asks for a report.
+    Probe {
+        challenge: u64,
+    },
+    Report {
+        challenge: u64,
+        report: Box<Report>,
+    },
+    Raft {
+        term: u64,
+        message: RaftMessage,
+    },
+    /// Asks for part of the checkpoint that was offered.
+    Fetch {
+        checkpoint: Position,
+        offset: u64,
+        len: u32,
+    },
+    Chunk {
+        checkpoint: Position,
+        offset: u64,
+        bytes: Bytes,
+    },
+    /// The fetched checkpoint failed its checksums: the sender should write it afresh.
+    Unreadable {
+        checkpoint: Position,
+    },
+}
+
+/// How a replica stands.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub term: u64,
+    /// The end of its log, synced or not.
+    pub last: Position,
+    /// The latest entry that it knows was committed, whether it holds it or not.
+    pub commit: Position,
+    /// The latest membership that it knows was committed.
+    pub members: Membership,
+    /// Later memberships in its log, which may have been committed without its knowing.
+    pub proposed: Vec<Membership>,
+    pub leader: Option<ServerId>,
+    /// Its disk was found neither blank nor damaged, or has been made good since.
+    pub is_intact: bool,
+    /// It has caught up since it started.
+    pub is_current: bool,
+    /// It keeps pace in writing and applying.
+    pub is_keeping_up: bool,
+}
+
+impl PeerMessage {
+    /// Whether this is part of a checkpoint, which had better not delay the log on its way.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.body, Body::Chunk { .. })
+    }
+
+    /// Roughly the size of the message, for bounding queues.
+    pub fn approximate_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match &self.body {
+                Body::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
+                    entries.iter().map(Entry::bytes).sum::<u64>() as usize
+                }
+                Body::Chunk { bytes, .. } => bytes.len(),
+                _ => 0,
+            }
+    }
+}

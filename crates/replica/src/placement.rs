@@ -1,0 +1,164 @@
+//! Which servers hold which shard. A placement lists them in the order in which they are preferred as leader.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use deputy_proto::{ServerId, ShardId};
+
+/// The placement of `shard` in a new cluster. Every server computes the same from the same set of `servers`.
+pub fn initial_placement(shard: ShardId, servers: &[ServerId], replicas: usize) -> Vec<ServerId> {
+    let shards = vec![Vec::new(); usize::from(shard.0) + 1];
+    fill(shards, servers, replicas).pop().unwrap_or_default()
+}
+
+/// New placements over `servers`, given the `current` ones by shard.
+///
+/// Servers end up within one of each other in replicas held and in shards led, and few replicas move.
+pub fn rebalance(current: &[Vec<ServerId>], servers: &[ServerId], replicas: usize) -> Vec<Vec<ServerId>> {
+    let kept = |placement: &Vec<ServerId>| {
+        placement.iter().copied().filter(|server| servers.contains(server)).take(replicas).collect()
+    };
+    let mut placements = fill(current.iter().map(kept).collect(), servers, replicas);
+    while move_a_replica(&mut placements, servers) {}
+    while move_a_lead(&mut placements, servers) {}
+    placements
+}
+
+fn tally<'a>(servers: &[ServerId], seen: impl Iterator<Item = &'a ServerId>) -> BTreeMap<ServerId, usize> {
+    let mut counts: BTreeMap<_, _> = servers.iter().map(|&server| (server, 0)).collect();
+    seen.for_each(|server| *counts.entry(*server).or_default() += 1);
+    counts
+}
+
+/// Tops up each placement in turn. An empty one depends only on those before it.
+fn fill(mut placements: Vec<Vec<ServerId>>, servers: &[ServerId], replicas: usize) -> Vec<Vec<ServerId>> {
+    let mut held = tally(servers, placements.iter().flatten());
+    let in_order: Vec<ServerId> = held.keys().copied().collect();
+    let count = in_order.len();
+    for (shard, placement) in placements.iter_mut().enumerate() {
+        let is_new = placement.is_empty();
+        while placement.len() < replicas.min(count) {
+            let turn = (0..count).map(|step| in_order[(shard + step) % count]);
+            let mut free = turn.filter(|server| !placement.contains(server));
+            let chosen =
+                if placement.is_empty() { free.next() } else { free.min_by_key(|server| held[server]) };
+            placement.extend(chosen);
+            held.entry(placement[placement.len() - 1]).and_modify(|held| *held += 1);
+        }
+        // The shards that one server leads have different heirs, so that its death burdens the rest evenly.
+        if is_new && placement.len() > 2 {
+            let heirs = &mut placement[1..];
+            heirs.rotate_left(shard / count % heirs.len());
+        }
+    }
+    placements
+}
+
+fn move_a_replica(placements: &mut [Vec<ServerId>], servers: &[ServerId]) -> bool {
+    let held = tally(servers, placements.iter().flatten());
+    let by_load = |server: &&ServerId| held[*server];
+    let (Some(&from), Some(&to)) = (servers.iter().max_by_key(by_load), servers.iter().min_by_key(by_load))
+    else {
+        return false;
+    };
+    if held[&from] <= held[&to] + 1 {
+        return false;
+    }
+    let movable = placements.iter_mut().filter(|placement| !placement.contains(&to));
+    let seat = movable.flatten().find(|server| **server == from);
+    *seat.expect("the fuller server holds a shard that the emptier one lacks") = to;
+    true
+}
+
+/// Passes leads along a chain of shards from a server that has too many to one that has at least two fewer.
+fn move_a_lead(placements: &mut [Vec<ServerId>], servers: &[ServerId]) -> bool {
+    let led = tally(servers, placements.iter().filter_map(|placement| placement.first()));
+    for &from in servers {
+        let mut reached = vec![from];
+        let mut chains = VecDeque::from([(from, Vec::<(usize, usize)>::new())]);
+        while let Some((server, chain)) = chains.pop_front() {
+            if led[&server] + 2 <= led[&from] {
+                chain.into_iter().for_each(|(shard, seat)| placements[shard].swap(0, seat));
+                return true;
+            }
+            for (shard, placement) in
+                placements.iter().enumerate().filter(|(_, p)| p.first() == Some(&server))
+            {
+                for (seat, &heir) in placement.iter().enumerate() {
+                    if !reached.contains(&heir) {
+                        reached.push(heir);
+                        chains.push_back((heir, [chain.as_slice(), &[(shard, seat)]].concat()));
+                    }
+                }
+            }
+        }
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn servers(range: std::ops::Range<u32>) -> Vec<ServerId> {
+        range.map(ServerId).collect()
+    }
+
+    fn founded(shards: u16, servers: &[ServerId]) -> Vec<Vec<ServerId>> {
+        (0..shards).map(|shard| initial_placement(ShardId(shard), servers, 3)).collect()
+    }
+
+    fn spread(counts: BTreeMap<ServerId, usize>) -> usize {
+        counts.values().max().unwrap() - counts.values().min().unwrap()
+    }
+
+    fn assert_even(placements: &[Vec<ServerId>], servers: &[ServerId], slack: usize) {
+        for placement in placements {
+            let seats = tally(&[], placement.iter());
+            assert_eq!(seats.len(), servers.len().min(3), "{placement:?}");
+            assert!(placement.iter().all(|server| seats[server] == 1 && servers.contains(server)));
+        }
+        assert!(spread(tally(servers, placements.iter().flatten())) <= slack, "{placements:?}");
+        assert!(spread(tally(servers, placements.iter().map(|p| &p[0]))) <= 1, "{placements:?}");
+    }
+
+    fn moved(before: &[Vec<ServerId>], after: &[Vec<ServerId>]) -> usize {
+        before.iter().zip(after).map(|(old, new)| new.iter().filter(|s| !old.contains(s)).count()).sum()
+    }
+
+    #[test]
+    fn a_new_cluster_is_even() {
+        for count in 1..12 {
+            for shards in 1..40 {
+                assert_even(&founded(shards, &servers(0..count)), &servers(0..count), 2);
+            }
+        }
+    }
+
+    #[test]
+    fn a_dead_leaders_shards_have_different_heirs() {
+        let placements = founded(6, &servers(0..3));
+        assert_eq!(placements[0][0], placements[3][0]);
+        assert_ne!(placements[0][1], placements[3][1]);
+    }
+
+    #[test]
+    fn adding_or_dropping_a_server_leaves_it_even() {
+        for count in 2..10 {
+            for shards in 1..30 {
+                let before = founded(shards, &servers(0..count));
+                for after in [servers(0..count + 1), servers(1..count), servers(1..count + 1)] {
+                    let placements = rebalance(&before, &after, 3);
+                    assert_even(&placements, &after, 1);
+                    assert_eq!(rebalance(&placements, &after, 3), placements);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn only_the_newcomers_share_moves() {
+        let before = founded(8, &servers(0..3));
+        assert_eq!(moved(&before, &rebalance(&before, &servers(0..4), 3)), 6);
+        assert_eq!(moved(&before, &rebalance(&before, &servers(1..4), 3)), 8);
+    }
+}

@@ -1,0 +1,150 @@
+//! How a replica stands, for operators.
+
+use std::fmt;
+
+use deputy_proto::{ServerId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::membership::Membership;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub shard: ShardId,
+    pub role: Role,
+    /// Why this replica doesn't serve, or doesn't count yet. `None` when all is well.
+    pub waiting: Option<Waiting>,
+    pub leader: Option<ServerId>,
+    pub term: u64,
+    pub membership: Membership,
+    pub last_index: u64,
+    pub commit_index: u64,
+    pub applied_index: u64,
+    pub log_bytes: u64,
+    pub checkpoint_index: u64,
+    pub checkpoint_bytes: u64,
+    /// The other members, if this replica leads.
+    pub followers: Vec<FollowerStatus>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Reading its disk.
+    #[default]
+    Loading,
+    /// Not yet known to hold everything that it once promised to.
+    Recovering,
+    Follower,
+    Learner,
+    Candidate,
+    /// Elected, and serving.
+    Leader,
+    /// No member of this shard.
+    Spare,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerStatus {
+    pub server: ServerId,
+    /// The last index that it has confirmed in its present life.
+    pub matched_index: u64,
+    pub is_answering: bool,
+}
+
+/// Counts since the replica started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub elections_won: u64,
+    pub handovers: u64,
+    pub log_writes: u64,
+    pub logged_bytes: u64,
+    pub checkpoints_saved: u64,
+    pub checkpoints_fetched: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Waiting {
+    /// Its disk is blank, and nobody who has answered knows of the shard.
+    Unformed,
+    /// These servers may hold what it has forgotten.
+    Peers {
+        silent: Vec<ServerId>,
+    },
+    /// Every copy is blank or damaged.
+    Damaged,
+    /// Entries were committed that no replica holds any more.
+    Lost {
+        committed_index: u64,
+    },
+    CatchingUp {
+        index: u64,
+        goal: u64,
+    },
+    Fetching {
+        from: ServerId,
+        bytes: u64,
+        total_bytes: u64,
+    },
+    /// The others were told to go on without it, and its history is no longer theirs.
+    Diverged,
+    /// A log write has been outstanding for seconds.
+    Disk,
+    Election,
+}
+
+impl Waiting {
+    /// Whether [`Replica::proceed_anyway`](crate::Replica::proceed_anyway) ends this wait.
+    pub fn can_be_overridden(&self) -> bool {
+        matches!(self, Waiting::Peers { .. } | Waiting::Damaged | Waiting::Lost { .. })
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Waiting::Unformed => {
+                write!(
+                    f,
+                    "its disk is blank, and no server that answers holds this shard; is the cluster formed?"
+                )
+            }
+            Waiting::Peers { silent } => {
+                let names: Vec<_> = silent.iter().map(|server| format!("server {server}")).collect();
+                write!(
+                    f,
+                    "it has restarted, and must hear from {}, which may hold newer changes",
+                    names.join(" and ")
+                )
+            }
+            Waiting::Damaged => write!(f, "every copy of this shard is blank or damaged; restore one"),
+            Waiting::Lost { committed_index } => {
+                write!(
+                    f,
+                    "entry {committed_index} was saved, but no replica holds it now; restore a disk that does"
+                )
+            }
+            Waiting::CatchingUp { index, goal } => write!(f, "catching up: at entry {index} of {goal}"),
+            Waiting::Fetching { from, bytes, total_bytes } => {
+                write!(f, "fetching a checkpoint from server {from}: {bytes} of {total_bytes} bytes")
+            }
+            Waiting::Diverged => {
+                write!(
+                    f,
+                    "it holds changes that an override gave up; stop it, move its data aside, and start it blank"
+                )
+            }
+            Waiting::Disk => write!(f, "its disk is full or stalled"),
+            Waiting::Election => {
+                write!(f, "there is no leader; a majority of the replicas must be up and connected")
+            }
+        }
+    }
+}
