@@ -87,6 +87,11 @@ impl Log {
         self.memberships.iter().map(|(_, members)| members)
     }
 
+    /// The last membership among the entries up to `index`.
+    pub(crate) fn membership_at(&self, index: u64) -> Option<&Membership> {
+        self.memberships.iter().rfind(|(at, _)| *at <= index).map(|(_, members)| members)
+    }
+
     /// Replaces whatever the log has from the first of `entries` on.
     pub(crate) fn append(&mut self, entries: Vec<Entry>) {
         let Some(first) = entries.first().map(|entry| entry.position.index) else { return };

@@ -71,8 +71,15 @@ impl Survey<'_> {
         self.reports().map(|report| report.term).max().unwrap_or_default()
     }
 
+    /// The end of the best log that matters. A learner's doesn't, and could block every election if it did.
+    /// A proposed voter's does only if it and this replica could have been a majority by themselves.
     pub(crate) fn best_log(&self) -> Position {
-        self.reports().map(|report| report.last).max().unwrap_or_default()
+        let is_witness = |members: &Membership, server| {
+            members.voters.contains(server) && (*members == self.own.members || members.majority() <= 2)
+        };
+        let witnesses =
+            self.others.iter().filter(|(server, _)| self.memberships().any(|it| is_witness(it, server)));
+        witnesses.map(|(_, report)| report.last).fold(self.own.last, Position::max)
     }
 }
 

@@ -93,6 +93,5 @@ impl<M: Machine> Replica<M> {
             let change = ConfChange { change_type, node_id: raft_id(server), ..ConfChange::default() };
             self.node.apply_conf_change(&change).expect("a valid membership keeps a voter");
         }
-        self.learn_members(&new);
     }
 }

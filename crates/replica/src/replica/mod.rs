@@ -135,6 +135,7 @@ impl<M: Machine> Replica<M> {
     /// Entries are applied in the round after the one that finds them committed, so that sending and
     /// writing new entries never waits for applying old ones.
     pub fn work(&mut self, now: Instant) -> bool {
+        self.learn_members_from_log();
         self.assign_duty(now);
         self.apply_committed(now);
         if now >= self.next_tick {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use deputy_proto::{Instant, probe};
+use raft::StateRole;
 
 use super::{Phase, Replica};
 use crate::config::Config;
@@ -101,8 +102,26 @@ impl<M: Machine> Replica<M> {
         }
     }
 
+    /// A membership is known as soon as it is committed, however long a replay takes to reach it.
+    pub(super) fn learn_members_from_log(&mut self) {
+        // From where Raft holds entries that it has yet to hand over, ours may be the ones that they replace.
+        let handed_over = self.node.raft.raft_log.unstable.offset - 1;
+        let committed = self.log().membership_at(self.commit_index().min(handed_over));
+        if let Some(members) = committed.filter(|members| members.version > self.standing.members.version) {
+            self.learn_members(&members.clone());
+        }
+    }
+
     /// Takes note that `commit` is committed. If no log reaches it, the shard waits rather than go back in time.
     pub(super) fn learn_commit(&mut self, commit: Position) {
+        // This may be the only way for the holder of the best log to find out that it has become a voter.
+        if self.takes_part()
+            && self.node.raft.state == StateRole::Follower
+            && commit.term > 0
+            && self.holds(commit)
+        {
+            self.node.raft.raft_log.commit_to(commit.index);
+        }
         if matches!(self.phase, Phase::Surveying | Phase::CatchingUp { .. }) && !self.is_overridden {
             self.standing.commit = self.standing.commit.max(commit);
         }

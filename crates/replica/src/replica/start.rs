@@ -72,6 +72,7 @@ impl<M: Machine> Replica<M> {
             config,
             rng,
         };
+        replica.learn_members_from_log();
         replica.probe_around();
         replica
     }

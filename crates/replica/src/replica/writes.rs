@@ -90,8 +90,10 @@ impl<M: Machine> Replica<M> {
         }
         // A sole voter is elected before its term is on disk, and must not use that term until it is.
         let is_term_unsynced = self.writes.outstanding.iter().any(|write| write.changes_term);
+        // A crash must not leave the best log with a half-promoted learner, which can be neither elected nor ignored.
+        let is_fragile = self.members.voters.len() < 3 && self.node.raft.has_pending_conf();
         for message in messages {
-            self.send_raft(message, is_term_unsynced);
+            self.send_raft(message, is_term_unsynced || is_fragile);
         }
         for message in promises {
             // This reply promises nothing. Holding it would let a slow disk depose a healthy leader.

@@ -1,0 +1,86 @@
+//! Checkpoints, trimming, and followers that have fallen behind.
+
+use deputy_replica::{MemoryDisk, Waiting};
+
+use crate::cluster::Cluster;
+
+#[test]
+fn the_log_stays_in_proportion_to_the_state_even_with_a_follower_dead() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(2);
+    for _ in 0..100 {
+        cluster.save(100);
+        for number in 0..2 {
+            let status = cluster.status(number);
+            let allowed = 7 * status.checkpoint_bytes.max(cluster.limits.checkpoint_after_bytes);
+            assert!(
+                status.log_bytes < allowed && cluster.servers[number].disk.bytes() < allowed,
+                "{status:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_slow_checkpoint_does_not_pause_the_shard() {
+    let mut cluster = Cluster::of(3);
+    (0..3).for_each(|number| cluster.servers[number].are_jobs_stalled = true);
+    cluster.save(2000);
+    assert_eq!(cluster.status(0).checkpoint_index, 0);
+}
+
+#[test]
+fn a_follower_not_far_behind_is_served_from_the_log_on_disk() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(2);
+    cluster.save(200);
+    cluster.servers[0].are_jobs_stalled = true;
+    cluster.start(2);
+    cluster.run_ms(1000);
+    assert!(
+        matches!(cluster.status(2).waiting, Some(Waiting::CatchingUp { .. })),
+        "the entries were still in memory"
+    );
+    cluster.servers[0].are_jobs_stalled = false;
+    cluster.settle();
+    assert_eq!(cluster.status(2).counters.checkpoints_fetched, 0);
+}
+
+#[test]
+fn a_checkpoint_arrives_over_a_bad_network_while_the_load_goes_on() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(5000);
+    (cluster.is_loaded, cluster.mischief) = (true, 0.05);
+    cluster.start_with(2, MemoryDisk::blank());
+    cluster.until("it is fetched", |cluster| cluster.status(2).counters.checkpoints_fetched > 0);
+    cluster.settle();
+}
+
+#[test]
+fn a_leader_replaces_a_checkpoint_that_has_rotted() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(1000);
+    cluster.run_ms(500);
+    cluster.servers[0].disk.damage_checkpoint();
+    let saved = cluster.status(0).counters.checkpoints_saved;
+    cluster.start_with(2, MemoryDisk::blank());
+    cluster.settle();
+    assert_eq!(cluster.status(0).counters.checkpoints_saved, saved + 1);
+}
+
+#[test]
+fn a_crash_between_installing_a_checkpoint_and_clearing_the_log_is_harmless() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(20);
+    cluster.crash(2);
+    cluster.save(3000);
+    cluster.start(2);
+    cluster
+        .until("it fetches", |cluster| matches!(cluster.status(2).waiting, Some(Waiting::Fetching { .. })));
+    cluster.servers[2].is_log_stalled = true;
+    cluster.until("it has installed", |cluster| cluster.status(2).counters.checkpoints_fetched == 1);
+    cluster.servers[2].is_log_stalled = false;
+    cluster.start(2);
+    cluster.settle();
+    assert_eq!(cluster.status(2).counters.checkpoints_fetched, 0);
+}

@@ -1,0 +1,110 @@
+//! Random faults under load. `DEPUTY_REPLICA_SEEDS=N` runs more seeds than the usual few.
+
+use deputy_replica::{MemoryDisk, Role};
+
+use crate::cluster::{Cluster, ids};
+
+const SERVERS: usize = 5;
+
+fn run(seed: u64) -> Vec<u64> {
+    let mut cluster = Cluster::seeded(SERVERS, seed);
+    let mut old_disks: Vec<_> = cluster.servers.iter().map(|server| server.disk.clone()).collect();
+    // No design survives the loss of a second disk before the first is made good.
+    let mut harmed: Option<usize> = None;
+    cluster.mischief = [0.0, 0.01, 0.1][cluster.rng.usize(..3)];
+    cluster.is_loaded = true;
+    for _ in 0..120 {
+        harmed.take_if(|number| is_made_good(&cluster, *number));
+        let (number, other) = (cluster.rng.usize(..SERVERS), cluster.rng.usize(..SERVERS));
+        match cluster.rng.u32(..20) {
+            0 => cluster.crash(number),
+            1 | 2 => cluster.start(number),
+            3 => (0..SERVERS).for_each(|number| cluster.start(number)),
+            4 => cluster.servers[number].is_paused = true,
+            5 => cluster.servers[number].is_log_stalled = true,
+            6 => cluster.servers[number].are_jobs_stalled = true,
+            7 => cluster.isolate(number),
+            8 => drop(cluster.cut.insert((number, other))),
+            9 => old_disks[number] = cluster.servers[number].disk.clone(),
+            10..=12 if *harmed.get_or_insert(number) == number => {
+                let disk = &mut cluster.servers[number].disk;
+                match cluster.rng.u32(..4) {
+                    0 => *disk = MemoryDisk::blank(),
+                    1 => *disk = old_disks[number].clone(),
+                    2 => disk.tear_log(cluster.rng.usize(1..50)),
+                    _ => disk.damage_checkpoint(),
+                }
+                cluster.start(number);
+            }
+            13 | 14 => {
+                let mut placement: Vec<_> = (0..SERVERS).collect();
+                cluster.rng.shuffle(&mut placement);
+                cluster.leader().map(|leader| cluster.replica(leader).place(ids(&placement[..3])));
+            }
+            _ => heal(&mut cluster),
+        }
+        let millis = [10, 100, 2500][cluster.rng.usize(..3)];
+        let millis = cluster.rng.u64(..millis);
+        cluster.run_ms(millis);
+    }
+    heal(&mut cluster);
+    cluster.mischief = 0.0;
+    cluster.save(50);
+    cluster.until("every move has ended", |cluster| {
+        cluster.leader().is_some_and(|leader| cluster.status(leader).membership.is_settled())
+    });
+    cluster.settle();
+    cluster.history
+}
+
+fn is_made_good(cluster: &Cluster, number: usize) -> bool {
+    let is_leaders_view = |status: &deputy_replica::Status| {
+        cluster.leader().is_some_and(|leader| cluster.status(leader).membership == status.membership)
+    };
+    let status = cluster.servers[number].replica.as_ref().map(|replica| replica.status());
+    status.is_some_and(|status| status.role != Role::Recovering && is_leaders_view(&status))
+}
+
+fn heal(cluster: &mut Cluster) {
+    cluster.cut.clear();
+    for number in 0..SERVERS {
+        let server = &mut cluster.servers[number];
+        (server.is_paused, server.is_log_stalled, server.are_jobs_stalled) = (false, false, false);
+        if server.replica.is_none() {
+            cluster.start(number);
+        }
+    }
+}
+
+#[test]
+fn nothing_applied_is_ever_lost_and_the_shard_always_recovers() {
+    let seeds: u64 = std::env::var("DEPUTY_REPLICA_SEEDS").map_or(100, |count| count.parse().unwrap());
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let failures_from = |first: usize| {
+        let mine = (first as u64..seeds).step_by(threads);
+        mine.filter(|&seed| {
+            std::panic::catch_unwind(|| run(seed)).inspect_err(|_| eprintln!("seed {seed}")).is_err()
+        })
+        .collect::<Vec<_>>()
+    };
+    let failed: Vec<u64> = std::thread::scope(|scope| {
+        let runs: Vec<_> = (0..threads).map(|first| scope.spawn(move || failures_from(first))).collect();
+        runs.into_iter().flat_map(|run| run.join().unwrap()).collect()
+    });
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+}
+
+#[test]
+fn a_learner_with_the_best_log_blocks_no_election() {
+    run(64);
+}
+
+#[test]
+fn a_membership_that_is_being_overwritten_is_not_taken_for_committed() {
+    run(3463);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(run(1), run(1));
+}

@@ -1,0 +1,263 @@
+//! One shard's replicas, joined by a network and disks that take virtual time.
+//!
+//! After every step it checks that all replicas have applied the same numbers in the same order. As a leader confirms
+//! only what it has applied, a confirmed number that was lost shows as a difference.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use deputy_proto::{Instant, ServerId, ShardId, decode, encode};
+use deputy_replica::{Action, Config, Job, Limits, LogWrite, Machine, MemoryDisk, Replica, Role, Status};
+
+use crate::ledger::Ledger;
+
+const STEP: Duration = Duration::from_millis(5);
+
+pub(crate) fn ids(numbers: &[usize]) -> Vec<ServerId> {
+    numbers.iter().map(|&number| ServerId(number as u32)).collect()
+}
+
+pub(crate) struct Server {
+    pub disk: MemoryDisk<Ledger>,
+    pub replica: Option<Replica<Ledger>>,
+    pub is_paused: bool,
+    pub is_log_stalled: bool,
+    pub are_jobs_stalled: bool,
+    /// An override has given up its history, so until it restarts it is not compared with the others.
+    pub is_given_up: bool,
+    writes: VecDeque<LogWrite>,
+    jobs: VecDeque<Job<Ledger>>,
+    checked: usize,
+}
+
+pub(crate) struct Cluster {
+    pub now: Instant,
+    pub rng: fastrand::Rng,
+    pub limits: Limits,
+    pub servers: Vec<Server>,
+    /// Links, as (from, to), that lose everything.
+    pub cut: BTreeSet<(usize, usize)>,
+    /// The chance that a message is lost, that it is repeated, and that it is seconds late.
+    pub mischief: f64,
+    /// Whether every leader is given a number at every step.
+    pub is_loaded: bool,
+    /// The one order in which numbers are applied.
+    pub history: Vec<u64>,
+    pub confirmed: Vec<u64>,
+    in_flight: BTreeMap<(Instant, u64), (usize, usize, Vec<u8>)>,
+    serial: u64,
+}
+
+impl Cluster {
+    /// Servers 0 to 2 found the shard, and any others are blank. It serves when this returns.
+    pub(crate) fn of(servers: usize) -> Cluster {
+        let mut cluster = Cluster::seeded(servers, 0);
+        cluster.settle();
+        cluster
+    }
+
+    pub(crate) fn seeded(count: usize, seed: u64) -> Cluster {
+        let founders = ids(&[0, 1, 2][..count.min(3)]);
+        let server = |number| Server {
+            disk: if number < 3 { MemoryDisk::formatted(founders.clone()) } else { MemoryDisk::blank() },
+            replica: None,
+            is_paused: false,
+            is_log_stalled: false,
+            are_jobs_stalled: false,
+            is_given_up: false,
+            writes: VecDeque::new(),
+            jobs: VecDeque::new(),
+            checked: 0,
+        };
+        let mut cluster = Cluster {
+            now: Instant(0),
+            rng: fastrand::Rng::with_seed(seed),
+            limits: Limits {
+                checkpoint_after_bytes: 20_000,
+                cached_log_bytes: 2_000,
+                backlog_bytes: 20_000,
+                append_bytes: 500,
+                chunk_bytes: 200,
+                ..Limits::default()
+            },
+            servers: (0..count).map(server).collect(),
+            cut: BTreeSet::new(),
+            mischief: 0.0,
+            is_loaded: false,
+            history: Vec::new(),
+            confirmed: Vec::new(),
+            in_flight: BTreeMap::new(),
+            serial: 0,
+        };
+        (0..count).for_each(|number| cluster.start(number));
+        cluster
+    }
+
+    /// Cuts the power: whatever was not synced is lost.
+    pub(crate) fn crash(&mut self, number: usize) {
+        let server = &mut self.servers[number];
+        (server.replica, server.is_paused, server.is_given_up, server.checked) = (None, false, false, 0);
+        server.writes.clear();
+        server.jobs.clear();
+    }
+
+    pub(crate) fn start(&mut self, number: usize) {
+        self.crash(number);
+        let servers = ids(&(0..self.servers.len()).collect::<Vec<_>>());
+        let (server, seed) = (servers[number], self.rng.u64(..));
+        let config = Config { shard: ShardId(0), server, servers, seed, limits: self.limits };
+        self.servers[number].replica =
+            Some(Replica::start(self.now, config, 0, self.servers[number].disk.load()));
+    }
+
+    pub(crate) fn start_with(&mut self, number: usize, disk: MemoryDisk<Ledger>) {
+        self.servers[number].disk = disk;
+        self.start(number);
+    }
+
+    pub(crate) fn isolate(&mut self, number: usize) {
+        self.cut.extend((0..self.servers.len()).flat_map(|other| [(number, other), (other, number)]));
+    }
+
+    pub(crate) fn replica(&mut self, number: usize) -> &mut Replica<Ledger> {
+        self.servers[number].replica.as_mut().unwrap()
+    }
+
+    pub(crate) fn status(&self, number: usize) -> Status {
+        self.servers[number].replica.as_ref().unwrap().status()
+    }
+
+    pub(crate) fn running(&self) -> impl Iterator<Item = (usize, &Replica<Ledger>)> {
+        let awake = self.servers.iter().enumerate().filter(|(_, server)| !server.is_paused);
+        awake.filter_map(|(number, server)| Some((number, server.replica.as_ref()?)))
+    }
+
+    pub(crate) fn leader(&self) -> Option<usize> {
+        let leaders = self.running().filter(|(_, replica)| replica.is_leading());
+        leaders.max_by_key(|(_, replica)| replica.applied()).map(|(number, _)| number)
+    }
+
+    pub(crate) fn submit(&mut self, number: usize) {
+        self.serial += 1;
+        let (now, value) = (self.now, self.serial);
+        self.replica(number).machine_mut().on_input(now, value);
+    }
+
+    /// Keeps the leader busy until it has confirmed `count` more numbers.
+    pub(crate) fn save(&mut self, count: usize) {
+        let goal = self.confirmed.len() + count;
+        let was_loaded = std::mem::replace(&mut self.is_loaded, true);
+        self.until("the numbers are saved", |cluster| cluster.confirmed.len() >= goal);
+        self.is_loaded = was_loaded;
+    }
+
+    /// Runs until there is a leader, and every running member is well and has applied all that was ever applied.
+    pub(crate) fn settle(&mut self) {
+        let was_loaded = std::mem::replace(&mut self.is_loaded, false);
+        self.until("the cluster has settled", |cluster| {
+            let Some(leader) = cluster.leader().map(|leader| cluster.status(leader)) else { return false };
+            cluster.running().all(|(number, replica)| {
+                let status = replica.status();
+                let is_whole =
+                    status.applied_index == leader.last_index && replica.machine().numbers == cluster.history;
+                let is_member = leader.membership.contains(ServerId(number as u32));
+                status.waiting.is_none() && if is_member { is_whole } else { status.role == Role::Spare }
+            })
+        });
+        self.is_loaded = was_loaded;
+    }
+
+    /// Returns how long it took. Fails after a virtual minute.
+    pub(crate) fn until(&mut self, what: &str, is_done: impl Fn(&Cluster) -> bool) -> Duration {
+        let start = self.now;
+        while !is_done(self) {
+            if self.now.since(start) > Duration::from_secs(60) {
+                let statuses: Vec<_> =
+                    self.running().map(|(n, replica)| format!("{n}: {:?}", replica.status())).collect();
+                panic!("never: {what}\n{}", statuses.join("\n"));
+            }
+            self.step();
+        }
+        self.now.since(start)
+    }
+
+    pub(crate) fn run_ms(&mut self, millis: u64) {
+        (0..millis.div_ceil(STEP.as_millis() as u64)).for_each(|_| self.step());
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let later = self.in_flight.split_off(&(self.now, u64::MAX));
+        for (key, (from, to, bytes)) in std::mem::replace(&mut self.in_flight, later) {
+            match &mut self.servers[to] {
+                Server { is_paused: true, .. } => drop(self.in_flight.insert(key, (from, to, bytes))),
+                Server { replica: Some(replica), .. } => {
+                    replica.on_message(ServerId(from as u32), decode(&bytes).unwrap())
+                }
+                _ => {}
+            }
+        }
+        for number in self.running().map(|(number, _)| number).collect::<Vec<_>>() {
+            if self.is_loaded && !self.replica(number).machine().is_full() {
+                self.submit(number);
+            }
+            self.run_disk(number);
+            while self.work(number) {}
+        }
+    }
+
+    fn run_disk(&mut self, number: usize) {
+        let Server { disk, replica: Some(replica), writes, jobs, is_log_stalled, are_jobs_stalled, .. } =
+            &mut self.servers[number]
+        else {
+            return;
+        };
+        while !*is_log_stalled && let Some(write) = writes.pop_front_if(|_| self.rng.f64() < 0.8) {
+            disk.write(&write);
+            replica.on_logged(write.id);
+        }
+        while !*are_jobs_stalled && let Some(job) = jobs.pop_front_if(|_| self.rng.f64() < 0.7) {
+            replica.on_finished(disk.run(job));
+        }
+    }
+
+    fn work(&mut self, number: usize) -> bool {
+        let now = self.now;
+        let has_more = self.replica(number).work(now);
+        while let Some(action) = self.replica(number).poll_action() {
+            match action {
+                Action::Send { to, message } => self.send(number, to.0 as usize, encode(&message)),
+                Action::Log(write) => self.servers[number].writes.push_back(write),
+                Action::Job(job) => self.servers[number].jobs.push_back(job),
+            }
+        }
+        let Server { replica: Some(replica), checked, is_given_up: false, .. } = &mut self.servers[number]
+        else {
+            return has_more;
+        };
+        self.confirmed.extend(std::iter::from_fn(|| replica.machine_mut().poll_output()));
+        let numbers = &replica.machine().numbers;
+        for (at, value) in numbers.iter().enumerate().skip(*checked) {
+            match self.history.get(at) {
+                Some(known) => {
+                    assert_eq!(value, known, "server {number} applied another number in place {at}")
+                }
+                None => self.history.push(*value),
+            }
+        }
+        *checked = numbers.len();
+        has_more
+    }
+
+    fn send(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
+        if self.cut.contains(&(from, to)) || self.rng.f64() < self.mischief {
+            return;
+        }
+        for _ in 0..1 + usize::from(self.rng.f64() < self.mischief) {
+            let millis = if self.rng.f64() < self.mischief { self.rng.u64(..4000) } else { 0 };
+            self.serial += 1;
+            self.in_flight
+                .insert((self.now + Duration::from_millis(millis), self.serial), (from, to, bytes.clone()));
+        }
+    }
+}

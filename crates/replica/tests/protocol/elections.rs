@@ -1,0 +1,118 @@
+//! Who leads, how soon, and what does not unseat a leader.
+
+use std::time::Duration;
+
+use deputy_proto::ServerId;
+use deputy_replica::{MemoryDisk, Role, Waiting};
+
+use crate::cluster::Cluster;
+
+#[test]
+fn one_two_or_three_servers_replicate_and_restart() {
+    for count in 1..=3 {
+        let mut cluster = Cluster::of(count);
+        assert_eq!(cluster.leader(), Some(0));
+        cluster.save(1000);
+        (0..count).for_each(|number| cluster.start(number));
+        cluster.save(10);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn blank_disks_never_form_a_cluster() {
+    let mut cluster = Cluster::seeded(3, 0);
+    (0..3).for_each(|number| cluster.start_with(number, MemoryDisk::blank()));
+    cluster.run_ms(10_000);
+    assert!((0..3).all(|number| cluster.status(number).waiting == Some(Waiting::Unformed)));
+}
+
+#[test]
+fn nothing_is_confirmed_before_a_majority_has_synced_it() {
+    let mut cluster = Cluster::of(3);
+    (1..3).for_each(|number| cluster.servers[number].is_log_stalled = true);
+    cluster.submit(0);
+    cluster.run_ms(2000);
+    assert!(cluster.confirmed.is_empty());
+    cluster.servers[2].is_log_stalled = false;
+    cluster.until("it is confirmed", |cluster| cluster.confirmed.len() == 1);
+}
+
+#[test]
+fn a_leader_sends_entries_before_it_has_synced_them() {
+    let mut cluster = Cluster::of(3);
+    let before = cluster.status(1).last_index;
+    cluster.servers[0].is_log_stalled = true;
+    cluster.submit(0);
+    cluster.run_ms(20);
+    assert_eq!(cluster.status(1).last_index, before + 1);
+}
+
+#[test]
+fn a_silent_leader_is_succeeded_and_later_takes_its_place_again() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(0);
+    assert!(
+        cluster.until("it has an heir", |cluster| cluster.leader().is_some()) < Duration::from_millis(1200)
+    );
+    cluster.is_loaded = true;
+    cluster.start(0);
+    cluster.until("it leads again", |cluster| cluster.leader() == Some(0));
+}
+
+#[test]
+fn a_closed_link_hastens_the_election() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(0);
+    (1..3).for_each(|number| cluster.replica(number).on_peer_lost(ServerId(0)));
+    assert!(
+        cluster.until("it has an heir", |cluster| cluster.leader().is_some()) < Duration::from_millis(200)
+    );
+}
+
+#[test]
+fn a_healthy_leader_is_not_unseated() {
+    let mut cluster = Cluster::of(3);
+    cluster.is_loaded = true;
+    let term = cluster.status(0).term;
+
+    cluster.replica(1).on_peer_lost(ServerId(0));
+    cluster.isolate(1);
+    cluster.run_ms(5000);
+    cluster.cut.clear();
+    cluster.settle();
+
+    (0..3).for_each(|number| cluster.servers[number].is_log_stalled = true);
+    cluster.run_ms(10_000);
+    (0..3).for_each(|number| cluster.servers[number].is_log_stalled = false);
+    cluster.settle();
+
+    (0..3).for_each(|number| cluster.servers[number].is_paused = true);
+    cluster.run_ms(10_000);
+    (0..3).for_each(|number| cluster.servers[number].is_paused = false);
+
+    cluster.save(100);
+    assert_eq!((cluster.leader(), cluster.status(0).term), (Some(0), term));
+}
+
+#[test]
+fn a_leader_that_is_cut_off_steps_down() {
+    let mut cluster = Cluster::of(3);
+    cluster.isolate(0);
+    cluster.run_ms(1500);
+    assert_ne!(cluster.status(0).role, Role::Leader);
+    assert_eq!(cluster.status(0).waiting, Some(Waiting::Election));
+}
+
+#[test]
+fn a_leader_whose_disk_stalls_hands_over() {
+    let mut cluster = Cluster::of(3);
+    cluster.servers[0].is_log_stalled = true;
+    cluster.save(1000);
+    assert_eq!(cluster.leader(), Some(1));
+    assert_eq!(cluster.status(0).waiting, Some(Waiting::Disk));
+    let backlog = cluster.status(0).log_bytes;
+    assert!(backlog < 2 * cluster.limits.backlog_bytes, "{backlog} bytes wait for the stalled disk");
+    cluster.servers[0].is_log_stalled = false;
+    cluster.settle();
+}

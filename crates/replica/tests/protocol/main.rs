@@ -1,0 +1,10 @@
+//! The replica core under virtual time: scripted failures, and random ones from seeds.
+
+mod catching_up;
+mod chaos;
+mod cluster;
+mod elections;
+#[path = "../common/ledger.rs"]
+mod ledger;
+mod moving;
+mod recovery;
