@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// The version of every encoded type in this crate. Peers compare it when they connect.
 pub const VERSION: u16 = 1;
 /// The largest encoded [`Request`](crate::Request) that a server accepts.
-pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// The largest encoded [`Reply`](crate::Reply) that a client accepts. A listing is one reply.
 pub const MAX_REPLY_BYTES: usize = 1 << 30;
 
@@ -15,6 +15,8 @@ pub enum DecodeError {
     Invalid(#[from] postcard::Error),
     #[error("{0} stray bytes after the end")]
     Trailing(usize),
+    #[error("{0} records are too many for one batch")]
+    TooManyRecords(usize),
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

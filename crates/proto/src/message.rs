@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AskId, Attr, Entries, Grant, Ino, Instant, Lock, Need, Recall, Seq, ServerId, SessionId, ShardId, TxnId,
+    AskId, Attr, DecodeError, Entries, Grant, Ino, Instant, Lock, Need, Recall, Record, Seq, ServerId,
+    SessionId, ShardId, TxnId,
 };
 
 /// Inode numbers are granted in multiples of this.
@@ -52,6 +53,18 @@ pub struct Batch {
     pub seq: Seq,
     /// An encoded `Vec<Record>`. It goes into the log as it came.
     pub records: Bytes,
+}
+
+impl Batch {
+    /// A record can take a hundred times more memory than it does on the wire, so their number is capped.
+    pub const MAX_RECORDS: usize = 1 << 17;
+
+    pub fn decode(&self) -> Result<Vec<Record>, DecodeError> {
+        match postcard::take_from_bytes(&self.records)? {
+            (count, _) if count > Self::MAX_RECORDS => Err(DecodeError::TooManyRecords(count)),
+            _ => crate::decode(&self.records),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

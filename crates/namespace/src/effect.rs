@@ -1,0 +1,77 @@
+//! A change taken apart into what it does to each inode.
+//!
+//! Each effect touches one inode, and so belongs to one shard. That is all that a change which spans
+//! shards needs: every shard sees the whole list and takes the effects on its own inodes.
+
+use deputy_proto::{Attr, Change, Ino, Place, Removal, ShardId, Target, Timestamp};
+use smallvec::{SmallVec, smallvec};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Effect<'a> {
+    /// A name that pointed to `was` points to `now`.
+    Entry {
+        place: &'a Place,
+        was: Option<Target>,
+        now: Option<Target>,
+        time: Timestamp,
+    },
+    Linked {
+        target: Target,
+        time: Timestamp,
+    },
+    Unlinked {
+        removed: Removal,
+        time: Timestamp,
+    },
+    Renamed {
+        target: Target,
+        from: Ino,
+        to: Ino,
+        time: Timestamp,
+    },
+    /// The exception: this one belongs to both the directory's origin and its new `home`.
+    Relocated {
+        dir: Ino,
+        home: ShardId,
+        parent: Ino,
+        attr: &'a Attr,
+    },
+}
+
+impl Effect<'_> {
+    pub fn subject(&self) -> Ino {
+        match *self {
+            Effect::Entry { place, .. } => place.dir,
+            Effect::Linked { target, .. } | Effect::Renamed { target, .. } => target.ino,
+            Effect::Unlinked { removed, .. } => removed.target.ino,
+            Effect::Relocated { dir, .. } => dir,
+        }
+    }
+}
+
+pub fn effects(change: &Change) -> SmallVec<[Effect<'_>; 4]> {
+    match *change {
+        Change::Link { ref place, target, time } => {
+            smallvec![
+                Effect::Entry { place, was: None, now: Some(target), time },
+                Effect::Linked { target, time }
+            ]
+        }
+        Change::Unlink { ref place, removed, time } => smallvec![
+            Effect::Entry { place, was: Some(removed.target), now: None, time },
+            Effect::Unlinked { removed, time },
+        ],
+        Change::Rename { ref from, ref to, target, replaced, time } => {
+            let mut all = smallvec![
+                Effect::Entry { place: from, was: Some(target), now: None, time },
+                Effect::Entry { place: to, was: replaced.map(|old| old.target), now: Some(target), time },
+                Effect::Renamed { target, from: from.dir, to: to.dir, time },
+            ];
+            Extend::extend(&mut all, replaced.map(|removed| Effect::Unlinked { removed, time }));
+            all
+        }
+        Change::Relocate { dir, home, parent, ref attr } => {
+            smallvec![Effect::Relocated { dir, home, parent, attr }]
+        }
+    }
+}

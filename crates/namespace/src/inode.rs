@@ -1,0 +1,133 @@
+//! An inode as a replica keeps it. There are hundreds of millions, so every byte here counts.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deputy_proto::{
+    Attr, Body, Edit, Entries, Extent, Extents, Ino, Kind, PackId, Seq, SessionId, ShardId, Span,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inode {
+    pub attr: Attr,
+    pub custody: Custody,
+    contents: Contents,
+}
+
+const _: () = assert!(size_of::<Inode>() == 80);
+
+/// The shard's notes on an inode. They are kept here because nearly every inode has a writer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Custody {
+    /// Who may write the whole inode. Nobody, if that session has ended or is [`Custody::NOBODY`].
+    pub writer: SessionId,
+    /// Whether anyone has learnt of the inode other than by making it.
+    pub shown: bool,
+}
+
+impl Custody {
+    pub const NOBODY: SessionId = SessionId(0);
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Dir {
+    pub parent: Ino,
+    pub entries: Entries,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Contents {
+    None,
+    /// One extent at offset 0, as most files have, with its fields spread out to fit in place.
+    Small {
+        shard: ShardId,
+        session: SessionId,
+        batch: Seq,
+        pack_offset: u32,
+        len: u32,
+    },
+    Large(Arc<Extents>),
+    Dir(Arc<Dir>),
+    Symlink(Arc<Bytes>),
+}
+
+impl Inode {
+    /// An inode with nothing in it but `link`, if it is a symlink. `parent` matters only to a directory.
+    pub fn new(attr: Attr, custody: Custody, parent: Ino, link: &Bytes) -> Inode {
+        let contents = match attr.kind {
+            Kind::Dir => Contents::Dir(Arc::new(Dir { parent, entries: Entries::default() })),
+            Kind::Symlink => Contents::Symlink(Arc::new(link.clone())),
+            _ => Contents::None,
+        };
+        Inode { attr, custody, contents }
+    }
+
+    pub fn dir(&self) -> Option<&Dir> {
+        if let Contents::Dir(dir) = &self.contents { Some(dir) } else { None }
+    }
+
+    pub fn dir_mut(&mut self) -> Option<&mut Dir> {
+        if let Contents::Dir(dir) = &mut self.contents { Some(Arc::make_mut(dir)) } else { None }
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        let (small, large) = match &self.contents {
+            &Contents::Small { shard, session, batch, pack_offset, len } => (
+                Some(Extent { offset: 0, len, pack: PackId { shard, session, batch }, pack_offset }),
+                &[][..],
+            ),
+            Contents::Large(extents) => (None, extents.as_slice()),
+            _ => (None, &[][..]),
+        };
+        small.into_iter().chain(large.iter().copied())
+    }
+
+    /// What a right on `span` lets a client cache.
+    pub fn body(&self, span: &Span) -> Body {
+        match (&self.contents, span) {
+            (Contents::Dir(dir), Span::Whole) => {
+                Body::Dir { parent: dir.parent, entries: dir.entries.clone() }
+            }
+            (Contents::Dir(dir), Span::Names(range)) => {
+                Body::Dir { parent: dir.parent, entries: dir.entries.within(range).collect() }
+            }
+            (Contents::Symlink(link), _) => Body::Symlink(Bytes::clone(link)),
+            _ if self.attr.kind == Kind::File => Body::File(self.copy_extents()),
+            _ => Body::Special,
+        }
+    }
+
+    fn copy_extents(&self) -> Extents {
+        let mut extents = Extents::default();
+        self.extents().for_each(|extent| extents.put(extent));
+        extents
+    }
+
+    /// Applies `edits` to a file, then cuts off whatever lies past its size.
+    pub(crate) fn edit(&mut self, edits: &[Edit], pack: PackId) {
+        if edits.is_empty() && matches!(self.contents, Contents::None) {
+            return;
+        }
+        let mut extents = match &mut self.contents {
+            Contents::Large(extents) => std::mem::take(Arc::make_mut(extents)),
+            _ => self.copy_extents(),
+        };
+        for edit in edits {
+            match *edit {
+                Edit::Clear { start, end } => extents.clear(start..end),
+                Edit::Put { offset, len, pack_offset } => {
+                    extents.put(Extent { offset, len, pack, pack_offset })
+                }
+            }
+        }
+        extents.clear(self.attr.size..u64::MAX);
+        self.contents = match *extents.as_slice() {
+            [] => Contents::None,
+            [Extent { offset: 0, len, pack: PackId { shard, session, batch }, pack_offset }] => {
+                Contents::Small { shard, session, batch, pack_offset, len }
+            }
+            _ => Contents::Large(Arc::new(extents)),
+        };
+    }
+}

@@ -1,0 +1,16 @@
+//! One shard's part of the tree.
+//!
+//! A [`Namespace`] checks a change against the tree's shape and then applies all of it or none. Who may
+//! make the change is the shard's business. Cloning one is cheap and shares memory until either copy is
+//! written to, which is how checkpoints are taken without a pause.
+
+mod cow_map;
+mod effect;
+mod inode;
+mod table;
+mod tree;
+
+pub use cow_map::CowMap;
+pub use effect::{Effect, effects};
+pub use inode::{Custody, Dir, Inode};
+pub use tree::{Breach, Namespace, Reach};

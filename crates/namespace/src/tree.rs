@@ -1,0 +1,313 @@
+//! The tree, and the rules that keep it one.
+
+use bytes::Bytes;
+use deputy_proto::{
+    Attr, Change, Edit, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES, PackId, Place, SessionId, Settings,
+    ShardId, Target, Timestamp, Usage,
+};
+
+use crate::table::Table;
+use crate::{CowMap, Custody, Effect, Inode, effects};
+
+/// How far up a move is checked for a cycle. The client checks all the way, across shards.
+const MAX_ANCESTORS: usize = 4096;
+
+/// Why a record does not fit the tree. A correct client never causes one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Breach {
+    #[error("inode {0} is not on this shard")]
+    Missing(Ino),
+    #[error("inode {0} exists already")]
+    Duplicate(Ino),
+    #[error("inode {0} is of the wrong kind")]
+    WrongKind(Ino),
+    #[error("inode {0} has been removed")]
+    Removed(Ino),
+    #[error("an entry of directory {0} is not as the record says")]
+    WrongEntry(Ino),
+    #[error("directory {0} is not empty")]
+    NotEmpty(Ino),
+    #[error("moving directory {0} would make a cycle")]
+    Cycle(Ino),
+    #[error("a name, mode, size or offset for inode {0} is out of range")]
+    OutOfRange(Ino),
+}
+
+/// Whether a change may involve inodes of other shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    Local,
+    Spanning,
+}
+
+#[derive(Clone)]
+pub struct Namespace {
+    shard: ShardId,
+    inodes: Table,
+    /// Where directories that were born here have gone.
+    forwards: CowMap<ShardId>,
+    usage: Usage,
+}
+
+impl Namespace {
+    /// A namespace without even a root, to restore a checkpoint into.
+    pub fn empty(shard: ShardId) -> Namespace {
+        Namespace { shard, inodes: Table::default(), forwards: CowMap::default(), usage: Usage::default() }
+    }
+
+    /// The namespace of a new shard.
+    pub fn new(shard: ShardId) -> Namespace {
+        let mut tree = Namespace::empty(shard);
+        if shard == Ino::ROOT.origin() {
+            let time = Timestamp::default();
+            let settings =
+                Settings { perm: 0o755, uid: 0, gid: 0, size: 0, atime: time, mtime: time, ctime: time };
+            let root =
+                Inode::new(Attr::new(Kind::Dir, &settings), Custody::default(), Ino::ROOT, &Bytes::new());
+            tree.insert(Ino::ROOT, root);
+        }
+        tree
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.usage
+    }
+
+    pub fn get(&self, ino: Ino) -> Option<&Inode> {
+        self.inodes.get(ino)
+    }
+
+    /// Every inode, in an order that differs between replicas.
+    pub fn iter(&self) -> impl Iterator<Item = (Ino, &Inode)> {
+        self.inodes.iter()
+    }
+
+    pub fn custody_mut(&mut self, ino: Ino) -> Option<&mut Custody> {
+        self.inodes.get_mut(ino).map(|inode| &mut inode.custody)
+    }
+
+    /// Puts an inode in as it is, with no check.
+    pub fn insert(&mut self, ino: Ino, inode: Inode) {
+        self.usage.inodes += 1;
+        self.usage.bytes = self.usage.bytes.wrapping_add(file_bytes(&inode.attr));
+        if let Some(old) = self.inodes.insert(ino, inode) {
+            self.uncount(&old);
+        }
+    }
+
+    /// Takes an inode out, with no check. Losing its last name does not do this: it may still be open.
+    pub fn remove(&mut self, ino: Ino) {
+        if let Some(old) = self.inodes.remove(ino) {
+            self.uncount(&old);
+        }
+    }
+
+    fn uncount(&mut self, inode: &Inode) {
+        self.usage.inodes -= 1;
+        self.usage.bytes = self.usage.bytes.wrapping_sub(file_bytes(&inode.attr));
+    }
+
+    pub fn forward(&self, dir: Ino) -> Option<ShardId> {
+        self.forwards.get(dir.0).copied()
+    }
+
+    pub fn forwards(&self) -> impl Iterator<Item = (Ino, ShardId)> {
+        self.forwards.iter().map(|(dir, &home)| (Ino(dir), home))
+    }
+
+    pub fn set_forward(&mut self, dir: Ino, home: Option<ShardId>) {
+        match home {
+            Some(home) => *self.forwards.get_or_default(dir.0) = home,
+            None => drop(self.forwards.remove(dir.0)),
+        }
+    }
+
+    /// Makes an inode, held by the session that wrote `pack`, and gives it its first name.
+    #[expect(clippy::too_many_arguments, reason = "they are the fields of one record")]
+    pub fn create(
+        &mut self,
+        place: &Place,
+        target: Target,
+        time: Timestamp,
+        settings: &Settings,
+        edits: &[Edit],
+        link: &Bytes,
+        pack: PackId,
+    ) -> Result<(), Breach> {
+        let entry = Effect::Entry { place, was: None, now: Some(target), time };
+        self.check_effect(&entry)?;
+        check_contents(target, settings, edits)?;
+        require(link.len() <= MAX_LINK_BYTES, Breach::OutOfRange(target.ino))?;
+        require(self.get(target.ino).is_none(), Breach::Duplicate(target.ino))?;
+
+        let custody = Custody { writer: pack.session, shown: false };
+        let mut inode = Inode::new(Attr::new(target.kind, settings), custody, place.dir, link);
+        if target.kind == Kind::File {
+            inode.edit(edits, pack);
+        }
+        self.insert(target.ino, inode);
+        self.apply_effect(&entry, pack.session);
+        Ok(())
+    }
+
+    pub fn update(
+        &mut self,
+        ino: Ino,
+        settings: &Settings,
+        edits: &[Edit],
+        pack: PackId,
+    ) -> Result<(), Breach> {
+        let inode = self.inodes.get_mut(ino).ok_or(Breach::Missing(ino))?;
+        let old = inode.attr;
+        check_contents(Target { ino, kind: old.kind }, settings, edits)?;
+        require(old.kind == Kind::File || old.size == settings.size, Breach::WrongKind(ino))?;
+
+        inode.attr.set(settings);
+        if old.kind == Kind::File {
+            inode.edit(edits, pack);
+            self.usage.bytes = self.usage.bytes.wrapping_sub(old.size).wrapping_add(settings.size);
+        }
+        Ok(())
+    }
+
+    /// Whether `effect` is this shard's to check and apply.
+    pub fn concerns(&self, effect: &Effect<'_>) -> bool {
+        let subject = effect.subject();
+        match *effect {
+            Effect::Relocated { home, .. } => self.shard == home || self.shard == subject.origin(),
+            _ => {
+                self.get(subject).is_some()
+                    || (subject.origin() == self.shard && self.forward(subject).is_none())
+            }
+        }
+    }
+
+    pub fn check(&self, change: &Change, reach: Reach) -> Result<(), Breach> {
+        check_shape(change, reach)?;
+        let mut effects =
+            effects(change).into_iter().filter(|effect| reach == Reach::Local || self.concerns(effect));
+        effects.try_for_each(|effect| self.check_effect(&effect))
+    }
+
+    /// Applies this shard's part of a change that has just passed [`check`](Namespace::check).
+    pub fn apply(&mut self, change: &Change, session: SessionId) {
+        effects(change).iter().for_each(|effect| self.apply_effect(effect, session));
+    }
+
+    fn check_effect(&self, effect: &Effect<'_>) -> Result<(), Breach> {
+        let ino = effect.subject();
+        if matches!(*effect, Effect::Relocated { home, .. } if home == self.shard) {
+            return require(self.get(ino).is_none(), Breach::Duplicate(ino));
+        }
+        let inode = self.get(ino).ok_or(Breach::Missing(ino))?;
+        require(inode.attr.nlink > 0, Breach::Removed(ino))?;
+        let is_a = |kind| require(inode.attr.kind == kind, Breach::WrongKind(ino));
+        let is_empty =
+            || require(inode.dir().is_none_or(|dir| dir.entries.is_empty()), Breach::NotEmpty(ino));
+        match *effect {
+            Effect::Entry { place, was, .. } => {
+                require(place.name.is_entry(), Breach::OutOfRange(ino))?;
+                let dir = inode.dir().ok_or(Breach::WrongKind(ino))?;
+                require(dir.entries.get(&place.name) == was, Breach::WrongEntry(ino))
+            }
+            Effect::Linked { target, .. } => is_a(target.kind),
+            Effect::Unlinked { removed, .. } => is_a(removed.target.kind).and_then(|()| is_empty()),
+            Effect::Renamed { target, from, to, .. } => {
+                is_a(target.kind)?;
+                let Some(dir) = inode.dir() else { return Ok(()) };
+                require(dir.parent == from, Breach::WrongEntry(from))?;
+                require(from == to || !self.ancestors(to).any(|above| above == ino), Breach::Cycle(ino))
+            }
+            Effect::Relocated { .. } => is_a(Kind::Dir).and_then(|()| is_empty()),
+        }
+    }
+
+    /// `dir` and the directories above it, as far as they are on this shard.
+    fn ancestors(&self, dir: Ino) -> impl Iterator<Item = Ino> {
+        let parent = |&dir: &Ino| Some(self.get(dir)?.dir()?.parent).filter(|&parent| parent != dir);
+        std::iter::successors(Some(dir), parent).take(MAX_ANCESTORS)
+    }
+
+    fn apply_effect(&mut self, effect: &Effect<'_>, session: SessionId) {
+        if let Effect::Relocated { dir, home, parent, attr } = *effect {
+            if home == self.shard {
+                self.insert(
+                    dir,
+                    Inode::new(*attr, Custody { writer: session, shown: true }, parent, &Bytes::new()),
+                );
+            } else if dir.origin() == self.shard {
+                self.remove(dir);
+                self.set_forward(dir, Some(home));
+            }
+            return;
+        }
+        let Some(inode) = self.inodes.get_mut(effect.subject()) else { return };
+        match *effect {
+            Effect::Entry { place, was, now, time } => {
+                let entries = &mut inode.dir_mut().expect("checked to be a directory").entries;
+                match now {
+                    Some(target) => entries.insert(&place.name, target),
+                    None => drop(entries.remove(&place.name)),
+                }
+                was.inspect(|old| inode.attr.entry_removed(old.kind, time));
+                now.inspect(|new| inode.attr.entry_added(new.kind, time));
+            }
+            Effect::Linked { time, .. } => inode.attr.linked(time),
+            Effect::Unlinked { time, .. } => inode.attr.unlinked(time),
+            Effect::Renamed { to, time, .. } => {
+                inode.attr.ctime = time;
+                if let Some(dir) = inode.dir_mut() {
+                    dir.parent = to;
+                }
+            }
+            Effect::Relocated { .. } => unreachable!("handled above"),
+        }
+    }
+}
+
+fn require(condition: bool, otherwise: Breach) -> Result<(), Breach> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}
+
+fn file_bytes(attr: &Attr) -> u64 {
+    if attr.kind == Kind::File { attr.size } else { 0 }
+}
+
+/// The checks that need no state, and that no single effect could make.
+fn check_shape(change: &Change, reach: Reach) -> Result<(), Breach> {
+    match *change {
+        Change::Link { target, .. } => require(target.kind != Kind::Dir, Breach::WrongKind(target.ino)),
+        Change::Unlink { .. } => Ok(()),
+        Change::Rename { ref from, ref to, target, replaced, .. } => {
+            require(from != to, Breach::WrongEntry(to.dir))?;
+            let Some(old) = replaced.map(|removal| removal.target) else { return Ok(()) };
+            require(old.ino != target.ino, Breach::WrongEntry(to.dir))?;
+            require((old.kind == Kind::Dir) == (target.kind == Kind::Dir), Breach::WrongKind(old.ino))
+        }
+        Change::Relocate { dir, home, attr, .. } => {
+            require(
+                reach == Reach::Spanning && dir != Ino::ROOT && home != dir.origin(),
+                Breach::Missing(dir),
+            )?;
+            require(attr.kind == Kind::Dir && attr.nlink == 2, Breach::WrongKind(dir))
+        }
+    }
+}
+
+fn check_contents(target: Target, settings: &Settings, edits: &[Edit]) -> Result<(), Breach> {
+    let is_file = target.kind == Kind::File;
+    require(is_file || edits.is_empty(), Breach::WrongKind(target.ino))?;
+    let fits = |edit: &Edit| match *edit {
+        Edit::Clear { .. } => true,
+        Edit::Put { offset, len, pack_offset } => {
+            offset <= MAX_FILE_BYTES - u64::from(len) && pack_offset.checked_add(len).is_some()
+        }
+    };
+    let in_range =
+        settings.perm <= 0o7777 && (!is_file || settings.size <= MAX_FILE_BYTES) && edits.iter().all(fits);
+    require(in_range, Breach::OutOfRange(target.ino))
+}

@@ -1,0 +1,65 @@
+//! What a log entry holds.
+
+use std::ops::Range;
+
+use deputy_proto::{AskId, Batch, Ino, Instant, Note, Principal, SessionId, ShardId, Want};
+use serde::{Deserialize, Serialize};
+
+use crate::{ConnId, EvictionReason};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// The leader's lease clock. It is the only time that the replicated state knows.
+    pub(crate) time: Instant,
+    pub(crate) commands: Vec<Command>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// A leader's first command. Every client will greet it and ask again, so the queues start empty.
+    Lead,
+    Hello {
+        conn: ConnId,
+        who: Principal,
+        sent: Instant,
+        resume: Option<SessionId>,
+        label: String,
+    },
+    Batch {
+        session: SessionId,
+        batch: Batch,
+    },
+    Ask {
+        session: SessionId,
+        id: AskId,
+        want: Want,
+    },
+    Goodbye {
+        conn: ConnId,
+        who: Principal,
+        session: SessionId,
+        unused: Vec<Range<Ino>>,
+    },
+    Evict {
+        session: SessionId,
+        reason: EvictionReason,
+    },
+    Note {
+        from: ShardId,
+        note: Note,
+    },
+}
+
+impl Command {
+    /// Roughly the memory that this takes, for bounding queues and entries.
+    pub(crate) fn weight(&self) -> usize {
+        size_of::<Command>()
+            + match self {
+                Command::Hello { label, .. } => label.len(),
+                Command::Batch { batch, .. } => batch.records.len(),
+                Command::Ask { want: Want::Right { also, .. }, .. } => size_of_val(&also[..]),
+                Command::Goodbye { unused, .. } => size_of_val(&unused[..]),
+                _ => 0,
+            }
+    }
+}

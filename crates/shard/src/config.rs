@@ -1,0 +1,15 @@
+//! A shard's settings. Every replica of a shard must be given the same ones.
+
+use std::time::Duration;
+
+use deputy_proto::ShardId;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    pub id: ShardId,
+    pub shards: u16,
+    /// How long a holder has to answer a recall. Leases are a tenth shorter.
+    pub recall_timeout: Duration,
+    /// How long a silent session lasts if nobody needs what it holds.
+    pub reconnect_window: Duration,
+}

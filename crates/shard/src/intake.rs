@@ -1,0 +1,116 @@
+//! Commands on their way to the log.
+//!
+//! There are two lanes. Questions and small batches have a program waiting behind them, and go first.
+//! Bulk takes what room is left, and each client's share of it is limited by the credit that it is given,
+//! so that the bulk lane too drains in a fraction of a second however many clients there are.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use deputy_proto::{Instant, SessionId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::command::Command;
+
+/// With this much queued, the server stops reading from clients.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// A batch larger than this is bulk.
+const EXPRESS_BYTES: usize = 1024;
+/// Each lane's room in one entry. Applying that much takes a few milliseconds.
+const LANE_BYTES: usize = 256 << 10;
+
+/// Unsaved records allowed to all clients together: about a fifth of a second's work.
+const TOTAL_CREDIT: usize = 1 << 18;
+const MAX_CREDIT: usize = 1 << 16;
+/// How long sending bulk makes a session count as one of the crowd.
+const CROWD_MEMORY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    express: VecDeque<Command>,
+    bulk: VecDeque<Command>,
+    bytes: usize,
+    /// How many batches each session has in `bulk`. Its later ones must not overtake them.
+    in_bulk: FxHashMap<SessionId, usize>,
+    crowd: FxHashSet<SessionId>,
+    previous_crowd: usize,
+    crowd_since: Instant,
+}
+
+impl Intake {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.bytes >= MAX_QUEUED_BYTES
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(crate) fn push(&mut self, command: Command) {
+        self.bytes += command.weight();
+        match &command {
+            Command::Batch { session, batch }
+                if batch.records.len() > EXPRESS_BYTES || self.in_bulk.contains_key(session) =>
+            {
+                *self.in_bulk.entry(*session).or_default() += 1;
+                self.crowd.insert(*session);
+                self.bulk.push_back(command);
+            }
+            _ => self.express.push_back(command),
+        }
+    }
+
+    /// The commands for one entry.
+    pub(crate) fn take(&mut self) -> Vec<Command> {
+        let mut commands = Vec::new();
+        let mut taken = fill(&mut commands, &mut self.express, |_| true);
+        // A batch in bulk may be the successor of one that is still in the express lane.
+        let held_back: FxHashSet<SessionId> = self.express.iter().filter_map(batch_of).collect();
+        let first_bulk = commands.len();
+        taken += fill(&mut commands, &mut self.bulk, |next| {
+            !batch_of(next).is_some_and(|id| held_back.contains(&id))
+        });
+        for session in commands[first_bulk..].iter().filter_map(batch_of) {
+            match self.in_bulk.get_mut(&session) {
+                Some(count) if *count > 1 => *count -= 1,
+                _ => drop(self.in_bulk.remove(&session)),
+            }
+        }
+        self.bytes -= taken;
+        commands
+    }
+
+    /// How many records each client may keep unsaved.
+    pub(crate) fn credit(&self) -> u32 {
+        (TOTAL_CREDIT / self.crowd.len().max(self.previous_crowd).max(1)).min(MAX_CREDIT) as u32
+    }
+
+    pub(crate) fn tick(&mut self, now: Instant) {
+        if now.since(self.crowd_since) >= CROWD_MEMORY {
+            (self.previous_crowd, self.crowd_since) = (self.crowd.len(), now);
+            self.crowd.clear();
+        }
+    }
+}
+
+fn batch_of(command: &Command) -> Option<SessionId> {
+    if let Command::Batch { session, .. } = command { Some(*session) } else { None }
+}
+
+/// Moves one lane's worth of commands, and returns their weight.
+fn fill(
+    commands: &mut Vec<Command>,
+    lane: &mut VecDeque<Command>,
+    may_go: impl Fn(&Command) -> bool,
+) -> usize {
+    let mut taken = 0;
+    while let Some(command) = lane.pop_front_if(|next| taken < LANE_BYTES && may_go(next)) {
+        taken += command.weight();
+        commands.push(command);
+    }
+    taken
+}

@@ -1,0 +1,241 @@
+//! What only the leader does: turn requests into log entries, route the replies, and watch the leases.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use deputy_proto::{
+    Instant, MAX_LABEL_BYTES, MAX_REACH, Note, Principal, Refusal, Reply, Request, ServerId, SessionId,
+    ShardId, Want, encode,
+};
+use rustc_hash::FxHashMap;
+
+use crate::command::{Command, Entry};
+use crate::intake::Intake;
+use crate::lease::{Lease, LeaseClock};
+use crate::numbers::MAX_OPEN_GRANTS;
+use crate::output::Notice;
+use crate::state::{CHORE_INTERVAL, State};
+use crate::{Config, ConnId, Output};
+
+/// Entries proposed and not yet applied. Behind them commands wait, and so gather into fewer entries.
+const MAX_IN_FLIGHT: usize = 4;
+/// A shard whose oldest proposal has waited this long is not serving.
+const STALL: Duration = Duration::from_millis(300);
+const NOTE_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(crate) struct Leader {
+    config: Config,
+    clock: LeaseClock,
+    intake: Intake,
+    /// Renewals not yet proposed; only a session's latest matters.
+    renewals: BTreeMap<SessionId, Renewal>,
+    in_flight: VecDeque<Proposal>,
+    /// Whether to propose an entry even with nothing in it, to move the log's time on.
+    chores_are_due: bool,
+    notes_sent_at: Instant,
+    /// One for each live session.
+    watches: BTreeMap<SessionId, Watch>,
+    sessions_by_conn: FxHashMap<ConnId, SessionId>,
+}
+
+struct Watch {
+    conn: Option<ConnId>,
+    lease: Lease,
+}
+
+struct Renewal {
+    conn: ConnId,
+    sent: Instant,
+    draining: bool,
+}
+
+/// An entry that commits proves that this replica still led when it was proposed. So renewals are not
+/// written to the log: they ride beside an entry, and are answered when it applies.
+struct Proposal {
+    at: Instant,
+    renewals: BTreeMap<SessionId, Renewal>,
+}
+
+impl Leader {
+    pub(crate) fn new(now: Instant, config: Config, state: &State) -> Leader {
+        let watch = || Watch { conn: None, lease: Lease::new(state.time, &config) };
+        let mut intake = Intake::default();
+        intake.push(Command::Lead);
+        Leader {
+            config,
+            clock: LeaseClock::starting_at(state.time, now),
+            intake,
+            renewals: BTreeMap::new(),
+            in_flight: VecDeque::new(),
+            chores_are_due: false,
+            notes_sent_at: state.time,
+            watches: state.sessions.iter().map(|(id, _)| (id, watch())).collect(),
+            sessions_by_conn: FxHashMap::default(),
+        }
+    }
+
+    /// Sends every client off to look for the next leader.
+    pub(crate) fn resign(self, leader: Option<ServerId>, out: &mut VecDeque<Output>) {
+        let conns = self.watches.values().filter_map(|watch| watch.conn);
+        out.extend(conns.map(|conn| Output::Reply { conn, reply: Reply::NotLeader { leader } }));
+    }
+
+    pub(crate) fn intake(&self) -> &Intake {
+        &self.intake
+    }
+
+    /// Whether a session is connected, and for how long it has been silent.
+    pub(crate) fn presence(&self, session: SessionId) -> Option<(bool, Duration)> {
+        self.watches
+            .get(&session)
+            .map(|watch| (watch.conn.is_some(), watch.lease.silent_for(self.clock.now())))
+    }
+
+    fn advance_clock(&mut self, now: Instant) -> Instant {
+        // While the intake is full, a live client's renewal may be lying unread in a socket.
+        let is_stalled = self.in_flight.front().is_some_and(|oldest| now.since(oldest.at) > STALL);
+        self.clock.advance(now, !is_stalled && !self.intake.is_full());
+        self.clock.now()
+    }
+
+    /// Returns the reply, if the request gets no further than this.
+    pub(crate) fn on_request(&mut self, conn: ConnId, who: Principal, request: Request) -> Option<Reply> {
+        if let Some(limit) = exceeded_limit(&request) {
+            self.on_disconnect(conn);
+            return Some(Reply::Refused(Refusal::Limit(limit.into())));
+        }
+        let command = match (request, self.sessions_by_conn.get(&conn).copied()) {
+            (Request::Hello { sent, resume, label }, _) => Command::Hello { conn, who, sent, resume, label },
+            (Request::Goodbye { session, unused }, _) => Command::Goodbye { conn, who, session, unused },
+            (_, None) => return Some(Reply::NotLeader { leader: None }),
+            (Request::Batch(batch), Some(session)) => Command::Batch { session, batch },
+            (Request::Ask { id, want }, Some(session)) => Command::Ask { session, id, want },
+            (Request::Renew { sent, draining }, Some(session)) => {
+                self.renewals.insert(session, Renewal { conn, sent, draining });
+                return None;
+            }
+        };
+        self.intake.push(command);
+        None
+    }
+
+    pub(crate) fn on_note(&mut self, from: ShardId, note: Note) {
+        if !self.intake.is_full() {
+            self.intake.push(Command::Note { from, note });
+        }
+    }
+
+    pub(crate) fn on_disconnect(&mut self, conn: ConnId) {
+        if let Some(watch) = self.sessions_by_conn.remove(&conn).and_then(|id| self.watches.get_mut(&id)) {
+            watch.conn = None;
+        }
+    }
+
+    pub(crate) fn doom(&mut self, session: SessionId) -> bool {
+        self.watches.get_mut(&session).map(|watch| watch.lease.doom()).is_some()
+    }
+
+    pub(crate) fn tick(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
+        let now = self.advance_clock(now);
+        self.intake.tick(now);
+        for (&session, watch) in &mut self.watches {
+            let is_recalled = || state.arbiter.recalled_since(session).is_some();
+            if let Some(reason) = watch.lease.expire(now, is_recalled, &self.config) {
+                self.intake.push(Command::Evict { session, reason });
+            }
+        }
+        if now.since(self.notes_sent_at) >= NOTE_INTERVAL {
+            self.notes_sent_at = now;
+            out.extend(state.txns.notes().map(|(to, note)| Output::Note { to, note }));
+        }
+        self.chores_are_due = now.since(state.time) >= CHORE_INTERVAL
+            && (state.arbiter.recalls_open() > 0 || state.orphans.any_due(now));
+    }
+
+    pub(crate) fn propose(&mut self, now: Instant) -> Option<Vec<u8>> {
+        let is_idle = self.intake.is_empty() && self.renewals.is_empty() && !self.chores_are_due;
+        if is_idle || self.in_flight.len() >= MAX_IN_FLIGHT {
+            return None;
+        }
+        let time = self.advance_clock(now);
+        self.chores_are_due = false;
+        self.in_flight.push_back(Proposal { at: now, renewals: std::mem::take(&mut self.renewals) });
+        Some(encode(&Entry { time, commands: self.intake.take() }))
+    }
+
+    /// Acts on the oldest proposal having been applied.
+    pub(crate) fn on_applied(
+        &mut self,
+        now: Instant,
+        notices: Vec<Notice>,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
+        let now = self.advance_clock(now);
+        for notice in notices {
+            self.on_notice(now, notice, state, out);
+        }
+        for (session, renewal) in
+            self.in_flight.pop_front().into_iter().flat_map(|proposal| proposal.renewals)
+        {
+            let Renewal { conn, sent, draining } = renewal;
+            if let Some(watch) = self.watches.get_mut(&session).filter(|watch| watch.conn == Some(conn)) {
+                let recalled = state.arbiter.recalled_since(session).filter(|_| !draining);
+                let lease = watch.lease.renew(now, recalled, &self.config);
+                out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
+            }
+        }
+    }
+
+    fn on_notice(&mut self, now: Instant, notice: Notice, state: &State, out: &mut VecDeque<Output>) {
+        match notice {
+            Notice::Reply(session, reply) => self.send(session, reply, out),
+            Notice::Direct(output) => out.push_back(output),
+            Notice::Saved { session, through } => {
+                self.send(session, Reply::Saved { through, credit: self.intake.credit() }, out);
+            }
+            Notice::Attached { conn, session, sent, saved } => {
+                // A connection carries one session of this shard, and a session uses one connection.
+                self.on_disconnect(conn);
+                let fresh = || Watch { conn: None, lease: Lease::new(now, &self.config) };
+                let watch = self.watches.entry(session).or_insert_with(fresh);
+                if let Some(old) = watch.conn.replace(conn) {
+                    self.sessions_by_conn.remove(&old);
+                }
+                self.sessions_by_conn.insert(conn, session);
+                let lease = watch.lease.renew(now, state.arbiter.recalled_since(session), &self.config);
+                self.send(session, Reply::Welcome { sent, session, saved, lease }, out);
+                self.on_notice(now, Notice::Saved { session, through: saved }, state, out);
+            }
+            Notice::Ended(session) => {
+                if let Some(conn) = self.watches.remove(&session).and_then(|watch| watch.conn) {
+                    self.sessions_by_conn.remove(&conn);
+                }
+            }
+            Notice::Wanted(session) => {
+                self.watches.get_mut(&session).into_iter().for_each(|watch| watch.lease.want(now));
+            }
+        }
+    }
+
+    fn send(&mut self, session: SessionId, reply: Reply, out: &mut VecDeque<Output>) {
+        let Some(conn) = self.watches.get(&session).and_then(|watch| watch.conn) else { return };
+        if matches!(reply, Reply::Refused(_)) {
+            self.on_disconnect(conn);
+        }
+        out.push_back(Output::Reply { conn, reply });
+    }
+}
+
+fn exceeded_limit(request: &Request) -> Option<&'static str> {
+    match request {
+        Request::Hello { label, .. } if label.len() > MAX_LABEL_BYTES => Some("the label is too long"),
+        Request::Goodbye { unused, .. } if unused.len() > MAX_OPEN_GRANTS => Some("too many unused ranges"),
+        Request::Ask { want: Want::Right { also, reach, .. }, .. }
+            if *reach > MAX_REACH || also.len() > *reach as usize =>
+        {
+            Some("the question reaches too far ahead")
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,110 @@
+//! When a session may be evicted.
+//!
+//! The leader keeps one promise to each session: not to evict it before a certain time. A lease is that
+//! promise less a margin, and the client counts it from when it *sent* its request. So a client has
+//! stopped using its rights before anybody else gets them, provided that clocks run within a tenth of the
+//! same speed. A new leader starts by promising a full timeout to everyone, which outlasts any lease that
+//! its predecessor gave.
+
+use std::time::Duration;
+
+use deputy_proto::Instant;
+
+use crate::{Config, EvictionReason};
+
+/// The most that the lease clock moves in one step. A longer gap was the server's own stall.
+const MAX_STEP: Duration = Duration::from_millis(200);
+/// How long another shard's request for a decision counts as somebody needing the session.
+const WANTED_FOR: Duration = Duration::from_secs(2);
+
+/// Time during which the shard was able to serve. It never runs fast, so promises in it are safe; and it
+/// stands still through an outage, so that no outage evicts a live client.
+pub(crate) struct LeaseClock {
+    now: Instant,
+    read_at: Instant,
+}
+
+impl LeaseClock {
+    pub(crate) fn starting_at(start: Instant, real: Instant) -> LeaseClock {
+        LeaseClock { now: start, read_at: real }
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        self.now
+    }
+
+    pub(crate) fn advance(&mut self, real: Instant, is_serving: bool) {
+        if is_serving {
+            self.now += real.since(self.read_at).min(MAX_STEP);
+        }
+        self.read_at = self.read_at.max(real);
+    }
+}
+
+pub(crate) struct Lease {
+    promised_until: Instant,
+    heard_at: Instant,
+    wanted_until: Instant,
+    standing: Standing,
+}
+
+#[derive(PartialEq)]
+enum Standing {
+    Good,
+    /// An operator wants it gone, once its lease has run out.
+    Doomed,
+    /// Its eviction is on the way to the log.
+    Evicting,
+}
+
+impl Lease {
+    pub(crate) fn new(now: Instant, config: &Config) -> Lease {
+        let promised_until = now + config.recall_timeout;
+        Lease { promised_until, heard_at: now, wanted_until: Instant::default(), standing: Standing::Good }
+    }
+
+    /// Returns the lease to tell the client. It never runs past the deadline of a recall, if one has been
+    /// open since `recalled`.
+    pub(crate) fn renew(&mut self, now: Instant, recalled: Option<Instant>, config: &Config) -> Duration {
+        self.heard_at = now;
+        if self.standing != Standing::Good {
+            return Duration::ZERO;
+        }
+        self.promised_until =
+            self.promised_until.max(recalled.unwrap_or(now).min(now) + config.recall_timeout);
+        self.promised_until.since(now) * 9 / 10
+    }
+
+    pub(crate) fn silent_for(&self, now: Instant) -> Duration {
+        now.since(self.heard_at)
+    }
+
+    pub(crate) fn want(&mut self, now: Instant) {
+        self.wanted_until = now + WANTED_FOR;
+    }
+
+    pub(crate) fn doom(&mut self) {
+        if self.standing == Standing::Good {
+            self.standing = Standing::Doomed;
+        }
+    }
+
+    /// Says once, when the time has come, why the session is to be evicted.
+    pub(crate) fn expire(
+        &mut self,
+        now: Instant,
+        is_recalled: impl FnOnce() -> bool,
+        config: &Config,
+    ) -> Option<EvictionReason> {
+        let reason = match self.standing {
+            _ if now < self.promised_until => return None,
+            Standing::Evicting => return None,
+            Standing::Doomed => EvictionReason::Operator,
+            Standing::Good if now < self.wanted_until || is_recalled() => EvictionReason::Unresponsive,
+            Standing::Good if self.silent_for(now) >= config.reconnect_window => EvictionReason::Silent,
+            Standing::Good => return None,
+        };
+        self.standing = Standing::Evicting;
+        Some(reason)
+    }
+}

@@ -1,0 +1,34 @@
+//! The server core: one shard's sessions, rights, ranges, recalls and cross-shard steps.
+//!
+//! It has two halves. The `State` is replicated: it changes only by applying log entries, and every
+//! decision that a client can rely on is made there. The `Leader` exists on one replica at a time and
+//! holds only what a successor can do without: connections, requests not yet proposed, and lease clocks.
+//! [`Shard`] joins them. Neither touches a socket, a file, a thread or a clock.
+
+mod arbiter;
+mod command;
+mod config;
+mod grant;
+mod intake;
+mod leader;
+mod lease;
+mod locks;
+mod numbers;
+mod orphans;
+mod output;
+mod policy;
+mod rights;
+mod session;
+mod shard;
+mod snapshot;
+mod split;
+mod state;
+mod status;
+mod stream;
+mod txn;
+
+pub use config::Config;
+pub use output::{ConnId, EvictionReason, Output};
+pub use shard::Shard;
+pub use snapshot::{RestoreError, Snapshot};
+pub use status::{Leftovers, SessionStatus, Status};

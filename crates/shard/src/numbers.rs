@@ -1,0 +1,72 @@
+//! Inode numbers: handed out in ranges, used in order, and never handed out again once shown.
+//!
+//! A range returns to the pool only on its holder's word that no program saw it. The ranges of a client
+//! that dies are simply forgotten.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use deputy_proto::{Ino, RANGE_SIZE, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// The most ranges that one question gets.
+const MAX_RANGES_AT_ONCE: u32 = 256;
+/// The most grants that a session may have open. A correct client has two or three.
+pub(crate) const MAX_OPEN_GRANTS: usize = 256;
+/// The most returned ranges that are kept for reuse. Any more are retired.
+const MAX_RETURNED: usize = 4096;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Pool {
+    fresh: Range<Ino>,
+    returned: Vec<Range<Ino>>,
+}
+
+/// What is left of a session's grants, oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Ranges(VecDeque<Range<Ino>>);
+
+impl Pool {
+    pub(crate) fn new(shard: ShardId) -> Pool {
+        let first = Ino::first_of(shard);
+        Pool { fresh: first..Ino(first.0 | ((1 << 48) - 1)), returned: Vec::new() }
+    }
+
+    pub(crate) fn grant(&mut self, to: &mut Ranges, ranges: u32) -> Option<Range<Ino>> {
+        if to.0.len() >= MAX_OPEN_GRANTS {
+            return None;
+        }
+        let range = self.returned.pop().or_else(|| {
+            let count = u64::from(ranges.clamp(1, MAX_RANGES_AT_ONCE)) * RANGE_SIZE;
+            let end = Ino(self.fresh.start.0.checked_add(count).filter(|&end| end <= self.fresh.end.0)?);
+            Some(std::mem::replace(&mut self.fresh.start, end)..end)
+        })?;
+        to.0.push_back(range.clone());
+        Some(range)
+    }
+
+    /// Takes back the tail of each of `granted` that the client says it never showed.
+    pub(crate) fn reclaim(&mut self, granted: &Ranges, unused: &[Range<Ino>]) {
+        for left in &granted.0 {
+            if let Some(tail) = unused.iter().find(|tail| tail.end == left.end && left.contains(&tail.start))
+                && self.returned.len() < MAX_RETURNED
+            {
+                self.returned.push(tail.clone());
+            }
+        }
+    }
+}
+
+impl Ranges {
+    /// Uses up `ino`, and with it every number granted before it. False if it is not there to use.
+    pub(crate) fn spend(&mut self, ino: Ino) -> bool {
+        let Some(index) = self.0.iter().position(|range| range.contains(&ino)) else { return false };
+        self.0.drain(..index);
+        self.0[0].start = ino.next();
+        true
+    }
+
+    pub(crate) fn to_vec(&self) -> Vec<Range<Ino>> {
+        self.0.iter().cloned().collect()
+    }
+}

@@ -1,0 +1,104 @@
+//! The sessions of a shard, live and lately ended.
+
+use std::collections::BTreeMap;
+
+use deputy_proto::{Ino, Principal, Seq, SessionId};
+use serde::{Deserialize, Serialize};
+
+use crate::numbers::Ranges;
+
+/// The most live sessions that a shard takes.
+const MAX_SESSIONS: usize = 1 << 17;
+/// The most that one certificate may open, so that no client can shut out the rest.
+const MAX_SESSIONS_EACH: u32 = 1 << 14;
+/// Evicted sessions remembered. A client that returns after more must assume that it lost everything.
+const MAX_TOMBSTONES: usize = 1 << 14;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Session {
+    pub(crate) owner: Principal,
+    pub(crate) label: String,
+    /// The watermark: every batch up to here is applied, and none after.
+    pub(crate) saved: Seq,
+    pub(crate) ranges: Ranges,
+    /// Questions waiting in the arbiter.
+    pub(crate) asks: usize,
+    /// Rights held on names.
+    pub(crate) parts: usize,
+    pub(crate) locks: usize,
+    pub(crate) changes: u64,
+    pub(crate) last_dir: Ino,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Sessions {
+    live: BTreeMap<SessionId, Session>,
+    /// Kept so that a client which comes back learns exactly what it lost.
+    tombstones: BTreeMap<SessionId, Session>,
+    opened_by: BTreeMap<Principal, u32>,
+    newest: SessionId,
+}
+
+impl Sessions {
+    /// `None` at the limit.
+    pub(crate) fn open(&mut self, owner: Principal, label: String) -> Option<SessionId> {
+        let opened = self.opened_by.get(&owner).copied().unwrap_or(0);
+        if self.live.len() >= MAX_SESSIONS || opened >= MAX_SESSIONS_EACH {
+            return None;
+        }
+        self.newest = SessionId(self.newest.0.checked_add(1)?);
+        self.opened_by.insert(owner, opened + 1);
+        let (saved, ranges, last_dir) = (Seq(0), Ranges::default(), Ino::ROOT);
+        let session =
+            Session { owner, label, saved, ranges, asks: 0, parts: 0, locks: 0, changes: 0, last_dir };
+        self.live.insert(self.newest, session);
+        Some(self.newest)
+    }
+
+    /// Turns a live session into a tombstone.
+    pub(crate) fn end(&mut self, id: SessionId) -> Option<&Session> {
+        let session = self.live.remove(&id)?;
+        match self.opened_by.get_mut(&session.owner) {
+            Some(opened) if *opened > 1 => *opened -= 1,
+            _ => drop(self.opened_by.remove(&session.owner)),
+        }
+        if self.tombstones.len() >= MAX_TOMBSTONES {
+            self.tombstones.pop_first();
+        }
+        Some(self.tombstones.entry(id).or_insert(session))
+    }
+
+    pub(crate) fn forget(&mut self, id: SessionId) -> Option<Session> {
+        self.tombstones.remove(&id)
+    }
+
+    pub(crate) fn is_live(&self, id: SessionId) -> bool {
+        self.live.contains_key(&id)
+    }
+
+    /// Whether `id` was opened and is over. Once true, this stays true.
+    pub(crate) fn has_ended(&self, id: SessionId) -> bool {
+        id <= self.newest && !self.is_live(id)
+    }
+
+    /// Changes whenever a session ends, so that tables which drop dead holders lazily know when to look.
+    pub(crate) fn ended_count(&self) -> u32 {
+        self.newest.0.wrapping_sub(self.live.len() as u32)
+    }
+
+    pub(crate) fn get(&self, id: SessionId) -> Option<&Session> {
+        self.live.get(&id)
+    }
+
+    pub(crate) fn get_mut(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.live.get_mut(&id)
+    }
+
+    pub(crate) fn live_or_ended(&self, id: SessionId) -> Option<&Session> {
+        self.live.get(&id).or_else(|| self.tombstones.get(&id))
+    }
+
+    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = (SessionId, &Session)> {
+        self.live.iter().map(|(&id, session)| (id, session))
+    }
+}

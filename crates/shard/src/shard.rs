@@ -1,0 +1,113 @@
+//! The face that a shard shows to the replica around it.
+
+use std::collections::VecDeque;
+
+use deputy_namespace::Namespace;
+use deputy_proto::{
+    DecodeError, Instant, Note, Principal, Reply, Request, ServerId, SessionId, ShardId, decode,
+};
+
+use crate::leader::Leader;
+use crate::output::Notices;
+use crate::state::State;
+use crate::{Config, ConnId, Output, Snapshot};
+
+/// Feed it requests, notes, ticks and committed entries. After each round of input, call
+/// [`propose`](Shard::propose) and [`poll_output`](Shard::poll_output) until they return `None`.
+pub struct Shard {
+    config: Config,
+    pub(crate) state: State,
+    pub(crate) leader: Option<Leader>,
+    /// Where to send clients while this replica does not lead.
+    hint: Option<ServerId>,
+    outputs: VecDeque<Output>,
+}
+
+impl Shard {
+    pub fn new(config: Config) -> Shard {
+        Shard::restore(config, Snapshot(State::new(&config)))
+    }
+
+    pub fn restore(config: Config, snapshot: Snapshot) -> Shard {
+        Shard { config, state: snapshot.0, leader: None, hint: None, outputs: VecDeque::new() }
+    }
+
+    /// The state as of the last entry applied. It shares memory with the shard, and takes no time to speak of.
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot(self.state.clone())
+    }
+
+    pub fn namespace(&self) -> &Namespace {
+        &self.state.tree
+    }
+
+    /// Call once this replica leads and has applied every entry of earlier terms. From then until
+    /// [`follow`](Shard::follow), the entries applied must be exactly those proposed, in order.
+    pub fn lead(&mut self, now: Instant) {
+        self.follow(None);
+        self.leader = Some(Leader::new(now, self.config, &self.state));
+    }
+
+    pub fn follow(&mut self, leader: Option<ServerId>) {
+        self.hint = leader;
+        if let Some(former) = self.leader.take() {
+            former.resign(leader, &mut self.outputs);
+        }
+    }
+
+    pub fn on_request(&mut self, _now: Instant, conn: ConnId, who: Principal, request: Request) {
+        let reply = match &mut self.leader {
+            Some(leader) => leader.on_request(conn, who, request),
+            None => Some(Reply::NotLeader { leader: self.hint }),
+        };
+        self.outputs.extend(reply.map(|reply| Output::Reply { conn, reply }));
+    }
+
+    pub fn on_note(&mut self, _now: Instant, from: ShardId, note: Note) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_note(from, note);
+        }
+    }
+
+    pub fn on_disconnect(&mut self, conn: ConnId) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_disconnect(conn);
+        }
+    }
+
+    /// While this is true, feed it no requests.
+    pub fn is_full(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.intake().is_full())
+    }
+
+    /// Call every 50 ms or so.
+    pub fn tick(&mut self, now: Instant) {
+        if let Some(leader) = &mut self.leader {
+            leader.tick(now, &self.state, &mut self.outputs);
+        }
+    }
+
+    /// The next log entry, if there is anything to say and room in the pipeline.
+    pub fn propose(&mut self, now: Instant) -> Option<Vec<u8>> {
+        self.leader.as_mut()?.propose(now)
+    }
+
+    /// Applies a committed entry. An error means that the log is damaged, and changes nothing.
+    pub fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), DecodeError> {
+        let mut notices = if self.leader.is_some() { Notices::collecting() } else { Notices::default() };
+        self.state.apply(decode(entry)?, &self.config, &mut notices);
+        if let Some(leader) = &mut self.leader {
+            leader.on_applied(now, notices.into_vec(), &self.state, &mut self.outputs);
+        }
+        Ok(())
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Evicts a session once its lease has run out. False if this replica leads no such session.
+    pub fn evict(&mut self, session: SessionId) -> bool {
+        self.leader.as_mut().is_some_and(|leader| leader.doom(session))
+    }
+}

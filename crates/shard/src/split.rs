@@ -1,0 +1,172 @@
+//! The rights on names in one directory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use deputy_proto::{Instant, Mode, Name, NameRange, SessionId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Split {
+    /// Disjoint ranges held for writing, by start: each one's end and holder.
+    writers: BTreeMap<Name, (Name, SessionId)>,
+    /// Single names held for reading.
+    readers: BTreeSet<(Name, SessionId)>,
+    /// How many of each a session has. None has none.
+    holders: BTreeMap<SessionId, Count>,
+    /// How many of `holders` write.
+    writing_sessions: usize,
+    /// The directory has been fought over, and is not granted whole before this time.
+    pub(crate) hot_until: Instant,
+    /// The count of ended sessions when their rights were last cleared out.
+    pub(crate) pruned_at: u32,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Count {
+    reads: usize,
+    writes: usize,
+}
+
+impl Split {
+    pub(crate) fn is_unused(&self, now: Instant) -> bool {
+        self.holders.is_empty() && self.hot_until <= now
+    }
+
+    pub(crate) fn parts_of(&self, session: SessionId) -> usize {
+        self.holders.get(&session).map_or(0, |count| count.reads + count.writes)
+    }
+
+    /// Whether anyone but `session` holds some name in at least `mode`.
+    pub(crate) fn has_other(&self, session: SessionId, mode: Mode) -> bool {
+        let own = self.holders.get(&session);
+        match mode {
+            Mode::Read => self.holders.len() > usize::from(own.is_some()),
+            Mode::Write => self.writing_sessions > usize::from(own.is_some_and(|count| count.writes > 0)),
+        }
+    }
+
+    /// The sessions that hold some name in at least `mode`.
+    pub(crate) fn holders(&self, mode: Mode) -> impl Iterator<Item = SessionId> {
+        self.holders
+            .iter()
+            .filter(move |(_, count)| mode == Mode::Read || count.writes > 0)
+            .map(|(&id, _)| id)
+    }
+
+    pub(crate) fn writer_of(&self, name: &Name) -> Option<SessionId> {
+        let (_, (end, session)) = self.writers.range::<Name, _>(..=name).next_back()?;
+        (name < end).then_some(*session)
+    }
+
+    pub(crate) fn readers_of(&self, name: &Name) -> impl Iterator<Item = SessionId> {
+        let readers = self.readers.range((name.clone(), SessionId(0))..);
+        readers.take_while(move |(read, _)| read == name).map(|&(_, session)| session)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (SessionId, Mode, NameRange)> {
+        let range = |start: &Name, end: &Name| NameRange { start: start.clone(), end: end.clone() };
+        let writers =
+            self.writers.iter().map(move |(start, (end, id))| (*id, Mode::Write, range(start, end)));
+        writers.chain(self.readers.iter().map(|(name, id)| (*id, Mode::Read, NameRange::only(name))))
+    }
+
+    /// As much of `wanted` around `name` as `session` can write without troubling anyone.
+    ///
+    /// Another writer anywhere in it means that the prefix is not this client's own: then only the name.
+    /// Readers merely trim it.
+    pub(crate) fn room(&self, session: SessionId, name: &Name, wanted: &NameRange) -> NameRange {
+        if self.overlapping(wanted).any(|(_, _, holder)| holder != session) {
+            return NameRange::only(name);
+        }
+        let here = (name.clone(), session);
+        let is_foreign = |&&(_, reader): &&(Name, SessionId)| reader != session;
+        let below =
+            self.readers.range(..&here).rev().find(is_foreign).map(|(read, _)| NameRange::only(read).end);
+        let above = self.readers.range((Excluded(&here), Unbounded)).find(is_foreign).map(|(read, _)| read);
+        NameRange {
+            start: below.filter(|below| *below > wanted.start).unwrap_or_else(|| wanted.start.clone()),
+            end: above.filter(|&above| *above < wanted.end).unwrap_or(&wanted.end).clone(),
+        }
+    }
+
+    fn overlapping(&self, range: &NameRange) -> impl Iterator<Item = (&Name, &Name, SessionId)> {
+        let from_end = self.writers.range::<Name, _>(..&range.end).rev();
+        from_end.map(|(start, (end, id))| (start, end, *id)).take_while(|(_, end, _)| **end > range.start)
+    }
+
+    /// No other session may hold anything that conflicts.
+    pub(crate) fn grant(&mut self, session: SessionId, mode: Mode, range: &NameRange) {
+        match mode {
+            Mode::Read if self.readers.insert((range.start.clone(), session)) => {
+                self.recount(session, |count| count.reads += 1);
+            }
+            Mode::Read => {}
+            Mode::Write => {
+                self.subtract(session, Mode::Write, range);
+                self.add_writer(session, range.start.clone(), range.end.clone());
+            }
+        }
+    }
+
+    /// Takes exactly `range` out of what `session` holds in at least `mode`.
+    ///
+    /// Exactly, because a range here may be wider than the client knows, and hide parts that it still uses.
+    pub(crate) fn subtract(&mut self, session: SessionId, mode: Mode, range: &NameRange) {
+        if range.start >= range.end || !self.holders.contains_key(&session) {
+            return;
+        }
+        let own = self.overlapping(range).filter(|&(_, _, holder)| holder == session);
+        for (start, end) in own.map(|(start, end, _)| (start.clone(), end.clone())).collect::<Vec<_>>() {
+            self.writers.remove(&start);
+            self.recount(session, |count| count.writes -= 1);
+            if start < range.start {
+                self.add_writer(session, start, range.start.clone());
+            }
+            if range.end < end {
+                self.add_writer(session, range.end.clone(), end);
+            }
+        }
+        if mode == Mode::Read {
+            let within = (range.start.clone(), SessionId(0))..(range.end.clone(), SessionId(0));
+            let dropped = self.readers.extract_if(within, |&(_, reader)| reader == session).count();
+            self.recount(session, |count| count.reads -= dropped);
+        }
+    }
+
+    /// Takes away all that `session` holds in at least `mode`.
+    pub(crate) fn clear(&mut self, session: SessionId, mode: Mode) {
+        let Some(&count) = self.holders.get(&session) else { return };
+        if count.writes > 0 {
+            self.writers.retain(|_, (_, holder)| *holder != session);
+        }
+        if mode == Mode::Read && count.reads > 0 {
+            self.readers.retain(|&(_, reader)| reader != session);
+        }
+        let reads = if mode == Mode::Read { 0 } else { count.reads };
+        self.recount(session, |count| *count = Count { reads, writes: 0 });
+    }
+
+    pub(crate) fn retain_sessions(&mut self, keep: impl Fn(SessionId) -> bool) {
+        if self.holders.extract_if(.., |&id, _| !keep(id)).count() > 0 {
+            self.writers.retain(|_, (_, holder)| keep(*holder));
+            self.readers.retain(|&(_, reader)| keep(reader));
+            self.writing_sessions = self.holders(Mode::Write).count();
+        }
+    }
+
+    fn add_writer(&mut self, session: SessionId, start: Name, end: Name) {
+        self.writers.insert(start, (end, session));
+        self.recount(session, |count| count.writes += 1);
+    }
+
+    fn recount(&mut self, session: SessionId, change: impl FnOnce(&mut Count)) {
+        let count = self.holders.entry(session).or_default();
+        self.writing_sessions -= usize::from(count.writes > 0);
+        change(count);
+        self.writing_sessions += usize::from(count.writes > 0);
+        if count.reads + count.writes == 0 {
+            self.holders.remove(&session);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! The replicated state, and how a log entry changes it.
+//!
+//! Everything here is a function of the log alone. The neighbouring modules each add their part of the
+//! rules as methods of [`State`].
+
+use std::ops::Range;
+use std::time::Duration;
+
+use deputy_namespace::Namespace;
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{AskId, Ino, Instant, MAX_ASKS, Outcome, Principal, Refusal, Reply, SessionId, Want};
+use serde::{Deserialize, Serialize};
+
+use crate::arbiter::{Arbiter, Waiter};
+use crate::command::{Command, Entry};
+use crate::locks::Locks;
+use crate::numbers::Pool;
+use crate::orphans::Orphans;
+use crate::output::{Notice, Notices, Output};
+use crate::rights::Rights;
+use crate::session::Sessions;
+use crate::txn::Txns;
+use crate::{Config, ConnId, EvictionReason};
+
+/// How often, in log time, the state looks after things that no command prompts.
+pub(crate) const CHORE_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub(crate) struct State {
+    pub(crate) shards: u16,
+    pub(crate) time: Instant,
+    pub(crate) tree: Namespace,
+    pub(crate) rights: Rights,
+    pub(crate) sessions: Sessions,
+    pub(crate) pool: Pool,
+    pub(crate) arbiter: Arbiter,
+    pub(crate) orphans: Orphans,
+    pub(crate) locks: Locks,
+    pub(crate) txns: Txns,
+    pub(crate) totals: Totals,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub(crate) changes: u64,
+    pub(crate) records: u64,
+    pub(crate) asks: u64,
+    pub(crate) evictions: u64,
+}
+
+impl State {
+    pub(crate) fn new(config: &Config) -> State {
+        State {
+            shards: config.shards,
+            time: Instant::default(),
+            tree: Namespace::new(config.id),
+            rights: Rights::default(),
+            sessions: Sessions::default(),
+            pool: Pool::new(config.id),
+            arbiter: Arbiter::default(),
+            orphans: Orphans::default(),
+            locks: Locks::default(),
+            txns: Txns::default(),
+            totals: Totals::default(),
+        }
+    }
+
+    pub(crate) fn apply(&mut self, entry: Entry, config: &Config, out: &mut Notices) {
+        let turn = |time: Instant| time.0 / CHORE_INTERVAL.as_nanos() as u64;
+        let last_turn = turn(self.time);
+        self.time = self.time.max(entry.time);
+        for command in entry.commands {
+            self.on_command(command, out);
+        }
+        self.reap_orphans();
+        if turn(self.time) != last_turn {
+            self.sweep_rights(turn(self.time));
+            self.refuse_overdue(config.recall_timeout, out);
+        }
+        self.arbitrate(out);
+    }
+
+    fn on_command(&mut self, command: Command, out: &mut Notices) {
+        match command {
+            Command::Lead => {
+                self.arbiter.reset();
+                for id in self.sessions.iter().map(|(id, _)| id).collect::<Vec<_>>() {
+                    self.sessions.get_mut(id).expect("just listed").asks = 0;
+                }
+            }
+            Command::Hello { conn, who, sent, resume, label } => match self.admit(who, resume, label) {
+                Ok(session) => self.attach(conn, session, sent, out),
+                Err(reply) => out.push(|| Notice::Direct(Output::Reply { conn, reply })),
+            },
+            Command::Batch { session, batch } => self.on_batch(session, &batch, out),
+            Command::Ask { session, id, want } => self.on_ask(session, id, want, out),
+            Command::Goodbye { conn, who, session, unused } => {
+                let reply = self.on_goodbye(who, session, &unused, out);
+                out.push(|| Notice::Direct(Output::Reply { conn, reply }));
+            }
+            Command::Evict { session, reason } => self.evict(session, reason, out),
+            Command::Note { from, note } => self.on_note(from, note, out),
+        }
+    }
+
+    /// The live session that a greeting leads to, or else what to tell the client.
+    #[expect(clippy::result_large_err, reason = "greetings are rare")]
+    fn admit(
+        &mut self,
+        who: Principal,
+        resume: Option<SessionId>,
+        label: String,
+    ) -> Result<SessionId, Reply> {
+        let Some(id) = resume else {
+            let full = || Reply::Refused(Refusal::Limit("too many sessions".into()));
+            return self.sessions.open(who, label).ok_or_else(full);
+        };
+        match self.sessions.live_or_ended(id) {
+            Some(session) if session.owner != who => Err(Reply::Refused(Refusal::NotYours(id))),
+            Some(_) if self.sessions.is_live(id) => Ok(id),
+            ended => Err(Reply::Ended { session: id, saved: ended.map(|session| session.saved) }),
+        }
+    }
+
+    fn attach(&mut self, conn: ConnId, id: SessionId, sent: Instant, out: &mut Notices) {
+        let session = self.sessions.get_mut(id).expect("just admitted");
+        if std::mem::take(&mut session.asks) > 0 {
+            self.arbiter.drop_waiters_of(id);
+        }
+        out.push(|| Notice::Attached { conn, session: id, sent, saved: session.saved });
+        for recall in self.arbiter.recalls_to(id) {
+            probe::reached("repeated a recall after a reconnect");
+            out.push(|| Notice::Reply(id, Reply::Recall(recall.clone())));
+        }
+    }
+
+    fn on_ask(&mut self, asker: SessionId, id: AskId, want: Want, out: &mut Notices) {
+        let Some(session) = self.sessions.get_mut(asker) else { return };
+        self.totals.asks += 1;
+        let outcome = match want {
+            Want::Right { .. } if session.asks >= MAX_ASKS => Outcome::Exhausted,
+            Want::Right { ino, need, also, reach } => {
+                session.asks += 1;
+                return self.arbiter.enqueue(ino, Waiter::new(asker, id, need, also, reach, self.time));
+            }
+            Want::Numbers { ranges } => {
+                self.pool.grant(&mut session.ranges, ranges).map_or(Outcome::Exhausted, Outcome::Numbers)
+            }
+            Want::Lock { ino, lock, test } => self.try_lock(asker, ino, lock, test),
+            Want::Usage => Outcome::Usage(self.tree.usage()),
+        };
+        self.answer(asker, id, outcome, out);
+    }
+
+    pub(crate) fn answer(&self, asker: SessionId, id: AskId, outcome: Outcome, out: &mut Notices) {
+        let saved = || self.sessions.get(asker).expect("only live sessions are answered").saved;
+        out.push(|| Notice::Reply(asker, Reply::Answer { id, saved: saved(), outcome }));
+    }
+
+    fn on_goodbye(
+        &mut self,
+        who: Principal,
+        id: SessionId,
+        unused: &[Range<Ino>],
+        out: &mut Notices,
+    ) -> Reply {
+        if self.sessions.live_or_ended(id).is_some_and(|session| session.owner != who) {
+            return Reply::Refused(Refusal::NotYours(id));
+        }
+        self.end_session(id, out);
+        let ended = self.sessions.forget(id);
+        ended.iter().for_each(|session| self.pool.reclaim(&session.ranges, unused));
+        Reply::Ended { session: id, saved: ended.map(|session| session.saved) }
+    }
+
+    pub(crate) fn evict(&mut self, id: SessionId, reason: EvictionReason, out: &mut Notices) {
+        let Some(session) = self.sessions.get(id) else { return };
+        probe::reached("evicted a session");
+        self.totals.evictions += 1;
+        if probe::planted(Bug::ReuseRange) {
+            self.pool.reclaim(&session.ranges, &session.ranges.to_vec());
+        }
+        out.push(|| Notice::Reply(id, Reply::Ended { session: id, saved: Some(session.saved) }));
+        out.push(|| Notice::Direct(Output::Evicted { session: id, label: session.label.clone(), reason }));
+        self.end_session(id, out);
+    }
+
+    fn end_session(&mut self, id: SessionId, out: &mut Notices) {
+        let Some(session) = self.sessions.end(id) else { return };
+        if session.locks > 0 {
+            self.locks.drop_session(id);
+        }
+        self.orphans.pins.retain(|&(_, holder)| holder != id);
+        self.txns.drop_session(id);
+        self.arbiter.drop_recalls_to(id);
+        self.arbiter.drop_waiters_of(id);
+        out.push(|| Notice::Ended(id));
+    }
+}

@@ -1,0 +1,176 @@
+//! Applying a session's stream: each batch exactly once and in order, each record only under a right.
+
+use deputy_namespace::{Breach, Effect, Reach, effects};
+use deputy_proto::probe;
+use deputy_proto::{Batch, Change, Demand, Ino, PackId, Place, Record, Refusal, Reply, SessionId, Span};
+
+use crate::EvictionReason;
+use crate::locks::MAX_LOCKS;
+use crate::output::{Notice, Notices};
+use crate::rights::MAX_PARTS;
+use crate::state::State;
+
+/// A record that a correct client would not have sent.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Overstep {
+    #[error("it holds no right for what it did to inode {0}")]
+    NoRight(Ino),
+    #[error("inode number {0} is not one that it may use")]
+    NotItsNumber(Ino),
+    #[error("it sent an impossible transaction, or too many")]
+    Transaction,
+    #[error("it cut its rights or locks into too many pieces")]
+    Fragments,
+    #[error(transparent)]
+    Tree(#[from] Breach),
+}
+
+impl State {
+    pub(crate) fn on_batch(&mut self, id: SessionId, batch: &Batch, out: &mut Notices) {
+        let Some(session) = self.sessions.get(id) else { return };
+        let expected = session.saved.next();
+        if batch.seq < expected {
+            return probe::reached("dropped a repeated batch");
+        }
+        let records = if batch.seq == expected {
+            batch.decode().map_err(|error| Refusal::Malformed(error.to_string()))
+        } else {
+            Err(Refusal::OutOfOrder { got: batch.seq, expected })
+        };
+        let records = match records {
+            Ok(records) => records,
+            Err(refusal) => return out.push(|| Notice::Reply(id, Reply::Refused(refusal))),
+        };
+
+        let pack = PackId { shard: self.tree.shard(), session: id, batch: batch.seq };
+        let (mut changes, mut last_dir) = (0, session.last_dir);
+        self.totals.records += records.len() as u64;
+        let verdict = records.into_iter().try_for_each(|record| {
+            let dir = changed_dir(&record);
+            self.on_record(record, pack)?;
+            (changes, last_dir) = (changes + u64::from(dir.is_some()), dir.unwrap_or(last_dir));
+            Ok::<_, Overstep>(())
+        });
+        self.totals.changes += changes;
+        let session = self.sessions.get_mut(id).expect("no record ends a session");
+        (session.changes, session.last_dir) = (session.changes + changes, last_dir);
+        match verdict {
+            Ok(()) => {
+                session.saved = batch.seq;
+                out.push(|| Notice::Saved { session: id, through: batch.seq });
+            }
+            Err(overstep) => {
+                out.push(|| Notice::Reply(id, Reply::Refused(Refusal::Overstepped(overstep.to_string()))));
+                self.evict(id, EvictionReason::Overstepped(overstep.to_string()), out);
+            }
+        }
+    }
+
+    fn on_record(&mut self, record: Record, pack: PackId) -> Result<(), Overstep> {
+        let id = pack.session;
+        match record {
+            Record::Create { place, target, time, settings, edits, link } => {
+                self.require_name(id, &place)?;
+                if !self.sessions.get_mut(id).is_some_and(|session| session.ranges.spend(target.ino)) {
+                    return Err(Overstep::NotItsNumber(target.ino));
+                }
+                self.tree.create(&place, target, time, &settings, &edits, &link, pack)?;
+            }
+            Record::Update { ino, settings, edits } => {
+                self.require_whole(id, ino)?;
+                self.tree.update(ino, &settings, &edits, pack)?;
+            }
+            Record::Change(change) => {
+                self.authorise(id, &change, Reach::Local)?;
+                self.perform(id, &change);
+            }
+            Record::Downgrade { ino } => self.enforce(id, ino, &Span::Whole, Demand::Share),
+            Record::Release { ino, span } => {
+                self.release(id, ino, &span);
+                self.note_release(ino);
+                self.check_fragments(id)?;
+            }
+            Record::Answer { recall } => {
+                if let Some(recall) = self.arbiter.close(id, recall) {
+                    self.enforce(id, recall.ino, &recall.span, recall.demand);
+                }
+            }
+            Record::Pin { ino } => {
+                if !self.writes_whole(id, ino) && !self.reads_whole(id, ino) {
+                    return Err(Overstep::NoRight(ino));
+                }
+                self.tree.custody_mut(ino).expect("it has a holder").shown = true;
+                self.orphans.pins.insert((ino, id));
+            }
+            Record::Unpin { ino } => drop(self.orphans.pins.remove(&(ino, id))),
+            Record::Unlock { ino, owner, first, last } => {
+                self.relock(id, ino, owner, (first, last), None);
+                self.check_fragments(id)?;
+            }
+            Record::Prepare { txn, change } => self.prepare(id, txn, change)?,
+            Record::Decide { number, change, participants } => {
+                self.decide(id, number, change.as_ref(), &participants)?;
+            }
+            Record::Finish { txn, committed } => self.finish(txn, committed, Some(id)),
+        }
+        Ok(())
+    }
+
+    /// Checks this shard's part of `change` against the session's rights and against the tree.
+    pub(crate) fn authorise(&self, id: SessionId, change: &Change, reach: Reach) -> Result<(), Overstep> {
+        for effect in effects(change) {
+            match effect {
+                _ if reach == Reach::Spanning && !self.tree.concerns(&effect) => {}
+                Effect::Entry { place, .. } => self.require_name(id, place)?,
+                Effect::Relocated { dir, home, .. } if home == self.tree.shard() => {
+                    self.check_peer(dir.origin())?
+                }
+                Effect::Relocated { dir, home, .. } => {
+                    self.check_peer(home).and(self.require_whole(id, dir))?
+                }
+                _ => self.require_whole(id, effect.subject())?,
+            }
+        }
+        Ok(self.tree.check(change, reach)?)
+    }
+
+    /// Applies this shard's part of a change that has just been authorised.
+    pub(crate) fn perform(&mut self, id: SessionId, change: &Change) {
+        self.tree.apply(change, id);
+        match *change {
+            Change::Unlink { removed, .. } | Change::Rename { replaced: Some(removed), .. } => {
+                self.note_removal(removed);
+            }
+            Change::Relocate { dir, .. } => self.forget_rights(dir),
+            Change::Link { .. } | Change::Rename { replaced: None, .. } => {}
+        }
+    }
+
+    fn require_whole(&self, id: SessionId, ino: Ino) -> Result<(), Overstep> {
+        if self.writes_whole(id, ino) { Ok(()) } else { Err(Overstep::NoRight(ino)) }
+    }
+
+    fn require_name(&self, id: SessionId, place: &Place) -> Result<(), Overstep> {
+        if self.writes_name(id, place) { Ok(()) } else { Err(Overstep::NoRight(place.dir)) }
+    }
+
+    fn check_fragments(&self, id: SessionId) -> Result<(), Overstep> {
+        let is_over =
+            self.sessions.get(id).is_some_and(|of| of.parts > 2 * MAX_PARTS || of.locks > 2 * MAX_LOCKS);
+        if is_over { Err(Overstep::Fragments) } else { Ok(()) }
+    }
+}
+
+/// The directory of a record that counts as a namespace change. A transaction counts where it is decided.
+fn changed_dir(record: &Record) -> Option<Ino> {
+    match record {
+        Record::Create { place, .. } => Some(place.dir),
+        Record::Change(change) | Record::Decide { change: Some(change), .. } => match change {
+            Change::Link { place, .. } | Change::Unlink { place, .. } | Change::Rename { to: place, .. } => {
+                Some(place.dir)
+            }
+            Change::Relocate { .. } => None,
+        },
+        _ => None,
+    }
+}

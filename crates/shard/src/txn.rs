@@ -1,0 +1,169 @@
+//! This shard's side of changes that span shards.
+//!
+//! The client drives the two phases through its streams, holding every right involved throughout, so a
+//! transaction never waits and is never refused. The shards' part is to finish without it:
+//!
+//! - A coordinator keeps each decision in its outbox until every participant has confirmed it.
+//! - A participant whose client is evicted mid-way is *in doubt*. It hides the inodes involved and asks.
+//! - If the client's session with the coordinator has ended and the outbox has no decision, there never
+//!   was one that the participant has yet to hear, and there never will be: the answer is to abort.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use deputy_namespace::{Reach, effects};
+use deputy_proto::probe;
+use deputy_proto::{Change, Ino, Note, SessionId, ShardId, TxnId};
+use serde::{Deserialize, Serialize};
+
+use crate::output::{Notice, Notices, Output};
+use crate::state::State;
+use crate::stream::Overstep;
+
+/// The most transactions that a session may have prepared at once.
+const MAX_PREPARED: usize = 256;
+/// A change has at most four inodes, and one of them is the coordinator's.
+const MAX_PARTICIPANTS: usize = 3;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Txns {
+    prepared: BTreeMap<TxnId, Prepared>,
+    /// Those of `prepared` whose session has ended.
+    in_doubt: BTreeSet<TxnId>,
+    /// Notes to repeat until they are confirmed.
+    outbox: BTreeSet<(ShardId, Note)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Prepared {
+    session: SessionId,
+    change: Change,
+}
+
+impl Prepared {
+    fn involves(&self, ino: Ino) -> bool {
+        effects(&self.change).iter().any(|effect| effect.subject() == ino)
+    }
+}
+
+impl Txns {
+    pub(crate) fn prepared_count(&self) -> usize {
+        self.prepared.len()
+    }
+
+    pub(crate) fn involves(&self, ino: Ino) -> bool {
+        self.prepared.values().any(|prepared| prepared.involves(ino))
+    }
+
+    pub(crate) fn is_in_doubt(&self, ino: Ino) -> bool {
+        self.in_doubt.iter().filter_map(|txn| self.prepared.get(txn)).any(|prepared| prepared.involves(ino))
+    }
+
+    pub(crate) fn post(&mut self, to: ShardId, note: Note) {
+        self.outbox.insert((to, note));
+    }
+
+    /// What this shard is still waiting to have answered.
+    pub(crate) fn notes(&self) -> impl Iterator<Item = (ShardId, Note)> {
+        let doubts = self.in_doubt.iter().map(|&txn| (txn.coordinator, Note::InDoubt { txn }));
+        self.outbox.iter().copied().chain(doubts)
+    }
+
+    pub(crate) fn drop_session(&mut self, session: SessionId) {
+        self.in_doubt
+            .extend(self.prepared.iter().filter(|(_, of)| of.session == session).map(|(txn, _)| txn));
+    }
+}
+
+impl State {
+    pub(crate) fn prepare(&mut self, session: SessionId, txn: TxnId, change: Change) -> Result<(), Overstep> {
+        self.check_peer(txn.coordinator)?;
+        self.authorise(session, &change, Reach::Spanning)?;
+        let is_at_limit = self.txns.prepared.len() >= MAX_PREPARED
+            && self.txns.prepared.values().filter(|other| other.session == session).count() >= MAX_PREPARED;
+        if is_at_limit || self.txns.prepared.contains_key(&txn) {
+            return Err(Overstep::Transaction);
+        }
+        self.txns.prepared.insert(txn, Prepared { session, change });
+        Ok(())
+    }
+
+    pub(crate) fn decide(
+        &mut self,
+        session: SessionId,
+        number: u64,
+        change: Option<&Change>,
+        participants: &[ShardId],
+    ) -> Result<(), Overstep> {
+        if participants.len() > MAX_PARTICIPANTS {
+            return Err(Overstep::Transaction);
+        }
+        participants.iter().try_for_each(|&participant| self.check_peer(participant))?;
+        if let Some(change) = change {
+            self.authorise(session, change, Reach::Spanning)?;
+            self.perform(session, change);
+        }
+        let txn = TxnId { coordinator: self.tree.shard(), session, number };
+        for &participant in participants {
+            self.txns.post(participant, Note::Decided { txn, committed: change.is_some() });
+        }
+        Ok(())
+    }
+
+    /// Carries out a decision that `by`, or else the coordinator, reports. Usually both do.
+    pub(crate) fn finish(&mut self, txn: TxnId, committed: bool, by: Option<SessionId>) {
+        if self.txns.prepared.get(&txn).is_none_or(|prepared| by.is_some_and(|by| by != prepared.session)) {
+            return;
+        }
+        let Prepared { session, change } = self.txns.prepared.remove(&txn).expect("just seen");
+        if self.txns.in_doubt.remove(&txn) {
+            probe::reached(if committed {
+                "committed a transaction in doubt"
+            } else {
+                "aborted one in doubt"
+            });
+            self.arbiter.stir_all();
+        }
+        // This fails only if the client spoiled its own transaction after preparing it.
+        if committed && self.authorise(session, &change, Reach::Spanning).is_ok() {
+            self.perform(session, &change);
+        }
+    }
+
+    pub(crate) fn on_note(&mut self, from: ShardId, note: Note, out: &mut Notices) {
+        let reply = match note {
+            Note::Decided { txn, committed } if txn.coordinator == from => {
+                self.finish(txn, committed, None);
+                Note::Finished { txn }
+            }
+            Note::Finished { txn } => {
+                self.txns.outbox.remove(&(from, Note::Decided { txn, committed: true }));
+                self.txns.outbox.remove(&(from, Note::Decided { txn, committed: false }));
+                return;
+            }
+            Note::InDoubt { txn } if txn.coordinator == self.tree.shard() => {
+                let is_decided =
+                    |committed| self.txns.outbox.contains(&(from, Note::Decided { txn, committed }));
+                if self.sessions.is_live(txn.session) && !is_decided(true) && !is_decided(false) {
+                    return out.push(|| Notice::Wanted(txn.session));
+                }
+                Note::Decided { txn, committed: is_decided(true) }
+            }
+            Note::Removed { dir } => {
+                if self.tree.forward(dir) == Some(from) {
+                    self.tree.set_forward(dir, None);
+                }
+                Note::Unforwarded { dir }
+            }
+            Note::Unforwarded { dir } => {
+                self.txns.outbox.remove(&(from, Note::Removed { dir }));
+                return;
+            }
+            Note::Decided { .. } | Note::InDoubt { .. } => return,
+        };
+        out.push(|| Notice::Direct(Output::Note { to: from, note: reply }));
+    }
+
+    pub(crate) fn check_peer(&self, shard: ShardId) -> Result<(), Overstep> {
+        if shard.0 < self.shards && shard != self.tree.shard() { Ok(()) } else { Err(Overstep::Transaction) }
+    }
+}
