@@ -1,0 +1,76 @@
+//! The shard core as a [`Machine`].
+
+use deputy_proto::{DecodeError, Instant, Note, Principal, Request, ServerId, ShardId};
+use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
+
+use crate::machine::Machine;
+
+/// What reaches a shard from the network.
+pub enum ShardInput {
+    Request { conn: ConnId, who: Principal, request: Request },
+    Note { from: ShardId, note: Note },
+    Disconnect(ConnId),
+}
+
+impl Machine for Shard {
+    type Config = Config;
+    type Snapshot = Snapshot;
+    type Input = ShardInput;
+    type Output = Output;
+
+    fn new(config: Config) -> Shard {
+        Shard::new(config)
+    }
+
+    fn restore(config: Config, snapshot: Snapshot) -> Shard {
+        Shard::restore(config, snapshot)
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        Shard::snapshot(self)
+    }
+
+    fn to_chunks(snapshot: &Snapshot) -> impl Iterator<Item = Vec<u8>> {
+        snapshot.chunks()
+    }
+
+    fn from_chunks(chunks: impl Iterator<Item = Vec<u8>>) -> Result<Snapshot, String> {
+        Snapshot::from_chunks(chunks).map_err(|error| error.to_string())
+    }
+
+    fn lead(&mut self, now: Instant) {
+        Shard::lead(self, now);
+    }
+
+    fn follow(&mut self, leader: Option<ServerId>) {
+        Shard::follow(self, leader);
+    }
+
+    fn tick(&mut self, now: Instant) {
+        Shard::tick(self, now);
+    }
+
+    fn propose(&mut self, now: Instant) -> Option<Vec<u8>> {
+        Shard::propose(self, now)
+    }
+
+    fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), DecodeError> {
+        Shard::apply(self, now, entry)
+    }
+
+    fn on_input(&mut self, now: Instant, input: ShardInput) {
+        match input {
+            ShardInput::Request { conn, who, request } => self.on_request(now, conn, who, request),
+            ShardInput::Note { from, note } => self.on_note(now, from, note),
+            ShardInput::Disconnect(conn) => self.on_disconnect(conn),
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        Shard::is_full(self)
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        Shard::poll_output(self)
+    }
+}
