@@ -23,6 +23,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Test the promises on a cluster of its own, under load and faults
+    Check(deputy_check::Args),
     /// Print a script that completes deputy's commands in a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -30,6 +32,7 @@ enum Command {
 impl Command {
     fn run(self) -> anyhow::Result<()> {
         match self {
+            Command::Check(args) => deputy_check::run(args),
             Command::Completions { shell } => {
                 clap_complete::generate(shell, &mut Cli::command(), "deputy", &mut io::stdout());
                 Ok(())

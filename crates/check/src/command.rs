@@ -1,0 +1,61 @@
+//! The command line.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+
+use crate::judge::{History, judge};
+use crate::load::{RecordArgs, record};
+use crate::record::{MILLISECOND, read_faults};
+use crate::trial::{self, TrialArgs};
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    part: Option<Part>,
+    #[command(flatten)]
+    trial: TrialArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum Part {
+    /// Only put load on an existing mount, and record every call and answer
+    Record(RecordArgs),
+    /// Only hold the records of a run against the promises
+    Judge(JudgeArgs),
+}
+
+#[derive(clap::Args)]
+struct JudgeArgs {
+    /// The records of all workers that shared a directory, or directories that contain them
+    #[arg(required = true)]
+    records: Vec<PathBuf>,
+    /// The most by which any two workers' clocks differed
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    uncertainty_ms: u16,
+    /// The faults that were injected, one JSON object a line (see docs/PROMISES.md)
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.part {
+        Some(Part::Record(args)) => record(args),
+        Some(Part::Judge(args)) => judge_records(&args),
+        None => trial::run(&args.trial),
+    }
+}
+
+fn judge_records(args: &JudgeArgs) -> anyhow::Result<()> {
+    let faults = args.faults.as_deref().map(read_faults).transpose()?;
+    let history = History::read(&args.records, i64::from(args.uncertainty_ms) * MILLISECOND, 0)?;
+    let verdict = judge(&history, faults.as_deref());
+    println!("{verdict}");
+    ensure!(verdict.violations() == 0, "a promise was broken");
+    ensure!(
+        verdict.is_complete(),
+        "some records are unfinished: their calls hang, or their recorder was killed"
+    );
+    Ok(())
+}

@@ -1,0 +1,286 @@
+//! Draws storms from the seed.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::load::Cue;
+use crate::rig::{Impairment, Node, Size};
+
+/// These mounts are never harmed, so nothing excuses an error on them.
+const STEADY_MOUNTS: u16 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Target {
+    Node(Node),
+    Leader { shard: u16 },
+    AllServers,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Action {
+    Kill,
+    PowerCut,
+    EmptyDisk,
+    OldDisk,
+    Pause,
+    Impair { how: Impairment, peers: Peers, sending: bool, receiving: bool },
+    StallStore,
+    JumpClock { seconds: i64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Peers {
+    All,
+    Servers,
+    One(u16),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Aim {
+    At(Cue),
+    Checkpoint,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Blow {
+    /// From the blow before.
+    pub after: Duration,
+    pub aim: Option<Aim>,
+    pub action: Action,
+    pub target: Target,
+    pub lasts: Duration,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct Storm(pub(super) Vec<Blow>);
+
+#[derive(Clone, Copy)]
+enum Kind {
+    /// Healthy servers, so that the bound on a reader's wait is tested.
+    Mounts,
+    Servers,
+    Mixed,
+    /// All servers go down, and are hit again while the mounts replay.
+    Replay,
+    /// Servers are hit just as a recall times out.
+    Recall,
+    Rename,
+    Checkpoint,
+    Disk,
+    Store,
+    /// Longer than the reconnect window.
+    Marathon,
+}
+
+/// Dealt like cards, so that even a short run meets most kinds.
+const DECK: [Kind; 13] = {
+    use Kind::*;
+    [Mounts, Mounts, Mounts, Servers, Mixed, Mixed, Replay, Recall, Rename, Checkpoint, Disk, Disk, Store]
+};
+const DECKS_PER_MARATHON: u32 = 4;
+
+pub(crate) struct Storms {
+    rng: fastrand::Rng,
+    size: Size,
+    deck: Vec<Kind>,
+    decks: u32,
+}
+
+impl Storms {
+    pub(crate) fn new(seed: u64, size: Size) -> Storms {
+        Storms { rng: fastrand::Rng::with_seed(seed), size, deck: Vec::new(), decks: 0 }
+    }
+
+    pub(crate) fn draw(&mut self) -> Storm {
+        let Some(kind) = self.deck.pop() else {
+            self.decks += 1;
+            self.deck.extend(DECK);
+            self.deck.extend(self.decks.is_multiple_of(DECKS_PER_MARATHON).then_some(Kind::Marathon));
+            self.rng.shuffle(&mut self.deck);
+            return self.draw();
+        };
+        let mut blows = match kind {
+            Kind::Mounts => (0..self.rng.u8(3..6)).map(|_| self.on_mount()).collect(),
+            Kind::Servers => (0..self.rng.u8(3..6)).map(|_| self.on_server()).collect(),
+            Kind::Mixed => (0..self.rng.u8(4..8)).map(|_| self.on_any()).collect(),
+            Kind::Replay => self.replay(),
+            Kind::Recall => {
+                let holder = Blow {
+                    aim: Some(Aim::At(Cue::Changed)),
+                    lasts: self.millis(5000..9000),
+                    ..self.on_mount()
+                };
+                let reader = Blow { aim: Some(Aim::At(Cue::Recalling)), ..self.on_mount() };
+                let server = Blow { after: self.millis(3000..5000), ..self.on_server() };
+                vec![holder, reader, server, self.on_mount()]
+            }
+            Kind::Rename => {
+                (0..5).map(|_| Blow { aim: Some(Aim::At(Cue::Renaming)), ..self.on_any() }).collect()
+            }
+            Kind::Checkpoint => {
+                let (action, target) = (self.crash(), self.server());
+                vec![
+                    Blow { aim: Some(Aim::Checkpoint), ..self.blow(action, target, 100..1500) },
+                    self.on_any(),
+                    self.on_any(),
+                ]
+            }
+            Kind::Disk => self.lose_disk(),
+            Kind::Store => {
+                let stall = self.blow(Action::StallStore, Target::AllServers, 2000..10_000);
+                vec![stall, self.on_any(), self.on_any()]
+            }
+            Kind::Marathon => {
+                let long = if self.rng.bool() {
+                    self.on_mount()
+                } else {
+                    self.blow(Action::Kill, Target::AllServers, 0..1)
+                };
+                vec![Blow { lasts: self.millis(46_000..52_000), ..long }, self.on_mount()]
+            }
+        };
+        if self.rng.bool() {
+            let (node, seconds) =
+                (self.rng.choice(self.size.all_nodes().collect::<Vec<_>>()), [3, 60, 86_400, 30_000_000]);
+            let seconds = seconds[self.rng.usize(..seconds.len())] * if self.rng.bool() { 1 } else { -1 };
+            blows.extend(
+                node.map(|node| self.blow(Action::JumpClock { seconds }, Target::Node(node), 2500..5000)),
+            );
+        }
+        blows[0].after = self.millis(if matches!(kind, Kind::Mounts) { 5000..6000 } else { 2000..4500 });
+        Storm(blows)
+    }
+
+    fn millis(&mut self, range: Range<u64>) -> Duration {
+        Duration::from_millis(self.rng.u64(range))
+    }
+
+    fn blow(&mut self, action: Action, target: Target, millis: Range<u64>) -> Blow {
+        Blow { after: self.millis(0..900), aim: None, action, target, lasts: self.millis(millis) }
+    }
+
+    fn server(&mut self) -> Target {
+        match self.rng.bool() {
+            true => Target::Leader { shard: self.rng.u16(..self.size.shards) },
+            false => Target::Node(Node::Server(self.rng.u16(..self.size.servers))),
+        }
+    }
+
+    fn crash(&mut self) -> Action {
+        if self.rng.bool() { Action::Kill } else { Action::PowerCut }
+    }
+
+    fn impair(&mut self, how: Impairment, peers: Peers) -> Action {
+        let (sending, receiving) = [(true, true), (true, false), (false, true)][self.rng.usize(..3)];
+        Action::Impair { how, peers, sending, receiving }
+    }
+
+    fn on_any(&mut self) -> Blow {
+        if self.rng.bool() { self.on_mount() } else { self.on_server() }
+    }
+
+    fn on_mount(&mut self) -> Blow {
+        let target = Target::Node(Node::Mount(self.rng.u16(STEADY_MOUNTS..self.size.mounts)));
+        let action = match self.rng.u8(..20) {
+            0..5 => Action::Kill,
+            5..10 => Action::Pause,
+            10..15 => self.impair(Impairment::Cut, Peers::All),
+            15..17 => {
+                let server = self.rng.u16(..self.size.servers);
+                self.impair(Impairment::Cut, Peers::One(server))
+            }
+            late => {
+                let milliseconds = self.rng.u32(if late == 19 { 2000..7000 } else { 5..50 });
+                self.impair(Impairment::Delay { milliseconds }, Peers::All)
+            }
+        };
+        // Harmless, around the end of the lease, and well beyond it.
+        let millis = [100..1000, 4000..5500, 5500..8000, 5500..8000][self.rng.usize(..4)].clone();
+        let millis = if action == Action::Kill { 100..2500 } else { millis };
+        let aims = [Cue::Changed, Cue::Changed, Cue::Synced, Cue::Renaming, Cue::Recalling];
+        Blow {
+            aim: aims.get(self.rng.usize(..=aims.len())).map(|cue| Aim::At(*cue)),
+            ..self.blow(action, target, millis)
+        }
+    }
+
+    fn on_server(&mut self) -> Blow {
+        let may_hit_all = if self.rng.u8(..5) == 0 { Target::AllServers } else { self.server() };
+        let (action, target) = match self.rng.u8(..20) {
+            0..7 => (self.crash(), may_hit_all),
+            7..11 => (Action::Pause, may_hit_all),
+            11..17 => {
+                let peers = [Peers::All, Peers::Servers, Peers::One(self.rng.u16(..self.size.servers))];
+                let peers = peers[self.rng.usize(..peers.len())];
+                (self.impair(Impairment::Cut, peers), self.server())
+            }
+            _ => {
+                let milliseconds = self.rng.u32(10..300);
+                (self.impair(Impairment::Delay { milliseconds }, Peers::All), self.server())
+            }
+        };
+        let millis = if self.rng.u8(..4) == 0 { 4000..7000 } else { 100..2500 };
+        let aim = [None, Some(Aim::At(Cue::Synced)), Some(Aim::At(Cue::Recalling))][self.rng.usize(..3)];
+        Blow { aim, ..self.blow(action, target, millis) }
+    }
+
+    fn replay(&mut self) -> Vec<Blow> {
+        let outage = Blow {
+            aim: Some(Aim::At(Cue::Synced)),
+            ..self.blow(Action::PowerCut, Target::AllServers, 500..5500)
+        };
+        let (action, target) =
+            (self.crash(), if self.rng.bool() { Target::AllServers } else { self.server() });
+        let again =
+            Blow { after: outage.lasts + self.millis(50..1200), ..self.blow(action, target, 100..800) };
+        let mount = Blow { after: again.lasts + self.millis(0..800), aim: None, ..self.on_mount() };
+        vec![outage, again, mount, self.on_mount()]
+    }
+
+    /// Half the time one server lags and another is away, so that the lost disk held the only second copy.
+    fn lose_disk(&mut self) -> Vec<Blow> {
+        let first = self.rng.u16(..self.size.servers);
+        let [loser, lagger, keeper] =
+            [0, 1, 2].map(|k| Target::Node(Node::Server((first + k) % self.size.servers)));
+        let action = if self.rng.bool() { Action::EmptyDisk } else { Action::OldDisk };
+        let loss = self.blow(action, loser, 100..800);
+        if self.rng.bool() {
+            return vec![loss, self.on_any(), self.on_any()];
+        }
+        let lag = self.blow(Action::Kill, lagger, 2500..3000);
+        let away = Blow { after: self.millis(1800..2300), ..self.blow(Action::Pause, keeper, 3000..5000) };
+        vec![lag, away, Blow { after: Duration::ZERO, ..loss }, self.on_mount()]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SIZE: Size = Size { servers: 3, shards: 4, mounts: 8 };
+
+    #[test]
+    fn the_seed_fixes_the_storms() {
+        let storms = |seed| {
+            let mut storms = Storms::new(seed, SIZE);
+            (0..30).map(|_| storms.draw()).collect::<Vec<_>>()
+        };
+        assert_eq!(storms(1), storms(1));
+        assert_ne!(storms(1), storms(2));
+    }
+
+    #[test]
+    fn an_hour_has_well_over_a_thousand_faults() {
+        let mut storms = Storms::new(1, SIZE);
+        let (mut time, mut faults) = (Duration::ZERO, 0);
+        while time < Duration::from_secs(3600) {
+            let mut start = time;
+            for blow in storms.draw().0 {
+                start += blow.after;
+                time = time.max(start + blow.lasts);
+                faults += 1;
+            }
+        }
+        assert!(faults > 1300, "{faults}");
+    }
+}

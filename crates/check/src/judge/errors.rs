@@ -1,0 +1,60 @@
+//! Every error needs a reason that the documents give. No fault on servers is ever one.
+
+use rustix::io::Errno;
+
+use super::excuses::Excuses;
+use super::history::Op;
+use super::round::Round;
+use super::story::{Promise, Violation};
+use crate::record::{Call, Kind, SECOND};
+
+/// After this long, a file that was looked up but not opened may be gone.
+const LOOKUP_LIFETIME: i64 = 10 * SECOND;
+
+pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option<Violation> {
+    let error = op.error?;
+    let (worker, end) = (op.actor.worker, op.end + round.history.uncertainty);
+    // A loss stays with a file or directory until it is reported, so anything since the tree was made counts.
+    let since = if op.call == Call::Syncfs { op.last_settled } else { round.ops[0].start };
+    let was_killed = || excuses.is_none_or(|excuses| excuses.was_killed(worker, since, end));
+    let was_evicted = || excuses.is_none_or(|excuses| excuses.may_be_evicted(worker, since, end));
+    let is_gone = || {
+        let other = match op.call {
+            Call::Fsync { ino }
+            | Call::Rmdir { ino: Some(ino), .. }
+            | Call::Rename { ino: Some(ino), .. } => Some(ino),
+            Call::Link { from, .. } => Some(from.dir),
+            _ => None,
+        };
+        op.call.directories().chain(other).any(|dir| round.registers.may_be_removed(dir, end))
+    };
+    let (is_allowed, claim) = match (error, &op.call) {
+        (
+            Errno::NOENT,
+            Call::Lookup { .. }
+            | Call::Unlink { .. }
+            | Call::Rmdir { .. }
+            | Call::Rename { .. }
+            | Call::Link { .. },
+        )
+        | (Errno::EXIST, Call::Create { .. } | Call::Link { .. } | Call::Rename { replace: false, .. })
+        | (Errno::NOTEMPTY, Call::Rmdir { .. })
+        | (Errno::INVAL, Call::Rename { kind: Kind::Directory, .. }) => return None,
+        (Errno::NOENT, _) => (is_gone() || was_evicted(), "ENOENT, though nothing was removed or lost"),
+        (Errno::STALE, call) => {
+            let was_slow = call.directories().next().is_some() && op.end - op.start > LOOKUP_LIFETIME;
+            (
+                is_gone() || was_slow || was_evicted(),
+                "ESTALE, though the directory was neither removed nor lost",
+            )
+        }
+        (Errno::IO, _) => (was_evicted(), "EIO on a mount that was never away long enough to be evicted"),
+        (Errno::BUSY, _) => (
+            excuses.is_none_or(|excuses| excuses.store.iter().any(|stall| stall.meets(op.start, end))),
+            "EBUSY, though the object store was not stalled",
+        ),
+        _ if op.found_mount_dead() => (was_killed(), "the mount died by itself"),
+        _ => (false, "an error that nothing in the documents allows"),
+    };
+    (!is_allowed).then(|| Violation::about(Promise::NothingFails, claim, op))
+}

@@ -1,0 +1,84 @@
+//! What the faults allow: which mounts may have been evicted, and when everybody may have had to wait.
+
+use rustc_hash::FxHashMap;
+
+use crate::record::{Fault, Harm, MILLISECOND, SECOND, Time, Worker};
+
+/// A mount that is away for less than this is back well within the recall timeout, even after TCP has
+/// doubled the gap by backing off.
+const HARMLESS_SILENCE: i64 = 1300 * MILLISECOND;
+/// Time to elect, catch up and reconnect once a fault is healed.
+const RECOVERY: i64 = 5 * SECOND;
+
+/// From the start of a fault until its effects must have ended.
+#[derive(Clone, Copy)]
+pub(super) struct Span {
+    pub from: Time,
+    pub to: Time,
+}
+
+impl Span {
+    /// TCP may take as long again as the fault to try a connection once more.
+    fn after(from: Time, healed: Time) -> Span {
+        let to = if healed == Time::NEVER { healed } else { healed + (healed - from).max(RECOVERY) };
+        Span { from, to }
+    }
+
+    pub(super) fn meets(&self, from: Time, to: Time) -> bool {
+        self.from <= to && from <= self.to
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Excuses {
+    pub servers: Vec<Span>,
+    pub store: Vec<Span>,
+    /// Every time that a mount was killed, paused or cut off.
+    pub away: Vec<(Worker, Span)>,
+    killed: Vec<(Worker, Span)>,
+    evictable: Vec<(Worker, Span)>,
+}
+
+impl Excuses {
+    pub(super) fn new(faults: &[Fault]) -> Excuses {
+        let mut excuses = Excuses::default();
+        let mut faults: Vec<_> = faults.iter().collect();
+        faults.sort_by_key(|fault| fault.start());
+        // Short silences that follow each other closely count as one long one.
+        let mut last_silence: FxHashMap<Worker, (Time, Time)> = FxHashMap::default();
+        for fault in faults {
+            let (start, end) = (fault.start(), fault.end());
+            let span = Span::after(start, end);
+            match (fault.harm, fault.worker) {
+                (Harm::Servers, _) => excuses.servers.push(span),
+                (Harm::Store, _) => excuses.store.push(span),
+                (Harm::MountKilled, Some(worker)) => {
+                    excuses.away.push((worker, span));
+                    excuses.killed.push((worker, span));
+                }
+                (Harm::MountSilenced, Some(worker)) => {
+                    excuses.away.push((worker, span));
+                    let silence = last_silence.entry(worker).or_insert((start, end));
+                    *silence = if start < silence.1 + RECOVERY {
+                        (silence.0, end.max(silence.1))
+                    } else {
+                        (start, end)
+                    };
+                    if silence.1 - silence.0 >= HARMLESS_SILENCE {
+                        excuses.evictable.push((worker, Span::after(silence.0, silence.1)));
+                    }
+                }
+                _ => {}
+            }
+        }
+        excuses
+    }
+
+    pub(super) fn was_killed(&self, worker: Worker, from: Time, to: Time) -> bool {
+        self.killed.iter().any(|(victim, span)| *victim == worker && span.meets(from, to))
+    }
+
+    pub(super) fn may_be_evicted(&self, worker: Worker, from: Time, to: Time) -> bool {
+        self.evictable.iter().any(|(victim, span)| *victim == worker && span.meets(from, to))
+    }
+}

@@ -1,0 +1,125 @@
+//! A violation, told as the few calls that show it.
+
+use std::{fmt, io};
+
+use super::history::{Op, Settled};
+use crate::record::{Actor, Call, Fault, Harm, MILLISECOND, SECOND, Time};
+
+const MOST_CALLS: usize = 24;
+const MOST_FAULTS: usize = 12;
+
+/// From outside, a change that is missing looks the same whether it was lost or is hidden by a stale cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Promise {
+    SavedLoudOrFresh,
+    Prefix,
+    FreshOrLoud,
+    Unique,
+    Atomic,
+    Locks,
+    Contents,
+    NothingFails,
+    BoundedWait,
+    Progress,
+    Undecided,
+}
+
+impl fmt::Display for Promise {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Promise::SavedLoudOrFresh => {
+                "Saved, Loud or Fresh (a change is missing after its sync succeeded)"
+            }
+            Promise::Prefix => "Prefix",
+            Promise::FreshOrLoud => "Fresh or Loud (a change is missing that no sync reported lost)",
+            Promise::Unique => "Unique",
+            Promise::Atomic => "Atomic calls",
+            Promise::Locks => "Locks",
+            Promise::Contents => "Contents",
+            Promise::NothingFails => "Nothing fails without a reason",
+            Promise::BoundedWait => "Readers wait at most the recall timeout",
+            Promise::Progress => "Progress",
+            Promise::Undecided => "Undecided",
+        })
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Violation {
+    pub promise: Promise,
+    claim: String,
+    lines: Vec<Line>,
+}
+
+#[derive(Debug)]
+struct Line {
+    start: Time,
+    end: Time,
+    actor: Actor,
+    text: String,
+    remarks: Vec<String>,
+}
+
+impl Violation {
+    pub(super) fn new(promise: Promise, claim: impl Into<String>) -> Violation {
+        Violation { promise, claim: claim.into(), lines: Vec::new() }
+    }
+
+    pub(super) fn about(promise: Promise, claim: impl Into<String>, op: &Op) -> Violation {
+        let mut violation = Violation::new(promise, claim);
+        violation.tell(op, "");
+        violation
+    }
+
+    pub(super) fn tell(&mut self, op: &Op, remark: impl Into<String>) {
+        let text = match op.error {
+            Some(errno) => format!("{} FAILED: {}", op.call, io::Error::from(errno)),
+            None => op.call.to_string(),
+        };
+        self.add(op.start, op.end, op.actor, text, remark.into());
+    }
+
+    pub(super) fn tell_syncfs(&mut self, actor: Actor, syncfs: Settled) {
+        self.add(syncfs.start, syncfs.end, actor, Call::Syncfs.to_string(), String::new());
+    }
+
+    fn add(&mut self, start: Time, end: Time, actor: Actor, text: String, remark: String) {
+        let index = self.lines.binary_search_by_key(&(start, actor), |line| (line.start, line.actor));
+        if let Err(index) = index {
+            self.lines.insert(index, Line { start, end, actor, text, remarks: Vec::new() });
+        }
+        let remarks = &mut self.lines[index.unwrap_or_else(|index| index)].remarks;
+        if !remark.is_empty() && !remarks.contains(&remark) {
+            remarks.push(remark);
+        }
+    }
+
+    pub(super) fn time(&self) -> Time {
+        self.lines.last().map_or(Time(0), |line| line.start)
+    }
+
+    pub(super) fn length(&self) -> usize {
+        self.lines.len()
+    }
+
+    /// Writes the story with the faults of its time woven in.
+    pub(super) fn write(&self, faults: &[Fault], f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "VIOLATION of {}: {}", self.promise, self.claim)?;
+        let lines = &self.lines[self.lines.len().saturating_sub(MOST_CALLS)..];
+        let mut story: Vec<(Time, String)> = Vec::new();
+        for Line { start, end, actor, text, remarks } in lines {
+            let took = (*end - *start) as f64 / MILLISECOND as f64;
+            let remarks =
+                if remarks.is_empty() { String::new() } else { format!("   <- {}", remarks.join("; ")) };
+            story.push((*start, format!("{took:>9.3} ms  {:<16} {text}{remarks}", actor.to_string())));
+        }
+        let from = lines.first().map_or(Time(0), |line| line.start) - 5 * SECOND;
+        let to = lines.iter().map(|line| line.end).max().unwrap_or_default();
+        let near = faults
+            .iter()
+            .filter(|fault| fault.harm != Harm::Nothing && fault.start() <= to && from <= fault.end());
+        story.extend(near.take(MOST_FAULTS).map(|fault| (fault.start(), fault.to_string())));
+        story.sort();
+        story.iter().try_for_each(|(time, text)| writeln!(f, "    {time} {text}"))
+    }
+}

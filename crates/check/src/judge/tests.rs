@@ -1,0 +1,307 @@
+//! Hand-made records: for each rule, one that breaks it and its nearest neighbour that does not.
+
+use std::collections::BTreeMap;
+
+use rustix::io::Errno;
+
+use super::history::Part;
+use super::story::Promise::{self, *};
+use super::{History, judge};
+use crate::record::*;
+
+const DIR: Ino = Ino(1);
+const OTHER_DIR: Ino = Ino(2);
+const FILE: Ino = Ino(10);
+const A: u16 = 0;
+const B: u16 = 1;
+const C: u16 = 2;
+const HELD: [Promise; 0] = [];
+
+/// Calls follow each other unless `meanwhile` says otherwise. Each takes a millisecond.
+#[derive(Default)]
+struct Script {
+    events: BTreeMap<Actor, Vec<Event>>,
+    now_ms: i64,
+    faults: Option<Vec<Fault>>,
+    uncertainty: i64,
+    unfinished: Option<u16>,
+}
+
+impl Script {
+    fn new() -> Script {
+        Script { now_ms: 1000, ..Script::default() }
+    }
+
+    fn event(mut self, worker: u16, call: Call, error: Option<Errno>, length_ms: i64) -> Script {
+        let (start, end) = (Time(self.now_ms * MILLISECOND), Time((self.now_ms + length_ms) * MILLISECOND));
+        let actor = Actor { worker: Worker(worker), role: Role::Builder };
+        self.events.entry(actor).or_default().push(Event { round: 0, start, end, call, error });
+        self.now_ms += length_ms + 1;
+        self
+    }
+
+    fn ok(self, worker: u16, call: Call) -> Script {
+        self.event(worker, call, None, 1)
+    }
+
+    fn fails(self, worker: u16, call: Call, error: Errno) -> Script {
+        self.event(worker, call, Some(error), 1)
+    }
+
+    /// A call that lasts while the next twenty are made.
+    fn meanwhile(self, worker: u16, call: Call) -> Script {
+        let now_ms = self.now_ms + 1;
+        Script { now_ms, ..self.event(worker, call, None, 40) }
+    }
+
+    fn later(self) -> Script {
+        Script { now_ms: self.now_ms + 100, ..self }
+    }
+
+    fn sees(self, worker: u16, name: u32, ino: u64) -> Script {
+        self.ok(worker, Call::Lookup { at: at(name), ino: Some(Ino(ino)) })
+    }
+
+    fn misses(self, worker: u16, name: u32) -> Script {
+        self.fails(worker, Call::Lookup { at: at(name), ino: None }, Errno::NOENT)
+    }
+
+    fn syncs(self, worker: u16) -> Script {
+        self.ok(worker, Call::Syncfs)
+    }
+
+    fn evicted(self, worker: u16) -> Script {
+        self.fails(worker, Call::Syncfs, Errno::IO).syncs(worker)
+    }
+
+    fn fault(mut self, harm: Harm, worker: Option<u16>, seconds: f64) -> Script {
+        let from = self.now_ms as f64 / 1000.0;
+        let fault =
+            Fault { harm, worker: worker.map(Worker), from, to: Some(from + seconds), what: String::new() };
+        self.faults.get_or_insert_default().push(fault);
+        self
+    }
+
+    fn verdict(self) -> super::Verdict {
+        let part = |(actor, events): (Actor, _)| {
+            Part::new(Record { actor, events, is_finished: Some(actor.worker.0) != self.unfinished }, 0)
+        };
+        judge(
+            &History::join(self.events.into_iter().map(part).collect(), self.uncertainty),
+            self.faults.as_deref(),
+        )
+    }
+
+    fn broken(self) -> Vec<Promise> {
+        let mut promises: Vec<_> =
+            self.verdict().violations.iter().map(|violation| violation.promise).collect();
+        promises.dedup();
+        promises
+    }
+}
+
+fn at(name: u32) -> Entry {
+    Entry { dir: DIR, name: Name::Hot(name) }
+}
+
+fn create(name: u32, ino: u64) -> Call {
+    Call::Create { at: at(name), kind: Kind::File, ino: Some(Ino(ino)) }
+}
+
+fn rename(from: Entry, to: Entry, ino: u64) -> Call {
+    Call::Rename { from, to, ino: Some(Ino(ino)), kind: Kind::File, replace: true }
+}
+
+fn list(entries: &[(u32, u64)]) -> Call {
+    Call::List { dir: DIR, entries: entries.iter().map(|&(name, ino)| (Name::Hot(name), Ino(ino))).collect() }
+}
+
+fn write(stamp: u64, replaces: Option<Cell>) -> Call {
+    Call::Write { file: FILE, descriptor: 1, cell: 0, stamp: Stamp(stamp), replaces }
+}
+
+fn read(cell: Cell) -> Call {
+    Call::Read { file: FILE, cells: vec![cell] }
+}
+
+fn holds(stamp: u64) -> Cell {
+    Cell::Holds(Stamp(stamp))
+}
+
+fn created() -> Script {
+    Script::new().ok(A, create(0, 10))
+}
+
+#[test]
+fn a_synced_change_must_survive() {
+    assert_eq!(created().syncs(A).sees(B, 0, 10).broken(), HELD);
+    assert_eq!(created().syncs(A).misses(B, 0).broken(), [SavedLoudOrFresh]);
+}
+
+#[test]
+fn fsync_saves_through_the_file_or_its_directory_and_nothing_else() {
+    for (ino, broken) in [(FILE, &[SavedLoudOrFresh][..]), (DIR, &[SavedLoudOrFresh]), (OTHER_DIR, &[])] {
+        let script = || created().ok(A, write(1, None)).ok(A, Call::Fsync { ino }).evicted(A);
+        assert_eq!(script().misses(B, 0).broken(), broken);
+        assert_eq!(script().ok(B, read(Cell::Empty)).broken(), broken);
+    }
+}
+
+#[test]
+fn a_change_may_go_missing_only_if_a_sync_fails_or_the_mount_dies() {
+    assert_eq!(created().misses(B, 0).syncs(A).broken(), [FreshOrLoud]);
+    assert_eq!(created().misses(B, 0).evicted(A).broken(), HELD);
+    assert_eq!(created().misses(B, 0).fails(A, list(&[]), Errno::NOTCONN).syncs(A).broken(), HELD);
+}
+
+#[test]
+fn what_another_mount_has_seen_cannot_be_lost_but_what_only_its_own_saw_can() {
+    assert_eq!(created().sees(A, 0, 10).evicted(A).misses(A, 0).broken(), HELD);
+    assert_ne!(created().sees(B, 0, 10).evicted(A).misses(C, 0).broken(), HELD);
+}
+
+#[test]
+fn an_evicted_mount_must_not_answer_from_its_cache() {
+    assert_ne!(created().misses(B, 0).sees(A, 0, 10).evicted(A).broken(), HELD);
+    assert_ne!(created().evicted(A).sees(A, 0, 10).misses(B, 0).broken(), HELD);
+}
+
+#[test]
+fn a_lost_change_cannot_come_back() {
+    assert_ne!(created().misses(B, 0).evicted(A).sees(C, 0, 10).broken(), HELD);
+}
+
+#[test]
+fn a_loss_is_a_suffix_until_it_has_been_reported() {
+    let two = || created().ok(A, create(1, 11)).evicted(A);
+    assert_eq!(two().ok(B, list(&[(0, 10)])).broken(), HELD);
+    assert_eq!(two().ok(B, list(&[(1, 11)])).broken(), [Prefix]);
+    assert_eq!(created().evicted(A).ok(A, create(1, 11)).syncs(A).ok(B, list(&[(1, 11)])).broken(), HELD);
+}
+
+#[test]
+fn a_file_renamed_into_place_has_its_contents() {
+    let replaced = || created().ok(A, write(1, None)).ok(A, rename(at(0), at(1), 10)).evicted(A);
+    assert_eq!(replaced().sees(B, 0, 10).ok(B, read(Cell::Empty)).broken(), HELD);
+    assert_eq!(replaced().sees(B, 1, 10).ok(B, read(Cell::Empty)).broken(), [Prefix]);
+}
+
+#[test]
+fn a_listing_shows_one_moment() {
+    let listing = |entries| Script::new().meanwhile(B, list(entries)).ok(A, create(0, 10));
+    assert_eq!(listing(&[(0, 10)]).ok(A, create(1, 11)).syncs(A).broken(), HELD);
+    assert_eq!(listing(&[(1, 11)]).ok(A, create(1, 11)).syncs(A).broken(), [Prefix]);
+    assert_eq!(listing(&[(1, 11)]).ok(C, create(1, 11)).syncs(A).syncs(C).broken(), [Prefix]);
+    assert_eq!(listing(&[(0, 10), (1, 10)]).ok(A, rename(at(0), at(1), 10)).syncs(A).broken(), [Prefix]);
+}
+
+#[test]
+fn a_rename_between_directories_is_kept_or_lost_as_a_whole() {
+    let there = Entry { dir: OTHER_DIR, name: Name::Hot(0) };
+    let moved = || created().syncs(A).ok(A, rename(at(0), there, 10)).evicted(A);
+    let arrived = Call::Lookup { at: there, ino: Some(FILE) };
+    assert_eq!(moved().misses(B, 0).ok(B, arrived.clone()).broken(), HELD);
+    assert_eq!(moved().sees(B, 0, 10).ok(B, arrived).broken(), [Atomic]);
+    assert_eq!(
+        moved().misses(B, 0).fails(B, Call::Lookup { at: there, ino: None }, Errno::NOENT).broken(),
+        [Atomic]
+    );
+}
+
+#[test]
+fn only_one_exclusive_create_wins() {
+    let race = || Script::new().meanwhile(A, create(0, 10));
+    assert_eq!(race().fails(B, create(0, 11), Errno::EXIST).later().syncs(A).broken(), HELD);
+    assert_eq!(race().ok(B, create(0, 11)).later().syncs(A).syncs(B).broken(), [Atomic]);
+}
+
+#[test]
+fn a_removed_directory_was_empty_and_stays_so() {
+    let top = Entry { dir: OTHER_DIR, name: Name::Arena };
+    let made = Script::new().ok(A, Call::Create { at: top, kind: Kind::Directory, ino: Some(DIR) });
+    let race = made.meanwhile(A, Call::Rmdir { at: top, ino: Some(DIR) }).ok(B, create(0, 10));
+    assert_eq!(race.later().syncs(A).syncs(B).broken(), [Atomic]);
+}
+
+#[test]
+fn a_lost_files_number_is_not_given_out_again() {
+    assert_eq!(created().evicted(A).ok(B, create(1, 10)).broken(), [Unique]);
+    assert_eq!(created().ok(B, list(&[(0, 10), (0, 10)])).broken(), [Unique]);
+}
+
+#[test]
+fn a_descriptor_whose_write_was_lost_fails_on_close() {
+    let close = Call::Close { file: FILE, descriptor: 1 };
+    let lost = || Script::new().ok(A, write(1, None)).ok(B, read(Cell::Empty)).evicted(A);
+    assert_eq!(lost().fails(A, close.clone(), Errno::IO).broken(), HELD);
+    assert_eq!(lost().ok(A, close).broken(), [FreshOrLoud]);
+}
+
+#[test]
+fn two_holders_of_a_lock_replace_the_same_write() {
+    let first = || Script::new().ok(A, write(1, Some(Cell::Empty))).syncs(A);
+    assert_eq!(first().ok(B, write(2, Some(holds(1)))).syncs(B).broken(), HELD);
+    assert_eq!(first().ok(B, write(2, Some(Cell::Empty))).syncs(B).broken(), [Locks]);
+}
+
+#[test]
+fn wrong_bytes_need_a_write_under_way() {
+    assert_eq!(
+        Script::new().meanwhile(A, write(1, None)).ok(B, read(Cell::Torn)).later().syncs(A).broken(),
+        HELD
+    );
+    assert_eq!(Script::new().ok(A, write(1, None)).syncs(A).ok(B, read(Cell::Torn)).broken(), [Contents]);
+}
+
+#[test]
+fn appends_stay_where_they_landed() {
+    let append = |stamp| Call::Append { file: FILE, stamp: Stamp(stamp) };
+    let log =
+        |stamps: &[u64]| Call::ReadLog { file: FILE, cells: stamps.iter().copied().map(holds).collect() };
+    let both = || Script::new().ok(A, append(1)).ok(B, append(2)).syncs(A).syncs(B);
+    assert_eq!(both().ok(C, log(&[1, 2])).broken(), HELD);
+    assert_eq!(both().ok(C, log(&[2])).broken(), [SavedLoudOrFresh]);
+    assert_ne!(both().ok(C, log(&[1, 2])).ok(C, log(&[2, 1])).broken(), HELD);
+}
+
+#[test]
+fn uncertain_clocks_excuse_only_what_they_could_explain() {
+    let broken = |script| Script { uncertainty: 50 * MILLISECOND, ..script }.broken();
+    assert_eq!(broken(created().misses(B, 0).syncs(A)), HELD);
+    assert_eq!(broken(created().later().misses(B, 0).syncs(A)), [FreshOrLoud]);
+    assert_eq!(broken(created().misses(A, 0).syncs(A)), [FreshOrLoud]);
+}
+
+#[test]
+fn nothing_is_judged_beyond_an_unfinished_record() {
+    let script = || Script::new().syncs(A).sees(B, 0, 10).syncs(B);
+    assert_eq!(Script { unfinished: Some(A), ..script() }.broken(), HELD);
+    assert_ne!(script().broken(), HELD);
+}
+
+#[test]
+fn only_a_long_silence_of_the_mount_itself_excuses_an_eviction() {
+    let after = |harm, worker, seconds| created().fault(harm, worker, seconds).evicted(A).broken();
+    assert_eq!(after(Harm::MountSilenced, Some(A), 6.0), HELD);
+    assert_eq!(after(Harm::MountSilenced, Some(A), 1.0), [NothingFails]);
+    assert_eq!(after(Harm::MountSilenced, Some(B), 6.0), [NothingFails]);
+    assert_eq!(after(Harm::Servers, None, 100.0), [NothingFails]);
+    assert_eq!(after(Harm::Store, None, 100.0), [NothingFails]);
+}
+
+#[test]
+fn a_reader_waits_for_servers_but_not_for_a_dead_mount() {
+    let wait =
+        |harm, worker, ms| Script::new().fault(harm, worker, 20.0).event(B, list(&[]), None, ms).broken();
+    assert_eq!(wait(Harm::MountKilled, Some(A), 5500), HELD);
+    assert_eq!(wait(Harm::MountKilled, Some(A), 7000), [BoundedWait]);
+    assert_eq!(wait(Harm::MountSilenced, Some(B), 21_000), HELD);
+    assert_eq!(wait(Harm::Servers, None, 21_000), HELD);
+}
+
+#[test]
+fn a_story_leaves_out_the_calls_that_do_not_matter() {
+    let script = (0..50).fold(created().syncs(A), |script, _| script.sees(C, 0, 10));
+    let verdict = script.misses(B, 0).verdict();
+    assert_eq!(verdict.violations[0].length(), 3, "{verdict}");
+}

@@ -1,0 +1,18 @@
+//! `deputy check`: tests the promises from outside, as a program on a mount meets them.
+//!
+//! It is written from `docs/SEMANTICS.md` alone and shares no logic with the file system. Its three parts meet
+//! only in [`record`]s, so they also work apart, on separate machines:
+//!
+//! - [`load`] makes system calls on a mount and writes down every answer;
+//! - [`faults`] harms a [`rig`], a cluster on one machine in which anything can be made to fail;
+//! - [`judge`] holds the records against the promises.
+
+mod command;
+mod faults;
+mod judge;
+mod load;
+mod record;
+mod rig;
+mod trial;
+
+pub use command::{Args, run};

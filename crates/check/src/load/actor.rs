@@ -1,0 +1,204 @@
+//! What every role shares: pace, fresh names, descriptors kept open, and getting over trouble.
+
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Context;
+use rustix::fs::{Mode, OFlags};
+
+use super::calls::{Answer, Calls, Open, Trouble};
+use super::cue::{Cue, Prompter};
+use super::recorder::{Plan, ROUND};
+use crate::record::{Actor, CELLS, Kind, MILLISECOND, Name, Role, SECOND, Time};
+
+/// How many files an actor keeps open while it does other things, and others remove them.
+const MOST_HELD: usize = 6;
+/// An actor runs at full speed until it is about this far ahead of its rate, as real tools come in bursts.
+const BURST: i64 = 150 * MILLISECOND;
+
+pub(super) type Step = Result<(), Trouble>;
+
+pub(super) struct Acting {
+    pub actor: Actor,
+    pub plan: Plan,
+    pub calls: Calls,
+    pub rng: fastrand::Rng,
+    base: Open,
+    base_path: PathBuf,
+    prompter: Option<Prompter>,
+    held: Vec<Open>,
+    serial: u32,
+    /// When the calls that have been counted so far are due.
+    due: (Time, u64),
+}
+
+impl Acting {
+    pub(super) fn new(actor: Actor, plan: Plan, base_path: PathBuf, calls: Calls) -> anyhow::Result<Acting> {
+        let base = open_base(&base_path).with_context(|| format!("cannot open {}", base_path.display()))?;
+        let prompter = plan.cues.as_deref().map(|name| Prompter::connect(name, actor.worker)).transpose()?;
+        let rng = fastrand::Rng::with_seed(plan.seed ^ u64::from(actor.number()) << 40);
+        let due = (plan.start(), 0);
+        Ok(Acting { actor, plan, calls, rng, base, base_path, prompter, held: Vec::new(), serial: 0, due })
+    }
+
+    pub(super) fn run(mut self) -> anyhow::Result<()> {
+        if self.actor.role == Role::Auditor {
+            (0..=self.plan.last_round()).for_each(|round| self.audit(round, false));
+        } else {
+            self.sleep_until(self.plan.start());
+            let mut audited = 0;
+            while self.is_on() {
+                let outcome = match self.actor.role {
+                    Role::Visitor => self.audit_or_visit(&mut audited),
+                    _ => self.job(),
+                };
+                if outcome.is_err() {
+                    self.recover();
+                }
+                self.pace();
+            }
+        }
+        self.recover();
+        self.calls.finish().context("cannot write the record")
+    }
+
+    pub(super) fn is_on(&self) -> bool {
+        self.calls.clock.now() < self.plan.end() && self.calls.can_record()
+    }
+
+    pub(super) fn round(&self) -> u32 {
+        (((self.calls.clock.now() - self.plan.start()) / ROUND) as u32).min(self.plan.last_round())
+    }
+
+    pub(super) fn pace(&mut self) {
+        let now = self.calls.clock.now();
+        let owed = (self.calls.count - self.due.1) as i64 * SECOND / i64::from(self.plan.rate);
+        self.due = ((self.due.0 + owed).max(now - BURST), self.calls.count);
+        if self.due.0 - now > BURST {
+            let early = self.rng.i64(0..BURST);
+            self.sleep_until(self.due.0 - early);
+        }
+    }
+
+    fn sleep_until(&self, time: Time) {
+        sleep(Duration::from_nanos((time - self.calls.clock.now()).max(0) as u64));
+    }
+
+    pub(super) fn cue(&self, cue: Cue) {
+        if let Some(prompter) = &self.prompter {
+            prompter.give(cue);
+        }
+    }
+
+    pub(super) fn one_in(&mut self, many: u32) -> bool {
+        self.rng.u32(..many) == 0
+    }
+
+    pub(super) fn own_name(&mut self) -> Name {
+        self.serial += 1;
+        Name::Own { actor: self.actor.number(), serial: self.serial }
+    }
+
+    pub(super) fn random_name(&mut self) -> Name {
+        self.serial += 1;
+        Name::Random { actor: self.actor.number(), serial: self.serial }
+    }
+
+    pub(super) fn open_round(&mut self, round: u32) -> Answer<Open> {
+        self.calls.open(&self.base, Name::Round(round), Kind::Directory)
+    }
+
+    pub(super) fn enter_round(&mut self) -> Answer<Open> {
+        let name = Name::Round(self.round());
+        enter(&mut self.calls, &self.base, name)
+    }
+
+    pub(super) fn syncfs(&mut self) -> Step {
+        let round = self.round();
+        self.calls.syncfs(&self.base, round)?;
+        self.cue(Cue::Synced);
+        Ok(())
+    }
+
+    pub(super) fn fsync(&mut self, open: &Open) -> Step {
+        self.calls.fsync(open)?;
+        self.cue(Cue::Synced);
+        Ok(())
+    }
+
+    /// Gives a new file its first contents.
+    pub(super) fn fill(&mut self, file: &Open) -> Step {
+        for cell in 0..[0, 1, 1, 1, 1, 2, 2, CELLS as u8][self.rng.usize(..8)] {
+            self.calls.write(file, cell, None)?;
+        }
+        self.cue(Cue::Changed);
+        if self.one_in(25) { self.fsync(file) } else { Ok(()) }
+    }
+
+    pub(super) fn change(&mut self, file: &Open) -> Step {
+        match self.rng.u8(..5) {
+            0 => self.calls.truncate(file, self.rng.u8(..=CELLS as u8))?,
+            1 => self.calls.chmod(file, self.rng.u8(1..0o100))?,
+            _ => self.calls.write(file, self.rng.u8(..CELLS as u8), None)?,
+        };
+        self.cue(Cue::Changed);
+        if self.one_in(15) { self.fsync(file) } else { Ok(()) }
+    }
+
+    /// Closes the file, now or much later.
+    pub(super) fn put_down(&mut self, mut file: Open) -> Step {
+        if self.one_in(6) {
+            self.held.push(file);
+            if self.held.len() <= MOST_HELD {
+                return Ok(());
+            }
+            file = self.held.remove(0);
+        }
+        self.calls.close(file).map(drop)
+    }
+
+    pub(super) fn use_held_file(&mut self) -> Step {
+        let Some(index) = self.rng.choice(0..self.held.len()) else { return Ok(()) };
+        let file = self.held.remove(index);
+        let outcome = match self.rng.u8(..4) {
+            0 => self.change(&file),
+            1 => self.calls.fstat(&file).map(drop),
+            _ => self.calls.read(&file).map(drop),
+        };
+        self.held.insert(index, file);
+        outcome
+    }
+
+    /// Syncs until that succeeds, on a new mount if need be. The judge then knows which changes are in doubt.
+    pub(super) fn recover(&mut self) {
+        while self.calls.can_record() && self.syncfs().is_err() {
+            sleep(Duration::from_millis(20));
+            while self.calls.mount_died {
+                self.held.clear();
+                // Between two mounts the path leads to an empty directory, and this fails.
+                match open_base(&self.base_path) {
+                    Ok(base) => (self.base, self.calls.mount_died) = (base, false),
+                    Err(_) => sleep(Duration::from_millis(50)),
+                }
+            }
+        }
+        // By now the mount knows of every loss, so these answers say whether the writes were lost.
+        for file in std::mem::take(&mut self.held) {
+            let _ = self.calls.close(file);
+        }
+    }
+}
+
+/// Opens a directory that is made by whoever needs it first.
+pub(super) fn enter(calls: &mut Calls, parent: &Open, name: Name) -> Answer<Open> {
+    if let Some(dir) = calls.open(parent, name, Kind::Directory)? {
+        return Ok(Some(dir));
+    }
+    calls.make(parent, name, Kind::Directory)?;
+    calls.open(parent, name, Kind::Directory)
+}
+
+fn open_base(path: &std::path::Path) -> rustix::io::Result<Open> {
+    Open::base(rustix::fs::open(path, OFlags::DIRECTORY, Mode::empty())?)
+}

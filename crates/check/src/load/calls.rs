@@ -1,0 +1,326 @@
+//! System calls that write themselves down. Each is timed from before its first system call to after its last.
+
+use std::io;
+use std::os::fd::OwnedFd;
+
+use rustix::fs::{self, AtFlags, FileType, FlockOperation, Mode, OFlags, RenameFlags};
+use rustix::io::Errno;
+
+use super::contents::{self, append_size, cell_size};
+use crate::record::{CELLS, Call, Cell, Clock, Entry, Event, Ino, Kind, Name, Stamp, Time, Writer};
+
+/// A call failed in a way that no race between actors explains. The actor gives up what it was doing.
+pub(super) struct Trouble;
+
+/// `Ok(None)` is an ordinary refusal, such as `ENOENT`.
+pub(super) type Answer<T> = Result<Option<T>, Trouble>;
+
+/// An open file or directory.
+pub(super) struct Open {
+    fd: OwnedFd,
+    pub ino: Ino,
+    pub round: u32,
+    serial: u32,
+}
+
+impl Open {
+    /// The directory that holds the rounds.
+    pub(super) fn base(fd: OwnedFd) -> rustix::io::Result<Open> {
+        Ok(Open { ino: ino_of(&fd)?, fd, round: 0, serial: 0 })
+    }
+
+    fn entry(&self, name: Name) -> Entry {
+        Entry { dir: self.ino, name }
+    }
+
+    fn round_of(&self, name: Name) -> u32 {
+        if let Name::Round(round) = name { round } else { self.round }
+    }
+}
+
+pub(super) struct Calls {
+    pub clock: Clock,
+    pub count: u64,
+    /// Set when a call finds the mount's process gone.
+    pub mount_died: bool,
+    writer: Writer,
+    write_error: Option<io::Error>,
+    descriptors: u32,
+    last_stamp: Stamp,
+}
+
+const FILE_MODE: u32 = 0o600;
+
+impl Calls {
+    pub(super) fn new(writer: Writer, actor: u32) -> Calls {
+        let (clock, last_stamp) = (Clock::new(), Stamp(u64::from(actor) << 32));
+        Calls { clock, count: 0, mount_died: false, writer, write_error: None, descriptors: 0, last_stamp }
+    }
+
+    pub(super) fn can_record(&self) -> bool {
+        self.write_error.is_none()
+    }
+
+    pub(super) fn finish(self) -> io::Result<()> {
+        self.write_error.map_or_else(|| self.writer.finish(), Err)
+    }
+
+    fn note<T>(
+        &mut self,
+        round: u32,
+        times: (Time, Time),
+        call: Call,
+        result: Result<T, Errno>,
+    ) -> Answer<T> {
+        let event =
+            Event { round, start: times.0, end: times.1, call, error: result.as_ref().err().copied() };
+        self.mount_died |= event.found_mount_dead();
+        self.count += 1;
+        if self.can_record() {
+            self.write_error = self.writer.write(event).err();
+        }
+        match result {
+            Ok(value) => Ok(Some(value)),
+            Err(Errno::NOENT | Errno::EXIST | Errno::NOTEMPTY | Errno::INVAL | Errno::STALE) => Ok(None),
+            Err(_) => Err(Trouble),
+        }
+    }
+
+    fn timed<T>(&self, act: impl FnOnce() -> T) -> ((Time, Time), T) {
+        let start = self.clock.now();
+        let result = act();
+        ((start, self.clock.now()), result)
+    }
+
+    fn perform(&mut self, round: u32, call: Call, act: impl FnOnce() -> Result<(), Errno>) -> Answer<()> {
+        let (times, result) = self.timed(act);
+        self.note(round, times, call, result)
+    }
+
+    fn stamp(&mut self) -> Stamp {
+        self.last_stamp.0 += 1;
+        self.last_stamp
+    }
+
+    fn adopt(&mut self, fd: OwnedFd, ino: Ino, round: u32) -> Open {
+        self.descriptors += 1;
+        Open { fd, ino, round, serial: self.descriptors }
+    }
+
+    /// Opens with `O_CREAT`, and `O_EXCL` if `exclusive`.
+    pub(super) fn create(&mut self, dir: &Open, name: Name, exclusive: bool) -> Answer<Open> {
+        let flags =
+            file_flags(name) | OFlags::CREATE | if exclusive { OFlags::EXCL } else { OFlags::empty() };
+        let (times, opened) = self.timed(|| fs::openat(&dir.fd, name.to_string(), flags, FILE_MODE.into()));
+        let (at, ino) = (dir.entry(name), opened.as_ref().ok().and_then(|fd| ino_of(fd).ok()));
+        let call = if exclusive {
+            Call::Create { at, kind: Kind::File, ino }
+        } else {
+            Call::OpenOrCreate { at, ino }
+        };
+        let Some(fd) = self.note(dir.round, times, call, opened)? else { return Ok(None) };
+        Ok(Some(self.adopt(fd, ino.ok_or(Trouble)?, dir.round)))
+    }
+
+    /// Makes a directory or a symbolic link.
+    pub(super) fn make(&mut self, dir: &Open, name: Name, kind: Kind) -> Answer<Option<Ino>> {
+        let (times, made) = self.timed(|| match kind {
+            Kind::Symlink => fs::symlinkat("nowhere", &dir.fd, name.to_string()),
+            _ => fs::mkdirat(&dir.fd, name.to_string(), Mode::RWXU),
+        });
+        // Under any other name, what is there a moment later may be somebody else's.
+        let ino = (made.is_ok() && name.is_for_one_inode()).then(|| peek(dir, name)).flatten();
+        self.note(
+            dir.round_of(name),
+            times,
+            Call::Create { at: dir.entry(name), kind, ino },
+            made.map(|()| ino),
+        )
+    }
+
+    pub(super) fn open(&mut self, dir: &Open, name: Name, kind: Kind) -> Answer<Open> {
+        let flags = if kind == Kind::Directory { OFlags::DIRECTORY } else { file_flags(name) };
+        let (times, opened) = self.timed(|| {
+            let fd = fs::openat(&dir.fd, name.to_string(), flags, Mode::empty())?;
+            Ok((ino_of(&fd)?, fd))
+        });
+        let (round, ino) = (dir.round_of(name), opened.as_ref().ok().map(|(ino, _)| *ino));
+        let opened = self.note(round, times, Call::Lookup { at: dir.entry(name), ino }, opened)?;
+        Ok(opened.map(|(ino, fd)| self.adopt(fd, ino, round)))
+    }
+
+    pub(super) fn stat(&mut self, dir: &Open, name: Name) -> Answer<Kind> {
+        let (times, stat) = self.timed(|| fs::statat(&dir.fd, name.to_string(), AtFlags::SYMLINK_NOFOLLOW));
+        let call = Call::Lookup { at: dir.entry(name), ino: stat.ok().map(|stat| Ino(stat.st_ino)) };
+        let Some(stat) = self.note(dir.round, times, call, stat)? else { return Ok(None) };
+        let kind = match FileType::from_raw_mode(stat.st_mode) {
+            FileType::Directory => Kind::Directory,
+            FileType::Symlink => Kind::Symlink,
+            _ => Kind::File,
+        };
+        if kind == Kind::File && name != Name::Log {
+            self.note(dir.round, times, attributes(Ino(stat.st_ino), Some(&stat)), Ok(()))?;
+        }
+        Ok(Some(kind))
+    }
+
+    pub(super) fn fstat(&mut self, file: &Open) -> Answer<()> {
+        let (times, stat) = self.timed(|| fs::fstat(&file.fd));
+        self.note(file.round, times, attributes(file.ino, stat.as_ref().ok()), stat.map(drop))
+    }
+
+    pub(super) fn list(&mut self, dir: &Open) -> Answer<Vec<Name>> {
+        let (times, mut listed) = self.timed(|| {
+            let mut entries = Vec::new();
+            for entry in fs::Dir::read_from(&dir.fd)? {
+                let entry = entry?;
+                if !matches!(entry.file_name().to_bytes(), b"." | b"..") {
+                    entries.push((Name::parse(entry.file_name().to_bytes()), Ino(entry.ino())));
+                }
+            }
+            Ok(entries)
+        });
+        let mut entries = listed.as_mut().map(std::mem::take).unwrap_or_default();
+        entries.sort_unstable();
+        let names = entries.iter().map(|(name, _)| *name).filter(|name| *name != Name::Alien).collect();
+        self.note(dir.round, times, Call::List { dir: dir.ino, entries }, listed.map(|_| names))
+    }
+
+    pub(super) fn link(&mut self, from: (&Open, Name), to: (&Open, Name), ino: Ino) -> Answer<()> {
+        let call = Call::Link { from: from.0.entry(from.1), to: to.0.entry(to.1), ino };
+        self.perform(to.0.round, call, || {
+            fs::linkat(&from.0.fd, from.1.to_string(), &to.0.fd, to.1.to_string(), AtFlags::empty())
+        })
+    }
+
+    pub(super) fn unlink(&mut self, dir: &Open, name: Name) -> Answer<()> {
+        let call = Call::Unlink { at: dir.entry(name) };
+        self.perform(dir.round, call, || fs::unlinkat(&dir.fd, name.to_string(), AtFlags::empty()))
+    }
+
+    pub(super) fn rmdir(&mut self, dir: &Open, name: Name, ino: Option<Ino>) -> Answer<()> {
+        let call = Call::Rmdir { at: dir.entry(name), ino };
+        self.perform(dir.round, call, || fs::unlinkat(&dir.fd, name.to_string(), AtFlags::REMOVEDIR))
+    }
+
+    /// Without an `ino`, the new name must be one that nobody else uses: the number is learnt from there.
+    pub(super) fn rename(
+        &mut self,
+        from: (&Open, Name),
+        to: (&Open, Name),
+        (kind, ino): (Kind, Option<Ino>),
+        replace: bool,
+    ) -> Answer<Option<Ino>> {
+        let flags = if replace { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
+        let (times, renamed) = self
+            .timed(|| fs::renameat_with(&from.0.fd, from.1.to_string(), &to.0.fd, to.1.to_string(), flags));
+        let ino = ino.or_else(|| renamed.ok().and_then(|()| peek(to.0, to.1)));
+        let call = Call::Rename { from: from.0.entry(from.1), to: to.0.entry(to.1), ino, kind, replace };
+        self.note(to.0.round, times, call, renamed.map(|()| ino))
+    }
+
+    pub(super) fn write(&mut self, file: &Open, cell: u8, replaces: Option<Cell>) -> Answer<()> {
+        let (stamp, size) = (self.stamp(), cell_size(file.ino));
+        let bytes = contents::bytes(file.ino, cell, stamp, size);
+        let call = Call::Write { file: file.ino, descriptor: file.serial, cell, stamp, replaces };
+        self.perform(file.round, call, || {
+            let mut done = 0;
+            while done < size {
+                done +=
+                    rustix::io::pwrite(&file.fd, &bytes[done..], (usize::from(cell) * size + done) as u64)?;
+            }
+            Ok(())
+        })
+    }
+
+    pub(super) fn truncate(&mut self, file: &Open, cells: u8) -> Answer<()> {
+        let size = u64::from(cells) * cell_size(file.ino) as u64;
+        self.perform(file.round, Call::Truncate { file: file.ino, cells }, || fs::ftruncate(&file.fd, size))
+    }
+
+    pub(super) fn chmod(&mut self, file: &Open, mode: u8) -> Answer<()> {
+        let bits = Mode::from(FILE_MODE | u32::from(mode));
+        self.perform(file.round, Call::Chmod { file: file.ino, mode }, || fs::fchmod(&file.fd, bits))
+    }
+
+    /// Returns the first cell.
+    pub(super) fn read(&mut self, file: &Open) -> Answer<Cell> {
+        let size = cell_size(file.ino);
+        let (times, bytes) = self.timed(|| read_all(&file.fd, CELLS * size));
+        let found = bytes.as_deref().unwrap_or_default().chunks(size).zip(0..=u8::MAX);
+        let cells: Vec<_> =
+            found.map(|(found, cell)| contents::recognise(file.ino, cell, found, size)).collect();
+        let first = cells.first().copied().unwrap_or(Cell::Empty);
+        self.note(file.round, times, Call::Read { file: file.ino, cells }, bytes.map(|_| first))
+    }
+
+    pub(super) fn append(&mut self, log: &Open) -> Answer<()> {
+        let stamp = self.stamp();
+        let bytes = contents::bytes(log.ino, 0, stamp, append_size(log.ino));
+        self.perform(log.round, Call::Append { file: log.ino, stamp }, || {
+            // Half an append is never allowed, so it is recorded as an error that nothing excuses.
+            let written = rustix::io::write(&log.fd, &bytes)?;
+            if written == bytes.len() { Ok(()) } else { Err(Errno::MSGSIZE) }
+        })
+    }
+
+    pub(super) fn read_log(&mut self, log: &Open) -> Answer<()> {
+        let size = append_size(log.ino);
+        let (times, bytes) = self.timed(|| read_all(&log.fd, 256 * size));
+        // A local file system, too, may show the first pages of an append that is under way.
+        let found = bytes.as_deref().unwrap_or_default().chunks_exact(size);
+        let cells = found.map(|found| contents::recognise(log.ino, 0, found, size)).collect();
+        self.note(log.round, times, Call::ReadLog { file: log.ino, cells }, bytes.map(drop))
+    }
+
+    /// Waits for an exclusive lock, which lasts until `close`.
+    pub(super) fn lock(&mut self, file: &Open, with_flock: bool) -> Answer<()> {
+        let lock = if with_flock { fs::flock::<&OwnedFd> } else { fs::fcntl_lock::<&OwnedFd> };
+        self.perform(file.round, Call::Lock { file: file.ino }, || {
+            lock(&file.fd, FlockOperation::LockExclusive)
+        })
+    }
+
+    pub(super) fn close(&mut self, file: Open) -> Answer<()> {
+        self.perform(file.round, Call::Close { file: file.ino, descriptor: file.serial }, || {
+            nix::unistd::close(file.fd).map_err(|errno| Errno::from_raw_os_error(errno as i32))
+        })
+    }
+
+    pub(super) fn fsync(&mut self, open: &Open) -> Answer<()> {
+        self.perform(open.round, Call::Fsync { ino: open.ino }, || fs::fsync(&open.fd))
+    }
+
+    pub(super) fn syncfs(&mut self, base: &Open, round: u32) -> Result<(), Trouble> {
+        self.perform(round, Call::Syncfs, || fs::syncfs(&base.fd))?.ok_or(Trouble)
+    }
+}
+
+fn file_flags(name: Name) -> OFlags {
+    OFlags::RDWR | if name == Name::Log { OFlags::APPEND } else { OFlags::empty() }
+}
+
+fn ino_of(fd: &OwnedFd) -> rustix::io::Result<Ino> {
+    fs::fstat(fd).map(|stat| Ino(stat.st_ino))
+}
+
+fn peek(dir: &Open, name: Name) -> Option<Ino> {
+    fs::statat(&dir.fd, name.to_string(), AtFlags::SYMLINK_NOFOLLOW).ok().map(|stat| Ino(stat.st_ino))
+}
+
+fn attributes(file: Ino, stat: Option<&fs::Stat>) -> Call {
+    let (size, mode) = stat.map_or((0, 0), |stat| (stat.st_size as usize, (stat.st_mode & 0o77) as u8));
+    let cell = cell_size(file);
+    Call::Stat { file, cells: (size % cell == 0).then(|| u8::try_from(size / cell).unwrap_or(u8::MAX)), mode }
+}
+
+fn read_all(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    loop {
+        bytes.reserve(expected);
+        let offset = bytes.len() as u64;
+        if rustix::io::pread(fd, rustix::buffer::spare_capacity(&mut bytes), offset)? == 0 {
+            return Ok(bytes);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! The recorder: load through ordinary system calls on one mount, with every call and answer written down.
+//!
+//! It knows nothing of Deputy and runs on any directory that all workers share. Time is cut into *rounds*,
+//! each with a tree of its own, so that directories stay small and each round can be judged apart:
+//!
+//! ```text
+//! round7/job12-40/...     one job's private tree
+//! round7/scratch0..3/     shared: own prefixes, random names, contested names, a log, ledgers, a board
+//! round7/arena/           directories that everybody moves into each other
+//! ```
+//!
+//! Actors judge nothing. They only have to record truthfully what they asked and were told.
+
+mod actor;
+mod arena;
+mod calls;
+mod contents;
+mod cue;
+mod job;
+mod recorder;
+mod scratch;
+mod visit;
+
+pub(crate) use cue::{Cue, Cues};
+pub(crate) use recorder::{Plan, ROUND, RecordArgs, record, start_actor};

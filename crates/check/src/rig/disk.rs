@@ -1,0 +1,116 @@
+//! A server's disk: ext4 on a loop device, so that a power cut really loses what was not synced.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Context;
+use rustix::mount::{UnmountFlags, unmount};
+
+use super::{Node, run};
+
+/// The image is sparse.
+const CAPACITY: u64 = 8 << 30;
+
+pub(crate) struct Disk {
+    image: PathBuf,
+    mountpoint: PathBuf,
+    old_copy: PathBuf,
+}
+
+impl Disk {
+    pub(super) fn new(dir: &Path, node: Node) -> anyhow::Result<Disk> {
+        let mountpoint = dir.join(node.to_string());
+        let (image, old_copy) = (mountpoint.with_extension("img"), mountpoint.with_extension("old"));
+        fs::create_dir_all(&mountpoint)?;
+        File::create(&image)?.set_len(CAPACITY)?;
+        run(Command::new("mkfs.ext4").args(["-q", "-N", "8192", "-E", "lazy_journal_init=1"]).arg(&image))?;
+        let disk = Disk { image, mountpoint, old_copy };
+        disk.mount()?;
+        Ok(disk)
+    }
+
+    fn mount(&self) -> anyhow::Result<()> {
+        run(Command::new("mount").args(["-o", "loop,noinit_itable"]).arg(&self.image).arg(&self.mountpoint))
+    }
+
+    pub(super) fn data(&self) -> PathBuf {
+        self.mountpoint.join("data")
+    }
+
+    /// From here on nothing reaches the image, neither cached data nor the journal.
+    #[expect(unsafe_code, reason = "no library wraps this ioctl")]
+    pub(crate) fn cut_power(&self) -> anyhow::Result<()> {
+        const WITHOUT_FLUSHING: u32 = 2;
+        nix::ioctl_write_ptr_bad!(shut_down, nix::request_code_read!(b'X', 125, size_of::<u32>()), u32);
+        let root = File::open(&self.mountpoint)?;
+        // SAFETY: EXT4_IOC_SHUTDOWN reads one u32 through the pointer, and the descriptor is open.
+        unsafe { shut_down(root.as_raw_fd(), &WITHOUT_FLUSHING) }.context("cannot shut a disk down")?;
+        Ok(())
+    }
+
+    /// The server must be gone.
+    pub(crate) fn restore_power(&self) -> anyhow::Result<()> {
+        // A process that is being started elsewhere in the checker may hold our descriptor for a moment.
+        for _ in 0..100 {
+            if unmount(&self.mountpoint, UnmountFlags::empty()).is_ok() {
+                return self.mount();
+            }
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        anyhow::bail!("{} stays busy", self.mountpoint.display())
+    }
+
+    pub(crate) fn has_old_copy(&self) -> bool {
+        self.old_copy.exists()
+    }
+
+    pub(crate) fn keep_copy(&self) -> anyhow::Result<()> {
+        remove_tree(&self.old_copy)?;
+        fs::create_dir_all(self.data())?;
+        run(Command::new("cp").arg("-a").arg(self.data()).arg(&self.old_copy))
+    }
+
+    pub(crate) fn erase(&self) -> anyhow::Result<()> {
+        remove_tree(&self.data())?;
+        self.sync()
+    }
+
+    pub(crate) fn go_back_to_old_copy(&self) -> anyhow::Result<()> {
+        remove_tree(&self.data())?;
+        run(Command::new("cp").arg("-a").arg(&self.old_copy).arg(self.data()))?;
+        self.sync()
+    }
+
+    fn sync(&self) -> anyhow::Result<()> {
+        Ok(rustix::fs::syncfs(File::open(&self.mountpoint)?)?)
+    }
+
+    /// Whether there is a file that has not been renamed into place yet.
+    pub(crate) fn is_checkpointing(&self) -> bool {
+        fn search(dir: &Path) -> bool {
+            fs::read_dir(dir).into_iter().flatten().flatten().any(|entry| match entry.file_type() {
+                Ok(kind) if kind.is_dir() => search(&entry.path()),
+                _ => entry.path().extension().is_some_and(|extension| extension == "tmp"),
+            })
+        }
+        search(&self.data())
+    }
+
+    pub(super) fn files(&self) -> [PathBuf; 2] {
+        [self.image.clone(), self.old_copy.clone()]
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        // The loop device clears itself.
+        let _ = unmount(&self.mountpoint, UnmountFlags::DETACH);
+    }
+}
+
+fn remove_tree(path: &Path) -> io::Result<()> {
+    if path.exists() { fs::remove_dir_all(path) } else { Ok(()) }
+}

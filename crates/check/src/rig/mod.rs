@@ -1,0 +1,262 @@
+//! A cluster on one machine in which every part can be made to fail.
+//!
+//! Nodes are the shipped command, unchanged. Each has its own network namespace and wall clock, and each
+//! server its own disk. Nothing outside the rig's directory is touched, and dropping the rig undoes it all.
+
+mod clock;
+mod disk;
+mod network;
+mod operator;
+mod store;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+use anyhow::{Context, ensure};
+use deputy_cluster::{Cluster, FILE_NAME, Server};
+use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
+use rustix::mount::{UnmountFlags, unmount};
+use rustix::process::{Pid, Signal, kill_process};
+
+use self::clock::Clocks;
+pub(crate) use self::disk::Disk;
+pub(crate) use self::network::{Impairment, Network};
+pub(crate) use self::operator::{Operator, Status};
+pub(crate) use self::store::Store;
+
+const PORT: u16 = 7400;
+/// Small, so that a run sees hundreds of checkpoints.
+const CHECKPOINT_BYTES: u32 = 512 << 10;
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Node {
+    Server(u16),
+    Mount(u16),
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Node::Server(number) => write!(f, "server-{number}"),
+            Node::Mount(number) => write!(f, "mount-{number}"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub(crate) struct Size {
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..=15))]
+    pub servers: u16,
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
+    pub shards: u16,
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(3..=32))]
+    pub mounts: u16,
+}
+
+impl Size {
+    pub(crate) fn all_servers(self) -> impl Iterator<Item = Node> + Clone {
+        (0..self.servers).map(Node::Server)
+    }
+
+    pub(crate) fn all_mounts(self) -> impl Iterator<Item = Node> + Clone {
+        (0..self.mounts).map(Node::Mount)
+    }
+
+    pub(crate) fn all_nodes(self) -> impl Iterator<Item = Node> + Clone {
+        self.all_servers().chain(self.all_mounts())
+    }
+}
+
+/// Nodes end with the thread that started them, so one thread must own the rig for its whole life.
+pub(crate) struct Rig {
+    pub size: Size,
+    pub network: Network,
+    pub disks: Vec<Disk>,
+    pub store: Store,
+    pub clocks: Clocks,
+    pub operator: Operator,
+    dir: PathBuf,
+    running: BTreeMap<Node, Child>,
+}
+
+impl Rig {
+    pub(crate) fn start(dir: &Path, size: Size) -> anyhow::Result<Rig> {
+        let deputy = std::env::current_exe()?;
+        let (servers, shards) = (size.servers.to_string(), size.shards.to_string());
+        run(Command::new(&deputy).arg("up").arg(dir).args([
+            "--no-start",
+            "--servers",
+            &servers,
+            "--shards",
+            &shards,
+        ]))?;
+        let description = dir.join(FILE_NAME);
+        let mut cluster = Cluster::load(&description)?;
+        for (server, node) in cluster.servers.iter_mut().zip(size.all_servers()) {
+            *server = Server::new(
+                server.id,
+                std::net::SocketAddr::from((Network::address(Some(node)), PORT)).into(),
+            );
+        }
+        cluster.save(&description)?;
+        fs::create_dir_all(dir.join("log"))?;
+
+        let network = Network::new(size).context("cannot make the nodes' network")?;
+        let mut rig = Rig {
+            size,
+            disks: size.all_servers().map(|node| Disk::new(dir, node)).collect::<Result<_, _>>()?,
+            store: Store::new(&dir.join("store"))?,
+            clocks: Clocks::new(&dir.join("clocks"), size)?,
+            operator: Operator { namespace: network.namespace(None), deputy, description },
+            network,
+            dir: dir.to_owned(),
+            running: BTreeMap::new(),
+        };
+        for node in size.all_nodes() {
+            rig.launch(node, true)?;
+        }
+        rig.wait_until_serving()?;
+        Ok(rig)
+    }
+
+    pub(crate) fn wait_until_serving(&mut self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        loop {
+            if let Some((node, status)) = self.find_crash() {
+                anyhow::bail!("{node} ended with {status}; see {}", self.log(node).display());
+            }
+            let local = fs::metadata(&self.dir)?.dev();
+            let is_mounted = |number| {
+                // Without asking the mount, which would wait for as long as the servers do.
+                let stat = statx(CWD, self.mountpoint(number), AtFlags::STATX_DONT_SYNC, StatxFlags::empty());
+                stat.is_ok_and(|stat| makedev(stat.stx_dev_major, stat.stx_dev_minor) != local)
+            };
+            if (0..self.size.mounts).all(is_mounted)
+                && self.operator.status().is_some_and(|status| status.healthy)
+            {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "the cluster is not healthy:\n{}", self.operator.describe());
+            sleep(Duration::from_millis(200));
+        }
+    }
+
+    pub(crate) fn mountpoint(&self, number: u16) -> PathBuf {
+        self.dir.join(format!("mnt{number}"))
+    }
+
+    pub(crate) fn log(&self, node: Node) -> PathBuf {
+        self.dir.join(format!("log/{node}.log"))
+    }
+
+    pub(crate) fn pid(&self, node: Node) -> Option<u32> {
+        self.running.get(&node).map(Child::id)
+    }
+
+    pub(crate) fn restart(&mut self, node: Node) -> anyhow::Result<()> {
+        self.launch(node, false)
+    }
+
+    fn launch(&mut self, node: Node, is_first: bool) -> anyhow::Result<()> {
+        let mut command = network::enter(&self.network.namespace(Some(node)));
+        command.args(["setpriv", "--pdeathsig", "KILL", "env"]).args(self.clocks.environment(node));
+        command.arg(&self.operator.deputy);
+        match node {
+            Node::Server(number) => {
+                command.args(["server", "--id", &number.to_string(), "--data"]);
+                command.arg(self.disks[usize::from(number)].data());
+                command.args(["--checkpoint-bytes", &CHECKPOINT_BYTES.to_string()]);
+                command.args(is_first.then_some("--form"));
+            }
+            Node::Mount(number) => {
+                fs::create_dir_all(self.mountpoint(number))?;
+                command.args(["mount", "--label", &node.to_string()]).arg(self.mountpoint(number));
+            }
+        }
+        command.arg("--cluster").arg(&self.operator.description);
+        let log = File::options().create(true).append(true).open(self.log(node))?;
+        // In a group of its own, so that an interrupt at the terminal reaches only the checker.
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        self.running.insert(node, command.spawn().with_context(|| format!("cannot start {node}"))?);
+        Ok(())
+    }
+
+    pub(crate) fn signal(&self, node: Node, signal: Signal) {
+        if let Some(child) = self.running.get(&node) {
+            // It fails only if the node has just ended, which `find_crash` reports.
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+
+    /// Returns once the node is gone.
+    pub(crate) fn kill(&mut self, node: Node) -> io::Result<()> {
+        self.signal(node, Signal::KILL);
+        let Some(mut child) = self.running.remove(&node) else { return Ok(()) };
+        if let Node::Mount(number) = node {
+            // A mount that waits for an answer from itself can die only once it is forced off.
+            let patience = Instant::now() + Duration::from_millis(200);
+            while child.try_wait()?.is_none() && Instant::now() < patience {
+                sleep(Duration::from_millis(1));
+            }
+            self.clear_mountpoint(number);
+            child.wait()?;
+            self.clear_mountpoint(number);
+        }
+        child.wait().map(|_| Clocks::forget(child.id()))
+    }
+
+    fn clear_mountpoint(&self, number: u16) {
+        while unmount(self.mountpoint(number), UnmountFlags::FORCE | UnmountFlags::DETACH).is_ok() {}
+    }
+
+    /// Finds a node that ended without being killed.
+    pub(crate) fn find_crash(&mut self) -> Option<(Node, ExitStatus)> {
+        let (node, status) =
+            self.running.iter_mut().find_map(|(node, child)| Some((*node, child.try_wait().ok()??)))?;
+        self.running.remove(&node).inspect(|child| Clocks::forget(child.id()));
+        if let Node::Mount(number) = node {
+            self.clear_mountpoint(number);
+        }
+        Some((node, status))
+    }
+
+    /// Ends the cluster, and returns where its bulky remains are.
+    pub(crate) fn stop(self) -> Vec<PathBuf> {
+        let remains = self.disks.iter().flat_map(Disk::files).chain([self.dir.join("store")]);
+        remains.filter(|path| path.exists()).collect()
+    }
+
+    fn kill_all(&mut self) {
+        self.store.resume();
+        for node in self.size.all_nodes() {
+            self.signal(node, Signal::KILL);
+        }
+        for node in self.size.all_nodes() {
+            let _ = self.kill(node);
+        }
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        self.kill_all();
+    }
+}
+
+fn run(command: &mut Command) -> anyhow::Result<()> {
+    let output = command.stdin(Stdio::null()).output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(
+        output.status.success(),
+        "{command:?} failed: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
+    Ok(())
+}

@@ -1,0 +1,55 @@
+//! The operator's commands, run from a host that no partition touches.
+
+use std::path::PathBuf;
+use std::process::{Output, Stdio};
+
+use serde::Deserialize;
+
+use super::network;
+
+const TIMEOUT_SECONDS: &str = "120";
+
+#[derive(Clone)]
+pub(crate) struct Operator {
+    pub(super) namespace: PathBuf,
+    pub(super) deputy: PathBuf,
+    pub(super) description: PathBuf,
+}
+
+/// The part of `deputy status --json` that faults are aimed by.
+#[derive(Default, Deserialize)]
+pub(crate) struct Status {
+    /// Every replica of every shard serves, and has caught up.
+    pub healthy: bool,
+    pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct ShardStatus {
+    pub leader: Option<u16>,
+}
+
+impl Operator {
+    fn run(&self, arguments: &[&str]) -> std::io::Result<Output> {
+        let mut command = network::enter(&self.namespace);
+        command.args(["timeout", TIMEOUT_SECONDS]).arg(&self.deputy).args(arguments);
+        command.arg("--cluster").arg(&self.description).stdin(Stdio::null()).output()
+    }
+
+    pub(crate) fn status(&self) -> Option<Status> {
+        serde_json::from_slice(&self.run(&["status", "--json"]).ok()?.stdout).ok()
+    }
+
+    pub(crate) fn describe(&self) -> String {
+        self.run(&["status"]).map_or_else(|error| error.to_string(), |output| text(&output))
+    }
+
+    /// Returns whether it found the cluster sound, and what it said.
+    pub(crate) fn fsck(&self) -> std::io::Result<(bool, String)> {
+        self.run(&["fsck"]).map(|output| (output.status.success(), text(&output)))
+    }
+}
+
+fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).trim_end().to_owned()
+}

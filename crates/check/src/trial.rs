@@ -1,0 +1,245 @@
+//! A whole run on one machine: start a cluster, load and harm it, heal it, read everything back, judge.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Child;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle, sleep};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use crate::faults::{Injector, Storms};
+use crate::judge::{History, Verdict, judge};
+use crate::load::{Cues, Plan, ROUND, start_actor};
+use crate::record::{Actor, Clock, Role, SECOND, Time, Worker, write_faults};
+use crate::rig::{Rig, Size};
+
+/// How often the last few rounds are judged while the run goes on.
+const GLANCE_EVERY: i64 = 30 * SECOND;
+const ROUNDS_AT_A_GLANCE: i64 = 8;
+/// Once everything is healed, no actor may go this long without an answer.
+const LONGEST_HANG: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub(crate) struct TrialArgs {
+    /// Where the cluster runs; its logs and the records stay there
+    #[arg(required = true)]
+    dir: Option<PathBuf>,
+    /// How long faults and load go on
+    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u32).range(1..))]
+    seconds: u32,
+    /// Fixes the faults and the load, though not how they interleave
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    size: Size,
+    /// Calls a second by each of a mount's three processes, at most
+    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// Run to the end after a violation
+    #[arg(long)]
+    keep_going: bool,
+}
+
+struct Trial {
+    dir: PathBuf,
+    plan: Plan,
+    clock: Clock,
+    rig: Rig,
+    injector: Injector,
+    actors: Vec<(Actor, Child)>,
+    keep_going: bool,
+    is_interrupted: Arc<AtomicBool>,
+    /// Violations that are not in the records: crashes, hangs, and what `fsck` says.
+    failures: Vec<String>,
+}
+
+pub(crate) fn run(args: &TrialArgs) -> anyhow::Result<()> {
+    ensure!(
+        rustix::process::geteuid().is_root(),
+        "only root can make the mounts, disks and networks of a check"
+    );
+    let mut trial = Trial::new(args)?;
+    if let Err(error) = trial.conduct(Storms::new(args.seed, args.size)) {
+        trial.failures.push(format!("{error:#}"));
+    }
+    let Trial { dir, rig, injector, mut actors, failures, .. } = trial;
+    actors.iter_mut().for_each(|(_, child)| drop(child.kill()));
+    // An actor that hangs in a call can die only once its mount has.
+    let remains = rig.stop();
+    actors.iter_mut().for_each(|(_, child)| drop(child.wait()));
+
+    write_faults(&dir.join("faults.jsonl"), &injector.log)?;
+    let verdict =
+        History::read(&[dir.join("records")], 0, 0).map(|history| judge(&history, Some(&injector.log)));
+    verdict.iter().for_each(|verdict| println!("\n{verdict}"));
+    failures.iter().for_each(|failure| println!("FAILED: {failure}"));
+    if !failures.is_empty() || verdict?.violations() > 0 {
+        bail!("the check failed with seed {}; logs, records and disks are in {}", args.seed, dir.display());
+    }
+    remains
+        .iter()
+        .try_for_each(|path| if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) })?;
+    println!("Every promise held. Logs and records are in {}", dir.display());
+    Ok(())
+}
+
+impl Trial {
+    fn new(args: &TrialArgs) -> anyhow::Result<Trial> {
+        let is_interrupted = Arc::new(AtomicBool::new(false));
+        for signal in [SIGHUP, SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, is_interrupted.clone())?;
+        }
+        let dir = new_directory(args.dir.as_deref().context("no directory was given")?)?;
+        let Size { servers, shards, mounts } = args.size;
+        println!("Starting {servers} servers, {shards} shards and {mounts} mounts in {}", dir.display());
+        let rig = Rig::start(&dir, args.size)?;
+        fs::create_dir(dir.join("records"))?;
+
+        let (clock, cues) = (Clock::new(), format!("deputy-check-{}", std::process::id()));
+        let injector = Injector::new(&rig, Cues::listen(&cues)?);
+        let TrialArgs { seconds, seed, rate, keep_going, .. } = *args;
+        let start = clock.now().seconds() as u32 + 1;
+        let plan = Plan { workers: mounts, start, seconds, seed, rate, cues: Some(cues) };
+        let (actors, failures) = Default::default();
+        Ok(Trial { dir, plan, clock, rig, injector, actors, keep_going, is_interrupted, failures })
+    }
+
+    fn conduct(&mut self, storms: Storms) -> anyhow::Result<()> {
+        self.prepare()?;
+        self.start_actors(&[Role::Builder, Role::Sharer, Role::Visitor])?;
+        self.weather(storms)?;
+        println!("Healing everything");
+        self.injector.heal_everything(&mut self.rig)?;
+        self.wait_for_actors()?;
+        self.rig.wait_until_serving()?;
+
+        println!("Cutting all power, then reading everything back");
+        self.injector.restart_everything(&mut self.rig)?;
+        self.rig.wait_until_serving()?;
+        self.start_actors(&[Role::Auditor])?;
+        self.wait_for_actors()?;
+        let (is_sound, report) = self.rig.operator.fsck()?;
+        ensure!(is_sound, "fsck:\n{report}");
+        println!("{report}");
+        Ok(())
+    }
+
+    /// In a thread, because a call on a mount can hang.
+    fn prepare(&mut self) -> anyhow::Result<()> {
+        let (plan, mountpoint) = (self.plan.clone(), self.rig.mountpoint(0));
+        let (done, result) = std::sync::mpsc::channel();
+        thread::spawn(move || done.send(plan.prepare(&mountpoint)));
+        result.recv_timeout(LONGEST_HANG).context("the first mkdir and syncfs hang")?
+    }
+
+    fn start_actors(&mut self, roles: &[Role]) -> anyhow::Result<()> {
+        for (number, &role) in
+            (0..self.plan.workers).flat_map(|number| roles.iter().map(move |role| (number, role)))
+        {
+            let actor = Actor { worker: Worker(number), role };
+            let child =
+                start_actor(actor, &self.plan, &self.rig.mountpoint(number), &self.dir.join("records"))?;
+            self.actors.push((actor, child));
+        }
+        Ok(())
+    }
+
+    fn weather(&mut self, mut storms: Storms) -> anyhow::Result<()> {
+        let mut glance: Option<JoinHandle<anyhow::Result<Verdict>>> = None;
+        let mut next_glance = self.plan.start() + GLANCE_EVERY;
+        while self.clock.now() < self.plan.end() {
+            self.look_after_nodes()?;
+            if self.injector.is_calm() {
+                self.injector.begin(storms.draw());
+            }
+            self.injector.advance(&mut self.rig)?;
+            if let Some(finished) = glance.take_if(|glance| glance.is_finished()) {
+                self.report(&finished.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)?;
+            }
+            if glance.is_none() && self.clock.now() >= next_glance {
+                glance = Some(self.glance(next_glance)?);
+                next_glance = self.clock.now() + GLANCE_EVERY;
+            }
+            sleep(Duration::from_millis(5));
+        }
+        Ok(())
+    }
+
+    fn glance(&self, now: Time) -> anyhow::Result<JoinHandle<anyhow::Result<Verdict>>> {
+        write_faults(&self.dir.join("faults.jsonl"), &self.injector.log)?;
+        let first_round = ((now - self.plan.start()) / ROUND - ROUNDS_AT_A_GLANCE).max(0) as u32;
+        let (records, faults) = (self.dir.join("records"), self.injector.log.clone());
+        Ok(thread::spawn(move || {
+            Ok(judge(&History::read(&[records], 0, first_round)?.until(now), Some(&faults)))
+        }))
+    }
+
+    fn report(&mut self, verdict: &Verdict) -> anyhow::Result<()> {
+        let seconds = (self.clock.now() - self.plan.start()) / SECOND;
+        let (faults, calls, violations) = (self.injector.log.len(), verdict.calls(), verdict.violations());
+        println!("{seconds:>5} s: {faults} faults so far; {violations} violations in the last {calls} calls");
+        if violations > 0 && self.keep_going {
+            println!("{verdict}");
+        }
+        ensure!(violations == 0 || self.keep_going, "stopped at the first violation");
+        Ok(())
+    }
+
+    fn look_after_nodes(&mut self) -> anyhow::Result<()> {
+        ensure!(!self.is_interrupted.load(Relaxed), "interrupted");
+        let Some((node, status)) = self.rig.find_crash() else { return Ok(()) };
+        let log = fs::read_to_string(self.rig.log(node)).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let last_words = lines[lines.len().saturating_sub(5)..].join("\n    ");
+        let failure =
+            format!("{node} ended by itself at {} with {status}:\n    {last_words}", self.clock.now());
+        self.injector.restart_crashed(&mut self.rig, node)?;
+        ensure!(self.keep_going, failure);
+        println!("{failure}");
+        self.failures.push(failure);
+        sleep(Duration::from_secs(1));
+        Ok(())
+    }
+
+    /// An actor's record grows with its answers, so one that stands still has hung.
+    fn wait_for_actors(&mut self) -> anyhow::Result<()> {
+        let began = std::time::SystemTime::now();
+        while let Some((actor, child)) = self.actors.last_mut() {
+            if let Some(status) = child.try_wait()? {
+                ensure!(status.success(), "{actor} ended with {status}");
+                self.actors.pop();
+                continue;
+            }
+            let grown =
+                fs::metadata(actor.record_in(&self.dir.join("records"))).and_then(|file| file.modified());
+            let is_hung = grown.unwrap_or(began).max(began).elapsed().unwrap_or_default() > LONGEST_HANG;
+            if is_hung || began.elapsed().unwrap_or_default() > 10 * LONGEST_HANG {
+                let stack = fs::read_to_string(format!("/proc/{}/stack", child.id())).unwrap_or_default();
+                bail!(
+                    "no progress: {actor} hangs with every fault healed\n{stack}{}",
+                    self.rig.operator.describe()
+                );
+            }
+            self.look_after_nodes()?;
+            sleep(Duration::from_millis(50));
+        }
+        Ok(())
+    }
+}
+
+/// A new directory for each run, so that nothing is ever overwritten.
+fn new_directory(parent: &Path) -> anyhow::Result<PathBuf> {
+    let make = || {
+        fs::create_dir_all(parent)?;
+        let parent = parent.canonicalize()?;
+        let dir = (1..).map(|number| parent.join(format!("run-{number}"))).find(|dir| !dir.exists());
+        let dir = dir.unwrap_or(parent);
+        fs::create_dir(&dir).map(|()| dir)
+    };
+    make().with_context(|| format!("cannot make a directory in {}", parent.display()))
+}
