@@ -111,7 +111,7 @@ pub enum Call {
         len: u64,
         how: Allocation,
     },
-    /// What `close` returns. Never waits: it reports a loss that is already known.
+    /// What `close` returns. It waits for no save, only for a lease that has lapsed.
     Flush {
         handle: Handle,
     },

@@ -6,7 +6,10 @@ use deputy_proto::{Ino, PackId, Refusal, Request, ServerId, ShardId};
 use crate::{CallId, Done, FsError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PurgeId(pub u64);
+pub struct PurgeId {
+    pub(crate) ino: Ino,
+    pub(crate) serial: u64,
+}
 
 #[derive(Debug)]
 pub enum Event {

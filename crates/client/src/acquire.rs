@@ -1,0 +1,238 @@
+//! Making sure of a right: finding it in the cache, or asking for it.
+
+use deputy_proto::probe;
+use deputy_proto::{
+    AskId, Ino, MAX_ASKS, Mode, Name, NameRange, Need, Outcome, Place, Request, ShardId, Span, Target, Want,
+};
+
+use crate::node::Node;
+use crate::op::{Context, Step, Stop};
+use crate::{CallId, Client, FsError};
+
+/// The most moved directories whose homes are remembered.
+const MAX_HOMES: usize = 1 << 14;
+
+/// A question that has not been answered.
+pub(crate) struct Ask {
+    pub(crate) shard: ShardId,
+    /// The call that gets the answer, if it is not a right.
+    call: Option<CallId>,
+    about: About,
+}
+
+enum About {
+    Right(Ino, Need),
+    Numbers,
+    Lock(Ino),
+    Usage,
+}
+
+impl Ask {
+    pub(crate) fn is_for_numbers(&self, shard: ShardId) -> bool {
+        self.shard == shard && matches!(self.about, About::Numbers)
+    }
+
+    pub(crate) fn is_lock_for(&self, call: CallId) -> bool {
+        self.call == Some(call) && matches!(self.about, About::Lock(_))
+    }
+
+    pub(crate) fn is_from(&self, call: CallId) -> bool {
+        self.call == Some(call)
+    }
+
+    fn asks_for(&self, ino: Ino, need: &Need) -> bool {
+        let About::Right(asked, asked_need) = &self.about else { return false };
+        *asked == ino
+            && match (asked_need, need) {
+                (Need::Lookup { name: a, .. }, Need::Lookup { name: b, .. })
+                | (Need::Change { name: a, .. }, Need::Change { name: b, .. }) => a == b,
+                _ => asked_need == need,
+            }
+    }
+}
+
+impl Client {
+    pub(crate) fn home_of(&self, ino: Ino) -> ShardId {
+        self.nodes
+            .get(&ino)
+            .map(|node| node.home)
+            .or_else(|| self.homes.get(&ino).copied())
+            .unwrap_or(ino.origin())
+    }
+
+    pub(crate) fn note_home(&mut self, dir: Ino, home: ShardId) {
+        if self.homes.len() >= MAX_HOMES {
+            self.homes.clear();
+        }
+        self.homes.insert(dir, home);
+    }
+
+    /// The node, if there is one. Waits while it may not be used.
+    pub(crate) fn usable(&mut self, ino: Ino) -> Step<Option<&mut Node>> {
+        let now = self.now.instant;
+        let Some(node) = self.nodes.get_mut(&ino) else { return Ok(None) };
+        if now >= self.sessions[usize::from(node.home.0)].lease_until || self.in_txn.contains(&ino) {
+            return Err(Stop::Waiting);
+        }
+        node.used_at = now;
+        Ok(Some(node))
+    }
+
+    /// What `place` points to, if a right in at least `mode` covers it.
+    pub(crate) fn cached_entry(&mut self, place: &Place, mode: Mode) -> Step<Option<Option<Target>>> {
+        let now = self.now.instant;
+        let Some(node) = self.usable(place.dir)? else { return Ok(None) };
+        let (holds_whole, is_removed) = (node.holds(mode), node.attr.nlink == 0);
+        let dir = node.dir_mut().ok_or(FsError::NotDir)?;
+        if is_removed {
+            return Err(FsError::NotFound.into());
+        }
+        let is_covered = holds_whole
+            || dir
+                .part_mut(&place.name)
+                .filter(|part| part.mode >= mode)
+                .map(|part| part.used_at = now)
+                .is_some();
+        Ok(is_covered.then(|| dir.entries.get(&place.name)))
+    }
+
+    /// Makes sure that `place` may be changed, and returns what it points to.
+    pub(crate) fn need_name(&mut self, cx: &mut Context, place: &Place) -> Step<Option<Target>> {
+        if !place.name.is_entry() {
+            return Err(FsError::Invalid.into());
+        }
+        if self.losses.refuses(place.dir) {
+            return Err(FsError::Lost.into());
+        }
+        claim(cx, place.dir);
+        match self.cached_entry(place, Mode::Write)? {
+            Some(entry) => Ok(entry),
+            None => {
+                let range =
+                    self.habits.entry(place.dir).or_default().range_for(&place.name, self.now.instant);
+                Err(self.request(cx, place.dir, Need::Change { name: place.name.clone(), range }))
+            }
+        }
+    }
+
+    pub(crate) fn need_whole(&mut self, cx: &mut Context, ino: Ino, mode: Mode) -> Step<&mut Node> {
+        claim(cx, ino);
+        if self.usable(ino)?.is_some_and(|node| node.holds(mode)) {
+            return Ok(self.node_mut(ino));
+        }
+        Err(self.request(cx, ino, Need::Whole(mode)))
+    }
+
+    /// Makes sure that `dir` stays where it is, and returns its parent.
+    pub(crate) fn need_anchor(&mut self, cx: &mut Context, dir: Ino) -> Step<Ino> {
+        claim(cx, dir);
+        match self.usable(dir)? {
+            Some(node) => Ok(node.parent.ok_or(FsError::NotDir)?),
+            None => Err(self.request(cx, dir, Need::Anchor)),
+        }
+    }
+
+    /// Sees to it that the shard is asked, and says how the call stops.
+    pub(crate) fn request(&mut self, cx: &mut Context, ino: Ino, need: Need) -> Stop {
+        self.try_request(cx, ino, need).err().unwrap_or(Stop::Waiting)
+    }
+
+    fn try_request(&mut self, cx: &mut Context, ino: Ino, need: Need) -> Step<()> {
+        if let Some(error) =
+            cx.answers.iter().filter(|(about, _)| *about == ino).find_map(|(_, answer)| failure(answer))
+        {
+            return Err(error.into());
+        }
+        let shard = self.home_of(ino);
+        if shard.0 >= self.config.shards {
+            return Err(FsError::Stale.into());
+        }
+        let name = match &need {
+            Need::Lookup { name, .. } | Need::Change { name, .. } => Some(name.clone()),
+            Need::Anchor => Some(Name::default()),
+            Need::Stat | Need::List | Need::Whole(_) => None,
+        };
+        let span = name.as_ref().map_or(Span::Whole, |name| Span::Names(NameRange::only(name)));
+        cx.lacks = Some((ino, name));
+        self.need_link(shard)?;
+        if self.asks.len() >= MAX_ASKS || self.asks.values().any(|ask| ask.asks_for(ino, &need)) {
+            return Ok(());
+        }
+        // A question can overtake the stream. If this call's last answer was of no use for that reason,
+        // it waits for every release in the directory.
+        let was_overtaken =
+            cx.answers.iter().any(|(about, answer)| *about == ino && matches!(answer, Outcome::Granted(_)));
+        let stream = &self.session(shard).stream;
+        let is_glance = need == Need::Stat && self.nodes.contains_key(&ino);
+        if !is_glance
+            && let Some(seq) = stream.unsaved_release(ino, if was_overtaken { &Span::Whole } else { &span })
+        {
+            probe::reached("held a question behind its own release");
+            self.need_saved(shard, seq)?;
+        }
+        let (also, reach) = self.plan_read_ahead(ino, &need);
+        self.ask(shard, Some(cx.id), Want::Right { ino, need, also, reach });
+        Ok(())
+    }
+
+    /// The link must be attached.
+    pub(crate) fn ask(&mut self, shard: ShardId, call: Option<CallId>, want: Want) {
+        let about = match &want {
+            Want::Right { ino, need, .. } => About::Right(*ino, need.clone()),
+            Want::Numbers { .. } => About::Numbers,
+            Want::Lock { ino, .. } => About::Lock(*ino),
+            Want::Usage => About::Usage,
+        };
+        let id = AskId(self.fresh_number());
+        self.counters.asks += 1;
+        self.counters.blocking_round_trips += u64::from(call.is_some());
+        self.asks.insert(id, Ask { shard, call, about });
+        self.send(shard, Request::Ask { id, want });
+    }
+
+    /// The caller may use the same id again, for a call that began too late for these answers.
+    pub(crate) fn disown_asks(&mut self, call: CallId) {
+        self.asks.values_mut().filter(|ask| ask.is_from(call)).for_each(|ask| ask.call = None);
+    }
+
+    pub(crate) fn on_answer(&mut self, id: AskId, outcome: Outcome) {
+        let Some(Ask { shard, call, about }) = self.asks.remove(&id) else { return };
+        let ino = match about {
+            About::Right(ino, _) | About::Lock(ino) => ino,
+            About::Numbers | About::Usage => Ino::default(),
+        };
+        let answer = match outcome {
+            Outcome::Granted(grants) => {
+                if self.install(shard, grants) {
+                    return;
+                }
+                Outcome::Granted(Vec::new())
+            }
+            Outcome::Moved(home) => return self.note_home(ino, home),
+            Outcome::Numbers(range) => return self.session_mut(shard).numbers.add(range),
+            Outcome::Glimpse(glimpse) => {
+                self.refresh(shard, ino, &glimpse.attr);
+                Outcome::Glimpse(glimpse)
+            }
+            other => other,
+        };
+        if let Some(op) = self.waiting.iter_mut().find(|op| Some(op.id) == call) {
+            op.cx.answers.push((ino, answer));
+        }
+    }
+}
+
+fn claim(cx: &mut Context, ino: Ino) {
+    if !cx.claims.contains(&ino) {
+        cx.claims.push(ino);
+    }
+}
+
+fn failure(answer: &Outcome) -> Option<FsError> {
+    match answer {
+        Outcome::Gone => Some(FsError::Stale),
+        Outcome::Busy => Some(FsError::Busy),
+        Outcome::Exhausted => Some(FsError::Exhausted),
+        _ => None,
+    }
+}

@@ -1,0 +1,112 @@
+//! Finding one shard's leader, and noticing when it has gone.
+
+use std::time::Duration;
+
+use deputy_proto::{Instant, ServerId};
+
+/// How long a server may leave unanswered something that it answers at once. Doubles while nobody does,
+/// because a crowd that keeps starting over would only add to an overload.
+const PATIENCE: Duration = Duration::from_millis(1000);
+const MAX_PATIENCE: Duration = Duration::from_secs(4);
+/// The pause between servers while none leads.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const MAX_PAUSE: Duration = Duration::from_millis(200);
+
+pub(crate) struct Link {
+    pub(crate) server: ServerId,
+    pub(crate) phase: Phase,
+    /// Servers tried since the last welcome.
+    attempts: u32,
+    patience: Duration,
+    /// Greetings are told apart by when they were sent, so no two may share a time.
+    last_greeting: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// Nothing needs this shard.
+    Idle,
+    Pausing {
+        until: Instant,
+    },
+    Greeting {
+        sent: Instant,
+    },
+    /// `expecting` is since when a reply has been due.
+    Attached {
+        renew_at: Instant,
+        expecting: Option<Instant>,
+    },
+}
+
+impl Link {
+    pub(crate) fn new(server: ServerId) -> Link {
+        Link {
+            server,
+            phase: Phase::Idle,
+            attempts: 0,
+            patience: PATIENCE,
+            last_greeting: Instant::default(),
+        }
+    }
+
+    pub(crate) fn is_attached(&self) -> bool {
+        matches!(self.phase, Phase::Attached { .. })
+    }
+
+    pub(crate) fn is_using(&self, server: ServerId) -> bool {
+        self.server == server && matches!(self.phase, Phase::Greeting { .. } | Phase::Attached { .. })
+    }
+
+    /// Returns the time to put in the greeting.
+    pub(crate) fn greet(&mut self, now: Instant) -> Instant {
+        self.last_greeting = now.max(Instant(self.last_greeting.0 + 1));
+        self.phase = Phase::Greeting { sent: self.last_greeting };
+        self.last_greeting
+    }
+
+    pub(crate) fn attach(&mut self, renew_at: Instant) {
+        (self.phase, self.attempts) = (Phase::Attached { renew_at, expecting: None }, 0);
+    }
+
+    pub(crate) fn expect_reply(&mut self, now: Instant) {
+        if let Phase::Attached { expecting, .. } = &mut self.phase {
+            expecting.get_or_insert(now);
+        }
+    }
+
+    pub(crate) fn heard(&mut self) {
+        if let Phase::Attached { expecting, .. } = &mut self.phase {
+            *expecting = None;
+        }
+    }
+
+    /// A lease was renewed, so this server is keeping up.
+    pub(crate) fn relax(&mut self) {
+        self.patience = PATIENCE;
+    }
+
+    /// When to give up on the server, if it stays silent.
+    pub(crate) fn gives_up_at(&self) -> Option<Instant> {
+        match self.phase {
+            Phase::Greeting { sent: since } | Phase::Attached { expecting: Some(since), .. } => {
+                Some(since + self.patience)
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn lengthen_patience(&mut self) {
+        self.patience = (self.patience * 3 / 2).min(MAX_PATIENCE);
+    }
+
+    /// Turns to `hint`, or else to the next of `servers`. The first few turns take no time.
+    pub(crate) fn redirect(&mut self, now: Instant, hint: Option<ServerId>, servers: &[ServerId]) {
+        let next = servers.iter().filter(|&&server| server > self.server).min().or(servers.iter().min());
+        self.server = hint.filter(|hint| servers.contains(hint)).or(next.copied()).unwrap_or(self.server);
+        let pause =
+            self.attempts.checked_sub(2).map(|late| (FIRST_PAUSE * (1 << late.min(8))).min(MAX_PAUSE));
+        self.attempts = self.attempts.saturating_add(1);
+        self.phase = Phase::Pausing { until: now + pause.unwrap_or_default() };
+    }
+}

@@ -1,0 +1,98 @@
+//! Advisory locks. The shard keeps them; taking one is a round trip, and waiting for one is polling.
+
+use std::time::Duration;
+
+use deputy_proto::{Ino, Lock, LockOwner, Outcome, Record, Want};
+
+use crate::op::{Context, Step, Stop};
+use crate::{Client, Done, FsError, Handle};
+
+const FIRST_POLL: Duration = Duration::from_millis(2);
+const SLOWEST_POLL: Duration = Duration::from_millis(100);
+
+impl Client {
+    pub(crate) fn lock(&mut self, cx: &mut Context, handle: Handle, lock: Lock, wait: bool) -> Step<Done> {
+        if self.now.instant >= cx.retry_at {
+            match self.try_lock(cx, handle, lock, false)? {
+                None => return Ok(Done::Unit),
+                Some(_) if !wait => return Err(FsError::Locked.into()),
+                Some(_) => {
+                    cx.retry_at =
+                        self.now.instant + (FIRST_POLL * (1 << cx.retries.min(8))).min(SLOWEST_POLL);
+                    cx.retries = cx.retries.saturating_add(1);
+                }
+            }
+        }
+        self.wake_at(cx.retry_at);
+        Err(Stop::Waiting)
+    }
+
+    /// Returns the lock that is in the way, if any.
+    pub(crate) fn try_lock(
+        &mut self,
+        cx: &mut Context,
+        handle: Handle,
+        lock: Lock,
+        test: bool,
+    ) -> Step<Option<Lock>> {
+        let ino = self.handles.inode(handle)?;
+        let shard = ino.origin();
+        if !self.handles.is_open(ino) {
+            return Err(FsError::IsDir.into());
+        }
+        if !cx.answers.is_empty() {
+            // The session may have ended, and the lock with it, while the answer was on its way.
+            self.need_lease(shard)?;
+        }
+        match cx.answers.pop() {
+            Some((_, Outcome::Conflict(conflict))) => {
+                if !test && conflict.is_none() {
+                    *self.locker(ino, lock.owner) = true;
+                }
+                return Ok(conflict);
+            }
+            Some(_) => return Err(FsError::Exhausted.into()),
+            None => self.need_link(shard)?,
+        }
+        if !self.asks.values().any(|ask| ask.is_from(cx.id)) {
+            // The question must not overtake an earlier unlock, which would then undo it.
+            self.need_saved(shard, self.session(shard).stream.last_unlock)?;
+            if !test {
+                self.locker(ino, lock.owner);
+            }
+            self.ask(shard, Some(cx.id), Want::Lock { ino, lock, test });
+        }
+        Err(Stop::Waiting)
+    }
+
+    /// Notes that `owner` may hold a lock on an open file. Returns whether it is known to.
+    fn locker(&mut self, ino: Ino, owner: LockOwner) -> &mut bool {
+        let lockers = &mut self.handles.files.get_mut(&ino).expect("the file is open").lockers;
+        let index = lockers.iter().position(|&(known, _)| known == owner).unwrap_or_else(|| {
+            lockers.push((owner, false));
+            lockers.len() - 1
+        });
+        &mut lockers[index].1
+    }
+
+    pub(crate) fn unlock(&mut self, handle: Handle, owner: LockOwner, first: u64, last: u64) -> Step<Done> {
+        let ino = self.handles.get_mut(handle)?.ino;
+        let Some(lockers) = self.handles.files.get_mut(&ino).map(|file| &mut file.lockers) else {
+            return Ok(Done::Unit);
+        };
+        if let Some(index) = lockers.iter().position(|&(known, _)| known == owner) {
+            if first == 0 && last >= deputy_proto::MAX_FILE_BYTES {
+                lockers.swap_remove(index);
+            }
+            self.record_unlock(ino, owner, first, last);
+        }
+        Ok(Done::Unit)
+    }
+
+    pub(crate) fn record_unlock(&mut self, ino: Ino, owner: LockOwner, first: u64, last: u64) {
+        let shard = ino.origin();
+        let (seq, _) = self.push(shard, Record::Unlock { ino, owner, first, last });
+        self.session_mut(shard).stream.last_unlock = seq;
+        self.freeze(shard);
+    }
+}

@@ -1,0 +1,119 @@
+//! The calls that only look.
+
+use std::time::Duration;
+
+use deputy_proto::probe;
+use deputy_proto::{Ino, Kind, Mode, Need, Outcome, Place, ShardId, Target, Usage, Want};
+
+use crate::node::Body;
+use crate::op::{Context, Step, Stop};
+use crate::{Client, Done, Found, FsError, Stat};
+
+/// How far the times of a directory that is held in part may lag.
+pub(crate) const SPLIT_TIMES_LAG: Duration = Duration::from_secs(1);
+/// How often a lookup starts over because the inode that it found has gone in the meantime.
+const MAX_RESTARTS: u32 = 16;
+
+impl Client {
+    pub(crate) fn lookup(&mut self, cx: &mut Context, place: &Place) -> Step<Done> {
+        let cached = self.cached_entry(place, Mode::Read)?;
+        let (entry, child) = match (cached, cx.glimpse(place.dir)) {
+            (Some(entry), _) => (entry, None),
+            (None, Some(glimpse)) if glimpse.attr.kind != Kind::Dir => return Err(FsError::NotDir.into()),
+            (None, Some(glimpse)) => (glimpse.entries.get(&place.name), glimpse.child),
+            (None, None) => {
+                let now = self.now.instant;
+                let creating = self.habits.get_mut(&place.dir).map(|habit| habit.guess(&place.name, now));
+                return Err(self.request(cx, place.dir, Need::Lookup { name: place.name.clone(), creating }));
+            }
+        };
+        let Some(Target { ino, kind }) = entry else {
+            let ttl = if cached.is_some() { self.expose_name(place, None) } else { Duration::ZERO };
+            return Ok(Done::Absent { ttl });
+        };
+        self.read_ahead.on_found(place.dir, ino);
+        let stat = match child.filter(|_| !self.nodes.contains_key(&ino)) {
+            Some(attr) => Stat { ino, attr, ttl: Duration::ZERO, version: self.fresh_number() },
+            None => match self.stat(cx, ino) {
+                Err(Stop::Failed(FsError::Stale)) if cx.retries < MAX_RESTARTS => {
+                    probe::reached("restarted a lookup");
+                    cx.retries += 1;
+                    cx.answers.clear();
+                    return self.lookup(cx, place);
+                }
+                stat => stat?,
+            },
+        };
+        if cached.is_none() {
+            return Ok(Done::Found(Found { stat, ttl: Duration::ZERO }));
+        }
+        if let Some(node) = self.nodes.get_mut(&ino) {
+            node.parent = Some(place.dir);
+        }
+        Ok(Done::Found(Found { stat, ttl: self.expose_name(place, Some(kind)) }))
+    }
+
+    pub(crate) fn stat(&mut self, cx: &mut Context, ino: Ino) -> Step<Stat> {
+        let now = self.now.instant;
+        let is_current = self.usable(ino)?.is_some_and(|node| {
+            node.whole.is_some()
+                || node.dir().is_some_and(|dir| now.since(dir.refreshed_at) < SPLIT_TIMES_LAG)
+        });
+        match cx.glimpse(ino).map(|glimpse| glimpse.attr) {
+            _ if is_current => Ok(self.expose_attr(ino)),
+            Some(attr) => Ok(Stat { ino, attr, ttl: Duration::ZERO, version: self.fresh_number() }),
+            None => Err(self.request(cx, ino, Need::Stat)),
+        }
+    }
+
+    pub(crate) fn list(&mut self, cx: &mut Context, ino: Ino) -> Step<Done> {
+        let node = self.usable(ino)?;
+        let dirty = node.as_ref().map(|node| (node.home, node.dirty));
+        if let Some(node) = node.filter(|node| node.whole.is_some()) {
+            let parent = node.parent.unwrap_or(ino);
+            let dir = node.dir_mut().ok_or(FsError::NotDir)?;
+            dir.was_listed = true;
+            let entries = dir.entries.clone();
+            self.read_ahead.on_listed(entries.len());
+            return Ok(Done::Listing { parent, entries });
+        }
+        match cx.glimpse(ino) {
+            Some(glimpse) if glimpse.attr.kind != Kind::Dir => Err(FsError::NotDir.into()),
+            Some(glimpse) => Ok(Done::Listing { parent: glimpse.parent, entries: glimpse.entries.clone() }),
+            None => {
+                // The shard collects marks from the other writers. This client's own part is to wait.
+                cx.floor = cx.floor.or(dirty);
+                if let Some((shard, seq)) = cx.floor {
+                    self.need_saved(shard, seq)?;
+                }
+                Err(self.request(cx, ino, Need::List))
+            }
+        }
+    }
+
+    pub(crate) fn read_link(&mut self, cx: &mut Context, ino: Ino) -> Step<Done> {
+        match &self.need_whole(cx, ino, Mode::Read)?.body {
+            Body::Symlink(link) => Ok(Done::Link(bytes::Bytes::clone(link))),
+            _ => Err(FsError::Invalid.into()),
+        }
+    }
+
+    /// Asks one shard after another.
+    pub(crate) fn stat_fs(&mut self, cx: &mut Context) -> Step<Done> {
+        let next = ShardId(cx.answers.len() as u16);
+        if next.0 < self.config.shards {
+            self.need_link(next)?;
+            if !self.asks.values().any(|ask| ask.is_from(cx.id)) {
+                self.ask(next, Some(cx.id), Want::Usage);
+            }
+            return Err(Stop::Waiting);
+        }
+        let add = |sum: Usage, (_, answer): &(Ino, Outcome)| match answer {
+            Outcome::Usage(Usage { inodes, bytes }) => {
+                Usage { inodes: sum.inodes.saturating_add(*inodes), bytes: sum.bytes.saturating_add(*bytes) }
+            }
+            _ => sum,
+        };
+        Ok(Done::Usage(cx.answers.iter().fold(Usage::default(), add)))
+    }
+}

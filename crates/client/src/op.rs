@@ -1,0 +1,193 @@
+//! A call in progress.
+
+use std::time::Duration;
+
+use deputy_proto::{Glimpse, Ino, Instant, Name, Outcome, Seq, ShardId, Span};
+use smallvec::SmallVec;
+
+use crate::sync::Saving;
+use crate::txn::Txn;
+use crate::{Call, CallId, Caller, Client, Done, FsError};
+
+/// Why an attempt did not finish.
+pub(crate) enum Stop {
+    Failed(FsError),
+    /// Something is on its way that will cause another attempt.
+    Waiting,
+}
+
+impl From<FsError> for Stop {
+    fn from(error: FsError) -> Stop {
+        Stop::Failed(error)
+    }
+}
+
+pub(crate) type Step<T> = Result<T, Stop>;
+
+pub(crate) struct Op {
+    pub(crate) id: CallId,
+    call: Call,
+    pub(crate) cx: Context,
+}
+
+/// What a call remembers between attempts.
+pub(crate) struct Context {
+    pub(crate) id: CallId,
+    pub(crate) caller: Caller,
+    pub(crate) stage: Stage,
+    /// The inodes on which it has needed a right in order to change something, and the one it lacks now.
+    pub(crate) claims: SmallVec<[Ino; 4]>,
+    pub(crate) lacks: Option<(Ino, Option<Name>)>,
+    /// Answers that are for this call alone, with the inode that each is about.
+    pub(crate) answers: Vec<(Ino, Outcome)>,
+    /// What must be saved before a glimpse would show all of this client's earlier changes.
+    pub(crate) floor: Option<(ShardId, Seq)>,
+    /// How often it has had to start over, and when it may next.
+    pub(crate) retries: u32,
+    pub(crate) retry_at: Instant,
+}
+
+pub(crate) enum Stage {
+    /// It has had no effect, and runs from the top.
+    Trying,
+    InTxn(Box<Txn>),
+    Saving(Box<Saving>),
+}
+
+impl Op {
+    pub(crate) fn new(id: CallId, caller: Caller, call: Call) -> Op {
+        let cx = Context {
+            id,
+            caller,
+            stage: Stage::Trying,
+            claims: SmallVec::new(),
+            lacks: None,
+            answers: Vec::new(),
+            floor: None,
+            retries: 0,
+            retry_at: Instant::default(),
+        };
+        Op { id, call, cx }
+    }
+
+    /// Whether abandoning it would leave no trace.
+    pub(crate) fn is_harmless(&self) -> bool {
+        match &self.cx.stage {
+            Stage::Trying => true,
+            Stage::InTxn(_) => false,
+            Stage::Saving(saving) => saving.is_sync_call(),
+        }
+    }
+
+    /// Whether it holds on to this right while it waits for another. It does only if the other comes
+    /// later in an order that all clients share, so calls on different clients never wait in a ring.
+    pub(crate) fn holds_on_to(&self, ino: Ino, span: &Span) -> bool {
+        let name = if let Span::Names(range) = span { Some(&range.start) } else { None };
+        self.cx.claims.contains(&ino)
+            && self.cx.lacks.as_ref().is_some_and(|(next, next_name)| match (name, next_name) {
+                (Some(name), Some(next_name)) if ino == *next => name < next_name,
+                _ => ino < *next,
+            })
+    }
+
+    /// Its numbers in that shard's stream mean nothing from now on.
+    pub(crate) fn on_session_end(&mut self, shard: ShardId, saved: Option<Seq>) {
+        self.cx.floor.take_if(|(floor, _)| *floor == shard);
+        self.cx.answers.clear();
+        match &mut self.cx.stage {
+            Stage::Trying => {}
+            Stage::InTxn(txn) => txn.on_session_end(shard, saved),
+            Stage::Saving(saving) => saving.on_session_end(shard, saved),
+        }
+    }
+}
+
+impl Context {
+    pub(crate) fn glimpse(&self, ino: Ino) -> Option<&Glimpse> {
+        self.answers.iter().find_map(|answer| match answer {
+            (about, Outcome::Glimpse(glimpse)) if *about == ino => Some(glimpse),
+            _ => None,
+        })
+    }
+}
+
+impl Done {
+    /// For an answer that is held back: by the time it is given, the rights behind it may be gone.
+    pub(crate) fn uncached(mut self) -> Done {
+        match &mut self {
+            Done::Found(found) | Done::Created { found, .. } => {
+                (found.ttl, found.stat.ttl) = (Duration::ZERO, Duration::ZERO);
+            }
+            Done::Stat(stat) | Done::Opened { stat, .. } => stat.ttl = Duration::ZERO,
+            _ => {}
+        }
+        self
+    }
+}
+
+impl Client {
+    pub(crate) fn attempt(&mut self, op: &mut Op) -> Step<Done> {
+        let cx = &mut op.cx;
+        let finished = match std::mem::replace(&mut cx.stage, Stage::Trying) {
+            Stage::Trying => None,
+            Stage::InTxn(txn) => self.resume_txn(cx, txn)?,
+            Stage::Saving(saving) => return self.resume_saving(cx, saving),
+        };
+        let done = match finished {
+            Some(done) => done,
+            None => {
+                cx.lacks = None;
+                self.run(cx, &op.call)?
+            }
+        };
+        if self.config.synchronous && is_change(&op.call) { self.save_then(cx, done) } else { Ok(done) }
+    }
+
+    fn run(&mut self, cx: &mut Context, call: &Call) -> Step<Done> {
+        match *call {
+            Call::Lookup { ref place } => self.lookup(cx, place),
+            Call::GetAttr { ino } => self.stat(cx, ino).map(Done::Stat),
+            Call::SetAttr { ino, handle, ref set } => self.set_attr(cx, ino, handle, set),
+            Call::ReadLink { ino } => self.read_link(cx, ino),
+            Call::List { dir } => self.list(cx, dir),
+            Call::Make { ref place, perm, ref inode } => self.make(cx, place, perm, inode),
+            Call::Create { ref place, perm, exclusive, truncate } => {
+                self.create(cx, place, perm, exclusive, truncate)
+            }
+            Call::Link { ino, ref place } => self.link(cx, ino, place),
+            Call::Unlink { ref place } => self.remove(cx, place, false),
+            Call::Rmdir { ref place } => self.remove(cx, place, true),
+            Call::Rename { ref from, ref to, replace } => self.rename(cx, from, to, replace),
+            Call::Open { ino, truncate } => {
+                self.open(cx, ino, truncate).map(|(stat, handle)| Done::Opened { stat, handle })
+            }
+            Call::OpenDir { dir } => Ok(Done::OpenedDir(self.handles.open_dir(dir))),
+            Call::Read { handle, offset, len } => self.read(cx, handle, offset, len),
+            Call::Write { handle, position, ref data } => self.write(cx, handle, position, data),
+            Call::Allocate { handle, offset, len, how } => self.allocate(cx, handle, offset, len, how),
+            Call::Flush { handle } => self.flush(handle),
+            Call::Fsync { handle } => self.sync(cx, Some(handle)),
+            Call::SyncAll => self.sync(cx, None),
+            Call::Lock { handle, lock, wait } => self.lock(cx, handle, lock, wait),
+            Call::TestLock { handle, lock } => self.try_lock(cx, handle, lock, true).map(Done::Conflict),
+            Call::Unlock { handle, owner, first, last } => self.unlock(handle, owner, first, last),
+            Call::StatFs => self.stat_fs(cx),
+        }
+    }
+}
+
+fn is_change(call: &Call) -> bool {
+    matches!(
+        call,
+        Call::SetAttr { .. }
+            | Call::Make { .. }
+            | Call::Create { .. }
+            | Call::Link { .. }
+            | Call::Unlink { .. }
+            | Call::Rmdir { .. }
+            | Call::Rename { .. }
+            | Call::Open { truncate: true, .. }
+            | Call::Write { .. }
+            | Call::Allocate { .. }
+    )
+}

@@ -1,0 +1,124 @@
+//! Giving rights back. Callers see to it that the front cache no longer depends on them.
+
+use deputy_proto::{Change, Ino, Mode, Record, Removal, ShardId, Span};
+
+use crate::dir::Part;
+use crate::{Client, Now};
+
+impl Client {
+    /// The front cache holds no reference to `ino` any more.
+    pub fn forget(&mut self, now: Now, ino: Ino) {
+        self.now = now;
+        self.drop_orphan(ino);
+    }
+
+    pub(crate) fn downgrade(&mut self, ino: Ino) {
+        self.write_out(ino);
+        let node = self.node_mut(ino);
+        (node.whole, node.was_downgraded, node.slot) = (Some(Mode::Read), true, None);
+        let shard = node.home;
+        self.push(shard, Record::Downgrade { ino });
+        self.note_release(shard, ino, &Span::Whole);
+    }
+
+    /// Gives up every right on a node, and drops it.
+    pub(crate) fn release(&mut self, ino: Ino) {
+        self.write_out(ino);
+        // One by one first, which spares the shard a search through everybody's parts.
+        self.release_parts(ino, |_| true);
+        let shard = self.node_mut(ino).home;
+        if self.handles.files.get_mut(&ino).is_some_and(|file| !std::mem::replace(&mut file.is_pinned, true))
+        {
+            self.push(shard, Record::Pin { ino });
+        }
+        self.record_release(shard, ino, Span::Whole);
+        self.discard(ino);
+    }
+
+    /// The node must be left with some right, or be released next.
+    pub(crate) fn release_parts(&mut self, ino: Ino, mut is_chosen: impl FnMut(&Part) -> bool) {
+        let node = self.node_mut(ino);
+        let (shard, is_complete) = (node.home, node.whole.is_some());
+        let Some(dir) = node.dir_mut() else { return };
+        let chosen: Vec<Part> = dir.parts.extract_if(.., |part| is_chosen(part)).collect();
+        if !is_complete {
+            chosen.iter().for_each(|part| dir.entries.remove_within(&part.range));
+        }
+        for part in chosen {
+            self.record_release(shard, ino, Span::Names(part.range));
+        }
+    }
+
+    pub(crate) fn record_release(&mut self, shard: ShardId, ino: Ino, span: Span) {
+        self.note_release(shard, ino, &span);
+        self.push(shard, Record::Release { ino, span });
+    }
+
+    /// Notes that the open batch gives up `span`, one way or another.
+    pub(crate) fn note_release(&mut self, shard: ShardId, ino: Ino, span: &Span) {
+        let summary = &mut self.session_mut(shard).stream.open.summary;
+        match span {
+            Span::Whole => summary.released.push(ino),
+            Span::Names(range) => summary.released_names.push((ino, range.clone())),
+        }
+    }
+
+    /// Drops a node whose rights are gone.
+    pub(crate) fn discard(&mut self, ino: Ino) {
+        let Some(node) = self.nodes.remove(&ino) else { return };
+        if node.home != ino.origin() {
+            self.note_home(ino, node.home);
+        }
+        if node.is_dir() {
+            self.split_dirs.remove(&ino);
+        }
+        self.orphans.remove(&ino);
+        self.purges.remove(&ino);
+    }
+
+    /// Follows up the removal of one of a node's names.
+    pub(crate) fn note_unlinked(&mut self, ino: Ino) {
+        if self.nodes.get(&ino).is_none_or(|node| node.attr.nlink > 0) {
+            return;
+        }
+        if self.config.front_cache.is_some() || self.handles.is_open(ino) {
+            self.orphans.insert(ino);
+        } else {
+            self.bury(ino);
+        }
+    }
+
+    /// Lets go of an inode that has no name left, unless it is open.
+    pub(crate) fn drop_orphan(&mut self, ino: Ino) {
+        if self.orphans.contains(&ino) && !self.handles.is_open(ino) {
+            let shard = self.node_mut(ino).home;
+            self.bury(ino);
+            self.freeze_if_full(shard);
+        }
+    }
+
+    fn bury(&mut self, ino: Ino) {
+        let node = self.nodes.get_mut(&ino).expect("orphans are nodes");
+        let (shard, stream) = (node.home, &mut self.sessions[usize::from(node.home.0)].stream);
+        // If no recall has been answered since its birth, nobody else can know of it, or want its last bytes.
+        node.is_modified &= node.born <= stream.last_answer;
+        let slot = node.slot.filter(|_| node.dirty == stream.open_seq() && !node.is_modified);
+        match slot.and_then(|slot| removal_in(&mut stream.open.records[slot as usize])) {
+            Some(removal) => {
+                removal.retained = false;
+                self.note_release(shard, ino, &Span::Whole);
+                self.discard(ino);
+            }
+            None => self.release(ino),
+        }
+    }
+}
+
+fn removal_in(record: &mut Record) -> Option<&mut Removal> {
+    match record {
+        Record::Change(Change::Unlink { removed, .. } | Change::Rename { replaced: Some(removed), .. }) => {
+            Some(removed)
+        }
+        _ => None,
+    }
+}

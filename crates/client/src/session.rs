@@ -1,0 +1,219 @@
+//! The session with one shard: greeting, the lease, and what the shard says.
+
+use std::time::Duration;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Instant, Reply, Request, Seq, ServerId, SessionId, ShardId};
+
+use crate::link::{Link, Phase};
+use crate::numbers::Numbers;
+use crate::op::{Step, Stop};
+use crate::stream::Stream;
+use crate::{Client, Event, Now};
+
+/// A lease is renewed this many times in its length.
+const RENEWALS_PER_LEASE: u32 = 5;
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(crate) struct Session {
+    pub(crate) id: Option<SessionId>,
+    pub(crate) link: Link,
+    /// Past this, no right from the shard may be used.
+    pub(crate) lease_until: Instant,
+    renewal_interval: Duration,
+    pub(crate) stream: Stream,
+    pub(crate) numbers: Numbers,
+}
+
+impl Session {
+    pub(crate) fn new(shard: ShardId, servers: &[ServerId]) -> Session {
+        // Leaders are dealt out in turn, so this guess is usually right.
+        let guess = servers.iter().cycle().nth(usize::from(shard.0)).copied().unwrap_or_default();
+        Session::over(Link::new(guess))
+    }
+
+    pub(crate) fn over(link: Link) -> Session {
+        Session {
+            id: None,
+            link,
+            lease_until: Instant::default(),
+            renewal_interval: MIN_RENEWAL_INTERVAL,
+            stream: Stream::default(),
+            numbers: Numbers::default(),
+        }
+    }
+
+    fn extend_lease(&mut self, sent: Instant, lease: Duration) {
+        self.lease_until = self.lease_until.max(sent + lease);
+        self.renewal_interval = (lease / RENEWALS_PER_LEASE).max(MIN_RENEWAL_INTERVAL);
+    }
+}
+
+impl Client {
+    /// Says goodbye to every shard. Sync first: what is unsaved now is abandoned.
+    pub fn shut_down(&mut self, now: Now) {
+        (self.now, self.is_closing) = (now, true);
+        for shard in self.shards() {
+            if self.session(shard).link.is_attached() {
+                self.say_goodbye(shard);
+            }
+        }
+    }
+
+    /// Whether every shard has confirmed the goodbye.
+    pub fn is_shut_down(&self) -> bool {
+        self.is_closing && self.sessions.iter().all(|session| session.id.is_none())
+    }
+
+    pub(crate) fn say_goodbye(&mut self, shard: ShardId) {
+        let session = self.session_mut(shard);
+        if let Some(id) = session.id {
+            let unused = session.numbers.surrender();
+            session.lease_until = Instant::default();
+            self.send(shard, Request::Goodbye { session: id, unused });
+        }
+    }
+
+    pub(crate) fn need_lease(&self, shard: ShardId) -> Step<()> {
+        if self.now.instant < self.session(shard).lease_until { Ok(()) } else { Err(Stop::Waiting) }
+    }
+
+    /// Waits until requests can be sent to `shard`, and opens a session if there is none.
+    pub(crate) fn need_link(&mut self, shard: ShardId) -> Step<()> {
+        match self.session(shard).link.phase {
+            Phase::Attached { .. } => return Ok(()),
+            Phase::Idle if !self.is_closing => {
+                self.counters.blocking_round_trips += 1;
+                self.greet(shard);
+            }
+            _ => {}
+        }
+        Err(Stop::Waiting)
+    }
+
+    pub(crate) fn send(&mut self, shard: ShardId, request: Request) {
+        let now = self.now.instant;
+        let link = &mut self.session_mut(shard).link;
+        if !matches!(request, Request::Ask { .. }) {
+            link.expect_reply(now);
+        }
+        let (server, gives_up_at) = (link.server, link.gives_up_at());
+        gives_up_at.into_iter().for_each(|at| self.wake_at(at));
+        self.events.push_back(Event::Send { server, shard, request });
+    }
+
+    fn greet(&mut self, shard: ShardId) {
+        let now = self.now.instant;
+        let session = self.session_mut(shard);
+        let (sent, resume) = (session.link.greet(now), session.id);
+        let label = &self.config.label;
+        let label = label[..label.floor_char_boundary(deputy_proto::MAX_LABEL_BYTES)].to_owned();
+        self.send(shard, Request::Hello { sent, resume, label });
+    }
+
+    /// Leaves the current server. Its questions are void; whoever still has them will ask again.
+    pub(crate) fn redirect(&mut self, shard: ShardId, hint: Option<ServerId>) {
+        self.asks.retain(|_, ask| ask.shard != shard);
+        self.sessions[usize::from(shard.0)].link.redirect(self.now.instant, hint, &self.config.servers);
+        self.tend(shard);
+    }
+
+    /// Does whatever is due on one session, and sets the timer for what is next.
+    pub(crate) fn tend(&mut self, shard: ShardId) {
+        let now = self.now.instant;
+        let session = self.session_mut(shard);
+        if session.link.gives_up_at().is_some_and(|at| at <= now) {
+            probe::reached("gave up on a silent server");
+            session.link.lengthen_patience();
+            return self.redirect(shard, None);
+        }
+        match session.link.phase {
+            Phase::Pausing { until } if until <= now => self.greet(shard),
+            Phase::Pausing { until } => self.wake_at(until),
+            Phase::Attached { renew_at, expecting } if renew_at <= now => {
+                let renew_at = now + session.renewal_interval;
+                session.link.phase = Phase::Attached { renew_at, expecting };
+                let draining = session.stream.has_unsaved_answer() || self.is_handing_over(shard);
+                self.send(shard, Request::Renew { sent: now, draining });
+                self.wake_at(renew_at);
+            }
+            Phase::Attached { renew_at, .. } => self.wake_at(renew_at),
+            Phase::Idle | Phase::Greeting { .. } => {}
+        }
+        self.session(shard).link.gives_up_at().into_iter().for_each(|at| self.wake_at(at));
+        match self.session(shard).stream.open.since.map(|since| since + self.config.linger) {
+            Some(due) if due <= now => self.freeze(shard),
+            Some(due) => self.wake_at(due),
+            None => {}
+        }
+    }
+
+    pub(crate) fn hear(&mut self, server: ServerId, shard: ShardId, reply: Reply) {
+        let session = self.session_mut(shard);
+        match reply {
+            Reply::Ended { session: id, saved } if session.id == Some(id) => {
+                return self.end_session(shard, saved);
+            }
+            Reply::Refused(refusal) => return self.events.push_back(Event::Refused { server, refusal }),
+            _ if !session.link.is_using(server) => return,
+            _ => session.link.heard(),
+        }
+        match (reply, session.link.phase) {
+            (Reply::NotLeader { leader }, _) => self.redirect(shard, leader),
+            (Reply::Welcome { sent, session: id, saved, lease }, Phase::Greeting { sent: ours })
+                if sent == ours =>
+            {
+                session.id = Some(id);
+                session.extend_lease(sent, lease);
+                session.link.attach(sent + session.renewal_interval);
+                self.resume(shard, saved);
+            }
+            (Reply::Renewed { sent, lease }, Phase::Attached { .. }) => {
+                session.extend_lease(sent, lease);
+                session.link.relax();
+            }
+            (Reply::Saved { through, credit }, Phase::Attached { .. }) => {
+                session.stream.credit = credit;
+                self.note_saved(shard, through);
+            }
+            (Reply::Answer { id, saved, outcome }, Phase::Attached { .. }) => {
+                self.note_saved(shard, saved);
+                self.on_answer(id, outcome);
+            }
+            (Reply::Recall(recall), Phase::Attached { .. }) => self.on_recall(shard, recall),
+            // Left over from before the latest greeting.
+            _ => {}
+        }
+    }
+
+    fn resume(&mut self, shard: ShardId, saved: Seq) {
+        self.note_saved(shard, saved);
+        if self.is_closing {
+            self.say_goodbye(shard);
+        } else {
+            let stream = &mut self.session_mut(shard).stream;
+            if stream.rewind() {
+                probe::reached("replayed a stream");
+            }
+            if probe::planted(Bug::ReorderReplay) {
+                stream.swap_first_batches();
+            }
+            self.transmit(shard);
+        }
+        self.tend(shard);
+        self.wake_at(self.upkeep_at.max(self.now.instant));
+    }
+
+    pub(crate) fn note_saved(&mut self, shard: ShardId, through: Seq) {
+        self.counters.saved_changes += self.session_mut(shard).stream.confirm(through);
+    }
+
+    /// Sends the frozen batches that have not been sent, as far as their packs are durable.
+    pub(crate) fn transmit(&mut self, shard: ShardId) {
+        while self.session(shard).link.is_attached()
+            && let Some(batch) = self.session_mut(shard).stream.next_to_send()
+        {
+            self.send(shard, Request::Batch(batch));
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The numbered batches of one session, from the open one to the last that is not yet saved.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use deputy_proto::{Batch, Ino, Instant, NameRange, Record, Seq, Span, encode_into};
+use smallvec::SmallVec;
+
+use crate::Author;
+
+#[derive(Default)]
+pub(crate) struct Stream {
+    /// Every batch up to here is saved. `frozen` holds those that follow, and then comes `open`.
+    pub(crate) saved: Seq,
+    frozen: VecDeque<Frozen>,
+    pub(crate) open: Open,
+    /// How many of `frozen` have been sent since the last welcome.
+    sent: usize,
+    frozen_records: usize,
+    /// Bytes of packs that are not durable yet.
+    uploading_bytes: usize,
+    /// The backlog, in records, that the shard allows.
+    pub(crate) credit: u32,
+
+    /// The last batch with something that a program did.
+    pub(crate) last_work: Seq,
+    pub(crate) last_answer: Seq,
+    pub(crate) last_dir_move: Seq,
+    pub(crate) last_unlock: Seq,
+}
+
+/// The batch that still takes records. They may be amended until it is frozen.
+#[derive(Default)]
+pub(crate) struct Open {
+    pub(crate) records: Vec<Record>,
+    /// Inodes whose attributes and contents go into records at the last moment, once for all their changes.
+    pub(crate) modified: Vec<Ino>,
+    /// The bytes of the pack so far, from files that have already been put into records.
+    pub(crate) pack_parts: Vec<Bytes>,
+    pub(crate) pack_len: u32,
+    /// Bytes written, whether or not they are still there to ship.
+    pub(crate) written_bytes: usize,
+    /// At least what the records will take on the wire.
+    pub(crate) wire_bytes: usize,
+    pub(crate) since: Option<Instant>,
+    pub(crate) summary: Summary,
+}
+
+/// What must be known about a batch without decoding it.
+#[derive(Default)]
+pub(crate) struct Summary {
+    pub(crate) changes: u64,
+    pub(crate) authors: SmallVec<[Author; 2]>,
+    /// The directories of the files that it modifies; `None` for a file whose directories are not known.
+    pub(crate) parents: Vec<Option<Ino>>,
+    pub(crate) released: Vec<Ino>,
+    pub(crate) released_names: Vec<(Ino, NameRange)>,
+}
+
+struct Frozen {
+    records: Bytes,
+    count: usize,
+    /// The size of its pack and when the upload began, until the pack is durable.
+    uploading: Option<(usize, Instant)>,
+    summary: Summary,
+}
+
+impl Open {
+    pub(crate) fn len(&self) -> usize {
+        self.records.len() + self.modified.len()
+    }
+}
+
+impl Stream {
+    /// The number of the open batch.
+    pub(crate) fn open_seq(&self) -> Seq {
+        Seq(self.saved.0 + self.frozen.len() as u64 + 1)
+    }
+
+    pub(crate) fn unsaved_records(&self) -> usize {
+        self.frozen_records + self.open.len()
+    }
+
+    pub(crate) fn unshipped_bytes(&self) -> usize {
+        self.uploading_bytes + self.open.written_bytes
+    }
+
+    pub(crate) fn oldest_upload(&self) -> Option<Instant> {
+        self.frozen.iter().skip(self.sent).find_map(|batch| batch.uploading).map(|(_, since)| since)
+    }
+
+    pub(crate) fn has_unsaved_answer(&self) -> bool {
+        self.last_answer > self.saved
+    }
+
+    /// Numbers the open batch, whose `modified` must all be in records by now. Returns its pack's bytes.
+    pub(crate) fn freeze(&mut self, now: Instant) -> Vec<Bytes> {
+        let Open { records, pack_parts, pack_len, wire_bytes, summary, .. } = std::mem::take(&mut self.open);
+        let mut encoded = Vec::with_capacity(wire_bytes);
+        encode_into(&records, &mut encoded);
+        let uploading = (pack_len > 0).then_some((pack_len as usize, now));
+        self.uploading_bytes += pack_len as usize;
+        self.frozen_records += records.len();
+        self.frozen.push_back(Frozen { records: encoded.into(), count: records.len(), uploading, summary });
+        pack_parts
+    }
+
+    pub(crate) fn on_uploaded(&mut self, batch: Seq) {
+        let frozen =
+            batch.0.checked_sub(self.saved.0 + 1).and_then(|index| self.frozen.get_mut(index as usize));
+        if let Some((bytes, _)) = frozen.and_then(|frozen| frozen.uploading.take()) {
+            self.uploading_bytes -= bytes;
+        }
+    }
+
+    pub(crate) fn next_to_send(&mut self) -> Option<Batch> {
+        let records = self.frozen.get(self.sent).filter(|batch| batch.uploading.is_none())?.records.clone();
+        self.sent += 1;
+        Some(Batch { seq: Seq(self.saved.0 + self.sent as u64), records })
+    }
+
+    /// Starts sending from the first unsaved batch again. Returns whether any will be sent twice.
+    pub(crate) fn rewind(&mut self) -> bool {
+        std::mem::take(&mut self.sent) > 0
+    }
+
+    /// Only for a planted bug.
+    pub(crate) fn swap_first_batches(&mut self) {
+        if self.frozen.len() >= 2 && self.uploading_bytes == 0 {
+            self.frozen.swap(0, 1);
+        }
+    }
+
+    /// Drops the batches that the shard has saved, and returns how many changes were in them.
+    pub(crate) fn confirm(&mut self, through: Seq) -> u64 {
+        let mut changes = 0;
+        while let Some(batch) = self.frozen.pop_front_if(|_| self.saved < through) {
+            (self.saved, self.sent) = (self.saved.next(), self.sent.saturating_sub(1));
+            self.frozen_records -= batch.count;
+            changes += batch.summary.changes;
+        }
+        changes
+    }
+
+    /// The summaries of the unsaved batches, newest first.
+    fn unsaved(&self) -> impl Iterator<Item = (Seq, &Summary)> {
+        let summaries =
+            [&self.open.summary].into_iter().chain(self.frozen.iter().rev().map(|batch| &batch.summary));
+        (0..=self.open_seq().0).rev().map(Seq).zip(summaries)
+    }
+
+    /// The last unsaved batch that gives up any of `span`. Until the shard has it, whatever the shard says
+    /// about that span may be out of date, and any right that it grants is about to be taken away.
+    pub(crate) fn unsaved_release(&self, ino: Ino, span: &Span) -> Option<Seq> {
+        let overlaps = |(dir, range): &(Ino, NameRange)| {
+            *dir == ino && !matches!(span, Span::Names(names) if !names.overlaps(range))
+        };
+        let releases =
+            |batch: &Summary| batch.released.contains(&ino) || batch.released_names.iter().any(overlaps);
+        self.unsaved().find(|(_, batch)| releases(batch)).map(|(seq, _)| seq)
+    }
+
+    /// Every inode that has an unsaved release.
+    pub(crate) fn releasing(&self) -> impl Iterator<Item = Ino> {
+        let inodes = |batch: &'_ Summary| -> Vec<Ino> {
+            batch.released.iter().copied().chain(batch.released_names.iter().map(|&(dir, _)| dir)).collect()
+        };
+        self.unsaved().flat_map(move |(_, batch)| inodes(batch))
+    }
+
+    /// Everything unsaved, oldest first.
+    pub(crate) fn into_unsaved(self) -> impl Iterator<Item = (Vec<Record>, Summary)> {
+        let decoded =
+            |batch: Frozen| (deputy_proto::decode(&batch.records).expect("encoded here"), batch.summary);
+        self.frozen.into_iter().map(decoded).chain([(self.open.records, self.open.summary)])
+    }
+}
