@@ -5,16 +5,17 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH)
 BUILD_PACKAGES := build-essential protobuf-compiler
 MOUNT_PACKAGES := fuse3 mount util-linux
 DEMO_PACKAGES  := $(MOUNT_PACKAGES) linux-source-6.1 xz-utils
-TEST_PACKAGES  := $(MOUNT_PACKAGES) git libacl1-dev pkg-config prometheus rsync
+CHECK_PACKAGES := $(MOUNT_PACKAGES) e2fsprogs iproute2 libfaketime
+TEST_PACKAGES  := $(CHECK_PACKAGES) git libacl1-dev pkg-config prometheus rsync
 LINT_TOOLS     := cargo-deny@0.22.3 cargo-machete@0.9.1
 TEST_TOOLS     := fsx@0.3.2 garage@2.5.0 pjdfstest@0.2.2
 PREFIX         ?= /usr/local
 
-.PHONY: build demo test lint test-tools install
+.PHONY: build demo test planted-bugs lint test-tools install
 
 # Only this package, so that no test's features can reach the program.
 build:
-	@scripts/install-packages $(BUILD_PACKAGES)
+	@scripts/install-packages $(BUILD_PACKAGES) $(CHECK_PACKAGES)
 	cargo build --locked --release --package deputy
 
 demo: build
@@ -28,6 +29,12 @@ ifneq ($(shell cargo nextest --version 2>/dev/null),)
 else
 	cargo test --locked --workspace --no-fail-fast
 endif
+
+# Built apart, so that target/release/deputy never has the bugs in it.
+planted-bugs:
+	@scripts/install-packages $(BUILD_PACKAGES) $(CHECK_PACKAGES)
+	cargo build --locked --release --package deputy --features deputy-proto/probes --target-dir target/planted
+	@scripts/planted-bugs target/planted/release/deputy
 
 test-tools:
 	@scripts/install-packages $(BUILD_PACKAGES) $(TEST_PACKAGES)
