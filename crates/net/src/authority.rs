@@ -22,7 +22,7 @@ pub struct Authority {
 impl Authority {
     /// The authority of a new cluster.
     pub fn generate() -> Result<Authority, CredentialError> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate_pem = description().self_signed(&key)?.pem();
         Ok(Authority { issuer: Issuer::new(description(), key), certificate_pem })
     }
@@ -46,7 +46,7 @@ impl Authority {
 
     /// Credentials with a fresh key, and so a fresh principal.
     pub fn issue(&self, role: Role) -> Result<Credentials, CredentialError> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let mut params = CertificateParams::new([role.dns_name()])?;
         params.distinguished_name.push(DnType::CommonName, format!("Deputy {role}"));
         params.is_ca = IsCa::ExplicitNoCa;
@@ -66,4 +66,9 @@ fn description() -> CertificateParams {
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages.push(KeyUsagePurpose::KeyCertSign);
     params
+}
+
+/// Named, because rcgen's default is P-384, which makes a handshake many times dearer.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

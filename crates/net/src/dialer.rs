@@ -11,6 +11,7 @@ mod alarm;
 mod line;
 
 use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -32,6 +33,8 @@ use crate::{
 const WAKER: Token = Token(usize::MAX);
 const ALARM: Token = Token(usize::MAX - 1);
 const EVENTS_PER_TURN: usize = 1024;
+/// A thread that began thousands of handshakes at once would finish none before servers tired of waiting.
+const DIALS_PER_FLUSH: usize = 16;
 
 /// The owner's name for one of its clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -158,10 +161,9 @@ impl Dialer {
 
     /// Connects and writes as far as that goes without waiting.
     pub fn flush(&mut self) {
-        while let Some(&Reverse((due, slot))) = self.dials.peek()
-            && due <= Instant::now()
-        {
-            self.dials.pop();
+        for _ in 0..DIALS_PER_FLUSH {
+            let Some(next) = self.dials.peek_mut().filter(|next| next.0.0 <= Instant::now()) else { break };
+            let Reverse((_, slot)) = PeekMut::pop(next);
             if let Err(error) = self.dial(slot) {
                 self.fail(slot, &error);
             }

@@ -10,9 +10,11 @@ use std::time::{Duration, Instant};
 
 const MAX_REQUEST_BYTES: usize = 8 << 10;
 const PATIENCE: Duration = Duration::from_secs(2);
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// Answers `GET /metrics` with what `render` returns, until the process ends. Returns the address it got.
+///
+/// The page is in Prometheus's own text format. Its `promtool` does not read OpenMetrics.
 pub fn serve_metrics(
     address: impl ToSocketAddrs,
     render: impl Fn() -> String + Send + 'static,
@@ -50,7 +52,7 @@ fn answer(mut socket: TcpStream, render: &impl Fn() -> String) -> io::Result<()>
         }
     };
     let (status, kind, body) = match wanted {
-        true => ("200 OK", OPEN_METRICS, render()),
+        true => ("200 OK", PROMETHEUS_TEXT, render()),
         false => ("404 Not Found", "text/plain", "Metrics are at /metrics.\n".to_owned()),
     };
     let len = body.len();

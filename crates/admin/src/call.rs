@@ -1,0 +1,70 @@
+//! The admin protocol. Each call is one frame, and is answered by one `Result<T, Declined>` with the `T` that
+//! the call names. Every call is safe to repeat.
+
+use deputy_net::Roster;
+use deputy_proto::{Ino, Mode, Name, ServerId, SessionId, ShardId, Span};
+use serde::{Deserialize, Serialize};
+
+pub const MAX_CALL_BYTES: usize = 1 << 20;
+pub const MAX_ANSWER_BYTES: usize = 1 << 30;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// [`ServerStatus`](crate::ServerStatus)
+    Status,
+    /// `()`, once the roster is on this server's disk or is known to be no news. The server passes it on.
+    Adopt(Roster),
+    /// `bool`: whether the replica was waiting for its peers, and now goes on without them.
+    Override(ShardId),
+    /// Answered only by the shard's leader.
+    Leader(ShardId, Query),
+}
+
+/// These look at what the leader has applied. They recall nothing, so they disturb no client and miss what
+/// clients have not yet sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    /// `Vec<SessionStatus>`
+    Sessions,
+    /// `Vec<Holder>`
+    Holders(Ino),
+    /// `Option<Target>`
+    Lookup { dir: Ino, name: Name },
+    /// `Ino`
+    Parent { dir: Ino },
+    /// `Option<Name>`
+    NameOf { dir: Ino, child: Ino },
+    /// `()`. The session ends when its lease has run out.
+    Evict(SessionId),
+    /// `()`. Starts moving the shard to these servers, of which the first is to lead it.
+    Place(Vec<ServerId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub session: SessionId,
+    pub label: String,
+    pub mode: Mode,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Declined {
+    #[error("there is no shard {0}")]
+    NoSuchShard(ShardId),
+    #[error("it does not lead the shard")]
+    NotLeader,
+    #[error("the directory has moved to shard {0}")]
+    Moved(ShardId),
+    #[error("there is no inode {0}")]
+    NoSuchInode(Ino),
+    #[error("inode {0} is not a directory")]
+    NotADirectory(Ino),
+    #[error("there is no session {0}")]
+    NoSuchSession(SessionId),
+    /// Worth trying again soon.
+    #[error("{0}")]
+    Busy(String),
+    #[error("{0}")]
+    Failed(String),
+}

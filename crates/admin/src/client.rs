@@ -1,0 +1,186 @@
+//! A blocking client for the admin protocol, which keeps its connections and finds leaders by itself.
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use deputy_cluster::Cluster;
+use deputy_net::{BlockingLink, CredentialError, Credentials, LinkError, Purpose};
+use deputy_proto::{ServerId, SessionId, ShardId};
+use deputy_shard::SessionStatus;
+use serde::de::DeserializeOwned;
+
+use crate::{Call, Declined, MAX_ANSWER_BYTES, Query, Survey};
+
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(3);
+/// A call for a leader is given this many times the patience, to last out an election.
+const LEADER_PATIENCE_FACTOR: u32 = 3;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error("server {server} at {address}: {cause}")]
+    Unreachable { server: ServerId, address: String, cause: LinkError },
+    #[error("server {server}: {reason}")]
+    Declined { server: ServerId, reason: Declined },
+    #[error("there is no server {0}")]
+    NoSuchServer(ServerId),
+    #[error("there is no shard {0}")]
+    NoSuchShard(ShardId),
+    #[error("shard {0} has no leader; `deputy status` says why")]
+    NoLeader(ShardId),
+    #[error("{0}: no such file or directory has been saved")]
+    NoSuchPath(String),
+}
+
+pub struct Admin {
+    credentials: Credentials,
+    patience: Duration,
+    shards: u16,
+    contacts: BTreeMap<ServerId, Contact>,
+    leaders: BTreeMap<ShardId, ServerId>,
+}
+
+impl Admin {
+    /// Connects to nobody yet.
+    pub fn new(cluster: &Cluster) -> Result<Admin, CredentialError> {
+        let contact = |server: &deputy_cluster::Server| {
+            (server.id, Contact::new(server.id, server.address.to_string()))
+        };
+        Ok(Admin {
+            credentials: Credentials::load(&cluster.admin_credentials())?,
+            patience: DEFAULT_PATIENCE,
+            shards: cluster.shards,
+            contacts: cluster.servers.iter().map(contact).collect(),
+            leaders: BTreeMap::new(),
+        })
+    }
+
+    /// How long to wait for one server's answer.
+    #[must_use]
+    pub fn with_patience(self, patience: Duration) -> Admin {
+        Admin { patience, ..self }
+    }
+
+    /// Asks all servers at once. If they know of a change of membership, it is about the new members.
+    pub fn survey(&mut self) -> Survey {
+        let mut survey = Survey { servers: self.call_each(&Call::Status, |_| true) };
+        if let Some(roster) = survey.roster().cloned() {
+            self.contacts.retain(|server, _| roster.addresses.contains_key(server));
+            survey.servers.retain(|server, _| roster.addresses.contains_key(server));
+            for (server, address) in roster.addresses {
+                self.contacts.entry(server).or_insert_with(|| Contact::new(server, address));
+            }
+            let newcomers = self.call_each(&Call::Status, |server| !survey.servers.contains_key(&server));
+            survey.servers.extend(newcomers);
+        }
+        let leader = |shard| Some((shard, survey.leader(shard)?.0));
+        self.leaders = (0..self.shards).map(ShardId).filter_map(leader).collect();
+        survey
+    }
+
+    pub fn sessions(&mut self, shard: ShardId) -> Result<Vec<SessionStatus>, AdminError> {
+        self.query(shard, Query::Sessions)
+    }
+
+    /// The session ends once its lease has run out, a few seconds after this returns.
+    pub fn evict(&mut self, shard: ShardId, session: SessionId) -> Result<(), AdminError> {
+        self.query(shard, Query::Evict(session))
+    }
+
+    /// `T` must be the type that `call` names.
+    pub fn call<T: DeserializeOwned>(&mut self, server: ServerId, call: &Call) -> Result<T, AdminError> {
+        let contact = self.contacts.get_mut(&server).ok_or(AdminError::NoSuchServer(server))?;
+        contact.call(&self.credentials, self.patience, call)
+    }
+
+    /// Makes `call` to each of the `chosen` servers at once.
+    pub fn call_each<T: DeserializeOwned + Send>(
+        &mut self,
+        call: &Call,
+        chosen: impl Fn(ServerId) -> bool,
+    ) -> BTreeMap<ServerId, Result<T, AdminError>> {
+        let (credentials, patience) = (&self.credentials, self.patience);
+        thread::scope(|scope| {
+            let contacts = self.contacts.values_mut().filter(|contact| chosen(contact.server));
+            let calls: Vec<_> = contacts
+                .map(|contact| {
+                    scope.spawn(move || (contact.server, contact.call(credentials, patience, call)))
+                })
+                .collect();
+            calls.into_iter().map(|call| call.join().expect("a call does not panic")).collect()
+        })
+    }
+
+    /// Puts `query` to whoever leads `shard`. `T` must be the type that `query` names.
+    pub fn query<T: DeserializeOwned>(&mut self, shard: ShardId, query: Query) -> Result<T, AdminError> {
+        if shard.0 >= self.shards {
+            return Err(AdminError::NoSuchShard(shard));
+        }
+        let call = Call::Leader(shard, query);
+        let deadline = Instant::now() + self.patience * LEADER_PATIENCE_FACTOR;
+        loop {
+            if !self.leaders.contains_key(&shard) {
+                self.survey();
+            }
+            let answer = match self.leaders.get(&shard) {
+                Some(&leader) => self.call(leader, &call),
+                None => Err(AdminError::NoLeader(shard)),
+            };
+            match answer {
+                Err(error) if error.may_pass() && Instant::now() < deadline => self.leaders.remove(&shard),
+                answer => return answer,
+            };
+            thread::sleep(RETRY_INTERVAL);
+        }
+    }
+}
+
+impl AdminError {
+    /// Whether the same call may succeed later.
+    pub fn may_pass(&self) -> bool {
+        matches!(
+            self,
+            AdminError::Unreachable { .. }
+                | AdminError::NoLeader(_)
+                | AdminError::Declined { reason: Declined::NotLeader | Declined::Busy(_), .. }
+        )
+    }
+}
+
+struct Contact {
+    server: ServerId,
+    address: String,
+    link: Option<BlockingLink>,
+}
+
+impl Contact {
+    fn new(server: ServerId, address: String) -> Contact {
+        Contact { server, address, link: None }
+    }
+
+    fn call<T: DeserializeOwned>(
+        &mut self,
+        credentials: &Credentials,
+        patience: Duration,
+        call: &Call,
+    ) -> Result<T, AdminError> {
+        let exchange = |mut link: BlockingLink| {
+            link.send(call)?;
+            Ok((link.receive::<Result<T, Declined>>(MAX_ANSWER_BYTES, patience)?, link))
+        };
+        let dial = || BlockingLink::dial(credentials, self.server, &self.address, Purpose::Admin, patience);
+        let outcome = match self.link.take().map(exchange) {
+            // The server has dropped a link that lay idle, or has restarted.
+            None | Some(Err(LinkError::Closed | LinkError::Io(_))) => dial().and_then(exchange),
+            Some(outcome) => outcome,
+        };
+        let (answer, link) = outcome.map_err(|cause| self.unreachable(cause))?;
+        self.link = Some(link);
+        answer.map_err(|reason| AdminError::Declined { server: self.server, reason })
+    }
+
+    fn unreachable(&self, cause: LinkError) -> AdminError {
+        AdminError::Unreachable { server: self.server, address: self.address.clone(), cause }
+    }
+}

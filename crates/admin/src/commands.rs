@@ -1,0 +1,6 @@
+//! The operator's subcommands that act through the admin protocol.
+
+pub mod evict;
+pub mod overrule;
+pub mod servers;
+pub mod who;

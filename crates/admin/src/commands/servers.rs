@@ -1,0 +1,96 @@
+//! `deputy add-server`, `replace-server` and `remove-server`.
+
+use anyhow::ensure;
+use deputy_cluster::{Address, ClusterOption, Server};
+use deputy_proto::ServerId;
+
+use crate::membership::Change;
+
+#[derive(clap::Args)]
+pub struct AddArgs {
+    #[command(flatten)]
+    pub cluster: ClusterOption,
+    #[command(flatten)]
+    pub newcomer: Newcomer,
+}
+
+#[derive(clap::Args)]
+pub struct ReplaceArgs {
+    #[command(flatten)]
+    pub cluster: ClusterOption,
+    /// The id of the server to replace, dead or alive
+    pub old: u32,
+    #[command(flatten)]
+    pub newcomer: Newcomer,
+}
+
+#[derive(clap::Args)]
+pub struct RemoveArgs {
+    #[command(flatten)]
+    pub cluster: ClusterOption,
+    /// The id of the server to remove, dead or alive
+    pub old: u32,
+}
+
+#[derive(clap::Args)]
+pub struct Newcomer {
+    /// Where clients and other servers will reach the new server
+    #[arg(long, value_name = "HOST:PORT")]
+    pub address: Address,
+    /// What it binds, if that is not its address
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: Option<Address>,
+    /// Where it serves Prometheus metrics
+    #[arg(long, value_name = "HOST:PORT")]
+    pub metrics: Option<Address>,
+}
+
+pub fn add(args: AddArgs) -> anyhow::Result<()> {
+    let mut change = Change::begin(&args.cluster)?;
+    let server = args.newcomer.describe(&change);
+    let id = server.id;
+    change.admit(server)?;
+    change.rebalance(None)?;
+    println!("Server {id} has joined the cluster.");
+    Ok(())
+}
+
+pub fn replace(args: ReplaceArgs) -> anyhow::Result<()> {
+    let mut change = Change::begin(&args.cluster)?;
+    let old = member(&change, args.old)?;
+    let server = args.newcomer.describe(&change);
+    let new = server.id;
+    ensure!(
+        new != old,
+        "--address {} is server {old}'s own. To give it a new disk, just start it on an empty directory",
+        server.address
+    );
+    change.admit(server)?;
+    change.rebalance(Some(old))?;
+    change.dismiss(old)?;
+    println!("Server {new} has replaced server {old}, whose disk is no longer needed.");
+    Ok(())
+}
+
+pub fn remove(args: RemoveArgs) -> anyhow::Result<()> {
+    let mut change = Change::begin(&args.cluster)?;
+    let old = member(&change, args.old)?;
+    change.rebalance(Some(old))?;
+    change.dismiss(old)?;
+    println!("Server {old} has left the cluster. It can be stopped, and its disk is no longer needed.");
+    Ok(())
+}
+
+fn member(change: &Change, id: u32) -> anyhow::Result<ServerId> {
+    ensure!(change.cluster().server(ServerId(id)).is_some(), "there is no server {id}");
+    Ok(ServerId(id))
+}
+
+impl Newcomer {
+    /// A server that is listed at this address already is the one meant: the command is being run again.
+    fn describe(self, change: &Change) -> Server {
+        let Newcomer { address, listen, metrics } = self;
+        let listed = change.cluster().servers.iter().find(|server| server.address == address).cloned();
+        listed.unwrap_or_else(|| Server { id: change.fresh_id(), address, listen, metrics })
+    }
+}

@@ -1,0 +1,12 @@
+//! What operators and tools can ask of servers: the calls, a blocking client, and the commands built on it.
+
+mod call;
+mod client;
+pub mod commands;
+mod membership;
+mod paths;
+mod status;
+
+pub use call::{Call, Declined, Holder, MAX_ANSWER_BYTES, MAX_CALL_BYTES, Query};
+pub use client::{Admin, AdminError};
+pub use status::{ServerStatus, ShardStatus, Survey};

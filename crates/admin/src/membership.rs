@@ -1,0 +1,179 @@
+//! Adding, removing and replacing servers while the cluster serves.
+//!
+//! A change has three steps: announce the newcomer, so that all may talk to it; move replicas; announce that
+//! the leaver has left. Each step reads where things stand, so a change that was interrupted is finished by
+//! running it again. Only the second bears on safety, and each shard does that through its own log.
+
+use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use deputy_cluster::{Cluster, ClusterOption, Server};
+use deputy_net::{Addresses, Authority, Role, Roster};
+use deputy_proto::{ServerId, ShardId};
+use deputy_replica::rebalance;
+
+use crate::{Admin, Call, Query, Survey};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(crate) struct Change {
+    path: PathBuf,
+    /// The operator's description, which each step brings up to date.
+    cluster: Cluster,
+    admin: Admin,
+    generation: u64,
+    /// The latest line of progress.
+    said: String,
+}
+
+impl Change {
+    pub(crate) fn begin(option: &ClusterOption) -> anyhow::Result<Change> {
+        let mut cluster = option.load()?;
+        let mut admin = Admin::new(&cluster)?;
+        let survey = admin.survey();
+        // The last change reached a majority, so a majority knows of it.
+        let (answers, all) = (survey.answers().count(), survey.servers.len());
+        ensure!(2 * answers > all, "only {answers} of {all} servers answer; `deputy status` says more");
+        let roster = survey.roster().cloned().unwrap_or_default();
+        if roster.generation > 0 {
+            cluster.servers.retain(|server| roster.addresses.contains_key(&server.id));
+        }
+        for (id, address) in roster.addresses {
+            if cluster.server(id).is_none() {
+                cluster.servers.push(Server::new(id, address.parse()?));
+            }
+        }
+        let generation = roster.generation;
+        Ok(Change { path: option.path.clone(), cluster, admin, generation, said: String::new() })
+    }
+
+    pub(crate) fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// An id that no server has, and for which no credentials lie here.
+    pub(crate) fn fresh_id(&self) -> ServerId {
+        let mut id = self.cluster.server_ids().into_iter().max().unwrap_or_default().next();
+        while self.cluster.server_credentials(id).exists() {
+            id = id.next();
+        }
+        id
+    }
+
+    /// Makes `server` known, and waits until it runs.
+    pub(crate) fn admit(&mut self, server: Server) -> anyhow::Result<()> {
+        let (id, address) = (server.id, server.address.clone());
+        if self.cluster.server(id).is_none() {
+            self.cluster.servers.push(server);
+            self.cluster.validate()?;
+        }
+        let credentials = self.cluster.server_credentials(id);
+        if !credentials.exists() {
+            Authority::load(&self.cluster.authority_file())?.issue(Role::Server(id))?.save(&credentials)?;
+        }
+        self.announce()?;
+        while !matches!(self.admin.survey().servers.get(&id), Some(Ok(_))) {
+            self.say(format!(
+                "Waiting for server {id} at {address}. Copy {} and {} there, and run\n    \
+                 deputy server --cluster {0} --id {id} --data DIR",
+                self.path.display(),
+                credentials.display(),
+            ));
+            thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Spreads the shards evenly over all servers but `leaver`, and waits until they have moved.
+    pub(crate) fn rebalance(&mut self, leaver: Option<ServerId>) -> anyhow::Result<()> {
+        let servers: Vec<_> =
+            self.cluster.server_ids().into_iter().filter(|&id| Some(id) != leaver).collect();
+        let replicas = usize::from(self.cluster.replicas);
+        ensure!(
+            servers.len() >= replicas,
+            "{} servers cannot keep {replicas} replicas of a shard",
+            servers.len()
+        );
+        let current = loop {
+            let survey = self.admin.survey();
+            let placement = |shard| {
+                survey.leader(shard).map(|(_, of)| of.replica.membership.placement.clone()).ok_or(shard)
+            };
+            match self.cluster.shard_ids().map(placement).collect::<Result<Vec<_>, _>>() {
+                Ok(placements) => break placements,
+                Err(shard) => {
+                    self.say(format!("Waiting for shard {shard} to have a leader; `deputy status` says why"))
+                }
+            }
+            thread::sleep(POLL_INTERVAL);
+        };
+        let wanted: Vec<_> = self.cluster.shard_ids().zip(rebalance(&current, &servers, replicas)).collect();
+        loop {
+            let survey = self.admin.survey();
+            let mut moving = Vec::new();
+            for (shard, placement) in &wanted {
+                if !self.advance(&survey, *shard, placement)? {
+                    moving.push(shard.0);
+                }
+            }
+            if moving.is_empty() {
+                return Ok(());
+            }
+            self.say(format!(
+                "{} of {} shards are in place; moving {moving:?}",
+                wanted.len() - moving.len(),
+                wanted.len()
+            ));
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Whether `shard` is where it should be. If it is not even on its way, tells it.
+    fn advance(&mut self, survey: &Survey, shard: ShardId, placement: &[ServerId]) -> anyhow::Result<bool> {
+        let Some((leader, status)) = survey.leader(shard) else { return Ok(false) };
+        let membership = &status.replica.membership;
+        if membership.placement == placement {
+            return Ok(membership.is_settled());
+        }
+        match self.admin.call::<()>(leader, &Call::Leader(shard, Query::Place(placement.to_vec()))) {
+            Err(error) if !error.may_pass() => {
+                Err(error).with_context(|| format!("cannot move shard {shard}"))
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Shuts `leaver` out. It must keep no shard any more.
+    pub(crate) fn dismiss(&mut self, leaver: ServerId) -> anyhow::Result<()> {
+        self.cluster.servers.retain(|server| server.id != leaver);
+        self.announce()
+    }
+
+    /// Saves the description, and tells the servers. They tell their clients, and those that are away.
+    fn announce(&mut self) -> anyhow::Result<()> {
+        self.cluster.save(&self.path)?;
+        self.generation += 1;
+        let addresses: Addresses =
+            self.cluster.servers.iter().map(|server| (server.id, server.address.to_string())).collect();
+        let call = Call::Adopt(Roster { generation: self.generation, addresses });
+        let answers = self.admin.call_each::<()>(&call, |_| true);
+        let told = answers.values().flatten().count();
+        let failures: Vec<_> =
+            answers.values().filter_map(|answer| Some(answer.as_ref().err()?.to_string())).collect();
+        ensure!(
+            told > failures.len(),
+            "too few servers could be told; run this again: {}",
+            failures.join("; ")
+        );
+        Ok(())
+    }
+
+    fn say(&mut self, line: String) {
+        if line != self.said {
+            eprintln!("{line}");
+            self.said = line;
+        }
+    }
+}

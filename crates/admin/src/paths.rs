@@ -1,0 +1,64 @@
+//! Between paths and inodes, one step at a time and from shard to shard. Symbolic links are not followed.
+
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path};
+
+use deputy_proto::{Ino, Name, ShardId, Target};
+use serde::de::DeserializeOwned;
+
+use crate::{Admin, AdminError, Declined, Holder, Query};
+
+/// No path is this deep; but one that is renamed during the walk could lead in a circle.
+const MAX_DEPTH: usize = 4096;
+
+impl Admin {
+    /// The inode at `path`, which starts at the root of the file system.
+    pub fn resolve(&mut self, path: &Path) -> Result<Ino, AdminError> {
+        let missing = || AdminError::NoSuchPath(path.display().to_string());
+        path.components().try_fold(Ino::ROOT, |dir, component| match component {
+            Component::Normal(name) => {
+                let name = Name::new(name.as_bytes()).ok_or_else(missing)?;
+                let (_, target): (_, Option<Target>) =
+                    self.about(dir.origin(), Query::Lookup { dir, name })?;
+                Ok(target.ok_or_else(missing)?.ino)
+            }
+            Component::ParentDir if dir != Ino::ROOT => {
+                Ok(self.about(dir.origin(), Query::Parent { dir })?.1)
+            }
+            _ => Ok(dir),
+        })
+    }
+
+    /// The path of a directory that `shard` keeps or knows of.
+    pub fn path_of(&mut self, shard: ShardId, dir: Ino) -> Result<String, AdminError> {
+        let (mut shard, mut child, mut names) = (shard, dir, Vec::new());
+        while child != Ino::ROOT {
+            let (_, dir): (_, Ino) = self.about(shard, Query::Parent { dir: child })?;
+            let (home, name): (_, Option<Name>) = self.about(dir.origin(), Query::NameOf { dir, child })?;
+            let name = name.filter(|_| names.len() < MAX_DEPTH);
+            names.push(name.ok_or_else(|| AdminError::NoSuchPath(format!("inode {child}")))?.to_string());
+            (shard, child) = (home, dir);
+        }
+        names.reverse();
+        Ok(format!("/{}", names.join("/")))
+    }
+
+    /// The shard that keeps `ino`, and who holds rights on it there.
+    pub fn holders(&mut self, ino: Ino) -> Result<(ShardId, Vec<Holder>), AdminError> {
+        self.about(ino.origin(), Query::Holders(ino))
+    }
+
+    /// Asks about an inode, following it if it has moved, which it does at most once. Says who answered.
+    fn about<T: DeserializeOwned>(
+        &mut self,
+        shard: ShardId,
+        query: Query,
+    ) -> Result<(ShardId, T), AdminError> {
+        match self.query(shard, query.clone()) {
+            Err(AdminError::Declined { reason: Declined::Moved(home), .. }) => {
+                Ok((home, self.query(home, query)?))
+            }
+            answer => Ok((shard, answer?)),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What servers say about themselves.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deputy_net::{Roster, Traffic};
+use deputy_proto::{ServerId, ShardId};
+use deputy_replica::Role;
+use serde::{Deserialize, Serialize};
+
+use crate::AdminError;
+
+/// Totals count from the start of the process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub id: ServerId,
+    pub version: String,
+    pub uptime: Duration,
+    /// User and system time of all threads.
+    pub cpu: Duration,
+    pub resident_bytes: u64,
+    /// Clients' connections, and the bytes of requests and replies that wait in them.
+    pub connections: u64,
+    pub buffered_bytes: u64,
+    /// Connections that this server ended, or never admitted, because of what came on them.
+    pub refusals: u64,
+    pub client_traffic: Traffic,
+    pub peer_traffic: Traffic,
+    /// Messages that could not be sent because another server was away or far behind.
+    pub dropped_peer_messages: u64,
+    pub roster: Roster,
+    /// Indexed by shard.
+    pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub replica: deputy_replica::Status,
+    /// `None` if the shard's thread did not answer in time, as while it loads a checkpoint.
+    pub core: Option<deputy_shard::Status>,
+    /// It takes no requests for now, and they wait in their connections.
+    pub full: bool,
+}
+
+/// What every server said at about one moment.
+#[derive(Debug)]
+pub struct Survey {
+    pub servers: BTreeMap<ServerId, Result<ServerStatus, AdminError>>,
+}
+
+impl Survey {
+    /// The servers that answered.
+    pub fn answers(&self) -> impl Iterator<Item = &ServerStatus> {
+        self.servers.values().flatten()
+    }
+
+    /// Of those that claim to lead `shard`, the one elected last.
+    pub fn leader(&self, shard: ShardId) -> Option<(ServerId, &ShardStatus)> {
+        self.answers()
+            .filter_map(|server| Some((server.id, server.shards.get(usize::from(shard.0))?)))
+            .filter(|(_, shard)| shard.replica.role == Role::Leader)
+            .max_by_key(|(_, shard)| shard.replica.term)
+    }
+
+    /// The newest roster, if membership has ever changed.
+    pub fn roster(&self) -> Option<&Roster> {
+        self.answers().map(|server| &server.roster).max().filter(|roster| roster.generation > 0)
+    }
+}

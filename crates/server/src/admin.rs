@@ -1,0 +1,142 @@
+//! Answering an operator's connection. A shard's thread only hands over what is cheap to copy; searching,
+//! encoding and sending happen here.
+
+use std::collections::HashMap;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use deputy_admin::{Call, Declined, Holder, MAX_CALL_BYTES, Query};
+use deputy_namespace::{Dir, Inode};
+use deputy_net::{BlockingLink, Link, LinkError};
+use deputy_proto::{Ino, Name, ShardId};
+use deputy_replica::{PlaceError, Replica};
+use deputy_shard::Shard;
+use serde::Serialize;
+use tracing::{debug, info, warn};
+
+use crate::shared::Shared;
+use crate::status;
+
+const SHARD_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(crate) fn serve(shared: &Shared, link: Link) {
+    let mut operator = Operator { shared, link: BlockingLink::new(link) };
+    while !shared.is_stopping() {
+        let outcome = operator.link.try_receive(MAX_CALL_BYTES);
+        match outcome.and_then(|call| call.map_or(Ok(()), |call| operator.on_call(call))) {
+            Ok(()) => {}
+            Err(LinkError::Refused(refusal)) => {
+                shared.counters.refused(None, &refusal);
+                // The connection ends whether or not this arrives.
+                return drop(operator.answer::<()>(Err(Declined::Failed(refusal.to_string()))));
+            }
+            Err(reason) => return debug!(%reason, "an operator's connection has ended"),
+        }
+    }
+}
+
+struct Operator<'a> {
+    shared: &'a Shared,
+    link: BlockingLink,
+}
+
+impl Operator<'_> {
+    fn on_call(&mut self, call: Call) -> Result<(), LinkError> {
+        match call {
+            Call::Status => self.answer(Ok(status::gather(self.shared))),
+            Call::Adopt(roster) => {
+                self.answer(self.shared.adopt(roster).map_err(|error| Declined::Failed(format!("{error:#}"))))
+            }
+            Call::Override(shard) => {
+                warn!(shard = shard.0, "an operator has told this replica to go on without its peers");
+                self.answer(self.on_replica(shard, |replica| replica.proceed_anyway()))
+            }
+            Call::Leader(shard, query) => self.on_query(shard, query),
+        }
+    }
+
+    fn on_query(&mut self, shard: ShardId, query: Query) -> Result<(), LinkError> {
+        match query {
+            Query::Sessions => self.answer(self.on_leader(shard, |replica| Ok(replica.machine().sessions()))),
+            Query::Holders(ino) => self.answer(self.holders(shard, ino)),
+            Query::Lookup { dir, name } => {
+                self.answer(self.directory(shard, dir).map(|dir| dir.entries.get(&name)))
+            }
+            Query::Parent { dir } => self.answer(self.directory(shard, dir).map(|dir| dir.parent)),
+            Query::NameOf { dir, child } => self.answer(self.directory(shard, dir).map(|dir| {
+                dir.entries
+                    .iter()
+                    .find(|(_, target)| target.ino == child)
+                    .and_then(|(name, _)| Name::new(name))
+            })),
+            Query::Evict(session) => self.answer(self.on_leader(shard, move |replica| {
+                replica.machine_mut().evict(session).then_some(()).ok_or(Declined::NoSuchSession(session))
+            })),
+            Query::Place(servers) => {
+                info!(shard = shard.0, ?servers, "an operator is moving a shard");
+                let place = |replica: &mut Replica<Shard>| {
+                    replica.place(servers).map_err(|error| match error {
+                        PlaceError::NotLeader => Declined::NotLeader,
+                        PlaceError::Busy => Declined::Busy(error.to_string()),
+                        PlaceError::Invalid => Declined::Failed(error.to_string()),
+                    })
+                };
+                self.answer(self.on_leader(shard, place))
+            }
+        }
+    }
+
+    fn holders(&self, shard: ShardId, ino: Ino) -> Result<Vec<Holder>, Declined> {
+        let (holders, sessions) = self.on_leader(shard, move |replica| {
+            let core = replica.machine();
+            find(core, ino).map(|_| (core.holders(ino), core.sessions()))
+        })?;
+        let labels: HashMap<_, _> = sessions.into_iter().map(|each| (each.id, each.label)).collect();
+        let describe = |(session, mode, span)| Holder {
+            session,
+            label: labels.get(&session).cloned().unwrap_or_default(),
+            mode,
+            span,
+        };
+        Ok(holders.into_iter().map(describe).collect())
+    }
+
+    fn directory(&self, shard: ShardId, ino: Ino) -> Result<Dir, Declined> {
+        self.on_leader(shard, move |replica| {
+            find(replica.machine(), ino)?.dir().cloned().ok_or(Declined::NotADirectory(ino))
+        })
+    }
+
+    fn on_leader<T: Send + 'static>(
+        &self,
+        shard: ShardId,
+        act: impl FnOnce(&mut Replica<Shard>) -> Result<T, Declined> + Send + 'static,
+    ) -> Result<T, Declined> {
+        self.on_replica(
+            shard,
+            |replica| if replica.is_leading() { act(replica) } else { Err(Declined::NotLeader) },
+        )?
+    }
+
+    fn on_replica<T: Send + 'static>(
+        &self,
+        shard: ShardId,
+        act: impl FnOnce(&mut Replica<Shard>) -> T + Send + 'static,
+    ) -> Result<T, Declined> {
+        let (answer, answered) = mpsc::channel();
+        let handle = self.shared.shard(shard).ok_or(Declined::NoSuchShard(shard))?;
+        handle.with(move |replica| drop(answer.send(act(replica))));
+        answered
+            .recv_timeout(SHARD_PATIENCE)
+            .map_err(|_| Declined::Busy(format!("shard {shard} is busy or loading")))
+    }
+
+    fn answer<T: Serialize>(&mut self, answer: Result<T, Declined>) -> Result<(), LinkError> {
+        self.link.send(&answer)
+    }
+}
+
+fn find(core: &Shard, ino: Ino) -> Result<&Inode, Declined> {
+    let tree = core.namespace();
+    tree.get(ino).ok_or_else(|| tree.forward(ino).map_or(Declined::NoSuchInode(ino), Declined::Moved))
+}

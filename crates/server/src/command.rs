@@ -1,0 +1,75 @@
+//! `deputy server`.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use deputy_cluster::ClusterOption;
+use deputy_net::serve_metrics;
+use deputy_proto::ServerId;
+use sd_notify::NotifyState;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing::{info, warn};
+
+use crate::{Server, Settings};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    /// Which of the cluster's servers this is
+    #[arg(long, value_name = "K")]
+    id: u32,
+    /// Where it keeps its log and checkpoints. If empty, it catches up from the other servers
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Form a new cluster. Give this to each of the first servers on its first start, and never again
+    #[arg(long)]
+    form: bool,
+    /// Threads for clients' connections [default: a quarter of the cores, at most 4]
+    #[arg(long, value_name = "N", env = "DEPUTY_IO_THREADS")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=64))]
+    io_threads: Option<u8>,
+    /// The most clients at once [default: 65536, or what the limit on open files allows]
+    #[arg(long, value_name = "N")]
+    max_connections: Option<usize>,
+    /// Memory for requests and replies that wait in clients' connections [default: 2 GiB]
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u64).range(16 << 20..))]
+    buffer_bytes: Option<u64>,
+    /// Checkpoint a shard no sooner than its log has grown by this much
+    #[arg(long, value_name = "BYTES", env = "DEPUTY_CHECKPOINT_BYTES")]
+    checkpoint_bytes: Option<u64>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let cluster = args.cluster.load()?;
+    let id = ServerId(args.id);
+    let description = cluster
+        .server(id)
+        .with_context(|| format!("--id {id}: {} has no such server", args.cluster.path.display()))?;
+
+    let mut settings = Settings::new(id, args.data);
+    settings.io_threads = args.io_threads.map_or(settings.io_threads, usize::from);
+    settings.max_connections = args.max_connections.unwrap_or(settings.max_connections);
+    settings.max_buffered_bytes =
+        args.buffer_bytes.map_or(settings.max_buffered_bytes, |bytes| bytes as usize);
+    settings.limits.checkpoint_after_bytes =
+        args.checkpoint_bytes.unwrap_or(settings.limits.checkpoint_after_bytes);
+    if args.form {
+        Server::form(&cluster, &settings)?;
+    }
+    let server = Server::start(&cluster, settings)?;
+    if let Some(address) = &description.metrics {
+        serve_metrics(address.to_string(), server.metrics())
+            .with_context(|| format!("cannot serve metrics on {address}"))?;
+    }
+    if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {
+        warn!(%error, "cannot tell the service manager that this server is ready");
+    }
+
+    info!(signal = signals.forever().next(), "stopping");
+    drop(server);
+    info!("stopped");
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! The server's bounds on clients as a whole: how many may connect, and how many bytes may wait for them.
+//!
+//! Partly read requests, requests held for a full shard and unwritten replies all count. Past half of the
+//! budget, nobody who has requests held is read from. Past all of it, the greediest connections are ended.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use deputy_proto::Refusal;
+
+/// Bytes are counted in whole units, so that small messages never touch the shared counter.
+/// What a connection may hold uncounted is bounded by the number of seats.
+const UNIT_BYTES: usize = 16 << 10;
+
+pub(crate) struct Budget {
+    max_connections: usize,
+    max_bytes: usize,
+    connections: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+impl Budget {
+    pub(crate) fn new(max_connections: usize, max_bytes: usize) -> Arc<Budget> {
+        Arc::new(Budget { max_connections, max_bytes, connections: 0.into(), bytes: 0.into() })
+    }
+
+    pub(crate) fn seat(self: &Arc<Budget>) -> Result<Seat, Refusal> {
+        self.connections
+            .fetch_update(Relaxed, Relaxed, |taken| (taken < self.max_connections).then_some(taken + 1))
+            .map(|_| Seat { budget: self.clone(), bytes: 0 })
+            .map_err(|taken| Refusal::Limit(format!("this server has {taken} client connections already")))
+    }
+
+    pub(crate) fn connections(&self) -> usize {
+        self.connections.load(Relaxed)
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    pub(super) fn is_tight(&self) -> bool {
+        self.bytes() > self.max_bytes / 2
+    }
+
+    /// While the budget is overdrawn: a number of bytes that some connection must be over.
+    pub(super) fn overdrawn_share(&self) -> Option<usize> {
+        (self.bytes() > self.max_bytes).then(|| self.max_bytes / self.connections().max(1))
+    }
+}
+
+/// One connection's part of the budget, which goes back when it is dropped.
+pub(crate) struct Seat {
+    budget: Arc<Budget>,
+    bytes: usize,
+}
+
+impl Seat {
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(super) fn charge(&mut self, bytes: usize) {
+        let bytes = bytes - bytes % UNIT_BYTES;
+        if bytes != self.bytes {
+            self.budget.bytes.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+            self.bytes = bytes;
+        }
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.charge(0);
+        self.budget.connections.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,51 @@
+//! One worker's way into one shard, and the line that forms there while the shard is full.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use deputy_replica::{Handle, ShardInput};
+use deputy_shard::{ConnId, Shard};
+
+/// The most that is gathered before the shard is told, and so how far each worker can overfill it.
+const BATCH_BYTES: usize = 256 << 10;
+
+pub(super) struct Feed {
+    shard: Handle<Shard>,
+    batch: Vec<ShardInput>,
+    batch_bytes: usize,
+    /// Connections that have requests held for this shard, each once, in the order they will be served.
+    pub(super) line: VecDeque<ConnId>,
+    /// The shard has had room since this worker last gave it anything. That entitles it to one batch, even if
+    /// a quicker worker has filled the shard again.
+    pub(super) invited: bool,
+}
+
+impl Feed {
+    pub(super) fn new(shard: Handle<Shard>) -> Feed {
+        Feed { shard, batch: Vec::new(), batch_bytes: 0, line: VecDeque::new(), invited: false }
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.invited || !self.shard.is_full()
+    }
+
+    /// Whether a new request may go straight in, without passing anyone.
+    pub(super) fn is_open(&self) -> bool {
+        self.line.is_empty() && self.has_room()
+    }
+
+    pub(super) fn push(&mut self, input: ShardInput, bytes: usize) {
+        self.batch.push(input);
+        self.batch_bytes += bytes;
+        if self.batch_bytes >= BATCH_BYTES {
+            self.submit();
+        }
+    }
+
+    pub(super) fn submit(&mut self) {
+        if !self.batch.is_empty() {
+            self.shard.submit(self.batch.drain(..), mem::take(&mut self.batch_bytes));
+            self.invited = false;
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! The event loop of one thread and its share of the clients.
+
+use std::io::ErrorKind;
+use std::mem;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use deputy_net::{LinkError, Roster, Rounds, Scratch, ToClient, Traffic};
+use deputy_proto::{Refusal, Reply, ShardId};
+use deputy_shard::ConnId;
+use mio::{Events, Poll, Token};
+use slab::Slab;
+use tracing::{debug, warn};
+
+use super::connection::Connection;
+use super::feed::Feed;
+use super::mailbox::Mail;
+use super::{conn_id, slot_of};
+use crate::shared::Shared;
+
+const EVENTS_PER_TURN: usize = 512;
+/// A refusal that concerns no one shard goes out as this one's.
+const ANY_SHARD: ShardId = ShardId(0);
+
+pub(crate) struct Worker {
+    index: usize,
+    shared: Arc<Shared>,
+    poll: Poll,
+    connections: Slab<Connection>,
+    feeds: Vec<Feed>,
+    /// Slots to attend to. A slot may have been vacated or taken again since, which does no harm.
+    to_read: Vec<usize>,
+    to_flush: Vec<usize>,
+    roster: Roster,
+    scratch: Scratch,
+    traffic: Traffic,
+}
+
+impl Worker {
+    pub(crate) fn new(index: usize, poll: Poll, shared: Arc<Shared>) -> Worker {
+        Worker {
+            index,
+            poll,
+            connections: Slab::new(),
+            feeds: shared.shards.iter().cloned().map(Feed::new).collect(),
+            to_read: Vec::new(),
+            to_flush: Vec::new(),
+            roster: shared.membership.roster(),
+            scratch: Scratch::default(),
+            traffic: Traffic::default(),
+            shared,
+        }
+    }
+
+    pub(crate) fn run(mut self) {
+        let front = self.shared.front.clone();
+        let mailbox = &front.mailboxes[self.index];
+        let mut events = Events::with_capacity(EVENTS_PER_TURN);
+        let mut mail = Vec::new();
+        let mut rounds = Rounds::new(Instant::now());
+        while !self.shared.is_stopping() {
+            let timeout = match self.to_read.is_empty() && mailbox.may_sleep() {
+                true => rounds.due().saturating_duration_since(Instant::now()),
+                false => Duration::ZERO,
+            };
+            if let Err(error) = self.poll.poll(&mut events, Some(timeout)) {
+                assert_eq!(error.kind(), ErrorKind::Interrupted, "epoll failed: {error}");
+            }
+            for event in &events {
+                let Token(slot) = event.token();
+                if let Some(connection) = self.connections.get_mut(slot) {
+                    connection.link.on_ready(event);
+                    self.list_to_read(slot);
+                }
+            }
+            mailbox.collect(&mut mail);
+            mail.drain(..).for_each(|mail| self.on_mail(mail));
+            self.release_held();
+            mem::take(&mut self.to_read).into_iter().for_each(|slot| self.read(slot));
+            // Shards can start on their input while replies are being written.
+            self.feeds.iter_mut().for_each(Feed::submit);
+
+            rounds.take(Instant::now(), self.connections.capacity()).for_each(|slot| self.visit(slot));
+            while let Some(slot) = self.to_flush.pop() {
+                self.flush(slot);
+            }
+            self.feeds.iter_mut().for_each(Feed::submit);
+            self.shared.counters.client_traffic.add(mem::take(&mut self.traffic));
+        }
+    }
+
+    fn on_mail(&mut self, mail: Mail) {
+        match mail {
+            Mail::Client { mut link, who, seat, serial } => {
+                let slot = self.connections.vacant_key();
+                if let Err(error) = link.register(self.poll.registry(), Token(slot)) {
+                    return warn!(%error, "cannot take a client's connection");
+                }
+                self.connections.insert(Connection::new(conn_id(serial, slot, self.index), who, *link, seat));
+                self.list_to_read(slot);
+                self.announce(slot);
+            }
+            Mail::Reply { conn, shard, reply } => match (self.find(conn), reply) {
+                (Some(slot), Reply::Refused(refusal)) => self.refuse(slot, shard, refusal),
+                (Some(slot), reply) => self.send(slot, &ToClient::Reply(shard, reply)),
+                (None, _) => {}
+            },
+            Mail::Room(shard) => self.feeds[usize::from(shard.0)].invited = true,
+            Mail::Roster(roster) => {
+                self.roster = roster;
+                (0..self.connections.capacity()).for_each(|slot| self.announce(slot));
+            }
+        }
+    }
+
+    fn find(&self, conn: ConnId) -> Option<usize> {
+        let slot = slot_of(conn);
+        self.connections.get(slot).is_some_and(|connection| connection.id == conn).then_some(slot)
+    }
+
+    fn announce(&mut self, slot: usize) {
+        if self.roster.generation > 0 && self.connections.contains(slot) {
+            self.send(slot, &ToClient::Roster(self.roster.clone()));
+        }
+    }
+
+    fn send(&mut self, slot: usize, message: &ToClient) {
+        self.connections[slot].send(message);
+        self.list_to_flush(slot);
+        self.settle(slot);
+    }
+
+    fn release_held(&mut self) {
+        for index in 0..self.feeds.len() {
+            while self.feeds[index].has_room()
+                && let Some(conn) = self.feeds[index].line.pop_front()
+            {
+                let slot = slot_of(conn);
+                self.connections[slot].release(ShardId(index as u16), &mut self.feeds[index]);
+                self.list_to_read(slot);
+            }
+        }
+    }
+
+    fn read(&mut self, slot: usize) {
+        let Some(connection) = self.connections.get_mut(slot) else { return };
+        connection.listed_to_read = false;
+        match connection.read(&mut self.feeds, &self.shared.budget, &mut self.scratch) {
+            Ok(true) => self.list_to_read(slot),
+            Ok(false) => {}
+            Err(LinkError::Refused(refusal)) => self.refuse(slot, ANY_SHARD, refusal),
+            Err(error) => return self.close(slot, &error),
+        }
+        // The socket may have become writable, and flushing nothing costs no system call.
+        self.list_to_flush(slot);
+        self.settle(slot);
+    }
+
+    fn visit(&mut self, slot: usize) {
+        match self.connections.get_mut(slot).map(Connection::visit) {
+            Some(Ok(())) => self.list_to_flush(slot),
+            Some(Err(error)) => self.close(slot, &error),
+            None => {}
+        }
+    }
+
+    fn flush(&mut self, slot: usize) {
+        let Some(connection) = self.connections.get_mut(slot) else { return };
+        connection.listed_to_flush = false;
+        match connection.flush(&mut self.traffic) {
+            Ok(()) => self.settle(slot),
+            Err(error) => self.close(slot, &error),
+        }
+    }
+
+    /// Charges `slot` for what it holds now. If that overdraws the budget, ends the greediest connection.
+    fn settle(&mut self, slot: usize) {
+        self.connections[slot].settle();
+        let Some(share) = self.shared.budget.overdrawn_share() else { return };
+        let greediest = self.connections.iter().map(|(slot, each)| (each.charged_bytes(), slot)).max();
+        if let Some((bytes, slot)) = greediest.filter(|&(bytes, _)| bytes > share) {
+            let refusal = Refusal::Limit(format!("buffers are full, and this connection has {bytes} bytes"));
+            self.refuse(slot, ANY_SHARD, refusal);
+            let connection = &mut self.connections[slot];
+            connection.link.drop_input();
+            // If it is replies that take the room, the refusal would have to wait behind them.
+            match connection.link.flush() {
+                Ok(true) => connection.settle(),
+                _ => self.close(slot, &LinkError::Silent),
+            }
+        }
+    }
+
+    fn refuse(&mut self, slot: usize, shard: ShardId, refusal: Refusal) {
+        let connection = &mut self.connections[slot];
+        if connection.is_refused() {
+            return;
+        }
+        self.shared.counters.refused(connection.link.remote_address(), &refusal);
+        connection.refuse(shard, refusal, &mut self.feeds);
+        self.list_to_read(slot);
+        self.list_to_flush(slot);
+    }
+
+    fn close(&mut self, slot: usize, reason: &LinkError) {
+        let mut connection = self.connections.remove(slot);
+        debug!(principal = %connection.who, %reason, "a client's connection has ended");
+        self.traffic += connection.link.take_traffic();
+        connection.leave_shards(&mut self.feeds);
+    }
+
+    fn list_to_read(&mut self, slot: usize) {
+        if !mem::replace(&mut self.connections[slot].listed_to_read, true) {
+            self.to_read.push(slot);
+        }
+    }
+
+    fn list_to_flush(&mut self, slot: usize) {
+        if !mem::replace(&mut self.connections[slot].listed_to_flush, true) {
+            self.to_flush.push(slot);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! One outgoing connection to another server: a bounded queue, and a thread that dials, encodes and writes.
+
+use std::mem;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Condvar, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, Roster};
+use deputy_proto::ServerId;
+use tracing::{info, warn};
+
+use super::PeerFrame;
+use crate::counters::Counters;
+
+/// Frames are dropped while this much waits. Replicas limit what they have in flight to much less.
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+const DIAL_PATIENCE: Duration = Duration::from_secs(3);
+const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
+/// A server that answers and says no will say so again.
+const REFUSED_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The thread ends soon after this is dropped.
+pub(super) struct Lane(Arc<Queue>);
+
+struct Queue {
+    state: Mutex<State>,
+    changed: Condvar,
+    counters: Arc<Counters>,
+}
+
+#[derive(Default)]
+struct State {
+    frames: Vec<PeerFrame>,
+    bytes: usize,
+    roster: Roster,
+    closed: bool,
+}
+
+impl Lane {
+    pub(super) fn start(
+        name: &'static str,
+        peer: ServerId,
+        address: &str,
+        credentials: &Credentials,
+        counters: &Arc<Counters>,
+    ) -> Lane {
+        let queue =
+            Arc::new(Queue { state: Mutex::default(), changed: Condvar::new(), counters: counters.clone() });
+        let (own, address, credentials) = (queue.clone(), address.to_owned(), credentials.clone());
+        thread::Builder::new()
+            .name(format!("{name}-{peer}"))
+            .spawn(move || own.run(peer, &address, &credentials))
+            .expect("cannot start a thread");
+        Lane(queue)
+    }
+
+    pub(super) fn send(&self, frames: impl Iterator<Item = PeerFrame>) {
+        let mut frames = frames.peekable();
+        if frames.peek().is_none() {
+            return;
+        }
+        let mut state = self.0.state.lock().unwrap();
+        for frame in frames {
+            if state.bytes < MAX_QUEUED_BYTES {
+                state.bytes += frame.approximate_bytes();
+                state.frames.push(frame);
+            } else {
+                self.0.counters.dropped_peer_messages.fetch_add(1, Relaxed);
+            }
+        }
+        drop(state);
+        self.0.changed.notify_one();
+    }
+
+    /// Unlike a frame, this is never dropped: it is sent again on each new connection.
+    pub(super) fn announce(&self, roster: &Roster) {
+        self.0.state.lock().unwrap().roster = roster.clone();
+        self.0.changed.notify_one();
+    }
+}
+
+impl Drop for Lane {
+    fn drop(&mut self) {
+        self.0.state.lock().unwrap().closed = true;
+        self.0.changed.notify_one();
+    }
+}
+
+impl Queue {
+    fn run(&self, peer: ServerId, address: &str, credentials: &Credentials) {
+        let mut last_complaint = None;
+        while !self.state.lock().unwrap().closed {
+            let dialled = BlockingLink::dial(credentials, peer, address, Purpose::Peer, DIAL_PATIENCE);
+            let Err(error) = dialled.and_then(|link| {
+                last_complaint = None;
+                info!(%peer, address, "connected to a server");
+                self.pump(link)
+            }) else {
+                return;
+            };
+            let complaint = Some(error.to_string());
+            if complaint != last_complaint {
+                warn!(%peer, address, %error, "cannot reach a server");
+                last_complaint = complaint;
+            }
+            let dropped = self.state.lock().unwrap().take_frames();
+            self.counters.dropped_peer_messages.fetch_add(dropped.len() as u64, Relaxed);
+            let refused = matches!(error, LinkError::Refused(_) | LinkError::Tls(_));
+            thread::sleep(if refused { REFUSED_REDIAL_INTERVAL } else { REDIAL_INTERVAL });
+        }
+    }
+
+    /// Sends until the lane is closed or the connection fails.
+    fn pump(&self, mut link: BlockingLink) -> Result<(), LinkError> {
+        let mut announced = Roster::default();
+        loop {
+            let has_news =
+                |state: &State, announced: &Roster| state.roster.generation > 0 && state.roster != *announced;
+            let is_idle =
+                |state: &mut State| state.frames.is_empty() && !state.closed && !has_news(state, &announced);
+            let state = self.state.lock().unwrap();
+            let (mut state, _) = self.changed.wait_timeout_while(state, IDLE_INTERVAL, is_idle).unwrap();
+            if state.closed {
+                return Ok(());
+            }
+            let mut outbox = Outbox::default();
+            if has_news(&state, &announced) {
+                announced = state.roster.clone();
+                outbox.push(&PeerFrame::Roster(announced.clone()));
+            }
+            let frames = state.take_frames();
+            drop(state);
+
+            frames.into_iter().for_each(|frame| outbox.push(&frame));
+            link.send_all(outbox)?;
+            link.keep_alive()?;
+            self.counters.peer_traffic.add(link.take_traffic());
+        }
+    }
+}
+
+impl State {
+    fn take_frames(&mut self) -> Vec<PeerFrame> {
+        self.bytes = 0;
+        mem::take(&mut self.frames)
+    }
+}

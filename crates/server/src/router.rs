@@ -1,0 +1,66 @@
+//! Where one replica's output goes. This runs on the shard's thread, so it only gathers and hands over.
+
+use std::sync::{Arc, OnceLock};
+
+use deputy_proto::{Note, ServerId, ShardId};
+use deputy_replica::{Handle, PeerMessage, ShardInput, Sink};
+use deputy_shard::{Output, Shard};
+use tracing::warn;
+
+use crate::front::{Front, Replies};
+use crate::peers::{PeerFrame, Peers};
+
+/// This server's replicas, which exist only after their routers do.
+pub(crate) type Siblings = Arc<OnceLock<Vec<Handle<Shard>>>>;
+
+pub(crate) struct Router {
+    shard: ShardId,
+    front: Arc<Front>,
+    peers: Arc<Peers>,
+    siblings: Siblings,
+    replies: Replies,
+    frames: Vec<(ServerId, PeerFrame)>,
+    notes: Vec<(ShardId, Note)>,
+}
+
+impl Router {
+    pub(crate) fn new(shard: ShardId, front: Arc<Front>, peers: Arc<Peers>, siblings: Siblings) -> Router {
+        let replies = Replies::new(front.clone());
+        Router { shard, front, peers, siblings, replies, frames: Vec::new(), notes: Vec::new() }
+    }
+}
+
+impl Sink<Shard> for Router {
+    fn send(&mut self, to: ServerId, message: PeerMessage) {
+        self.frames.push((to, PeerFrame::Replica(self.shard, message)));
+    }
+
+    fn output(&mut self, output: Output) {
+        match output {
+            Output::Reply { conn, reply } => self.replies.push(conn, self.shard, reply),
+            Output::Note { to, note } => self.notes.push((to, note)),
+            Output::Evicted { session, label, reason } => {
+                warn!(shard = self.shard.0, session = session.0, label, %reason, "evicted a session");
+            }
+        }
+    }
+
+    fn flush(&mut self) {
+        if !self.frames.is_empty() {
+            self.peers.send(&mut self.frames);
+        }
+        self.replies.flush();
+        if !self.notes.is_empty() {
+            self.peers.broadcast(self.shard, &self.notes);
+            for (to, note) in self.notes.drain(..) {
+                if let Some(sibling) = self.siblings.get().and_then(|all| all.get(usize::from(to.0))) {
+                    sibling.offer(ShardInput::Note { from: self.shard, note });
+                }
+            }
+        }
+    }
+
+    fn has_room(&mut self) {
+        self.front.on_room(self.shard);
+    }
+}

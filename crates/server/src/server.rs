@@ -1,0 +1,178 @@
+//! Starting and stopping all of a server's parts.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use deputy_cluster::Cluster;
+use deputy_net::{Credentials, Role, resolve};
+use deputy_proto::{ServerId, ShardId};
+use deputy_replica::{Handle, Host, Identity, Sink};
+use deputy_shard::Shard;
+use rustix::process::{Resource, getrlimit};
+use tracing::{info, warn};
+
+use crate::counters::Counters;
+use crate::front::{Budget, Front, MAX_CONNECTIONS, MAX_WORKERS, Worker};
+use crate::guests::Guests;
+use crate::lobby::Lobby;
+use crate::membership::Membership;
+use crate::peers::Peers;
+use crate::router::{Router, Siblings};
+use crate::shared::Shared;
+use crate::{Settings, metrics, status};
+
+/// Handshakes under way at once.
+const MAX_CALLERS: usize = 4096;
+/// Descriptors that no crowd of callers can take from the log, checkpoints, other servers and operators.
+const RESERVED_FILES: usize = 512;
+
+/// A running server. Dropping it stops it.
+pub struct Server {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+    host: Host<Shard>,
+}
+
+impl Server {
+    /// Marks the disk as one of a new cluster's, which needs to hear from no older one. It does nothing to a
+    /// disk that is in use.
+    pub fn form(cluster: &Cluster, settings: &Settings) -> anyhow::Result<()> {
+        let replicas = cluster.replicas.into();
+        Ok(deputy_replica::format(
+            &settings.data,
+            identity(cluster, settings.id),
+            &cluster.server_ids(),
+            replicas,
+        )?)
+    }
+
+    /// Returns once it listens. Its shards may still be loading.
+    pub fn start(cluster: &Cluster, settings: Settings) -> anyhow::Result<Server> {
+        let id = settings.id;
+        let description = cluster.server(id).with_context(|| format!("the cluster has no server {id}"))?;
+        let credentials = load_credentials(cluster, id)?;
+        let address = description.listen_address().to_string();
+        let listener = listen(&address).with_context(|| format!("cannot listen on {address}"))?;
+
+        let configured =
+            cluster.servers.iter().map(|server| (server.id, server.address.to_string())).collect();
+        let membership = Membership::load(&settings.data, id, configured)?;
+        let roster = membership.roster();
+        if !roster.addresses.contains_key(&id) {
+            warn!("this server has been removed from the cluster, and the others will refuse it");
+        }
+        let counters = Arc::new(Counters::default());
+        let peers = Peers::new(credentials.clone(), counters.clone());
+        let (front, polls) = Front::new(settings.io_threads.clamp(1, MAX_WORKERS))?;
+        let siblings = Siblings::default();
+        let host = Host::start(
+            &settings.data,
+            identity(cluster, id),
+            roster.addresses.keys().copied().collect(),
+            settings.limits,
+            |shard| shard_config(cluster, shard),
+            |shard| {
+                Box::new(Router::new(shard, front.clone(), peers.clone(), siblings.clone()))
+                    as Box<dyn Sink<Shard>>
+            },
+        )?;
+        let shards = siblings.get_or_init(|| host.handles().to_vec()).clone();
+        peers.connect(&membership.peer_addresses(), &roster);
+
+        let (max_callers, max_connections) = share_out_files(settings.max_connections);
+        let shared = Arc::new(Shared {
+            id,
+            started: Instant::now(),
+            credentials,
+            shards,
+            front,
+            budget: Budget::new(max_connections, settings.max_buffered_bytes),
+            peers,
+            guests: Guests::default(),
+            membership,
+            counters,
+            stopping: false.into(),
+        });
+        let mut server = Server { shared: shared.clone(), threads: Vec::new(), host };
+        let lobbies = polls.len().div_ceil(2);
+        for (index, poll) in polls.into_iter().enumerate() {
+            let worker = Worker::new(index, poll, shared.clone());
+            server.spawn(format!("io-{index}"), || worker.run())?;
+        }
+        for index in 0..lobbies {
+            let lobby = Lobby::new(listener.try_clone()?, max_callers.div_ceil(lobbies), shared.clone())?;
+            server.spawn(format!("lobby-{index}"), || lobby.run())?;
+        }
+        info!(server = id.0, address, shards = cluster.shards, max_connections, "listening");
+        Ok(server)
+    }
+
+    /// Its replicas, by shard.
+    pub fn shards(&self) -> &[Handle<Shard>] {
+        self.host.handles()
+    }
+
+    /// Renders the page that Prometheus scrapes, each time that it is called.
+    pub fn metrics(&self) -> impl Fn() -> String + Send + use<> {
+        let shared = self.shared.clone();
+        move || metrics::render(status::gather(&shared))
+    }
+
+    fn spawn(&mut self, name: String, run: impl FnOnce() + Send + 'static) -> anyhow::Result<()> {
+        self.threads.push(thread::Builder::new().name(name).spawn(run).context("cannot start a thread")?);
+        Ok(())
+    }
+}
+
+/// Nothing needs saving: whatever a client was told is saved already is, and it sends the rest again.
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Relaxed);
+        self.shared.peers.disconnect();
+        for thread in self.threads.drain(..) {
+            // A thread that panicked has said why.
+            let _ = thread.join();
+        }
+    }
+}
+
+fn identity(cluster: &Cluster, server: ServerId) -> Identity {
+    Identity { cluster: cluster.id.as_u128(), server, shards: cluster.shards }
+}
+
+fn shard_config(cluster: &Cluster, id: ShardId) -> deputy_shard::Config {
+    let &Cluster { shards, recall_timeout, reconnect_window, .. } = cluster;
+    deputy_shard::Config { id, shards, recall_timeout, reconnect_window }
+}
+
+fn load_credentials(cluster: &Cluster, id: ServerId) -> anyhow::Result<Credentials> {
+    let path = cluster.server_credentials(id);
+    let credentials = Credentials::load(&path)?;
+    let role = credentials.role();
+    ensure!(
+        role == Role::Server(id),
+        "{}: these credentials are for {role}, not server-{id}",
+        path.display()
+    );
+    Ok(credentials)
+}
+
+fn listen(address: &str) -> std::io::Result<TcpListener> {
+    let listener = TcpListener::bind(resolve(address)?)?;
+    // After a restart every client calls at once, and one that finds the queue full loses a second.
+    rustix::net::listen(&listener, i32::MAX)?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+/// How many handshakes and how many clients the limit on open files allows.
+fn share_out_files(wanted_connections: usize) -> (usize, usize) {
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let spare = limit - RESERVED_FILES.min(limit / 2);
+    let callers = MAX_CALLERS.min(spare / 4);
+    (callers, wanted_connections.min(spare - callers).min(MAX_CONNECTIONS))
+}

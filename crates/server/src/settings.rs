@@ -1,0 +1,36 @@
+//! What may differ from one server to the next. The rest is in `cluster.toml`.
+
+use std::path::PathBuf;
+use std::thread;
+
+use deputy_proto::ServerId;
+use deputy_replica::Limits;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub id: ServerId,
+    /// Its log and checkpoints. If this is missing or empty, it gets them from the other servers.
+    pub data: PathBuf,
+    /// Threads for clients' connections. Half as many again do handshakes.
+    pub io_threads: usize,
+    /// Clients' connections. The limit on open files may allow fewer.
+    pub max_connections: usize,
+    /// Bytes of requests and replies that may wait in clients' connections, in all.
+    pub max_buffered_bytes: usize,
+    pub limits: Limits,
+}
+
+impl Settings {
+    pub fn new(id: ServerId, data: PathBuf) -> Settings {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        Settings {
+            id,
+            data,
+            io_threads: (cores / 4).clamp(1, 4),
+            max_connections: 65_536,
+            // Twice the largest listing.
+            max_buffered_bytes: 2 << 30,
+            limits: Limits::default(),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! What all of a server's threads can reach.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
+
+use deputy_net::{Credentials, Roster};
+use deputy_proto::{ServerId, ShardId};
+use deputy_replica::Handle;
+use deputy_shard::Shard;
+
+use crate::counters::Counters;
+use crate::front::{Budget, Front};
+use crate::guests::Guests;
+use crate::membership::Membership;
+use crate::peers::Peers;
+
+pub(crate) struct Shared {
+    pub(crate) id: ServerId,
+    pub(crate) started: Instant,
+    pub(crate) credentials: Credentials,
+    /// A replica of every shard. One that is no member holds no data, and sends clients on to the leader.
+    pub(crate) shards: Vec<Handle<Shard>>,
+    pub(crate) front: Arc<Front>,
+    pub(crate) budget: Arc<Budget>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) guests: Guests,
+    pub(crate) membership: Membership,
+    pub(crate) counters: Arc<Counters>,
+    pub(crate) stopping: AtomicBool,
+}
+
+impl Shared {
+    pub(crate) fn shard(&self, id: ShardId) -> Option<&Handle<Shard>> {
+        self.shards.get(usize::from(id.0))
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.stopping.load(Relaxed)
+    }
+
+    /// Takes up `roster` if it is news, and passes it on to replicas, servers and clients.
+    pub(crate) fn adopt(&self, roster: Roster) -> anyhow::Result<()> {
+        self.membership.adopt(roster, |roster| {
+            self.peers.connect(&self.membership.peer_addresses(), roster);
+            for shard in &self.shards {
+                let servers = roster.addresses.keys().copied().collect();
+                shard.with(move |replica| replica.set_servers(servers));
+            }
+            self.front.announce(roster);
+        })
+    }
+}

@@ -1,0 +1,50 @@
+//! Gathering a server's status.
+
+use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use deputy_admin::{ServerStatus, ShardStatus};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::shared::Shared;
+
+/// A shard that takes longer is reported without its own figures: status matters most when something is stuck.
+const SHARD_PATIENCE: Duration = Duration::from_millis(500);
+
+pub(crate) fn gather(shared: &Shared) -> ServerStatus {
+    let deadline = Instant::now() + SHARD_PATIENCE;
+    let ask = |shard: &deputy_replica::Handle<deputy_shard::Shard>| {
+        let (answer, answered) = mpsc::channel();
+        shard.with(move |replica| drop(answer.send((replica.status(), Some(replica.machine().status())))));
+        answered
+    };
+    let pending: Vec<_> = shared.shards.iter().map(ask).collect();
+    let shards = shared.shards.iter().zip(pending).map(|(shard, answered)| {
+        let answer = answered.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+        let (replica, core) = answer.unwrap_or_else(|_| (shard.status(), None));
+        ShardStatus { replica, core, full: shard.is_full() }
+    });
+    let counters = &shared.counters;
+    ServerStatus {
+        id: shared.id,
+        shards: shards.collect(),
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        uptime: shared.started.elapsed(),
+        cpu: clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
+        resident_bytes: resident_bytes().unwrap_or_default(),
+        connections: shared.budget.connections() as u64,
+        buffered_bytes: shared.budget.bytes() as u64,
+        refusals: counters.refusals.load(Relaxed),
+        client_traffic: counters.client_traffic.get(),
+        peer_traffic: counters.peer_traffic.get(),
+        dropped_peer_messages: counters.dropped_peer_messages.load(Relaxed),
+        roster: shared.membership.roster(),
+    }
+}
+
+fn resident_bytes() -> Option<u64> {
+    let pages: u64 = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
+}

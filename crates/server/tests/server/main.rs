@@ -1,0 +1,9 @@
+//! Real servers in this process, spoken to over real sockets by clients that need not behave.
+
+mod admin;
+mod crowding;
+mod harness;
+mod hostile;
+mod membership;
+mod roles;
+mod wire;

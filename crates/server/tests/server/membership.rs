@@ -1,0 +1,172 @@
+//! Servers come and go under a client that was told only of the first ones, and never stops writing.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+use std::time::{self, Duration};
+
+use deputy_admin::commands::servers::{self, AddArgs, Newcomer, RemoveArgs, ReplaceArgs};
+use deputy_net::{BlockingLink, ClientKey, Credentials, DialEvent, Dialer, LinkError, Purpose};
+use deputy_proto::{Batch, Instant, Record, Refusal, Reply, Request, Seq, ServerId, ShardId, encode};
+
+use crate::harness::{PATIENCE, TestCluster, eventually};
+
+const SHARDS: u16 = 4;
+
+/// One session with each shard, each saving one batch after another. It panics if a watermark goes back.
+struct Load {
+    saved: Arc<[AtomicU64; SHARDS as usize]>,
+    stop: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Load {
+    fn start(cluster: &TestCluster) -> Load {
+        let mut load = Load { saved: Arc::default(), stop: Arc::default(), threads: Vec::new() };
+        for shard in cluster.description.shard_ids() {
+            let servers = cluster.description.server_ids();
+            let addresses = servers.iter().map(|&id| (id, cluster.address(id))).collect();
+            let dialer = Dialer::new(&cluster.client, addresses, Duration::from_millis(2)).unwrap();
+            let (saved, stop) = (load.saved.clone(), load.stop.clone());
+            load.threads.push(thread::spawn(move || {
+                write(dialer, servers, shard, &saved[usize::from(shard.0)], &stop)
+            }));
+        }
+        load
+    }
+
+    fn expect_progress(&self) {
+        for saved in self.saved.iter() {
+            let before = saved.load(Relaxed);
+            eventually("more is saved", || (saved.load(Relaxed) > before + 20).then_some(()));
+        }
+    }
+
+    fn finish(self) {
+        self.expect_progress();
+        self.stop.store(true, Relaxed);
+        self.threads.into_iter().for_each(|thread| thread.join().unwrap());
+    }
+}
+
+fn write(
+    mut dialer: Dialer,
+    mut servers: Vec<ServerId>,
+    shard: ShardId,
+    saved: &AtomicU64,
+    stop: &AtomicBool,
+) {
+    let (mut resume, mut attempt, mut current) = (None, 0, None);
+    let mut heard = time::Instant::now();
+    while !stop.load(Relaxed) {
+        let server = *current.get_or_insert_with(|| {
+            attempt += 1;
+            let server = servers[attempt % servers.len()];
+            dialer.send(
+                ClientKey(0),
+                server,
+                shard,
+                &Request::Hello { sent: Instant(0), resume, label: "load".into() },
+            );
+            server
+        });
+        dialer.turn(None).unwrap();
+        while let Some(event) = dialer.poll_event() {
+            heard = time::Instant::now();
+            match event {
+                DialEvent::Servers(now) => servers = now,
+                DialEvent::Reply { server: from, .. } | DialEvent::Disconnected { server: from, .. }
+                    if from != server => {}
+                DialEvent::Reply { reply: Reply::Welcome { session, saved: Seq(watermark), .. }, .. } => {
+                    assert!(watermark >= saved.load(Relaxed) && resume.is_none_or(|same| same == session));
+                    resume = Some(session);
+                }
+                DialEvent::Reply { reply: Reply::Saved { through, .. }, .. } => {
+                    assert!(saved.swap(through.0, Relaxed) <= through.0);
+                    let batch = Batch { seq: through.next(), records: encode::<[Record]>(&[]).into() };
+                    dialer.send(ClientKey(0), server, shard, &Request::Batch(batch));
+                }
+                DialEvent::Reply { reply: Reply::NotLeader { .. }, .. } | DialEvent::Disconnected { .. } => {
+                    current = None
+                }
+                DialEvent::Reply { reply, .. } => panic!("{reply:?}"),
+            }
+        }
+        if heard.elapsed() > Duration::from_secs(2) {
+            (current, heard) = (None, time::Instant::now());
+        }
+    }
+}
+
+/// Runs `command`, and starts server `new` once the command has asked for it.
+fn with_newcomer(
+    cluster: &mut TestCluster,
+    new: ServerId,
+    command: impl FnOnce(Newcomer) -> anyhow::Result<()> + Send + 'static,
+) {
+    let newcomer = Newcomer { address: cluster.free_address(), listen: None, metrics: None };
+    let command = thread::spawn(|| command(newcomer));
+    eventually("the newcomer is described", || cluster.option.load().unwrap().server(new).map(drop));
+    cluster.restart(new);
+    eventually("the command ends", || command.is_finished().then_some(()));
+    command.join().unwrap().unwrap();
+}
+
+fn placements(cluster: &TestCluster) -> Vec<BTreeSet<u32>> {
+    eventually("every shard has a leader", || {
+        let survey = deputy_admin::Admin::new(&cluster.option.load().unwrap()).unwrap().survey();
+        let placement = |shard| {
+            Some(survey.leader(shard)?.1.replica.membership.placement.iter().map(|id| id.0).collect())
+        };
+        cluster.description.shard_ids().map(placement).collect()
+    })
+}
+
+#[test]
+fn an_added_server_takes_its_share() {
+    let mut cluster = TestCluster::start(3, SHARDS);
+    let load = Load::start(&cluster);
+    load.expect_progress();
+    let option = cluster.option.clone();
+    with_newcomer(&mut cluster, ServerId(3), |newcomer| servers::add(AddArgs { cluster: option, newcomer }));
+    let placements = placements(&cluster);
+    for server in 0..4 {
+        assert_eq!(placements.iter().filter(|each| each.contains(&server)).count(), 3, "{placements:?}");
+    }
+    load.expect_progress();
+
+    // Its own description is stale, so it must remember the newcomer.
+    cluster.stop(ServerId(1));
+    cluster.restart(ServerId(1));
+    assert_eq!(cluster.status(ServerId(1)).roster.addresses.len(), 4);
+
+    servers::remove(RemoveArgs { cluster: cluster.option.clone(), old: 0 }).unwrap();
+    cluster.stop(ServerId(0));
+    let too_few = servers::remove(RemoveArgs { cluster: cluster.option.clone(), old: 1 }).unwrap_err();
+    assert_eq!(too_few.to_string(), "2 servers cannot keep 3 replicas of a shard");
+    load.finish();
+}
+
+#[test]
+fn every_server_in_turn_dies_and_is_replaced() {
+    let mut cluster = TestCluster::start(3, SHARDS);
+    let load = Load::start(&cluster);
+    for old in 0..3 {
+        load.expect_progress();
+        cluster.stop(ServerId(old));
+        let option = cluster.option.clone();
+        let replace = move |newcomer| servers::replace(ReplaceArgs { cluster: option, old, newcomer });
+        with_newcomer(&mut cluster, ServerId(old + 3), replace);
+        assert_eq!(placements(&cluster), vec![BTreeSet::from([old + 1, old + 2, old + 3]); SHARDS.into()]);
+    }
+    let description = cluster.option.load().unwrap();
+    assert_eq!(description.server_ids(), [3, 4, 5].map(ServerId));
+
+    let ghost = Credentials::load(&description.server_credentials(ServerId(0))).unwrap();
+    let address = description.servers[0].address.to_string();
+    let verdict = BlockingLink::dial(&ghost, ServerId(3), &address, Purpose::Peer, PATIENCE);
+    assert!(matches!(verdict, Err(LinkError::Refused(Refusal::Forbidden))));
+    cluster.restart(ServerId(0));
+    load.finish();
+}
