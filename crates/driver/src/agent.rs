@@ -1,0 +1,178 @@
+//! A client core joined to the object store. It never blocks and takes no lock of its own.
+//!
+//! Its owner feeds it, then empties [`Agent::poll`]: what is left there is for a socket or a caller.
+
+use std::collections::VecDeque;
+
+use deputy_client::{Call, CallId, Caller, Client, Config, Done, Event, FsError, Now, Piece, PurgeId};
+use deputy_packs::Packs;
+use deputy_proto::{Ino, Refusal, Request, ServerId, ShardId};
+use rustc_hash::FxHashMap;
+
+use crate::mailbox::{Address, Stored};
+use crate::read::{Attempt, Progress, Read};
+
+/// How a call ends.
+pub type Outcome = Result<Done, FsError>;
+
+/// The [`Event`]s that are for whoever uses the client, with the same meanings.
+#[derive(Clone, Debug)]
+pub enum Notice {
+    Purge { id: PurgeId, ino: Ino },
+    Evicted { shard: ShardId, lost_records: u64, paths: Vec<String> },
+    Refused { server: ServerId, refusal: Refusal },
+}
+
+pub(crate) enum Output {
+    Send { server: ServerId, shard: ShardId, request: Request },
+    Done { id: CallId, outcome: Outcome },
+    Notice(Notice),
+}
+
+pub(crate) struct Agent {
+    core: Client,
+    packs: Packs,
+    address: Address,
+    reads: FxHashMap<CallId, Read>,
+    last_attempt: Attempt,
+    outputs: VecDeque<Output>,
+}
+
+impl Agent {
+    pub(crate) fn new(config: Config, packs: Packs, address: Address) -> Agent {
+        Agent {
+            core: Client::new(config),
+            packs,
+            address,
+            reads: FxHashMap::default(),
+            last_attempt: Attempt::default(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn core(&self) -> &Client {
+        &self.core
+    }
+
+    /// Gives the core an input that is not a call.
+    pub(crate) fn tell(&mut self, input: impl FnOnce(&mut Client)) {
+        input(&mut self.core);
+        self.drain_core();
+    }
+
+    #[inline]
+    pub(crate) fn call(&mut self, now: Now, id: CallId, caller: Caller, call: Call) -> Option<Outcome> {
+        if let Some(read) = Read::of(caller, &call) {
+            return self.plan(now, id, read);
+        }
+        let outcome = self.core.call(now, id, caller, call);
+        self.drain_core();
+        outcome
+    }
+
+    pub(crate) fn interrupt(&mut self, now: Now, id: CallId) {
+        if self.reads.get(&id).is_some_and(Read::is_fetching) {
+            self.reads.remove(&id);
+            self.outputs.push_back(Output::Done { id, outcome: Err(FsError::Interrupted) });
+        } else {
+            self.tell(|core| core.interrupt(now, id));
+        }
+    }
+
+    pub(crate) fn on_stored(&mut self, now: Now, answer: Stored) {
+        match answer {
+            Stored::Uploaded(pack) => self.tell(|core| core.on_uploaded(now, pack)),
+            Stored::Fetched { id, attempt, index, result } => {
+                let Some(mut read) = self.reads.remove(&id) else { return };
+                let outcome = match read.fetched(attempt, index, result) {
+                    Progress::PlanAgain => self.plan(now, id, read),
+                    progress => self.settle(id, read, progress),
+                };
+                self.outputs.extend(outcome.map(|outcome| Output::Done { id, outcome }));
+            }
+        }
+    }
+
+    pub(crate) fn has_output(&self) -> bool {
+        !self.outputs.is_empty()
+    }
+
+    pub(crate) fn poll(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    fn drain_core(&mut self) {
+        // Fetches start last: a plan may name a pack whose upload is further down the queue.
+        let mut planned = Vec::new();
+        while let Some(event) = self.core.poll_event() {
+            let output = match event {
+                Event::Done { id, result } => match self.reads.remove(&id) {
+                    Some(read) => {
+                        planned.push((id, read, result));
+                        continue;
+                    }
+                    None => Output::Done { id, outcome: result },
+                },
+                Event::Upload { pack, parts } => {
+                    let address = self.address.clone();
+                    self.packs.upload(pack, parts, move || address.post(Stored::Uploaded(pack)));
+                    continue;
+                }
+                Event::Send { server, shard, request } => Output::Send { server, shard, request },
+                Event::Purge { id, ino } => Output::Notice(Notice::Purge { id, ino }),
+                Event::Evicted { shard, lost_records, paths } => {
+                    Output::Notice(Notice::Evicted { shard, lost_records, paths })
+                }
+                Event::Refused { server, refusal } => Output::Notice(Notice::Refused { server, refusal }),
+            };
+            self.outputs.push_back(output);
+        }
+        for (id, read, plan) in planned {
+            let outcome = self.fetch(id, read, plan);
+            self.outputs.extend(outcome.map(|outcome| Output::Done { id, outcome }));
+        }
+    }
+
+    fn plan(&mut self, now: Now, id: CallId, read: Read) -> Option<Outcome> {
+        let Some(plan) = self.core.call(now, id, read.caller, read.call()) else {
+            self.reads.insert(id, read);
+            self.drain_core();
+            return None;
+        };
+        self.drain_core();
+        self.fetch(id, read, plan)
+    }
+
+    fn fetch(&mut self, id: CallId, mut read: Read, plan: Outcome) -> Option<Outcome> {
+        let Ok(Done::Data(mut pieces)) = plan else { return Some(plan) };
+        for piece in &mut pieces {
+            if let Piece::Packed { pack, offset, len } = *piece
+                && let Some(bytes) = self.packs.read_cached(pack, offset, len)
+            {
+                *piece = Piece::Bytes(bytes);
+            }
+        }
+        self.last_attempt.0 += 1;
+        let attempt = self.last_attempt;
+        let progress = read.planned(attempt, pieces);
+        for (index, piece) in read.pieces().iter().enumerate() {
+            if let Piece::Packed { pack, offset, len } = *piece {
+                let address = self.address.clone();
+                let done = move |result| address.post(Stored::Fetched { id, attempt, index, result });
+                self.packs.read(pack, offset, len, done);
+            }
+        }
+        self.settle(id, read, progress)
+    }
+
+    fn settle(&mut self, id: CallId, read: Read, progress: Progress) -> Option<Outcome> {
+        match progress {
+            Progress::Complete(pieces) => Some(Ok(Done::Data(pieces))),
+            Progress::Unreadable => Some(Err(FsError::Unreadable)),
+            Progress::Waiting | Progress::PlanAgain => {
+                self.reads.insert(id, read);
+                None
+            }
+        }
+    }
+}

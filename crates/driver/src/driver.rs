@@ -1,0 +1,233 @@
+//! One client core, called from many threads, with a thread of its own for sockets and timers.
+//!
+//! The lock is held only while the core runs: encryption, system calls and callbacks all happen outside
+//! it. A call that the core answers by itself makes no system call, and wakes the driver's thread only
+//! if it left something to send or brought the core's deadline forward.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
+use std::time::Duration;
+use std::{io, thread};
+
+use deputy_client::{Call, CallId, Caller, Config, Counters, FsError, Handle, Now, PurgeId};
+use deputy_net::{ClientKey, DialEvent, Dialer, Waker};
+use deputy_packs::Packs;
+use deputy_proto::{Ino, Instant};
+use rustc_hash::FxHashMap;
+
+use crate::agent::{Agent, Notice, Outcome, Output};
+use crate::mailbox::Mailbox;
+use crate::now;
+
+const CLIENT: ClientKey = ClientKey(0);
+/// Ids from here up are for [`Driver::call_and_wait`].
+const FIRST_OWN_ID: u64 = 1 << 63;
+const UNPOISONED: &str = "the client core does not panic";
+
+type Callback = Box<dyn FnOnce(Outcome) + Send>;
+
+/// A running client. Its thread stops at [`shut_down`](Driver::shut_down), or when the last clone is dropped.
+#[derive(Clone)]
+pub struct Driver(Arc<Owner>);
+
+struct Owner {
+    shared: Arc<Shared>,
+    next_id: AtomicU64,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    said_goodbye: Condvar,
+    waker: Waker,
+}
+
+struct State {
+    agent: Agent,
+    waiting: FxHashMap<CallId, Callback>,
+    thread: Thread,
+    leaving: bool,
+}
+
+/// When the driver's thread will next look at the core.
+#[derive(Clone, Copy, PartialEq)]
+enum Thread {
+    Soon,
+    At(Instant),
+    Never,
+}
+
+impl Driver {
+    /// `notices` runs on the driver's thread, in order with the callbacks of calls that had to wait.
+    /// None of them may block, but they may use the driver.
+    pub fn start(
+        config: Config,
+        dialer: Dialer,
+        packs: Packs,
+        notices: impl FnMut(Notice) + Send + 'static,
+    ) -> io::Result<Driver> {
+        let mailbox = Mailbox::new(dialer.waker());
+        let agent = Agent::new(config, packs, mailbox.address(CLIENT));
+        let state = State { agent, waiting: FxHashMap::default(), thread: Thread::Soon, leaving: false };
+        let shared = Arc::new(Shared {
+            state: Mutex::new(state),
+            said_goodbye: Condvar::new(),
+            waker: dialer.waker(),
+        });
+        let owner = Owner { shared: shared.clone(), next_id: AtomicU64::new(FIRST_OWN_ID) };
+        thread::Builder::new().name("driver".into()).spawn(move || shared.run(dialer, &mailbox, notices))?;
+        Ok(Driver(Arc::new(owner)))
+    }
+
+    /// `done` runs with no lock held: here if the call is answered at once, else on the driver's thread.
+    /// `id` must be below 2^63.
+    pub fn call(&self, id: CallId, caller: Caller, call: Call, done: impl FnOnce(Outcome) + Send + 'static) {
+        let answered = self.with_state(|state, now| match state.agent.call(now, id, caller, call) {
+            Some(outcome) => Some((done, outcome)),
+            None if state.thread == Thread::Never => Some((done, Err(FsError::Interrupted))),
+            None => {
+                state.waiting.insert(id, Box::new(done));
+                None
+            }
+        });
+        if let Some((done, outcome)) = answered {
+            done(outcome);
+        }
+    }
+
+    /// Not for the driver's own thread, which would wait for itself.
+    pub fn call_and_wait(&self, caller: Caller, call: Call) -> Outcome {
+        let id = CallId(self.0.next_id.fetch_add(1, Ordering::Relaxed));
+        let (sender, receiver) = mpsc::sync_channel(1);
+        self.call(id, caller, call, move |outcome| drop(sender.send(outcome)));
+        receiver.recv().unwrap_or(Err(FsError::Interrupted))
+    }
+
+    /// Ends a waiting call with [`FsError::Interrupted`], if it has had no effect yet.
+    pub fn interrupt(&self, id: CallId) {
+        self.with_state(|state, now| state.agent.interrupt(now, id));
+    }
+
+    pub fn close(&self, handle: Handle) {
+        self.with_state(|state, now| state.agent.tell(|core| core.close(now, handle)));
+    }
+
+    /// The cache in front of the core holds no reference to `ino` any more.
+    pub fn forget(&self, ino: Ino) {
+        self.with_state(|state, now| state.agent.tell(|core| core.forget(now, ino)));
+    }
+
+    /// Completes a [`Notice::Purge`].
+    pub fn purged(&self, id: PurgeId) {
+        self.with_state(|state, now| state.agent.tell(|core| core.on_purged(now, id)));
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.0.shared.lock().agent.core().counters()
+    }
+
+    /// Ends every session and stops the thread. Sync first. Returns whether every shard confirmed in time.
+    pub fn shut_down(&self, patience: Duration) -> bool {
+        self.with_state(|state, now| {
+            state.leaving = true;
+            state.agent.tell(|core| core.shut_down(now));
+        });
+        let shared = &self.0.shared;
+        let is_pending = |state: &mut State| !state.agent.core().is_shut_down();
+        let wait = shared.said_goodbye.wait_timeout_while(shared.lock(), patience, is_pending);
+        let confirmed = !wait.expect(UNPOISONED).1.timed_out();
+        shared.stop();
+        confirmed
+    }
+
+    #[inline]
+    fn with_state<T>(&self, input: impl FnOnce(&mut State, Now) -> T) -> T {
+        let shared = &self.0.shared;
+        let mut state = shared.lock();
+        // Read under the lock, so that the core never sees time go back.
+        let result = input(&mut state, now());
+        if let Thread::At(planned) = state.thread
+            && (state.agent.has_output() || state.agent.core().deadline().is_some_and(|due| due < planned))
+        {
+            state.thread = Thread::Soon;
+            drop(state);
+            shared.waker.wake();
+        }
+        result
+    }
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.shared.stop();
+    }
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(UNPOISONED)
+    }
+
+    fn stop(&self) {
+        self.lock().thread = Thread::Never;
+        self.waker.wake();
+    }
+
+    fn run(&self, mut dialer: Dialer, mailbox: &Mailbox, mut notices: impl FnMut(Notice)) {
+        let mut outputs = Vec::new();
+        let mut callbacks = Vec::new();
+        loop {
+            let mut state = self.lock();
+            if state.thread == Thread::Never {
+                let abandoned = std::mem::take(&mut state.waiting);
+                drop(state);
+                return abandoned.into_values().for_each(|done| done(Err(FsError::Interrupted)));
+            }
+            state.feed(&mut dialer, mailbox);
+            while let Some(output) = state.agent.poll() {
+                if let Output::Done { id, .. } = &output {
+                    callbacks.push(state.waiting.remove(id).expect("only a waiting call ends"));
+                }
+                outputs.push(output);
+            }
+            if state.leaving {
+                self.said_goodbye.notify_all();
+            }
+            let deadline = state.agent.core().deadline();
+            state.thread = Thread::At(deadline.unwrap_or(Instant(u64::MAX)));
+            drop(state);
+
+            let mut callbacks = callbacks.drain(..);
+            for output in outputs.drain(..) {
+                match output {
+                    Output::Send { server, shard, request } => dialer.send(CLIENT, server, shard, &request),
+                    Output::Done { outcome, .. } => callbacks.next().expect("one for each")(outcome),
+                    Output::Notice(notice) => notices(notice),
+                }
+            }
+            let timeout = deadline.map(|deadline| deadline.since(now().instant));
+            dialer.turn(timeout).expect("waiting on our own sockets cannot fail");
+        }
+    }
+}
+
+impl State {
+    fn feed(&mut self, dialer: &mut Dialer, mailbox: &Mailbox) {
+        let now = now();
+        while let Some(event) = dialer.poll_event() {
+            self.agent.tell(|core| match event {
+                DialEvent::Reply { server, shard, reply, .. } => core.on_reply(now, server, shard, reply),
+                DialEvent::Disconnected { server, reason, .. } => {
+                    tracing::debug!(%server, %reason, "disconnected");
+                    core.on_disconnect(now, server);
+                }
+                DialEvent::Servers(servers) => core.set_servers(servers),
+            });
+        }
+        while let Some((_, answer)) = mailbox.take() {
+            self.agent.on_stored(now, answer);
+        }
+        if self.agent.core().deadline().is_some_and(|due| due <= now.instant) {
+            self.agent.tell(|core| core.on_timer(now));
+        }
+    }
+}

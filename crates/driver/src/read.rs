@@ -1,0 +1,142 @@
+//! One read, from the core's plan to its bytes.
+//!
+//! No lock spans a fetch, so the file may change and its old bytes be collected meanwhile. Then the
+//! read is planned again. Only if the new plan names the same missing bytes are they truly lost.
+
+use bytes::Bytes;
+use deputy_client::{Call, Caller, Handle, Piece};
+use deputy_packs::ReadError;
+
+/// Tells the fetches of one plan from those of any other, since call ids are reused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Attempt(pub(crate) u64);
+
+pub(crate) struct Read {
+    pub(crate) caller: Caller,
+    handle: Handle,
+    offset: u64,
+    len: u32,
+    /// The piece that the last plan failed on.
+    missing: Option<Piece>,
+    /// `None` while the core is planning.
+    fetching: Option<(Attempt, Vec<Piece>)>,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Progress {
+    Waiting,
+    Complete(Vec<Piece>),
+    PlanAgain,
+    Unreadable,
+}
+
+impl Read {
+    /// `None` if `call` is not a read.
+    pub(crate) fn of(caller: Caller, call: &Call) -> Option<Read> {
+        let &Call::Read { handle, offset, len } = call else { return None };
+        Some(Read { caller, handle, offset, len, missing: None, fetching: None })
+    }
+
+    pub(crate) fn call(&self) -> Call {
+        Call::Read { handle: self.handle, offset: self.offset, len: self.len }
+    }
+
+    pub(crate) fn is_fetching(&self) -> bool {
+        self.fetching.is_some()
+    }
+
+    /// Takes the core's plan. After [`Progress::Waiting`], the caller fetches the packed [`pieces`](Self::pieces).
+    pub(crate) fn planned(&mut self, attempt: Attempt, pieces: Vec<Piece>) -> Progress {
+        if self.missing.as_ref().is_some_and(|missing| pieces.contains(missing)) {
+            return Progress::Unreadable;
+        }
+        self.fetching = Some((attempt, pieces));
+        self.progress()
+    }
+
+    pub(crate) fn pieces(&self) -> &[Piece] {
+        self.fetching.as_ref().map_or(&[], |(_, pieces)| pieces)
+    }
+
+    pub(crate) fn fetched(
+        &mut self,
+        attempt: Attempt,
+        index: usize,
+        result: Result<Bytes, ReadError>,
+    ) -> Progress {
+        let Some((_, pieces)) = self.fetching.as_mut().filter(|(current, _)| *current == attempt) else {
+            return Progress::Waiting;
+        };
+        match result {
+            Ok(bytes) => {
+                pieces[index] = Piece::Bytes(bytes);
+                self.progress()
+            }
+            Err(ReadError::Gone) => {
+                self.missing = Some(pieces.swap_remove(index));
+                self.fetching = None;
+                Progress::PlanAgain
+            }
+            Err(ReadError::Damaged) => Progress::Unreadable,
+        }
+    }
+
+    fn progress(&mut self) -> Progress {
+        let is_packed = |piece: &Piece| matches!(piece, Piece::Packed { .. });
+        match self.fetching.take_if(|(_, pieces)| !pieces.iter().any(is_packed)) {
+            Some((_, pieces)) => Progress::Complete(pieces),
+            None => Progress::Waiting,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{PackId, Seq, SessionId, ShardId};
+
+    use super::*;
+
+    fn read() -> Read {
+        Read::of(Caller::default(), &Call::Read { handle: Handle(1), offset: 0, len: 9 }).unwrap()
+    }
+
+    fn packed(batch: u64) -> Piece {
+        let pack = PackId { shard: ShardId(0), session: SessionId(1), batch: Seq(batch) };
+        Piece::Packed { pack, offset: 0, len: 3 }
+    }
+
+    #[test]
+    fn pieces_keep_their_order_however_they_arrive() {
+        let mut read = read();
+        assert_eq!(read.planned(Attempt(1), vec![packed(1), Piece::Zeros(3), packed(2)]), Progress::Waiting);
+        assert_eq!(read.fetched(Attempt(1), 2, Ok("end".into())), Progress::Waiting);
+        let whole = vec![Piece::Bytes("top".into()), Piece::Zeros(3), Piece::Bytes("end".into())];
+        assert_eq!(read.fetched(Attempt(1), 0, Ok("top".into())), Progress::Complete(whole));
+    }
+
+    #[test]
+    fn a_rewritten_file_is_read_again_without_any_of_its_old_bytes() {
+        let mut read = read();
+        read.planned(Attempt(1), vec![packed(1), packed(2)]);
+        assert_eq!(read.fetched(Attempt(1), 1, Err(ReadError::Gone)), Progress::PlanAgain);
+        assert_eq!(read.planned(Attempt(2), vec![packed(3)]), Progress::Waiting);
+        assert_eq!(read.fetched(Attempt(1), 0, Ok("old".into())), Progress::Waiting);
+        let new = vec![Piece::Bytes("new".into())];
+        assert_eq!(read.fetched(Attempt(2), 0, Ok("new".into())), Progress::Complete(new));
+    }
+
+    #[test]
+    fn bytes_that_are_gone_while_the_file_still_points_to_them_are_unreadable() {
+        let mut read = read();
+        read.planned(Attempt(1), vec![packed(1)]);
+        assert_eq!(read.fetched(Attempt(1), 0, Err(ReadError::Gone)), Progress::PlanAgain);
+        assert_eq!(read.planned(Attempt(2), vec![Piece::Zeros(1), packed(1)]), Progress::Unreadable);
+    }
+
+    #[test]
+    fn damage_is_not_retried() {
+        let mut read = read();
+        read.planned(Attempt(1), vec![packed(1)]);
+        assert_eq!(read.fetched(Attempt(1), 0, Err(ReadError::Damaged)), Progress::Unreadable);
+    }
+}
