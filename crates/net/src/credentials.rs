@@ -75,13 +75,14 @@ impl Credentials {
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
         let roots = Arc::new(roots);
-        // Both ends are ours, so offer only the fastest suite.
+        // Both ends are ours, so offer only what is fastest. Left alone, they would exchange keys over P-384.
         #[allow(
             deprecated,
             reason = "ring has no post-quantum key exchange, but is small and quick to build"
         )]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
 
