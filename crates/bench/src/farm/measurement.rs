@@ -1,0 +1,115 @@
+//! A farm's raw counts, which add up across processes, and the figures that follow from them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::report::{self, Throughput, ratio};
+use crate::servers::Work;
+use crate::tally::{Tally, Verdict};
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Counts {
+    pub(super) jobs: u64,
+    pub(super) samples: u64,
+    pub(super) private_changes: u64,
+    pub(super) scratch_changes: u64,
+    pub(super) imports: u64,
+}
+
+impl Counts {
+    pub(super) fn merge(&mut self, other: &Counts) {
+        self.jobs += other.jobs;
+        self.samples += other.samples;
+        self.private_changes += other.private_changes;
+        self.scratch_changes += other.scratch_changes;
+        self.imports += other.imports;
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Measurement {
+    sessions: usize,
+    elapsed: Duration,
+    tally: Tally,
+    pub(super) counts: Counts,
+    pub(super) work: Option<Work>,
+    pub(super) verdict: Verdict,
+}
+
+#[derive(Serialize)]
+struct Figures<'a> {
+    sessions: usize,
+    #[serde(flatten)]
+    throughput: Throughput,
+    jobs_finished: u64,
+    samples_read_back: u64,
+    scratch_share: f64,
+    scratch_rename_share: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    raw: Option<&'a Measurement>,
+}
+
+impl Measurement {
+    pub(super) fn new(sessions: usize, elapsed: Duration, tally: Tally) -> Measurement {
+        Measurement { sessions, elapsed, tally, ..Measurement::default() }
+    }
+
+    pub(super) fn print(&self, is_part: bool, json: bool) -> anyhow::Result<()> {
+        let Counts { jobs, samples, private_changes, scratch_changes, imports } = self.counts;
+        let changes = (private_changes + scratch_changes) as f64;
+        let figures = Figures {
+            sessions: self.sessions,
+            throughput: Throughput::new(&self.tally, self.elapsed, self.work.as_ref()),
+            jobs_finished: jobs,
+            samples_read_back: samples,
+            scratch_share: ratio(scratch_changes as f64, changes),
+            scratch_rename_share: ratio(imports as f64, changes),
+            raw: is_part.then_some(self),
+        };
+        let mut verdict = self.verdict.clone();
+        self.work.iter().for_each(|work| work.cross_check(self.tally.saved_changes, 0, &mut verdict));
+        report::print(figures, &verdict, json)
+    }
+
+    fn load(path: &Path) -> anyhow::Result<Measurement> {
+        #[derive(Deserialize)]
+        struct Part {
+            raw: Measurement,
+        }
+        let text = fs::read_to_string(path)?;
+        let part: Part = serde_json::from_str(text.lines().last().unwrap_or_default())
+            .context("not the output of `deputy bench farm --start-at TIME --json`")?;
+        Ok(part.raw)
+    }
+
+    fn merge(&mut self, other: Measurement) {
+        self.sessions += other.sessions;
+        self.elapsed = self.elapsed.max(other.elapsed);
+        self.tally.merge(&other.tally);
+        self.counts.merge(&other.counts);
+        self.work = self.work.take().or(other.work);
+        self.verdict.merge(other.verdict);
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct MergeArgs {
+    /// What each `deputy bench farm --start-at TIME --json` printed
+    #[arg(value_name = "FILE", required = true)]
+    reports: Vec<PathBuf>,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub(crate) fn merge(args: &MergeArgs) -> anyhow::Result<()> {
+    let mut whole = Measurement::default();
+    for path in &args.reports {
+        whole.merge(Measurement::load(path).with_context(|| path.display().to_string())?);
+    }
+    whole.print(false, args.json)
+}

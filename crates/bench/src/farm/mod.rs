@@ -1,0 +1,172 @@
+//! The build farm: every session runs one job after another, while a few more look over their shoulders.
+
+mod inspect;
+mod job;
+mod measurement;
+mod scratch;
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::ensure;
+use async_channel::{Receiver, Sender};
+use deputy_driver::now;
+use deputy_proto::{Ino, Instant, Name};
+
+use self::inspect::Sample;
+use self::job::Builder;
+use self::measurement::Measurement;
+pub(crate) use self::measurement::{MergeArgs, merge};
+use self::scratch::ScratchDirs;
+use crate::crew::{Session, name, wait_for_all};
+use crate::fault::Fault;
+use crate::source::Source;
+use crate::testbed::{Options, Testbed, Workspace, parse_seconds};
+
+/// Jobs choose among this many trees.
+const SOURCES: u64 = 8;
+const SESSIONS_PER_INSPECTOR: usize = 32;
+/// How long after the end of a farm of many processes the first of them reads the servers' counters.
+const STRAGGLERS: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    options: Options,
+    /// Workers, each a client of its own
+    #[arg(long, value_name = "N", default_value = "256")]
+    sessions: NonZero<u32>,
+    /// When this time is up, every worker stops where it is and syncs
+    #[arg(long, value_name = "S", default_value = "10", value_parser = parse_seconds)]
+    seconds: Duration,
+    /// Files in a source tree; the farm's full size is 200000
+    #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
+    files: u32,
+    /// Give the files contents, 16.6 KB on average
+    #[arg(long)]
+    contents: bool,
+    /// Have one session make every job's directory
+    #[arg(long)]
+    scheduler: bool,
+    /// The most changes that one worker makes in a second
+    #[arg(long, value_name = "N")]
+    rate: Option<NonZero<u32>>,
+    /// The share of changes that go to scratch directories
+    #[arg(long, value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u8).range(..=90))]
+    scratch_percent: u8,
+    /// Scratch directories; the k-th is used 1/k as often as the first
+    #[arg(long, value_name = "N", default_value = "64")]
+    scratch_dirs: NonZero<u16>,
+    /// Start at this Unix time, as one of several processes in the same farm; implies --keep
+    #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
+    start_at: Option<Duration>,
+    /// The number of this process's first worker; processes must not overlap
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "start_at")]
+    first_session: u32,
+}
+
+/// What every worker knows.
+struct Farm {
+    seed: u64,
+    sources: Vec<Source>,
+    /// The parent of every job's directory.
+    jobs: Ino,
+    scratch: ScratchDirs,
+    rate: Option<NonZero<u32>>,
+    start: Instant,
+    end: Instant,
+    scheduler: Option<Sender<Order>>,
+    inspectors: Sender<Sample>,
+}
+
+/// A job's name, and where to send the number of its new directory.
+type Order = (Name, Sender<Result<Ino, Fault>>);
+
+pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
+    let testbed = Testbed::open(&args.options)?;
+    let sessions = args.sessions.get() as usize;
+    let ids = (0..u64::from(args.sessions.get())).map(|index| u64::from(args.first_session) + index);
+    let inspector_count = sessions.div_ceil(SESSIONS_PER_INSPECTOR);
+    let mut crew = testbed.crew(sessions + inspector_count)?;
+    let workspace = Workspace::make(&testbed, &mut crew, args.start_at.map(|time| time.as_secs()))?;
+    let jobs = workspace.dir(name(format_args!("jobs")))?;
+    let scratch = (0..args.scratch_dirs.get()).map(|rank| name(format_args!("scratch{rank}")));
+    let scratch = ScratchDirs::new(workspace.dirs(scratch.collect())?, args.scratch_percent);
+    let seed = args.options.seed;
+    let source = |index| {
+        Source::new(seed.wrapping_mul(SOURCES).wrapping_add(index), args.files as usize, args.contents)
+    };
+    let sources = (0..SOURCES).map(source).collect();
+    let workers = crew.hire(ids.clone().map(|id| testbed.config(format_args!("worker {id}"))))?;
+    let inspectors = crew.hire((0..inspector_count).map(|_| testbed.config("inspector")))?;
+
+    let (samples, sampled) = async_channel::bounded(inspector_count);
+    let (orders, ordered) = async_channel::bounded(sessions);
+    let start = wait_for_start(args.start_at)?;
+    let before = (args.first_session == 0).then(|| testbed.servers.read()).flatten();
+    let start = start.unwrap_or_else(|| now().instant);
+    let farm = Arc::new(Farm {
+        seed,
+        sources,
+        jobs,
+        scratch,
+        rate: args.rate,
+        start,
+        end: start + args.seconds,
+        scheduler: args.scheduler.then(|| orders.clone()),
+        inspectors: samples,
+    });
+    crew.begin(start)?;
+    let scheduling = workspace.keeper.start(move |session| schedule(session, jobs, ordered));
+    let inspecting = inspectors.iter().map(|inspector| {
+        let sampled = sampled.clone();
+        inspector.start(move |session| inspect::serve(session, jobs, sampled))
+    });
+    let inspecting: Vec<_> = inspecting.collect();
+    let shifts = wait_for_all(workers.iter().zip(ids).map(|(worker, id)| {
+        let farm = farm.clone();
+        worker.start(move |session| Builder::new(session, farm, id).work())
+    }))?;
+    orders.close();
+    sampled.close();
+    scheduling.wait()?;
+    let elapsed = now().instant.since(start);
+
+    let mut measurement = Measurement::new(sessions, elapsed, crew.tally()?);
+    shifts.iter().for_each(|shift| measurement.counts.merge(&shift.counts));
+    wait_for_all(inspecting)?;
+    if args.start_at.is_some() && before.is_some() {
+        sleep((farm.end + STRAGGLERS).since(now().instant));
+    }
+    measurement.work = testbed.servers.work_since(before);
+    if !args.options.keep && args.start_at.is_none() {
+        let leftovers = workers.iter().zip(shifts);
+        wait_for_all(
+            leftovers.map(|(worker, shift)| worker.start(move |session| shift.clean_up(session, jobs))),
+        )?;
+        workspace.remove()?;
+    }
+    measurement.verdict = crew.dismiss()?;
+    measurement.print(args.start_at.is_some(), args.options.json)
+}
+
+/// The instant of `start_at`. Returns a little before it, to leave time for reading the servers' counters.
+fn wait_for_start(start_at: Option<Duration>) -> anyhow::Result<Option<Instant>> {
+    const LEAD: Duration = Duration::from_millis(500);
+    let Some(start_at) = start_at else { return Ok(None) };
+    let now = now();
+    let wall = Duration::from_nanos(now.wall.0.cast_unsigned());
+    ensure!(wall < start_at, "--start-at passed {:.1?} before the sessions were ready", wall - start_at);
+    sleep((start_at - wall).saturating_sub(LEAD));
+    Ok(Some(now.instant + (start_at - wall)))
+}
+
+async fn schedule(session: Session, jobs: Ino, orders: Receiver<Order>) {
+    while let Ok((name, worker)) = orders.recv().await {
+        worker.send(session.mkdir(jobs, &name).await).await.ok();
+        session.step().await;
+    }
+    session.report(session.sync().await);
+}

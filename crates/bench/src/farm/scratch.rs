@@ -1,0 +1,122 @@
+//! A worker's temporary files in the directories that the whole farm shares.
+//!
+//! They are spread evenly over all its other changes, not only over its builds, so that a run of any
+//! length has the stated mix. Half have the job's name in front, and half are named as by `mktemp`.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use deputy_proto::{Ino, Name};
+use fastrand::Rng;
+
+use crate::churn::random_name;
+use crate::crew::{Session, name};
+use crate::fault::Fault;
+
+/// A worker removes its oldest temporary file when it has this many.
+const LIVE_FILES: usize = 4;
+/// One change in this many is a rename from a scratch directory into the job's tree.
+const CHANGES_PER_IMPORT: u64 = 1000;
+
+pub(super) struct ScratchDirs {
+    dirs: Vec<Ino>,
+    /// The sum of Zipf's weights up to each directory.
+    popularity: Vec<f64>,
+    percent: u64,
+}
+
+impl ScratchDirs {
+    pub(super) fn new(dirs: Vec<Ino>, percent: u8) -> ScratchDirs {
+        let popularity = (1..=dirs.len()).scan(0.0, |sum, rank| {
+            *sum += 1.0 / rank as f64;
+            Some(*sum)
+        });
+        ScratchDirs { popularity: popularity.collect(), dirs, percent: percent.into() }
+    }
+
+    fn choose(&self, rng: &mut Rng) -> Ino {
+        let point = rng.f64() * self.popularity[self.dirs.len() - 1];
+        self.dirs[self.popularity.partition_point(|&sum| sum < point)]
+    }
+}
+
+/// Where a job takes files in from scratch directories, and those that it has taken.
+pub(super) struct Imports {
+    pub(super) dir: Ino,
+    pub(super) files: Vec<(Name, Ino)>,
+}
+
+pub(super) struct Scratch {
+    rng: Rng,
+    live: VecDeque<(Ino, Name, Ino)>,
+    /// Changes here, renames out included.
+    pub(super) changes: u64,
+    pub(super) imports: u64,
+    /// Drawn at random, so that workers who make few changes still do their share between them.
+    phase: u64,
+}
+
+impl Scratch {
+    pub(super) fn new(mut rng: Rng) -> Scratch {
+        let phase = rng.u64(..CHANGES_PER_IMPORT);
+        Scratch { rng, live: VecDeque::new(), changes: 0, imports: 0, phase }
+    }
+
+    pub(super) fn is_due(&self, dirs: &ScratchDirs, private_changes: u64) -> bool {
+        (self.changes + 1) * 100 <= (self.changes + private_changes) * dirs.percent + self.phase % 100
+    }
+
+    /// Makes one change.
+    pub(super) async fn change(
+        &mut self,
+        session: &Session,
+        dirs: &ScratchDirs,
+        job: &Name,
+        private_changes: u64,
+        imports: Option<&mut Imports>,
+    ) -> Result<(), Fault> {
+        self.changes += 1;
+        let is_full = self.live.len() == LIVE_FILES;
+        let imports_due = (self.changes + private_changes + self.phase) / CHANGES_PER_IMPORT;
+        let imports = imports.filter(|_| self.imports < imports_due);
+        match (self.live.pop_front_if(|_| is_full || imports.is_some()), imports) {
+            (Some((dir, temp, ino)), Some(imports)) => {
+                self.imports += 1;
+                let kept = name(format_args!("{}.out", self.imports));
+                session.rename((dir, &temp), (imports.dir, &kept)).await?;
+                imports.files.push((kept, ino));
+            }
+            (Some((dir, temp, _)), None) => session.unlink(dir, &temp).await?,
+            (None, _) => {
+                let dir = dirs.choose(&mut self.rng);
+                let temp = match self.rng.bool() {
+                    true => name(format_args!("{job}-{}.s", self.changes)),
+                    false => random_name(&mut self.rng),
+                };
+                let ino = session.create(dir, &temp, &Bytes::new()).await?;
+                self.live.push_back((dir, temp, ino));
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets the files that exist, or did before a fault, and returns their places.
+    pub(super) fn abandon(&mut self) -> Vec<(Ino, Name)> {
+        self.live.drain(..).map(|(dir, name, _)| (dir, name)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directories_are_chosen_by_zipf() {
+        let dirs = ScratchDirs::new((0..4).map(Ino).collect(), 5);
+        let (mut uses, rng) = ([0.0; 4], &mut Rng::with_seed(1));
+        (0..100_000).for_each(|_| uses[dirs.choose(rng).0 as usize] += 1.0);
+        for rank in 1..=4 {
+            assert!((0.95..1.05).contains(&(uses[rank - 1] * rank as f64 / uses[0])), "{uses:?}");
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! `deputy bench`: thousands of real client cores on real sockets, with every answer checked.
+//!
+//! A change counts once a sync by its own session has returned. A rate is those changes over the time
+//! from the first session's start to the last one's final sync, so no warm-up or drain is left out, and
+//! the count can be held against the servers' own. Connecting and cleaning up lie outside that window.
+
+mod churn;
+mod crew;
+mod farm;
+mod fault;
+mod latency;
+mod numbers;
+mod recall;
+mod replay;
+mod report;
+mod servers;
+mod shared;
+mod source;
+mod tally;
+mod testbed;
+
+use clap::Subcommand;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+}
+
+#[derive(Subcommand)]
+enum Benchmark {
+    /// Run a build farm's jobs: unpack a tree, sync, build, remove the tree, sync
+    Farm(farm::Args),
+    /// Create and remove files in one directory from every session
+    Shared(shared::Args),
+    /// List a directory that another client is writing
+    Recall(recall::Args),
+    /// Kill and restart every server of a local cluster while sessions hold unsaved changes
+    Replay(replay::Args),
+    /// Add up the JSON reports of several processes that ran one farm
+    Merge(farm::MergeArgs),
+}
+
+/// Prints the report, then fails if any answer was wrong.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.benchmark {
+        Benchmark::Farm(args) => farm::run(&args),
+        Benchmark::Shared(args) => shared::run(&args),
+        Benchmark::Recall(args) => recall::run(&args),
+        Benchmark::Replay(args) => replay::run(&args),
+        Benchmark::Merge(args) => farm::merge(&args),
+    }
+}

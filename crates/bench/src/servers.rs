@@ -1,0 +1,153 @@
+//! The servers' own counters, read before and after a measurement.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deputy_admin::{Admin, ServerStatus};
+use deputy_cluster::Cluster;
+use deputy_proto::{ServerId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::fault::Fault;
+use crate::report::ratio;
+use crate::tally::Verdict;
+
+pub(crate) struct Servers {
+    /// `None` on a machine that has only a client's credentials.
+    admin: Option<RefCell<Admin>>,
+    shards: usize,
+}
+
+pub(crate) struct Reading {
+    servers: BTreeMap<ServerId, ServerStatus>,
+    shards: Vec<ShardCounts>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct ShardCounts {
+    changes: u64,
+    records: u64,
+    asks: u64,
+    recalls: u64,
+    evictions: u64,
+}
+
+/// What the servers did between two readings. That of a server which died in between is partly unknown.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Work {
+    shards: Vec<ShardCounts>,
+    cpu: Duration,
+    client_bytes: u64,
+    peer_bytes: u64,
+    resident_bytes: Vec<u64>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct ServerFigures {
+    server_changes: u64,
+    changes_by_shard: Vec<u64>,
+    busiest_shard_over_mean: f64,
+    records_per_change: f64,
+    questions_per_change: f64,
+    recalls_per_change: f64,
+    /// Of all replicas together.
+    server_cpu_us_per_change: f64,
+    server_cores_used: f64,
+    server_wire_bytes_per_change: f64,
+    replication_bytes_per_change: f64,
+    server_memory_mb: Vec<u64>,
+}
+
+impl Servers {
+    pub(crate) fn new(cluster: &Cluster) -> Servers {
+        let admin = Admin::new(cluster).inspect_err(|error| tracing::warn!(%error, "cannot ask the servers"));
+        Servers { admin: admin.ok().map(RefCell::new), shards: cluster.shards.into() }
+    }
+
+    /// `None` if some shard has no leader that answers.
+    pub(crate) fn read(&self) -> Option<Reading> {
+        let survey = self.admin.as_ref()?.borrow_mut().survey();
+        let counts = |shard| {
+            let Some(core) = survey.leader(ShardId(shard as u16)).and_then(|(_, status)| status.core) else {
+                tracing::warn!(shard, "no leader told its counters, so the count is not cross-checked");
+                return None;
+            };
+            let (changes, records, asks, recalls) = (core.changes, core.records, core.asks, core.recalls);
+            Some(ShardCounts { changes, records, asks, recalls, evictions: core.evictions })
+        };
+        let shards = (0..self.shards).map(counts).collect::<Option<_>>()?;
+        let servers = survey.servers.into_iter().filter_map(|(id, status)| Some((id, status.ok()?)));
+        Some(Reading { servers: servers.collect(), shards })
+    }
+
+    pub(crate) fn work_since(&self, before: Option<Reading>) -> Option<Work> {
+        let (before, after) = (before?, self.read()?);
+        let shards = before.shards.iter().zip(&after.shards).map(|(before, after)| ShardCounts {
+            changes: after.changes.saturating_sub(before.changes),
+            records: after.records.saturating_sub(before.records),
+            asks: after.asks.saturating_sub(before.asks),
+            recalls: after.recalls.saturating_sub(before.recalls),
+            evictions: after.evictions.saturating_sub(before.evictions),
+        });
+        let rise = |level: fn(&ServerStatus) -> u64| -> u64 {
+            let of_server = |(id, now): (_, &ServerStatus)| {
+                let earlier = before.servers.get(id).map_or(0, level);
+                // A counter that fell has started again from zero.
+                level(now).checked_sub(earlier).unwrap_or(level(now))
+            };
+            after.servers.iter().map(of_server).sum()
+        };
+        Some(Work {
+            shards: shards.collect(),
+            cpu: Duration::from_micros(rise(|server| server.cpu.as_micros() as u64)),
+            client_bytes: rise(|server| {
+                server.client_traffic.sent_bytes + server.client_traffic.received_bytes
+            }),
+            peer_bytes: rise(|server| server.peer_traffic.sent_bytes),
+            resident_bytes: after.servers.values().map(|server| server.resident_bytes).collect(),
+        })
+    }
+}
+
+impl Work {
+    pub(crate) fn changes(&self) -> u64 {
+        self.sum(|shard| shard.changes)
+    }
+
+    /// The servers may have counted more than the benchmark, since others may use the cluster, but never less.
+    /// Evictions that no client has heard of yet count too, beyond the `intended` ones.
+    pub(crate) fn cross_check(&self, saved_changes: u64, intended_evictions: u64, verdict: &mut Verdict) {
+        let applied = self.changes();
+        if applied < saved_changes {
+            verdict.record(&Fault::Wrong(format!(
+                "syncs confirmed {saved_changes} changes, and servers applied {applied}"
+            )));
+        }
+        let evictions = self.sum(|shard| shard.evictions).saturating_sub(intended_evictions);
+        verdict.evictions = verdict.evictions.max(evictions);
+    }
+
+    pub(crate) fn figures(&self, elapsed: Duration) -> ServerFigures {
+        let changes_by_shard: Vec<u64> = self.shards.iter().map(|shard| shard.changes).collect();
+        let busiest = changes_by_shard.iter().max().map_or(0, |&most| most * self.shards.len() as u64);
+        let per_change = |amount: u64| ratio(amount as f64, self.changes() as f64);
+        ServerFigures {
+            server_changes: self.changes(),
+            changes_by_shard,
+            busiest_shard_over_mean: per_change(busiest),
+            records_per_change: per_change(self.sum(|shard| shard.records)),
+            questions_per_change: per_change(self.sum(|shard| shard.asks)),
+            recalls_per_change: per_change(self.sum(|shard| shard.recalls)),
+            server_cpu_us_per_change: per_change(self.cpu.as_micros() as u64),
+            server_cores_used: ratio(self.cpu.as_secs_f64(), elapsed.as_secs_f64()),
+            server_wire_bytes_per_change: per_change(self.client_bytes),
+            replication_bytes_per_change: per_change(self.peer_bytes),
+            server_memory_mb: self.resident_bytes.iter().map(|bytes| bytes / 1_000_000).collect(),
+        }
+    }
+
+    fn sum(&self, count: fn(&ShardCounts) -> u64) -> u64 {
+        self.shards.iter().map(count).sum()
+    }
+}

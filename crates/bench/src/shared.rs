@@ -1,0 +1,210 @@
+//! Many writers in one directory: half with prefixes of their own, half with random names.
+//!
+//! Afterwards another session lists the directory, which must hold exactly the files that the writers
+//! believe in. A second, shorter measurement compares writers with prefixes to writers who share nothing.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use deputy_driver::now;
+use deputy_proto::{Ino, Instant};
+use fastrand::Rng;
+use serde::Serialize;
+
+use crate::churn::{Churn, Naming};
+use crate::crew::{Session, Worker, name, wait_for_all};
+use crate::fault::Fault;
+use crate::latency::Latencies;
+use crate::report::{self, Throughput, rate, ratio};
+use crate::testbed::{Options, Testbed, Workspace, parse_seconds};
+
+/// Files that each writer keeps.
+const LIVE_FILES: usize = 8;
+/// A writer looks up what it has made and removed once in this many files.
+const FILES_PER_CHECK: u64 = 512;
+const SYNC_INTERVAL: Duration = Duration::from_secs(2);
+const NEIGHBOURS: usize = 64;
+const LONGEST_COMPARISON: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    options: Options,
+    /// Writers, each a client of its own
+    #[arg(long, value_name = "N", default_value = "256")]
+    sessions: NonZero<u32>,
+    /// When this time is up, every writer syncs
+    #[arg(long, value_name = "S", default_value = "10", value_parser = parse_seconds)]
+    seconds: Duration,
+}
+
+#[derive(Serialize)]
+struct Figures {
+    sessions: usize,
+    #[serde(flatten)]
+    throughput: Throughput,
+    prefixed: Group,
+    random: Group,
+    neighbours: Neighbours,
+}
+
+#[derive(Serialize)]
+struct Group {
+    sessions: usize,
+    saved_changes_per_s: u64,
+    slowest_session_changes_per_s: u64,
+    change_p99_ms: Option<f64>,
+    change_max_ms: Option<f64>,
+    blocking_round_trips_per_change: f64,
+}
+
+/// The same writers with prefixes, first in a directory each and then all in one.
+#[derive(Serialize)]
+struct Neighbours {
+    apart: Group,
+    together: Group,
+    /// Of its own rate apart, what the writer who lost most kept.
+    least_share_kept: f64,
+}
+
+/// One writer's part in a measurement.
+struct Stint {
+    churn: Churn,
+    saved_changes: u64,
+    blocking_round_trips: u64,
+    latencies: Latencies,
+}
+
+pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
+    let testbed = Testbed::open(&args.options)?;
+    let sessions = args.sessions.get() as usize;
+    let mut crew = testbed.crew(sessions)?;
+    let workspace = Workspace::make(&testbed, &mut crew, None)?;
+    let dir = workspace.dir(name(format_args!("everybody")))?;
+    let writers = crew.hire((0..sessions).map(|id| testbed.config(format_args!("writer {id}"))))?;
+    let (mut rng, prefixed) = (Rng::with_seed(args.options.seed), sessions.div_ceil(2));
+    let naming = |id| if id < prefixed { Naming::Prefixed(id) } else { Naming::Random(rng.fork()) };
+    let churns = (0..sessions).map(naming).map(|naming| Churn::new(dir, naming, LIVE_FILES));
+
+    let before = testbed.servers.read();
+    crew.begin(now().instant)?;
+    let (stints, elapsed) = measure(&writers, churns, args.seconds)?;
+    let tally = crew.tally()?;
+    let work = testbed.servers.work_since(before);
+    let (prefixed, random) = stints.split_at(prefixed);
+    let (prefixed, random) = (Group::new(prefixed, elapsed), Group::new(random, elapsed));
+    verify(&workspace, dir, &stints)?;
+    if !args.options.keep {
+        clean_up(&writers, stints)?;
+    }
+
+    let neighbours = &writers[..sessions.min(NEIGHBOURS)];
+    let neighbours = compare(&workspace, neighbours, args.seconds.min(LONGEST_COMPARISON))?;
+    if !args.options.keep {
+        workspace.remove()?;
+    }
+    let mut verdict = crew.dismiss()?;
+    work.iter().for_each(|work| work.cross_check(tally.saved_changes, 0, &mut verdict));
+    let throughput = Throughput::new(&tally, elapsed, work.as_ref());
+    report::print(Figures { sessions, throughput, prefixed, random, neighbours }, &verdict, args.options.json)
+}
+
+fn compare(workspace: &Workspace, writers: &[Worker], span: Duration) -> anyhow::Result<Neighbours> {
+    let churn = |(id, dir)| Churn::new(dir, Naming::Prefixed(id), LIVE_FILES);
+    let own = workspace.dirs((0..writers.len()).map(|id| name(format_args!("writer{id}"))).collect())?;
+    let (apart, time_apart) = measure(writers, own.into_iter().enumerate().map(churn), span)?;
+    let common = workspace.dir(name(format_args!("neighbours")))?;
+    let (together, time_together) = measure(writers, (0..).map(|id| churn((id, common))), span)?;
+    verify(workspace, common, &together)?;
+
+    let kept = apart.iter().zip(&together).map(|(apart, together)| {
+        ratio(
+            rate(together.saved_changes, time_together) as f64,
+            rate(apart.saved_changes, time_apart) as f64,
+        )
+    });
+    let neighbours = Neighbours {
+        least_share_kept: kept.fold(f64::INFINITY, f64::min),
+        apart: Group::new(&apart, time_apart),
+        together: Group::new(&together, time_together),
+    };
+    clean_up(writers, apart)?;
+    clean_up(writers, together)?;
+    Ok(neighbours)
+}
+
+fn measure(
+    writers: &[Worker],
+    churns: impl Iterator<Item = Churn>,
+    span: Duration,
+) -> anyhow::Result<(Vec<Stint>, Duration)> {
+    let start = now().instant;
+    let stints = wait_for_all(writers.iter().zip(churns).enumerate().map(|(index, (writer, churn))| {
+        let first_sync = start + SYNC_INTERVAL.mul_f64((index + 1) as f64 / writers.len() as f64);
+        writer.start(move |session| Stint::run(session, churn, first_sync, start + span))
+    }))?;
+    Ok((stints, now().instant.since(start)))
+}
+
+fn verify(workspace: &Workspace, dir: Ino, stints: &[Stint]) -> anyhow::Result<()> {
+    let mut expected: Vec<_> = stints.iter().flat_map(|stint| stint.churn.live.iter().cloned()).collect();
+    expected.sort();
+    let check = async move |session: Session| session.report(session.expect_listing(dir, &expected).await);
+    workspace.keeper.start(check).wait().map(drop)
+}
+
+fn clean_up(writers: &[Worker], stints: Vec<Stint>) -> anyhow::Result<()> {
+    let tasks = writers.iter().zip(stints);
+    wait_for_all(tasks.map(|(writer, stint)| writer.start(|session| stint.churn.clean_up(session)))).map(drop)
+}
+
+impl Stint {
+    async fn run(session: Session, churn: Churn, first_sync: Instant, end: Instant) -> Stint {
+        let mut stint =
+            Stint { churn, saved_changes: 0, blocking_round_trips: 0, latencies: Latencies::default() };
+        let round_trips = session.counters().blocking_round_trips;
+        session.report(stint.write(&session, first_sync, end).await);
+        stint.blocking_round_trips = session.counters().blocking_round_trips - round_trips;
+        stint
+    }
+
+    async fn write(&mut self, session: &Session, mut sync_at: Instant, end: Instant) -> Result<(), Fault> {
+        loop {
+            session.step().await;
+            let began = session.recently();
+            if began >= sync_at.min(end) {
+                session.sync().await?;
+                self.saved_changes = self.churn.changes();
+                if session.recently() >= end {
+                    return Ok(());
+                }
+                sync_at = session.recently() + SYNC_INTERVAL;
+                continue;
+            }
+            let removed = self.churn.change(session).await?;
+            self.latencies.record(session.now().since(began));
+            if let Some(removed) = removed.filter(|_| self.churn.created.is_multiple_of(FILES_PER_CHECK)) {
+                let (kept, ino) = &self.churn.live[0];
+                session.expect_entry(self.churn.dir, kept, *ino).await?;
+                session.expect_absent(self.churn.dir, &removed).await?;
+            }
+        }
+    }
+}
+
+impl Group {
+    fn new(stints: &[Stint], elapsed: Duration) -> Group {
+        let mut latencies = Latencies::default();
+        stints.iter().for_each(|stint| latencies.merge(&stint.latencies));
+        let changes = || stints.iter().map(|stint| stint.saved_changes);
+        let round_trips: u64 = stints.iter().map(|stint| stint.blocking_round_trips).sum();
+        Group {
+            sessions: stints.len(),
+            saved_changes_per_s: rate(changes().sum(), elapsed),
+            slowest_session_changes_per_s: rate(changes().min().unwrap_or(0), elapsed),
+            change_p99_ms: latencies.quantile_ms(0.99),
+            change_max_ms: latencies.max_ms(),
+            blocking_round_trips_per_change: ratio(round_trips as f64, changes().sum::<u64>() as f64),
+        }
+    }
+}

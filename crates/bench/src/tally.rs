@@ -1,0 +1,98 @@
+//! What sessions count between the start and the end of a measurement.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::fault::Fault;
+use crate::latency::Latencies;
+
+/// More than this many descriptions of faults would tell a reader nothing new.
+const MAX_EXAMPLES: usize = 10;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    /// Changes that a later sync of the same session confirmed.
+    pub(crate) saved_changes: u64,
+    pub(crate) calls: u64,
+    pub(crate) written_bytes: u64,
+    pub(crate) blocking_round_trips: u64,
+    /// Bytes on the sessions' sockets, both ways.
+    pub(crate) wire_bytes: u64,
+    /// What the load generator's own threads used.
+    pub(crate) cpu: Duration,
+    pub(crate) timeline: Vec<Second>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Second {
+    /// Changes that shards reported saved. Smoother than what syncs confirm, and equal to it in the end.
+    pub(crate) committed_changes: u64,
+    /// The syncs that ended in this second.
+    pub(crate) syncs: Latencies,
+}
+
+impl Tally {
+    pub(crate) fn second(&mut self, elapsed: Duration) -> &mut Second {
+        let index = elapsed.as_secs() as usize;
+        if self.timeline.len() <= index {
+            self.timeline.resize_with(index + 1, Second::default);
+        }
+        &mut self.timeline[index]
+    }
+
+    pub(crate) fn syncs(&self) -> Latencies {
+        let mut all = Latencies::default();
+        self.timeline.iter().for_each(|second| all.merge(&second.syncs));
+        all
+    }
+
+    pub(crate) fn merge(&mut self, other: &Tally) {
+        self.saved_changes += other.saved_changes;
+        self.calls += other.calls;
+        self.written_bytes += other.written_bytes;
+        self.blocking_round_trips += other.blocking_round_trips;
+        self.wire_bytes += other.wire_bytes;
+        self.cpu += other.cpu;
+        for (index, theirs) in other.timeline.iter().enumerate() {
+            let ours = self.second(Duration::from_secs(index as u64));
+            ours.committed_changes += theirs.committed_changes;
+            ours.syncs.merge(&theirs.syncs);
+        }
+    }
+}
+
+/// What went wrong in a whole run, measured or not.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    pub(crate) wrong_answers: u64,
+    pub(crate) evictions: u64,
+    /// Calls that failed in a way that the promises allow.
+    pub(crate) errors: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) examples: Vec<String>,
+}
+
+impl Verdict {
+    pub(crate) fn record(&mut self, fault: &Fault) {
+        match fault {
+            Fault::Wrong(_) => self.wrong_answers += 1,
+            Fault::Failed(_) => self.errors += 1,
+            Fault::TimeUp => return,
+        }
+        self.note(fault.to_string());
+    }
+
+    pub(crate) fn note(&mut self, example: String) {
+        if self.examples.len() < MAX_EXAMPLES {
+            self.examples.push(example);
+        }
+    }
+
+    pub(crate) fn merge(&mut self, other: Verdict) {
+        self.wrong_answers += other.wrong_answers;
+        self.evictions += other.evictions;
+        self.errors += other.errors;
+        other.examples.into_iter().for_each(|example| self.note(example));
+    }
+}

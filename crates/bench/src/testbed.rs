@@ -1,0 +1,136 @@
+//! The cluster under test, and the options that every benchmark has.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use deputy_client::Config;
+use deputy_cluster::{Cluster, ClusterOption};
+use deputy_driver::{Pool, now};
+use deputy_net::{Credentials, Dialer};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Store};
+use deputy_proto::{Ino, Name};
+use rustix::process::{Resource, getrlimit};
+
+use crate::crew::{Crew, Worker, name};
+use crate::servers::Servers;
+
+#[derive(clap::Args)]
+pub(crate) struct Options {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    /// Decides trees, names and choices
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub(crate) seed: u64,
+    /// Threads to run the sessions on [default: half the cores]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// Answer no change until it is saved, as `deputy mount --sync` does
+    #[arg(long)]
+    sync: bool,
+    /// Leave the files behind
+    #[arg(long)]
+    pub(crate) keep: bool,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+pub(crate) fn parse_seconds(text: &str) -> Result<Duration, &'static str> {
+    const MAX_SECONDS: f64 = 1e10;
+    let seconds = text.parse().ok().filter(|seconds| (0.0..MAX_SECONDS).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or("expected a number of seconds")
+}
+
+pub(crate) struct Testbed {
+    pub(crate) cluster: Cluster,
+    pub(crate) servers: Servers,
+    credentials: Credentials,
+    store: Store,
+    threads: usize,
+    synchronous: bool,
+}
+
+impl Testbed {
+    pub(crate) fn open(options: &Options) -> anyhow::Result<Testbed> {
+        let cluster = options.cluster.load()?;
+        let half_the_cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+        Ok(Testbed {
+            servers: Servers::new(&cluster),
+            credentials: Credentials::load(&cluster.client_credentials())?,
+            store: Store::open(&cluster)?,
+            threads: options.threads.map_or(half_the_cores, NonZero::get),
+            synchronous: options.sync,
+            cluster,
+        })
+    }
+
+    /// Threads enough for `sessions`, with nobody hired yet.
+    pub(crate) fn crew(&self, sessions: usize) -> anyhow::Result<Crew> {
+        const OTHER_FILES: usize = 256;
+        let needed = sessions * self.cluster.servers.len() + OTHER_FILES;
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        ensure!(
+            needed as u64 <= limit,
+            "--sessions needs {needed} open files, and the limit is {limit}: use more processes"
+        );
+        Crew::new(self, self.threads.min(sessions))
+    }
+
+    /// Each thread has a cache of contents to itself, so that most reads of another's files reach the store.
+    pub(crate) fn pool(&self) -> anyhow::Result<Pool> {
+        let addresses = self.cluster.servers.iter().map(|server| (server.id, server.address.to_string()));
+        let dialer = Dialer::new(&self.credentials, addresses.collect(), self.cluster.added_round_trip)
+            .context("cannot wait on sockets")?;
+        Ok(Pool::new(dialer, Packs::new(self.store.clone(), DEFAULT_CACHE_BYTES)))
+    }
+
+    /// A mount's settings, but for the kernel's cache.
+    pub(crate) fn config(&self, label: impl std::fmt::Display) -> Config {
+        let config = Config::new(self.cluster.shards, self.cluster.server_ids(), format!("bench {label}"));
+        Config { synchronous: self.synchronous, ..config }
+    }
+}
+
+/// A directory under the root for one run, and the session that makes and removes it.
+pub(crate) struct Workspace {
+    pub(crate) keeper: Worker,
+    pub(crate) dir: Ino,
+    name: Name,
+}
+
+impl Workspace {
+    /// Processes that give the same `run` share the directory. With `None` it is this process's alone.
+    pub(crate) fn make(testbed: &Testbed, crew: &mut Crew, run: Option<u64>) -> anyhow::Result<Workspace> {
+        let name = name(format_args!("bench-{}", run.unwrap_or(now().wall.0.cast_unsigned())));
+        let keeper = crew.hire_one(testbed.config("keeper"))?;
+        let entry = name.clone();
+        let dir = keeper.run(async move |session| {
+            let dir = session.ensure_dir(Ino::ROOT, &entry).await?;
+            session.sync().await.map(|()| dir)
+        })?;
+        Ok(Workspace { keeper, dir, name })
+    }
+
+    /// Makes and saves a directory for each name.
+    pub(crate) fn dirs(&self, names: Vec<Name>) -> anyhow::Result<Vec<Ino>> {
+        let parent = self.dir;
+        self.keeper.run(async move |session| {
+            let mut dirs = Vec::new();
+            for name in &names {
+                dirs.push(session.ensure_dir(parent, name).await?);
+            }
+            session.sync().await.map(|()| dirs)
+        })
+    }
+
+    pub(crate) fn dir(&self, name: Name) -> anyhow::Result<Ino> {
+        Ok(self.dirs(vec![name])?[0])
+    }
+
+    /// One session does this alone, so workers remove their own large trees first.
+    pub(crate) fn remove(self) -> anyhow::Result<()> {
+        let Workspace { keeper, name, .. } = self;
+        keeper.start(async move |session| session.clean_up(Ino::ROOT, &name).await).wait()
+    }
+}
