@@ -44,6 +44,8 @@ pub(crate) struct Cluster {
     /// The one order in which numbers are applied.
     pub history: Vec<u64>,
     pub confirmed: Vec<u64>,
+    /// While this is `Some`, every message sent is added to it.
+    pub recording: Option<Vec<(usize, usize, Vec<u8>)>>,
     in_flight: BTreeMap<(Instant, u64), (usize, usize, Vec<u8>)>,
     serial: u64,
 }
@@ -86,6 +88,7 @@ impl Cluster {
             is_loaded: false,
             history: Vec::new(),
             confirmed: Vec::new(),
+            recording: None,
             in_flight: BTreeMap::new(),
             serial: 0,
         };
@@ -253,6 +256,7 @@ impl Cluster {
         if self.cut.contains(&(from, to)) || self.rng.f64() < self.mischief {
             return;
         }
+        self.recording.iter_mut().for_each(|recording| recording.push((from, to, bytes.clone())));
         for _ in 0..1 + usize::from(self.rng.f64() < self.mischief) {
             let millis = if self.rng.f64() < self.mischief { self.rng.u64(..4000) } else { 0 };
             self.serial += 1;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use deputy_proto::{ServerId, decode};
 use deputy_replica::{MemoryDisk, Role, Waiting};
 
 use crate::cluster::{Cluster, ids};
@@ -118,6 +119,53 @@ fn what_a_lost_disk_acknowledged_does_not_count_towards_a_commit() {
     assert!(cluster.confirmed.is_empty(), "only the leader holds it");
     cluster.servers[1].is_log_stalled = false;
     cluster.until("it is confirmed", |cluster| cluster.confirmed.len() == 1);
+}
+
+#[test]
+fn a_replica_that_forgot_an_election_does_not_help_the_deposed_leader() {
+    let mut cluster = Cluster::of(3);
+    let old = cluster.servers[2].disk.clone();
+    cluster.isolate(0);
+    cluster.servers[0].is_paused = true;
+    cluster.save(10);
+    assert_eq!(cluster.leader(), Some(1));
+    cluster.start_with(2, old);
+    cluster.until("2 has heard from 1", |cluster| cluster.status(2).waiting == waits_for(&[0]));
+
+    cluster.cut.clear();
+    cluster.isolate(1);
+    cluster.run_ms(20);
+    cluster.servers[0].is_paused = false;
+    cluster.submit(0);
+    cluster.run_ms(5000);
+    assert_eq!(cluster.leader(), None);
+    cluster.cut.clear();
+    cluster.settle();
+}
+
+#[test]
+fn messages_meant_for_an_earlier_life_are_ignored() {
+    let mut cluster = Cluster::of(3);
+    cluster.isolate(0);
+    (0..16).for_each(|_| cluster.submit(0));
+    cluster.until("it has an heir", |cluster| cluster.leader() == Some(1));
+    let with_doomed_entries = cluster.servers[0].disk.clone();
+    cluster.submit(1);
+    cluster.cut.clear();
+    cluster.recording = Some(Vec::new());
+    cluster.settle();
+    cluster.run_ms(200);
+
+    // These heartbeats call an index committed at which the old disk has another entry.
+    let recording = cluster.recording.take().unwrap();
+    cluster.start_with(0, with_doomed_entries);
+    cluster.until("it has heard", |cluster| {
+        matches!(cluster.status(0).waiting, Some(Waiting::CatchingUp { .. }))
+    });
+    for (from, _, bytes) in recording.into_iter().rev().filter(|(_, to, _)| *to == 0) {
+        cluster.replica(0).on_message(ServerId(from as u32), decode(&bytes).unwrap());
+    }
+    cluster.settle();
 }
 
 #[test]
