@@ -1,0 +1,13 @@
+# Bugs that the checks found
+
+## A learner's log blocked every election
+
+Found by the replica's random faults (seed 64). After a power cut no voter would stand. A learner had synced two entries that
+no voter had, so every voter's floor lay beyond every voter's log. Only voters' logs now make the floor.
+Test: `a_learner_with_the_best_log_blocks_no_election`.
+
+## An overwritten membership was taken for committed
+
+Found by the replica's random faults (seed 3463), in the fix for the bug above. A move never ended. An append replaced an
+uncommitted membership entry and raised the commit index in one step, and the replica looked at its own copy of the log before
+Raft had handed the replacement over. Test: `a_membership_that_is_being_overwritten_is_not_taken_for_committed`.
