@@ -5,7 +5,7 @@ use std::ops::Range;
 use deputy_proto::{AskId, Batch, Ino, Instant, Note, Principal, SessionId, ShardId, Want};
 use serde::{Deserialize, Serialize};
 
-use crate::{ConnId, EvictionReason};
+use crate::{AuditId, ConnId, EvictionReason, Mark};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -47,6 +47,11 @@ pub(crate) enum Command {
     Note {
         from: ShardId,
         note: Note,
+    },
+    /// Changes nothing, but every replica passes it at the same state.
+    Audit {
+        id: AuditId,
+        mark: Mark,
     },
 }
 

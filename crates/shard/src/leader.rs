@@ -15,7 +15,7 @@ use crate::lease::{Lease, LeaseClock};
 use crate::numbers::MAX_OPEN_GRANTS;
 use crate::output::Notice;
 use crate::state::{CHORE_INTERVAL, State};
-use crate::{Config, ConnId, Output};
+use crate::{AuditId, Config, ConnId, Mark, Output};
 
 /// Entries proposed and not yet applied. Behind them commands wait, and so gather into fewer entries.
 const MAX_IN_FLIGHT: usize = 4;
@@ -123,6 +123,10 @@ impl Leader {
         if !self.intake.is_full() {
             self.intake.push(Command::Note { from, note });
         }
+    }
+
+    pub(crate) fn mark(&mut self, id: AuditId, mark: Mark) {
+        self.intake.push(Command::Audit { id, mark });
     }
 
     pub(crate) fn on_disconnect(&mut self, conn: ConnId) {

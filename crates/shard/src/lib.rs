@@ -6,6 +6,7 @@
 //! [`Shard`] joins them. Neither touches a socket, a file, a thread or a clock.
 
 mod arbiter;
+mod audit;
 mod command;
 mod config;
 mod grant;
@@ -27,6 +28,7 @@ mod status;
 mod stream;
 mod txn;
 
+pub use audit::{AuditId, Capture, Mark};
 pub use config::Config;
 pub use output::{ConnId, EvictionReason, Output};
 pub use shard::Shard;

@@ -32,6 +32,10 @@ impl Pool {
         Pool { fresh: first..Ino(first.0 | ((1 << 48) - 1)), returned: Vec::new() }
     }
 
+    pub(crate) fn ranges(&self) -> impl Iterator<Item = Range<Ino>> {
+        self.returned.iter().chain([&self.fresh]).cloned()
+    }
+
     pub(crate) fn grant(&mut self, to: &mut Ranges, ranges: u32) -> Option<Range<Ino>> {
         if to.0.len() >= MAX_OPEN_GRANTS {
             return None;

@@ -7,6 +7,8 @@ use deputy_proto::{
     DecodeError, Instant, Note, Principal, Reply, Request, ServerId, SessionId, ShardId, decode,
 };
 
+use crate::audit::{Audits, marks_in};
+use crate::command::Entry;
 use crate::leader::Leader;
 use crate::output::Notices;
 use crate::state::State;
@@ -21,6 +23,7 @@ pub struct Shard {
     /// Where to send clients while this replica does not lead.
     hint: Option<ServerId>,
     outputs: VecDeque<Output>,
+    pub(crate) audits: Audits,
 }
 
 impl Shard {
@@ -29,7 +32,14 @@ impl Shard {
     }
 
     pub fn restore(config: Config, snapshot: Snapshot) -> Shard {
-        Shard { config, state: snapshot.0, leader: None, hint: None, outputs: VecDeque::new() }
+        Shard {
+            config,
+            state: snapshot.0,
+            leader: None,
+            hint: None,
+            outputs: VecDeque::new(),
+            audits: Audits::default(),
+        }
     }
 
     /// The state as of the last entry applied. It shares memory with the shard, and takes no time to speak of.
@@ -95,7 +105,10 @@ impl Shard {
     /// Applies a committed entry. An error means that the log is damaged, and changes nothing.
     pub fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), DecodeError> {
         let mut notices = if self.leader.is_some() { Notices::collecting() } else { Notices::default() };
-        self.state.apply(decode(entry)?, &self.config, &mut notices);
+        let entry: Entry = decode(entry)?;
+        let marks = marks_in(&entry.commands);
+        self.state.apply(entry, &self.config, &mut notices);
+        self.audits.after_entry(&mut self.state, &marks);
         if let Some(leader) = &mut self.leader {
             leader.on_applied(now, notices.into_vec(), &self.state, &mut self.outputs);
         }

@@ -134,14 +134,39 @@ impl Snapshot {
 
 impl Head {
     fn of(state: State) -> Head {
-        let State { shards, time, tree, rights: _, sessions, pool, arbiter, orphans, locks, txns, totals } =
-            state;
+        let State {
+            shards,
+            time,
+            tree,
+            rights: _,
+            sessions,
+            pool,
+            arbiter,
+            orphans,
+            locks,
+            txns,
+            totals,
+            moved: _,
+        } = state;
         Head { shard: tree.shard(), shards, time, sessions, pool, arbiter, orphans, locks, txns, totals }
     }
 
     fn into_state(self) -> State {
         let Head { shard, shards, time, sessions, pool, arbiter, orphans, locks, txns, totals } = self;
         let (tree, rights) = (Namespace::empty(shard), Rights::default());
-        State { shards, time, tree, rights, sessions, pool, arbiter, orphans, locks, txns, totals }
+        State {
+            shards,
+            time,
+            tree,
+            rights,
+            sessions,
+            pool,
+            arbiter,
+            orphans,
+            locks,
+            txns,
+            totals,
+            moved: Vec::new(),
+        }
     }
 }

@@ -38,6 +38,8 @@ pub(crate) struct State {
     pub(crate) locks: Locks,
     pub(crate) txns: Txns,
     pub(crate) totals: Totals,
+    /// For audits: what the entry being applied has moved. Empty between entries.
+    pub(crate) moved: Vec<Ino>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -62,6 +64,7 @@ impl State {
             locks: Locks::default(),
             txns: Txns::default(),
             totals: Totals::default(),
+            moved: Vec::new(),
         }
     }
 
@@ -100,6 +103,7 @@ impl State {
             }
             Command::Evict { session, reason } => self.evict(session, reason, out),
             Command::Note { from, note } => self.on_note(from, note, out),
+            Command::Audit { .. } => {}
         }
     }
 

@@ -82,6 +82,7 @@ impl State {
             }
             Record::Change(change) => {
                 self.authorise(id, &change, Reach::Local)?;
+                self.note_local_change(&change);
                 self.perform(id, &change);
             }
             Record::Downgrade { ino } => self.enforce(id, ino, &Span::Whole, Demand::Share),

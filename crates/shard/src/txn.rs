@@ -50,6 +50,10 @@ impl Txns {
         self.prepared.len()
     }
 
+    pub(crate) fn prepared_changes(&self) -> impl Iterator<Item = &Change> {
+        self.prepared.values().map(|prepared| &prepared.change)
+    }
+
     pub(crate) fn involves(&self, ino: Ino) -> bool {
         self.prepared.values().any(|prepared| prepared.involves(ino))
     }
@@ -100,6 +104,7 @@ impl State {
         participants.iter().try_for_each(|&participant| self.check_peer(participant))?;
         if let Some(change) = change {
             self.authorise(session, change, Reach::Spanning)?;
+            self.note_spanning_change(change);
             self.perform(session, change);
         }
         let txn = TxnId { coordinator: self.tree.shard(), session, number };
@@ -125,6 +130,7 @@ impl State {
         }
         // This fails only if the client spoiled its own transaction after preparing it.
         if committed && self.authorise(session, &change, Reach::Spanning).is_ok() {
+            self.note_spanning_change(&change);
             self.perform(session, &change);
         }
     }
@@ -151,6 +157,7 @@ impl State {
             Note::Removed { dir } => {
                 if self.tree.forward(dir) == Some(from) {
                     self.tree.set_forward(dir, None);
+                    self.moved.push(dir);
                 }
                 Note::Unforwarded { dir }
             }

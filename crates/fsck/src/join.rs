@@ -1,0 +1,63 @@
+//! Matching up the shards' loose ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use deputy_proto::Ino;
+
+use crate::ancestry::Ancestry;
+use crate::summary::{Inbound, mismatch};
+use crate::{Entry, Summary, Violation};
+
+#[derive(Clone, Debug)]
+pub struct Verdict {
+    pub violations: Vec<Violation>,
+    /// Inodes that were checked only within each shard, because they were on the move.
+    pub unsettled: usize,
+}
+
+/// `summaries` has one for each shard.
+pub fn join(summaries: &[Summary]) -> Verdict {
+    let unsettled: BTreeSet<Ino> = summaries.iter().flat_map(|of| &of.unsettled).copied().collect();
+    let is_settled = |ino| !unsettled.contains(&ino);
+    let mut violations: Vec<_> = summaries.iter().flat_map(|of| &of.violations).cloned().collect();
+    let outbound = || summaries.iter().flat_map(|of| &of.outbound).filter(|it| is_settled(it.entry.ino));
+
+    let mut names: BTreeMap<Ino, Vec<&Entry>> = BTreeMap::new();
+    outbound().for_each(|it| names.entry(it.entry.ino).or_default().push(&it.entry));
+    for inbound in summaries.iter().flat_map(|of| &of.inbound).filter(|it| is_settled(it.ino)) {
+        check_names(inbound, &names.remove(&inbound.ino).unwrap_or_default(), &mut violations);
+    }
+    violations.extend(names.into_values().flatten().cloned().map(Violation::Dangling));
+
+    let tops: BTreeMap<Ino, Ino> = outbound().filter_map(|it| Some((it.entry.ino, it.top?))).collect();
+    let mut ancestry = Ancestry::new(|dir| tops.get(&dir).copied());
+    for &dir in tops.keys() {
+        ancestry.top(dir);
+    }
+    violations.extend(ancestry.cycles.into_iter().map(Violation::Cycle));
+
+    // A forwarding note may outlive its directory, but never the other way round.
+    let homes: BTreeMap<_, _> = summaries.iter().flat_map(|of| &of.forwards).copied().collect();
+    let mut seen = BTreeSet::new();
+    for &Summary { shard, ref guests, .. } in summaries {
+        for &ino in guests.iter().filter(|&&ino| is_settled(ino)) {
+            if !seen.insert(ino) {
+                violations.push(Violation::Duplicate { ino, shard });
+            } else if homes.get(&ino) != Some(&shard) {
+                violations.push(Violation::Stray { ino, shard });
+            }
+        }
+    }
+    Verdict { violations, unsettled: unsettled.len() }
+}
+
+/// `entries` are the inode's names on other shards.
+fn check_names(inbound: &Inbound, entries: &[&Entry], violations: &mut Vec<Violation>) {
+    let &Inbound { ino, kind, parent, expected, found } = inbound;
+    violations.extend(entries.iter().filter_map(|entry| mismatch(entry, kind, parent)));
+    match found.saturating_add(entries.len() as u32) {
+        0 => violations.push(Violation::Orphan(ino)),
+        found if found != expected => violations.push(Violation::NameCount { ino, expected, found }),
+        _ => {}
+    }
+}

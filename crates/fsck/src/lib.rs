@@ -1,0 +1,36 @@
+//! Checks that the shards' states add up to one sound tree. No I/O happens here.
+//!
+//! No machine could hold every shard, so each is checked where it lives, and leaves a [`Summary`] of its loose
+//! ends: entries that point off the shard, and inodes that are named from elsewhere. [`join`] matches them up.
+
+mod ancestry;
+mod join;
+mod summary;
+mod tally;
+mod violation;
+
+use std::collections::BTreeSet;
+
+use deputy_namespace::Namespace;
+use deputy_proto::Ino;
+use deputy_shard::Snapshot;
+
+pub use join::{Verdict, join};
+pub use summary::{MAX_VIOLATIONS, Summary};
+pub use violation::{Entry, Violation};
+
+/// Checks one snapshot of each shard, all of the state committed at the same moment.
+pub fn check(snapshots: &[Snapshot]) -> Vec<Violation> {
+    let summaries: Vec<_> = snapshots.iter().map(|snapshot| Summary::of(snapshot, BTreeSet::new())).collect();
+    join(&summaries).violations
+}
+
+/// The entries of `tree` that point to any of `inos`.
+pub fn names_of(tree: &Namespace, inos: &BTreeSet<Ino>) -> Vec<Entry> {
+    if inos.is_empty() {
+        return Vec::new();
+    }
+    let entries =
+        tree.iter().flat_map(|(ino, inode)| inode.dir().map(|dir| Entry::all_in(ino, dir))).flatten();
+    entries.filter(|entry| inos.contains(&entry.ino)).take(MAX_VIOLATIONS).collect()
+}

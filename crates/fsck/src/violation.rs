@@ -1,0 +1,72 @@
+//! What can be wrong, in an operator's words.
+
+use std::fmt;
+
+use deputy_namespace::Dir;
+use deputy_proto::{Extent, Ino, Kind, Name, ServerId, ShardId, Target};
+use serde::{Deserialize, Serialize};
+
+/// A name in a directory, and the inode that it points to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub dir: Ino,
+    pub name: Name,
+    pub ino: Ino,
+    pub kind: Kind,
+}
+
+impl Entry {
+    pub(crate) fn all_in(dir: Ino, contents: &Dir) -> impl Iterator<Item = Entry> {
+        contents.entries.iter().map(move |(name, Target { ino, kind })| Entry {
+            dir,
+            name: Name::new(name).expect("entries cannot hold longer names"),
+            ino,
+            kind,
+        })
+    }
+}
+
+impl fmt::Display for Entry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} in directory {}", self.name, self.dir)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Violation {
+    #[error("there is no root directory")]
+    NoRoot,
+    #[error("{0} points to inode {ino}, which does not exist or does not count it", ino = .0.ino)]
+    Dangling(Entry),
+    #[error("{entry} calls inode {} a {:?}, and it is a {kind:?}", entry.ino, entry.kind)]
+    WrongKind { entry: Entry, kind: Kind },
+    #[error("{entry} is directory {}, which takes {parent} for its parent", entry.ino)]
+    WrongParent { entry: Entry, parent: Ino },
+    #[error("{0} is not a valid name")]
+    BadName(Entry),
+    #[error("inode {ino} has {found} names, and should have {expected}")]
+    NameCount { ino: Ino, expected: u32, found: u32 },
+    #[error("directory {dir} has a link count of {nlink}, and {subdirs} subdirectories")]
+    DirLinkCount { dir: Ino, nlink: u32, subdirs: u32 },
+    #[error("directory {0} is removed, and not empty")]
+    RemovedWithEntries(Ino),
+    #[error("inode {0} is an orphan: it is not removed, and has no name")]
+    Orphan(Ino),
+    #[error("directory {0} is its own ancestor")]
+    Cycle(Ino),
+    #[error("inode number {ino} is in use on shard {shard}, and also elsewhere")]
+    Duplicate { ino: Ino, shard: ShardId },
+    #[error("inode {ino} is on shard {shard}, unknown to shard {}, which owns its number", ino.origin())]
+    Stray { ino: Ino, shard: ShardId },
+    #[error("inode number {0} is taken, and could be handed out again")]
+    Reissuable(Ino),
+    #[error("inode {ino} has an extent past its end, or in a pack that it cannot have claimed: {extent:?}")]
+    BadExtent { ino: Ino, extent: Extent },
+    #[error(
+        "inode {ino}: {} bytes from {} cannot be read from pack {}/{}-{}: {why}",
+        extent.len, extent.offset, extent.pack.shard, extent.pack.session, extent.pack.batch
+    )]
+    Unreadable { ino: Ino, extent: Extent, why: String },
+    #[error("the replicas of shard {shard} on servers {one} and {other} differ at the same point in its log")]
+    ReplicasDiffer { shard: ShardId, one: ServerId, other: ServerId },
+}

@@ -1,0 +1,135 @@
+//! Two real shards and one client, driven record by record.
+//!
+//! ```text
+//! /          shard 0
+//! /a         shard 0      /a/file
+//! /b         shard 1      /b/file, and /b/link to /a/file
+//! ```
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use deputy_proto::{
+    AskId, Attr, Batch, Change, Edit, Ino, Instant, Kind, Mode, Name, Need, Outcome, Place, Principal,
+    Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, TxnId, Want, encode,
+};
+use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
+
+pub(crate) const TIME: Timestamp = Timestamp(0);
+pub(crate) const SETTINGS: Settings =
+    Settings { perm: 0o755, uid: 0, gid: 0, size: 10, atime: TIME, mtime: TIME, ctime: TIME };
+
+pub(crate) struct Farm {
+    pub(crate) shards: [Shard; 2],
+    sent: [Seq; 2],
+    next_ino: [Ino; 2],
+    transactions: u64,
+    pub(crate) a: Target,
+    pub(crate) b: Target,
+    pub(crate) a_file: Target,
+    pub(crate) b_file: Target,
+}
+
+pub(crate) fn place(dir: Ino, name: &str) -> Place {
+    Place { dir, name: Name::new(name.as_bytes()).unwrap() }
+}
+
+pub(crate) fn rename(from: Place, to: Place, target: Target) -> Change {
+    Change::Rename { from, to, target, replaced: None, time: TIME }
+}
+
+impl Farm {
+    pub(crate) fn new() -> Farm {
+        let (recall_timeout, reconnect_window) = (Duration::from_secs(5), Duration::from_secs(45));
+        let shard = |id| Shard::new(Config { id: ShardId(id), shards: 2, recall_timeout, reconnect_window });
+        let root = Target { ino: Ino::ROOT, kind: Kind::Dir };
+        let mut farm = Farm {
+            shards: [0, 1].map(shard),
+            sent: Default::default(),
+            next_ino: Default::default(),
+            transactions: 0,
+            a: root,
+            b: root,
+            a_file: root,
+            b_file: root,
+        };
+        for shard in 0..2 {
+            farm.shards[shard].lead(Instant(0));
+            farm.request(shard, Request::Hello { sent: Instant(0), resume: None, label: String::new() });
+            farm.ask(shard, Want::Numbers { ranges: 1 });
+        }
+        farm.ask(
+            0,
+            Want::Right { ino: Ino::ROOT, need: Need::Whole(Mode::Write), also: Vec::new(), reach: 0 },
+        );
+        farm.a = farm.create(0, place(Ino::ROOT, "a"), Kind::Dir);
+        farm.b = farm.create(0, place(Ino::ROOT, "b"), Kind::Dir);
+        farm.transact(Farm::relocation(farm.b.ino, Ino::ROOT));
+        farm.a_file = farm.create(0, place(farm.a.ino, "file"), Kind::File);
+        farm.b_file = farm.create(1, place(farm.b.ino, "file"), Kind::File);
+        farm.transact(Change::Link { place: place(farm.b.ino, "link"), target: farm.a_file, time: TIME });
+        farm
+    }
+
+    pub(crate) fn relocation(dir: Ino, parent: Ino) -> Change {
+        Change::Relocate { dir, home: ShardId(1), parent, attr: Attr::new(Kind::Dir, &SETTINGS) }
+    }
+
+    pub(crate) fn snapshots(&self) -> [Snapshot; 2] {
+        self.shards.each_ref().map(Shard::snapshot)
+    }
+
+    pub(crate) fn create(&mut self, shard: usize, place: Place, kind: Kind) -> Target {
+        let target = Target { ino: self.next_ino[shard], kind };
+        self.next_ino[shard] = target.ino.next();
+        let edits = (kind == Kind::File).then_some(Edit::Put { offset: 0, len: 10, pack_offset: 0 });
+        let (edits, link) = (edits.into_iter().collect(), Bytes::new());
+        self.stream(shard, Record::Create { place, target, time: TIME, settings: SETTINGS, edits, link });
+        target
+    }
+
+    /// The three steps of a transaction that shard 0 coordinates, each with the shard that it is for.
+    pub(crate) fn steps(&mut self, change: Change) -> [(usize, Record); 3] {
+        self.transactions += 1;
+        let txn = TxnId { coordinator: ShardId(0), session: SessionId(1), number: self.transactions };
+        [
+            (1, Record::Prepare { txn, change: change.clone() }),
+            (0, Record::Decide { number: txn.number, change: Some(change), participants: vec![ShardId(1)] }),
+            (1, Record::Finish { txn, committed: true }),
+        ]
+    }
+
+    pub(crate) fn transact(&mut self, change: Change) {
+        self.steps(change).into_iter().for_each(|(shard, record)| self.stream(shard, record));
+    }
+
+    pub(crate) fn stream(&mut self, shard: usize, record: Record) {
+        self.sent[shard] = self.sent[shard].next();
+        self.request(
+            shard,
+            Request::Batch(Batch { seq: self.sent[shard], records: encode(&vec![record]).into() }),
+        );
+    }
+
+    fn ask(&mut self, shard: usize, want: Want) {
+        self.request(shard, Request::Ask { id: AskId(0), want });
+    }
+
+    fn request(&mut self, shard: usize, request: Request) {
+        self.shards[shard].on_request(Instant(0), ConnId(0), Principal(0), request);
+        self.commit(shard);
+    }
+
+    pub(crate) fn commit(&mut self, shard: usize) {
+        while let Some(entry) = self.shards[shard].propose(Instant(0)) {
+            self.shards[shard].apply(Instant(0), &entry).unwrap();
+        }
+        while let Some(Output::Reply { reply, .. }) = self.shards[shard].poll_output() {
+            match reply {
+                Reply::Answer { outcome: Outcome::Numbers(range), .. } => self.next_ino[shard] = range.start,
+                Reply::Refused(refusal) => panic!("{refusal}"),
+                _ => {}
+            }
+        }
+    }
+}
