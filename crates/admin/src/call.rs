@@ -3,7 +3,10 @@
 
 use deputy_net::Roster;
 use deputy_proto::{Ino, Mode, Name, ServerId, SessionId, ShardId, Span};
+use deputy_shard::{AuditId, Mark};
 use serde::{Deserialize, Serialize};
+
+use crate::Audit;
 
 pub const MAX_CALL_BYTES: usize = 1 << 20;
 pub const MAX_ANSWER_BYTES: usize = 1 << 30;
@@ -18,6 +21,8 @@ pub enum Call {
     Override(ShardId),
     /// Answered only by the shard's leader.
     Leader(ShardId, Query),
+    /// [`ServerReport`](crate::ServerReport), which may take minutes. A repeat finds the snapshots taken.
+    Audit(Audit),
 }
 
 /// These look at what the leader has applied. They recall nothing, so they disturb no client and miss what
@@ -38,6 +43,8 @@ pub enum Query {
     Evict(SessionId),
     /// `()`. Starts moving the shard to these servers, of which the first is to lead it.
     Place(Vec<ServerId>),
+    /// `()`. Puts a mark in the log and, if it is an audit's first, waits until it is applied.
+    Mark(AuditId, Mark),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,6 +23,8 @@ pub enum AdminError {
     Unreachable { server: ServerId, address: String, cause: LinkError },
     #[error("server {server}: {reason}")]
     Declined { server: ServerId, reason: Declined },
+    #[error("server {0} does not answer")]
+    Silent(ServerId),
     #[error("there is no server {0}")]
     NoSuchServer(ServerId),
     #[error("there is no shard {0}")]
@@ -35,8 +37,8 @@ pub enum AdminError {
 
 pub struct Admin {
     credentials: Credentials,
-    patience: Duration,
-    shards: u16,
+    pub(crate) patience: Duration,
+    pub(crate) shards: u16,
     contacts: BTreeMap<ServerId, Contact>,
     leaders: BTreeMap<ShardId, ServerId>,
 }
@@ -142,6 +144,7 @@ impl AdminError {
         matches!(
             self,
             AdminError::Unreachable { .. }
+                | AdminError::Silent(_)
                 | AdminError::NoLeader(_)
                 | AdminError::Declined { reason: Declined::NotLeader | Declined::Busy(_), .. }
         )

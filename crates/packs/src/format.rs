@@ -218,7 +218,7 @@ fn header_bytes(runs: usize) -> usize {
 /// `object` with holes in place of all blocks but `keep`.
 ///
 /// Fails if one of those is damaged: the fault may be in this copy alone, and must not be made permanent.
-pub fn compact(seal: Seal, object: &Bytes, keep: &BlockSet) -> Result<Vec<u8>, Damage> {
+pub fn compact(seal: Seal, object: &[u8], keep: &BlockSet) -> Result<Vec<u8>, Damage> {
     let old = Layout::parse(seal, object)?;
     let mut runs: Vec<Range<u32>> = Vec::new();
     let mut body = Vec::new();
@@ -329,7 +329,7 @@ mod tests {
             if bit == 8 { object.truncate(at) } else { object[at] ^= 1 << bit }
             let mut all = BlockSet::default();
             all.insert_bytes(0, len + 1);
-            prop_assert!(compact(seal, &object.into(), &all).is_err());
+            prop_assert!(compact(seal, &object, &all).is_err());
         }
     }
 }

@@ -15,10 +15,12 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_cluster::{Cluster, StoreKeys};
 use deputy_proto::{PackId, ShardId};
+use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
@@ -33,7 +35,7 @@ const MARKER: &str = "deputy-store";
 const MAX_WORKER_THREADS: usize = 4;
 const MAX_FILE_THREADS: usize = 128;
 /// After this, a request to an S3 service is given up and made anew.
-const REQUEST_TIMEOUT: &str = "60s";
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The store cannot be used just now, or not at all with these settings.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -112,12 +114,12 @@ impl Store {
 
     /// Whether the store answers, and is this cluster's. Blocks.
     pub fn probe(&self) -> Result<(), StoreError> {
-        self.runtime().block_on(self.objects.probe())
+        self.runtime().block_on(self.objects.in_time(self.objects.probe()))?
     }
 
-    /// Whether any client has stored a pack for `shard`. Blocks.
-    pub fn has_packs(&self, shard: ShardId) -> Result<bool, StoreError> {
-        self.runtime().block_on(self.objects.list(shard)).map(|packs| !packs.is_empty())
+    /// Whether any client of this cluster has a pack in the store. Blocks.
+    pub fn has_packs(&self) -> Result<bool, StoreError> {
+        self.runtime().block_on(self.objects.in_time(self.objects.has_packs()))?
     }
 
     pub(crate) fn runtime(&self) -> &Runtime {
@@ -139,7 +141,7 @@ fn s3(
         .with_region(region)
         .with_bucket_name(bucket)
         .with_allow_http(true)
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT)
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), format!("{REQUEST_TIMEOUT:?}"))
         .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() });
     if let Some(endpoint) = endpoint {
         builder = builder.with_endpoint(endpoint);
@@ -240,6 +242,19 @@ impl Objects {
                 _ => Err(self.error(error)),
             },
         }
+    }
+
+    /// For callers that somebody is waiting for. A directory, unlike a service, may hang for ever.
+    pub(crate) async fn in_time<T>(&self, operation: impl Future<Output = T>) -> Result<T, StoreError> {
+        tokio::time::timeout(REQUEST_TIMEOUT, operation).await.map_err(|_| self.error("it does not answer"))
+    }
+
+    async fn has_packs(&self) -> Result<bool, StoreError> {
+        let objects = self.backend.list(Some(&self.root));
+        objects
+            .try_any(async |object| object.location != self.marker())
+            .await
+            .map_err(|error| self.error(error))
     }
 
     pub(crate) fn path(&self, pack: PackId) -> Path {

@@ -62,7 +62,7 @@ impl Store {
         packs: impl IntoIterator<Item = PackId>,
         depth: Depth,
     ) -> Result<FxHashMap<PackId, Condition>, StoreError> {
-        let examine = async |pack| match examine(&self.objects, pack, depth).await {
+        let examine = async |pack| match self.objects.in_time(examine(&self.objects, pack, depth)).await? {
             Ok(readable) => Ok((pack, Condition(Ok(readable)))),
             Err(Failure::NotFound) => {
                 self.objects.probe().await.map(|()| (pack, Condition(Err(Fault::NoPack))))

@@ -2,7 +2,8 @@
 //! encoding and sending happen here.
 
 use std::collections::HashMap;
-use std::sync::mpsc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::Duration;
 
 use deputy_admin::{Call, Declined, Holder, MAX_CALL_BYTES, Query};
@@ -15,9 +16,10 @@ use serde::Serialize;
 use tracing::{debug, info, warn};
 
 use crate::shared::Shared;
-use crate::status;
+use crate::{audit, status};
 
 const SHARD_PATIENCE: Duration = Duration::from_secs(2);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) fn serve(shared: &Shared, link: Link) {
     let mut operator = Operator { shared, link: BlockingLink::new(link) };
@@ -49,15 +51,22 @@ impl Operator<'_> {
             }
             Call::Override(shard) => {
                 warn!(shard = shard.0, "an operator has told this replica to go on without its peers");
-                self.answer(self.on_replica(shard, |replica| replica.proceed_anyway()))
+                self.answer(self.shared.on_replica(shard, |replica| replica.proceed_anyway()))
             }
             Call::Leader(shard, query) => self.on_query(shard, query),
+            Call::Audit(request) => {
+                let shared = self.shared;
+                let report = self.while_alive(|| audit::report(shared, &request))?;
+                self.answer(Ok(report))
+            }
         }
     }
 
     fn on_query(&mut self, shard: ShardId, query: Query) -> Result<(), LinkError> {
         match query {
-            Query::Sessions => self.answer(self.on_leader(shard, |replica| Ok(replica.machine().sessions()))),
+            Query::Sessions => {
+                self.answer(self.shared.on_leader(shard, |replica| Ok(replica.machine().sessions())))
+            }
             Query::Holders(ino) => self.answer(self.holders(shard, ino)),
             Query::Lookup { dir, name } => {
                 self.answer(self.directory(shard, dir).map(|dir| dir.entries.get(&name)))
@@ -69,9 +78,10 @@ impl Operator<'_> {
                     .find(|(_, target)| target.ino == child)
                     .and_then(|(name, _)| Name::new(name))
             })),
-            Query::Evict(session) => self.answer(self.on_leader(shard, move |replica| {
+            Query::Evict(session) => self.answer(self.shared.on_leader(shard, move |replica| {
                 replica.machine_mut().evict(session).then_some(()).ok_or(Declined::NoSuchSession(session))
             })),
+            Query::Mark(id, mark) => self.answer(audit::mark(self.shared, shard, id, mark)),
             Query::Place(servers) => {
                 info!(shard = shard.0, ?servers, "an operator is moving a shard");
                 let place = |replica: &mut Replica<Shard>| {
@@ -81,13 +91,13 @@ impl Operator<'_> {
                         PlaceError::Invalid => Declined::Failed(error.to_string()),
                     })
                 };
-                self.answer(self.on_leader(shard, place))
+                self.answer(self.shared.on_leader(shard, place))
             }
         }
     }
 
     fn holders(&self, shard: ShardId, ino: Ino) -> Result<Vec<Holder>, Declined> {
-        let (holders, sessions) = self.on_leader(shard, move |replica| {
+        let (holders, sessions) = self.shared.on_leader(shard, move |replica| {
             let core = replica.machine();
             find(core, ino).map(|_| (core.holders(ino), core.sessions()))
         })?;
@@ -102,12 +112,35 @@ impl Operator<'_> {
     }
 
     fn directory(&self, shard: ShardId, ino: Ino) -> Result<Dir, Declined> {
-        self.on_leader(shard, move |replica| {
+        self.shared.on_leader(shard, move |replica| {
             find(replica.machine(), ino)?.dir().cloned().ok_or(Declined::NotADirectory(ino))
         })
     }
 
-    fn on_leader<T: Send + 'static>(
+    /// Does long `work` on another thread, so that the operator goes on hearing heartbeats.
+    fn while_alive<T: Send>(&mut self, work: impl FnOnce() -> T + Send) -> Result<T, LinkError> {
+        let (done, result) = mpsc::channel();
+        thread::scope(|scope| {
+            thread::Builder::new()
+                .name("audit".into())
+                .spawn_scoped(scope, move || drop(done.send(work())))?;
+            loop {
+                match result.recv_timeout(KEEP_ALIVE_INTERVAL) {
+                    Ok(value) => return Ok(value),
+                    Err(RecvTimeoutError::Timeout) => self.link.keep_alive()?,
+                    Err(RecvTimeoutError::Disconnected) => return Err(LinkError::Closed),
+                }
+            }
+        })
+    }
+
+    fn answer<T: Serialize>(&mut self, answer: Result<T, Declined>) -> Result<(), LinkError> {
+        self.link.send(&answer)
+    }
+}
+
+impl Shared {
+    pub(crate) fn on_leader<T: Send + 'static>(
         &self,
         shard: ShardId,
         act: impl FnOnce(&mut Replica<Shard>) -> Result<T, Declined> + Send + 'static,
@@ -118,21 +151,17 @@ impl Operator<'_> {
         )?
     }
 
-    fn on_replica<T: Send + 'static>(
+    pub(crate) fn on_replica<T: Send + 'static>(
         &self,
         shard: ShardId,
         act: impl FnOnce(&mut Replica<Shard>) -> T + Send + 'static,
     ) -> Result<T, Declined> {
         let (answer, answered) = mpsc::channel();
-        let handle = self.shared.shard(shard).ok_or(Declined::NoSuchShard(shard))?;
+        let handle = self.shard(shard).ok_or(Declined::NoSuchShard(shard))?;
         handle.with(move |replica| drop(answer.send(act(replica))));
         answered
             .recv_timeout(SHARD_PATIENCE)
             .map_err(|_| Declined::Busy(format!("shard {shard} is busy or loading")))
-    }
-
-    fn answer<T: Serialize>(&mut self, answer: Result<T, Declined>) -> Result<(), LinkError> {
-        self.link.send(&answer)
     }
 }
 

@@ -11,6 +11,8 @@
 //! No thread waits for another, except an operator's. Shard threads see only decoded messages.
 
 mod admin;
+mod audit;
+mod collection;
 pub mod command;
 mod counters;
 mod front;

@@ -1,5 +1,6 @@
 //! Starting and stopping all of a server's parts.
 
+use std::fs;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,12 +10,14 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use deputy_cluster::Cluster;
 use deputy_net::{Credentials, Role, resolve};
+use deputy_packs::{Collector, Store};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Handle, Host, Identity, Sink};
 use deputy_shard::Shard;
 use rustix::process::{Resource, getrlimit};
 use tracing::{info, warn};
 
+use crate::collection::ReplicaSource;
 use crate::counters::Counters;
 use crate::front::{Budget, Front, MAX_CONNECTIONS, MAX_WORKERS, Worker};
 use crate::guests::Guests;
@@ -34,6 +37,7 @@ const RESERVED_FILES: usize = 512;
 pub struct Server {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
+    _collectors: Vec<Collector>,
     host: Host<Shard>,
 }
 
@@ -41,6 +45,15 @@ impl Server {
     /// Marks the disk as one of a new cluster's, which needs to hear from no older one. It does nothing to a
     /// disk that is in use.
     pub fn form(cluster: &Cluster, settings: &Settings) -> anyhow::Result<()> {
+        // A second life under the same id would reuse the names of the first one's packs, and collect the rest.
+        let is_blank = fs::read_dir(&settings.data)
+            .map_or(true, |dir| dir.flatten().all(|it| it.file_name() == "lost+found"));
+        if is_blank && Store::open(cluster)?.has_packs()? {
+            warn!(
+                "not forming: this cluster has stored files before. To start afresh, run `deputy init` again"
+            );
+            return Ok(());
+        }
         let replicas = cluster.replicas.into();
         Ok(deputy_replica::format(
             &settings.data,
@@ -55,6 +68,7 @@ impl Server {
         let id = settings.id;
         let description = cluster.server(id).with_context(|| format!("the cluster has no server {id}"))?;
         let credentials = load_credentials(cluster, id)?;
+        let store = Store::open(cluster)?;
         let address = description.listen_address().to_string();
         let listener = listen(&address).with_context(|| format!("cannot listen on {address}"))?;
 
@@ -89,6 +103,7 @@ impl Server {
             started: Instant::now(),
             credentials,
             shards,
+            store,
             front,
             budget: Budget::new(max_connections, settings.max_buffered_bytes),
             peers,
@@ -97,7 +112,11 @@ impl Server {
             counters,
             stopping: false.into(),
         });
-        let mut server = Server { shared: shared.clone(), threads: Vec::new(), host };
+        let collect =
+            |(shard, replica)| Collector::start(shared.store.clone(), shard, ReplicaSource(replica));
+        let _collectors =
+            cluster.shard_ids().zip(shared.shards.clone()).map(collect).collect::<Result<_, _>>()?;
+        let mut server = Server { shared: shared.clone(), threads: Vec::new(), _collectors, host };
         let lobbies = polls.len().div_ceil(2);
         for (index, poll) in polls.into_iter().enumerate() {
             let worker = Worker::new(index, poll, shared.clone());

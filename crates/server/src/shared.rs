@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use deputy_net::{Credentials, Roster};
+use deputy_packs::Store;
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Handle;
 use deputy_shard::Shard;
@@ -21,6 +22,7 @@ pub(crate) struct Shared {
     pub(crate) credentials: Credentials,
     /// A replica of every shard. One that is no member holds no data, and sends clients on to the leader.
     pub(crate) shards: Vec<Handle<Shard>>,
+    pub(crate) store: Store,
     pub(crate) front: Arc<Front>,
     pub(crate) budget: Arc<Budget>,
     pub(crate) peers: Arc<Peers>,

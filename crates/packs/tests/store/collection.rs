@@ -148,5 +148,5 @@ fn a_collector_starts_work_when_its_replica_leads() {
     site.write(pack(1), 100);
     let store = site.store();
     let _collector = Collector::start(store.clone(), SHARD, LateLeader { is_leading: false }).unwrap();
-    eventually(|| !store.has_packs(SHARD).unwrap());
+    eventually(|| !store.has_packs().unwrap());
 }

@@ -52,10 +52,10 @@ fn a_store_that_was_never_created_takes_nothing(site: Site) {
     let packs = Packs::new(store.clone(), DEFAULT_CACHE_BYTES);
     let upload = start_upload(&packs, pack(1), 10);
     eventually(|| packs.counters().retries >= 2);
-    assert!(!store.has_packs(SHARD).unwrap());
+    assert!(!store.has_packs().unwrap());
     store.create().unwrap();
     wait(upload);
-    assert!(store.has_packs(SHARD).unwrap());
+    assert!(store.has_packs().unwrap());
 }
 
 fn a_flipped_bit_spoils_one_block_until_it_is_repaired(site: Site) {

@@ -1,0 +1,137 @@
+//! Checking a live cluster. The servers do the work; this end starts it and compares what they find.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use deputy_fsck::{Entry, Summary, Violation, join};
+use deputy_proto::{ServerId, ShardId};
+use deputy_shard::{AuditId, Mark};
+use serde::{Deserialize, Serialize};
+
+use crate::{Admin, AdminError, Call, Declined, Query};
+
+/// A large shard takes as long as it takes. A server that has died is noticed by its silence.
+const EXAMINATION_PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Asks each server about the shards that it holds, as they were at the audit's second mark.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Audit {
+    pub id: AuditId,
+    /// The server that is to examine each shard, indexed by shard. The others only give a digest.
+    pub examiners: Vec<ServerId>,
+    /// Whether to read every byte of every pack, or only the headers.
+    pub reads_contents: bool,
+}
+
+/// What one replica says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub digest: u64,
+    pub examination: Option<Examination>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Examination {
+    pub summary: Summary,
+    pub packs: u64,
+    pub unreadable: Vec<Violation>,
+    /// The names that unreadable files have on this shard.
+    pub victims: Vec<Entry>,
+}
+
+/// The answer to [`Call::Audit`].
+pub type ServerReport = BTreeMap<ShardId, Result<ReplicaReport, Declined>>;
+
+#[derive(Debug, Default)]
+pub struct Findings {
+    pub inodes: u64,
+    pub entries: u64,
+    pub packs: u64,
+    pub replicas: u64,
+    /// Inodes that were checked only within each shard, because they were on the move.
+    pub unsettled: usize,
+    pub violations: Vec<Violation>,
+    pub victims: Vec<Entry>,
+    /// Replicas that were not compared, and why.
+    pub absent: Vec<(ShardId, AdminError)>,
+}
+
+impl Admin {
+    /// Until `patience` is over, starts again if a leader changes or a replica is still catching up.
+    pub fn audit(&mut self, reads_contents: bool, patience: Duration) -> Result<Findings, AdminError> {
+        let deadline = Instant::now() + patience;
+        let is_behind = |(_, why): &(_, AdminError)| matches!(why, AdminError::Declined { .. });
+        loop {
+            let outcome = self.audit_once(reads_contents);
+            let may_improve = match &outcome {
+                Ok(findings) => findings.violations.is_empty() && findings.absent.iter().any(is_behind),
+                Err(error) => error.may_pass(),
+            };
+            if !may_improve || Instant::now() >= deadline {
+                return outcome;
+            }
+            thread::sleep(RETRY_INTERVAL);
+        }
+    }
+
+    fn audit_once(&mut self, reads_contents: bool) -> Result<Findings, AdminError> {
+        let mut survey = self.survey();
+        let shards: Vec<_> = (0..self.shards).map(ShardId).collect();
+        let (mut examiners, mut members) = (Vec::new(), Vec::new());
+        for &shard in &shards {
+            let (leader, status) = survey.leader(shard).ok_or(AdminError::NoLeader(shard))?;
+            let membership = &status.replica.membership;
+            examiners.push(leader);
+            members.push([&membership.voters[..], &membership.learners].concat());
+        }
+        let id = AuditId(RandomState::new().hash_one(()));
+        for mark in [Mark::Watch, Mark::Capture] {
+            shards.iter().try_for_each(|&shard| self.query(shard, Query::Mark(id, mark)))?;
+        }
+        let call = Call::Audit(Audit { id, examiners: examiners.clone(), reads_contents });
+        let usual_patience = std::mem::replace(&mut self.patience, EXAMINATION_PATIENCE);
+        survey.servers.retain(|_, status| status.is_ok());
+        let mut answers =
+            self.call_each::<ServerReport>(&call, |server| survey.servers.contains_key(&server));
+        self.patience = usual_patience;
+
+        let (mut findings, mut summaries) = (Findings::default(), Vec::new());
+        for ((shard, one), members) in shards.into_iter().zip(examiners).zip(members) {
+            let ReplicaReport { digest, examination } = take_report(&mut answers, one, shard)?;
+            let Examination { summary, packs, unreadable, victims } =
+                examination.ok_or(AdminError::NoLeader(shard))?;
+            findings.inodes += summary.inodes;
+            findings.entries += summary.entries;
+            findings.packs += packs;
+            findings.violations.extend(unreadable);
+            findings.victims.extend(victims);
+            summaries.push(summary);
+            findings.replicas += members.len() as u64;
+            for other in members.into_iter().filter(|&other| other != one) {
+                match take_report(&mut answers, other, shard) {
+                    Ok(report) if report.digest == digest => {}
+                    Ok(_) => findings.violations.push(Violation::ReplicasDiffer { shard, one, other }),
+                    Err(why) => findings.absent.push((shard, why)),
+                }
+            }
+        }
+        let verdict = join(&summaries);
+        findings.violations.extend(verdict.violations);
+        findings.replicas -= findings.absent.len() as u64;
+        Ok(Findings { unsettled: verdict.unsettled, ..findings })
+    }
+}
+
+fn take_report(
+    answers: &mut BTreeMap<ServerId, Result<ServerReport, AdminError>>,
+    server: ServerId,
+    shard: ShardId,
+) -> Result<ReplicaReport, AdminError> {
+    let Some(Ok(reports)) = answers.get_mut(&server) else { return Err(AdminError::Silent(server)) };
+    let report =
+        reports.remove(&shard).unwrap_or_else(|| Err(Declined::Busy("it has not joined yet".into())));
+    report.map_err(|reason| AdminError::Declined { server, reason })
+}

@@ -1,0 +1,93 @@
+//! `deputy fsck`: checks a live cluster, and changes nothing.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use deputy_cluster::ClusterOption;
+use deputy_fsck::{Entry, MAX_VIOLATIONS, Violation};
+use serde::Serialize;
+
+use crate::Admin;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub cluster: ClusterOption,
+    /// Read only the header of each pack. That finds missing and truncated packs, but not corrupt bytes
+    #[arg(long)]
+    pub quick: bool,
+    /// How long to keep trying while a shard has no leader or a replica is catching up
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
+    pub timeout: Duration,
+    /// Print one JSON object instead
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    inodes: u64,
+    entries: u64,
+    packs: u64,
+    replicas: u64,
+    unsettled_inodes: usize,
+    absent_replicas: Vec<String>,
+    violations: Vec<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut admin = Admin::new(&args.cluster.load()?)?;
+    let findings = admin.audit(!args.quick, args.timeout).context("the check could not be completed")?;
+    let report = Report {
+        inodes: findings.inodes,
+        entries: findings.entries,
+        packs: findings.packs,
+        replicas: findings.replicas,
+        unsettled_inodes: findings.unsettled,
+        absent_replicas: findings.absent.iter().map(|(shard, why)| format!("shard {shard}: {why}")).collect(),
+        violations: findings
+            .violations
+            .iter()
+            .map(|it| describe(&mut admin, it, &findings.victims))
+            .collect(),
+    };
+    let mut out = io::stdout().lock();
+    if args.json {
+        writeln!(out, "{}", serde_json::to_string(&report)?)?;
+    } else {
+        print(&mut out, &report)?;
+    }
+    let count = report.violations.len();
+    let more = if count >= MAX_VIOLATIONS { " or more" } else { "" };
+    ensure!(count == 0, "violations found: {count}{more}");
+    Ok(())
+}
+
+/// With the path of the file that is hurt, if that can be told.
+fn describe(admin: &mut Admin, violation: &Violation, victims: &[Entry]) -> String {
+    let entry = match violation {
+        Violation::Unreadable { ino, .. } => victims.iter().find(|entry| entry.ino == *ino),
+        Violation::Dangling(entry) | Violation::BadName(entry) => Some(entry),
+        Violation::WrongKind { entry, .. } | Violation::WrongParent { entry, .. } => Some(entry),
+        _ => None,
+    };
+    match entry.and_then(|entry| Some((admin.path_of(entry.dir.origin(), entry.dir).ok()?, &entry.name))) {
+        Some((dir, name)) => format!("{}/{name}: {violation}", dir.trim_end_matches('/')),
+        None => violation.to_string(),
+    }
+}
+
+fn print(out: &mut impl Write, report: &Report) -> io::Result<()> {
+    let Report { inodes, entries, packs, replicas, unsettled_inodes, absent_replicas, violations } = report;
+    violations.iter().try_for_each(|violation| writeln!(out, "{violation}"))?;
+    writeln!(out, "Checked {inodes} inodes, {entries} entries, {packs} packs and {replicas} replicas.")?;
+    if *unsettled_inodes > 0 {
+        writeln!(
+            out,
+            "{unsettled_inodes} inodes were on the move, and were checked only within each shard."
+        )?;
+    }
+    absent_replicas.iter().try_for_each(|why| writeln!(out, "A replica was not compared: {why}"))?;
+    if violations.is_empty() { writeln!(out, "No violations.") } else { Ok(()) }
+}

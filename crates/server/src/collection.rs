@@ -1,0 +1,39 @@
+//! Joins a shard's replica to the collector of its packs.
+
+use std::sync::mpsc;
+
+use deputy_packs::{Census, Source};
+use deputy_proto::{Extent, PackId};
+use deputy_replica::{Handle, Role};
+use deputy_shard::{Shard, Snapshot};
+
+pub(crate) struct ReplicaSource(pub(crate) Handle<Shard>);
+
+impl Source for ReplicaSource {
+    fn is_leading(&mut self) -> bool {
+        self.0.status().role == Role::Leader
+    }
+
+    fn census(&mut self) -> Option<impl Census> {
+        let (answer, answered) = mpsc::channel();
+        self.0.with(move |replica| {
+            if replica.is_leading() {
+                drop(answer.send(Applied(replica.machine().snapshot())));
+            }
+        });
+        answered.recv().ok()
+    }
+}
+
+/// Only committed entries are applied, so this is never ahead of the truth.
+struct Applied(Snapshot);
+
+impl Census for Applied {
+    fn may_yet_claim(&self, pack: PackId) -> bool {
+        self.0.may_yet_claim(pack)
+    }
+
+    fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.0.extents()
+    }
+}
