@@ -84,10 +84,10 @@ impl Outbox {
 
 /// Bytes that have arrived. It grows with them, never with what a header merely announces.
 #[derive(Default)]
-pub(crate) struct Inbox(Buffer);
+pub struct Inbox(Buffer);
 
 impl Inbox {
-    pub(crate) fn extend(&mut self, bytes: &[u8]) {
+    pub fn extend(&mut self, bytes: &[u8]) {
         self.0.reclaim();
         self.0.bytes.extend_from_slice(bytes);
     }
@@ -107,7 +107,7 @@ impl Inbox {
     }
 
     /// The next frame, once all of it is here. One that is over `limit` is refused by its header.
-    pub(crate) fn next(&mut self, limit: usize) -> Result<Option<&[u8]>, Refusal> {
+    pub fn next_frame(&mut self, limit: usize) -> Result<Option<&[u8]>, Refusal> {
         match self.announced() {
             Some(len) if len > limit => Err(Refusal::Oversized { bytes: len as u64, limit: limit as u64 }),
             Some(len) if self.0.pending().len() >= HEADER_BYTES + len => {
@@ -141,7 +141,7 @@ mod tests {
                 let len = cut.min(outbox.len());
                 inbox.extend(&outbox.pending()[..len]);
                 outbox.consume(len);
-                while let Some(frame) = inbox.next(1 << 20).unwrap() {
+                while let Some(frame) = inbox.next_frame(1 << 20).unwrap() {
                     got.push(decode::<Vec<u8>>(frame).unwrap());
                 }
             }
@@ -154,7 +154,7 @@ mod tests {
     fn an_oversized_frame_is_refused_before_its_body() {
         let mut inbox = Inbox::default();
         inbox.extend(&101u32.to_le_bytes());
-        assert_eq!(inbox.next(100), Err(Refusal::Oversized { bytes: 101, limit: 100 }));
+        assert_eq!(inbox.next_frame(100), Err(Refusal::Oversized { bytes: 101, limit: 100 }));
     }
 
     #[test]
@@ -162,7 +162,7 @@ mod tests {
         let mut inbox = Inbox::default();
         for _ in 0..100_000 {
             inbox.extend(&[0; HEADER_BYTES]);
-            assert_eq!(inbox.next(100), Ok(None));
+            assert_eq!(inbox.next_frame(100), Ok(None));
         }
         assert!(inbox.0.bytes.capacity() <= IDLE_CAPACITY_BYTES);
     }

@@ -23,7 +23,7 @@ pub use authority::Authority;
 pub use blocking::BlockingLink;
 pub use credentials::{CredentialError, Credentials};
 pub use dialer::{ClientKey, DialEvent, Dialer, Waker};
-pub use frames::Outbox;
+pub use frames::{Inbox, Outbox};
 pub use greeting::{Greeting, MAX_GREETING_BYTES, Purpose, Verdict};
 pub use link::{Link, LinkError, Scratch, Traffic};
 pub use message::{ToClient, ToServer};

@@ -209,7 +209,7 @@ impl Link {
 
     /// The next frame, if all of it has been read. One that is over `limit` is refused by its header.
     pub fn next_frame(&mut self, limit: usize) -> Result<Option<&[u8]>, Refusal> {
-        self.inbox.next(limit)
+        self.inbox.next_frame(limit)
     }
 
     /// The length of the next frame, once its header has been read.

@@ -1,0 +1,169 @@
+//! The shards, a follower of each, and what the clients have been told.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use deputy_net::{ToClient, ToServer};
+use deputy_proto::{
+    AskId, Ino, Instant, Mode, Need, Note, Outcome, Principal, RecallId, Reply, Request, Seq, SessionId,
+    ShardId, Want, encode,
+};
+use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
+
+pub(super) const SHARDS: usize = 2;
+pub(super) const CLIENTS: usize = 3;
+const TICK: Duration = Duration::from_millis(100);
+
+pub(crate) fn config(id: ShardId) -> Config {
+    Config { id, shards: SHARDS as u16, recall_timeout: 10 * TICK, reconnect_window: 100 * TICK }
+}
+
+pub(crate) struct Arena {
+    pub(super) leaders: [Shard; SHARDS],
+    followers: [Shard; SHARDS],
+    pub(super) seats: [[Seat; CLIENTS]; SHARDS],
+    now: Instant,
+    /// A shard has to believe what a client says of another shard's part in a transaction. One that lies
+    /// can unlink inodes that it holds without removing their names, so soundness is then not expected.
+    pub(super) has_transacted: bool,
+    pub(crate) transcript: Transcript,
+}
+
+/// One client's standing with one shard.
+#[derive(Clone, Default)]
+pub(super) struct Seat {
+    pub(super) session: Option<SessionId>,
+    pub(super) sent: Seq,
+    pub(super) numbers: Range<Ino>,
+    pub(super) recall: RecallId,
+    must_greet: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Transcript {
+    pub(crate) frames: Vec<Vec<u8>>,
+    /// Shard 0's.
+    pub(crate) entries: Vec<Vec<u8>>,
+}
+
+impl Arena {
+    /// Every client has sessions and inode numbers, and the first holds the root.
+    pub(crate) fn new() -> Arena {
+        let shards = || std::array::from_fn(|shard| Shard::new(config(ShardId(shard as u16))));
+        let mut arena = Arena {
+            leaders: shards(),
+            followers: shards(),
+            seats: Default::default(),
+            now: Instant::default(),
+            has_transacted: false,
+            transcript: Transcript::default(),
+        };
+        arena.leaders.iter_mut().for_each(|leader| leader.lead(arena.now));
+        arena.seats.as_flattened_mut().iter_mut().for_each(|seat| seat.must_greet = true);
+        arena.commit();
+        let want = Want::Right { ino: Ino::ROOT, need: Need::Whole(Mode::Write), also: Vec::new(), reach: 0 };
+        arena.send(0, 0, Request::Ask { id: AskId(0), want });
+        arena.commit();
+        Arena { transcript: Transcript::default(), ..arena }
+    }
+
+    pub(crate) fn snapshots(&self) -> Vec<Snapshot> {
+        self.leaders.iter().map(Shard::snapshot).collect()
+    }
+
+    pub(super) fn send(&mut self, shard: usize, client: usize, request: Request) {
+        self.transcript.frames.push(encode(&ToServer { shard: ShardId(shard as u16), request: &request }));
+        self.leaders[shard].on_request(self.now, ConnId(client as u64), Principal(client as u128), request);
+    }
+
+    pub(super) fn forge_note(&mut self, shard: usize, note: Note) {
+        self.has_transacted = true;
+        self.leaders[shard].on_note(self.now, ShardId(1 - shard as u16), note);
+    }
+
+    pub(super) fn wait(&mut self, ticks: u32) {
+        for _ in 0..ticks {
+            self.now += TICK;
+            self.leaders.iter_mut().for_each(|leader| leader.tick(self.now));
+            self.commit();
+        }
+    }
+
+    pub(super) fn reconnect(&mut self, shard: usize, client: usize) {
+        self.leaders[shard].on_disconnect(ConnId(client as u64));
+        self.seats[shard][client].must_greet = true;
+    }
+
+    /// The follower takes over, and the old leader restarts from a checkpoint.
+    pub(super) fn fail_over(&mut self, shard: usize) {
+        let checkpoint = Snapshot::from_chunks(self.leaders[shard].snapshot().chunks()).unwrap();
+        let restarted = Shard::restore(config(ShardId(shard as u16)), checkpoint);
+        self.leaders[shard] = std::mem::replace(&mut self.followers[shard], restarted);
+        self.leaders[shard].lead(self.now);
+        self.seats[shard].iter_mut().for_each(|seat| seat.must_greet = true);
+    }
+
+    /// Runs until nothing more happens. Clients that were thrown out come back, so that the fight goes on.
+    pub(super) fn commit(&mut self) {
+        let mut is_busy = true;
+        while std::mem::take(&mut is_busy) {
+            for shard in 0..SHARDS {
+                for client in 0..CLIENTS {
+                    let seat = &mut self.seats[shard][client];
+                    if std::mem::take(&mut seat.must_greet) {
+                        let hello =
+                            Request::Hello { sent: self.now, resume: seat.session, label: String::new() };
+                        self.send(shard, client, hello);
+                    }
+                }
+                while let Some(entry) = self.leaders[shard].propose(self.now) {
+                    self.leaders[shard].apply(self.now, &entry).unwrap();
+                    self.followers[shard].apply(self.now, &entry).unwrap();
+                    self.transcript.entries.extend((shard == 0).then_some(entry));
+                }
+                while let Some(output) = self.leaders[shard].poll_output() {
+                    is_busy = true;
+                    match output {
+                        Output::Reply { conn, reply } => self.on_reply(shard, conn.0 as usize, reply),
+                        Output::Note { to, note } => {
+                            self.leaders[usize::from(to.0)].on_note(self.now, ShardId(shard as u16), note);
+                        }
+                        Output::Evicted { .. } => {}
+                    }
+                }
+            }
+        }
+    }
+
+    fn on_reply(&mut self, shard: usize, client: usize, reply: Reply) {
+        let seat = &mut self.seats[shard][client];
+        match &reply {
+            &Reply::Welcome { session, saved, .. } => {
+                seat.sent = saved;
+                if seat.session.replace(session) != Some(session) {
+                    self.send(
+                        shard,
+                        client,
+                        Request::Ask { id: AskId(0), want: Want::Numbers { ranges: 1 } },
+                    );
+                }
+            }
+            Reply::Answer { outcome: Outcome::Numbers(numbers), .. } => seat.numbers = numbers.clone(),
+            Reply::Recall(recall) => seat.recall = recall.id,
+            Reply::Ended { .. } => *seat = Seat { must_greet: true, ..Seat::default() },
+            Reply::Refused(_) | Reply::NotLeader { .. } => self.reconnect(shard, client),
+            Reply::Answer { .. } | Reply::Renewed { .. } | Reply::Saved { .. } => {}
+        }
+        self.transcript.frames.push(encode(&ToClient::Reply(ShardId(shard as u16), reply)));
+    }
+
+    pub(super) fn verify(&self) {
+        let snapshots = self.snapshots();
+        for ((leader, follower), snapshot) in self.leaders.iter().zip(&self.followers).zip(&snapshots) {
+            let _ = (leader.status(), leader.sessions(), leader.holders(Ino::ROOT));
+            assert_eq!(snapshot.digest(), follower.snapshot().digest(), "the replicas differ");
+        }
+        let violations = deputy_fsck::check(&snapshots);
+        assert!(self.has_transacted || violations.is_empty(), "{violations:?}");
+    }
+}

@@ -1,0 +1,280 @@
+//! Makes requests out of the fuzzer's choices. Each field is usually true to the shard's state, so that a
+//! request gets past the first checks, and now and then is anything at all.
+
+use arbitrary::{Result, Unstructured};
+use bytes::Bytes;
+use deputy_proto::{
+    AskId, Attr, Batch, Change, Edit, Edits, Ino, Instant, Kind, Lock, LockFamily, LockOwner, Mode, Name,
+    NameRange, Need, Note, Place, RecallId, Record, Removal, Request, Seq, SessionId, Settings, ShardId,
+    Span, Target, Timestamp, TxnId, Want, encode,
+};
+
+use super::arena::{Arena, Seat};
+
+const NAMES: [&[u8]; 12] =
+    [b"a", b"b", b"c", b"ab", b"ac", b"b\xff", b"\xff", &[0xff; 255], b"", b"..", b"a/", b"a\0"];
+const VALID_NAMES: usize = 8;
+const EXTREMES: [u64; 8] = [0, 1, 4095, u32::MAX as u64, 1 << 48, i64::MAX as u64, u64::MAX - 1, u64::MAX];
+
+pub(super) struct Forge<'a, 'b> {
+    pub(super) choices: &'a mut Unstructured<'b>,
+    pub(super) arena: &'a mut Arena,
+    pub(super) shard: usize,
+    pub(super) client: usize,
+    pub(super) has_transacted: bool,
+}
+
+impl Forge<'_, '_> {
+    pub(super) fn request(&mut self) -> Result<Request> {
+        Ok(match self.pick(24)? {
+            0..=13 => Request::Batch(self.batch()?),
+            14..=20 => Request::Ask { id: AskId(self.number()?), want: self.want()? },
+            21 => Request::Renew { sent: Instant(self.number()?), draining: self.flag()? },
+            22 => {
+                let resume = self.flag()?.then_some(self.session()?);
+                Request::Hello { sent: Instant(self.number()?), resume, label: "x".repeat(self.pick(300)?) }
+            }
+            _ => {
+                let Seat { numbers, .. } = self.seat().clone();
+                let start = Ino(numbers.start.0.wrapping_add(self.number()?).wrapping_sub(2));
+                Request::Goodbye { session: self.session()?, unused: vec![start..numbers.end; self.pick(3)?] }
+            }
+        })
+    }
+
+    pub(super) fn note(&mut self) -> Result<Note> {
+        Ok(match self.pick(5)? {
+            0 => Note::Decided { txn: self.txn()?, committed: self.flag()? },
+            1 => Note::Finished { txn: self.txn()? },
+            2 => Note::InDoubt { txn: self.txn()? },
+            3 => Note::Removed { dir: self.ino()? },
+            _ => Note::Unforwarded { dir: self.ino()? },
+        })
+    }
+
+    fn want(&mut self) -> Result<Want> {
+        let need = match self.pick(12)? {
+            0 => {
+                return Ok(if self.flag()? {
+                    Want::Usage
+                } else {
+                    Want::Numbers { ranges: self.number()? as u32 }
+                });
+            }
+            1 => {
+                let (owner, mode, first, last) =
+                    (self.owner()?, self.mode()?, self.number()?, self.number()?);
+                let lock = Lock { owner, mode, first, last, pid: 1 };
+                return Ok(Want::Lock { ino: self.ino()?, lock, test: self.is_lying()? });
+            }
+            2 => Need::Stat,
+            3 => Need::List,
+            4 => Need::Anchor,
+            5 | 6 => Need::Lookup { name: self.name()?, creating: self.flag()?.then_some(self.range()?) },
+            7 | 8 => Need::Change { name: self.name()?, range: self.range()? },
+            _ => Need::Whole(self.mode()?),
+        };
+        let also = (0..self.pick(3)?).map(|_| self.ino()).collect::<Result<_>>()?;
+        Ok(Want::Right { ino: self.ino()?, need, also, reach: self.number()? as u32 })
+    }
+
+    fn batch(&mut self) -> Result<Batch> {
+        let records: Vec<_> = (0..=self.pick(3)?).map(|_| self.record()).collect::<Result<_>>()?;
+        let next = self.seat().sent.next();
+        let seq = if self.is_lying()? { Seq(self.number()?) } else { next };
+        self.seat().sent = next;
+        Ok(Batch { seq, records: encode(&records).into() })
+    }
+
+    fn record(&mut self) -> Result<Record> {
+        let choice = self.pick(24)?;
+        self.has_transacted |= choice >= 21;
+        Ok(match choice {
+            0..=6 => {
+                let fresh = self.seat().numbers.start;
+                self.seat().numbers.start = fresh.next();
+                let target =
+                    Target { ino: if self.is_lying()? { self.ino()? } else { fresh }, kind: self.kind()? };
+                let edits =
+                    if target.kind == Kind::File || self.is_lying()? { self.edits()? } else { Edits::new() };
+                let (place, time, settings) = (self.place()?, self.time()?, self.settings()?);
+                Record::Create { place, target, time, settings, edits, link: Bytes::from_static(b"to") }
+            }
+            7 | 8 => Record::Update { ino: self.ino()?, settings: self.settings()?, edits: self.edits()? },
+            9..=13 => Record::Change(self.change()?),
+            14 => Record::Downgrade { ino: self.ino()? },
+            15 => {
+                let span = if self.flag()? { Span::Whole } else { Span::Names(self.range()?) };
+                Record::Release { ino: self.ino()?, span }
+            }
+            16 | 17 => {
+                Record::Answer { recall: RecallId(self.seat().recall.0.wrapping_sub(self.pick(2)? as u64)) }
+            }
+            18 => Record::Pin { ino: self.ino()? },
+            19 => Record::Unpin { ino: self.ino()? },
+            20 => Record::Unlock {
+                ino: self.ino()?,
+                owner: self.owner()?,
+                first: self.number()?,
+                last: self.number()?,
+            },
+            21 => Record::Prepare { txn: self.txn()?, change: self.change()? },
+            22 => Record::Decide {
+                number: self.pick(2)? as u64,
+                change: self.flag()?.then_some(self.change()?),
+                participants: vec![self.other_shard()?; self.pick(5)?],
+            },
+            _ => Record::Finish { txn: self.txn()?, committed: self.flag()? },
+        })
+    }
+
+    fn change(&mut self) -> Result<Change> {
+        let (place, time) = (self.place()?, self.time()?);
+        Ok(match self.pick(6)? {
+            0 => Change::Link { place, target: self.target()?, time },
+            1 | 2 => Change::Unlink { removed: self.removal(&place)?, place, time },
+            3 | 4 => {
+                let to = self.place()?;
+                let is_replacing = self.entry(&to).is_some() != self.is_lying()?;
+                let replaced = is_replacing.then_some(self.removal(&to)?);
+                Change::Rename { target: self.removal(&place)?.target, from: place, to, replaced, time }
+            }
+            _ => {
+                let (kind, home) = (if self.is_lying()? { self.kind()? } else { Kind::Dir }, self.pick(3)?);
+                let attr = Attr::new(kind, &self.settings()?);
+                Change::Relocate { dir: self.ino()?, home: ShardId(home as u16), parent: place.dir, attr }
+            }
+        })
+    }
+
+    fn removal(&mut self, place: &Place) -> Result<Removal> {
+        let target = match self.entry(place) {
+            Some(target) if !self.is_lying()? => target,
+            _ => self.target()?,
+        };
+        Ok(Removal { target, retained: self.flag()? })
+    }
+
+    fn entry(&self, place: &Place) -> Option<Target> {
+        self.arena
+            .leaders
+            .iter()
+            .find_map(|shard| shard.namespace().get(place.dir)?.dir()?.entries.get(&place.name))
+    }
+
+    /// Newest first, since its maker is likely to hold it still.
+    fn existing(&mut self, is_wanted: impl Fn(Kind) -> bool) -> Result<Target> {
+        let shard = if self.is_lying()? { 1 - self.shard } else { self.shard };
+        let inodes = self.arena.leaders[shard].namespace().iter();
+        let mut targets: Vec<_> = inodes.map(|(ino, inode)| Target { ino, kind: inode.attr.kind }).collect();
+        targets.retain(|target| is_wanted(target.kind));
+        targets.sort_by_key(|target| std::cmp::Reverse(target.ino));
+        Ok(self.choices.choose(&targets).copied().unwrap_or(Target { ino: Ino::ROOT, kind: Kind::Dir }))
+    }
+
+    fn target(&mut self) -> Result<Target> {
+        if self.is_lying()? {
+            Ok(Target { ino: Ino(self.number()?), kind: self.kind()? })
+        } else {
+            self.existing(|_| true)
+        }
+    }
+
+    fn ino(&mut self) -> Result<Ino> {
+        Ok(self.target()?.ino)
+    }
+
+    fn place(&mut self) -> Result<Place> {
+        let dir = if self.is_lying()? { self.ino()? } else { self.existing(|kind| kind == Kind::Dir)?.ino };
+        Ok(Place { dir, name: self.name()? })
+    }
+
+    fn name(&mut self) -> Result<Name> {
+        let choice = match self.pick(256)? {
+            choice @ 240.. => choice % NAMES.len(),
+            choice @ 192.. => choice % VALID_NAMES,
+            choice => choice % 3,
+        };
+        Ok(Name::new(NAMES[choice]).expect("none is too long"))
+    }
+
+    fn range(&mut self) -> Result<NameRange> {
+        let name = self.name()?;
+        Ok(match self.pick(3)? {
+            0 => NameRange::only(&name),
+            1 => NameRange::sharing_prefix(&name, self.pick(name.len() + 1)?),
+            _ => NameRange { start: name, end: self.name()? },
+        })
+    }
+
+    fn edits(&mut self) -> Result<Edits> {
+        let edit = |forge: &mut Self| {
+            let (a, b) = (forge.number()?, forge.number()?);
+            Ok(match forge.flag()? {
+                true => Edit::Clear { start: a, end: b },
+                false => Edit::Put { offset: a, len: b as u32, pack_offset: forge.number()? as u32 },
+            })
+        };
+        (0..self.pick(3)?).map(|_| edit(self)).collect()
+    }
+
+    fn settings(&mut self) -> Result<Settings> {
+        let (perm, time) = (if self.is_lying()? { self.choices.arbitrary()? } else { 0o755 }, self.time()?);
+        Ok(Settings { perm, uid: 0, gid: 0, size: self.number()?, atime: time, mtime: time, ctime: time })
+    }
+
+    fn txn(&mut self) -> Result<TxnId> {
+        let there = self.arena.seats[1 - self.shard][self.client].session;
+        let session = if self.is_lying()? { self.session()? } else { there.unwrap_or_default() };
+        Ok(TxnId { coordinator: self.other_shard()?, session, number: self.pick(2)? as u64 })
+    }
+
+    fn other_shard(&mut self) -> Result<ShardId> {
+        Ok(ShardId(if self.is_lying()? { self.number()? as u16 } else { 1 - self.shard as u16 }))
+    }
+
+    fn session(&mut self) -> Result<SessionId> {
+        let own = self.seat().session.unwrap_or_default();
+        Ok(if self.flag()? { SessionId(self.number()? as u32) } else { own })
+    }
+
+    fn owner(&mut self) -> Result<LockOwner> {
+        let family = if self.flag()? { LockFamily::Flock } else { LockFamily::Fcntl };
+        Ok(LockOwner { family, token: self.pick(2)? as u64 })
+    }
+
+    fn kind(&mut self) -> Result<Kind> {
+        let kinds =
+            [Kind::Dir, Kind::File, Kind::Dir, Kind::File, Kind::Symlink, Kind::Fifo, Kind::CharDevice];
+        self.choices.choose(&kinds).copied()
+    }
+
+    fn mode(&mut self) -> Result<Mode> {
+        Ok(if self.pick(3)? == 2 { Mode::Read } else { Mode::Write })
+    }
+
+    fn time(&mut self) -> Result<Timestamp> {
+        Ok(Timestamp(self.number()? as i64))
+    }
+
+    fn number(&mut self) -> Result<u64> {
+        let choice = self.pick(256)?;
+        Ok(choice.checked_sub(240).map_or(choice as u64 % 16, |extreme| EXTREMES[extreme % EXTREMES.len()]))
+    }
+
+    fn is_lying(&mut self) -> Result<bool> {
+        Ok(self.pick(256)? >= 250)
+    }
+
+    fn flag(&mut self) -> Result<bool> {
+        self.choices.arbitrary()
+    }
+
+    fn pick(&mut self, count: usize) -> Result<usize> {
+        self.choices.choose_index(count)
+    }
+
+    fn seat(&mut self) -> &mut Seat {
+        &mut self.arena.seats[self.shard][self.client]
+    }
+}
