@@ -23,7 +23,7 @@ pub(crate) struct Server {
     pub is_paused: bool,
     pub is_log_stalled: bool,
     pub are_jobs_stalled: bool,
-    /// An override has given up its history, so until it restarts it is not compared with the others.
+    /// Its history is meant to differ, so until it restarts it is not compared with the others.
     pub is_given_up: bool,
     writes: VecDeque<LogWrite>,
     jobs: VecDeque<Job<Ledger>>,
@@ -253,7 +253,7 @@ impl Cluster {
     }
 
     fn send(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
-        if self.cut.contains(&(from, to)) || self.rng.f64() < self.mischief {
+        if to >= self.servers.len() || self.cut.contains(&(from, to)) || self.rng.f64() < self.mischief {
             return;
         }
         self.recording.iter_mut().for_each(|recording| recording.push((from, to, bytes.clone())));

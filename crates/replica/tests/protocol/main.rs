@@ -4,6 +4,7 @@ mod catching_up;
 mod chaos;
 mod cluster;
 mod elections;
+mod garbage;
 #[path = "../common/ledger.rs"]
 mod ledger;
 mod moving;
