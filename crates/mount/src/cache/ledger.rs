@@ -1,0 +1,240 @@
+//! What the kernel has been told, and for how long it may believe it.
+//!
+//! Inodes are listed until the kernel forgets them, names only until their timeouts have passed.
+
+use std::time::Duration;
+
+use deputy_client::{Handle, Stat};
+use deputy_proto::{Ino, Instant, Name, Place};
+use rustc_hash::FxHashMap;
+
+use super::pages::{Dropper, Pages};
+use super::purge::Queue;
+use super::{FRONT_CACHE, SLACK};
+use crate::task::Task;
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    inodes: FxHashMap<Ino, Inode>,
+    /// By directory: present and absent names, and until when each may be believed.
+    names: FxHashMap<Ino, Vec<(Name, Instant)>>,
+    /// Each thread's latest cacheable answer. It waits for each, so it has filed all earlier ones.
+    handouts: FxHashMap<Task, Handout>,
+    /// Directories that may hold a stale name until then.
+    quarantined: FxHashMap<Ino, Instant>,
+    next_sweep: Instant,
+    pub(super) queue: Queue,
+}
+
+#[derive(Default)]
+struct Inode {
+    /// References that the kernel has yet to give back.
+    lookups: u64,
+    attributes_until: Instant,
+    pages: Pages,
+    /// Open descriptors that can read or map the pages.
+    readers: u32,
+    /// One of those was open at an eviction, so each read must ask whether it has failed for good.
+    in_doubt: bool,
+}
+
+impl Inode {
+    /// With no reader they do no harm, since the next `open` drops them.
+    fn has_stale_pages(&self) -> bool {
+        self.readers > 0 && !self.pages.are_good()
+    }
+}
+
+/// The inodes that a cacheable answer spoke of.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Handout {
+    dir: Option<Ino>,
+    ino: Option<Ino>,
+    until: Instant,
+}
+
+impl Handout {
+    pub(super) fn inodes(self) -> impl Iterator<Item = Ino> {
+        self.dir.into_iter().chain(self.ino)
+    }
+}
+
+/// What a purge of one inode has to do.
+pub(super) struct Cached {
+    /// Threads that may not have filed their answers yet.
+    pub(super) recipients: Vec<Task>,
+    pub(super) names: Vec<Name>,
+    pub(super) attributes: bool,
+    pub(super) pages: Option<Pages>,
+}
+
+impl Ledger {
+    /// `age` is how long ago the core may have answered, or `None` if nothing is to be cached.
+    pub(super) fn answer(&mut self, task: Task, now: Instant, age: Option<Duration>) -> Answer<'_> {
+        if now >= self.next_sweep {
+            self.sweep(now);
+        }
+        Answer { ledger: self, task, now, age, handout: Handout::default(), queued_work: false }
+    }
+
+    /// Returns whether that was the kernel's last reference.
+    pub(crate) fn forget(&mut self, ino: Ino, lookups: u64) -> bool {
+        let Some(inode) = self.inodes.get_mut(&ino) else { return false };
+        inode.lookups = inode.lookups.saturating_sub(lookups);
+        inode.lookups == 0 && self.inodes.remove(&ino).is_some()
+    }
+
+    /// A rename is about to begin. The kernel will move the old name's timeout to the new one.
+    pub(crate) fn renaming(&mut self, from: Ino, to: &Place, now: Instant) {
+        if self.names.contains_key(&from) {
+            self.names.entry(to.dir).or_default().push((to.name.clone(), now + FRONT_CACHE));
+        }
+    }
+
+    /// A request has come through `handle`, so its `open` has finished.
+    pub(crate) fn heard_from(&mut self, ino: Ino, handle: Handle) {
+        if let Some(inode) = self.inodes.get_mut(&ino) {
+            inode.pages.dropped_by(Dropper::Open(handle));
+        }
+    }
+
+    /// Undoes [`Answer::reader`].
+    pub(crate) fn reader_closed(&mut self, ino: Ino, handle: Handle) {
+        if let Some(inode) = self.inodes.get_mut(&ino) {
+            inode.pages.dropped_by(Dropper::Open(handle));
+            inode.readers = inode.readers.saturating_sub(1);
+            inode.in_doubt &= inode.readers > 0;
+        }
+    }
+
+    /// What the kernel had cached ran out with the lease. Only open files need minding.
+    pub(crate) fn evicted(&mut self) {
+        self.inodes.values_mut().for_each(|inode| inode.in_doubt = inode.readers > 0);
+    }
+
+    pub(crate) fn inodes(&self) -> usize {
+        self.inodes.len()
+    }
+
+    pub(super) fn quarantine(&mut self, handout: Handout, until: Instant) {
+        self.quarantined.extend(handout.dir.map(|dir| (dir, until)));
+    }
+
+    /// Hands over the duty to expire what the kernel has of `ino`.
+    pub(super) fn take(&mut self, ino: Ino, now: Instant) -> Cached {
+        let concerns = |handout: &Handout| handout.inodes().any(|other| other == ino);
+        let recipients: Vec<Task> =
+            self.handouts.iter().filter(|(_, handout)| concerns(handout)).map(|(&task, _)| task).collect();
+        let names = self.names.remove(&ino).unwrap_or_default().into_iter();
+        let names = names.filter(|&(_, until)| until > now).map(|(name, _)| name).collect();
+        let inode = self.inodes.get_mut(&ino);
+        let pages = inode.as_ref().filter(|inode| inode.readers > 0).map(|inode| inode.pages);
+        let attributes = inode.is_some_and(|inode| std::mem::take(&mut inode.attributes_until) > now);
+        Cached { recipients, names, attributes, pages }
+    }
+
+    /// Ends the work that [`take`](Self::take) began. Returns false if renames have brought new names.
+    pub(super) fn expired(&mut self, ino: Ino, cached: &Cached) -> bool {
+        if let Some(inode) = self.inodes.get_mut(&ino).filter(|inode| Some(inode.pages) == cached.pages) {
+            inode.pages.dropped_by(Dropper::Purge);
+        }
+        !self.names.contains_key(&ino)
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        self.next_sweep = now + FRONT_CACHE;
+        self.names.retain(|_, names| {
+            names.retain(|&(_, until)| until > now);
+            !names.is_empty()
+        });
+        self.handouts.retain(|_, handout| handout.until > now);
+        self.quarantined.retain(|_, until| *until > now);
+    }
+}
+
+/// One reply in the making. Each method notes what the reply will say, and most return its timeout.
+pub(crate) struct Answer<'a> {
+    ledger: &'a mut Ledger,
+    task: Task,
+    now: Instant,
+    age: Option<Duration>,
+    handout: Handout,
+    queued_work: bool,
+}
+
+impl Answer<'_> {
+    /// `ttl` is the core's.
+    pub(crate) fn name(&mut self, place: Place, ttl: Duration) -> Duration {
+        let ttl = self.shorten(ttl);
+        if !ttl.is_zero() {
+            self.handout.dir = Some(place.dir);
+            let names = self.ledger.names.entry(place.dir).or_default();
+            // A create follows a lookup of the same name.
+            names.pop_if(|(last, _)| *last == place.name);
+            names.push((place.name, self.now + FRONT_CACHE));
+        }
+        ttl
+    }
+
+    /// Attributes that come with a name, and so give the kernel a reference.
+    pub(crate) fn reference(&mut self, stat: &Stat) -> Duration {
+        self.ledger.inodes.entry(stat.ino).or_default().lookups += 1;
+        self.attributes(stat)
+    }
+
+    pub(crate) fn attributes(&mut self, stat: &Stat) -> Duration {
+        let ttl = if self.quarantine(stat.ino).is_some() { Duration::ZERO } else { self.shorten(stat.ttl) };
+        let inode = self.ledger.inodes.entry(stat.ino).or_default();
+        inode.pages.observe(stat.version);
+        if ttl.is_zero() {
+            return ttl;
+        }
+        self.handout.ino = Some(stat.ino);
+        // A read uses cached pages unasked for as long as it has attributes.
+        if inode.in_doubt || inode.has_stale_pages() {
+            if inode.pages == Pages::Stale {
+                inode.pages = Pages::Dropping { version: stat.version, by: Dropper::Purge };
+                self.ledger.queue.push(stat.ino, None);
+                self.queued_work = true;
+            }
+            return Duration::ZERO;
+        }
+        inode.attributes_until = self.now + FRONT_CACHE;
+        ttl
+    }
+
+    /// A descriptor that can read. Returns whether the kernel may keep the pages that it has.
+    pub(crate) fn reader(&mut self, stat: &Stat, handle: Handle) -> bool {
+        let inode = self.ledger.inodes.entry(stat.ino).or_default();
+        inode.readers += 1;
+        inode.pages.open(stat.version, handle)
+    }
+
+    pub(crate) fn has_stale_pages(&self, ino: Ino) -> bool {
+        self.ledger.inodes.get(&ino).is_some_and(Inode::has_stale_pages)
+    }
+
+    /// How much longer the kernel must be kept from using the names in `dir`.
+    pub(crate) fn quarantine(&self, dir: Ino) -> Option<Duration> {
+        self.ledger
+            .quarantined
+            .get(&dir)
+            .filter(|&&until| until > self.now)
+            .map(|until| until.since(self.now))
+    }
+
+    /// Also returns whether there is now work for a purge.
+    pub(super) fn finish(mut self) -> (Handout, bool) {
+        if self.handout.inodes().next().is_some() {
+            self.handout.until = self.now + FRONT_CACHE;
+            self.ledger.handouts.insert(self.task, self.handout);
+        } else {
+            self.ledger.handouts.remove(&self.task);
+        }
+        (self.handout, self.queued_work)
+    }
+
+    fn shorten(&self, ttl: Duration) -> Duration {
+        self.age.map_or(Duration::ZERO, |age| ttl.min(FRONT_CACHE).saturating_sub(age + SLACK))
+    }
+}

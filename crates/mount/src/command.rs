@@ -1,0 +1,145 @@
+//! The life of a mount's process: start, serve until unmounted or told to stop, save, exit.
+
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{io, thread};
+
+use anyhow::{Context, Result, anyhow};
+use deputy_client::Config;
+use deputy_cluster::{Cluster, ClusterOption};
+use deputy_driver::{Driver, Notice};
+use deputy_net::{Credentials, Dialer};
+use deputy_packs::{Packs, Store};
+use sd_notify::NotifyState;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing::{error, info, warn};
+
+use crate::cache::{Cache, FRONT_CACHE};
+use crate::kernel::{Connection, Restrictions, Transport, choose_transport, clear_dead_mount};
+use crate::metrics;
+use crate::serve::{Adapter, Mount};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The directory to mount on
+    mountpoint: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterOption,
+    /// This client's key and certificate [default: credentials/client.pem beside the cluster's file]
+    #[arg(long, value_name = "FILE")]
+    credentials: Option<PathBuf>,
+    /// What operators see this mount as [default: HOST:MOUNTPOINT]
+    #[arg(long)]
+    label: Option<String>,
+    /// Answer no change until it is saved
+    #[arg(long)]
+    sync: bool,
+    /// Delegate even if this kernel keeps syncfs from us; syncfs then succeeds WITHOUT SAVING ANYTHING
+    #[arg(long, conflicts_with = "sync")]
+    allow_silent_syncfs: bool,
+    #[command(flatten)]
+    restrictions: Restrictions,
+    /// Memory for file contents read from the object store, in MiB
+    #[arg(long, value_name = "MIB", default_value_t = (deputy_packs::DEFAULT_CACHE_BYTES >> 20) as u32)]
+    cache_mib: u32,
+    /// How long umount and SIGTERM wait for pending changes to be saved
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    save_timeout: Duration,
+    /// Serve Prometheus metrics at this address
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics: Option<String>,
+}
+
+/// Serves in the foreground. Fails if anything that programs wrote could not be saved.
+pub fn run(args: Args) -> Result<()> {
+    let path = std::path::absolute(&args.mountpoint)?;
+    let cluster = args.cluster.load()?;
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
+    let (transport, synchronous) = plan(&args);
+
+    let label = args.label.clone().unwrap_or_else(|| {
+        format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), path.display())
+    });
+    let config = Config {
+        synchronous,
+        front_cache: Some(FRONT_CACHE),
+        ..Config::new(cluster.shards, cluster.server_ids(), shorten(label))
+    };
+    let mount = start(&args, &cluster, config)?;
+    let (connection, session) = Connection::open(transport, args.restrictions, Adapter(mount))?;
+    mount.cache.start_purging(session.notifier(), &mount.driver)?;
+
+    let (stop, stopped) = mpsc::sync_channel::<io::Result<()>>(2);
+    let unmounted = stop.clone();
+    thread::Builder::new().name("session".into()).spawn(move || unmounted.send(session.run()))?;
+    thread::Builder::new().name("signals".into()).spawn(move || {
+        signals.forever().next();
+        stop.send(Ok(()))
+    })?;
+    clear_dead_mount(&path)?;
+    let attachment = connection.attach(&path)?;
+    info!(path = %path.display(), ?transport, synchronous, "mounted");
+    if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {
+        warn!(%error, "cannot report readiness to NOTIFY_SOCKET");
+    }
+
+    let served = stopped.recv()?;
+    let saved = mount.leave();
+    let detached = attachment.detach();
+    saved.map_err(|loss| anyhow!("{}: {loss}", path.display()))?;
+    served.context("the kernel's connection failed")?;
+    detached.inspect(|()| info!(path = %path.display(), "unmounted; everything is saved"))
+}
+
+/// How to mount, and whether every change must then be saved before it is answered.
+fn plan(args: &Args) -> (Transport, bool) {
+    match choose_transport() {
+        Ok(transport) => (transport, args.sync),
+        Err(why) if args.allow_silent_syncfs => {
+            warn!(%why, "syncfs does not reach this mount, and will succeed without saving; use fsync");
+            (Transport::Plain, false)
+        }
+        Err(why) => {
+            warn!(%why, "syncfs does not reach this mount, so it runs synchronously; see --allow-silent-syncfs");
+            (Transport::Plain, true)
+        }
+    }
+}
+
+/// Talks to no server yet.
+fn start(args: &Args, cluster: &Cluster, config: Config) -> Result<&'static Mount> {
+    let credentials = Credentials::load(&args.credentials.clone().unwrap_or(cluster.client_credentials()))?;
+    let addresses = cluster.servers.iter().map(|server| (server.id, server.address.to_string())).collect();
+    let dialer = Dialer::new(&credentials, addresses, cluster.added_round_trip)?;
+    let packs = Packs::new(Store::open(cluster)?, (args.cache_mib as usize) << 20);
+
+    let cache: &'static Cache = Box::leak(Box::default());
+    let driver = Driver::start(config, dialer, packs.clone(), move |notice| heed(cache, notice))?;
+    let mount: &'static Mount = Box::leak(Box::new(Mount::new(driver, cache, args.save_timeout)));
+    if let Some(address) = &args.metrics {
+        deputy_net::serve_metrics(address.as_str(), metrics::page(mount, packs))
+            .with_context(|| format!("--metrics {address}"))?;
+    }
+    Ok(mount)
+}
+
+fn heed(cache: &Cache, notice: Notice) {
+    match notice {
+        Notice::Purge { id, ino } => cache.purge(id, ino),
+        Notice::Evicted { shard, lost_records, paths } => {
+            cache.ledger().evicted();
+            match lost_records {
+                0 => warn!(%shard, "evicted; no change was lost"),
+                _ => error!(%shard, lost_records, ?paths, "evicted; unsaved changes are lost"),
+            }
+        }
+        Notice::Refused { server, refusal } => error!(%server, %refusal, "a server refused this mount"),
+    }
+}
+
+fn shorten(mut label: String) -> String {
+    label.truncate(label.floor_char_boundary(deputy_proto::MAX_LABEL_BYTES));
+    label
+}

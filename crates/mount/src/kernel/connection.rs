@@ -1,0 +1,150 @@
+//! A FUSE file system that is made out of sight, and put in place only once it is ready.
+
+use std::fs::File;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use fuser::{Filesystem, Session, SessionACL};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statfs, statx};
+use rustix::io::Errno;
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, UnmountFlags, fsconfig_create,
+    fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount, unmount,
+};
+
+use super::guardian::Guardian;
+use super::loop_device::LoopDevice;
+
+const DEVICE: &str = "/dev/fuse";
+const NAME: &str = "deputy";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Transport {
+    /// `fuseblk`, over a loop device.
+    Block,
+    Plain,
+}
+
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub(crate) struct Restrictions {
+    /// Refuse all changes
+    #[arg(long)]
+    read_only: bool,
+    /// Honour the setuid and setgid bits of programs
+    #[arg(long)]
+    allow_setuid: bool,
+    /// Let device files be opened
+    #[arg(long)]
+    allow_devices: bool,
+}
+
+impl Restrictions {
+    fn attributes(self) -> MountAttrFlags {
+        let mut flags = MountAttrFlags::MOUNT_ATTR_NOATIME;
+        flags.set(MountAttrFlags::MOUNT_ATTR_RDONLY, self.read_only);
+        flags.set(MountAttrFlags::MOUNT_ATTR_NOSUID, !self.allow_setuid);
+        flags.set(MountAttrFlags::MOUNT_ATTR_NODEV, !self.allow_devices);
+        flags
+    }
+}
+
+/// Belongs to the thread that opened it, and ends with that thread at the latest.
+pub(crate) struct Connection {
+    // Dropped first: letting go of the mount waits for an answer, unless the connection has ended.
+    guardian: Option<Guardian>,
+    mount: OwnedFd,
+    id: DeviceNumber,
+}
+
+impl Connection {
+    /// Nothing is answered until the session runs.
+    pub(crate) fn open<F: Filesystem>(
+        transport: Transport,
+        restrictions: Restrictions,
+        filesystem: F,
+    ) -> Result<(Connection, Session<F>)> {
+        let (kind, block) = match transport {
+            Transport::Block => ("fuseblk", Some(LoopDevice::new()?)),
+            Transport::Plain => ("fuse", None),
+        };
+        let context = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)
+            .with_context(|| format!("cannot make a {kind} file system, which takes root"))?;
+        let device = File::options().read(true).write(true).open(DEVICE).context(DEVICE)?;
+        let settings = [
+            ("source", block.as_ref().map_or(NAME, |block| &block.path)),
+            ("subtype", NAME),
+            ("fd", &device.as_raw_fd().to_string()),
+            ("rootmode", "40000"),
+            ("user_id", "0"),
+            ("group_id", "0"),
+        ];
+        for (key, value) in settings {
+            fsconfig_set_string(&context, key, value).with_context(|| format!("{kind} refuses {key}"))?;
+        }
+        for key in ["default_permissions", "allow_other"] {
+            fsconfig_set_flag(&context, key).with_context(|| format!("{kind} refuses {key}"))?;
+        }
+        fsconfig_create(&context).with_context(|| format!("cannot make a {kind} file system"))?;
+        let mount = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
+
+        let session = Session::from_fd(filesystem, device.into(), SessionACL::All, Default::default())?;
+        let id = DeviceNumber::of(mount.as_fd(), Path::new(""))?;
+        let guardian = Guardian::start(id.0)
+            .inspect_err(|error| tracing::warn!(%error, "if killed, this mount may need `umount -f`"))
+            .ok();
+        Ok((Connection { guardian, mount, id }, session))
+    }
+
+    pub(super) fn root(&self) -> BorrowedFd<'_> {
+        self.mount.as_fd()
+    }
+
+    pub(crate) fn attach(self, path: &Path) -> Result<Attachment> {
+        let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS;
+        move_mount(&self.mount, "", CWD, path, flags)
+            .with_context(|| format!("cannot mount on {}", path.display()))?;
+        Ok(Attachment { _guardian: self.guardian, path: path.to_owned(), id: self.id })
+    }
+}
+
+/// A connection that programs can see.
+pub(crate) struct Attachment {
+    _guardian: Option<Guardian>,
+    path: PathBuf,
+    id: DeviceNumber,
+}
+
+impl Attachment {
+    /// Unmounts, unless somebody has. Programs that still use the mount get errors.
+    pub(crate) fn detach(self) -> Result<()> {
+        if DeviceNumber::of(CWD, &self.path).ok() != Some(self.id) {
+            return Ok(());
+        }
+        match unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH) {
+            Ok(()) | Err(Errno::INVAL) => Ok(()),
+            Err(error) => Err(error).with_context(|| format!("cannot unmount {}", self.path.display())),
+        }
+    }
+}
+
+/// Removes what a killed daemon left at `path`.
+pub(crate) fn clear_dead_mount(path: &Path) -> Result<()> {
+    while statfs(path).err() == Some(Errno::NOTCONN) {
+        unmount(path, UnmountFlags::DETACH)
+            .with_context(|| format!("cannot remove the dead mount at {}", path.display()))?;
+    }
+    Ok(())
+}
+
+/// In the kernel's own encoding, by which it also names connections.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct DeviceNumber(u32);
+
+impl DeviceNumber {
+    /// Asks no daemon.
+    fn of(dir: BorrowedFd<'_>, path: &Path) -> Result<DeviceNumber, Errno> {
+        let stat = statx(dir, path, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+        Ok(DeviceNumber(stat.stx_dev_major << 20 | stat.stx_dev_minor))
+    }
+}

@@ -1,0 +1,51 @@
+//! Ends the connection if the daemon is killed.
+//!
+//! The kernel does that by itself once `/dev/fuse` is closed. But a thread that is expiring a name
+//! waits, unkillably, for a directory's lock; the program that holds the lock waits for an answer
+//! from the dead daemon; and the descriptor stays open as long as the thread lives. Only another
+//! process can break that circle. A shell is enough.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::Result;
+use rustix::fs::{Mode, OFlags, openat};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+/// `read` ends at the signal, or when we close the pipe.
+const SCRIPT: &str = "trap : USR1; read -r _; echo 1";
+
+/// Aborts the connection when it is dropped, or when the thread that started it dies.
+pub(super) struct Guardian(Child);
+
+impl Guardian {
+    /// `connection` is the kernel's number for it.
+    #[allow(unsafe_code)]
+    pub(super) fn start(connection: u32) -> Result<Guardian> {
+        // A private mount, since not every system has one at /sys/fs/fuse/connections.
+        let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        fsconfig_create(&context)?;
+        let controls = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
+        let switch = format!("{connection}/abort");
+        let switch = openat(controls, switch, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
+
+        let mut shell = Command::new("/bin/sh");
+        shell.args(["-c", SCRIPT, "deputy-guardian"]).current_dir("/").process_group(0);
+        shell.stdin(Stdio::piped()).stdout(switch).stderr(Stdio::null());
+        let ask_for_signal = || set_parent_process_death_signal(Some(Signal::USR1)).map_err(io::Error::from);
+        // SAFETY: one system call, which neither allocates nor locks.
+        unsafe { shell.pre_exec(ask_for_signal) };
+        Ok(Guardian(shell.spawn()?))
+    }
+}
+
+impl Drop for Guardian {
+    fn drop(&mut self) {
+        // Waiting closes the pipe first.
+        if let Err(error) = self.0.wait() {
+            tracing::warn!(%error, "cannot wait for the guardian");
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Getting a FUSE connection that keeps the promises, and getting rid of it.
+
+mod connection;
+mod guardian;
+mod loop_device;
+mod syncfs;
+
+pub(crate) use connection::{Connection, Restrictions, Transport, clear_dead_mount};
+pub(crate) use syncfs::choose_transport;

@@ -1,0 +1,57 @@
+//! Finds out, by trying, how `syncfs` can reach the daemon.
+//!
+//! On an ordinary FUSE mount the kernel reports success by itself, and nothing has been saved. It asks
+//! the daemon on a `fuseblk` mount since Linux 6.18, and on any mount if it offers `FUSE_HAS_SYNCFS`.
+//! The trial is made on a throwaway file system that nobody else can see, so it needs no server.
+
+use std::time::Duration;
+use std::{io, thread};
+
+use anyhow::{Result, bail};
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, ReplyAttr,
+    ReplyEmpty, Request,
+};
+use rustix::fs::{Mode, OFlags, openat, syncfs};
+
+use super::{Connection, Restrictions, Transport};
+
+/// The error says why each transport failed. `fuseblk` comes first, since only there `umount` waits for us.
+pub(crate) fn choose_transport() -> Result<Transport> {
+    let Err(block) = prove(Transport::Block) else { return Ok(Transport::Block) };
+    let Err(plain) = prove(Transport::Plain) else { return Ok(Transport::Plain) };
+    bail!("with fuseblk, {block:#}; with fuse, {plain:#}")
+}
+
+fn prove(transport: Transport) -> Result<()> {
+    let (connection, session) = Connection::open(transport, Restrictions::default(), Witness)?;
+    thread::Builder::new().name("witness".into()).spawn(|| session.run())?;
+    let root = openat(connection.root(), ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
+    match syncfs(root) {
+        Err(error) if error.raw_os_error() == TOKEN.code() => Ok(()),
+        Err(error) => Err(error.into()),
+        Ok(()) => bail!("the kernel answers syncfs by itself"),
+    }
+}
+
+/// An error that no kernel would make up. Seeing it proves that failures get back to the caller too.
+const TOKEN: Errno = Errno::EDOM;
+
+/// An empty directory that fails every `syncfs`.
+struct Witness;
+
+impl Filesystem for Witness {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let offered = config.capabilities() & InitFlags::FUSE_HAS_SYNCFS;
+        config.add_capabilities(offered).map_err(|_| io::ErrorKind::Unsupported.into())
+    }
+
+    fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let attr = FileAttr { ino, kind: FileType::Directory, perm: 0o555, ..crate::serve::NO_INODE };
+        reply.attr(&Duration::ZERO, &attr);
+    }
+
+    fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
+        reply.error(TOKEN);
+    }
+}

@@ -1,0 +1,16 @@
+//! `deputy mount`: the client core behind the kernel's FUSE interface.
+//!
+//! The core decides everything about the tree. What is left here is the kernel:
+//!
+//! - [`kernel`] gets a connection over which `syncfs` arrives, and cleans it up however we die.
+//! - [`serve`] turns each request into calls on the core. No thread waits for a call.
+//! - [`cache`] knows what the kernel may still believe, and makes it forget before a right goes back.
+
+mod cache;
+mod command;
+mod kernel;
+mod metrics;
+mod serve;
+mod task;
+
+pub use command::{Args, run};

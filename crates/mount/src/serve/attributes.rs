@@ -1,0 +1,139 @@
+//! Reading and setting attributes, and taking setuid and setgid bits off a file that changes.
+
+use std::thread;
+use std::time::Duration;
+
+use deputy_client::{Call, Done, Handle, SetAttr, Stat};
+use deputy_proto::{Ino, Kind};
+use fuser::{Errno, ReplyAttr, ReplyStatfs};
+
+use super::translate::{file_attr, set_time};
+use super::{Mount, Origin, failure};
+
+const SETUID: u16 = 0o4000;
+const SETGID: u16 = 0o2000;
+const GROUP_EXECUTE: u16 = 0o010;
+
+const STATFS_BLOCK_BYTES: u32 = 4096;
+/// An object store has no size that it could tell us, so a pebibyte is always free.
+const FREE_BLOCKS: u64 = (1 << 50) / STATFS_BLOCK_BYTES as u64;
+const FREE_INODES: u64 = 1 << 40;
+
+impl Mount {
+    /// The kernel gives a handle only when it asks for its own sake, before a read or a seek.
+    pub(super) fn getattr(&'static self, origin: Origin, ino: Ino, handle: Option<Handle>, reply: ReplyAttr) {
+        self.call(origin, Call::GetAttr { ino }, move |outcome| {
+            let Ok(Done::Stat(stat)) = outcome else { return reply.error(failure(outcome)) };
+            match handle {
+                Some(handle) => self.before_read(origin, stat, handle, reply),
+                None => self.cache.answer(origin.ticket, |answer| match answer.quarantine(ino) {
+                    None => reply.attr(&answer.attributes(&stat), &file_attr(&stat)),
+                    // If there is no thread to be had, dropping the reply fails the request.
+                    Some(rest) => drop(thread::Builder::new().spawn(move || {
+                        thread::sleep(rest);
+                        self.getattr(origin, ino, None, reply);
+                    })),
+                }),
+            }
+        });
+    }
+
+    /// The read may be served from cached pages, so this is the last chance to fail it or to drop them.
+    fn before_read(&'static self, origin: Origin, stat: Stat, handle: Handle, reply: ReplyAttr) {
+        self.cache.ledger().heard_from(stat.ino, handle);
+        self.call(origin, Call::Flush { handle }, move |outcome| match outcome {
+            Err(errno) => reply.error(errno),
+            Ok(_) => self.cache.answer(origin.ticket, |answer| {
+                let (ttl, mut attr) = (answer.attributes(&stat), file_attr(&stat));
+                if answer.has_stale_pages(stat.ino) {
+                    // The kernel drops the pages if mtime has changed, but a writer may have put it back.
+                    // No program sees this one: it comes with no timeout, so `stat` asks again.
+                    attr.mtime += Duration::from_nanos(origin.id.0);
+                }
+                reply.attr(&ttl, &attr);
+            }),
+        });
+    }
+
+    pub(super) fn setattr(
+        &'static self,
+        origin: Origin,
+        ino: Ino,
+        handle: Option<Handle>,
+        changes: fuser::SetAttr,
+        drop_privileges: bool,
+        reply: ReplyAttr,
+    ) {
+        let set = SetAttr {
+            perm: changes.mode.map(|mode| mode.bits()),
+            uid: changes.uid,
+            gid: changes.gid,
+            size: changes.size,
+            atime: changes.atime.map(set_time),
+            mtime: changes.mtime.map(set_time),
+        };
+        // This is how `chown(-1, -1)` arrives, and the kernel's own wish to drop privileges.
+        let is_empty = changes == fuser::SetAttr::default();
+        self.unprivileged_perm(origin, ino, drop_privileges || is_empty, move |perm| {
+            let set = match perm {
+                Ok(perm) => SetAttr { perm: set.perm.or(perm), ..set },
+                Err(errno) => return reply.error(errno),
+            };
+            self.call(origin, Call::SetAttr { ino, handle, set }, move |outcome| {
+                let Ok(Done::Stat(stat)) = outcome else { return reply.error(failure(outcome)) };
+                self.cache
+                    .answer(origin.ticket, |answer| reply.attr(&answer.attributes(&stat), &file_attr(&stat)));
+            });
+        });
+    }
+
+    /// If `wanted`, takes the file's privileges away. Either way, goes on with `then`.
+    pub(super) fn drop_privileges(
+        &'static self,
+        origin: Origin,
+        ino: Ino,
+        wanted: bool,
+        then: impl FnOnce(Result<(), Errno>) + Send + 'static,
+    ) {
+        self.unprivileged_perm(origin, ino, wanted, move |perm| {
+            let Ok(perm @ Some(_)) = perm else { return then(perm.map(drop)) };
+            let set = SetAttr { perm, ..SetAttr::default() };
+            self.call(origin, Call::SetAttr { ino, handle: None, set }, move |outcome| {
+                // The reply that follows carries no attributes, and the kernel would keep the old mode.
+                self.cache.expire_attributes(ino);
+                then(outcome.map(drop));
+            });
+        });
+    }
+
+    /// Finds the file's permissions without its privileges, if that is `wanted` and it has any.
+    fn unprivileged_perm(
+        &'static self,
+        origin: Origin,
+        ino: Ino,
+        wanted: bool,
+        then: impl FnOnce(Result<Option<u16>, Errno>) + Send + 'static,
+    ) {
+        if !wanted {
+            return then(Ok(None));
+        }
+        self.call(origin, Call::GetAttr { ino }, |outcome| {
+            let Ok(Done::Stat(Stat { attr, .. })) = outcome else { return then(Err(failure(outcome))) };
+            // Without the group's execute bit, setgid gives no privilege.
+            let privileges = if attr.perm & GROUP_EXECUTE == 0 { SETUID } else { SETUID | SETGID };
+            then(Ok(
+                (attr.kind != Kind::Dir && attr.perm & privileges != 0).then_some(attr.perm & !privileges)
+            ));
+        });
+    }
+
+    pub(super) fn statfs(&'static self, origin: Origin, reply: ReplyStatfs) {
+        self.call(origin, Call::StatFs, |outcome| {
+            let Ok(Done::Usage(usage)) = outcome else { return reply.error(failure(outcome)) };
+            let blocks = usage.bytes.div_ceil(STATFS_BLOCK_BYTES.into()) + FREE_BLOCKS;
+            let inodes = usage.inodes.saturating_add(FREE_INODES);
+            let (block, name) = (STATFS_BLOCK_BYTES, deputy_proto::MAX_NAME_BYTES as u32);
+            reply.statfs(blocks, FREE_BLOCKS, FREE_BLOCKS, inodes, FREE_INODES, block, name, block);
+        });
+    }
+}

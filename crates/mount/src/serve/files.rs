@@ -1,0 +1,186 @@
+//! Opening, reading and writing files.
+//!
+//! Every write reaches the core before it returns: the kernel's writeback cache would hide data from a
+//! recall. Reads use the page cache where a right makes that safe and worthwhile.
+
+use std::io::IoSlice;
+
+use bytes::Bytes;
+use deputy_client::{Allocation, Call, Done, Found, Handle, Piece, Position, Stat};
+use deputy_proto::{Ino, Place};
+use fuser::{
+    Errno, FallocateFlags, FileHandle, FopenFlags, OpenAccMode, OpenFlags, ReplyCreate, ReplyData,
+    ReplyEmpty, ReplyOpen, ReplyWrite, WriteFlags,
+};
+
+use super::names::GENERATION;
+use super::translate::file_attr;
+use super::{Mount, Origin, failure};
+use crate::cache::Answer;
+
+/// How a program asked for a file to be opened.
+#[derive(Clone, Copy)]
+pub(super) struct Opening {
+    pub(super) flags: OpenFlags,
+    pub(super) drop_privileges: bool,
+}
+
+impl Opening {
+    fn has(self, flag: i32) -> bool {
+        self.flags.0 & flag != 0
+    }
+
+    /// Notes the new descriptor, and chooses how the kernel is to treat it.
+    fn admit(self, answer: &mut Answer<'_>, stat: &Stat, handle: Handle) -> FopenFlags {
+        if !can_read(self.flags) {
+            // Through the page cache, a write would be split at the first page that it only partly fills.
+            return FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE;
+        }
+        let mut flags = FopenFlags::empty();
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, answer.reader(stat, handle));
+        // An append must come whole, and only the core knows where it lands. And pages of a file that
+        // another mount is writing would be dropped before each read.
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, self.has(libc::O_APPEND) || stat.ttl.is_zero());
+        flags
+    }
+}
+
+fn can_read(flags: OpenFlags) -> bool {
+    flags.acc_mode() != OpenAccMode::O_WRONLY
+}
+
+impl Mount {
+    pub(super) fn open(&'static self, origin: Origin, ino: Ino, opening: Opening, reply: ReplyOpen) {
+        self.drop_privileges(origin, ino, opening.drop_privileges, move |dropped| {
+            if let Err(errno) = dropped {
+                return reply.error(errno);
+            }
+            self.call(origin, Call::Open { ino, truncate: opening.has(libc::O_TRUNC) }, move |outcome| {
+                let Ok(Done::Opened { stat, handle }) = outcome else { return reply.error(failure(outcome)) };
+                self.cache.answer(origin.ticket, |answer| {
+                    reply.opened(FileHandle(handle.0), opening.admit(answer, &stat, handle));
+                });
+            });
+        });
+    }
+
+    /// If another mount has just made the name, `ESTALE` has the kernel look again and check permissions.
+    pub(super) fn create(
+        &'static self,
+        origin: Origin,
+        place: Place,
+        perm: u16,
+        opening: Opening,
+        reply: ReplyCreate,
+    ) {
+        let (exclusive, truncate) = (opening.has(libc::O_EXCL), opening.has(libc::O_TRUNC));
+        self.call(origin, Call::Create { place: place.clone(), perm, exclusive, truncate }, move |outcome| {
+            let Ok(Done::Created { found: Found { stat, ttl }, handle }) = outcome else {
+                return reply.error(failure(outcome));
+            };
+            self.cache.answer(origin.ticket, |answer| {
+                let flags = opening.admit(answer, &stat, handle);
+                let (attr_ttl, name_ttl) = (answer.reference(&stat), answer.name(place, ttl));
+                let handle = FileHandle(handle.0);
+                reply.created_with_ttls(&attr_ttl, &name_ttl, &file_attr(&stat), GENERATION, handle, flags);
+            });
+        });
+    }
+
+    pub(super) fn close(&self, ino: Ino, handle: Handle, flags: OpenFlags) {
+        if can_read(flags) {
+            self.cache.ledger().reader_closed(ino, handle);
+        }
+        self.driver.close(handle);
+    }
+
+    pub(super) fn read(
+        &'static self,
+        origin: Origin,
+        handle: Handle,
+        offset: u64,
+        len: u32,
+        reply: ReplyData,
+    ) {
+        self.call(origin, Call::Read { handle, offset, len }, |outcome| {
+            let Ok(Done::Data(pieces)) = outcome else { return reply.error(failure(outcome)) };
+            send_pieces(&pieces, reply);
+        });
+    }
+
+    pub(super) fn write(&'static self, origin: Origin, write: Write, reply: ReplyWrite) {
+        let Write { ino, handle, offset, data, how, flags } = write;
+        let len = data.len() as u32;
+        let is_mapped_page = how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let has = move |flag| flags.0 & flag != 0 && !is_mapped_page;
+        let position = if has(libc::O_APPEND) { Position::End } else { Position::At(offset) };
+        let finish = move |outcome: Result<(), Errno>| match outcome {
+            Ok(()) => reply.written(len),
+            Err(errno) => reply.error(errno),
+        };
+        self.drop_privileges(
+            origin,
+            ino,
+            how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
+            move |dropped| {
+                if dropped.is_err() {
+                    return finish(dropped);
+                }
+                self.call(origin, Call::Write { handle, position, data }, move |outcome| match outcome {
+                    // The kernel sends no fsync after a write that bypasses its cache. O_SYNC includes this bit.
+                    Ok(_) if has(libc::O_DSYNC) => {
+                        self.call(origin, Call::Fsync { handle }, |outcome| finish(outcome.map(drop)));
+                    }
+                    outcome => finish(outcome.map(drop)),
+                });
+            },
+        );
+    }
+
+    pub(super) fn allocate(
+        &'static self,
+        origin: Origin,
+        handle: Handle,
+        offset: u64,
+        len: u64,
+        mode: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        if !FallocateFlags::all().contains(mode) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        let how = Allocation {
+            extend: !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
+            zero: mode
+                .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
+        };
+        self.acknowledge(origin, Call::Allocate { handle, offset, len, how }, reply);
+    }
+}
+
+pub(super) struct Write {
+    pub(super) ino: Ino,
+    pub(super) handle: Handle,
+    pub(super) offset: u64,
+    pub(super) data: Bytes,
+    pub(super) how: WriteFlags,
+    pub(super) flags: OpenFlags,
+}
+
+fn send_pieces(pieces: &[Piece], reply: ReplyData) {
+    static ZEROS: [u8; 64 << 10] = [0; _];
+    let mut slices = Vec::with_capacity(pieces.len());
+    for piece in pieces {
+        match piece {
+            Piece::Bytes(bytes) => slices.push(IoSlice::new(bytes)),
+            &Piece::Zeros(len) => {
+                let starts = (0..len as usize).step_by(ZEROS.len());
+                slices.extend(
+                    starts.map(|start| IoSlice::new(&ZEROS[..ZEROS.len().min(len as usize - start)])),
+                );
+            }
+            Piece::Packed { .. } => unreachable!("the driver fetches every piece"),
+        }
+    }
+    reply.data_vectored(&slices);
+}

@@ -1,0 +1,136 @@
+//! Requests from the kernel, turned into calls on the core.
+//!
+//! A handler never waits. It passes the reply on to a closure, which runs at once if the core can answer
+//! by itself, and otherwise later on the driver's thread.
+
+mod attributes;
+mod dispatch;
+mod files;
+mod leaving;
+mod listings;
+mod locks;
+mod names;
+mod translate;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use deputy_client::{Author, Call, CallId, Caller, Done};
+use deputy_driver::Driver;
+use fuser::{Errno, ReplyEmpty, Request};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+pub(crate) use self::dispatch::Adapter;
+pub(crate) use self::translate::NO_INODE;
+use crate::cache::{Cache, Ticket};
+use crate::task::Task;
+
+/// What one mount's threads share. It lives as long as the process.
+pub(crate) struct Mount {
+    pub(crate) driver: Driver,
+    pub(crate) cache: &'static Cache,
+    pub(crate) requests: AtomicU64,
+    /// Calls that the core has not answered. The kernel's threads bound them.
+    calls: Mutex<FxHashMap<CallId, Patience>>,
+    listings: listings::Listings,
+    lockers: locks::Lockers,
+    departure: leaving::Departure,
+}
+
+/// Where a request came from. All the calls that serve it share this.
+#[derive(Clone, Copy)]
+struct Origin {
+    id: CallId,
+    uid: u32,
+    gid: u32,
+    ticket: Ticket,
+}
+
+/// Which signals end a call's wait.
+#[derive(Clone, Copy)]
+enum Patience {
+    /// Programs expect `EINTR` from a lock.
+    UntilAnySignal,
+    /// They do not from `stat` or `mkdir`, which the kernel would not restart.
+    UntilDying(Task),
+}
+
+type Outcome = Result<Done, Errno>;
+
+impl Mount {
+    pub(crate) fn new(driver: Driver, cache: &'static Cache, save_timeout: Duration) -> Mount {
+        Mount {
+            driver,
+            cache,
+            requests: AtomicU64::new(0),
+            calls: Mutex::default(),
+            listings: listings::Listings::default(),
+            lockers: locks::Lockers::default(),
+            departure: leaving::Departure::new(save_timeout),
+        }
+    }
+
+    fn origin(&self, request: &Request) -> Origin {
+        self.requests.fetch_add(1, Ordering::Relaxed);
+        Origin {
+            id: CallId(request.request_id().0),
+            // Missing only on idmapped mounts, which we don't allow.
+            uid: request.uid().unwrap_or(u32::MAX),
+            gid: request.gid().unwrap_or(u32::MAX),
+            ticket: self.cache.ticket(Task(request.pid())),
+        }
+    }
+
+    fn call(&'static self, origin: Origin, call: Call, then: impl FnOnce(Outcome) + Send + 'static) {
+        let Origin { id, uid, gid, ticket: Ticket { task, .. } } = origin;
+        let author = match call {
+            Call::Lookup { .. } | Call::GetAttr { .. } | Call::Read { .. } | Call::Unlock { .. } => {
+                Author::default()
+            }
+            _ => task.author(),
+        };
+        let patience = match call {
+            Call::Lock { wait: true, .. } => Patience::UntilAnySignal,
+            _ => Patience::UntilDying(task),
+        };
+        let is_lock = matches!(call, Call::Lock { .. });
+        let mut calls = self.calls.lock();
+        if self.departure.refuses(&call) {
+            drop(calls);
+            return then(Err(Errno::ENOTCONN));
+        }
+        calls.insert(id, patience);
+        drop(calls);
+        self.driver.call(id, Caller { uid, gid, author }, call, move |outcome| {
+            self.calls.lock().remove(&id);
+            then(outcome.map_err(|error| translate::errno(error, is_lock)));
+        });
+    }
+
+    /// For a call whose only result is whether it worked.
+    fn acknowledge(&'static self, origin: Origin, call: Call, reply: ReplyEmpty) {
+        self.call(origin, call, |outcome| match outcome {
+            Ok(_) => reply.ok(),
+            Err(errno) => reply.error(errno),
+        });
+    }
+
+    /// The thread behind `id` has been sent a signal.
+    fn interrupt(&self, id: CallId) {
+        let patience = self.calls.lock().get(&id).copied();
+        match patience {
+            Some(Patience::UntilAnySignal) => self.driver.interrupt(id),
+            Some(Patience::UntilDying(task)) if task.is_dying() => self.driver.interrupt(id),
+            _ => {}
+        }
+    }
+}
+
+/// The errno for an outcome other than the one that the call names.
+fn failure(outcome: Outcome) -> Errno {
+    match outcome {
+        Ok(done) => unreachable!("the core ended a call with {done:?}"),
+        Err(errno) => errno,
+    }
+}

@@ -1,0 +1,62 @@
+//! What can be found out about the thread that made a request.
+
+use std::time::Duration;
+
+use deputy_client::Author;
+use procfs::process::Process;
+
+/// A thread's id. The kernel gives 0 for one outside our process namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Task(pub(crate) u32);
+
+/// Signals that by default do nothing, or only stop the process.
+const HARMLESS: [i32; 8] = [
+    libc::SIGCHLD,
+    libc::SIGCONT,
+    libc::SIGURG,
+    libc::SIGWINCH,
+    libc::SIGSTOP,
+    libc::SIGTSTP,
+    libc::SIGTTIN,
+    libc::SIGTTOU,
+];
+
+impl Task {
+    pub(crate) fn is_visible(self) -> bool {
+        self.0 != 0
+    }
+
+    /// Its process session. Asked each time, since a process may start a new one at any moment.
+    #[allow(unsafe_code)]
+    pub(crate) fn author(self) -> Author {
+        // SAFETY: no memory is passed. rustix's wrapper can't return the 0 that kernel threads have.
+        let session = if self.is_visible() { unsafe { libc::getsid(self.0.cast_signed()) } } else { 0 };
+        Author(session.try_into().unwrap_or(0))
+    }
+
+    /// Whether a signal waits for it that will end it.
+    pub(crate) fn is_dying(self) -> bool {
+        let Some(status) = self.process().and_then(|process| process.status().ok()) else {
+            // Nothing can be learnt of it, and an early EINTR is better than an unkillable process.
+            return true;
+        };
+        let harmless = HARMLESS.iter().fold(0, |set, signal| set | 1 << (signal - 1));
+        (status.sigpnd | status.shdpnd) & !(status.sigblk | status.sigign | status.sigcgt | harmless) != 0
+    }
+
+    /// How long it has run, unless it is asleep, stopped or gone.
+    ///
+    /// Not for the serving thread: this waits for a task in `exec`, which may be waiting for the mount.
+    pub(crate) fn busy_time(self) -> Option<Duration> {
+        let process = self.process()?;
+        let stat = process.stat().ok().filter(|stat| matches!(stat.state, 'R' | 'D'))?;
+        Some(match process.schedstat() {
+            Ok(schedule) => Duration::from_nanos(schedule.sum_exec_runtime),
+            Err(_) => Duration::from_millis((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second()),
+        })
+    }
+
+    fn process(self) -> Option<Process> {
+        Process::new_with_root(format!("/proc/{0}/task/{0}", self.0).into()).ok()
+    }
+}
