@@ -1,19 +1,38 @@
 //! The `deputy` command: one binary for servers, mounts and the operator's tools.
 
+mod down;
+mod health;
+mod init;
+mod issue;
 mod logging;
+mod mount_helper;
+mod readiness;
+mod status;
+mod top;
+mod up;
 
-use std::io;
+use std::io::{self, Write};
 use std::process::ExitCode;
+use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use clap::{CommandFactory, Parser, Subcommand};
+use deputy_admin::commands::{evict, fsck, overrule, servers, who};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A distributed POSIX file system that delegates directories to its clients.
+const FIRST_STEPS: &str = "\
+To try it, as root:
+  deputy up /tmp/demo --mounts 2
+  echo hello > /tmp/demo/mnt0/file; cat /tmp/demo/mnt1/file
+  deputy status --cluster /tmp/demo/cluster.toml
+  deputy down /tmp/demo";
+
+/// A distributed POSIX file system that delegates directories to its clients
 #[derive(Parser)]
-#[command(name = "deputy", version, max_term_width = 110)]
+#[command(name = "deputy", version, max_term_width = 110, after_help = FIRST_STEPS)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -23,37 +42,113 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a whole cluster on this machine, or restart what has died of one
+    ///
+    /// Each server and mount is a process of its own, with its id in DIR/run and its log in DIR/log. This returns
+    /// when all of them serve, and prints the mount points.
+    ///
+    /// Run again on the same DIR, it restarts whatever is dead, with the earlier settings. It neither touches nor
+    /// waits for a mount whose process lives. If a shard cannot serve because a server is paused, it says so and
+    /// fails after a few seconds, and leaves the nodes running.
+    Up(up::Args),
+    /// Stop a cluster that `up` started, and keep its data
+    Down(down::Args),
+    /// Write the description and credentials of a cluster that spans machines
+    Init(init::Args),
+    /// Make credentials for one more client or operator
+    Issue(issue::Args),
+    /// Run one server, in the foreground
+    Server(deputy_server::command::Args),
+    /// Mount the file system, in the foreground
+    ///
+    /// umount and SIGTERM save what is pending first. If that fails, the log says so and the exit status is 1.
+    Mount(deputy_mount::Args),
+    /// Say whether the cluster is healthy, and if not, why and what to do
+    ///
+    /// The exit status is 0 only if it is healthy.
+    Status(status::Args),
+    /// Watch rates, waits, and the busiest directories and clients
+    Top(top::Args),
+    /// Check that a live cluster's tree, packs and replicas are sound
+    Fsck(fsck::Args),
+    /// Show which sessions hold rights on a path
+    Who(who::Args),
+    /// End a client's session, and lose what it has not saved
+    Evict(evict::Args),
+    /// Add a server, and move its share of the shards to it
+    AddServer(servers::AddArgs),
+    /// Put a new server in the place of another
+    ReplaceServer(servers::ReplaceArgs),
+    /// Move a server's shards to the others, and take it out
+    RemoveServer(servers::RemoveArgs),
+    /// Let shards go on without a server that they are waiting to hear from
+    Override(overrule::Args),
+    /// Measure a cluster under the load of many sessions, with every answer checked
+    Bench(deputy_bench::Args),
     /// Test the promises on a cluster of its own, under load and faults
     Check(deputy_check::Args),
     /// Print a script that completes deputy's commands in a shell
-    Completions { shell: clap_complete::Shell },
+    ///
+    /// For instance: deputy completions bash > /etc/bash_completion.d/deputy
+    Completions {
+        /// The shell that will read the script
+        shell: clap_complete::Shell,
+    },
 }
 
 impl Command {
-    fn run(self) -> anyhow::Result<()> {
+    fn run(self) -> Result<()> {
         match self {
+            Command::Up(args) => up::run(args),
+            Command::Down(args) => down::run(args),
+            Command::Init(args) => init::run(args),
+            Command::Issue(args) => issue::run(args),
+            Command::Server(args) => deputy_server::command::run(args),
+            Command::Mount(args) => deputy_mount::run(args),
+            Command::Status(args) => status::run(args),
+            Command::Top(args) => top::run(args),
+            Command::Fsck(args) => fsck::run(args),
+            Command::Who(args) => who::run(args),
+            Command::Evict(args) => evict::run(args),
+            Command::AddServer(args) => servers::add(args),
+            Command::ReplaceServer(args) => servers::replace(args),
+            Command::RemoveServer(args) => servers::remove(args),
+            Command::Override(args) => overrule::run(args),
+            Command::Bench(args) => deputy_bench::run(args),
             Command::Check(args) => deputy_check::run(args),
             Command::Completions { shell } => {
-                clap_complete::generate(shell, &mut Cli::command(), "deputy", &mut io::stdout());
-                Ok(())
+                // Not straight to the output: the generator panics if a write fails.
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Cli::command(), "deputy", &mut script);
+                Ok(io::stdout().write_all(&script)?)
             }
         }
     }
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
-    let outcome = logging::start(&cli.logging).and_then(|()| {
-        raise_open_file_limit();
-        cli.command.run()
-    });
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("deputy: {error:#}");
-            ExitCode::FAILURE
-        }
+    let outcome = if mount_helper::is_invoked() {
+        mount_helper::run(mount_helper::Cli::parse())
+    } else {
+        let cli = Cli::parse();
+        logging::start(&cli.logging).and_then(|()| {
+            raise_open_file_limit();
+            cli.command.run()
+        })
+    };
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    // A reader such as `head` that has seen enough needs no explanation.
+    if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+        eprintln!("deputy: {error:#}");
     }
+    ExitCode::FAILURE
+}
+
+/// A time such as `1500ms` or `2m`, short enough to be added to any clock.
+fn parse_timeout(text: &str) -> Result<Duration> {
+    let time = humantime::parse_duration(text)?;
+    ensure!(time <= Duration::from_secs(24 * 3600), "it must be at most 24h");
+    Ok(time)
 }
 
 /// A server has a socket for each of thousands of clients, and the usual soft limit is 1,024.

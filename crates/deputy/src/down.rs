@@ -1,0 +1,74 @@
+//! `deputy down`: stops what `deputy up` started, whatever state it is in, and keeps the data.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use deputy_local::{Condition, Layout, Node, Signal, mountpoint};
+
+/// A killed process only has to free its memory and finish the disk writes that it had begun.
+const TIME_TO_DIE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The directory that `deputy up` was given
+    dir: PathBuf,
+    /// How long the mounts may take to save what is pending, before they are killed
+    #[arg(long, value_name = "TIME", default_value = "20s", value_parser = crate::parse_timeout)]
+    timeout: Duration,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let layout = Layout::new(&args.dir)?;
+    let _lock = layout.lock()?;
+    let nodes = layout.started_nodes();
+    let file = layout.cluster_file();
+    ensure!(!nodes.is_empty() || file.exists(), "there is no cluster here: {} is missing", file.display());
+
+    let (mounts, servers): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| matches!(node, Node::Mount(_)));
+    let mut can_save = false;
+    for &server in &servers {
+        let process = layout.process(server);
+        process.signal(Signal::CONT)?;
+        can_save |= matches!(process.condition()?, Condition::Running | Condition::Paused);
+    }
+    for mount in stop(&layout, &mounts, if can_save { args.timeout } else { Duration::ZERO })? {
+        eprintln!("deputy: {mount} had to be killed: what it had not saved is lost");
+    }
+    // A server keeps nothing that it has promised in memory alone, so it loses nothing by being killed.
+    stop(&layout, &servers, Duration::from_secs(2))?;
+    Ok(())
+}
+
+/// Asks `nodes` to exit, and returns those that had to be killed after `patience`.
+fn stop(layout: &Layout, nodes: &[Node], patience: Duration) -> Result<Vec<Node>> {
+    for &node in nodes {
+        layout.process(node).signal(Signal::TERM)?;
+        layout.process(node).signal(Signal::CONT)?;
+    }
+    let deadline = Instant::now() + patience;
+    let mut killed = Vec::new();
+    for &node in nodes {
+        let process = layout.process(node);
+        if !process.wait_for_death(deadline)? {
+            process.signal(Signal::KILL)?;
+            killed.push(node);
+        }
+    }
+    for &node in nodes {
+        bury(layout, node)?;
+        layout.process(node).forget()?;
+    }
+    Ok(killed)
+}
+
+/// Waits until a dead or dying node has let go of everything, and removes the mount that it left.
+pub(crate) fn bury(layout: &Layout, node: Node) -> Result<()> {
+    // The mount goes first: one of the daemon's own threads may be waiting in it.
+    if let Node::Mount(k) = node {
+        mountpoint::clear(&layout.mountpoint(k))?;
+    }
+    let is_dead = layout.process(node).wait_for_death(Instant::now() + TIME_TO_DIE)?;
+    ensure!(is_dead, "{node} was killed, but the kernel has not ended it in {TIME_TO_DIE:?}");
+    Ok(())
+}

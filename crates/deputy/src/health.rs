@@ -1,0 +1,231 @@
+//! A verdict on the cluster, from what its servers say: whether it is healthy, and if not, why and what to do.
+//!
+//! This is also what `deputy status --json` prints, so the names of its fields are an interface.
+
+use deputy_admin::{ServerStatus, Survey};
+use deputy_cluster::{Cluster, ClusterId};
+use deputy_proto::{ServerId, ShardId};
+use deputy_replica::{Role, Waiting};
+use serde::Serialize;
+
+/// A replica that trails its leader by more entries than this is not merely busy.
+const MAX_LAG: u64 = 10_000;
+
+#[derive(Clone, Serialize)]
+pub(crate) struct Health {
+    pub(crate) cluster: ClusterId,
+    /// There are no problems.
+    pub(crate) healthy: bool,
+    /// Every shard serves, if perhaps with fewer replicas than it should have.
+    pub(crate) available: bool,
+    pub(crate) problems: Vec<Problem>,
+    pub(crate) servers: Vec<ServerHealth>,
+    pub(crate) shards: Vec<ShardHealth>,
+}
+
+#[derive(Clone, Serialize)]
+pub(crate) struct Problem {
+    pub(crate) what: String,
+    pub(crate) shards: Vec<ShardId>,
+    pub(crate) advice: &'static str,
+}
+
+#[derive(Clone, Serialize)]
+pub(crate) struct ServerHealth {
+    pub(crate) id: ServerId,
+    pub(crate) address: String,
+    pub(crate) up: bool,
+    #[serde(flatten)]
+    pub(crate) process: Option<Process>,
+}
+
+#[derive(Clone, Serialize)]
+pub(crate) struct Process {
+    pub(crate) version: String,
+    pub(crate) uptime_seconds: u64,
+    pub(crate) cpu_seconds: f64,
+    pub(crate) resident_bytes: u64,
+    pub(crate) connections: u64,
+}
+
+#[derive(Clone, Serialize)]
+pub(crate) struct ShardHealth {
+    pub(crate) id: ShardId,
+    /// Only one that a majority follows.
+    pub(crate) leader: Option<ServerId>,
+    #[serde(flatten)]
+    pub(crate) load: Option<deputy_shard::Status>,
+    pub(crate) replicas: Vec<ReplicaHealth>,
+}
+
+#[derive(Clone, Serialize)]
+pub(crate) struct ReplicaHealth {
+    pub(crate) server: ServerId,
+    /// `None` if its server does not answer.
+    pub(crate) role: Option<Role>,
+    pub(crate) caught_up: bool,
+    pub(crate) waiting: Option<Waiting>,
+    /// Entries that the shard has committed and this replica has not applied.
+    pub(crate) lag: u64,
+    pub(crate) log_bytes: u64,
+    pub(crate) checkpoint_bytes: u64,
+}
+
+impl Health {
+    pub(crate) fn assess(cluster: &Cluster, survey: &Survey) -> Health {
+        let mut health = Health {
+            cluster: cluster.id,
+            healthy: true,
+            available: true,
+            problems: Vec::new(),
+            servers: Vec::new(),
+            shards: Vec::new(),
+        };
+        for (&id, answer) in &survey.servers {
+            let listed = survey.roster().and_then(|roster| roster.addresses.get(&id).cloned());
+            let address =
+                listed.or_else(|| Some(cluster.server(id)?.address.to_string())).unwrap_or_default();
+            let process = answer.as_ref().ok().map(Process::of);
+            health.servers.push(ServerHealth { id, address, up: answer.is_ok(), process });
+            if let Err(error) = answer {
+                let advice = "Start it or restore its network. If it is gone for good: deputy replace-server";
+                health.report(format!("no answer from {error}"), None, advice);
+            }
+        }
+        for shard in cluster.shard_ids() {
+            health.assess_shard(shard, survey);
+        }
+        health
+    }
+
+    /// The same trouble on several shards is one problem.
+    pub(crate) fn report(&mut self, what: String, shard: Option<ShardId>, advice: &'static str) {
+        self.healthy = false;
+        match self.problems.iter_mut().find(|problem| problem.what == what) {
+            Some(problem) => problem.shards.extend(shard),
+            None => self.problems.push(Problem { what, shards: shard.into_iter().collect(), advice }),
+        }
+    }
+
+    pub(crate) fn replicas(&self) -> impl Iterator<Item = &ReplicaHealth> {
+        self.shards.iter().flat_map(|shard| &shard.replicas)
+    }
+
+    fn assess_shard(&mut self, id: ShardId, survey: &Survey) {
+        let of = |server: ServerId| {
+            Some(&survey.servers.get(&server)?.as_ref().ok()?.shards.get(usize::from(id.0))?.replica)
+        };
+        let known = || survey.servers.keys().filter_map(|&server| of(server));
+        let members = known().map(|replica| &replica.membership).max_by_key(|members| members.version);
+        let committed = known().map(|replica| replica.commit_index).max().unwrap_or(0);
+
+        let mut replicas = Vec::new();
+        for &server in survey.servers.keys() {
+            let replica = of(server);
+            let is_member = members.is_some_and(|members| members.contains(server));
+            // One that has no idea yet whether it is a member is worth showing too.
+            if is_member || replica.is_some_and(|replica| replica.role != Role::Spare) {
+                replicas.push(ReplicaHealth::of(server, replica, committed));
+            }
+        }
+        let leader = survey.leader(id).filter(|(_, leader)| has_majority(&leader.replica));
+        if leader.is_none() {
+            self.available = false;
+            let advice = "Calls that need it wait, and lose nothing. Bring a majority of its servers back";
+            self.report("there is no leader".to_owned(), Some(id), advice);
+        }
+        for replica in replicas.iter().filter(|replica| !replica.caught_up) {
+            if let Some((what, advice)) = replica.trouble() {
+                self.report(format!("server {}: {what}", replica.server), Some(id), advice);
+            }
+        }
+        if let Some((server, leader)) = leader {
+            let is_up = |follower: &&deputy_replica::FollowerStatus| of(follower.server).is_some();
+            for cut_off in leader.replica.followers.iter().filter(is_up).filter(|it| !it.is_answering) {
+                let what = format!("server {server} leads, but does not hear from server {}", cut_off.server);
+                self.report(what, Some(id), "Check the network between the two");
+            }
+            if !leader.replica.membership.is_settled() {
+                let advice = "This ends by itself, once the new servers are up and have caught up";
+                self.report("replicas are moving between servers".to_owned(), Some(id), advice);
+            }
+        }
+        let load = leader.and_then(|(_, leader)| leader.core);
+        self.shards.push(ShardHealth { id, leader: leader.map(|(server, _)| server), load, replicas });
+    }
+}
+
+/// A leader that has lost its followers takes a moment to find that out.
+fn has_majority(leader: &deputy_replica::Status) -> bool {
+    let voters = &leader.membership.voters;
+    let following = leader.followers.iter().filter(|it| it.is_answering && voters.contains(&it.server));
+    2 * (1 + following.count()) > voters.len()
+}
+
+impl Process {
+    fn of(server: &ServerStatus) -> Process {
+        Process {
+            version: server.version.clone(),
+            uptime_seconds: server.uptime.as_secs(),
+            cpu_seconds: server.cpu.as_secs_f64(),
+            resident_bytes: server.resident_bytes,
+            connections: server.connections,
+        }
+    }
+}
+
+impl ReplicaHealth {
+    fn of(server: ServerId, status: Option<&deputy_replica::Status>, committed: u64) -> ReplicaHealth {
+        let role = status.map(|status| status.role);
+        let waiting = status.and_then(|status| status.waiting.clone());
+        let lag = status.map_or(0, |status| committed.saturating_sub(status.applied_index));
+        let takes_part = matches!(role, Some(Role::Leader | Role::Follower | Role::Learner));
+        ReplicaHealth {
+            server,
+            role,
+            caught_up: takes_part && waiting.is_none() && lag <= MAX_LAG,
+            waiting,
+            lag,
+            log_bytes: status.map_or(0, |status| status.log_bytes),
+            checkpoint_bytes: status.map_or(0, |status| status.checkpoint_bytes),
+        }
+    }
+
+    /// Why it has not caught up, and what to do; unless that is said of its server or its shard already.
+    fn trouble(&self) -> Option<(String, &'static str)> {
+        const WAIT: &str = "This ends by itself";
+        Some(match (self.role?, &self.waiting) {
+            (_, Some(waiting)) => (waiting.to_string(), advice(waiting).unwrap_or(WAIT)),
+            (Role::Loading, None) => ("it is reading its disk".to_owned(), WAIT),
+            (Role::Follower | Role::Learner, None) => (
+                format!("it is over {MAX_LAG} entries behind"),
+                "Check its disk, its processors and its network",
+            ),
+            (role, None) => (format!("its role is still {role}"), WAIT),
+        })
+    }
+}
+
+/// `None` if nobody has to do anything.
+pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
+    Some(match waiting {
+        Waiting::CatchingUp { .. } | Waiting::Fetching { .. } => return None,
+        Waiting::Election => "Bring the other servers back, or restore the network between them",
+        Waiting::Peers { .. } => "Bring back what it waits for. If that can't be done: deputy override",
+        Waiting::Damaged | Waiting::Lost { .. } => "If no better disk can be found: deputy override",
+        Waiting::Unformed => "Start the other servers. Only in a new cluster, start each with --form",
+        Waiting::Diverged => "Nothing else will make it serve again",
+        Waiting::Disk => "Free some space on that disk, or replace it: a server may start with an empty one",
+    })
+}
+
+impl std::fmt::Display for Problem {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let shards: Vec<_> = self.shards.iter().map(ShardId::to_string).collect();
+        match &shards[..] {
+            [] => write!(f, "{}", self.what),
+            [shard] => write!(f, "shard {shard}: {}", self.what),
+            _ => write!(f, "shards {}: {}", shards.join(", "), self.what),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! `mount.deputy`: what `mount -t deputy` and fstab run. It is this same program, under another name.
+//!
+//! It turns mount(8)'s options into those of `deputy mount`, starts that in the background, and returns once the
+//! file system serves.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::Parser;
+
+use crate::readiness::Readiness;
+
+const NAME: &str = "mount.deputy";
+const DEFAULT_LOG: &str = "/var/log/deputy-mount.log";
+/// Options that are mount(8)'s own business, or that ask for what we do anyway.
+const IDLE_OPTIONS: [&str; 16] = [
+    "defaults",
+    "rw",
+    "async",
+    "auto",
+    "noauto",
+    "nofail",
+    "_netdev",
+    "nouser",
+    "exec",
+    "atime",
+    "noatime",
+    "relatime",
+    "nodiratime",
+    "allow_other",
+    "nosuid",
+    "nodev",
+];
+
+/// Mounts a Deputy file system for mount(8)
+#[derive(Parser)]
+#[command(name = NAME, version)]
+pub(crate) struct Cli {
+    /// The cluster's description
+    cluster: PathBuf,
+    mountpoint: PathBuf,
+    /// Any option of `deputy mount` without its dashes, such as sync or label=NAME, and logfile=FILE
+    #[arg(short, value_name = "OPTIONS", value_delimiter = ',')]
+    options: Vec<String>,
+    /// Do everything but mount
+    #[arg(short)]
+    fake: bool,
+    /// Print the command that serves the mount
+    #[arg(short)]
+    verbose: bool,
+    /// Ignored: there is no /etc/mtab to write
+    #[arg(short = 'n')]
+    _no_mtab: bool,
+    /// Ignored: a wrong option is always an error
+    #[arg(short = 's')]
+    _sloppy: bool,
+}
+
+pub(crate) fn is_invoked() -> bool {
+    std::env::args_os().next().is_some_and(|program| Path::new(&program).ends_with(NAME))
+}
+
+pub(crate) fn run(cli: Cli) -> Result<()> {
+    let (words, log) = translate(&cli)?;
+    if let Err(error) = crate::Cli::try_parse_from([OsString::from("deputy")].iter().chain(&words)) {
+        let error = error.to_string();
+        bail!("-o {}: {}", cli.options.join(","), error.lines().next().unwrap_or_default());
+    }
+    deputy_cluster::Cluster::load(&cli.cluster)?;
+
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg0("deputy").args(words);
+    if cli.verbose {
+        println!("{command:?}");
+    }
+    if cli.fake {
+        return Ok(());
+    }
+    let output = File::options().append(true).create(true).open(&log).with_context(|| log.clone())?;
+    let mut readiness = Readiness::of(&mut command)?;
+    command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).current_dir("/");
+    let mut child = deputy_local::detach(&mut command).spawn()?;
+    while !readiness.is_ready() {
+        if let Some(status) = child.try_wait()? {
+            bail!("the mount ended with {status}: see {log}");
+        }
+        sleep(Duration::from_millis(10));
+    }
+    Ok(())
+}
+
+/// The arguments for `deputy`, and where its log goes. The daemon runs in `/`, so paths become absolute.
+fn translate(cli: &Cli) -> Result<(Vec<OsString>, String)> {
+    let mut words: Vec<OsString> = vec!["mount".into(), std::path::absolute(&cli.mountpoint)?.into()];
+    words.extend(["--cluster".into(), std::path::absolute(&cli.cluster)?.into()]);
+    let mut log = DEFAULT_LOG;
+    for option in &cli.options {
+        match option.split_once('=') {
+            Some(("logfile", path)) => log = path,
+            Some(("credentials", path)) => {
+                words.extend(["--credentials".into(), std::path::absolute(path)?.into()])
+            }
+            None if option == "ro" => words.push("--read-only".into()),
+            None if option == "suid" => words.push("--allow-setuid".into()),
+            None if option == "dev" => words.push("--allow-devices".into()),
+            _ if IDLE_OPTIONS.contains(&option.as_str()) || option.starts_with("x-") => {}
+            _ => words.push(format!("--{option}").into()),
+        }
+    }
+    Ok((words, log.to_owned()))
+}

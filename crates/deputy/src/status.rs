@@ -1,0 +1,117 @@
+//! `deputy status`: the cluster at a glance.
+
+use std::io::{self, Write};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use deputy_admin::Admin;
+use deputy_cluster::{Cluster, ClusterOption};
+use tabwriter::TabWriter;
+
+use crate::health::{Health, ReplicaHealth};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// How long to wait for each server, and for the object store
+    #[arg(long, value_name = "TIME", default_value = "3s", value_parser = crate::parse_timeout)]
+    timeout: Duration,
+    /// Don't try the object store, which this machine cannot reach
+    #[arg(long)]
+    no_store: bool,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let cluster = args.cluster.load()?;
+    let survey = Admin::new(&cluster)?.with_patience(args.timeout).survey();
+    let mut health = Health::assess(&cluster, &survey);
+    if !args.no_store
+        && let Err(error) = probe_store(&cluster, args.timeout)
+    {
+        let advice = "Writes and syncs wait, and lose nothing, until it is back. \
+                      If only this machine cannot reach it, use --no-store";
+        health.report(error.to_string(), None, advice);
+    }
+
+    let mut out = io::stdout().lock();
+    if args.json {
+        writeln!(out, "{}", serde_json::to_string(&health)?)?;
+    } else {
+        print(&health, &mut out)?;
+    }
+    ensure!(health.healthy, "the cluster is not healthy");
+    Ok(())
+}
+
+/// A stalled store would keep us for ever, so the probe has a thread that can be left behind.
+fn probe_store(cluster: &Cluster, patience: Duration) -> Result<()> {
+    let (cluster, (sender, outcome)) = (cluster.clone(), mpsc::sync_channel(1));
+    thread::Builder::new()
+        .spawn(move || sender.send(deputy_packs::Store::open(&cluster).and_then(|it| it.probe())))?;
+    let outcome = outcome.recv_timeout(patience);
+    Ok(outcome.map_err(|_| anyhow::anyhow!("the object store has not answered in {patience:?}"))??)
+}
+
+pub(crate) fn verdict(health: &Health) -> &'static str {
+    match (health.healthy, health.available) {
+        (true, _) => "healthy",
+        (false, true) => "DEGRADED, though every shard serves",
+        (false, false) => "UNAVAILABLE, at least in part",
+    }
+}
+
+fn print(health: &Health, out: &mut impl Write) -> io::Result<()> {
+    writeln!(out, "Cluster {} is {}.", health.cluster, verdict(health))?;
+    for problem in &health.problems {
+        writeln!(out, "\n  ! {problem}\n    {}.", problem.advice)?;
+    }
+
+    let mut table = TabWriter::new(out);
+    writeln!(table, "\nSERVER\tADDRESS\tUP FOR\tLEADS\tCLIENTS\tMEMORY\tVERSION")?;
+    for server in &health.servers {
+        write!(table, "{}\t{}\t", server.id, server.address)?;
+        let Some(process) = &server.process else {
+            writeln!(table, "down\t-\t-\t-\t-")?;
+            continue;
+        };
+        let uptime = humantime::format_duration(Duration::from_secs(process.uptime_seconds));
+        let leads = health.shards.iter().filter(|shard| shard.leader == Some(server.id)).count();
+        let memory = ByteSize(process.resident_bytes);
+        writeln!(table, "{uptime}\t{leads}\t{}\t{memory}\t{}", process.connections, process.version)?;
+    }
+
+    writeln!(
+        table,
+        "\nSHARD\tLEADER\tLAG\tSESSIONS\tBACKLOG\tWAITING\tINODES\tCONTENTS\tEVICTIONS\tREPLICAS"
+    )?;
+    for shard in &health.shards {
+        let leader = shard.leader.map_or("none".to_owned(), |server| server.to_string());
+        let lag = shard.replicas.iter().map(|replica| replica.lag).max().unwrap_or(0);
+        write!(table, "{}\t{leader}\t{lag}\t", shard.id)?;
+        match shard.load {
+            Some(load) => {
+                let (backlog, contents) = (ByteSize(load.queued_bytes), ByteSize(load.bytes));
+                write!(table, "{}\t{backlog}\t{}\t", load.sessions, load.waiting)?;
+                write!(table, "{}\t{contents}\t{}\t", load.inodes, load.evictions)?;
+            }
+            None => write!(table, "{}", "-\t".repeat(6))?,
+        }
+        writeln!(table, "{}", shard.replicas.iter().map(describe).collect::<Vec<_>>().join(" "))?;
+    }
+    table.flush()
+}
+
+fn describe(replica: &ReplicaHealth) -> String {
+    match replica.role {
+        Some(_) if replica.caught_up => replica.server.to_string(),
+        Some(role) => format!("{}({role})", replica.server),
+        None => format!("{}(down)", replica.server),
+    }
+}

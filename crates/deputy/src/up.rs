@@ -1,0 +1,119 @@
+//! `deputy up`: a whole cluster on this machine, each node a process of its own.
+//!
+//! The first run makes the cluster and formats its disks. No later run formats anything, so a server that
+//! has lost its disk comes back blank and learns from the others, as it would on a machine of its own.
+
+mod launch;
+mod mounts;
+mod wait;
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use deputy_cluster::{Cluster, Server};
+use deputy_local::{Layout, Node, reserve_ports};
+use deputy_proto::ServerId;
+
+use self::launch::Launcher;
+use self::mounts::Mounts;
+use crate::init::{self, Settings};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Where the cluster keeps everything. The mounts are DIR/mnt0, DIR/mnt1...
+    dir: PathBuf,
+    /// Server processes [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
+    servers: Option<u16>,
+    /// Mounts, each a client of its own. A later run may add more [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(0..=1024))]
+    mounts: Option<u16>,
+    /// Microseconds to add to every round trip between a client and a server [default: 0]
+    #[arg(long, value_name = "U")]
+    rtt_us: Option<u32>,
+    /// Turn delegation off: a mount answers no change until it is saved
+    #[arg(long)]
+    sync: bool,
+    #[command(flatten)]
+    settings: Settings,
+    /// Give up waiting after this long, and say what is missing. The nodes keep running
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = crate::parse_timeout)]
+    timeout: Duration,
+    /// Start the nodes, but don't wait for them to serve
+    #[arg(long)]
+    no_wait: bool,
+    /// Make the cluster, but start nothing
+    #[arg(long, conflicts_with = "no_wait")]
+    no_start: bool,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {}", args.dir.display()))?;
+    let layout = Layout::new(&args.dir)?;
+    let lock = layout.lock()?;
+    let (cluster, mut mounts) =
+        if layout.cluster_file().exists() { reopen(&args, &layout)? } else { create(&args, &layout)? };
+    mounts.grow(&layout, &cluster, args.mounts.unwrap_or(0))?;
+    drop(lock);
+    if args.no_start {
+        return Ok(());
+    }
+
+    let mut launcher = Launcher::new(&layout, &cluster, &mounts);
+    launcher.start_the_dead()?;
+    if !args.no_wait {
+        wait::until_all_serve(&mut launcher, args.timeout)?;
+    }
+    for node in launcher.nodes() {
+        if let Node::Mount(k) = node {
+            println!("{}", layout.mountpoint(k).display());
+        }
+    }
+    Ok(())
+}
+
+fn create(args: &Args, layout: &Layout) -> Result<(Cluster, Mounts)> {
+    let file = layout.cluster_file();
+    ensure!(layout.started_nodes().is_empty(), "nodes were started here, but {} is missing", file.display());
+    let ports = reserve_ports(layout.root(), 2 * usize::from(args.servers.unwrap_or(3)))?;
+    let servers = (0..).zip(ports.chunks(2)).map(|(id, ports)| Server {
+        metrics: Some(ports[1].into()),
+        ..Server::new(ServerId(id), ports[0].into())
+    });
+    let mut cluster = Cluster::new(layout.root().to_owned(), servers.collect());
+    apply(args, &mut cluster)?;
+
+    init::prepare(&cluster)?;
+    for id in cluster.server_ids() {
+        deputy_server::Server::form(&cluster, &deputy_server::Settings::new(id, layout.disk(id.0)))?;
+    }
+    let mut mounts = Mounts::none(args.sync);
+    mounts.grow(layout, &cluster, args.mounts.unwrap_or(1))?;
+    mounts.save(layout)?;
+    cluster.save(&file)?;
+    Ok((cluster, mounts))
+}
+
+fn reopen(args: &Args, layout: &Layout) -> Result<(Cluster, Mounts)> {
+    let cluster = Cluster::load(&layout.cluster_file())?;
+    let mounts = Mounts::load(layout)?;
+    let mut asked = cluster.clone();
+    apply(args, &mut asked)?;
+    let other_servers = args.servers.is_some_and(|count| usize::from(count) != cluster.servers.len());
+    if asked != cluster || other_servers || (args.sync && !mounts.sync) {
+        let dir = args.dir.display();
+        eprintln!(
+            "deputy: the cluster in {dir} keeps its earlier settings, which are not the ones given now"
+        );
+    }
+    Ok((cluster, mounts))
+}
+
+fn apply(args: &Args, cluster: &mut Cluster) -> Result<()> {
+    if let Some(micros) = args.rtt_us {
+        cluster.added_round_trip = Duration::from_micros(micros.into());
+    }
+    args.settings.apply(cluster)
+}

@@ -1,0 +1,56 @@
+//! A mount answers by itself under its rights, and fails loudly when they are taken from it.
+
+use std::fs::{self, File};
+
+use deputy_local::Node;
+use rustix::io::Errno;
+
+use crate::harness::{TestCluster, eventually, fsync, list, syncfs};
+
+#[test]
+fn a_create_needs_no_server_and_its_loss_is_loud() {
+    let cluster = TestCluster::up("--mounts 2");
+    let (ours, theirs) = (cluster.mount(0).join("job"), cluster.mount(1).join("job"));
+    fs::create_dir(&ours).unwrap();
+    fs::write(ours.join("saved"), "saved").unwrap();
+    syncfs(&ours).unwrap();
+
+    // If this create needed a server, it would never return.
+    cluster.pause(&cluster.servers());
+    fs::write(ours.join("lost"), "lost").unwrap();
+    assert_eq!(list(&ours), ["lost", "saved"]);
+
+    // The servers die with their sockets, or they would find the create there when they woke.
+    cluster.pause(&[Node::Mount(0)]);
+    cluster.kill(&cluster.servers());
+    cluster.revive();
+    assert_eq!(list(&theirs), ["saved"]);
+
+    cluster.resume(&[Node::Mount(0)]);
+    assert_eq!(Errno::from_io_error(&fsync(&ours).unwrap_err()), Some(Errno::IO));
+    assert_eq!(Errno::from_io_error(&syncfs(&ours).unwrap_err()), Some(Errno::IO));
+    assert_eq!(list(&ours), ["saved"]);
+    eventually("the log names what was lost", || cluster.log(Node::Mount(0)).contains("job/lost"));
+
+    fs::write(ours.join("later"), "later").unwrap();
+    syncfs(&ours).unwrap();
+    assert_eq!(list(&theirs), ["later", "saved"]);
+    assert_eq!(fs::read_to_string(theirs.join("later")).unwrap(), "later");
+}
+
+#[test]
+fn a_pause_of_all_servers_longer_than_every_timeout_evicts_nobody() {
+    let cluster = TestCluster::up("--mounts 2 --recall-timeout 3s --reconnect-window 4s");
+    let job = cluster.mount(0).join("job");
+    fs::create_dir(&job).unwrap();
+    File::create(job.join("before")).unwrap();
+    syncfs(&job).unwrap();
+
+    cluster.pause(&cluster.servers());
+    fs::write(job.join("during"), "during").unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    cluster.resume(&cluster.servers());
+
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/during")).unwrap(), "during");
+    syncfs(&job).unwrap();
+}

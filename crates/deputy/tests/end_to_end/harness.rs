@@ -1,0 +1,236 @@
+//! A real cluster for one test, from the built program, that is cleaned up however the test ends.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use deputy_cluster::Cluster;
+use deputy_local::{Condition, Layout, Node, Signal};
+
+pub(crate) const DEPUTY: &str = env!("CARGO_BIN_EXE_deputy");
+/// Only so that a hang ends with a message. Nothing should come near it, even on two busy cores.
+const PATIENCE: Duration = Duration::from_secs(180);
+
+/// Waits for the test to close its pipe, or to die or hang, and then takes the cluster down. Ending the
+/// mounts also frees a test that is stuck in one.
+const JANITOR: &str = r#"timeout 1700 cat; "$0" down "$1" --timeout 2s; rm -rf --one-file-system "$1""#;
+
+pub(crate) struct TestCluster {
+    pub(crate) layout: Layout,
+    janitor: Child,
+}
+
+impl TestCluster {
+    /// `deputy up` with `options`, in a new directory.
+    pub(crate) fn up(options: &str) -> TestCluster {
+        let cluster = TestCluster::empty();
+        succeed(cluster.up_command().args(options.split_whitespace()));
+        cluster
+    }
+
+    /// The same, with servers that checkpoint and trim their logs after every few hundred files.
+    pub(crate) fn up_with_short_logs(options: &str) -> TestCluster {
+        let cluster = TestCluster::up(&format!("{options} --no-start"));
+        for id in cluster.description().server_ids() {
+            let file = cluster.layout.environment_file(Node::Server(id.0));
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(file, "DEPUTY_CHECKPOINT_BYTES=20000\n").unwrap();
+        }
+        cluster.revive();
+        cluster
+    }
+
+    /// The directory alone.
+    pub(crate) fn empty() -> TestCluster {
+        take_turn();
+        let dir = tempfile::Builder::new().prefix("deputy-test-").tempdir().unwrap().keep();
+        let mut janitor = Command::new("sh");
+        janitor.args(["-c", JANITOR, DEPUTY]).arg(&dir).process_group(0);
+        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        TestCluster { layout: Layout::new(&dir).unwrap(), janitor: janitor.spawn().unwrap() }
+    }
+
+    pub(crate) fn up_command(&self) -> Command {
+        let mut command = Command::new(DEPUTY);
+        command.arg("up").arg(self.layout.root()).args(["--timeout", &format!("{}s", PATIENCE.as_secs())]);
+        command
+    }
+
+    /// `deputy up` again: restarts whatever is dead, and returns when all serve.
+    pub(crate) fn revive(&self) {
+        succeed(&mut self.up_command());
+    }
+
+    /// `deputy SUBCOMMAND... --cluster FILE`
+    pub(crate) fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(DEPUTY);
+        command.args(words.split_whitespace()).arg("--cluster").arg(self.layout.cluster_file());
+        command
+    }
+
+    pub(crate) fn description(&self) -> Cluster {
+        Cluster::load(&self.layout.cluster_file()).unwrap()
+    }
+
+    /// What `deputy status --json` says, healthy or not.
+    pub(crate) fn status(&self) -> serde_json::Value {
+        let output = self.command("status --json").stderr(Stdio::inherit()).output().unwrap();
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    /// The namespace changes that the shards with a leader have applied.
+    pub(crate) fn changes(&self) -> u64 {
+        self.status()["shards"].as_array().unwrap().iter().filter_map(|shard| shard["changes"].as_u64()).sum()
+    }
+
+    pub(crate) fn mount(&self, k: u32) -> PathBuf {
+        self.layout.mountpoint(k)
+    }
+
+    /// A directory outside the mounts that goes away with the cluster.
+    pub(crate) fn scratch(&self) -> PathBuf {
+        let path = self.layout.root().join("scratch");
+        fs::create_dir_all(&path).unwrap();
+        path
+    }
+
+    pub(crate) fn servers(&self) -> Vec<Node> {
+        self.layout.started_nodes().into_iter().filter(|node| matches!(node, Node::Server(_))).collect()
+    }
+
+    pub(crate) fn log(&self, node: Node) -> String {
+        String::from_utf8_lossy(&fs::read(self.layout.log(node)).unwrap_or_default()).into_owned()
+    }
+
+    /// The page that Prometheus would get from `node`.
+    pub(crate) fn metrics(&self, node: Node) -> String {
+        let address = match node {
+            Node::Server(k) => self.description().servers[k as usize].metrics.as_ref().unwrap().to_string(),
+            Node::Mount(k) => {
+                let mounts: toml::Table =
+                    fs::read_to_string(self.layout.mounts_file()).unwrap().parse().unwrap();
+                mounts["metrics"][k as usize].as_str().unwrap().to_owned()
+            }
+        };
+        succeed(Command::new("curl").args(["-fsS", "--noproxy", "*", &format!("http://{address}/metrics")]))
+    }
+
+    /// The sum of the series called `name` on that page.
+    pub(crate) fn metric(&self, node: Node, name: &str) -> f64 {
+        let page = self.metrics(node);
+        let series = page.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+        let values = series.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap());
+        values.reduce(|sum, value| sum + value).unwrap_or_else(|| panic!("{node} has no metric {name}"))
+    }
+
+    /// Starts a node by hand. It is cleaned up like any other.
+    pub(crate) fn start(&self, node: Node, command: Command) {
+        let log = self.layout.log(node);
+        fs::create_dir_all(log.parent().unwrap()).unwrap();
+        let mut child = self.layout.process(node).start(command, File::create(log).unwrap()).unwrap();
+        thread::spawn(move || child.wait());
+    }
+
+    pub(crate) fn kill(&self, nodes: &[Node]) {
+        self.signal(nodes, Signal::KILL, Condition::Dead);
+    }
+
+    pub(crate) fn pause(&self, nodes: &[Node]) {
+        self.signal(nodes, Signal::STOP, Condition::Paused);
+    }
+
+    pub(crate) fn resume(&self, nodes: &[Node]) {
+        self.signal(nodes, Signal::CONT, Condition::Running);
+    }
+
+    /// Signals all of `nodes` at once, and waits until each is in the `expected` condition.
+    pub(crate) fn signal(&self, nodes: &[Node], signal: Signal, expected: Condition) {
+        for &node in nodes {
+            self.layout.process(node).signal(signal).unwrap();
+        }
+        for &node in nodes {
+            let process = self.layout.process(node);
+            eventually(&format!("{node} is {expected:?}"), || process.condition().unwrap() == expected);
+        }
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for node in self.layout.started_nodes() {
+                let log = self.log(node);
+                let last: Vec<_> = log.lines().rev().take(30).collect();
+                eprintln!("--- the end of the log of {node}");
+                last.iter().rev().for_each(|line| eprintln!("{line}"));
+            }
+        }
+        // This closes the janitor's pipe first.
+        let _ = self.janitor.wait();
+    }
+}
+
+/// Where tests share a process, those with clusters run one at a time. A child of one test closes its copies of
+/// another's descriptors as it starts, and would wait for that test's paused mount.
+fn take_turn() {
+    static TURN: Mutex<()> = Mutex::new(());
+    thread_local! {
+        static HELD: MutexGuard<'static, ()> = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    }
+    HELD.with(|_| ());
+}
+
+/// The standard output of a command that must succeed.
+#[track_caller]
+pub(crate) fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+    let [out, err] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{command:?}: {}\n{out}{err}", output.status);
+    out.into_owned()
+}
+
+/// Everything printed by a command that must fail, though not by a panic.
+#[track_caller]
+pub(crate) fn fail(command: &mut Command) -> String {
+    let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(matches!(output.status.code(), Some(1 | 2)), "{command:?}: {}\n{printed}", output.status);
+    printed
+}
+
+/// Runs a script in `dir`. Each of its commands must succeed.
+#[track_caller]
+pub(crate) fn bash(dir: &Path, script: &str) -> String {
+    succeed(Command::new("bash").args(["-euo", "pipefail", "-c", script]).current_dir(dir))
+}
+
+pub(crate) fn syncfs(path: &Path) -> io::Result<()> {
+    Ok(rustix::fs::syncfs(File::open(path)?)?)
+}
+
+pub(crate) fn fsync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// The names in a directory, sorted.
+#[track_caller]
+pub(crate) fn list(dir: &Path) -> Vec<String> {
+    let entries = fs::read_dir(dir).unwrap();
+    let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
+#[track_caller]
+pub(crate) fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "waited in vain until {what}");
+        sleep(Duration::from_millis(20));
+    }
+}

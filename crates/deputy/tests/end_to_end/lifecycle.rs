@@ -1,0 +1,125 @@
+//! `deputy up` and `deputy down`, as scripts use them.
+
+use std::fs;
+use std::process::Command;
+
+use deputy_local::{Condition, Node, Signal, mountpoint};
+
+use crate::harness::{DEPUTY, TestCluster, bash, fail, list, succeed, syncfs};
+
+fn down(cluster: &TestCluster) {
+    succeed(Command::new(DEPUTY).arg("down").arg(cluster.layout.root()));
+}
+
+fn pid(cluster: &TestCluster, node: Node) -> Option<i32> {
+    cluster.layout.process(node).pid().unwrap()
+}
+
+/// Where the kernel counts the attachments of the loop device under a mount, and that count now.
+fn loop_device(cluster: &TestCluster, k: u32) -> Option<(String, String)> {
+    let source = bash("/".as_ref(), &format!("findmnt -no SOURCE '{}'", cluster.mount(k).display()));
+    let counter = format!("/sys/block/{}/diskseq", source.trim().strip_prefix("/dev/")?);
+    Some((counter.clone(), fs::read_to_string(counter).unwrap()))
+}
+
+#[test]
+fn down_saves_what_is_pending_and_up_brings_it_back_with_the_same_settings() {
+    let cluster = TestCluster::up("--servers 5 --shards 3 --mounts 2 --rtt-us 300");
+    let description = fs::read(cluster.layout.cluster_file()).unwrap();
+    let nodes = cluster.layout.started_nodes();
+    assert_eq!(nodes.len(), 7);
+    fs::write(cluster.mount(1).join("unsynced"), "kept").unwrap();
+
+    down(&cluster);
+    down(&cluster);
+    assert!(nodes.iter().all(|&node| pid(&cluster, node).is_none()));
+    assert!(list(&cluster.mount(1)).is_empty());
+
+    let output = cluster.up_command().args(["--shards", "1"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("keeps its earlier settings"));
+    assert_eq!(cluster.layout.started_nodes(), nodes);
+    assert_eq!(fs::read(cluster.layout.cluster_file()).unwrap(), description);
+    assert_eq!(fs::read_to_string(cluster.mount(0).join("unsynced")).unwrap(), "kept");
+}
+
+#[test]
+fn up_restarts_the_dead_and_leaves_a_paused_mount_alone() {
+    let cluster = TestCluster::up("--mounts 3");
+    fs::write(cluster.mount(1).join("file"), "saved").unwrap();
+    syncfs(&cluster.mount(1)).unwrap();
+    let _keeps_it_busy = fs::File::open(cluster.mount(2)).unwrap();
+    let nodes = cluster.layout.started_nodes();
+    let before: Vec<_> = nodes.iter().map(|&node| pid(&cluster, node)).collect();
+
+    cluster.pause(&[Node::Mount(1)]);
+    // No waiting between the signal and `up`, as in a script.
+    bash(cluster.layout.root(), "kill -9 $(cat run/server-1.pid run/mount-2.pid)");
+    cluster.revive();
+
+    for (&node, before) in nodes.iter().zip(before) {
+        let now = pid(&cluster, node);
+        assert!(now.is_some());
+        assert_eq!(now != before, [Node::Server(1), Node::Mount(2)].contains(&node), "{node}");
+    }
+    assert_eq!(cluster.layout.process(Node::Mount(1)).condition().unwrap(), Condition::Paused);
+    cluster.resume(&[Node::Mount(1)]);
+    assert_eq!(fs::read_to_string(cluster.mount(2).join("file")).unwrap(), "saved");
+    syncfs(&cluster.mount(1)).unwrap();
+}
+
+#[test]
+fn down_leaves_nothing_of_paused_or_dead_nodes() {
+    let cluster = TestCluster::up("--mounts 3");
+    let nodes = cluster.layout.started_nodes();
+    let devices: Vec<_> = (0..3).filter_map(|k| loop_device(&cluster, k)).collect();
+    cluster.pause(&[Node::Server(0), Node::Mount(0)]);
+    cluster.kill(&[Node::Server(1), Node::Mount(1)]);
+    let pids: Vec<_> = nodes.iter().filter_map(|&node| pid(&cluster, node)).collect();
+
+    down(&cluster);
+    for pid in pids {
+        let files = fs::read_dir(format!("/proc/{pid}/fd"));
+        assert!(files.map_or(true, |mut files| files.next().is_none()), "process {pid} lives");
+    }
+    assert!((0..3).all(|k| !mountpoint::is_mounted(&cluster.mount(k)).unwrap()));
+    for (sequence, before) in devices {
+        crate::harness::eventually("the loop device is free", || {
+            fs::read_to_string(&sequence).unwrap() != before
+        });
+    }
+}
+
+#[test]
+fn a_mount_that_is_terminated_or_unmounted_saves_first() {
+    let cluster = TestCluster::up("--mounts 3");
+    bash(&cluster.mount(0), "mkdir first; echo terminated >first/file");
+    cluster.signal(&[Node::Mount(0)], Signal::TERM, Condition::Dead);
+    bash(&cluster.mount(1), "mkdir second; echo unmounted >second/file");
+    succeed(Command::new("umount").arg(cluster.mount(1)));
+    cluster.signal(&[Node::Mount(1)], Signal::CONT, Condition::Dead);
+
+    assert!((0..2).all(|k| !mountpoint::is_mounted(&cluster.mount(k)).unwrap()));
+    assert_eq!(bash(&cluster.mount(2), "cat first/file second/file"), "terminated\nunmounted\n");
+}
+
+#[test]
+fn up_holds_none_of_its_callers_pipes_and_copes_with_blanks_in_a_path() {
+    let cluster = TestCluster::empty();
+    let script = format!(
+        "trap \"'{DEPUTY}' down 'my cluster'\" EXIT
+         '{DEPUTY}' up 'my cluster' --servers 1 5>&1 2>&1 | cat
+         echo hello >'my cluster/mnt0/file'"
+    );
+    assert!(bash(cluster.layout.root(), &script).ends_with("my cluster/mnt0\n"));
+    assert!(!mountpoint::is_mounted(&cluster.layout.root().join("my cluster/mnt0")).unwrap());
+}
+
+#[test]
+fn up_tells_why_a_node_would_not_start() {
+    let cluster = TestCluster::up("--no-start --mounts 0");
+
+    let address = cluster.description().servers[1].address.to_string();
+    let _squatter = std::net::TcpListener::bind(&address).unwrap();
+    let complaint = fail(&mut cluster.up_command());
+    assert!(complaint.contains("server-1 ended") && complaint.contains(&address), "{complaint}");
+}

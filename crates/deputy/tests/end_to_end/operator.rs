@@ -1,0 +1,186 @@
+//! The operator's commands, as docs/OPERATIONS.md gives them.
+
+use std::fs;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use deputy_local::{Node, mountpoint, reserve_ports};
+
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, fail, succeed, syncfs};
+use crate::tree::Tree;
+
+#[test]
+fn status_names_a_dead_server_and_says_what_to_do() {
+    let cluster = TestCluster::up("--mounts 0 --shards 3");
+    assert!(succeed(&mut cluster.command("status")).contains("is healthy"));
+
+    cluster.kill(&[Node::Server(2)]);
+    eventually("every shard has a leader again", || cluster.status()["available"] == true);
+    let status = fail(&mut cluster.command("status"));
+    let address = cluster.description().servers[2].address.to_string();
+    for words in ["DEGRADED", &format!("no answer from server 2 at {address}"), "replace-server", "2(down)"] {
+        assert!(status.contains(words), "{status}");
+    }
+
+    cluster.kill(&[Node::Server(1)]);
+    eventually("the last server stops leading", || cluster.status()["available"] == false);
+    cluster.revive();
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+}
+
+#[test]
+fn top_finds_the_busy_client_and_its_directory() {
+    let cluster = TestCluster::up("--mounts 2 --shards 2");
+    let dir = cluster.mount(1).join("farm/busy");
+    fs::create_dir_all(&dir).unwrap();
+    let is_seen = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for n in (0..1_000_000).take_while(|_| !is_seen.load(Relaxed)) {
+                fs::write(dir.join(n.to_string()), "").unwrap();
+            }
+        });
+        eventually("top shows them", || {
+            let screen = succeed(&mut cluster.command("top --once"));
+            screen.contains("│/farm/busy") && screen.contains("│mount-1") && !screen.contains("mount-0")
+        });
+        is_seen.store(true, Relaxed);
+    });
+}
+
+#[test]
+fn the_holder_of_a_path_is_found_and_evicted() {
+    let cluster = TestCluster::up("--mounts 2 --recall-timeout 3s");
+    bash(&cluster.mount(1), "mkdir job; echo saved >job/file; sync -f .");
+    let holders = succeed(&mut cluster.command("who /job"));
+    assert!(holders.contains("(mount-1), for writing"), "{holders}");
+    assert!(fail(&mut cluster.command("who /nowhere")).contains("/nowhere"));
+
+    succeed(&mut cluster.command("evict --label mount-1"));
+    assert_eq!(cluster.status()["shards"][0]["evictions"], 1);
+    assert!(succeed(&mut cluster.command("who /job")).contains("Nobody holds it"));
+    assert_eq!(bash(&cluster.mount(1), "cat job/file"), "saved\n");
+}
+
+/// Each node gets only the files that the instructions say to copy, in a directory of its own.
+#[test]
+fn a_cluster_is_put_together_from_its_parts_and_mounted_by_convention() {
+    let site = TestCluster::empty();
+    let root = site.layout.root();
+    let ports = reserve_ports(root, 3).unwrap();
+    let mut init = Command::new(DEPUTY);
+    init.arg("init").arg(root).args(["--shards", "2", "--store"]).arg(root.join("store"));
+    succeed(init.args(ports.iter().map(|address| format!("--server={address}"))));
+    assert!(fail(&mut init).contains("exists already"));
+
+    for k in 0..3 {
+        let home = format!("machine-{k}");
+        bash(root, &format!("mkdir {home}; cp --parents cluster.toml credentials/server-{k}.pem {home}"));
+        let mut server = Command::new(DEPUTY);
+        server.args(["server", "--form", "--id", &k.to_string(), "--data"]).arg(site.layout.disk(k));
+        server.arg("--cluster").arg(root.join(home).join("cluster.toml"));
+        site.start(Node::Server(k), server);
+    }
+    eventually("the cluster is healthy", || site.status()["healthy"] == true);
+
+    bash(root, "mkdir -p worker/credentials sbin; cp cluster.toml worker");
+    succeed(site.command("issue").arg(root.join("worker/credentials/client.pem")));
+    std::os::unix::fs::symlink(DEPUTY, root.join("sbin/mount.deputy")).unwrap();
+    let line = format!(
+        "{0}/worker/cluster.toml {0}/mnt deputy _netdev,label=by-fstab,logfile={0}/log/mnt 0 0",
+        root.display()
+    );
+    fs::write(root.join("fstab"), line).unwrap();
+    // mount(8) looks for its helpers in /sbin alone, so this runs where /sbin is ours.
+    let session = "mkdir mnt; mount --bind sbin /sbin
+                   trap 'umount mnt' EXIT
+                   ! mount -t deputy -o nonsense worker/cluster.toml mnt 2>&1
+                   mount --fstab fstab $PWD/mnt; echo written >mnt/file; umount mnt
+                   mount -t deputy -o ro,logfile=log/mnt worker/cluster.toml mnt
+                   cat mnt/file; ! touch mnt/other 2>&1";
+    let printed =
+        succeed(Command::new("unshare").args(["--mount", "bash", "-ec", session]).current_dir(root));
+    for words in ["--nonsense", "written", "Read-only file system"] {
+        assert!(printed.contains(words), "{printed}");
+    }
+    assert!(!mountpoint::is_mounted(&root.join("mnt")).unwrap());
+}
+
+#[test]
+fn a_dead_server_is_replaced_and_another_added_under_load() {
+    let cluster = TestCluster::up_with_short_logs("--mounts 2 --shards 4");
+    let addresses = reserve_ports(cluster.layout.root(), 2).unwrap();
+    let is_done = AtomicBool::new(false);
+    let trees = thread::scope(|scope| {
+        let load = scope.spawn(|| {
+            let trees =
+                (0..1000).take_while(|_| !is_done.load(Relaxed)).map(|n| Tree::new(&format!("tree{n}"), 300));
+            let save = |tree: &Tree| {
+                tree.unpack_in(&cluster.mount(0));
+                syncfs(&cluster.mount(0)).unwrap();
+            };
+            trees.inspect(save).collect::<Vec<_>>()
+        });
+        eventually("the load has begun", || cluster.changes() > 1000);
+        cluster.kill(&[Node::Server(0)]);
+        for (id, change, address) in [(3, "replace-server 0", addresses[0]), (4, "add-server", addresses[1])]
+        {
+            let mut command = cluster.command(&format!("{change} --address {address}"));
+            let change = scope.spawn(move || succeed(&mut command));
+            eventually("the newcomer is listed", || {
+                cluster.description().server_ids().iter().any(|it| it.0 == id)
+            });
+            let mut server = cluster.command(&format!("server --id {id}"));
+            server.arg("--data").arg(cluster.layout.disk(id));
+            cluster.start(Node::Server(id), server);
+            change.join().unwrap();
+        }
+        is_done.store(true, Relaxed);
+        load.join().unwrap()
+    });
+
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+    cluster.kill(&[Node::Server(1), Node::Mount(0)]);
+    trees.iter().for_each(|tree| tree.check_in(&cluster.mount(1)));
+    cluster.revive();
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn mistakes_are_named() {
+    let site = TestCluster::empty();
+    for (arguments, culprit) in [
+        ("status --cluster nowhere.toml", "nowhere.toml"),
+        ("top --interval 400years", "--interval"),
+        ("down .", "cluster.toml is missing"),
+        ("down nowhere", "nowhere"),
+        ("up /dev/null/cluster", "/dev/null/cluster"),
+        ("up a --servers 0", "--servers"),
+        ("up a --servers 2 --replicas 3", "replicas"),
+        ("up a --rtt-us 2000000", "round trip"),
+        ("up a --store ftp://host", "--store ftp://host"),
+        ("up a --log deputy=loud", "--log deputy=loud"),
+        ("init b --server host --store s", "`host` is not an address"),
+        ("init b --server host:1,host:1 --store s", "host:1 is used twice"),
+        ("init b --server host:1", "--store"),
+    ] {
+        let complaint = fail(Command::new(DEPUTY).args(arguments.split(' ')).current_dir(site.layout.root()));
+        assert!(complaint.contains(culprit), "deputy {arguments}: {complaint}");
+    }
+}
+
+#[test]
+fn every_command_explains_itself_and_completes() {
+    let help = succeed(Command::new(DEPUTY).arg("--help"));
+    let listed =
+        help.lines().skip_while(|line| *line != "Commands:").skip(1).take_while(|line| !line.is_empty());
+    let completions = succeed(Command::new(DEPUTY).args(["completions", "bash"]));
+    bash("/".as_ref(), &format!("source <('{DEPUTY}' completions bash); complete -p deputy"));
+    for command in
+        listed.filter(|line| !line.starts_with("   ")).filter_map(|line| line.split_whitespace().next())
+    {
+        assert!(succeed(Command::new(DEPUTY).args(["help", command])).contains("Usage: deputy"));
+        assert!(completions.contains(&format!("deputy,{command})")), "{command}");
+    }
+}

@@ -1,0 +1,154 @@
+//! A server that returns with a worse disk than it had catches up before it votes or answers.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use deputy_local::Node::{Mount, Server};
+
+use crate::harness::{TestCluster, bash, eventually, fail, succeed, syncfs};
+use crate::tree::Tree;
+
+fn save(cluster: &TestCluster, name: &str, files: usize) -> Tree {
+    let tree = Tree::new(name, files);
+    tree.unpack_in(&cluster.mount(0));
+    syncfs(&cluster.mount(0)).unwrap();
+    tree
+}
+
+/// Returns a function that puts the copy in the disk's place.
+fn copy_disk(cluster: &TestCluster, server: u32) -> impl FnOnce(&Path) + use<> {
+    let copy = cluster.scratch().join("old-disk");
+    cluster.kill(&[Server(server)]);
+    succeed(Command::new("cp").arg("-a").arg(cluster.layout.disk(server)).arg(&copy));
+    cluster.revive();
+    |disk| {
+        fs::remove_dir_all(disk).unwrap();
+        fs::rename(copy, disk).unwrap();
+    }
+}
+
+/// The file of the log that was written last, and the length of what is in it.
+fn end_of_log(disk: &Path) -> (File, u64) {
+    let files = fs::read_dir(disk.join("log")).unwrap().map(|file| file.unwrap().path());
+    let newest: PathBuf =
+        files.filter(|path| path.extension().is_some_and(|it| it == "raftlog")).max().unwrap();
+    let written = fs::read(&newest).unwrap().iter().rposition(|&byte| byte != 0).unwrap();
+    (File::options().write(true).open(newest).unwrap(), written as u64 + 1)
+}
+
+/// Harms the disk of server 1. Then the others lose theirs altogether, so the trees can only have come from what
+/// server 1 recovered.
+fn survives<Harm: FnOnce(&Path)>(prepare: impl FnOnce(&TestCluster) -> Harm) {
+    let cluster = TestCluster::up_with_short_logs("--mounts 2 --shards 2");
+    let first = save(&cluster, "first", 1500);
+    let harm = prepare(&cluster);
+    let second = save(&cluster, "second", 1500);
+    eventually("server 1 has a checkpoint", || cluster.layout.disk(1).join("checkpoints/0").exists());
+
+    cluster.kill(&[Server(1), Mount(0)]);
+    harm(&cluster.layout.disk(1));
+    cluster.revive();
+    succeed(&mut cluster.command("fsck"));
+
+    cluster.kill(&cluster.servers());
+    for other in [0, 2] {
+        fs::remove_dir_all(cluster.layout.disk(other)).unwrap();
+    }
+    cluster.revive();
+    first.check_in(&cluster.mount(1));
+    second.check_in(&cluster.mount(1));
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn an_empty_disk() {
+    survives(|_| |disk: &Path| drop(bash(disk, "rm -r ./*")));
+}
+
+#[test]
+fn an_old_copy_of_the_disk() {
+    survives(|cluster| copy_disk(cluster, 1));
+}
+
+#[test]
+fn a_torn_log() {
+    survives(|_| {
+        |disk: &Path| {
+            let (log, length) = end_of_log(disk);
+            log.set_len(length - length / 5).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_log_damaged_in_the_middle() {
+    survives(|_| {
+        |disk: &Path| {
+            let (log, length) = end_of_log(disk);
+            log.write_all_at(&[0x55; 512], length / 2).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_damaged_checkpoint() {
+    survives(|_| {
+        |disk: &Path| {
+            let path = disk.join("checkpoints/0");
+            let mut bytes = fs::read(&path).unwrap();
+            let middle = bytes.len() / 2;
+            bytes[middle] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    });
+}
+
+/// Servers 1 and 2 are a majority, and neither has the tree. Plain Raft would elect one of them.
+#[test]
+fn a_majority_that_has_forgotten_a_tree_waits_for_the_server_that_has_it() {
+    let cluster = TestCluster::up("--mounts 2");
+    let put_back = copy_disk(&cluster, 1);
+    cluster.kill(&[Server(2)]);
+    let tree = save(&cluster, "tree", 500);
+
+    cluster.pause(&[Server(0)]);
+    cluster.kill(&[Server(1), Mount(0)]);
+    put_back(&cluster.layout.disk(1));
+    let mut listing = Command::new("ls").arg(cluster.mount(1)).stdout(Stdio::piped()).spawn().unwrap();
+    let complaint = fail(&mut cluster.up_command());
+    assert!(complaint.contains("server-0 is paused"), "{complaint}");
+    let status = fail(&mut cluster.command("status"));
+    assert!(status.contains("UNAVAILABLE") && status.contains("must hear from server 0"), "{status}");
+    assert_eq!(listing.try_wait().unwrap(), None, "a listing was answered");
+
+    cluster.resume(&[Server(0)]);
+    assert_eq!(listing.wait_with_output().unwrap().stdout, b"tree\n");
+    tree.check_in(&cluster.mount(1));
+    cluster.revive();
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn a_cluster_that_lost_every_disk_is_not_formed_anew() {
+    let cluster = TestCluster::up("--mounts 0");
+    cluster.kill(&cluster.servers());
+    bash(cluster.layout.root(), "rm -r server-*");
+    let complaint = fail(&mut cluster.up_command());
+    assert!(complaint.contains("its disk is blank"), "{complaint}");
+}
+
+#[test]
+fn the_operator_can_go_on_without_a_server_that_is_gone() {
+    let cluster = TestCluster::up("--mounts 2");
+    let tree = save(&cluster, "tree", 200);
+    cluster.pause(&[Server(0)]);
+    cluster.kill(&[Server(1), Server(2), Mount(0)]);
+    fail(&mut cluster.up_command());
+
+    assert!(fail(&mut cluster.command("override")).contains("nothing was done"));
+    assert_eq!(cluster.status()["available"], false);
+    succeed(&mut cluster.command("override --accept-data-loss"));
+    tree.check_in(&cluster.mount(1));
+}

@@ -1,0 +1,129 @@
+//! Programs can't tell that a tree spans shards.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread;
+
+use rustix::io::Errno;
+
+use crate::harness::{TestCluster, bash, eventually, list, succeed, syncfs};
+
+/// Makes directories in the root until two have their entries on different shards, and returns their names.
+fn directories_on_two_shards(cluster: &TestCluster) -> [String; 2] {
+    let mut first = None;
+    for n in 0..64 {
+        let name = format!("job{n}");
+        fs::create_dir(cluster.mount(0).join(&name)).unwrap();
+        let probe = cluster.mount(1).join(&name).join("probe");
+        fs::write(&probe, "").unwrap();
+        let shard = deputy_proto::Ino(inode(&probe)).origin();
+        fs::remove_file(probe).unwrap();
+        match first {
+            None => first = Some((name, shard)),
+            Some((other, other_shard)) if other_shard != shard => return [other, name],
+            Some(_) => {}
+        }
+    }
+    panic!("64 job directories all went to one shard");
+}
+
+fn inode(path: &Path) -> u64 {
+    fs::metadata(path).unwrap().ino()
+}
+
+#[test]
+fn names_move_and_link_between_shards() {
+    let cluster = TestCluster::up("--mounts 2 --shards 4");
+    let [a, b] = directories_on_two_shards(&cluster);
+    let [(a0, b0), (a1, b1)] = [0, 1].map(|k| (cluster.mount(k).join(&a), cluster.mount(k).join(&b)));
+
+    fs::write(a0.join("file"), "new").unwrap();
+    fs::write(b1.join("victim"), "old").unwrap();
+    let number = inode(&a0.join("file"));
+    fs::rename(a0.join("file"), b0.join("victim")).unwrap();
+    assert!(list(&a1).is_empty());
+    assert_eq!((inode(&b1.join("victim")), fs::read(b1.join("victim")).unwrap()), (number, b"new".into()));
+
+    fs::hard_link(b1.join("victim"), a1.join("link")).unwrap();
+    assert_eq!(fs::metadata(b0.join("victim")).unwrap().nlink(), 2);
+    fs::remove_file(b0.join("victim")).unwrap();
+    assert_eq!(fs::metadata(a1.join("link")).unwrap().nlink(), 1);
+
+    fs::create_dir_all(a0.join("dir/sub")).unwrap();
+    fs::rename(a1.join("dir"), b1.join("dir")).unwrap();
+    assert_eq!(inode(&b0.join("dir/..")), inode(&b0));
+    assert_eq!((fs::metadata(&a0).unwrap().is_dir(), list(&b0.join("dir"))), (true, vec!["sub".into()]));
+    let errno = |result: std::io::Result<()>| Errno::from_io_error(&result.unwrap_err());
+    assert_eq!(errno(fs::remove_dir(b0.join("dir"))), Some(Errno::NOTEMPTY));
+    assert_eq!(errno(fs::rename(&b0, b0.join("dir/sub/loop"))), Some(Errno::INVAL));
+
+    syncfs(&a0).unwrap();
+    syncfs(&a1).unwrap();
+    succeed(&mut cluster.command("fsck"));
+    bash(&cluster.mount(0), "rm -r job*");
+    assert!(list(&cluster.mount(1)).is_empty());
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn two_mounts_that_each_move_a_directory_into_the_other_make_no_cycle() {
+    let cluster = TestCluster::up("--mounts 2 --shards 4");
+    let [a, b] = directories_on_two_shards(&cluster);
+    for round in 0..50 {
+        let (x, y) = (format!("{a}/x{round}"), format!("{b}/y{round}"));
+        fs::create_dir(cluster.mount(0).join(&x)).unwrap();
+        fs::create_dir(cluster.mount(1).join(&y)).unwrap();
+        let moved = thread::scope(|scope| {
+            let moves = [(0, &x, &y), (1, &y, &x)].map(|(k, from, into)| {
+                let mount = cluster.mount(k);
+                scope.spawn(move || fs::rename(mount.join(from), mount.join(into).join("inner")).is_ok())
+            });
+            moves.map(|mover| mover.join().unwrap())
+        });
+        assert_ne!(moved[0], moved[1], "exactly one move wins round {round}");
+        let outer = if moved[0] { &y } else { &x };
+        assert_eq!(list(&cluster.mount(0).join(outer)), ["inner"]);
+    }
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn a_move_between_shards_happens_whole_or_not_at_all_when_everything_crashes() {
+    const FILES: usize = 20;
+    let cluster = TestCluster::up("--mounts 2 --shards 4 --recall-timeout 3s");
+    let [a, b] = directories_on_two_shards(&cluster);
+    let names: Vec<_> = (0..FILES).map(|n| format!("file{n:02}")).collect();
+    let (from, to) = (cluster.mount(0).join(&a), cluster.mount(0).join(&b));
+    names.iter().for_each(|name| fs::write(from.join(name), name).unwrap());
+    syncfs(&from).unwrap();
+
+    for _ in 0..4 {
+        let (moves, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
+        thread::scope(|scope| {
+            for name in &names {
+                scope.spawn(|| {
+                    let (here, there) = (from.join(&*name), to.join(&*name));
+                    while !is_over.load(Relaxed) {
+                        if fs::rename(&here, &there).or_else(|_| fs::rename(&there, &here)).is_ok() {
+                            moves.fetch_add(1, Relaxed);
+                        }
+                    }
+                });
+            }
+            eventually("files are moving", || moves.load(Relaxed) > 3 * FILES);
+            cluster.kill(&[cluster.servers(), vec![deputy_local::Node::Mount(0)]].concat());
+            is_over.store(true, Relaxed);
+        });
+        cluster.revive();
+
+        let mut found = Vec::new();
+        for dir in [&a, &b].map(|dir| cluster.mount(1).join(dir)) {
+            found.extend(list(&dir).iter().map(|name| fs::read_to_string(dir.join(name)).unwrap()));
+        }
+        found.sort();
+        assert_eq!(found, names);
+        succeed(&mut cluster.command("fsck"));
+    }
+}

@@ -1,0 +1,43 @@
+# Prometheus alerting rules. They expect one cluster, whose servers are scraped as the job "deputy-server".
+groups:
+  - name: deputy
+    rules:
+      - alert: DeputyShardHasNoLeader
+        expr: max by (shard) (deputy_shard_is_leader) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} has no leader, and calls that need it wait. `deputy status` says why.
+
+      - alert: DeputyServerDown
+        expr: up{job="deputy-server"} == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is down. Until it is back or replaced, restart no other server."
+
+      - alert: DeputyReplicaWaiting
+        expr: deputy_shard_is_waiting == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Shard {{ $labels.shard }} on {{ $labels.instance }} takes no part. `deputy status` says why.
+
+      - alert: DeputySessionsEvicted
+        expr: max by (shard) (increase(deputy_shard_evictions_total[10m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Shard {{ $labels.shard }} has evicted a client. That client's log names what was lost.
+
+      - alert: DeputyMountCannotSave
+        expr: deputy_mount_unsaved_records > 0 and increase(deputy_mount_store_retries_total[2m]) > 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} finds the object store away or full. Its writes and syncs wait."
+
+      - alert: DeputyDamagedContents
+        expr: increase(deputy_mount_damaged_reads_total[10m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has read a damaged pack. Run `deputy fsck`."
