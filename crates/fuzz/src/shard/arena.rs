@@ -22,6 +22,8 @@ pub(crate) struct Arena {
     pub(super) leaders: [Shard; SHARDS],
     followers: [Shard; SHARDS],
     pub(super) seats: [[Seat; CLIENTS]; SHARDS],
+    /// Every number that an inode may have been given, oldest first.
+    pub(super) tried: Vec<Ino>,
     now: Instant,
     /// A shard has to believe what a client says of another shard's part in a transaction. One that lies
     /// can unlink inodes that it holds without removing their names, so soundness is then not expected.
@@ -54,6 +56,7 @@ impl Arena {
             leaders: shards(),
             followers: shards(),
             seats: Default::default(),
+            tried: vec![Ino::ROOT],
             now: Instant::default(),
             has_transacted: false,
             transcript: Transcript::default(),

@@ -93,6 +93,7 @@ impl Forge<'_, '_> {
             0..=6 => {
                 let fresh = self.seat().numbers.start;
                 self.seat().numbers.start = fresh.next();
+                self.arena.tried.push(fresh);
                 let target =
                     Target { ino: if self.is_lying()? { self.ino()? } else { fresh }, kind: self.kind()? };
                 let edits =
@@ -165,10 +166,10 @@ impl Forge<'_, '_> {
     /// Newest first, since its maker is likely to hold it still.
     fn existing(&mut self, is_wanted: impl Fn(Kind) -> bool) -> Result<Target> {
         let shard = if self.is_lying()? { 1 - self.shard } else { self.shard };
-        let inodes = self.arena.leaders[shard].namespace().iter();
-        let mut targets: Vec<_> = inodes.map(|(ino, inode)| Target { ino, kind: inode.attr.kind }).collect();
-        targets.retain(|target| is_wanted(target.kind));
-        targets.sort_by_key(|target| std::cmp::Reverse(target.ino));
+        let tree = self.arena.leaders[shard].namespace();
+        let target =
+            |&ino| Some(Target { ino, kind: tree.get(ino)?.attr.kind }).filter(|it| is_wanted(it.kind));
+        let targets: Vec<_> = self.arena.tried.iter().rev().filter_map(target).collect();
         Ok(self.choices.choose(&targets).copied().unwrap_or(Target { ino: Ino::ROOT, kind: Kind::Dir }))
     }
 

@@ -41,6 +41,7 @@ impl TestCluster {
         let option = ClusterOption { path: dir.path().join(deputy_cluster::FILE_NAME) };
         description.save(&option.path).unwrap();
 
+        deputy_packs::Store::open(&description).unwrap().create().unwrap();
         fs::create_dir(description.credentials_dir()).unwrap();
         let authority = Authority::generate().unwrap();
         authority.save(&description.authority_file()).unwrap();
@@ -59,7 +60,7 @@ impl TestCluster {
         cluster
     }
 
-    fn settings(&self, id: ServerId) -> Settings {
+    pub(crate) fn settings(&self, id: ServerId) -> Settings {
         let mut settings = Settings::new(id, self.dir.path().join(format!("server-{id}")));
         settings.io_threads = 2;
         (self.adjust)(&mut settings);

@@ -1,6 +1,7 @@
 //! Real servers in this process, spoken to over real sockets by clients that need not behave.
 
 mod admin;
+mod audit;
 mod crowding;
 mod harness;
 mod hostile;

@@ -1,0 +1,101 @@
+//! Audits of live servers, whose memory a test has damaged. `deputy-fsck` tests every kind of damage to a tree.
+
+use std::fs;
+use std::sync::mpsc;
+
+use deputy_admin::Findings;
+use deputy_admin::commands::fsck;
+use deputy_fsck::Violation;
+use deputy_namespace::Namespace;
+use deputy_packs::{Packs, Store};
+use deputy_proto::{Ino, Instant, PackId, Seq, ServerId, SessionId};
+use deputy_server::Server;
+use deputy_shard::{Config, Shard};
+
+use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster};
+use crate::wire::Writer;
+
+fn audit(cluster: &TestCluster) -> Findings {
+    cluster.admin().audit(true, PATIENCE).unwrap()
+}
+
+fn run_fsck(cluster: &TestCluster) -> anyhow::Result<()> {
+    fsck::run(fsck::Args { cluster: cluster.option.clone(), quick: false, timeout: PATIENCE, json: false })
+}
+
+/// Swaps a replica's core for one with a changed tree. The shard must be idle, and the replica up to date.
+fn damage(cluster: &TestCluster, server: ServerId, edit: impl FnOnce(&mut Namespace) + Send + 'static) {
+    let deputy_cluster::Cluster { shards, recall_timeout, reconnect_window, .. } = cluster.description;
+    let (done, finished) = mpsc::channel();
+    cluster.running[&server].shards()[0].with(move |replica| {
+        let mut snapshot = replica.machine().snapshot();
+        edit(snapshot.namespace_mut());
+        let mut core =
+            Shard::restore(Config { id: ROOT_SHARD, shards, recall_timeout, reconnect_window }, snapshot);
+        if replica.is_leading() {
+            core.lead(Instant::default());
+        }
+        *replica.machine_mut() = core;
+        done.send(()).unwrap();
+    });
+    finished.recv().unwrap();
+}
+
+#[test]
+fn a_replica_that_differs_is_named_and_then_the_damage_itself() {
+    let cluster = TestCluster::start(3, 2);
+    let lost = Writer::open(&cluster).mkdir(Ino::ROOT, "lost");
+    let sound = audit(&cluster);
+    assert_eq!((sound.inodes, sound.entries, sound.replicas, &sound.violations[..]), (2, 1, 6, &[][..]));
+    run_fsck(&cluster).unwrap();
+
+    damage(&cluster, ServerId(2), move |tree| tree.remove(lost));
+    let differs = Violation::ReplicasDiffer { shard: ROOT_SHARD, one: FIRST, other: ServerId(2) };
+    assert_eq!(audit(&cluster).violations, [differs]);
+    assert_eq!(run_fsck(&cluster).unwrap_err().to_string(), "violations found: 1");
+
+    [ServerId(1), FIRST]
+        .into_iter()
+        .for_each(|server| damage(&cluster, server, move |tree| tree.remove(lost)));
+    assert!(matches!(&audit(&cluster).violations[..], [Violation::Dangling(entry)] if entry.ino == lost));
+}
+
+#[test]
+fn replicas_are_compared_at_one_index_while_the_log_moves() {
+    let cluster = TestCluster::start(3, 1);
+    let mut writer = Writer::open(&cluster);
+    std::thread::scope(|scope| {
+        let audits = scope.spawn(|| Vec::from_iter((0..20).map(|_| audit(&cluster))));
+        for name in (0..40_000).take_while(|_| !audits.is_finished()) {
+            writer.mkdir(Ino::ROOT, &name.to_string());
+        }
+        let audits = audits.join().unwrap();
+        assert!(audits.iter().all(|it| it.violations.is_empty() && it.replicas == 3), "{audits:?}");
+        assert!(audits[0].inodes < audits[19].inodes);
+    });
+}
+
+#[test]
+fn a_replica_that_is_down_is_reported_and_is_no_violation() {
+    let mut cluster = TestCluster::start(3, 1);
+    assert_eq!(audit(&cluster).replicas, 3);
+    cluster.stop(FIRST);
+    let findings = audit(&cluster);
+    assert_eq!((findings.replicas, findings.absent.len(), findings.violations.len()), (2, 1, 0));
+}
+
+#[test]
+fn a_cluster_that_has_stored_files_is_not_formed_again() {
+    let mut cluster = TestCluster::start(1, 1);
+    cluster.stop(FIRST);
+    let (done, uploaded) = mpsc::channel();
+    let packs = Packs::new(Store::open(&cluster.description).unwrap(), 0);
+    let pack = PackId { shard: ROOT_SHARD, session: SessionId(1), batch: Seq(1) };
+    packs.upload(pack, vec!["contents".into()], move || done.send(()).unwrap());
+    uploaded.recv().unwrap();
+
+    let settings = cluster.settings(FIRST);
+    fs::remove_dir_all(&settings.data).unwrap();
+    Server::form(&cluster.description, &settings).unwrap();
+    assert!(!settings.data.exists());
+}
