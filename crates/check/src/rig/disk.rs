@@ -88,15 +88,10 @@ impl Disk {
         Ok(rustix::fs::syncfs(File::open(&self.mountpoint)?)?)
     }
 
-    /// Whether there is a file that has not been renamed into place yet.
+    /// Whether a checkpoint is being written or fetched: it has a suffix until it is renamed into place.
     pub(crate) fn is_checkpointing(&self) -> bool {
-        fn search(dir: &Path) -> bool {
-            fs::read_dir(dir).into_iter().flatten().flatten().any(|entry| match entry.file_type() {
-                Ok(kind) if kind.is_dir() => search(&entry.path()),
-                _ => entry.path().extension().is_some_and(|extension| extension == "tmp"),
-            })
-        }
-        search(&self.data())
+        let mut files = fs::read_dir(self.data().join("checkpoints")).into_iter().flatten().flatten();
+        files.any(|file| file.path().extension().is_some())
     }
 
     pub(super) fn files(&self) -> [PathBuf; 2] {
