@@ -1,5 +1,6 @@
 //! The life of a mount's process: start, serve until unmounted or told to stop, save, exit.
 
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -41,6 +42,9 @@ pub struct Args {
     allow_silent_syncfs: bool,
     #[command(flatten)]
     restrictions: Restrictions,
+    /// Leave the serving thread to the scheduler, instead of following a busy program to its core
+    #[arg(long)]
+    no_follow: bool,
     /// Memory for file contents read from the object store, in MiB
     #[arg(long, value_name = "MIB", default_value_t = (deputy_packs::DEFAULT_CACHE_BYTES >> 20) as u32)]
     cache_mib: u32,
@@ -70,6 +74,11 @@ pub fn run(args: Args) -> Result<()> {
     let mount = start(&args, &cluster, config)?;
     let (connection, session) = Connection::open(transport, args.restrictions, Adapter(mount))?;
     mount.cache.start_purging(session.notifier(), &mount.driver)?;
+    if !args.no_follow
+        && let Err(error) = mount.placement.start(session.as_fd().try_clone_to_owned()?)
+    {
+        warn!(%error, "cannot follow programs to their cores, so each request will be slower");
+    }
 
     let (stop, stopped) = mpsc::sync_channel::<io::Result<()>>(2);
     let unmounted = stop.clone();

@@ -5,11 +5,13 @@
 //! - [`kernel`] gets a connection over which `syncfs` arrives, and cleans it up however we die.
 //! - [`serve`] turns each request into calls on the core. No thread waits for a call.
 //! - [`cache`] knows what the kernel may still believe, and makes it forget before a right goes back.
+//! - [`placement`] keeps the serving thread on its caller's core, which makes a job several times faster.
 
 mod cache;
 mod command;
 mod kernel;
 mod metrics;
+mod placement;
 mod serve;
 mod task;
 

@@ -1,7 +1,6 @@
 //! A mount's figures for Prometheus, read when it asks.
 
 use std::fmt;
-use std::sync::atomic::Ordering;
 
 use deputy_packs::Packs;
 use prometheus_client::collector::Collector;
@@ -38,7 +37,7 @@ impl Collector for Figures {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let (core, packs) = (self.mount.driver.counters(), self.packs.counters());
         let totals = [
-            ("requests", "Requests from the kernel", self.mount.requests.load(Ordering::Relaxed)),
+            ("requests", "Requests from the kernel", self.mount.placement.requests()),
             ("purges", "Inodes purged from the kernel's caches", self.mount.cache.purges()),
             ("changes", "Namespace changes answered", core.changes),
             ("saved_changes", "Namespace changes that a shard has confirmed", core.saved_changes),

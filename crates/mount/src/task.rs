@@ -56,6 +56,11 @@ impl Task {
         })
     }
 
+    /// The core that it last ran on. Waits as [`busy_time`](Self::busy_time) does.
+    pub(crate) fn core(self) -> Option<usize> {
+        self.process()?.stat().ok()?.processor?.try_into().ok()
+    }
+
     fn process(self) -> Option<Process> {
         Process::new_with_root(format!("/proc/{0}/task/{0}", self.0).into()).ok()
     }

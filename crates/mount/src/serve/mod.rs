@@ -12,7 +12,6 @@ mod locks;
 mod names;
 mod translate;
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use deputy_client::{Author, Call, CallId, Caller, Done};
@@ -24,13 +23,14 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::dispatch::Adapter;
 pub(crate) use self::translate::NO_INODE;
 use crate::cache::{Cache, Ticket};
+use crate::placement::Placement;
 use crate::task::Task;
 
 /// What one mount's threads share. It lives as long as the process.
 pub(crate) struct Mount {
     pub(crate) driver: Driver,
     pub(crate) cache: &'static Cache,
-    pub(crate) requests: AtomicU64,
+    pub(crate) placement: Placement,
     /// Calls that the core has not answered. The kernel's threads bound them.
     calls: Mutex<FxHashMap<CallId, Patience>>,
     listings: listings::Listings,
@@ -63,7 +63,7 @@ impl Mount {
         Mount {
             driver,
             cache,
-            requests: AtomicU64::new(0),
+            placement: Placement::default(),
             calls: Mutex::default(),
             listings: listings::Listings::default(),
             lockers: locks::Lockers::default(),
@@ -72,7 +72,7 @@ impl Mount {
     }
 
     fn origin(&self, request: &Request) -> Origin {
-        self.requests.fetch_add(1, Ordering::Relaxed);
+        self.placement.note(Task(request.pid()));
         Origin {
             id: CallId(request.request_id().0),
             // Missing only on idmapped mounts, which we don't allow.
@@ -118,6 +118,8 @@ impl Mount {
 
     /// The thread behind `id` has been sent a signal.
     fn interrupt(&self, id: CallId) {
+        // fuser is about to start the thread that asks again.
+        self.placement.stop_following();
         let patience = self.calls.lock().get(&id).copied();
         match patience {
             Some(Patience::UntilAnySignal) => self.driver.interrupt(id),
