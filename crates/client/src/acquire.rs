@@ -2,7 +2,8 @@
 
 use deputy_proto::probe;
 use deputy_proto::{
-    AskId, Ino, MAX_ASKS, Mode, Name, NameRange, Need, Outcome, Place, Request, ShardId, Span, Target, Want,
+    AskId, Ino, Lock, MAX_ASKS, Mode, Name, NameRange, Need, Outcome, Place, Request, ShardId, Span, Target,
+    Want,
 };
 
 use crate::node::Node;
@@ -23,7 +24,8 @@ pub(crate) struct Ask {
 enum About {
     Right(Ino, Need),
     Numbers,
-    Lock(Ino),
+    /// With the lock, unless it is only tested for.
+    Lock(Ino, Option<Lock>),
     Usage,
 }
 
@@ -33,7 +35,7 @@ impl Ask {
     }
 
     pub(crate) fn is_lock_for(&self, call: CallId) -> bool {
-        self.call == Some(call) && matches!(self.about, About::Lock(_))
+        self.call == Some(call) && matches!(self.about, About::Lock(..))
     }
 
     pub(crate) fn is_from(&self, call: CallId) -> bool {
@@ -180,7 +182,7 @@ impl Client {
         let about = match &want {
             Want::Right { ino, need, .. } => About::Right(*ino, need.clone()),
             Want::Numbers { .. } => About::Numbers,
-            Want::Lock { ino, .. } => About::Lock(*ino),
+            Want::Lock { ino, lock, test } => About::Lock(*ino, (!test).then_some(*lock)),
             Want::Usage => About::Usage,
         };
         let id = AskId(self.fresh_number());
@@ -197,8 +199,12 @@ impl Client {
 
     pub(crate) fn on_answer(&mut self, id: AskId, outcome: Outcome) {
         let Some(Ask { shard, call, about }) = self.asks.remove(&id) else { return };
+        if let (None, About::Lock(ino, Some(lock)), Outcome::Conflict(None)) = (call, &about, &outcome) {
+            // Its caller has gone, and will never unlock it.
+            return self.record_unlock(*ino, lock.owner, lock.first, lock.last);
+        }
         let ino = match about {
-            About::Right(ino, _) | About::Lock(ino) => ino,
+            About::Right(ino, _) | About::Lock(ino, _) => ino,
             About::Numbers | About::Usage => Ino::default(),
         };
         let answer = match outcome {

@@ -120,6 +120,21 @@ impl Client {
         }
     }
 
+    /// Ends a waiting call with [`FsError::Interrupted`] in any case, for a caller that is being killed.
+    /// A change that has begun goes on unseen, so its id must not be used again.
+    pub fn abandon(&mut self, now: Now, id: CallId) {
+        self.now = now;
+        let Some(index) = self.waiting.iter().position(|op| op.id == id && !op.is_abandoned) else { return };
+        if self.waiting[index].is_harmless() {
+            self.waiting.remove(index);
+            self.disown_asks(id);
+        } else {
+            self.waiting[index].is_abandoned = true;
+        }
+        self.events.push_back(Event::Done { id, result: Err(FsError::Interrupted) });
+        self.proceed();
+    }
+
     pub fn on_reply(&mut self, now: Now, server: ServerId, shard: ShardId, reply: Reply) {
         self.now = now;
         if shard.0 < self.config.shards {
@@ -193,7 +208,13 @@ impl Client {
             let has_left_txn = was_in_txn && !matches!(op.cx.stage, Stage::InTxn(_));
             if let Some(result) = result {
                 self.disown_asks(op.id);
-                self.events.push_back(Event::Done { id: op.id, result });
+                match result {
+                    _ if !op.is_abandoned => self.events.push_back(Event::Done { id: op.id, result }),
+                    Ok(Done::Created { handle, .. } | Done::Opened { handle, .. }) => {
+                        self.close(self.now, handle)
+                    }
+                    _ => {}
+                }
             } else {
                 self.waiting.insert(index, op);
                 index += 1;

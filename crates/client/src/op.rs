@@ -28,6 +28,8 @@ pub(crate) struct Op {
     pub(crate) id: CallId,
     call: Call,
     pub(crate) cx: Context,
+    /// Its caller has been answered already.
+    pub(crate) is_abandoned: bool,
 }
 
 /// What a call remembers between attempts.
@@ -67,7 +69,7 @@ impl Op {
             retries: 0,
             retry_at: Instant::default(),
         };
-        Op { id, call, cx }
+        Op { id, call, cx, is_abandoned: false }
     }
 
     /// Whether abandoning it would leave no trace.

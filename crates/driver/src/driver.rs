@@ -107,6 +107,14 @@ impl Driver {
         self.with_state(|state, now| state.agent.interrupt(now, id));
     }
 
+    /// The same, even if it has. For a caller that is being killed.
+    pub fn abandon(&self, id: CallId) {
+        self.with_state(|state, now| {
+            state.agent.interrupt(now, id);
+            state.agent.tell(|core| core.abandon(now, id));
+        });
+    }
+
     pub fn close(&self, handle: Handle) {
         self.with_state(|state, now| state.agent.tell(|core| core.close(now, handle)));
     }

@@ -44,6 +44,11 @@ impl Task {
         (status.sigpnd | status.shdpnd) & !(status.sigblk | status.sigign | status.sigcgt | harmless) != 0
     }
 
+    /// An exiting thread gives up its memory before it closes its files.
+    pub(crate) fn is_exiting(self) -> bool {
+        self.process().and_then(|process| process.status().ok()).is_some_and(|status| status.vmsize.is_none())
+    }
+
     /// How long it has run, unless it is asleep, stopped or gone.
     ///
     /// Not for the serving thread: this waits for a task in `exec`, which may be waiting for the mount.

@@ -51,6 +51,13 @@ pub(crate) struct Ticket {
     purges: u64,
 }
 
+impl Ticket {
+    /// Whether everything that the kernel had cached when the call began has expired.
+    pub(crate) fn has_outlived_caches(self) -> bool {
+        now().since(self.issued) > FRONT_CACHE
+    }
+}
+
 impl Cache {
     pub(crate) fn ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock()

@@ -31,8 +31,8 @@ pub(crate) struct Mount {
     pub(crate) driver: Driver,
     pub(crate) cache: &'static Cache,
     pub(crate) placement: Placement,
-    /// Calls that the core has not answered. The kernel's threads bound them.
-    calls: Mutex<FxHashMap<CallId, Patience>>,
+    /// The kernel's threads bound them.
+    calls: Mutex<FxHashMap<CallId, Pending>>,
     listings: listings::Listings,
     lockers: locks::Lockers,
     departure: leaving::Departure,
@@ -47,13 +47,12 @@ struct Origin {
     ticket: Ticket,
 }
 
-/// Which signals end a call's wait.
+/// A call that the core has not answered.
 #[derive(Clone, Copy)]
-enum Patience {
-    /// Programs expect `EINTR` from a lock.
-    UntilAnySignal,
-    /// They do not from `stat` or `mkdir`, which the kernel would not restart.
-    UntilDying(Task),
+struct Pending {
+    ticket: Ticket,
+    /// Programs expect `EINTR` from a lock, but not from `stat` or `mkdir`, which the kernel would not restart.
+    ends_at_any_signal: bool,
 }
 
 type Outcome = Result<Done, Errno>;
@@ -83,29 +82,30 @@ impl Mount {
     }
 
     fn call(&'static self, origin: Origin, call: Call, then: impl FnOnce(Outcome) + Send + 'static) {
-        let Origin { id, uid, gid, ticket: Ticket { task, .. } } = origin;
+        let Origin { id, uid, gid, ticket } = origin;
         let author = match call {
             Call::Lookup { .. } | Call::GetAttr { .. } | Call::Read { .. } | Call::Unlock { .. } => {
                 Author::default()
             }
-            _ => task.author(),
+            _ => ticket.task.author(),
         };
-        let patience = match call {
-            Call::Lock { wait: true, .. } => Patience::UntilAnySignal,
-            _ => Patience::UntilDying(task),
-        };
-        let is_lock = matches!(call, Call::Lock { .. });
+        let ends_at_any_signal = matches!(call, Call::Lock { wait: true, .. });
+        let (is_lock, is_flush) = (matches!(call, Call::Lock { .. }), matches!(call, Call::Flush { .. }));
         let mut calls = self.calls.lock();
         if self.departure.refuses(&call) {
             drop(calls);
             return then(Err(Errno::ENOTCONN));
         }
-        calls.insert(id, patience);
+        calls.insert(id, Pending { ticket, ends_at_any_signal });
         drop(calls);
         self.driver.call(id, Caller { uid, gid, author }, call, move |outcome| {
             self.calls.lock().remove(&id);
             then(outcome.map_err(|error| translate::errno(error, is_lock)));
         });
+        // A process that is exiting closes its files, and no further signal would end that wait.
+        if is_flush && self.calls.lock().contains_key(&id) && ticket.task.is_exiting() {
+            self.driver.interrupt(id);
+        }
     }
 
     /// For a call whose only result is whether it worked.
@@ -120,11 +120,15 @@ impl Mount {
     fn interrupt(&self, id: CallId) {
         // fuser is about to start the thread that asks again.
         self.placement.stop_following();
-        let patience = self.calls.lock().get(&id).copied();
-        match patience {
-            Some(Patience::UntilAnySignal) => self.driver.interrupt(id),
-            Some(Patience::UntilDying(task)) if task.is_dying() => self.driver.interrupt(id),
-            _ => {}
+        let Some(Pending { ticket, ends_at_any_signal }) = self.calls.lock().get(&id).copied() else {
+            return;
+        };
+        let is_dying = ticket.task.is_dying();
+        if is_dying && ticket.has_outlived_caches() {
+            // The change may yet be made without the kernel's knowing, but it has nothing cached against it.
+            self.driver.abandon(id);
+        } else if is_dying || ends_at_any_signal {
+            self.driver.interrupt(id);
         }
     }
 }
