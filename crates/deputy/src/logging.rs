@@ -6,7 +6,7 @@ use anyhow::Context;
 use tracing_subscriber::EnvFilter;
 
 /// Libraries speak only when something is wrong.
-const DEFAULT_FILTER: &str = "warn,deputy=info";
+const DEFAULT_FILTER: &str = "warn,deputy=info,fuser=error";
 
 #[derive(clap::Args)]
 #[group(id = "logging")]

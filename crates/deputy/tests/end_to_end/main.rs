@@ -1,12 +1,16 @@
 //! Tests of the built program: real processes, real mounts and real tools. They need root and /dev/fuse.
 
 mod churn;
+mod coherence;
 mod crashes;
 mod eviction;
 mod harness;
+mod kernel;
 mod lifecycle;
+mod locks;
 mod monitoring;
 mod operator;
+mod posix;
 mod recovery;
 mod s3;
 mod shards;

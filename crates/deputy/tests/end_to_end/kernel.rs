@@ -1,0 +1,187 @@
+//! Where FUSE would break a promise if left to itself: syncs, errors, signals and deadlocks.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
+use std::thread::{self, JoinHandle};
+
+use deputy_local::{Node, Signal};
+use rustix::io::Errno;
+use rustix::process::{Pid, kill_process};
+
+use crate::coherence::{assert_no_eviction, shared_directory};
+use crate::harness::{TestCluster, bash, eventually, list, syncfs};
+
+fn errno<T>(result: io::Result<T>) -> Option<Errno> {
+    Errno::from_io_error(&result.err()?)
+}
+
+/// Whether a thread of that process sleeps in a kernel function whose name has `word` in it.
+fn is_waiting(pid: i32, word: &str) -> bool {
+    let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    threads.any(|thread| fs::read_to_string(thread.path().join("wchan")).is_ok_and(|at| at.contains(word)))
+}
+
+#[test]
+fn trap_36_syncfs_reaches_the_mount() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_directory(&cluster);
+    fs::write(here.join("first"), "").unwrap();
+    syncfs(&here).unwrap();
+    cluster.pause(&cluster.servers());
+    fs::write(here.join("pending"), "saved").unwrap();
+
+    let mut sync = Command::new("sync").arg("-f").arg(&here).spawn().unwrap();
+    eventually("syncfs waits", || {
+        assert_eq!(sync.try_wait().unwrap(), None, "syncfs returned with no server to save to");
+        is_waiting(sync.id().cast_signed(), "answer")
+    });
+    thread::sleep(std::time::Duration::from_millis(500));
+    assert_eq!(sync.try_wait().unwrap(), None, "syncfs returned with no server to save to");
+    cluster.resume(&cluster.servers());
+    assert!(sync.wait().unwrap().success());
+    cluster.kill(&[Node::Mount(0)]);
+    assert_eq!(fs::read_to_string(there.join("pending")).unwrap(), "saved");
+}
+
+#[test]
+fn trap_37_every_descriptor_reports_a_loss_however_often_it_succeeded_before() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_directory(&cluster);
+    let file = File::create_new(here.join("f")).unwrap();
+    file.write_all_at(&[1; 8192], 0).unwrap();
+    let (dir, reader) = (File::open(&here).unwrap(), File::open(here.join("f")).unwrap());
+    // Had any of these met ENOSYS, the kernel would never ask again.
+    drop(file.try_clone().unwrap());
+    file.sync_all().unwrap();
+    dir.sync_all().unwrap();
+
+    let (store, mut bytes) = (cluster.layout.root().join("store"), [0; 4096]);
+    bash(&store, "mount -t tmpfs -o ro none .");
+    file.write_all_at(&[2; 8192], 0).unwrap();
+    File::create(here.join("lost")).unwrap();
+    reader.read_exact_at(&mut bytes, 0).unwrap();
+    cluster.pause(&[Node::Mount(0)]);
+    rustix::mount::unmount(&store, rustix::mount::UnmountFlags::DETACH).unwrap();
+    assert_eq!(list(&there), ["f"]);
+    cluster.resume(&[Node::Mount(0)]);
+
+    // This fills the page cache anew, which must not bring the old descriptors back to life.
+    assert!(fs::read(here.join("f")).unwrap() == [1; 8192]);
+    assert_eq!(errno(reader.read_exact_at(&mut bytes, 0)), Some(Errno::IO));
+    assert_eq!(errno(file.write_all_at(b"x", 0)), Some(Errno::IO));
+    assert_eq!(errno(file.sync_all()), Some(Errno::IO));
+    assert_eq!(nix::unistd::close(file), Err(nix::errno::Errno::EIO));
+    assert_eq!(errno(dir.sync_all()), Some(Errno::IO));
+    assert_eq!(errno(syncfs(&here)), Some(Errno::IO));
+    eventually("the log names what was lost", || cluster.log(Node::Mount(0)).contains("dir/lost"));
+}
+
+/// Leaves mount 0 with a cached name in a directory whose lock is held by an `unlink` that waits for
+/// mount 2, which is paused. Then mount 1 asks for that directory. Returns the two calls.
+fn block_a_purge(cluster: &TestCluster) -> [JoinHandle<io::Result<()>>; 2] {
+    let [here, there] = shared_directory(cluster);
+    fs::write(here.join("cached"), "").unwrap();
+    fs::write(here.join("held"), "").unwrap();
+    fs::write(cluster.mount(2).join("dir/held"), "by another").unwrap();
+    fs::metadata(&there).unwrap();
+    cluster.pause(&[Node::Mount(2)]);
+
+    // A rename makes the kernel look its target up again, whatever it has cached.
+    assert!(fs::rename(here.join("cached"), here.join("cached")).is_ok());
+    let unlink = thread::spawn(move || fs::remove_file(here.join("held")));
+    eventually("unlink waits", || is_waiting(std::process::id().cast_signed(), "answer"));
+    [unlink, thread::spawn(move || fs::remove_file(there.join("cached")))]
+}
+
+#[test]
+fn trap_38_a_purge_that_blocks_is_no_deadlock() {
+    let cluster = TestCluster::up("--mounts 3");
+    for call in block_a_purge(&cluster) {
+        call.join().unwrap().unwrap();
+    }
+    assert!(!cluster.mount(0).join("dir/cached").exists());
+    assert_no_eviction(&cluster, &[0, 1]);
+}
+
+#[test]
+fn trap_38_creates_that_hold_the_lock_while_rights_change_hands() {
+    let cluster = TestCluster::up("--mounts 2");
+    let dirs = shared_directory(&cluster);
+    thread::scope(|scope| {
+        for (worker, dir) in dirs.iter().cycle().take(6).enumerate() {
+            scope.spawn(move || {
+                for n in 0..100 {
+                    _ = dir.join(format!("{n}-{}", (worker + 1) % 6)).exists();
+                    File::create_new(dir.join(format!("{n}-{worker}"))).unwrap();
+                }
+            });
+        }
+    });
+    assert_eq!(dirs.map(|dir| list(&dir).len()), [600; 2]);
+    assert_no_eviction(&cluster, &[0, 1]);
+}
+
+#[test]
+fn a_mount_that_is_killed_during_a_blocked_purge_leaves_nobody_stuck() {
+    let cluster = TestCluster::up("--mounts 3");
+    let daemon = cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
+    let [unlink, _] = block_a_purge(&cluster);
+    eventually("the purge blocks", || is_waiting(daemon, "dentry") || is_waiting(daemon, "inval_entry"));
+    cluster.kill(&[Node::Mount(0)]);
+    eventually("unlink has failed", || unlink.is_finished());
+    assert_eq!(errno(unlink.join().unwrap()), Some(Errno::CONNABORTED));
+    eventually("the daemon is gone", || !fs::exists(format!("/proc/{daemon}/fd/0")).unwrap_or(false));
+}
+
+#[test]
+fn a_call_that_waits_through_an_outage_can_be_killed_but_ignores_other_signals() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [_, there] = shared_directory(&cluster);
+    cluster.pause(&cluster.servers());
+    let [mut killed, mut patient] = ["a", "b"].map(|name| {
+        let script = "$SIG{USR1} = sub {}; mkdir $ARGV[0] or die $!";
+        let child = Command::new("perl").args(["-e", script]).arg(there.join(name)).spawn().unwrap();
+        eventually("mkdir waits", || is_waiting(child.id().cast_signed(), "answer"));
+        kill_process(Pid::from_child(&child), Signal::USR1).unwrap();
+        child
+    });
+    kill_process(Pid::from_child(&killed), Signal::TERM).unwrap();
+    assert_eq!(killed.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
+    cluster.resume(&cluster.servers());
+    assert!(patient.wait().unwrap().success());
+    assert_eq!(list(&there), ["b"]);
+}
+
+#[test]
+fn a_mount_that_cannot_save_says_so() {
+    let cluster = TestCluster::up("--mounts 0");
+    let path = cluster.scratch();
+    let mut mount = cluster.command("mount --save-timeout 1s");
+    let mount = mount.arg(&path).stderr(std::process::Stdio::piped()).spawn().unwrap();
+    eventually("it is mounted", || deputy_local::mountpoint::is_mounted(&path).unwrap());
+    fs::write(path.join("first"), "").unwrap();
+    syncfs(&path).unwrap();
+    cluster.pause(&cluster.servers());
+    fs::write(path.join("pending"), "").unwrap();
+
+    kill_process(Pid::from_child(&mount), Signal::TERM).unwrap();
+    let end = mount.wait_with_output().unwrap();
+    assert!(
+        end.status.code() == Some(1) && String::from_utf8_lossy(&end.stderr).contains("NOT SAVED"),
+        "{end:?}"
+    );
+    assert!(!deputy_local::mountpoint::is_mounted(&path).unwrap());
+}
+
+#[test]
+fn sixty_mounts_start_at_once_and_syncfs_reaches_each() {
+    let cluster = TestCluster::up("--mounts 60");
+    for k in 0..60 {
+        assert!(!cluster.log(Node::Mount(k)).contains("syncfs does not reach"), "mount {k}");
+        fs::write(cluster.mount(k).join(k.to_string()), "").unwrap();
+    }
+    assert_eq!(list(&cluster.mount(0)).len(), 60);
+}

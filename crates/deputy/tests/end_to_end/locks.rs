@@ -1,0 +1,75 @@
+//! `flock` and `fcntl` locks between mounts.
+
+use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::thread;
+
+use deputy_local::Node;
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
+
+use crate::coherence::shared_directory;
+use crate::harness::{TestCluster, bash, eventually};
+
+fn shared_file(cluster: &TestCluster) -> [PathBuf; 2] {
+    let paths = shared_directory(cluster).map(|dir| dir.join("lock"));
+    fs::write(&paths[0], [0; 4]).unwrap();
+    paths
+}
+
+fn open(path: &PathBuf) -> File {
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+#[test]
+fn locks_guard_a_counter() {
+    let cluster = TestCluster::up("--mounts 2");
+    let paths = shared_file(&cluster);
+    thread::scope(|scope| {
+        for path in paths.iter().chain(&paths) {
+            scope.spawn(|| {
+                let (file, mut count) = (open(path), [0; 4]);
+                for _ in 0..25 {
+                    file.lock().unwrap();
+                    file.read_exact_at(&mut count, 0).unwrap();
+                    file.write_all_at(&(u32::from_le_bytes(count) + 1).to_le_bytes(), 0).unwrap();
+                    file.unlock().unwrap();
+                }
+            });
+        }
+    });
+    assert_eq!(fs::read(&paths[0]).unwrap(), 100u32.to_le_bytes());
+}
+
+#[test]
+fn each_kind_of_lock_ends_at_its_own_close() {
+    let cluster = TestCluster::up("--mounts 2");
+    let paths = shared_file(&cluster);
+    let (holder, rival) = (open(&paths[0]), open(&paths[1]));
+    let try_fcntl = || fcntl_lock(&rival, FlockOperation::NonBlockingLockShared);
+    holder.lock().unwrap();
+    fcntl_lock(&holder, FlockOperation::LockExclusive).unwrap();
+    assert_eq!(try_fcntl(), Err(Errno::AGAIN));
+
+    drop(open(&paths[0]));
+    eventually("any close has ended the fcntl lock", || try_fcntl().is_ok());
+    assert!(matches!(rival.try_lock_shared(), Err(TryLockError::WouldBlock)));
+    drop(holder);
+    rival.lock().unwrap();
+}
+
+#[test]
+fn a_wait_for_a_lock_ends_at_a_signal_or_with_the_holders_mount() {
+    let cluster = TestCluster::up("--mounts 2");
+    let paths = shared_file(&cluster);
+    let holder = open(&paths[0]);
+    holder.lock().unwrap();
+    let dir = paths[1].parent().unwrap();
+    // flock(1) gives up when a timer's signal interrupts it.
+    assert_eq!(bash(dir, "flock --wait 0.3 -E 7 lock true || echo $?"), "7\n");
+    assert_eq!(bash(dir, "timeout 0.3 flock lock true || echo $?"), "124\n");
+
+    cluster.kill(&[Node::Mount(0)]);
+    open(&paths[1]).lock().unwrap();
+}
