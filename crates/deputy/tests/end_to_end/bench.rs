@@ -1,0 +1,92 @@
+//! Each benchmark at a small size: its answers are right, and its counts are the servers' own.
+
+use std::fs;
+use std::process::{Command, Stdio};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::Value;
+
+use crate::harness::{DEPUTY, TestCluster, succeed};
+
+#[track_caller]
+fn faultless(printed: &str) -> Value {
+    let report: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    for key in ["wrong_answers", "evictions", "errors"] {
+        assert_eq!(report[key], 0, "{key} in {report:#}");
+    }
+    report
+}
+
+#[track_caller]
+fn bench(cluster: &TestCluster, words: &str) -> Value {
+    faultless(&succeed(&mut cluster.command(&format!("bench {words} --json"))))
+}
+
+#[track_caller]
+fn assert_servers_agree(report: &Value) {
+    assert!(report["saved_changes"].as_u64().unwrap() > 0, "{report:#}");
+    assert_eq!(report["saved_changes"], report["server_changes"], "{report:#}");
+}
+
+#[test]
+fn the_farm_counts_what_the_servers_count() {
+    let cluster = TestCluster::up("--shards 3 --mounts 0");
+    for options in ["", "--contents --rate 2000", "--scheduler", "--sync"] {
+        assert_servers_agree(&bench(
+            &cluster,
+            &format!("farm --sessions 8 --seconds 2 --files 50 {options}"),
+        ));
+    }
+}
+
+#[test]
+fn two_processes_run_one_farm() {
+    let cluster = TestCluster::up("--shards 2 --mounts 0");
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
+    let parts = [0, 4].map(|first| {
+        let words =
+            format!("bench farm --sessions 4 --seconds 1 --start-at {start} --first-session {first} --json");
+        let path = cluster.scratch().join(first.to_string());
+        (cluster.command(&words).stdout(Stdio::from(fs::File::create(&path).unwrap())).spawn().unwrap(), path)
+    });
+    let paths = parts.map(|(mut part, path)| {
+        assert!(part.wait().unwrap().success());
+        path
+    });
+    let whole = faultless(&succeed(Command::new(DEPUTY).args(["bench", "merge", "--json"]).args(paths)));
+    assert_eq!(whole["sessions"], 8);
+    assert_servers_agree(&whole);
+}
+
+#[test]
+fn writers_share_a_directory() {
+    let cluster = TestCluster::up("--shards 2 --mounts 0");
+    let report = bench(&cluster, "shared --sessions 8 --seconds 2");
+    assert_servers_agree(&report);
+    for half in ["prefixed", "random"] {
+        assert!(report[half]["blocking_round_trips_per_change"].as_f64().unwrap() < 1.0, "{report:#}");
+    }
+}
+
+#[test]
+fn a_recalled_holder_really_has_its_creates_unsent() {
+    let cluster = TestCluster::up("--shards 2 --mounts 0");
+    let report =
+        bench(&cluster, "recall --rounds 3 --seconds 1 --sessions 3 --also busy,dead,readers,handover");
+    assert!(report["unflushed_at_recall"].as_u64().unwrap() >= 50_000, "{report:#}");
+    assert_eq!(report["readers"]["questions_on_reading_again"], 0, "{report:#}");
+    for walk in ["read", "remove"] {
+        assert!(
+            report["handover"][walk]["blocking_round_trips_per_file"].as_f64().unwrap() < 0.1,
+            "{report:#}"
+        );
+    }
+}
+
+#[test]
+fn a_backlog_is_replayed_exactly_once_through_two_crashes() {
+    let cluster = TestCluster::up("--shards 2 --mounts 0");
+    let report = bench(&cluster, "replay --sessions 40 --dead-percent 5 --second-crash");
+    assert_eq!(report["pending_ops"], 38 * 2500, "{report:#}");
+    assert_eq!(report["server_changes"], 38 * 2500, "{report:#}");
+}
