@@ -37,6 +37,9 @@ struct JudgeArgs {
     /// The faults that were injected, one JSON object a line (see docs/PROMISES.md)
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
+    /// Instead of judging, print every call that mentions this name or inode number
+    #[arg(long, value_name = "TEXT")]
+    show: Option<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -50,6 +53,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn judge_records(args: &JudgeArgs) -> anyhow::Result<()> {
     let faults = args.faults.as_deref().map(read_faults).transpose()?;
     let history = History::read(&args.records, i64::from(args.uncertainty_ms) * MILLISECOND, 0)?;
+    if let Some(text) = &args.show {
+        return Ok(history.show(text, &mut std::io::stdout().lock())?);
+    }
     let verdict = judge(&history, faults.as_deref());
     println!("{verdict}");
     ensure!(verdict.violations() == 0, "a promise was broken");

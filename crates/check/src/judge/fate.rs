@@ -162,8 +162,8 @@ impl<'a> Fates<'a> {
         if id != first {
             violation.tell(op, format!("cannot be kept without the call at {}", self.ops[first].start));
         }
-        match (fate, op.settled) {
-            (Fate::Kept(Proof::Syncfs), Some(syncfs)) => violation.tell_syncfs(op.actor, syncfs),
+        match (fate, op.settling_syncfs()) {
+            (Fate::Kept(Proof::Syncfs), Some(syncfs)) => violation.tell(&syncfs, ""),
             (Fate::Kept(Proof::Confirmed(sync)), _) => violation.tell(&self.ops[sync], ""),
             (Fate::Kept(Proof::Seen(key)), _) => {
                 violation.tell(op, format!("later answers on {key} need it"))

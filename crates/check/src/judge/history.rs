@@ -1,15 +1,15 @@
 //! All records of a run, sorted into rounds, with each call's relation to its actor's syncs.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
+use std::{fmt, fs, io};
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::record::{Actor, Call, EXTENSION, Event, Record, Time, Worker};
+use crate::record::{Actor, Call, EXTENSION, Event, MILLISECOND, Record, Time, Worker};
 
 #[derive(Clone, Debug)]
 pub(super) struct Op {
@@ -34,6 +34,22 @@ impl Deref for Op {
     type Target = Event;
     fn deref(&self) -> &Event {
         &self.event
+    }
+}
+
+impl Op {
+    /// The `syncfs` that settled this call.
+    pub(super) fn settling_syncfs(&self) -> Option<Op> {
+        let Settled { start, end, .. } = self.settled?;
+        Some(Op { event: Event { round: self.round, start, end, call: Call::Syncfs, error: None }, ..*self })
+    }
+}
+
+impl fmt::Display for Op {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let took = (self.end - self.start) as f64 / MILLISECOND as f64;
+        write!(f, "{took:>9.3} ms  {:<16} {}", self.actor.to_string(), self.call)?;
+        self.error.map_or(Ok(()), |errno| write!(f, " FAILED: {}", io::Error::from(errno)))
     }
 }
 
@@ -98,6 +114,14 @@ impl History {
         History { horizon: self.horizon.min(time), ..self }
     }
 
+    pub(crate) fn show(&self, text: &str, out: &mut impl io::Write) -> io::Result<()> {
+        let mut ops: Vec<&Op> = self.rounds.values().flatten().collect();
+        ops.sort_by_key(|op| op.start);
+        let mut lines =
+            ops.into_iter().map(|op| format!("{} {op}", op.start)).filter(|line| line.contains(text));
+        lines.try_for_each(|line| writeln!(out, "{line}"))
+    }
+
     /// Whether the mount may have reported a loss between the two times.
     pub(super) fn has_reported(&self, worker: Worker, from: Time, to: Time) -> bool {
         self.reports[&worker].iter().any(|&(start, end)| start <= to && from <= end)
@@ -140,7 +164,7 @@ impl Part {
     }
 }
 
-fn find_records(path: &Path, files: &mut Vec<PathBuf>) -> std::io::Result<()> {
+fn find_records(path: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
     if fs::metadata(path)?.is_dir() {
         for entry in fs::read_dir(path)? {
             find_records(&entry?.path(), files)?;

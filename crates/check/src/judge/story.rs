@@ -1,9 +1,9 @@
 //! A violation, told as the few calls that show it.
 
-use std::{fmt, io};
+use std::fmt;
 
-use super::history::{Op, Settled};
-use crate::record::{Actor, Call, Fault, Harm, MILLISECOND, SECOND, Time};
+use super::history::Op;
+use crate::record::{Actor, Fault, Harm, SECOND, Time};
 
 const MOST_CALLS: usize = 24;
 const MOST_FAULTS: usize = 12;
@@ -72,18 +72,7 @@ impl Violation {
     }
 
     pub(super) fn tell(&mut self, op: &Op, remark: impl Into<String>) {
-        let text = match op.error {
-            Some(errno) => format!("{} FAILED: {}", op.call, io::Error::from(errno)),
-            None => op.call.to_string(),
-        };
-        self.add(op.start, op.end, op.actor, text, remark.into());
-    }
-
-    pub(super) fn tell_syncfs(&mut self, actor: Actor, syncfs: Settled) {
-        self.add(syncfs.start, syncfs.end, actor, Call::Syncfs.to_string(), String::new());
-    }
-
-    fn add(&mut self, start: Time, end: Time, actor: Actor, text: String, remark: String) {
+        let (start, end, actor, text, remark) = (op.start, op.end, op.actor, op.to_string(), remark.into());
         let index = self.lines.binary_search_by_key(&(start, actor), |line| (line.start, line.actor));
         if let Err(index) = index {
             self.lines.insert(index, Line { start, end, actor, text, remarks: Vec::new() });
@@ -107,11 +96,10 @@ impl Violation {
         writeln!(f, "VIOLATION of {}: {}", self.promise, self.claim)?;
         let lines = &self.lines[self.lines.len().saturating_sub(MOST_CALLS)..];
         let mut story: Vec<(Time, String)> = Vec::new();
-        for Line { start, end, actor, text, remarks } in lines {
-            let took = (*end - *start) as f64 / MILLISECOND as f64;
+        for Line { start, text, remarks, .. } in lines {
             let remarks =
                 if remarks.is_empty() { String::new() } else { format!("   <- {}", remarks.join("; ")) };
-            story.push((*start, format!("{took:>9.3} ms  {:<16} {text}{remarks}", actor.to_string())));
+            story.push((*start, format!("{text}{remarks}")));
         }
         let from = lines.first().map_or(Time(0), |line| line.start) - 5 * SECOND;
         let to = lines.iter().map(|line| line.end).max().unwrap_or_default();
