@@ -14,6 +14,8 @@ use crate::{Client, Event, Now};
 /// A lease is renewed this many times in its length.
 const RENEWALS_PER_LEASE: u32 = 5;
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
+/// A stream has paused after a sync, or after this long without a batch that lingered.
+const FLOW_GAP: Duration = Duration::from_secs(2);
 
 pub(crate) struct Session {
     pub(crate) id: Option<SessionId>,
@@ -21,6 +23,11 @@ pub(crate) struct Session {
     /// Past this, no right from the shard may be used.
     pub(crate) lease_until: Instant,
     renewal_interval: Duration,
+    /// When the latest renewal was sent, and the latest one that was answered.
+    renewed_at: Instant,
+    confirmed_at: Instant,
+    /// Until when a batch may follow the last without asking whether the shard is serving.
+    pub(crate) flowing_until: Instant,
     pub(crate) stream: Stream,
     pub(crate) numbers: Numbers,
 }
@@ -38,6 +45,9 @@ impl Session {
             link,
             lease_until: Instant::default(),
             renewal_interval: MIN_RENEWAL_INTERVAL,
+            renewed_at: Instant::default(),
+            confirmed_at: Instant::default(),
+            flowing_until: Instant::default(),
             stream: Stream::default(),
             numbers: Numbers::default(),
         }
@@ -45,6 +55,7 @@ impl Session {
 
     fn extend_lease(&mut self, sent: Instant, lease: Duration) {
         self.lease_until = self.lease_until.max(sent + lease);
+        self.confirmed_at = self.confirmed_at.max(sent);
         self.renewal_interval = (lease / RENEWALS_PER_LEASE).max(MIN_RENEWAL_INTERVAL);
     }
 }
@@ -133,19 +144,39 @@ impl Client {
             Phase::Attached { renew_at, expecting } if renew_at <= now => {
                 let renew_at = now + session.renewal_interval;
                 session.link.phase = Phase::Attached { renew_at, expecting };
-                let draining = session.stream.has_unsaved_answer() || self.is_handing_over(shard);
-                self.send(shard, Request::Renew { sent: now, draining });
+                self.renew(shard);
                 self.wake_at(renew_at);
             }
             Phase::Attached { renew_at, .. } => self.wake_at(renew_at),
             Phase::Idle | Phase::Greeting { .. } => {}
         }
         self.session(shard).link.gives_up_at().into_iter().for_each(|at| self.wake_at(at));
-        match self.session(shard).stream.open.since.map(|since| since + self.config.linger) {
-            Some(due) if due <= now => self.freeze(shard),
-            Some(due) => self.wake_at(due),
-            None => {}
+        self.tend_open_batch(shard);
+    }
+
+    /// Closes the open batch once it has lingered. After a pause in the stream, the shard must first show
+    /// that it is serving. If it is not, the batch stays here, where its records can go on merging, rather
+    /// than lie in a stalled server's socket and be applied whenever that wakes.
+    fn tend_open_batch(&mut self, shard: ShardId) {
+        let (now, linger) = (self.now.instant, self.config.linger);
+        let session = self.session_mut(shard);
+        let Some(due) = session.stream.open.since.map(|since| since + linger) else { return };
+        if now < due {
+            self.wake_at(due);
+        } else if now < session.flowing_until || due <= session.confirmed_at {
+            session.flowing_until = now + FLOW_GAP;
+            self.freeze(shard);
+        } else if session.link.is_attached() && session.renewed_at < due {
+            self.renew(shard);
         }
+    }
+
+    fn renew(&mut self, shard: ShardId) {
+        let now = self.now.instant;
+        let session = self.session_mut(shard);
+        session.renewed_at = now;
+        let draining = session.stream.has_unsaved_answer() || self.is_handing_over(shard);
+        self.send(shard, Request::Renew { sent: now, draining });
     }
 
     pub(crate) fn hear(&mut self, server: ServerId, shard: ShardId, reply: Reply) {
@@ -171,6 +202,7 @@ impl Client {
             (Reply::Renewed { sent, lease }, Phase::Attached { .. }) => {
                 session.extend_lease(sent, lease);
                 session.link.relax();
+                self.tend_open_batch(shard);
             }
             (Reply::Saved { through, credit }, Phase::Attached { .. }) => {
                 session.stream.credit = credit;

@@ -46,6 +46,7 @@ impl Client {
     }
 
     fn save(&mut self, cx: &mut Context, purpose: Purpose) -> Step<Done> {
+        self.sessions.iter_mut().for_each(|session| session.flowing_until = Default::default());
         let awaited = self.shards().map(|shard| (shard, self.session(shard).stream.last_work)).collect();
         self.resume_saving(cx, Box::new(Saving { awaited, has_lost: false, purpose }))
     }

@@ -9,6 +9,18 @@ use crate::harness::{TestCluster, eventually, fsync, list, syncfs};
 
 #[test]
 fn a_create_needs_no_server_and_its_loss_is_loud() {
+    lose_a_create(|cluster| {
+        cluster.kill(&cluster.servers());
+        cluster.revive();
+    });
+}
+
+#[test]
+fn a_create_is_not_left_in_the_socket_of_a_paused_server() {
+    lose_a_create(|cluster| cluster.resume(&cluster.servers()));
+}
+
+fn lose_a_create(bring_servers_back: fn(&TestCluster)) {
     let cluster = TestCluster::up("--mounts 2");
     let (ours, theirs) = (cluster.mount(0).join("job"), cluster.mount(1).join("job"));
     fs::create_dir(&ours).unwrap();
@@ -20,10 +32,10 @@ fn a_create_needs_no_server_and_its_loss_is_loud() {
     fs::write(ours.join("lost"), "lost").unwrap();
     assert_eq!(list(&ours), ["lost", "saved"]);
 
-    // The servers die with their sockets, or they would find the create there when they woke.
+    // Long enough for the mount to send the create, if it were going to.
+    std::thread::sleep(std::time::Duration::from_millis(500));
     cluster.pause(&[Node::Mount(0)]);
-    cluster.kill(&cluster.servers());
-    cluster.revive();
+    bring_servers_back(&cluster);
     assert_eq!(list(&theirs), ["saved"]);
 
     cluster.resume(&[Node::Mount(0)]);
