@@ -7,6 +7,7 @@ mod budget;
 mod connection;
 mod feed;
 mod mailbox;
+mod pace;
 mod worker;
 
 use std::io;
