@@ -33,9 +33,7 @@ impl Change {
         let mut cluster = option.load()?;
         let mut admin = Admin::new(&cluster)?;
         let survey = admin.survey();
-        // The last change reached a majority, so a majority knows of it.
-        let (answers, all) = (survey.answers().count(), survey.servers.len());
-        ensure!(2 * answers > all, "only {answers} of {all} servers answer; `deputy status` says more");
+        ensure_quorum(&survey, |server| matches!(survey.servers.get(&server), Some(Ok(_))))?;
         let roster = survey.roster().cloned().unwrap_or_default();
         if roster.generation > 0 {
             cluster.servers.retain(|server| roster.addresses.contains_key(&server.id));
@@ -115,17 +113,21 @@ impl Change {
             let mut moving = Vec::new();
             for (shard, placement) in &wanted {
                 if !self.advance(&survey, *shard, placement)? {
-                    moving.push(shard.0);
+                    moving.push(placement);
                 }
             }
             if moving.is_empty() {
                 return Ok(());
             }
-            self.say(format!(
-                "{} of {} shards are in place; moving {moving:?}",
-                wanted.len() - moving.len(),
-                wanted.len()
-            ));
+            let mut progress = format!("Moving {} of {} shards", moving.len(), wanted.len());
+            for (server, answer) in &survey.servers {
+                if let Err(error) = answer
+                    && moving.iter().any(|placement| placement.contains(server))
+                {
+                    progress += &format!("\n    held up by {error}");
+                }
+            }
+            self.say(progress);
             thread::sleep(POLL_INTERVAL);
         }
     }
@@ -153,21 +155,16 @@ impl Change {
 
     /// Saves the description, and tells the servers. They tell their clients, and those that are away.
     fn announce(&mut self) -> anyhow::Result<()> {
+        let survey = self.admin.survey();
+        let newest = survey.roster().map_or(0, |roster| roster.generation);
+        ensure!(newest <= self.generation, "someone else has changed the cluster's servers; run this again");
         self.cluster.save(&self.path)?;
         self.generation += 1;
         let addresses: Addresses =
             self.cluster.servers.iter().map(|server| (server.id, server.address.to_string())).collect();
         let call = Call::Adopt(Roster { generation: self.generation, addresses });
         let answers = self.admin.call_each::<()>(&call, |_| true);
-        let told = answers.values().flatten().count();
-        let failures: Vec<_> =
-            answers.values().filter_map(|answer| Some(answer.as_ref().err()?.to_string())).collect();
-        ensure!(
-            told > failures.len(),
-            "too few servers could be told; run this again: {}",
-            failures.join("; ")
-        );
-        Ok(())
+        ensure_quorum(&survey, |server| matches!(answers.get(&server), Some(Ok(()))))
     }
 
     fn say(&mut self, line: String) {
@@ -176,4 +173,17 @@ impl Change {
             self.said = line;
         }
     }
+}
+
+/// Rosters are read from, and written to, a majority of the first shard's voters, so each change sees the last.
+/// A majority of all servers would count newcomers that have yet to start.
+fn ensure_quorum(survey: &Survey, has_answered: impl Fn(ServerId) -> bool) -> anyhow::Result<()> {
+    let views = survey.answers().filter_map(|server| Some(&server.shards.first()?.replica.membership));
+    let voters = views.max_by_key(|view| view.version).map_or(&[][..], |view| &view.voters);
+    let answers = voters.iter().filter(|&&voter| has_answered(voter)).count();
+    ensure!(
+        2 * answers > voters.len(),
+        "too few servers answer; `deputy status` says which. Then run this again"
+    );
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! `deputy server`.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Context;
 use deputy_cluster::ClusterOption;
@@ -8,10 +9,13 @@ use deputy_net::serve_metrics;
 use deputy_proto::ServerId;
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag::register_conditional_default;
 use signal_hook::iterator::Signals;
 use tracing::{info, warn};
 
 use crate::{Server, Settings};
+
+const STOP_SIGNALS: [i32; 2] = [SIGTERM, SIGINT];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,7 +46,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let mut signals = Signals::new(STOP_SIGNALS)?;
     let cluster = args.cluster.load()?;
     let id = ServerId(args.id);
     let description = cluster
@@ -69,6 +73,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 
     info!(signal = signals.forever().next(), "stopping");
+    // Stopping waits for the disk. Whoever asks twice need not.
+    for signal in STOP_SIGNALS {
+        register_conditional_default(signal, Arc::new(true.into()))?;
+    }
     drop(server);
     info!("stopped");
     Ok(())

@@ -23,7 +23,13 @@ pub(super) struct Pace {
 
 impl Pace {
     pub(super) fn new(now: Instant) -> Pace {
-        Pace { period: std::env::var("PACE").map_or(PERIOD, |v| Duration::from_micros(v.parse().unwrap())), turn_began: now, window_began: now, work: 0, is_busy: false }
+        Pace {
+            period: std::env::var("PACE").map_or(PERIOD, |v| Duration::from_micros(v.parse().unwrap())),
+            turn_began: now,
+            window_began: now,
+            work: 0,
+            is_busy: false,
+        }
     }
 
     pub(super) fn on_turn(&mut self, now: Instant, work: usize) {
