@@ -4,6 +4,7 @@ use std::io::Read;
 use std::net::TcpStream;
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use deputy_net::{BlockingLink, ClientKey, DialEvent, Dialer, LinkError, Purpose, ToServer};
 use deputy_proto::{
@@ -57,6 +58,27 @@ fn a_full_shard_pushes_back_keeps_order_and_lets_the_other_shard_renew() {
 
     drop(hold);
     writer.wire.expect(|_, reply| matches!(reply, Reply::Saved { through: Seq(100), .. }).then_some(()));
+    flood.join().unwrap();
+}
+
+#[test]
+fn a_client_that_is_held_back_for_long_is_not_taken_for_dead_and_raft_goes_on() {
+    let cluster = TestCluster::start(3, 4);
+    let (stuck, lively) = (ShardId(0), ShardId(3));
+    let mut wire = Wire::connect(&cluster, FIRST, &cluster.client);
+    eventually("the first server leads the lively shard", || wire.hello(lively, None));
+    let mut flooder = Wire::connect(&cluster, FIRST, &cluster.client);
+
+    let hold = stall(&cluster, stuck);
+    let flood = thread::spawn(move || (0..100).for_each(|_| flooder.send(stuck, ballast())));
+    // Each renewal takes a round of Raft. Together they outlast the silence that ends a connection.
+    for round in 0..100 {
+        wire.send(lively, Request::Renew { sent: Instant(round), draining: false });
+        wire.expect(|_, reply| matches!(reply, Reply::Renewed { .. }).then_some(()));
+        thread::sleep(Duration::from_millis(100));
+    }
+    assert!(!flood.is_finished());
+    drop(hold);
     flood.join().unwrap();
 }
 
@@ -134,7 +156,7 @@ fn a_crowd_that_calls_at_once_gets_its_own_replies() {
     let cluster = TestCluster::start(1, 1);
     Writer::open(&cluster);
     let addresses = [(FIRST, cluster.address(FIRST))].into();
-    let mut dialer = Dialer::new(&cluster.client, addresses, Default::default()).unwrap();
+    let mut dialer = Dialer::new(&cluster.client, addresses, Duration::ZERO).unwrap();
     for client in 0..CLIENTS {
         let hello = Request::Hello { sent: Instant(client.into()), resume: None, label: String::new() };
         dialer.send(ClientKey(client), FIRST, ROOT_SHARD, &hello);

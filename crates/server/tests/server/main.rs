@@ -3,6 +3,7 @@
 mod admin;
 mod audit;
 mod crowding;
+mod cuts;
 mod harness;
 mod hostile;
 mod membership;
