@@ -7,7 +7,6 @@ mod budget;
 mod connection;
 mod feed;
 mod mailbox;
-mod pace;
 mod worker;
 
 use std::io;

@@ -15,7 +15,6 @@ use tracing::{debug, warn};
 use super::connection::Connection;
 use super::feed::Feed;
 use super::mailbox::Mail;
-use super::pace::Pace;
 use super::{conn_id, slot_of};
 use crate::shared::Shared;
 
@@ -59,11 +58,7 @@ impl Worker {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         let mut mail = Vec::new();
         let mut rounds = Rounds::new(Instant::now());
-        let mut pace = Pace::new(Instant::now());
         while !self.shared.is_stopping() {
-            if self.to_read.is_empty() {
-                pace.pause();
-            }
             let timeout = match self.to_read.is_empty() && mailbox.may_sleep() {
                 true => rounds.due().saturating_duration_since(Instant::now()),
                 false => Duration::ZERO,
@@ -79,7 +74,6 @@ impl Worker {
                 }
             }
             mailbox.collect(&mut mail);
-            pace.on_turn(Instant::now(), self.to_read.len() + mail.len());
             mail.drain(..).for_each(|mail| self.on_mail(mail));
             self.release_held();
             mem::take(&mut self.to_read).into_iter().for_each(|slot| self.read(slot));
