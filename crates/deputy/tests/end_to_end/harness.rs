@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, TryRecvError};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
@@ -233,4 +234,23 @@ pub(crate) fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "waited in vain until {what}");
         sleep(Duration::from_millis(20));
     }
+}
+
+/// Runs `body` while each of `threads` threads repeats `step`, which is given that thread's number.
+pub(crate) fn under_load(threads: usize, step: impl Fn(usize) + Sync, body: impl FnOnce()) {
+    thread::scope(|scope| {
+        // A thread stops when its sender is dropped, which a panic in `body` does too.
+        let start = |number| {
+            let (leash, pulled) = mpsc::sync_channel::<()>(0);
+            let step = &step;
+            scope.spawn(move || {
+                while pulled.try_recv() == Err(TryRecvError::Empty) {
+                    step(number);
+                }
+            });
+            leash
+        };
+        let _leashes: Vec<_> = (0..threads).map(start).collect();
+        body();
+    });
 }

@@ -4,7 +4,7 @@ mod bench;
 mod churn;
 mod coherence;
 mod crashes;
-mod eviction;
+mod delegation;
 mod harness;
 mod kernel;
 mod lifecycle;

@@ -2,12 +2,12 @@
 
 use std::fs;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Mutex;
 use std::thread;
 
 use deputy_local::{Node, mountpoint, reserve_ports};
 
-use crate::harness::{DEPUTY, TestCluster, bash, eventually, fail, succeed, syncfs};
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, fail, succeed, syncfs, under_load};
 use crate::tree::Tree;
 
 #[test]
@@ -34,18 +34,16 @@ fn top_finds_the_busy_client_and_its_directory() {
     let cluster = TestCluster::up("--mounts 2 --shards 2");
     let dir = cluster.mount(1).join("farm/busy");
     fs::create_dir_all(&dir).unwrap();
-    let is_seen = AtomicBool::new(false);
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            for n in (0..1_000_000).take_while(|_| !is_seen.load(Relaxed)) {
-                fs::write(dir.join(n.to_string()), "").unwrap();
-            }
-        });
+    let churn = |_| {
+        fs::write(dir.join("file"), "").unwrap();
+        syncfs(&dir).unwrap();
+        fs::remove_file(dir.join("file")).unwrap();
+    };
+    under_load(1, churn, || {
         eventually("top shows them", || {
             let screen = succeed(&mut cluster.command("top --once"));
             screen.contains("│/farm/busy") && screen.contains("│mount-1") && !screen.contains("mount-0")
         });
-        is_seen.store(true, Relaxed);
     });
 }
 
@@ -111,23 +109,21 @@ fn a_cluster_is_put_together_from_its_parts_and_mounted_by_convention() {
 fn a_dead_server_is_replaced_and_another_added_under_load() {
     let cluster = TestCluster::up_with_short_logs("--mounts 2 --shards 4");
     let addresses = reserve_ports(cluster.layout.root(), 2).unwrap();
-    let is_done = AtomicBool::new(false);
-    let trees = thread::scope(|scope| {
-        let load = scope.spawn(|| {
-            let trees =
-                (0..1000).take_while(|_| !is_done.load(Relaxed)).map(|n| Tree::new(&format!("tree{n}"), 300));
-            let save = |tree: &Tree| {
-                tree.unpack_in(&cluster.mount(0));
-                syncfs(&cluster.mount(0)).unwrap();
-            };
-            trees.inspect(save).collect::<Vec<_>>()
-        });
+    let trees = Mutex::new(Vec::new());
+    let save_a_tree = |_| {
+        let mut trees = trees.lock().unwrap();
+        let tree = Tree::new(&format!("tree{}", trees.len()), 300);
+        tree.unpack_in(&cluster.mount(0));
+        syncfs(&cluster.mount(0)).unwrap();
+        trees.push(tree);
+    };
+    under_load(1, save_a_tree, || {
         eventually("the load has begun", || cluster.changes() > 1000);
         cluster.kill(&[Node::Server(0)]);
         for (id, change, address) in [(3, "replace-server 0", addresses[0]), (4, "add-server", addresses[1])]
         {
             let mut command = cluster.command(&format!("{change} --address {address}"));
-            let change = scope.spawn(move || succeed(&mut command));
+            let change = thread::spawn(move || succeed(&mut command));
             eventually("the newcomer is listed", || {
                 cluster.description().server_ids().iter().any(|it| it.0 == id)
             });
@@ -136,13 +132,11 @@ fn a_dead_server_is_replaced_and_another_added_under_load() {
             cluster.start(Node::Server(id), server);
             change.join().unwrap();
         }
-        is_done.store(true, Relaxed);
-        load.join().unwrap()
     });
 
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
     cluster.kill(&[Node::Server(1), Node::Mount(0)]);
-    trees.iter().for_each(|tree| tree.check_in(&cluster.mount(1)));
+    trees.into_inner().unwrap().iter().for_each(|tree| tree.check_in(&cluster.mount(1)));
     cluster.revive();
     succeed(&mut cluster.command("fsck"));
 }

@@ -3,12 +3,13 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
+use deputy_local::Node;
 use rustix::io::Errno;
 
-use crate::harness::{TestCluster, bash, eventually, list, succeed, syncfs};
+use crate::harness::{TestCluster, bash, eventually, list, succeed, syncfs, under_load};
 
 /// Makes directories in the root until two have their entries on different shards, and returns their names.
 fn directories_on_two_shards(cluster: &TestCluster) -> [String; 2] {
@@ -100,21 +101,16 @@ fn a_move_between_shards_happens_whole_or_not_at_all_when_everything_crashes() {
     syncfs(&from).unwrap();
 
     for _ in 0..4 {
-        let (moves, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
-        thread::scope(|scope| {
-            for name in &names {
-                scope.spawn(|| {
-                    let (here, there) = (from.join(&*name), to.join(&*name));
-                    while !is_over.load(Relaxed) {
-                        if fs::rename(&here, &there).or_else(|_| fs::rename(&there, &here)).is_ok() {
-                            moves.fetch_add(1, Relaxed);
-                        }
-                    }
-                });
+        let moves = AtomicUsize::new(0);
+        let move_one = |n: usize| {
+            let (here, there) = (from.join(&names[n]), to.join(&names[n]));
+            if fs::rename(&here, &there).or_else(|_| fs::rename(&there, &here)).is_ok() {
+                moves.fetch_add(1, Relaxed);
             }
+        };
+        under_load(FILES, move_one, || {
             eventually("files are moving", || moves.load(Relaxed) > 3 * FILES);
-            cluster.kill(&[cluster.servers(), vec![deputy_local::Node::Mount(0)]].concat());
-            is_over.store(true, Relaxed);
+            cluster.kill(&[cluster.servers(), vec![Node::Mount(0)]].concat());
         });
         cluster.revive();
 
@@ -126,4 +122,40 @@ fn a_move_between_shards_happens_whole_or_not_at_all_when_everything_crashes() {
         assert_eq!(found, names);
         succeed(&mut cluster.command("fsck"));
     }
+}
+
+/// Makes 4,000 job directories, each from the mount that `maker` picks, and has two workers put a file in each.
+fn job_directories_spread(maker: impl Fn(u32) -> u32 + Sync) {
+    const JOBS: u32 = 4000;
+    const AT_ONCE: u32 = 16;
+    let cluster = TestCluster::up("--mounts 3 --shards 8");
+    fs::create_dir(cluster.mount(2).join("jobs")).unwrap();
+    thread::scope(|scope| {
+        for lane in 0..AT_ONCE {
+            let (cluster, maker, worker) = (&cluster, &maker, lane % 2);
+            scope.spawn(move || {
+                for job in (lane..JOBS).step_by(AT_ONCE as usize).map(|n| format!("jobs/job{n}")) {
+                    fs::create_dir(cluster.mount(maker(worker)).join(&job)).unwrap();
+                    fs::write(cluster.mount(worker).join(job).join("file"), "x").unwrap();
+                }
+            });
+        }
+    });
+    (0..2).for_each(|worker| syncfs(&cluster.mount(worker)).unwrap());
+
+    let status = cluster.status();
+    let files: Vec<_> =
+        status["shards"].as_array().unwrap().iter().map(|it| it["bytes"].as_u64().unwrap()).collect();
+    assert_eq!(files.iter().sum::<u64>(), u64::from(JOBS));
+    assert!(files.iter().all(|&count| count as f64 <= 1.3 * f64::from(JOBS) / 8.0), "{files:?}");
+}
+
+#[test]
+fn job_directories_spread_when_their_workers_make_them() {
+    job_directories_spread(|worker| worker);
+}
+
+#[test]
+fn job_directories_spread_when_one_scheduler_makes_them_all() {
+    job_directories_spread(|_| 2);
 }

@@ -1,11 +1,14 @@
 //! A mount answers by itself under its rights, and fails loudly when they are taken from it.
 
 use std::fs::{self, File};
+use std::thread::sleep;
+use std::time::Duration;
 
 use deputy_local::Node;
 use rustix::io::Errno;
 
-use crate::harness::{TestCluster, eventually, fsync, list, syncfs};
+use crate::harness::{TestCluster, bash, eventually, fsync, list, syncfs};
+use crate::tree::Tree;
 
 #[test]
 fn a_create_needs_no_server_and_its_loss_is_loud() {
@@ -60,9 +63,44 @@ fn a_pause_of_all_servers_longer_than_every_timeout_evicts_nobody() {
 
     cluster.pause(&cluster.servers());
     fs::write(job.join("during"), "during").unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(8));
+    sleep(Duration::from_secs(8));
     cluster.resume(&cluster.servers());
 
     assert_eq!(fs::read_to_string(cluster.mount(1).join("job/during")).unwrap(), "during");
     syncfs(&job).unwrap();
+}
+
+/// Servers that wake may find the create in their sockets. Both outcomes are right; a mix of them is not.
+#[test]
+fn a_create_that_reached_paused_servers_is_either_saved_quietly_or_lost_loudly() {
+    let cluster = TestCluster::up("--mounts 2");
+    for (name, time_to_send) in [("hasty", Duration::ZERO), ("leisurely", Duration::from_secs(1))] {
+        let (ours, theirs) = (cluster.mount(0).join(name), cluster.mount(1).join(name));
+        fs::create_dir(&ours).unwrap();
+        syncfs(&ours).unwrap();
+
+        cluster.pause(&cluster.servers());
+        File::create(ours.join("file")).unwrap();
+        sleep(time_to_send);
+        cluster.pause(&[Node::Mount(0)]);
+        cluster.resume(&cluster.servers());
+        let seen = list(&theirs);
+
+        cluster.resume(&[Node::Mount(0)]);
+        let is_saved = seen == ["file"];
+        assert_eq!((fsync(&ours).is_ok(), syncfs(&ours).is_ok()), (is_saved, is_saved), "{name}");
+        assert_eq!((list(&ours), list(&theirs)), (seen.clone(), seen));
+    }
+    assert_eq!(cluster.status()["shards"][0]["evictions"], 2);
+}
+
+#[test]
+fn a_whole_job_waits_for_only_a_handful_of_round_trips() {
+    let cluster = TestCluster::up("");
+    let mount = cluster.mount(0);
+    Tree::new("job", 10_000).unpack_in(&mount);
+    syncfs(&mount).unwrap();
+    bash(&mount, "for n in {1..1000}; do [[ ! -e job/missing$n ]]; done; rm -r job; sync -f .");
+    let waits = cluster.metric(Node::Mount(0), "deputy_mount_blocking_round_trips_total");
+    assert!(waits <= 20.0, "{waits} round trips");
 }

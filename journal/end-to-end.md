@@ -1,0 +1,35 @@
+# What the end-to-end tests assert, and what is measured instead
+
+Tests must pass on two busy cores, so none asserts a time. Where a requirement is about time, a test counts its cause and a
+script times it. All figures here are from commit 9bdb540, the first with a working `deputy up`, on a 32-core machine that
+was building other things (load average 70 to 100).
+
+**Distance doesn't matter.** The test counts blocking round trips in a 10,000-file job. `scripts/bench-round-trip` times
+tar, syncfs, `rm -rf`, syncfs of 10,358 Linux source files:
+
+| Added round trip | Three runs, in seconds |
+|---|---|
+| 0.5 ms | 2.18, 1.91, 2.05 |
+| 20 ms | 2.96, 1.94, 1.98 |
+
+In `make demo`, the same job with 467 files took 0.16 s, and 17.06 s with `--sync` (one run).
+
+**Memory and disk stay flat.** The log's files are recycled only past 128 MB, which a test through a mount never reaches. So that test
+checks resident memory, the live part of the log, and the store, and the disk was watched under
+`deputy bench farm --sessions 32 --seconds 150` on two shards:
+
+| After | Changes so far | Each server's memory, MiB | Each server's disk, MiB |
+|---|---|---|---|
+| 10 s | 1.0 million | 215, 212, 187 | 23, 23, 23 |
+| 40 s | 9.8 million | 257, 261, 209 | 180, 204, 175 |
+| 90 s | 31.6 million | 294, 240, 208 | 174, 206, 207 |
+| 140 s | 47.2 million | 271, 260, 217 | 175, 212, 209 |
+
+**A create made while the servers are paused is not always lost.** The requirement reads: pause the servers, create, pause the
+mount, evict it, and the other mount never sees the file. But a batch leaves after its linger whether or not anyone reads the
+socket, and a server that wakes then commits it before the eviction. The file is saved, and the mount rightly reports no loss.
+So there are two tests. One kills the paused servers, sockets and all, and requires the loud loss. The other wakes them, and
+requires that the listing, `fsync` and `syncfs` all tell the same story.
+
+**Recovery is proved by the survivor.** After a damaged server has rejoined, reading the tree back would show only that the other
+two still have it. So those tests then wipe the other two, and read what the damaged one recovered.
