@@ -96,7 +96,7 @@ impl Client {
         call: Call,
     ) -> Option<Result<Done, FsError>> {
         self.now = now;
-        let mut op = Op::new(id, caller, call);
+        let mut op = Op::new(id, caller, call, now.instant);
         match self.attempt(&mut op) {
             Ok(done) => Some(Ok(done)),
             Err(Stop::Failed(error)) => Some(Err(error)),
@@ -107,15 +107,11 @@ impl Client {
         }
     }
 
-    /// Ends a waiting call with [`FsError::Interrupted`], unless it has already had an effect.
+    /// Ends a waiting call with [`FsError::Interrupted`], as soon as it is sure to have had no effect.
     pub fn interrupt(&mut self, now: Now, id: CallId) {
         self.now = now;
-        let is_locking = self.asks.values().any(|ask| ask.is_lock_for(id));
-        if let Some(index) = self.waiting.iter().position(|op| op.id == id && op.is_harmless() && !is_locking)
-        {
-            self.waiting.remove(index);
-            self.disown_asks(id);
-            self.events.push_back(Event::Done { id, result: Err(FsError::Interrupted) });
+        if let Some(op) = self.waiting.iter_mut().find(|op| op.id == id) {
+            op.cx.is_interrupted = true;
             self.proceed();
         }
     }
@@ -146,6 +142,7 @@ impl Client {
     pub fn on_disconnect(&mut self, now: Now, server: ServerId) {
         self.now = now;
         for shard in self.shards() {
+            self.session_mut(shard).link.forget_greeting(server);
             if self.session(shard).link.is_using(server) {
                 self.redirect(shard, None);
             }
@@ -203,6 +200,9 @@ impl Client {
             let result = match self.attempt(&mut op) {
                 Ok(done) => Some(Ok(done)),
                 Err(Stop::Failed(error)) => Some(Err(error)),
+                Err(Stop::Waiting) if op.cx.is_interrupted && self.may_abandon(&op) => {
+                    Some(Err(FsError::Interrupted))
+                }
                 Err(Stop::Waiting) => None,
             };
             let has_left_txn = was_in_txn && !matches!(op.cx.stage, Stage::InTxn(_));
@@ -225,6 +225,11 @@ impl Client {
             }
         }
         self.hand_over();
+    }
+
+    /// A lock that has been asked for may have been taken, so the answer must be heard first.
+    fn may_abandon(&self, op: &Op) -> bool {
+        op.is_harmless() && !self.asks.values().any(|ask| ask.is_lock_for(op.id))
     }
 
     /// Makes sure of a call to `on_timer` by then. Each such call forgets all earlier requests, so

@@ -39,7 +39,7 @@ impl Client {
         (attr.atime, attr.mtime) =
             (set.atime.map_or(attr.atime, resolve), set.mtime.map_or(attr.mtime, resolve));
         attr.ctime = time;
-        self.modified(ino, cx.caller.author, 0);
+        self.modified(ino, cx, 0);
         Ok(Done::Stat(self.expose_attr(ino)))
     }
 
@@ -78,7 +78,7 @@ impl Client {
         let end = end_of(offset, data.len() as u64)?;
         node.contents_mut().ok_or(FsError::IsDir)?.write(offset, data.clone());
         (node.attr.size, node.attr.mtime, node.attr.ctime) = (node.attr.size.max(end), time, time);
-        self.modified(ino, cx.caller.author, data.len());
+        self.modified(ino, cx, data.len());
         Ok(Done::Unit)
     }
 
@@ -101,7 +101,7 @@ impl Client {
             (node.attr.size, node.attr.mtime) = (size, time);
         }
         node.attr.ctime = time;
-        self.modified(ino, cx.caller.author, 0);
+        self.modified(ino, cx, 0);
         Ok(Done::Unit)
     }
 }

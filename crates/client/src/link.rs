@@ -1,4 +1,7 @@
 //! Finding one shard's leader, and noticing when it has gone.
+//!
+//! A client must find a new leader within the recall timeout, however many servers hang. So it soon goes
+//! on from a silent server to the next, but leaves its greeting there: a leader may merely be slow.
 
 use std::time::Duration;
 
@@ -8,6 +11,8 @@ use deputy_proto::{Instant, ServerId};
 /// because a crowd that keeps starting over would only add to an overload.
 const PATIENCE: Duration = Duration::from_millis(1000);
 const MAX_PATIENCE: Duration = Duration::from_secs(4);
+/// How long a greeting holds up the search.
+const TURN: Duration = Duration::from_millis(300);
 /// The pause between servers while none leads.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_millis(200);
@@ -20,6 +25,8 @@ pub(crate) struct Link {
     patience: Duration,
     /// Greetings are told apart by when they were sent, so no two may share a time.
     last_greeting: Instant,
+    /// The latest greeting to each server that has not replied, since the last welcome.
+    unanswered: Vec<(ServerId, Instant)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,7 +37,7 @@ pub(crate) enum Phase {
         until: Instant,
     },
     Greeting {
-        sent: Instant,
+        since: Instant,
     },
     /// `expecting` is since when a reply has been due.
     Attached {
@@ -47,6 +54,7 @@ impl Link {
             attempts: 0,
             patience: PATIENCE,
             last_greeting: Instant::default(),
+            unanswered: Vec::new(),
         }
     }
 
@@ -58,15 +66,37 @@ impl Link {
         self.server == server && matches!(self.phase, Phase::Greeting { .. } | Phase::Attached { .. })
     }
 
-    /// Returns the time to put in the greeting.
-    pub(crate) fn greet(&mut self, now: Instant) -> Instant {
+    /// Returns the time to put in a greeting, unless the last one to this server may still be answered.
+    pub(crate) fn greet(&mut self, now: Instant) -> Option<Instant> {
+        self.phase = Phase::Greeting { since: now };
+        match self.unanswered.iter().find(|(server, _)| *server == self.server) {
+            Some(&(_, sent)) if now < sent + self.patience => return None,
+            Some(_) => self.lengthen_patience(),
+            None => {}
+        }
+        self.forget_greeting(self.server);
         self.last_greeting = now.max(Instant(self.last_greeting.0 + 1));
-        self.phase = Phase::Greeting { sent: self.last_greeting };
-        self.last_greeting
+        self.unanswered.push((self.server, self.last_greeting));
+        Some(self.last_greeting)
     }
 
-    pub(crate) fn attach(&mut self, renew_at: Instant) {
-        (self.phase, self.attempts) = (Phase::Attached { renew_at, expecting: None }, 0);
+    pub(crate) fn awaits_welcome(&self, server: ServerId, sent: Instant) -> bool {
+        self.unanswered.contains(&(server, sent))
+    }
+
+    pub(crate) fn forget_greeting(&mut self, server: ServerId) {
+        self.unanswered.retain(|(greeted, _)| *greeted != server);
+    }
+
+    pub(crate) fn attach(&mut self, server: ServerId, renew_at: Instant) {
+        self.unanswered.clear();
+        (self.server, self.phase, self.attempts) = (server, Phase::Attached { renew_at, expecting: None }, 0);
+    }
+
+    /// The session is over, and no greeting that named it will be welcomed.
+    pub(crate) fn reset(&mut self) {
+        self.unanswered.clear();
+        self.phase = Phase::Idle;
     }
 
     pub(crate) fn expect_reply(&mut self, now: Instant) {
@@ -89,9 +119,8 @@ impl Link {
     /// When to give up on the server, if it stays silent.
     pub(crate) fn gives_up_at(&self) -> Option<Instant> {
         match self.phase {
-            Phase::Greeting { sent: since } | Phase::Attached { expecting: Some(since), .. } => {
-                Some(since + self.patience)
-            }
+            Phase::Greeting { since } => Some(since + TURN),
+            Phase::Attached { expecting: Some(since), .. } => Some(since + self.patience),
             _ => None,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Ino, Lock, LockOwner, Outcome, Record, Want};
+use deputy_proto::{Ino, Lock, LockOwner, Mode, Outcome, Record, Want};
 
 use crate::op::{Context, Step, Stop};
 use crate::{Client, Done, FsError, Handle};
@@ -58,6 +58,11 @@ impl Client {
             // The question must not overtake an earlier unlock, which would then undo it.
             self.need_saved(shard, self.session(shard).stream.last_unlock)?;
             if !test {
+                if lock.mode == Mode::Read && !self.handles.files[&ino].lockers.is_empty() {
+                    // It may replace a lock for writing, and so let others in on what was written under that.
+                    let (_, written) = *cx.floor.get_or_insert((shard, self.session(shard).stream.last_work));
+                    self.need_saved(shard, written)?;
+                }
                 self.locker(ino, lock.owner);
             }
             self.ask(shard, Some(cx.id), Want::Lock { ino, lock, test });
@@ -75,13 +80,21 @@ impl Client {
         &mut lockers[index].1
     }
 
+    /// Waits while this client's locks on `ino`, if it has any, may have ended without its knowing.
+    pub(crate) fn need_locks(&self, ino: Ino) -> Step<()> {
+        let is_locked = self.handles.files.get(&ino).is_some_and(|file| !file.lockers.is_empty());
+        if is_locked { self.need_lease(ino.origin()) } else { Ok(()) }
+    }
+
     pub(crate) fn unlock(&mut self, handle: Handle, owner: LockOwner, first: u64, last: u64) -> Step<Done> {
         let ino = self.handles.get_mut(handle)?.ino;
+        // Past the lease the lock may have been lost already, and the descriptors must still hear of that.
+        let is_forgettable = self.need_locks(ino).is_ok();
         let Some(lockers) = self.handles.files.get_mut(&ino).map(|file| &mut file.lockers) else {
             return Ok(Done::Unit);
         };
         if let Some(index) = lockers.iter().position(|&(known, _)| known == owner) {
-            if first == 0 && last >= deputy_proto::MAX_FILE_BYTES {
+            if first == 0 && last >= deputy_proto::MAX_FILE_BYTES && is_forgettable {
                 lockers.swap_remove(index);
             }
             self.record_unlock(ino, owner, first, last);

@@ -5,7 +5,7 @@ use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Ino, Place, Record, Seq, ShardId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::link::{Link, Phase};
+use crate::link::Link;
 use crate::session::Session;
 use crate::stream::Stream;
 use crate::{Author, Client, Event};
@@ -175,7 +175,7 @@ impl Client {
         saved.into_iter().for_each(|saved| self.note_saved(shard, saved));
         let session = self.session_mut(shard);
         let mut link = std::mem::replace(&mut session.link, Link::new(Default::default()));
-        link.phase = Phase::Idle;
+        link.reset();
         let lost = Lost::from(std::mem::replace(session, Session::over(link)).stream);
         if !self.is_closing || !lost.authors.is_empty() {
             let paths = self.name_losses(&lost);

@@ -103,7 +103,7 @@ impl Client {
         let record =
             Record::Create { place: place.clone(), target, time, settings, edits: Edits::new(), link };
         let (seq, slot) = self.push(shard, record);
-        self.credit_work(shard, cx.caller.author, true);
+        self.credit_work(shard, cx, Some(target.ino), true);
 
         let mut node = Node::new(Attr::new(kind, &settings), body, shard, self.fresh_number(), now);
         (node.whole, node.parent, node.born) = (Some(Mode::Write), Some(place.dir), seq);
@@ -229,7 +229,7 @@ impl Client {
         self.mirror(&change, shard, seq, Some(slot));
         let removed = self.follow_up(&change);
         self.push(shard, Record::Change(change));
-        self.credit_work(shard, cx.caller.author, true);
+        self.credit_work(shard, cx, None, true);
         removed.into_iter().for_each(|ino| self.note_unlinked(ino));
         self.freeze_if_full(shard);
         Ok(done)

@@ -9,6 +9,10 @@ use crate::sync::Saving;
 use crate::txn::Txn;
 use crate::{Call, CallId, Caller, Client, Done, FsError};
 
+/// The bounds on how long a waiting call holds up a recall.
+const MIN_HOLD: Duration = Duration::from_millis(250);
+const MAX_HOLD: Duration = Duration::from_secs(2);
+
 /// Why an attempt did not finish.
 pub(crate) enum Stop {
     Failed(FsError),
@@ -27,6 +31,7 @@ pub(crate) type Step<T> = Result<T, Stop>;
 pub(crate) struct Op {
     pub(crate) id: CallId,
     call: Call,
+    began: Instant,
     pub(crate) cx: Context,
     /// Its caller has been answered already.
     pub(crate) is_abandoned: bool,
@@ -42,11 +47,12 @@ pub(crate) struct Context {
     pub(crate) lacks: Option<(Ino, Option<Name>)>,
     /// Answers that are for this call alone, with the inode that each is about.
     pub(crate) answers: Vec<(Ino, Outcome)>,
-    /// What must be saved before a glimpse would show all of this client's earlier changes.
+    /// The earlier changes of this client that must be saved before its question is put.
     pub(crate) floor: Option<(ShardId, Seq)>,
     /// How often it has had to start over, and when it may next.
     pub(crate) retries: u32,
     pub(crate) retry_at: Instant,
+    pub(crate) is_interrupted: bool,
 }
 
 pub(crate) enum Stage {
@@ -57,7 +63,7 @@ pub(crate) enum Stage {
 }
 
 impl Op {
-    pub(crate) fn new(id: CallId, caller: Caller, call: Call) -> Op {
+    pub(crate) fn new(id: CallId, caller: Caller, call: Call, began: Instant) -> Op {
         let cx = Context {
             id,
             caller,
@@ -68,28 +74,33 @@ impl Op {
             floor: None,
             retries: 0,
             retry_at: Instant::default(),
+            is_interrupted: false,
         };
-        Op { id, call, cx, is_abandoned: false }
+        Op { id, call, began, cx, is_abandoned: false }
     }
 
     /// Whether abandoning it would leave no trace.
     pub(crate) fn is_harmless(&self) -> bool {
         match &self.cx.stage {
-            Stage::Trying => true,
+            Stage::Trying => !self.cx.answers.iter().any(|(_, answer)| *answer == Outcome::Conflict(None)),
             Stage::InTxn(_) => false,
             Stage::Saving(saving) => saving.is_sync_call(),
         }
     }
 
-    /// Whether it holds on to this right while it waits for another. It does only if the other comes
-    /// later in an order that all clients share, so calls on different clients never wait in a ring.
-    pub(crate) fn holds_on_to(&self, ino: Ino, span: &Span) -> bool {
-        let name = if let Span::Names(range) = span { Some(&range.start) } else { None };
-        self.cx.claims.contains(&ino)
-            && self.cx.lacks.as_ref().is_some_and(|(next, next_name)| match (name, next_name) {
-                (Some(name), Some(next_name)) if ino == *next => name < next_name,
-                _ => ino < *next,
-            })
+    /// For how long it holds on to this right, if that is recalled at `now`, while it waits for another.
+    ///
+    /// It does only if the other comes later in an order that all clients share, so that calls on different
+    /// clients don't wait in a ring; and for longer as it ages, so that long queues don't starve it.
+    pub(crate) fn hold_on(&self, ino: Ino, span: &Span, now: Instant) -> Duration {
+        let Some((next, next_name)) = self.cx.lacks.as_ref().filter(|_| self.cx.claims.contains(&ino)) else {
+            return Duration::ZERO;
+        };
+        let is_in_order = match (span, next_name) {
+            (Span::Names(range), Some(next_name)) if ino == *next => range.start < *next_name,
+            _ => ino < *next,
+        };
+        if is_in_order { (MIN_HOLD + now.since(self.began)).min(MAX_HOLD) } else { Duration::ZERO }
     }
 
     /// Its numbers in that shard's stream mean nothing from now on.

@@ -15,8 +15,6 @@ use crate::node::Node;
 const IDLE: Duration = Duration::from_millis(100);
 /// The same, if it has done that before and then needed it back.
 const IDLE_AGAIN: Duration = Duration::from_secs(1);
-/// The longest that a waiting call holds up a recall.
-const MAX_HOLD: Duration = Duration::from_millis(250);
 
 /// A recall that has not been answered.
 pub(crate) struct Handover {
@@ -103,8 +101,13 @@ impl Client {
             _ => Cession::Parts(mode),
         };
         // A mark costs the holder nothing: not a right that it is using, nor a purge.
+        let is_claimed = || self.waiting.iter().any(|op| op.cx.claims.contains(&ino));
         let is_free = self.is_done_writing(node) && exposure_of(node, &cession, span) <= self.now.instant;
-        if *demand == Demand::Mark && !is_free { Cession::Nothing } else { cession }
+        let stays = match demand {
+            Demand::Mark => !is_free || is_claimed(),
+            Demand::Share | Demand::Leave => !is_asked_for && is_claimed(),
+        };
+        if stays { Cession::Nothing } else { cession }
     }
 
     /// Starts whatever must happen before the answer, and says whether all of it has.
@@ -115,11 +118,10 @@ impl Client {
             return false;
         }
         let mut ready_at = now;
-        if recall.demand > Demand::Mark
-            && self.waiting.iter().any(|op| op.holds_on_to(recall.ino, &recall.span))
-        {
+        let holds = self.waiting.iter().map(|op| op.hold_on(recall.ino, &recall.span, handover.since));
+        if let Some(hold) = holds.max().filter(|hold| recall.demand > Demand::Mark && !hold.is_zero()) {
             probe::reached("held a recall for a waiting call");
-            ready_at = ready_at.max(handover.since + MAX_HOLD);
+            ready_at = ready_at.max(handover.since + hold);
         }
         for &ino in [&recall.ino].into_iter().chain(&recall.also) {
             let cession = self.cession(handover, ino);

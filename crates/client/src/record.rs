@@ -7,11 +7,13 @@
 use std::time::Duration;
 
 use deputy_namespace::{Effect, effects};
+use deputy_proto::probe::{self, Witness};
 use deputy_proto::{Change, Edits, Ino, MAX_REQUEST_BYTES, PackId, Record, Seq, ShardId};
 
 use crate::contents::PackBuilder;
-use crate::op::{Step, Stop};
-use crate::{Author, Client, Event};
+use crate::op::{Context, Step, Stop};
+use crate::session::Session;
+use crate::{CallId, Client, Event};
 
 /// The most that a record takes on the wire, its names aside, and the most that an edit does.
 const RECORD_BYTES: usize = 96;
@@ -97,8 +99,20 @@ impl Client {
         seq
     }
 
-    /// Notes that the open batch holds something that `author` has been told is done.
-    pub(crate) fn credit_work(&mut self, shard: ShardId, author: Author, is_change: bool) {
+    /// Tells the simulator that a call's change stands or falls with the open batch.
+    pub(crate) fn witness(&self, shard: ShardId, call: CallId, made: Option<Ino>) {
+        probe::witness(|| {
+            let Session { id, stream, .. } = self.session(shard);
+            let batch =
+                PackId { shard, session: id.expect("rights come with a session"), batch: stream.open_seq() };
+            Witness::Recorded { call: call.0, made, batch }
+        });
+    }
+
+    /// Notes that the open batch holds the work of a call, and the inode that it `made`, if any.
+    pub(crate) fn credit_work(&mut self, shard: ShardId, cx: &Context, made: Option<Ino>, is_change: bool) {
+        let author = cx.caller.author;
+        self.witness(shard, cx.id, made);
         self.counters.changes += u64::from(is_change);
         let stream = &mut self.session_mut(shard).stream;
         stream.last_work = stream.open_seq();
@@ -109,7 +123,7 @@ impl Client {
     }
 
     /// Notes that a node's attributes or contents have changed, with `written` new bytes.
-    pub(crate) fn modified(&mut self, ino: Ino, author: Author, written: usize) {
+    pub(crate) fn modified(&mut self, ino: Ino, cx: &Context, written: usize) {
         let now = self.now.instant;
         let node = self.nodes.get_mut(&ino).expect("only held nodes are modified");
         let (shard, was_modified) = (node.home, std::mem::replace(&mut node.is_modified, true));
@@ -126,7 +140,7 @@ impl Client {
         }
         // A write can add one edit, and cut an earlier one in two.
         self.grow(shard, 2 * EDIT_BYTES + if was_modified { 0 } else { RECORD_BYTES });
-        self.credit_work(shard, author, false);
+        self.credit_work(shard, cx, None, false);
         self.freeze_if_full(shard);
     }
 

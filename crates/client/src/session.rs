@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::probe::{self, Bug};
+use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{Instant, Reply, Request, Seq, ServerId, SessionId, ShardId};
 
 use crate::link::{Link, Phase};
@@ -116,7 +116,7 @@ impl Client {
     fn greet(&mut self, shard: ShardId) {
         let now = self.now.instant;
         let session = self.session_mut(shard);
-        let (sent, resume) = (session.link.greet(now), session.id);
+        let (Some(sent), resume) = (session.link.greet(now), session.id) else { return };
         let label = &self.config.label;
         let label = label[..label.floor_char_boundary(deputy_proto::MAX_LABEL_BYTES)].to_owned();
         self.send(shard, Request::Hello { sent, resume, label });
@@ -135,7 +135,9 @@ impl Client {
         let session = self.session_mut(shard);
         if session.link.gives_up_at().is_some_and(|at| at <= now) {
             probe::reached("gave up on a silent server");
-            session.link.lengthen_patience();
+            if session.link.is_attached() {
+                session.link.lengthen_patience();
+            }
             return self.redirect(shard, None);
         }
         match session.link.phase {
@@ -186,19 +188,26 @@ impl Client {
                 return self.end_session(shard, saved);
             }
             Reply::Refused(refusal) => return self.events.push_back(Event::Refused { server, refusal }),
+            Reply::Welcome { sent, session: id, saved, lease }
+                if session.link.awaits_welcome(server, sent) =>
+            {
+                session.id = Some(id);
+                probe::witness(|| Witness::Joined { shard, session: id });
+                session.extend_lease(sent, lease);
+                session.link.attach(server, sent + session.renewal_interval);
+                return self.resume(shard, saved);
+            }
+            Reply::NotLeader { leader } => {
+                session.link.forget_greeting(server);
+                if session.link.is_using(server) {
+                    self.redirect(shard, leader);
+                }
+                return;
+            }
             _ if !session.link.is_using(server) => return,
             _ => session.link.heard(),
         }
         match (reply, session.link.phase) {
-            (Reply::NotLeader { leader }, _) => self.redirect(shard, leader),
-            (Reply::Welcome { sent, session: id, saved, lease }, Phase::Greeting { sent: ours })
-                if sent == ours =>
-            {
-                session.id = Some(id);
-                session.extend_lease(sent, lease);
-                session.link.attach(sent + session.renewal_interval);
-                self.resume(shard, saved);
-            }
             (Reply::Renewed { sent, lease }, Phase::Attached { .. }) => {
                 session.extend_lease(sent, lease);
                 session.link.relax();

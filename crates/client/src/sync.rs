@@ -38,6 +38,10 @@ impl Saving {
 
 impl Client {
     pub(crate) fn sync(&mut self, cx: &mut Context, handle: Option<Handle>) -> Step<Done> {
+        if let Some(handle) = handle {
+            let ino = self.handles.get_mut(handle)?.ino;
+            self.need_locks(ino)?;
+        }
         self.save(cx, handle.map_or(Purpose::SyncAll, Purpose::Fsync))
     }
 
@@ -78,7 +82,9 @@ impl Client {
     }
 
     pub(crate) fn flush(&mut self, handle: Handle) -> Step<Done> {
-        let shard = self.handles.inode(handle)?.origin();
+        let ino = self.handles.inode(handle)?;
+        let shard = ino.origin();
+        self.need_locks(ino)?;
         // Past the lease, the session may be over without this client having heard.
         let stream = self.sessions.get(usize::from(shard.0)).map(|session| &session.stream);
         if stream.is_some_and(|stream| stream.last_work > stream.saved) {

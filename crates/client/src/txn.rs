@@ -21,6 +21,9 @@ pub(crate) struct Txn {
     phase: Phase,
     /// How the call ends if this commits. `None` if it has yet to do its own work.
     done: Option<Done>,
+    /// The batch in which the call has already done that work, as `mkdir` has before it relocates.
+    work: Option<(ShardId, Seq)>,
+    has_lost_work: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +37,8 @@ enum Phase {
 
 impl Txn {
     pub(crate) fn on_session_end(&mut self, shard: ShardId, saved: Option<Seq>) {
+        let work = self.work.take_if(|(of, _)| *of == shard);
+        self.has_lost_work |= work.is_some_and(|(_, seq)| saved < Some(seq));
         self.participants.iter_mut().filter(|(of, _)| *of == shard).for_each(|(_, prepare)| *prepare = None);
         self.phase = match self.phase {
             Phase::Preparing if shard == self.id.coordinator => Phase::Orphaned(Some(false)),
@@ -107,13 +112,18 @@ impl Client {
         shards.iter().for_each(|&shard| self.freeze(shard));
         self.counters.blocking_round_trips += 2;
         let done = done.map(Done::uncached);
-        cx.stage = Stage::InTxn(Box::new(Txn { id, change, participants, phase: Phase::Preparing, done }));
+        let work = match change {
+            Change::Relocate { dir, .. } if done.is_some() => Some((dir.origin(), self.nodes[&dir].born)),
+            _ => None,
+        };
+        let txn = Txn { id, change, participants, phase: Phase::Preparing, done, work, has_lost_work: false };
+        cx.stage = Stage::InTxn(Box::new(txn));
         Stop::Waiting
     }
 
     /// Returns the call's result, or `None` if the call is to run again.
     pub(crate) fn resume_txn(&mut self, cx: &mut Context, mut txn: Box<Txn>) -> Step<Option<Done>> {
-        let Some(fate) = self.fate_of(&mut txn) else {
+        let Some(fate) = self.fate_of(cx, &mut txn) else {
             cx.stage = Stage::InTxn(txn);
             return Err(Stop::Waiting);
         };
@@ -128,6 +138,9 @@ impl Client {
             return Err(FsError::Lost.into());
         };
         self.conclude(&txn, committed);
+        if txn.has_lost_work {
+            return Err(FsError::Lost.into());
+        }
         let is_relocation = matches!(txn.change, Change::Relocate { .. });
         if committed && !is_relocation {
             self.counters.changes += 1;
@@ -137,8 +150,9 @@ impl Client {
     }
 
     /// `None` while it is undecided; `Some(None)` if it is decided and nobody can say how.
-    fn fate_of(&mut self, txn: &mut Txn) -> Option<Option<bool>> {
+    fn fate_of(&mut self, cx: &Context, txn: &mut Txn) -> Option<Option<bool>> {
         let coordinator = txn.id.coordinator;
+        txn.work.map_or(Ok(()), |(shard, seq)| self.need_saved(shard, seq)).ok()?;
         match txn.phase {
             Phase::Orphaned(fate) => Some(fate),
             Phase::Deciding(seq) => self.need_saved(coordinator, seq).ok().map(|()| Some(true)),
@@ -147,7 +161,7 @@ impl Client {
                 let is_settled = |&(shard, prepare): &(ShardId, Option<Seq>)| {
                     prepare.is_none_or(|seq| seq <= self.session(shard).stream.saved)
                 };
-                if !txn.participants.iter().all(is_settled) {
+                if !txn.participants.iter().all(is_settled) || self.need_lease(coordinator).is_err() {
                     return None;
                 }
                 let commits = txn.live_participants().count() == txn.participants.len();
@@ -155,6 +169,9 @@ impl Client {
                 let change = commits.then(|| txn.change.clone());
                 let (seq, _) =
                     self.push(coordinator, Record::Decide { number: txn.id.number, change, participants });
+                if commits && !matches!(txn.change, Change::Relocate { .. }) {
+                    self.witness(coordinator, cx.id, None);
+                }
                 self.freeze(coordinator);
                 txn.phase = Phase::Deciding(seq);
                 (!commits).then_some(Some(false))

@@ -4,6 +4,7 @@
 //! shards needs: every shard sees the whole list and takes the effects on its own inodes.
 
 use deputy_proto::{Attr, Change, Ino, Place, Removal, ShardId, Target, Timestamp};
+use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +47,32 @@ impl Effect<'_> {
             Effect::Unlinked { removed, .. } => removed.target.ino,
             Effect::Relocated { dir, .. } => dir,
         }
+    }
+}
+
+/// Which of a change's effects are one shard's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    Local,
+    /// One bit for each effect. They are chosen once, because directories come and go between the two
+    /// phases of a transaction.
+    Spanning(u8),
+}
+
+impl Reach {
+    pub fn spanning(change: &Change, is_ours: impl Fn(&Effect<'_>) -> bool) -> Reach {
+        Reach::Spanning(
+            effects(change).iter().zip(0..).map(|(effect, bit)| u8::from(is_ours(effect)) << bit).sum(),
+        )
+    }
+
+    pub fn effects(self, change: &Change) -> impl Iterator<Item = Effect<'_>> {
+        let bits = if let Reach::Spanning(bits) = self { bits } else { u8::MAX };
+        effects(change)
+            .into_iter()
+            .zip(0..)
+            .filter(move |(_, bit)| bits >> bit & 1 == 1)
+            .map(|(effect, _)| effect)
     }
 }
 

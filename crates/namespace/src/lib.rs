@@ -11,6 +11,6 @@ mod table;
 mod tree;
 
 pub use cow_map::CowMap;
-pub use effect::{Effect, effects};
+pub use effect::{Effect, Reach, effects};
 pub use inode::{Custody, Dir, Inode};
-pub use tree::{Breach, Namespace, Reach};
+pub use tree::{Breach, Namespace};

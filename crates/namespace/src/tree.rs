@@ -7,7 +7,7 @@ use deputy_proto::{
 };
 
 use crate::table::Table;
-use crate::{CowMap, Custody, Effect, Inode, effects};
+use crate::{CowMap, Custody, Effect, Inode, Reach};
 
 /// How far up a move is checked for a cycle. The client checks all the way, across shards.
 const MAX_ANCESTORS: usize = 4096;
@@ -31,13 +31,6 @@ pub enum Breach {
     Cycle(Ino),
     #[error("a name, mode, size or offset for inode {0} is out of range")]
     OutOfRange(Ino),
-}
-
-/// Whether a change may involve inodes of other shards.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reach {
-    Local,
-    Spanning,
 }
 
 #[derive(Clone)]
@@ -188,14 +181,12 @@ impl Namespace {
 
     pub fn check(&self, change: &Change, reach: Reach) -> Result<(), Breach> {
         check_shape(change, reach)?;
-        let mut effects =
-            effects(change).into_iter().filter(|effect| reach == Reach::Local || self.concerns(effect));
-        effects.try_for_each(|effect| self.check_effect(&effect))
+        reach.effects(change).try_for_each(|effect| self.check_effect(&effect))
     }
 
     /// Applies this shard's part of a change that has just passed [`check`](Namespace::check).
-    pub fn apply(&mut self, change: &Change, session: SessionId) {
-        effects(change).iter().for_each(|effect| self.apply_effect(effect, session));
+    pub fn apply(&mut self, change: &Change, reach: Reach, session: SessionId) {
+        reach.effects(change).for_each(|effect| self.apply_effect(&effect, session));
     }
 
     fn check_effect(&self, effect: &Effect<'_>) -> Result<(), Breach> {
@@ -289,10 +280,7 @@ fn check_shape(change: &Change, reach: Reach) -> Result<(), Breach> {
             require((old.kind == Kind::Dir) == (target.kind == Kind::Dir), Breach::WrongKind(old.ino))
         }
         Change::Relocate { dir, home, attr, .. } => {
-            require(
-                reach == Reach::Spanning && dir != Ino::ROOT && home != dir.origin(),
-                Breach::Missing(dir),
-            )?;
+            require(reach != Reach::Local && dir != Ino::ROOT && home != dir.origin(), Breach::Missing(dir))?;
             require(attr.kind == Kind::Dir && attr.nlink == 2, Breach::WrongKind(dir))
         }
     }

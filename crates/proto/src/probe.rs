@@ -1,6 +1,9 @@
-//! Hooks that test the tests: bugs planted on purpose, and counts of the rare paths that a run reached.
+//! Hooks for tests: bugs planted on purpose, counts of the rare paths that a run reached, and a record of
+//! when things took effect.
 //!
 //! Without the `probes` feature every function here is empty, and the planted branches compile away.
+
+use crate::{Ino, PackId, SessionId, ShardId};
 
 /// A way to break one of the five promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +25,19 @@ impl Bug {
         [Bug::AnswerBeforeSync, Bug::ReorderReplay, Bug::SkipRecall, Bug::SwallowError, Bug::ReuseRange];
 }
 
+/// A core's word on when something took effect. It tells the simulator which order of events to check.
+#[derive(Clone, Copy, Debug)]
+pub enum Witness {
+    /// A client has a new session.
+    Joined { shard: ShardId, session: SessionId },
+    /// The change that a call asked for stands or falls with `batch`. `made` is its new inode, if any.
+    Recorded { call: u64, made: Option<Ino>, batch: PackId },
+    /// A replica has applied a batch.
+    Applied { batch: PackId },
+    /// A replica has ended a session.
+    Ended { shard: ShardId, session: SessionId, evicted: bool },
+}
+
 pub use hooks::*;
 
 #[cfg(not(feature = "probes"))]
@@ -33,6 +49,9 @@ mod hooks {
 
     #[inline(always)]
     pub fn reached(_: &'static str) {}
+
+    #[inline(always)]
+    pub fn witness(_: impl FnOnce() -> super::Witness) {}
 }
 
 #[cfg(feature = "probes")]
@@ -40,11 +59,12 @@ mod hooks {
     use std::cell::{Cell, RefCell};
     use std::collections::BTreeMap;
 
-    use super::Bug;
+    use super::{Bug, Witness};
 
     thread_local! {
         static PLANTED: Cell<Option<Bug>> = Cell::new(from_environment());
         static REACHED: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
+        static WITNESSES: RefCell<Option<Vec<Witness>>> = const { RefCell::new(None) };
     }
 
     fn from_environment() -> Option<Bug> {
@@ -69,5 +89,18 @@ mod hooks {
     /// How often this thread took each rare path since the last call.
     pub fn take_reached() -> BTreeMap<&'static str, u64> {
         REACHED.take()
+    }
+
+    pub fn witness(what: impl FnOnce() -> Witness) {
+        WITNESSES.with_borrow_mut(|kept| {
+            if let Some(kept) = kept {
+                kept.push(what());
+            }
+        });
+    }
+
+    /// What this thread has witnessed since the last call. Nothing is kept before the first.
+    pub fn take_witnesses() -> Vec<Witness> {
+        WITNESSES.replace(Some(Vec::new())).unwrap_or_default()
     }
 }

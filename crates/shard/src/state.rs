@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_namespace::Namespace;
-use deputy_proto::probe::{self, Bug};
+use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{AskId, Ino, Instant, MAX_ASKS, Outcome, Principal, Refusal, Reply, SessionId, Want};
 use serde::{Deserialize, Serialize};
 
@@ -171,7 +171,7 @@ impl State {
         if self.sessions.live_or_ended(id).is_some_and(|session| session.owner != who) {
             return Reply::Refused(Refusal::NotYours(id));
         }
-        self.end_session(id, out);
+        self.end_session(id, false, out);
         let ended = self.sessions.forget(id);
         ended.iter().for_each(|session| self.pool.reclaim(&session.ranges, unused));
         Reply::Ended { session: id, saved: ended.map(|session| session.saved) }
@@ -186,16 +186,17 @@ impl State {
         }
         out.push(|| Notice::Reply(id, Reply::Ended { session: id, saved: Some(session.saved) }));
         out.push(|| Notice::Direct(Output::Evicted { session: id, label: session.label.clone(), reason }));
-        self.end_session(id, out);
+        self.end_session(id, true, out);
     }
 
-    fn end_session(&mut self, id: SessionId, out: &mut Notices) {
+    fn end_session(&mut self, id: SessionId, evicted: bool, out: &mut Notices) {
         let Some(session) = self.sessions.end(id) else { return };
+        probe::witness(|| Witness::Ended { shard: self.tree.shard(), session: id, evicted });
         if session.locks > 0 {
             self.locks.drop_session(id);
         }
         self.orphans.pins.retain(|&(_, holder)| holder != id);
-        self.txns.drop_session(id);
+        self.abandon_txns(id);
         self.arbiter.drop_recalls_to(id);
         self.arbiter.drop_waiters_of(id);
         out.push(|| Notice::Ended(id));

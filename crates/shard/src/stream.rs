@@ -1,7 +1,7 @@
 //! Applying a session's stream: each batch exactly once and in order, each record only under a right.
 
-use deputy_namespace::{Breach, Effect, Reach, effects};
-use deputy_proto::probe;
+use deputy_namespace::{Breach, Effect, Reach};
+use deputy_proto::probe::{self, Witness};
 use deputy_proto::{Batch, Change, Demand, Ino, PackId, Place, Record, Refusal, Reply, SessionId, Span};
 
 use crate::EvictionReason;
@@ -57,6 +57,7 @@ impl State {
         match verdict {
             Ok(()) => {
                 session.saved = batch.seq;
+                probe::witness(|| Witness::Applied { batch: pack });
                 out.push(|| Notice::Saved { session: id, through: batch.seq });
             }
             Err(overstep) => {
@@ -83,7 +84,7 @@ impl State {
             Record::Change(change) => {
                 self.authorise(id, &change, Reach::Local)?;
                 self.note_local_change(&change);
-                self.perform(id, &change);
+                self.perform(id, &change, Reach::Local);
             }
             Record::Downgrade { ino } => self.enforce(id, ino, &Span::Whole, Demand::Share),
             Record::Release { ino, span } => {
@@ -119,9 +120,8 @@ impl State {
 
     /// Checks this shard's part of `change` against the session's rights and against the tree.
     pub(crate) fn authorise(&self, id: SessionId, change: &Change, reach: Reach) -> Result<(), Overstep> {
-        for effect in effects(change) {
+        for effect in reach.effects(change) {
             match effect {
-                _ if reach == Reach::Spanning && !self.tree.concerns(&effect) => {}
                 Effect::Entry { place, .. } => self.require_name(id, place)?,
                 Effect::Relocated { dir, home, .. } if home == self.tree.shard() => {
                     self.check_peer(dir.origin())?
@@ -136,14 +136,14 @@ impl State {
     }
 
     /// Applies this shard's part of a change that has just been authorised.
-    pub(crate) fn perform(&mut self, id: SessionId, change: &Change) {
-        self.tree.apply(change, id);
-        match *change {
-            Change::Unlink { removed, .. } | Change::Rename { replaced: Some(removed), .. } => {
-                self.note_removal(removed);
+    pub(crate) fn perform(&mut self, id: SessionId, change: &Change, reach: Reach) {
+        self.tree.apply(change, reach, id);
+        for effect in reach.effects(change) {
+            match effect {
+                Effect::Unlinked { removed, .. } => self.note_removal(removed),
+                Effect::Relocated { dir, .. } => self.forget_rights(dir),
+                Effect::Entry { .. } | Effect::Linked { .. } | Effect::Renamed { .. } => {}
             }
-            Change::Relocate { dir, .. } => self.forget_rights(dir),
-            Change::Link { .. } | Change::Rename { replaced: None, .. } => {}
         }
     }
 

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_namespace::{Reach, effects};
+use deputy_namespace::{Effect, Reach};
 use deputy_proto::probe;
 use deputy_proto::{Change, Ino, Note, SessionId, ShardId, TxnId};
 use serde::{Deserialize, Serialize};
@@ -37,11 +37,12 @@ pub(crate) struct Txns {
 struct Prepared {
     session: SessionId,
     change: Change,
+    reach: Reach,
 }
 
 impl Prepared {
     fn involves(&self, ino: Ino) -> bool {
-        effects(&self.change).iter().any(|effect| effect.subject() == ino)
+        self.reach.effects(&self.change).any(|effect| effect.subject() == ino)
     }
 }
 
@@ -72,22 +73,42 @@ impl Txns {
         self.outbox.iter().copied().chain(doubts)
     }
 
-    pub(crate) fn drop_session(&mut self, session: SessionId) {
-        self.in_doubt
-            .extend(self.prepared.iter().filter(|(_, of)| of.session == session).map(|(txn, _)| txn));
+    fn is_relocating(&self, ino: Ino) -> bool {
+        self.prepared_changes().any(|change| matches!(*change, Change::Relocate { dir, .. } if dir == ino))
     }
 }
 
 impl State {
+    /// A directory that is prepared to leave may be in use at its new home before this shard hears of that.
+    fn reach_of(&self, change: &Change) -> Reach {
+        Reach::spanning(change, |effect| {
+            let has_left =
+                !matches!(effect, Effect::Relocated { .. }) && self.txns.is_relocating(effect.subject());
+            self.tree.concerns(effect) && !has_left
+        })
+    }
+
+    /// Puts in doubt what a session that is ending has prepared, and still has the rights for.
+    pub(crate) fn abandon_txns(&mut self, session: SessionId) {
+        let abandoned = self.txns.prepared.extract_if(.., |_, prepared| prepared.session == session);
+        for (txn, prepared) in abandoned.collect::<Vec<_>>() {
+            if self.authorise(session, &prepared.change, prepared.reach).is_ok() {
+                self.txns.prepared.insert(txn, prepared);
+                self.txns.in_doubt.insert(txn);
+            }
+        }
+    }
+
     pub(crate) fn prepare(&mut self, session: SessionId, txn: TxnId, change: Change) -> Result<(), Overstep> {
         self.check_peer(txn.coordinator)?;
-        self.authorise(session, &change, Reach::Spanning)?;
+        let reach = self.reach_of(&change);
+        self.authorise(session, &change, reach)?;
         let is_at_limit = self.txns.prepared.len() >= MAX_PREPARED
             && self.txns.prepared.values().filter(|other| other.session == session).count() >= MAX_PREPARED;
         if is_at_limit || self.txns.prepared.contains_key(&txn) {
             return Err(Overstep::Transaction);
         }
-        self.txns.prepared.insert(txn, Prepared { session, change });
+        self.txns.prepared.insert(txn, Prepared { session, change, reach });
         Ok(())
     }
 
@@ -103,9 +124,10 @@ impl State {
         }
         participants.iter().try_for_each(|&participant| self.check_peer(participant))?;
         if let Some(change) = change {
-            self.authorise(session, change, Reach::Spanning)?;
+            let reach = self.reach_of(change);
+            self.authorise(session, change, reach)?;
             self.note_spanning_change(change);
-            self.perform(session, change);
+            self.perform(session, change, reach);
         }
         let txn = TxnId { coordinator: self.tree.shard(), session, number };
         for &participant in participants {
@@ -119,8 +141,9 @@ impl State {
         if self.txns.prepared.get(&txn).is_none_or(|prepared| by.is_some_and(|by| by != prepared.session)) {
             return;
         }
-        let Prepared { session, change } = self.txns.prepared.remove(&txn).expect("just seen");
-        if self.txns.in_doubt.remove(&txn) {
+        let Prepared { session, change, reach } = self.txns.prepared.remove(&txn).expect("just seen");
+        let was_in_doubt = self.txns.in_doubt.remove(&txn);
+        if was_in_doubt {
             probe::reached(if committed {
                 "committed a transaction in doubt"
             } else {
@@ -128,10 +151,15 @@ impl State {
             });
             self.arbiter.stir_all();
         }
-        // This fails only if the client spoiled its own transaction after preparing it.
-        if committed && self.authorise(session, &change, Reach::Spanning).is_ok() {
+        // This fails only if the client spoiled its own transaction after preparing it. The rights of a
+        // session that has ended may be cleared away by now, and were checked as it did.
+        let is_sound = || match was_in_doubt {
+            true => self.tree.check(&change, reach).is_ok(),
+            false => self.authorise(session, &change, reach).is_ok(),
+        };
+        if committed && is_sound() {
             self.note_spanning_change(&change);
-            self.perform(session, &change);
+            self.perform(session, &change, reach);
         }
     }
 
@@ -154,6 +182,8 @@ impl State {
                 }
                 Note::Decided { txn, committed: is_decided(true) }
             }
+            // The note will come again, after the forwarding that it is to end has begun.
+            Note::Removed { dir } if self.txns.is_relocating(dir) => return,
             Note::Removed { dir } => {
                 if self.tree.forward(dir) == Some(from) {
                     self.tree.set_forward(dir, None);
