@@ -1,0 +1,37 @@
+//! Runs a range of seeds, and prints which failed and how often each rare path was reached.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Simulates whole Deputy clusters under faults, and checks every answer.
+///
+/// To see all that happens in one seed, run it alone with DEPUTY_SIM_TRACE=1.
+#[derive(Parser)]
+struct Args {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Defaults to the number of cores.
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+}
+
+fn main() -> ExitCode {
+    let Args { first, count, threads } = Args::parse();
+    let threads = threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+    let summary = deputy_sim::run_seeds(first..first.saturating_add(count), threads);
+    println!("{:>9} {:>12}  path", "seeds", "times");
+    for (path, (seeds, times)) in &summary.reached {
+        println!("{seeds:>9} {times:>12}  {path}");
+    }
+    for (seed, story) in &summary.failures {
+        println!("seed {seed}: {story}");
+    }
+    println!("{} of {count} seeds failed", summary.failures.len());
+    if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,184 @@
+//! The random schedule of faults. Each seed uses only a few kinds, so that those few pile up.
+
+use std::time::Duration;
+
+use deputy_proto::{ServerId, ShardId};
+use fastrand::Rng;
+
+use crate::network::{ClientId, Node};
+use crate::run::Crew;
+use crate::time::{Agenda, any_span, millis, secs};
+use crate::world::{Damage, World};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    CrashClient,
+    PauseClient,
+    CutClient,
+    CutClientFromOne,
+    LagClient,
+    ResetClient,
+    JumpClock,
+    CrashServer,
+    CutPower,
+    CrashAllServers,
+    DamageDisk,
+    PauseServer,
+    PauseAllServers,
+    IsolateServer,
+    CutServers,
+    LagServer,
+    ResetServer,
+    SlowDisk,
+    MoveShard,
+    StallStore,
+}
+
+use Fault::*;
+
+/// Faults of clients appear twice: only they lose anything.
+#[rustfmt::skip]
+const FAULTS: [Fault; 24] = [
+    CrashClient, PauseClient, PauseClient, CutClient, CutClient, CutClientFromOne, CutClientFromOne,
+    LagClient, ResetClient, ResetClient, JumpClock, CrashServer, CutPower, CrashAllServers, DamageDisk,
+    PauseServer, PauseAllServers, IsolateServer, CutServers, LagServer, ResetServer, SlowDisk, MoveShard,
+    StallStore,
+];
+
+/// The most clients that a run sees, crashed ones included.
+const MAX_CLIENTS: usize = 20;
+
+type Remedy = Box<dyn FnOnce(&mut World)>;
+
+pub(crate) struct Nemesis {
+    rng: Rng,
+    remedies: Agenda<Remedy>,
+}
+
+impl Nemesis {
+    pub(crate) fn new(rng: Rng) -> Nemesis {
+        Nemesis { rng, remedies: Agenda::new() }
+    }
+
+    /// Runs `world` for `span`, and leaves it as it is then.
+    pub(crate) fn harass(mut self, world: &mut World, crew: &mut Crew, span: Duration) {
+        let kinds = [0, 1, 2, 2, 3, 4, 6, 12][self.rng.usize(..8)];
+        let faults: Vec<Fault> = (0..kinds).map(|_| FAULTS[self.rng.usize(..FAULTS.len())]).collect();
+        let gap = span / self.rng.u32(2..16);
+        while world.now() < span {
+            let next = world.now() + gap * self.rng.u32(..64) / 32;
+            while let Some(remedy) = self.remedies.next(next) {
+                world.run_for(self.remedies.now().saturating_sub(world.now()));
+                remedy(world);
+            }
+            world.run_for(next.saturating_sub(world.now()));
+            // Most of a run is quiet. Faults do more harm in the middle of something.
+            let (busy, after) = (world.last_call(), any_span(&mut self.rng, millis(50)));
+            if self.rng.bool() && world.run_until(gap, |world| world.last_call() != busy) {
+                world.run_for(after);
+            }
+            if let Some(&fault) = self.rng.choice(&faults) {
+                self.inject(fault, world, crew);
+            }
+        }
+    }
+
+    /// Has `remedy` end a fault. Many last about as long as a lease, or well beyond it.
+    fn later(&mut self, world: &World, remedy: impl FnOnce(&mut World) + 'static) {
+        let span = match self.rng.u8(..8) {
+            0..3 => any_span(&mut self.rng, secs(4)),
+            3..5 => millis(self.rng.u64(3500..6500)),
+            _ => millis(self.rng.u64(5000..13_000)),
+        };
+        self.remedies.at(world.now() + span, Box::new(remedy));
+    }
+
+    fn inject(&mut self, fault: Fault, world: &mut World, crew: &mut Crew) {
+        let (clients, servers) = (world.clients(), world.servers());
+        let busy = Some(world.last_call().0).filter(|busy| clients.contains(busy));
+        let client = busy.filter(|_| self.rng.bool()).unwrap_or(clients[self.rng.usize(..clients.len())]);
+        let shard = ShardId(self.rng.u16(..world.settings().shards));
+        let other = servers[self.rng.usize(..servers.len())];
+        let server = world.leader(shard).filter(|_| self.rng.u8(..3) > 0).unwrap_or(other);
+        match fault {
+            CrashClient if clients.last() < Some(&ClientId(MAX_CLIENTS)) => {
+                world.crash_client(client);
+                crew.hire(world);
+            }
+            CrashClient | PauseClient => self.pause(world, client.into()),
+            CutClient => self.cut(world, client.into(), &servers),
+            CutClientFromOne => self.cut(world, client.into(), &[server]),
+            LagClient => self.lag(world, client.into()),
+            ResetClient => world.reset_connections(client),
+            JumpClock => world.jump_clock(client),
+            CrashServer => self.crash(world, server),
+            CutPower => {
+                world.cut_power(server);
+                self.later(world, move |world| world.restart(server));
+            }
+            CrashAllServers => servers.iter().for_each(|&server| self.crash(world, server)),
+            DamageDisk if world.may_damage_a_disk() => {
+                self.crash(world, server);
+                world.damage_disk(server, Damage::ALL[self.rng.usize(..Damage::ALL.len())]);
+            }
+            DamageDisk => {}
+            PauseServer => self.pause(world, server.into()),
+            PauseAllServers => servers.iter().for_each(|&server| self.pause(world, server.into())),
+            IsolateServer => self.cut(world, server.into(), &servers),
+            CutServers => self.cut(world, server.into(), &[other]),
+            LagServer => self.lag(world, server.into()),
+            ResetServer => world.reset_connections(server),
+            SlowDisk => {
+                world.set_disk_lag(server, millis(self.rng.u64(50..3000)));
+                self.later(world, move |world| world.set_disk_lag(server, Duration::ZERO));
+            }
+            MoveShard => {
+                let mut placement = servers;
+                self.rng.shuffle(&mut placement);
+                placement.truncate(3);
+                world.place(shard, placement);
+            }
+            StallStore => {
+                world.set_store_stalled(true);
+                self.later(world, |world| world.set_store_stalled(false));
+            }
+        }
+        if self.rng.u8(..4) == 0 {
+            world.back_up_disk(other);
+        }
+    }
+
+    fn pause(&mut self, world: &mut World, node: Node) {
+        world.pause(node);
+        self.later(world, move |world| world.resume(node));
+    }
+
+    fn lag(&mut self, world: &mut World, node: Node) {
+        world.set_lag(node, any_span(&mut self.rng, secs(4)));
+        self.later(world, move |world| world.set_lag(node, Duration::ZERO));
+    }
+
+    fn crash(&mut self, world: &mut World, server: ServerId) {
+        world.crash(server);
+        self.later(world, move |world| world.restart(server));
+    }
+
+    /// One way, the other, or both. Connections may or may not outlast it.
+    fn cut(&mut self, world: &mut World, node: Node, servers: &[ServerId]) {
+        let out = servers.iter().map(|&server| (node, Node::from(server))).filter(|(from, to)| from != to);
+        let back = out.clone().map(|(from, to)| (to, from));
+        let pairs: Vec<_> = match self.rng.u8(..4) {
+            0 => out.collect(),
+            1 => back.collect(),
+            _ => out.chain(back).collect(),
+        };
+        pairs.iter().for_each(|&(from, to)| world.cut(from, to));
+        let resets = self.rng.bool();
+        self.later(world, move |world| {
+            if resets {
+                world.reset_connections(node);
+            }
+            pairs.into_iter().for_each(|(from, to)| world.mend(from, to));
+        });
+    }
+}

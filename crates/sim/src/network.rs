@@ -1,0 +1,171 @@
+//! Connections that behave as TCP's do.
+//!
+//! Each direction delivers in order. A partition holds packets back without losing them. A connection
+//! that breaks loses some suffix of what was on its way, and each end finds out in its own time, so an
+//! old connection's packets can arrive after a new one's.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use deputy_proto::ServerId;
+use fastrand::Rng;
+
+use crate::time::Time;
+
+/// One life of one client. A client that crashes comes back under a new id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Node {
+    Client(ClientId),
+    Server(ServerId),
+}
+
+impl From<ClientId> for Node {
+    fn from(client: ClientId) -> Node {
+        Node::Client(client)
+    }
+}
+
+impl From<ServerId> for Node {
+    fn from(server: ServerId) -> Node {
+        Node::Server(server)
+    }
+}
+
+/// One direction of a connection. The lowest bit is the direction, and is clear from the dialler.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct PipeId(pub usize);
+
+impl PipeId {
+    pub(crate) fn reverse(self) -> PipeId {
+        PipeId(self.0 ^ 1)
+    }
+}
+
+#[derive(Debug, Hash)]
+pub(crate) enum Packet {
+    Frame(Vec<u8>),
+    Closed,
+}
+
+struct Pipe {
+    from: Node,
+    to: Node,
+    queue: VecDeque<(Time, Packet)>,
+    /// Whether a delivery is on the agenda.
+    is_announced: bool,
+    closed: bool,
+    /// The receiver has died since, so nothing more is to be told to it.
+    orphaned: bool,
+}
+
+pub(crate) struct Network {
+    rng: Rng,
+    latency: Duration,
+    pipes: Vec<Pipe>,
+    /// The connection that each dialler believes it has.
+    dialled: BTreeMap<(Node, Node), PipeId>,
+    /// Pairs between which nothing passes, from the first to the second. Cuts may overlap.
+    pub cuts: Vec<(Node, Node)>,
+    /// Extra delay on everything that a node sends or receives.
+    pub lags: Vec<(Node, Duration)>,
+    lagged_until: BTreeMap<Node, Time>,
+    /// Pipes that have become busy, and when their first packet is due.
+    pub woken: Vec<(Time, PipeId)>,
+}
+
+impl Network {
+    pub(crate) fn new(rng: Rng, latency: Duration) -> Network {
+        let (pipes, dialled, cuts, lags, lagged_until, woken) = Default::default();
+        Network { rng, latency, pipes, dialled, cuts, lags, lagged_until, woken }
+    }
+
+    /// The sender and the receiver.
+    pub(crate) fn ends(&self, pipe: PipeId) -> (Node, Node) {
+        (self.pipes[pipe.0].from, self.pipes[pipe.0].to)
+    }
+
+    /// The pipe on which `from` sends to `to`, connecting first if need be.
+    pub(crate) fn dial(&mut self, from: Node, to: Node) -> PipeId {
+        *self.dialled.entry((from, to)).or_insert_with(|| {
+            let pipe = |from, to| Pipe {
+                from,
+                to,
+                queue: VecDeque::new(),
+                is_announced: false,
+                closed: false,
+                orphaned: false,
+            };
+            self.pipes.extend([pipe(from, to), pipe(to, from)]);
+            PipeId(self.pipes.len() - 2)
+        })
+    }
+
+    pub(crate) fn send(&mut self, now: Time, id: PipeId, packet: Packet) {
+        let pipe = &mut self.pipes[id.0];
+        if pipe.closed {
+            return;
+        }
+        let lags = self.lags.iter().filter(|(node, _)| [pipe.from, pipe.to].contains(node));
+        let mean = self.latency + lags.clone().map(|(_, lag)| *lag).sum::<Duration>();
+        let due = now + mean * self.rng.u32(8..24) / 16;
+        for (node, _) in lags {
+            let until = self.lagged_until.entry(*node).or_default();
+            *until = due.max(*until);
+        }
+        if !std::mem::replace(&mut pipe.is_announced, true) {
+            self.woken.push((due, id));
+        }
+        pipe.closed = matches!(packet, Packet::Closed);
+        pipe.queue.push_back((due, packet));
+    }
+
+    /// The nodes that lag, or still have packets on the way from when they did.
+    pub(crate) fn lagging(&self, now: Time) -> impl Iterator<Item = Node> {
+        let lingering = self.lagged_until.iter().filter(move |(_, until)| now < **until);
+        self.lags.iter().map(|&(node, _)| node).chain(lingering.map(|(node, _)| *node))
+    }
+
+    pub(crate) fn is_cut(&self, pipe: PipeId) -> bool {
+        self.cuts.contains(&self.ends(pipe))
+    }
+
+    /// Takes the packet that `woken` announced.
+    pub(crate) fn receive(&mut self, id: PipeId) -> Option<Packet> {
+        let pipe = &mut self.pipes[id.0];
+        let (_, packet) = pipe.queue.pop_front()?;
+        pipe.is_announced = !pipe.queue.is_empty();
+        self.woken.extend(pipe.queue.front().map(|(due, _)| (*due, id)));
+        let ends = (pipe.to, pipe.from);
+        if matches!(packet, Packet::Closed) && self.dialled.get(&ends) == Some(&id.reverse()) {
+            self.dialled.remove(&ends);
+        }
+        (!pipe.orphaned).then_some(packet)
+    }
+
+    /// Closes a connection from the sending end of `id`, after what has been sent.
+    pub(crate) fn close(&mut self, now: Time, id: PipeId) {
+        self.pipes[id.reverse().0].orphaned = true;
+        self.send(now, id, Packet::Closed);
+    }
+
+    /// Breaks every connection of `node`.
+    pub(crate) fn reset(&mut self, now: Time, node: Node) {
+        for id in (0..self.pipes.len()).map(PipeId) {
+            let pipe = &mut self.pipes[id.0];
+            if !pipe.closed && [pipe.from, pipe.to].contains(&node) {
+                pipe.queue.truncate(self.rng.usize(..=pipe.queue.len()));
+                self.send(now, id, Packet::Closed);
+            }
+        }
+    }
+
+    /// Breaks the connections of a process that has died.
+    pub(crate) fn bury(&mut self, now: Time, node: Node) {
+        self.reset(now, node);
+        self.pipes.iter_mut().filter(|pipe| pipe.to == node).for_each(|pipe| pipe.orphaned = true);
+        self.dialled.retain(|&(from, _), _| from != node);
+    }
+}

@@ -1,0 +1,226 @@
+//! The checks made as a call ends.
+
+use std::time::Duration;
+
+use deputy_client::{Call, CallId, Done, FsError, Handle};
+use deputy_proto::{Ino, Kind, Lock, probe};
+
+use super::answers::{fits_change, fits_failure, fits_success, stat_in, target_of};
+use super::front::Fact;
+use super::health::RECALL_TIMEOUT;
+use super::losses::covers;
+use super::{Descriptor, Oracle, Pending, broken};
+use crate::process::{FsResult, place};
+use crate::time::{Clock, Time, secs};
+
+pub(super) fn handle_of(call: &Call) -> Option<Handle> {
+    match *call {
+        Call::SetAttr { handle, .. } => handle,
+        Call::Read { handle, .. }
+        | Call::Write { handle, .. }
+        | Call::Allocate { handle, .. }
+        | Call::Flush { handle }
+        | Call::Fsync { handle }
+        | Call::Lock { handle, .. }
+        | Call::TestLock { handle, .. }
+        | Call::Unlock { handle, .. } => Some(handle),
+        _ => None,
+    }
+}
+
+impl Oracle {
+    /// `clock` is the client's. The pieces of a read must have been fetched and joined.
+    pub(crate) fn end(&mut self, now: Time, clock: &Clock, id: CallId, result: &FsResult<Done>) {
+        let Some(pending) = self.calls.remove(&id) else { broken!(Unique, "{id:?} ended twice") };
+        let stamp = self.next_stamp();
+        let is_slow =
+            now > pending.began + secs(1) && !matches!(pending.op.call, Call::Lock { wait: true, .. });
+        if is_slow && self.health.is_calm(pending.began) {
+            probe::reached("sim: a call took over a second with no fault");
+        }
+        let done = match result {
+            Ok(done) => done,
+            Err(error) => return self.judge_failure(&pending, *error),
+        };
+        self.judge_success(&pending, done);
+        self.judge_attributes(&pending, done);
+        self.fill_front(now, clock, &pending, done);
+        if let Some(change) = self.history.unsaved.iter_mut().rev().find(|change| change.call == id) {
+            change.returned = Some(stamp);
+        }
+        let (handle, ino) = match (done, &pending.op.call) {
+            (Done::Created { found, handle }, _) => (*handle, found.stat.ino),
+            (Done::Opened { stat, handle }, _) => (*handle, stat.ino),
+            (Done::OpenedDir(handle), Call::OpenDir { dir }) => (*handle, *dir),
+            _ => return,
+        };
+        let open = Descriptor {
+            ino,
+            is_dir: matches!(done, Done::OpenedDir(_)),
+            opened: stamp,
+            unpinned: false,
+            doomed: None,
+        };
+        if self.account(pending.client).descriptors.insert(handle, open).is_some() {
+            broken!(Unique, "{handle:?} was given out while it was open");
+        }
+    }
+
+    fn descriptor(&self, pending: &Pending) -> Option<&Descriptor> {
+        self.accounts.get(&pending.client)?.descriptors.get(&handle_of(&pending.op.call)?)
+    }
+
+    fn judge_success(&mut self, pending: &Pending, done: &Done) {
+        let Pending { client, op, .. } = pending;
+        if let Some(open) = self.descriptor(pending).filter(|_| !matches!(op.call, Call::Unlock { .. }))
+            && open.doomed.is_some_and(|doomed| doomed < pending.stamp)
+            && !open.is_dir
+        {
+            broken!(Loud, "{client:?} {op:?} succeeded on a file that had lost changes or locks");
+        }
+        let fits = match (&op.call, done) {
+            (Call::SyncAll | Call::Fsync { .. }, Done::Unit) => return self.judge_sync(pending),
+            (Call::Lock { lock, .. }, Done::Unit) => return self.judge_lock(pending, lock),
+            (Call::TestLock { lock, .. }, Done::Conflict(Some(_))) => self.may_be_locked(pending, lock),
+            (Call::TestLock { .. }, Done::Conflict(None))
+            | (Call::Flush { .. } | Call::Unlock { .. }, Done::Unit)
+            | (Call::OpenDir { .. }, Done::OpenedDir(_))
+            | (Call::StatFs, Done::Usage(_)) => true,
+            _ => match pending.recorded {
+                Some((_, subject)) => fits_change(op, subject, done),
+                None => {
+                    self.history.since(pending.moment).any(|tree| fits_success(tree, op, done))
+                        || self.is_saved_listing(pending, done)
+                }
+            },
+        };
+        if !fits {
+            broken!(Fresh, "{client:?} {op:?} answered {done:?}, but {}", self.describe(&op.inos()));
+        }
+    }
+
+    /// With several writers at work in a directory, the one moment that a listing shows may be a shard's:
+    /// it has some of what each did during the call. Every name must still be fresh.
+    fn is_saved_listing(&self, pending: &Pending, done: &Done) -> bool {
+        let (&Call::List { dir }, Done::Listing { entries, .. }) = (&pending.op.call, done) else {
+            return false;
+        };
+        let nodes: Vec<_> = self.history.since(pending.moment).filter_map(|tree| tree.get(dir)).collect();
+        let is_fresh = |name: &[u8]| {
+            let (name, listed) = (place(dir, name).name, entries.get(name));
+            nodes.iter().any(|node| node.entries.get(&name).copied() == listed)
+        };
+        self.history.saved_since(pending.moment).any(|tree| fits_success(tree, &pending.op, done))
+            && entries.iter().all(|(name, _)| is_fresh(name))
+            && nodes.iter().all(|node| node.entries.keys().all(|name| is_fresh(name)))
+    }
+
+    fn judge_attributes(&mut self, pending: &Pending, done: &Done) {
+        let Some(stat) = stat_in(done) else { return };
+        let nodes: Vec<_> =
+            self.history.since(pending.moment).filter_map(|tree| tree.get(stat.ino)).collect();
+        if !nodes.iter().any(|node| node.has(&stat.attr, self.may_lag(stat.ino, pending.began))) {
+            let Pending { client, op, .. } = pending;
+            broken!(Fresh, "{client:?} {op:?} answered {stat:?}, but {}", self.describe(&[stat.ino]));
+        }
+        if stat.attr.kind == Kind::File {
+            let contents: Vec<_> = nodes.iter().map(|node| &node.data).collect();
+            self.accounts.entry(pending.client).or_default().front.check_version(
+                stat.ino,
+                stat.version,
+                &contents,
+            );
+        }
+    }
+
+    fn judge_sync(&self, pending: &Pending) {
+        let Pending { client, op, stamp, .. } = pending;
+        let mut earlier = self.history.unsaved.iter().filter(|it| it.returned.is_some_and(|at| at < *stamp));
+        if let Some(change) = earlier.find(|change| change.client == *client && covers(op.open, change)) {
+            broken!(Saved, "{op:?} succeeded before any shard had applied {change:?}");
+        }
+        if let Some(account) = self.accounts.get(client) {
+            account.losses.check_success(op, *stamp, self.descriptor(pending).map(|open| open.opened));
+        }
+    }
+
+    fn judge_lock(&mut self, pending: &Pending, lock: &Lock) {
+        let (client, ino) = (pending.client, pending.op.inos()[0]);
+        self.locks.take(client, ino, lock);
+        let mut guarded = self.history.unsaved.iter().filter(|it| it.guard == Some(lock.owner.family));
+        if let Some(change) = guarded.find(|change| change.client != client && change.op.open == Some(ino)) {
+            broken!(Locks, "{client:?} took a lock before what was written under it was saved: {change:?}");
+        }
+    }
+
+    fn may_be_locked(&self, pending: &Pending, lock: &Lock) -> bool {
+        // An unlock takes effect when it is saved.
+        let since = pending.began.saturating_sub(RECALL_TIMEOUT);
+        let since = if self.health.is_calm(Time::ZERO) { since } else { Time::ZERO };
+        self.locks.may_conflict(pending.client, pending.op.inos()[0], lock, since)
+    }
+
+    fn judge_failure(&mut self, pending: &Pending, error: FsError) {
+        let Pending { client, op, .. } = pending;
+        let account = &*self.accounts.entry(*client).or_default();
+        let is_pinned = |ino| {
+            let pins = |open: &Descriptor| open.ino == ino && open.opened < pending.stamp && !open.unpinned;
+            account.descriptors.values().any(|open| !open.is_dir && pins(open))
+        };
+        let fits = match (error, &op.call) {
+            (FsError::Lost, _) => {
+                let is_gone = op.open.is_some_and(|ino| self.history.current().is_removed(ino));
+                let has_cause = !account.losses.is_empty() || account.has_locked || is_gone;
+                account.evicted.is_some_and(|evicted| has_cause || evicted > pending.stamp)
+            }
+            _ if pending.recorded.is_some() => false,
+            (FsError::Interrupted, _) => pending.interrupted,
+            (FsError::Busy, _) => !self.health.is_calm(pending.began),
+            (FsError::Locked, Call::Lock { lock, wait: false, .. }) => self.may_be_locked(pending, lock),
+            _ => self.history.since(pending.moment).any(|tree| fits_failure(tree, op, error, is_pinned)),
+        };
+        if !fits {
+            let (recorded, state) = (pending.recorded, self.describe(&op.inos()));
+            broken!(
+                Fresh,
+                "{client:?} {op:?} failed with {error:?}, but was recorded in {recorded:?}, and {state}"
+            );
+        }
+        if error == FsError::Lost && matches!(op.call, Call::SyncAll | Call::Fsync { .. }) {
+            let stamp = self.stamp;
+            self.account(*client).losses.report(stamp, op);
+        }
+    }
+
+    fn fill_front(&mut self, now: Time, clock: &Clock, pending: &Pending, done: &Done) {
+        let entry = match (&pending.op.call, done) {
+            (Call::Lookup { place }, Done::Absent { ttl }) => Some((Fact::Entry(place.clone(), None), *ttl)),
+            (
+                Call::Lookup { place }
+                | Call::Make { place, .. }
+                | Call::Create { place, .. }
+                | Call::Link { place, .. },
+                Done::Found(found) | Done::Created { found, .. },
+            ) => Some((Fact::Entry(place.clone(), Some(target_of(&found.stat))), found.ttl)),
+            _ => None,
+        };
+        let attr = stat_in(done).map(|stat| (Fact::Attr(stat.ino, stat.attr), stat.ttl));
+        for (fact, ttl) in entry.into_iter().chain(attr).filter(|(_, ttl)| *ttl > Duration::ZERO) {
+            let account = self.accounts.entry(pending.client).or_default();
+            if fact.holds(self.history.current(), |ino| self.stirred.contains_key(&ino)) {
+                account.front.keep(fact, clock.time_of(clock.instant(now) + ttl));
+            } else if account.last_change < pending.stamp {
+                // The kernel sees to it that an answer does not overwrite a later change of its own.
+                broken!(Fresh, "{:?} may cache {fact:?}, which is already untrue", pending.client);
+            }
+        }
+    }
+
+    fn describe(&self, inos: &[Ino]) -> String {
+        let describe = |&ino| match self.history.current().get(ino) {
+            Some(node) => format!("{ino} is {node}"),
+            None => format!("{ino} was lost"),
+        };
+        inos.iter().map(describe).collect::<Vec<_>>().join(" and ")
+    }
+}

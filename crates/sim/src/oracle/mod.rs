@@ -1,0 +1,294 @@
+//! The judge of every answer. It panics at the first one that breaks a promise.
+//!
+//! A call that changes the tree takes effect at the moment its client records it. Any other answer must
+//! fit some state that the tree was in during the call. That makes the history linearizable, except that
+//! an eviction takes back a suffix of one stream, which must then be reported and never be seen.
+
+mod answers;
+mod front;
+mod health;
+mod history;
+mod judge;
+mod locks;
+mod losses;
+mod tree;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use deputy_client::{Call, CallId, Caller, Handle};
+use deputy_proto::probe::{self, Witness};
+use deputy_proto::{Ino, PackId, SessionId, ShardId, Timestamp};
+use deputy_shard::Shard;
+
+pub(crate) use answers::lists;
+pub(crate) use health::{PATROL, RECALL_TIMEOUT};
+pub(crate) use tree::Tree;
+
+use crate::network::ClientId;
+use crate::time::{Time, secs};
+use front::Front;
+use health::Health;
+use history::{Change, History, Moment, Stamp};
+use locks::Locks;
+use losses::Losses;
+use tree::Op;
+
+/// The five promises, and what else the documents guarantee. A violation's message starts with one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    Saved,
+    Prefix,
+    Fresh,
+    Loud,
+    Unique,
+    Locks,
+    /// No client is evicted or refused without cause.
+    Fair,
+    /// Waits are bounded, and everything works again once the faults end.
+    Progress,
+    /// Replicas agree, and nothing is left behind.
+    Tidy,
+}
+
+macro_rules! broken {
+    ($promise:ident, $($story:tt)*) => {
+        panic!("{:?}: {}", $crate::Promise::$promise, format_args!($($story)*))
+    };
+}
+pub(crate) use broken;
+
+/// What the simulator takes "about a second" to mean, with batches that may linger for as long again.
+const MAX_LAG: Duration = secs(4);
+
+struct Pending {
+    client: ClientId,
+    op: Op,
+    began: Time,
+    stamp: Stamp,
+    moment: Moment,
+    /// Where it was recorded, and the inode that it changed, unless that has been lost.
+    recorded: Option<(PackId, Option<Ino>)>,
+    interrupted: bool,
+}
+
+struct Descriptor {
+    ino: Ino,
+    is_dir: bool,
+    opened: Stamp,
+    /// Whether a session has ended since, and may have taken a removed file with it.
+    unpinned: bool,
+    /// When the file lost changes or locks.
+    doomed: Option<Stamp>,
+}
+
+/// What the oracle knows of one client.
+#[derive(Default)]
+struct Account {
+    sessions: BTreeMap<ShardId, SessionId>,
+    /// When each shard last renewed the lease.
+    renewed: BTreeMap<ShardId, Time>,
+    descriptors: BTreeMap<Handle, Descriptor>,
+    front: Front,
+    losses: Losses,
+    evicted: Option<Stamp>,
+    has_locked: bool,
+    last_change: Stamp,
+}
+
+pub(crate) struct Oracle {
+    shards: u16,
+    stamp: Stamp,
+    history: History,
+    calls: BTreeMap<CallId, Pending>,
+    accounts: BTreeMap<ClientId, Account>,
+    /// When each directory's entries last changed.
+    stirred: BTreeMap<Ino, Time>,
+    locks: Locks,
+    pub health: Health,
+}
+
+impl Oracle {
+    pub(crate) fn new(shards: u16) -> Oracle {
+        let (stamp, calls, accounts, stirred, locks, health) = Default::default();
+        Oracle { shards, stamp, history: History::new(), calls, accounts, stirred, locks, health }
+    }
+
+    /// The tree, provided that every change is saved or lost.
+    pub(crate) fn settled(&self) -> &Tree {
+        if let Some(change) = self.history.unsaved.first() {
+            broken!(Progress, "neither saved nor lost: {change:?}");
+        }
+        self.history.saved()
+    }
+
+    pub(crate) fn front(&mut self, client: ClientId) -> &mut Front {
+        &mut self.account(client).front
+    }
+
+    fn account(&mut self, client: ClientId) -> &mut Account {
+        self.accounts.entry(client).or_default()
+    }
+
+    fn next_stamp(&mut self) -> Stamp {
+        self.stamp.0 += 1;
+        self.stamp
+    }
+
+    pub(crate) fn begin(&mut self, now: Time, client: ClientId, id: CallId, caller: Caller, call: &Call) {
+        let open = judge::handle_of(call).map(|handle| self.account(client).descriptors[&handle].ino);
+        match (call, open) {
+            (Call::Lock { lock, .. }, Some(ino)) => {
+                self.account(client).has_locked = true;
+                self.locks.ask(client, ino, lock);
+            }
+            (&Call::Unlock { owner, first, last, .. }, Some(ino)) => {
+                self.locks.unlock(now, client, ino, owner, (first, last));
+            }
+            _ => {}
+        }
+        let (op, stamp, moment) =
+            (Op { caller, call: call.clone(), open }, self.next_stamp(), self.history.moment());
+        self.calls.insert(
+            id,
+            Pending { client, op, began: now, stamp, moment, recorded: None, interrupted: false },
+        );
+    }
+
+    /// False if the call has already ended.
+    pub(crate) fn interrupt(&mut self, id: CallId) -> bool {
+        self.calls.get_mut(&id).map(|pending| pending.interrupted = true).is_some()
+    }
+
+    pub(crate) fn close(&mut self, client: ClientId, handle: Handle) {
+        self.account(client).descriptors.remove(&handle);
+    }
+
+    /// Whether a descriptor or a call in progress refers to `ino`.
+    pub(crate) fn is_in_use(&self, client: ClientId, ino: Ino) -> bool {
+        self.calls.values().any(|it| it.client == client && it.op.inos().contains(&ino))
+            || self
+                .accounts
+                .get(&client)
+                .is_some_and(|it| it.descriptors.values().any(|open| open.ino == ino))
+    }
+
+    pub(crate) fn crash(&mut self, client: ClientId) {
+        self.calls.retain(|_, pending| pending.client != client);
+        self.account(client).front = Front::default();
+    }
+
+    pub(crate) fn has_session(&self, client: ClientId) -> bool {
+        let mut sessions = self.accounts.get(&client).into_iter().flat_map(|account| &account.sessions);
+        sessions.any(|(&shard, &session)| !self.history.has_ended(shard, session))
+    }
+
+    pub(crate) fn note_renewal(&mut self, now: Time, client: ClientId, shard: ShardId) {
+        self.account(client).renewed.insert(shard, now);
+    }
+
+    pub(crate) fn check_waits(&self, now: Time) {
+        for Pending { client, op, began, .. } in self.calls.values() {
+            let waits_for_a_lock = matches!(op.call, Call::Lock { wait: true, .. });
+            if !waits_for_a_lock && now > self.health.deadline(*client, *began, self.shards) {
+                broken!(Progress, "{client:?} has waited since {began:?} for {op:?}");
+            }
+        }
+    }
+
+    /// Takes in what a client has done, at the time of day `wall`.
+    pub(crate) fn witness_client(&mut self, now: Time, client: ClientId, wall: Timestamp, witness: Witness) {
+        match witness {
+            Witness::Recorded { call, made, batch } => self.record(now, CallId(call), made, batch, wall),
+            Witness::Joined { shard, session } => drop(self.account(client).sessions.insert(shard, session)),
+            other => unreachable!("only shards say {other:?}"),
+        }
+    }
+
+    /// Takes in what a replica has done in one round, which left it as `replica`.
+    pub(crate) fn witness_shard(&mut self, now: Time, witnesses: Vec<Witness>, replica: &Shard) {
+        let mut changed = BTreeSet::new();
+        for witness in witnesses {
+            match witness {
+                Witness::Applied { batch } => changed.extend(self.history.apply(batch)),
+                Witness::Ended { shard, session, evicted } => self.end_session(now, shard, session, evicted),
+                other => unreachable!("only clients say {other:?}"),
+            }
+        }
+        // Whoever brings news is up to date, unless it has yet to hear how a transaction was decided.
+        for dir in changed.into_iter().filter(|_| replica.leftovers().prepared == 0) {
+            let node = self.history.saved().get(dir).expect("a saved change was made in it");
+            let kept = replica.namespace().get(dir).and_then(|inode| inode.dir());
+            if let Some(kept) = kept.filter(|kept| !lists(node, &kept.entries)) {
+                broken!(Prefix, "the changes saved so far make {dir} {node}, but its shard has {kept:?}");
+            }
+        }
+    }
+
+    fn record(&mut self, now: Time, call: CallId, made: Option<Ino>, batch: PackId, wall: Timestamp) {
+        let pending = self.calls.get_mut(&call).expect("a call is recorded before it ends");
+        let (client, op) = (pending.client, pending.op.clone());
+        if pending.recorded.is_some() {
+            broken!(Unique, "{op:?} was carried out twice");
+        }
+        let guard = op.open.and_then(|ino| self.locks.exclusive(client, ino));
+        let before = self.history.current().clone();
+        let (print, returned) = Default::default();
+        let change =
+            self.history.record(Change { client, call, op, made, wall, batch, print, guard, returned });
+        pending.recorded = Some((batch, change.print.subject));
+        self.stirred.extend(change.print.dirs.iter().map(|&dir| (dir, now)));
+        let account = self.accounts.entry(client).or_default();
+        account.losses.check_no_hole(&change);
+        account.last_change = self.stamp;
+        account.front.follow(&before, self.history.current(), &change);
+        self.check_fronts(now);
+    }
+
+    fn check_fronts(&mut self, now: Time) {
+        for account in self.accounts.values_mut() {
+            account.front.check(now, self.history.current(), |ino| self.stirred.contains_key(&ino));
+        }
+    }
+
+    /// Whether the times and link count of `dir` may be out of date for a call that `began` then.
+    fn may_lag(&self, dir: Ino, began: Time) -> bool {
+        let is_recent = |&stirred: &Time| began < stirred + MAX_LAG || !self.health.is_calm(stirred);
+        self.accounts.len() > 1 && self.stirred.get(&dir).is_some_and(is_recent)
+    }
+
+    fn end_session(&mut self, now: Time, shard: ShardId, session: SessionId, evicted: bool) {
+        let Some(lost) = self.history.end(shard, session) else { return };
+        let stamp = self.next_stamp();
+        let owner = self.accounts.iter_mut().find(|(_, it)| it.sessions.get(&shard) == Some(&session));
+        // Nobody owns a session whose welcome went astray.
+        let Some((&client, account)) = owner else { return };
+        if evicted {
+            // The verdict may have been held up by an outage, during which no lease was renewed either.
+            let renewed = account.renewed.get(&shard).copied().unwrap_or_default();
+            if self.health.unwell_for(client, renewed.saturating_sub(secs(8))) < secs(2) {
+                broken!(Fair, "{client:?} was healthy, and shard {shard} evicted it");
+            }
+            probe::reached(if lost.is_empty() {
+                "sim: eviction, nothing lost"
+            } else {
+                "sim: eviction with loss"
+            });
+            account.evicted = Some(stamp);
+        } else if let Some(change) = lost.first() {
+            broken!(Saved, "a goodbye dropped {change:?}");
+        }
+        let mut doomed = self.locks.end(client, shard);
+        let of_the_file = |change: &&Change| change.made.is_some() || change.print.dirs.is_empty();
+        doomed.extend(lost.iter().filter(of_the_file).filter_map(|change| change.print.subject));
+        for open in account.descriptors.values_mut() {
+            open.unpinned |= open.ino.origin() == shard;
+            open.doomed = open.doomed.or(doomed.contains(&open.ino).then_some(stamp));
+        }
+        for change in &lost {
+            self.calls.entry(change.call).and_modify(|pending| pending.recorded = None);
+        }
+        account.losses.lose(stamp, lost);
+        self.check_fronts(now);
+    }
+}

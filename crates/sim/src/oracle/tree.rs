@@ -1,0 +1,346 @@
+//! The reference file system: one tree, one call at a time, and none of the code under test.
+//!
+//! Trees share structure, so the oracle can keep every one that a run goes through. A removed inode
+//! stays, with no links.
+
+use std::fmt;
+
+use bytes::Bytes;
+use deputy_client::{Allocation, Call, Caller, FsError, NewInode, Position, SetAttr, SetTime};
+use deputy_proto::{Attr, Ino, Kind, Name, Place, Target, Timestamp};
+use rpds::RedBlackTreeMap;
+
+/// A call, and the inode behind its handle if it has one.
+#[derive(Clone, Debug)]
+pub(crate) struct Op {
+    pub caller: Caller,
+    pub call: Call,
+    pub open: Option<Ino>,
+}
+
+impl Op {
+    /// The inodes that the call is addressed to.
+    pub(crate) fn inos(&self) -> Vec<Ino> {
+        match &self.call {
+            Call::Lookup { place }
+            | Call::Make { place, .. }
+            | Call::Create { place, .. }
+            | Call::Unlink { place }
+            | Call::Rmdir { place } => vec![place.dir],
+            Call::GetAttr { ino }
+            | Call::SetAttr { ino, .. }
+            | Call::ReadLink { ino }
+            | Call::Open { ino, .. }
+            | Call::List { dir: ino }
+            | Call::OpenDir { dir: ino } => vec![*ino],
+            Call::Link { ino, place } => vec![*ino, place.dir],
+            Call::Rename { from, to, .. } => vec![from.dir, to.dir],
+            _ => Vec::from_iter(self.open),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Node {
+    pub kind: Kind,
+    pub perm: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub nlink: u32,
+    /// `None` where POSIX or the semantics document leaves room.
+    pub atime: Option<Timestamp>,
+    pub mtime: Option<Timestamp>,
+    /// A file's contents or a symlink's target.
+    pub data: Bytes,
+    pub device: u64,
+    pub parent: Ino,
+    /// The directory in which a file was made, for as long as its one name stays there.
+    home: Option<Ino>,
+    pub entries: RedBlackTreeMap<Name, Target>,
+}
+
+impl Node {
+    fn new(kind: Kind, perm: u16, caller: Caller, parent: Ino, time: Option<Timestamp>) -> Node {
+        let Caller { uid, gid, .. } = caller;
+        let nlink = if kind == Kind::Dir { 2 } else { 1 };
+        let (data, entries) = Default::default();
+        let home = (kind != Kind::Dir).then_some(parent);
+        Node { kind, perm, uid, gid, nlink, atime: time, mtime: time, data, device: 0, parent, home, entries }
+    }
+
+    /// Whether `attr` describes this. With `lagging`, what a directory's entries decide may be old.
+    pub(crate) fn has(&self, attr: &Attr, lagging: bool) -> bool {
+        let counted = self.nlink == attr.nlink && self.mtime.is_none_or(|mtime| mtime == attr.mtime);
+        (self.kind, self.perm, self.uid, self.gid) == (attr.kind, attr.perm, attr.uid, attr.gid)
+            && attr.size == self.data.len() as u64 + self.device
+            && self.atime.is_none_or(|atime| atime == attr.atime)
+            && (counted || lagging && (self.nlink == 0) == (attr.nlink == 0))
+    }
+
+    /// Whether this is a file that `caller` may surely read and write.
+    fn is_open_to(&self, caller: Caller) -> bool {
+        let bits = if caller.uid == self.uid {
+            0o600
+        } else if caller.gid == self.gid {
+            0o060
+        } else {
+            0o066
+        };
+        self.kind == Kind::File && self.perm & bits == bits
+    }
+
+    fn edit(&mut self, edit: impl FnOnce(&mut Vec<u8>)) {
+        let mut data = self.data.to_vec();
+        edit(&mut data);
+        self.data = data.into();
+        self.mtime = None;
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Node { kind, perm, uid, gid, nlink, atime, mtime, data, parent, .. } = self;
+        write!(
+            f,
+            "a {kind:?} in {parent}, mode {perm}, of {uid}:{gid}, {nlink} links, {atime:?}, {mtime:?}, "
+        )?;
+        write!(f, "{} bytes {:?} ", data.len(), data.slice(..data.len().min(100)))?;
+        f.debug_map().entries(self.entries.iter().take(50).map(|(name, target)| (name, target.ino))).finish()
+    }
+}
+
+/// What a call changed.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Footprint {
+    /// Directories whose entries changed.
+    pub dirs: Vec<Ino>,
+    /// The inode that was made, changed, or given a name.
+    pub subject: Option<Ino>,
+    /// The directory of a file that was changed in place, unless it has had several.
+    pub home: Option<Ino>,
+    /// Where an append went.
+    pub offset: u64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Tree(RedBlackTreeMap<Ino, Node>);
+
+impl Tree {
+    pub(crate) fn new() -> Tree {
+        let root = Node::new(Kind::Dir, 0o755, Caller::default(), Ino::ROOT, None);
+        Tree(RedBlackTreeMap::new().insert(Ino::ROOT, root))
+    }
+
+    pub(crate) fn get(&self, ino: Ino) -> Option<&Node> {
+        self.0.get(&ino)
+    }
+
+    pub(crate) fn linked(&self) -> impl Iterator<Item = (Ino, &Node)> {
+        self.0.iter().filter(|(_, node)| node.nlink > 0).map(|(ino, node)| (*ino, node))
+    }
+
+    pub(crate) fn is_removed(&self, ino: Ino) -> bool {
+        self.get(ino).is_none_or(|node| node.nlink == 0)
+    }
+
+    pub(crate) fn entry(&self, place: &Place) -> Option<Target> {
+        self.get(place.dir)?.entries.get(&place.name).copied()
+    }
+
+    /// Every error that describes why `op` cannot succeed here. Empty if it can.
+    pub(crate) fn objections(&self, op: &Op) -> Vec<FsError> {
+        use FsError::*;
+        if op.inos().iter().any(|&ino| self.get(ino).is_none()) {
+            let is_taken = matches!(&op.call, Call::Link { place, .. } if self.entry(place).is_some());
+            return Vec::from_iter([Stale].into_iter().chain(is_taken.then_some(Exists)));
+        }
+        let mut found = Vec::new();
+        let mut object = |holds: bool, error| found.extend(holds.then_some(error));
+        let kind = |ino| self.0[&ino].kind;
+        let is_dir = |target: Option<Target>| target.is_some_and(|target| target.kind == Kind::Dir);
+        let is_other = |target: Option<Target>| target.is_some() && !is_dir(target);
+        let is_full = |target: Option<Target>| target.is_some_and(|it| !self.0[&it.ino].entries.is_empty());
+        match &op.call {
+            Call::Make { place, .. } => {
+                object(self.is_removed(place.dir), NotFound);
+                object(self.entry(place).is_some(), Exists);
+            }
+            Call::Create { place, exclusive, .. } => {
+                let old = self.entry(place);
+                object(self.is_removed(place.dir), NotFound);
+                object(*exclusive && old.is_some(), Exists);
+                object(is_dir(old), IsDir);
+                // The kernel has to look again, to follow a symlink or to check permissions.
+                object(old.is_some_and(|old| !self.0[&old.ino].is_open_to(op.caller)), Stale);
+            }
+            Call::Link { ino, place } => {
+                object(self.is_removed(place.dir) || self.is_removed(*ino), NotFound);
+                object(kind(*ino) == Kind::Dir, NotPermitted);
+                object(self.entry(place).is_some(), Exists);
+            }
+            Call::Unlink { place } => {
+                object(self.entry(place).is_none(), NotFound);
+                object(is_dir(self.entry(place)), IsDir);
+            }
+            Call::Rmdir { place } => {
+                object(self.entry(place).is_none(), NotFound);
+                object(is_other(self.entry(place)), NotDir);
+                object(is_full(self.entry(place)), NotEmpty);
+            }
+            Call::Rename { from, to, replace } => {
+                let (moved, old) = (self.entry(from), self.entry(to));
+                object(moved.is_none() || self.is_removed(to.dir), NotFound);
+                object(!replace && old.is_some(), Exists);
+                if moved != old {
+                    object(is_dir(moved) && is_other(old), NotDir);
+                    object(is_other(moved) && is_dir(old), IsDir);
+                    object(is_full(old), NotEmpty);
+                    object(moved.is_some_and(|moved| self.is_within(to.dir, moved.ino)), Invalid);
+                }
+            }
+            Call::SetAttr { ino, set: SetAttr { size: Some(_), .. }, .. } => {
+                object(kind(*ino) == Kind::Dir, IsDir);
+                object(kind(*ino) != Kind::File, Invalid);
+            }
+            Call::ReadLink { ino } => object(kind(*ino) != Kind::Symlink, Invalid),
+            _ => {}
+        }
+        found
+    }
+
+    /// Whether `op`, to which there is no objection, must leave a record.
+    pub(crate) fn is_changed_by(&self, op: &Op) -> bool {
+        let is_empty = |ino| self.0[&ino].data.is_empty();
+        match &op.call {
+            Call::Make { .. } | Call::Link { .. } | Call::Unlink { .. } | Call::Rmdir { .. } => true,
+            Call::SetAttr { .. } | Call::Write { .. } => true,
+            Call::Create { place, truncate, .. } => {
+                self.entry(place).is_none_or(|old| *truncate && !is_empty(old.ino))
+            }
+            Call::Open { ino, truncate } => *truncate && !is_empty(*ino),
+            Call::Rename { from, to, .. } => self.entry(from) != self.entry(to),
+            Call::Allocate { .. } => {
+                let (mut after, ino) = (self.clone(), op.inos()[0]);
+                after.apply(op, None, Timestamp::default()).is_err()
+                    || after.0[&ino].data != self.0[&ino].data
+            }
+            _ => false,
+        }
+    }
+
+    /// Carries out `op` at `time`. `made` is the number that the client chose, if it made an inode.
+    pub(crate) fn apply(&mut self, op: &Op, made: Option<Ino>, time: Timestamp) -> Result<Footprint, String> {
+        if let Some(error) = self.objections(op).first() {
+            return Err(format!("it should have failed with {error:?}"));
+        }
+        let mut print = Footprint::default();
+        match (&op.call, made) {
+            (Call::Make { place, perm, inode }, Some(ino)) => {
+                let (kind, data, device) = match inode {
+                    NewInode::File => (Kind::File, Bytes::new(), 0),
+                    NewInode::Dir => (Kind::Dir, Bytes::new(), 0),
+                    NewInode::Symlink(target) => (Kind::Symlink, target.clone(), 0),
+                    NewInode::Special { kind, device } => (*kind, Bytes::new(), *device),
+                };
+                let node = Node::new(kind, *perm, op.caller, place.dir, Some(time));
+                self.0.insert_mut(ino, Node { data, device, ..node });
+                self.enter(place, Target { ino, kind }, &mut print);
+            }
+            (Call::Create { place, perm, .. }, Some(ino)) if self.entry(place).is_none() => {
+                self.0.insert_mut(ino, Node::new(Kind::File, *perm, op.caller, place.dir, Some(time)));
+                self.enter(place, Target { ino, kind: Kind::File }, &mut print);
+            }
+            (Call::Create { place, truncate: true, .. }, None) => {
+                let old = self.entry(place).ok_or("it truncated a file that was not there")?;
+                self.subject(old.ino, &mut print).edit(Vec::clear);
+            }
+            (Call::Open { ino, truncate: true }, None) => self.subject(*ino, &mut print).edit(Vec::clear),
+            (Call::Link { ino, place }, None) => {
+                self.node(*ino).nlink += 1;
+                self.enter(place, Target { ino: *ino, kind: self.0[ino].kind }, &mut print);
+            }
+            (Call::Unlink { place } | Call::Rmdir { place }, None) => self.unlink(place, &mut print),
+            (Call::Rename { from, to, .. }, None) if self.entry(from) != self.entry(to) => {
+                self.unlink(to, &mut print);
+                let moved = self.withdraw(from, &mut print).expect("there was no objection");
+                self.node(moved.ino).parent = to.dir;
+                self.enter(to, moved, &mut print);
+            }
+            (Call::SetAttr { ino, set, .. }, None) => set_attr(self.subject(*ino, &mut print), set, time),
+            (Call::Write { position, data, .. }, None) => {
+                let node = self.subject(op.inos()[0], &mut print);
+                let start =
+                    if let Position::At(offset) = position { *offset as usize } else { node.data.len() };
+                node.edit(|bytes| {
+                    bytes.resize(bytes.len().max(start + data.len()), 0);
+                    bytes[start..][..data.len()].copy_from_slice(data);
+                });
+                node.mtime = Some(time);
+                print.offset = start as u64;
+            }
+            (&Call::Allocate { offset, len, how: Allocation { extend, zero }, .. }, None) => {
+                self.subject(op.inos()[0], &mut print).edit(|bytes| {
+                    bytes.resize(bytes.len().max(usize::from(extend) * (offset + len) as usize), 0);
+                    let range = bytes.iter_mut().skip(offset as usize).take(usize::from(zero) * len as usize);
+                    range.for_each(|byte| *byte = 0);
+                });
+            }
+            _ => return Err("it should have changed nothing, or something else".into()),
+        }
+        Ok(print)
+    }
+
+    fn is_within(&self, dir: Ino, ancestor: Ino) -> bool {
+        dir == ancestor
+            || dir != Ino::ROOT && !self.is_removed(dir) && self.is_within(self.0[&dir].parent, ancestor)
+    }
+
+    fn node(&mut self, ino: Ino) -> &mut Node {
+        self.0.get_mut(&ino).expect("inodes are never dropped")
+    }
+
+    fn subject(&mut self, ino: Ino, print: &mut Footprint) -> &mut Node {
+        print.subject = Some(ino);
+        print.home = self.0[&ino].home;
+        self.node(ino)
+    }
+
+    fn enter(&mut self, place: &Place, target: Target, print: &mut Footprint) {
+        let dir = self.node(place.dir);
+        dir.entries.insert_mut(place.name.clone(), target);
+        dir.nlink += u32::from(target.kind == Kind::Dir);
+        dir.mtime = None;
+        print.dirs.push(place.dir);
+        print.subject = Some(target.ino);
+        self.node(target.ino).home.take_if(|home| *home != place.dir);
+    }
+
+    fn withdraw(&mut self, place: &Place, print: &mut Footprint) -> Option<Target> {
+        let target = self.entry(place)?;
+        let dir = self.node(place.dir);
+        dir.entries.remove_mut(&place.name);
+        dir.nlink -= u32::from(target.kind == Kind::Dir);
+        dir.mtime = None;
+        print.dirs.push(place.dir);
+        Some(target)
+    }
+
+    fn unlink(&mut self, place: &Place, print: &mut Footprint) {
+        let Some(target) = self.withdraw(place, print) else { return };
+        let node = self.node(target.ino);
+        node.nlink = if target.kind == Kind::Dir { 0 } else { node.nlink - 1 };
+        node.home = None;
+    }
+}
+
+fn set_attr(node: &mut Node, set: &SetAttr, now: Timestamp) {
+    let time = |set| if let SetTime::At(time) = set { time } else { now };
+    if let Some(size) = set.size {
+        node.edit(|bytes| bytes.resize(size as usize, 0));
+    }
+    node.perm = set.perm.unwrap_or(node.perm);
+    node.uid = set.uid.unwrap_or(node.uid);
+    node.gid = set.gid.unwrap_or(node.gid);
+    node.atime = set.atime.map(time).or(node.atime);
+    node.mtime = set.mtime.map(time).or(node.mtime);
+}

@@ -1,0 +1,93 @@
+//! One seed's run: a cluster, its workloads and its faults, all drawn from the seed, and then the audit.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::rc::Rc;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use deputy_client::Author;
+use deputy_proto::probe;
+use fastrand::Rng;
+
+use crate::nemesis::Nemesis;
+use crate::settings::{Settings, draw_client};
+use crate::time::{millis, secs};
+use crate::workload::{Worker, Workload};
+use crate::world::World;
+
+/// What the clients of one run do.
+pub(crate) struct Crew {
+    rng: Rng,
+    workloads: Vec<Workload>,
+    rest: Duration,
+    stop: Rc<Cell<bool>>,
+}
+
+impl Crew {
+    /// Adds a client, and sets its processes to work.
+    pub(crate) fn hire(&mut self, world: &mut World) {
+        let client = world.add_client_with(|config| draw_client(&mut self.rng, config));
+        for process in 0..self.rng.usize(1..=4) {
+            let (rng, rest, stop) = (self.rng.fork(), self.rest, Rc::clone(&self.stop));
+            let (workload, budget) =
+                (self.workloads[self.rng.usize(..self.workloads.len())], self.rng.u32(20..200));
+            world.spawn_as(client, Author(self.rng.u32(..3)), async move |fs| {
+                Worker { fs, rng, id: (client.0, process), budget, rest, stop }.run(workload).await;
+            });
+        }
+    }
+}
+
+/// Panics if a promise is broken. Returns the run's fingerprint, which depends on nothing but the seed.
+pub fn run_seed(seed: u64) -> u64 {
+    let mut rng = Rng::with_seed(seed).fork();
+    let mut world = World::new(rng.u64(..), Settings::draw(&mut rng));
+    let workloads = (0..rng.u8(1..=6)).map(|_| Workload::ALL[rng.usize(..Workload::ALL.len())]).collect();
+    let (span, rest) = [(secs(3), millis(200)), (secs(15), secs(6)), (secs(30), secs(16))][rng.usize(..3)];
+    let mut crew = Crew { rng: rng.fork(), workloads, rest, stop: Rc::default() };
+    let clients = if rng.u8(..8) == 0 { rng.u8(1..=12) } else { rng.u8(2..=4) };
+    (0..clients).for_each(|_| crew.hire(&mut world));
+    Nemesis::new(rng.fork()).harass(&mut world, &mut crew, span);
+    crew.stop.set(true);
+    world.audit();
+    world.fingerprint()
+}
+
+/// As [`run_seed`], but returns the story of a failure.
+pub fn try_seed(seed: u64) -> Result<u64, String> {
+    catch_unwind(|| run_seed(seed)).map_err(|panic| match panic.downcast::<String>() {
+        Ok(story) => *story,
+        Err(panic) => panic.downcast_ref::<&str>().copied().unwrap_or_default().into(),
+    })
+}
+
+#[derive(Debug, Default)]
+pub struct Summary {
+    /// The story of each seed that failed.
+    pub failures: BTreeMap<u64, String>,
+    /// For each rare path, in how many seeds it was reached, and how many times in all.
+    pub reached: BTreeMap<&'static str, (u64, u64)>,
+}
+
+/// Runs every one of `seeds`.
+pub fn run_seeds(seeds: Range<u64>, threads: usize) -> Summary {
+    let (next, summary) = (AtomicU64::new(seeds.start), Mutex::new(Summary::default()));
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
+        {
+            let outcome = try_seed(seed);
+            let mut summary = summary.lock().expect("nothing panics under the lock");
+            summary.failures.extend(outcome.err().map(|story| (seed, story)));
+            for (path, count) in probe::take_reached() {
+                let (seeds, times) = summary.reached.entry(path).or_default();
+                (*seeds, *times) = (*seeds + 1, *times + count);
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    summary.into_inner().expect("nothing panics under the lock")
+}

@@ -1,0 +1,95 @@
+//! Everything about a cluster that can be chosen. Each seed draws its own extremes, since a run in
+//! which every limit is middling reaches none of them.
+
+use std::time::Duration;
+
+use deputy_proto::ServerId;
+use deputy_replica::Limits;
+use fastrand::Rng;
+
+use crate::time::{any_span, millis, secs};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub servers: u32,
+    pub shards: u16,
+    pub reconnect_window: Duration,
+    pub limits: Limits,
+    /// One way.
+    pub latency: Duration,
+    pub disk_sync: Duration,
+    pub upload: Duration,
+    pub clocks_drift: bool,
+    /// Of each hundred purges, how many block for many seconds.
+    pub blocked_purges: u32,
+}
+
+/// A cluster as it ships, on a quiet network.
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            servers: 3,
+            shards: 1,
+            reconnect_window: secs(45),
+            limits: Limits::default(),
+            latency: Duration::from_micros(250),
+            disk_sync: millis(1),
+            upload: millis(5),
+            clocks_drift: false,
+            blocked_purges: 0,
+        }
+    }
+}
+
+fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())]
+}
+
+impl Settings {
+    pub(crate) fn draw(rng: &mut Rng) -> Settings {
+        Settings {
+            servers: pick(rng, &[3, 3, 3, 4, 5]),
+            shards: pick(rng, &[1, 2, 2, 3, 4]),
+            reconnect_window: secs(pick(rng, &[10, 10, 10, 45])),
+            limits: draw_limits(rng),
+            latency: any_span(rng, millis(16)),
+            disk_sync: any_span(rng, millis(16)),
+            upload: any_span(rng, millis(100)),
+            clocks_drift: rng.bool(),
+            blocked_purges: pick(rng, &[0, 0, 5, 50]),
+        }
+    }
+
+    #[must_use]
+    pub fn checkpointing_constantly(self) -> Settings {
+        Settings { limits: Limits { checkpoint_after_bytes: 1, ..self.limits }, ..self }
+    }
+
+    pub(crate) fn server_ids(&self) -> Vec<ServerId> {
+        (0..self.servers).map(ServerId).collect()
+    }
+}
+
+fn draw_limits(rng: &mut Rng) -> Limits {
+    let usual = Limits::default();
+    Limits {
+        tick: usual.tick,
+        checkpoint_after_bytes: pick(rng, &[1, 4096, usual.checkpoint_after_bytes]),
+        cached_log_bytes: pick(rng, &[0, 2048, usual.cached_log_bytes]),
+        backlog_bytes: pick(rng, &[16 << 10, usual.backlog_bytes, usual.backlog_bytes]),
+        append_bytes: pick(rng, &[256, usual.append_bytes, usual.append_bytes]),
+        chunk_bytes: pick(rng, &[512, usual.chunk_bytes]),
+    }
+}
+
+/// Changes a client's defaults.
+pub(crate) fn draw_client(rng: &mut Rng, config: &mut deputy_client::Config) {
+    config.synchronous = rng.u8(..6) == 0;
+    config.front_cache = pick(rng, &[None, None, Some(millis(50)), Some(secs(1)), Some(secs(1))]);
+    config.linger = pick(rng, &[Duration::ZERO, millis(5), config.linger, config.linger, secs(1)]);
+    config.batch_records = pick(rng, &[1, 3, 16, config.batch_records, config.batch_records]);
+    config.batch_bytes = pick(rng, &[1, 64, config.batch_bytes, config.batch_bytes]);
+    config.min_backlog_records = pick(rng, &[1, 4, config.min_backlog_records]);
+    config.max_backlog_bytes = pick(rng, &[16, 4096, config.max_backlog_bytes, config.max_backlog_bytes]);
+    config.cache_items = pick(rng, &[4, 24, config.cache_items, config.cache_items]);
+}

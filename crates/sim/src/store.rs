@@ -1,0 +1,106 @@
+//! The object store, and the collector that works on it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use deputy_client::Piece;
+use deputy_proto::{Extent, PackId, ShardId, probe};
+use deputy_shard::Snapshot;
+
+use crate::network::ClientId;
+use crate::oracle::broken;
+
+struct Pack {
+    bytes: Bytes,
+    /// The client that has the bytes in memory, until they are durable.
+    uploader: Option<ClientId>,
+    /// For each byte, whether the collector has left it.
+    kept: Vec<bool>,
+}
+
+impl Pack {
+    fn has(&self, offset: u32, len: u32) -> bool {
+        self.kept.get(offset as usize..(offset + len) as usize).is_some_and(|kept| !kept.contains(&false))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Store {
+    packs: BTreeMap<PackId, Pack>,
+    pub is_stalled: bool,
+}
+
+impl Store {
+    pub(crate) fn begin_upload(&mut self, client: ClientId, id: PackId, parts: &[Bytes]) {
+        let bytes = Bytes::from(parts.concat());
+        let pack = Pack { kept: vec![true; bytes.len()], bytes, uploader: Some(client) };
+        if self.packs.insert(id, pack).is_some() {
+            broken!(Unique, "{id:?} was written twice");
+        }
+    }
+
+    pub(crate) fn end_upload(&mut self, id: PackId) {
+        self.packs.get_mut(&id).expect("only durable packs are collected").uploader = None;
+    }
+
+    pub(crate) fn is_uploading(&self, id: PackId) -> bool {
+        self.packs.get(&id).is_some_and(|pack| pack.uploader.is_some())
+    }
+
+    pub(crate) fn durable(&self) -> impl Iterator<Item = PackId> {
+        self.packs.iter().filter(|(_, pack)| pack.uploader.is_none()).map(|(id, _)| *id)
+    }
+
+    /// The bytes that `pieces` stand for. A right covers a read, so they must be there as it returns.
+    pub(crate) fn fetch(&self, client: ClientId, pieces: &[Piece]) -> Bytes {
+        let mut data = Vec::new();
+        for piece in pieces {
+            match *piece {
+                Piece::Bytes(ref bytes) => data.extend_from_slice(bytes),
+                Piece::Zeros(len) => data.resize(data.len() + len as usize, 0),
+                Piece::Packed { pack, offset, len } => {
+                    let readable =
+                        |it: &&Pack| it.uploader.is_none_or(|by| by == client) && it.has(offset, len);
+                    let Some(pack) = self.packs.get(&pack).filter(readable) else {
+                        broken!(Saved, "{client:?} was sent to read {piece:?}, which is not in the store");
+                    };
+                    data.extend_from_slice(&pack.bytes[offset as usize..][..len as usize]);
+                }
+            }
+        }
+        data.into()
+    }
+
+    /// A file's contents, as a shard has them.
+    pub(crate) fn contents(&self, extents: &[Extent], size: u64) -> Vec<u8> {
+        let mut data = vec![0; size as usize];
+        for extent in extents {
+            let pack = self.packs.get(&extent.pack).filter(|pack| pack.has(extent.pack_offset, extent.len));
+            let Some(pack) = pack.filter(|_| extent.end() <= size) else {
+                broken!(Saved, "{extent:?} is outside its pack, or its file of {size} bytes");
+            };
+            let bytes = &pack.bytes[extent.pack_offset as usize..][..extent.len as usize];
+            data[extent.offset as usize..extent.end() as usize].copy_from_slice(bytes);
+        }
+        data
+    }
+
+    /// Drops every byte that `snapshot` shows to be dead. It may be old, or a follower's.
+    pub(crate) fn collect(&mut self, shard: ShardId, snapshot: &Snapshot) {
+        let settled = |id: &PackId| id.shard == shard && !snapshot.may_yet_claim(*id);
+        let mut live: BTreeMap<_, _> = self.durable().filter(settled).map(|id| (id, Vec::new())).collect();
+        for extent in snapshot.extents() {
+            let range = extent.pack_offset as usize..(extent.pack_offset + extent.len) as usize;
+            live.entry(extent.pack).and_modify(|ranges| ranges.push(range));
+        }
+        for (id, ranges) in live {
+            if ranges.is_empty() {
+                probe::reached("sim: pack collected");
+                self.packs.remove(&id);
+            } else if let Some(pack) = self.packs.get_mut(&id) {
+                let old = std::mem::replace(&mut pack.kept, vec![false; pack.bytes.len()]);
+                ranges.into_iter().for_each(|range| pack.kept[range.clone()].copy_from_slice(&old[range]));
+            }
+        }
+    }
+}

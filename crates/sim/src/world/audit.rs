@@ -1,0 +1,141 @@
+//! What must be true of a cluster once its faults have ended, and the checks made along the way.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use deputy_namespace::Inode;
+use deputy_proto::{Body, Ino, Kind, ServerId, ShardId, Span};
+use deputy_shard::{Leftovers, Shard};
+
+use super::{Event, World};
+use crate::oracle::{broken, lists};
+use crate::time::{any_span, secs};
+use crate::workload::read_tree;
+
+impl World {
+    /// Heals everything, and requires that all programs end, that a new client reads the tree which the
+    /// oracle expects, and that once all have left the shards hold that tree and nothing else.
+    pub fn audit(&mut self) {
+        self.heal();
+        self.await_that("all programs had ended", |world| {
+            world.clients.iter().flatten().all(|it| it.is_idle())
+        });
+        let reader = self.add_client();
+        for client in self.clients() {
+            self.run(client, async |fs| fs.syncfs().await).ok();
+        }
+        self.await_that("every fault was over", |world| world.oracle.health.is_calm(world.now()));
+        if let Err(error) = self.run(reader, async |fs| read_tree(&fs, Ino::ROOT).await) {
+            broken!(Progress, "the healed tree could not be read: {error:?}");
+        }
+        self.clients().into_iter().for_each(|client| self.unmount(client));
+        self.await_quiet();
+        self.check_tree();
+        self.check_store();
+    }
+
+    fn await_quiet(&mut self) {
+        let deadline = self.now() + self.settings.reconnect_window + secs(30);
+        while let Some(unrest) = self.shards().find_map(|shard| self.unrest(shard)) {
+            if self.now() > deadline {
+                broken!(Tidy, "long after every client had left, {unrest}");
+            }
+            self.run_for(secs(1));
+        }
+        for (shard, server) in self
+            .shards()
+            .flat_map(|shard| self.members(shard).into_iter().map(move |id| (shard, id)))
+            .collect::<Vec<_>>()
+        {
+            self.compare_replica(server, shard);
+        }
+    }
+
+    fn unrest(&self, shard: ShardId) -> Option<String> {
+        let Some(leader) = self.leader(shard).and_then(|leader| self.replica(leader, shard)) else {
+            return Some(format!("shard {shard} has no leader: {}", self.describe_replicas()));
+        };
+        let (status, leftovers) = (leader.machine().status(), leader.machine().leftovers());
+        let is_level = |&server: &ServerId| {
+            self.replica(server, shard).is_some_and(|it| it.applied() == leader.applied())
+        };
+        if status.sessions + status.waiting + status.open_recalls > 0 || leftovers != Leftovers::default() {
+            Some(format!("shard {shard} has {status:?} and {leftovers:?}"))
+        } else if !self.members(shard).iter().all(is_level) {
+            Some(format!("shard {shard} has a replica that lags: {}", self.describe_replicas()))
+        } else {
+            None
+        }
+    }
+
+    /// The leader's copy of a shard, which must have one.
+    pub fn shard(&self, shard: ShardId) -> &Shard {
+        let leader = self.leader(shard).and_then(|leader| self.replica(leader, shard));
+        leader.expect("the shard has a leader").machine()
+    }
+
+    fn check_tree(&self) {
+        let mut inodes: BTreeMap<Ino, (ShardId, &Inode)> = BTreeMap::new();
+        for shard in self.shards() {
+            for (ino, inode) in self.shard(shard).namespace().iter() {
+                let holders = self.shard(shard).holders(ino);
+                if inodes.insert(ino, (shard, inode)).is_some() || !holders.is_empty() {
+                    broken!(Tidy, "inode {ino} is on two shards, or is still held: {holders:?}");
+                }
+            }
+        }
+        let forwards = self.shards().flat_map(|shard| self.shard(shard).namespace().forwards());
+        let moved = inodes.iter().filter(|(ino, (home, _))| ino.origin() != *home);
+        let (forwards, moved) = (BTreeMap::from_iter(forwards), moved.map(|(ino, (home, _))| (*ino, *home)));
+        if !moved.eq(forwards.clone()) {
+            broken!(Tidy, "{forwards:?} is not where directories have gone");
+        }
+        // The reference tree has no cycles, orphans or wrong link counts, so nor has any that equals it.
+        for (ino, node) in self.oracle.settled().linked() {
+            let Some((_, inode)) = inodes.remove(&ino) else { broken!(Saved, "no shard has {ino}, {node}") };
+            let has_contents = match inode.body(&Span::Whole) {
+                Body::Dir { parent, entries } => parent == node.parent && lists(node, &entries),
+                Body::File(extents) => node.data == self.store.contents(extents.as_slice(), inode.attr.size),
+                Body::Symlink(target) => node.data == target,
+                Body::Special => node.kind != Kind::File,
+            };
+            if !has_contents || !node.has(&inode.attr, false) {
+                broken!(Saved, "inode {ino} should be {node}, and is {inode:?}");
+            }
+        }
+        if !inodes.is_empty() {
+            broken!(Tidy, "these should not exist: {inodes:?}");
+        }
+    }
+
+    fn check_store(&mut self) {
+        let mut needed = BTreeSet::new();
+        for shard in self.shards() {
+            let snapshot = self.shard(shard).snapshot();
+            self.store.collect(shard, &snapshot);
+            needed.extend(snapshot.extents().map(|extent| extent.pack));
+        }
+        if !self.store.durable().eq(needed.iter().copied()) {
+            broken!(Tidy, "the store should hold {needed:?}, not {:?}", Vec::from_iter(self.store.durable()));
+        }
+    }
+
+    /// Lets the collector loose on any replica's view, however far behind it is.
+    pub(super) fn collect_somewhere(&mut self) {
+        let server = ServerId(self.rng.u32(..self.settings.servers));
+        let shard = ShardId(self.rng.u16(..self.settings.shards));
+        if let Some(snapshot) = self.replica(server, shard).map(|replica| replica.machine().snapshot()) {
+            self.store.collect(shard, &snapshot);
+            self.compare_replica(server, shard);
+        }
+        let delay = secs(1) / 2 + any_span(&mut self.rng, secs(4));
+        self.agenda.after(delay, Event::Collect);
+    }
+
+    fn compare_replica(&mut self, server: ServerId, shard: ShardId) {
+        let replica = self.replica(server, shard).expect("the server is up");
+        let (index, digest) = (replica.applied().index, replica.machine().snapshot().digest());
+        if *self.digests.entry((shard, index)).or_insert(digest) != digest {
+            broken!(Tidy, "server {server} has a different shard {shard} at index {index}");
+        }
+    }
+}

@@ -1,0 +1,318 @@
+//! A client's machine: the core, and the programs that call it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use deputy_client::{Author, Call, CallId, Caller, Client, Config, Counters, Done, Now, Piece};
+use deputy_proto::{Ino, MAX_REQUEST_BYTES, Reply, ServerId, ShardId, decode, encode, probe};
+
+use super::{ClientEvent, Event, World, trace};
+use crate::network::{ClientId, Packet};
+use crate::oracle::broken;
+use crate::process::{Fs, FsResult, Process, Syscall};
+use crate::time::{Clock, Time, any_span, millis, secs};
+
+pub(super) struct Machine {
+    pub core: Client,
+    pub clock: Clock,
+    /// `None` once ended.
+    processes: Vec<Option<Process>>,
+    /// The process behind each call in progress.
+    callers: BTreeMap<CallId, usize>,
+    /// When the earliest timer on the agenda is due.
+    alarm: Option<Time>,
+    /// What a front cache has been told of, and so may come to forget.
+    known: Option<Vec<Ino>>,
+    /// The replies that it fails to act on.
+    pub deafness: Option<fn(&Reply) -> bool>,
+}
+
+impl Machine {
+    pub(super) fn is_idle(&self) -> bool {
+        self.processes.iter().all(Option::is_none)
+    }
+}
+
+/// A program that has been started, and its result once it has one.
+pub struct Task<T>(Rc<RefCell<Option<T>>>);
+
+impl<T> Task<T> {
+    pub fn is_done(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+}
+
+impl World {
+    pub fn add_client(&mut self) -> ClientId {
+        self.add_client_with(|_| ())
+    }
+
+    pub fn add_client_with(&mut self, adjust: impl FnOnce(&mut Config)) -> ClientId {
+        let id = ClientId(self.clients.len());
+        let mut config =
+            Config::new(self.settings.shards, self.settings.server_ids(), format!("client-{}", id.0));
+        adjust(&mut config);
+        trace!(self, "{config:?}");
+        let clock = Clock::new(&mut self.rng, self.settings.clocks_drift);
+        let (known, (processes, callers, alarm, deafness)) =
+            (config.front_cache.map(|_| Vec::new()), Default::default());
+        self.clients.push(Some(Machine {
+            core: Client::new(config),
+            clock,
+            processes,
+            callers,
+            alarm,
+            known,
+            deafness,
+        }));
+        id
+    }
+
+    /// The clients that are alive.
+    pub fn clients(&self) -> Vec<ClientId> {
+        (0..self.clients.len()).filter(|&index| self.clients[index].is_some()).map(ClientId).collect()
+    }
+
+    pub(crate) fn last_call(&self) -> (ClientId, CallId) {
+        self.last_call
+    }
+
+    pub fn counters(&self, client: ClientId) -> Counters {
+        self.clients[client.0].as_ref().expect("the client is alive").core.counters()
+    }
+
+    /// Starts a program in the client's first process session.
+    pub fn spawn<T: 'static>(
+        &mut self,
+        client: ClientId,
+        program: impl AsyncFnOnce(Fs) -> T + 'static,
+    ) -> Task<T> {
+        self.spawn_as(client, Author(0), program)
+    }
+
+    pub fn spawn_as<T: 'static>(
+        &mut self,
+        client: ClientId,
+        author: Author,
+        program: impl AsyncFnOnce(Fs) -> T + 'static,
+    ) -> Task<T> {
+        let task = Task(Rc::default());
+        let result = Rc::clone(&task.0);
+        let caller = Caller { uid: 1000 + author.0, gid: 100 + client.0 as u32, author };
+        let processes = &mut self.machine(client).processes;
+        processes
+            .push(Some(Process::new(caller, async move |fs| drop(result.replace(Some(program(fs).await))))));
+        let process = processes.len() - 1;
+        self.agenda.after(Duration::ZERO, Event::Client(client, ClientEvent::Resume { process }));
+        task
+    }
+
+    pub fn join<T>(&mut self, task: Task<T>) -> T {
+        self.await_that("a program ended", |_| task.is_done());
+        task.0.take().expect("it has ended")
+    }
+
+    /// Runs a program to its end.
+    pub fn run<T: 'static>(&mut self, client: ClientId, program: impl AsyncFnOnce(Fs) -> T + 'static) -> T {
+        let task = self.spawn(client, program);
+        self.join(task)
+    }
+
+    /// Saves what `client` has done, and ends its sessions. Its programs must have ended.
+    pub fn unmount(&mut self, client: ClientId) {
+        // The first may have a loss to report.
+        if let Err(error) = self.run(client, async |fs| fs.syncfs().await.or(fs.syncfs().await)) {
+            broken!(Loud, "{client:?} reported a loss more than once: {error:?}");
+        }
+        self.drive(client, |core, now| core.shut_down(now));
+        let has_left =
+            |world: &World| world.clients[client.0].as_ref().is_none_or(|it| it.core.is_shut_down());
+        self.await_that("a client had shut down", has_left);
+        self.bury_client(client);
+    }
+
+    pub(super) fn bury_client(&mut self, client: ClientId) {
+        self.clients[client.0] = None;
+        self.network.bury(self.now(), client.into());
+        self.oracle.crash(client);
+    }
+
+    pub(super) fn machine(&mut self, client: ClientId) -> &mut Machine {
+        self.clients[client.0].as_mut().expect("the client is alive")
+    }
+
+    pub(super) fn on_client_event(&mut self, client: ClientId, event: ClientEvent) {
+        if let ClientEvent::Uploaded(pack) = event {
+            if self.store.is_stalled {
+                return self.agenda.after(millis(self.rng.u64(50..400)), Event::Client(client, event));
+            }
+            self.store.end_upload(pack);
+        }
+        let now = self.now();
+        let Some(machine) = &mut self.clients[client.0] else { return };
+        match event {
+            ClientEvent::Timer if machine.alarm.take_if(|alarm| *alarm <= now).is_some() => {
+                self.drive(client, |core, now| core.on_timer(now));
+            }
+            ClientEvent::Resume { process } => self.resume_process(client, process),
+            ClientEvent::Interrupt(id) if self.oracle.interrupt(id) => {
+                trace!(self, "{client:?} interrupts {id:?}");
+                self.drive(client, |core, now| core.interrupt(now, id));
+            }
+            ClientEvent::Uploaded(pack) => self.drive(client, |core, now| core.on_uploaded(now, pack)),
+            ClientEvent::Purged(id) => {
+                self.oracle.front(client).end_purge(id);
+                self.drive(client, |core, now| core.on_purged(now, id));
+            }
+            ClientEvent::Timer | ClientEvent::Interrupt(_) => {}
+        }
+    }
+
+    pub(super) fn deliver_to_client(&mut self, server: ServerId, client: ClientId, packet: Packet) {
+        let Packet::Frame(frame) = packet else {
+            trace!(self, "{client:?} loses {server:?}");
+            return self.drive(client, |core, now| core.on_disconnect(now, server));
+        };
+        let (shard, reply): (ShardId, Reply) = decode(&frame).expect("replies decode");
+        if self.machine(client).deafness.is_some_and(|is_dropped| is_dropped(&reply)) {
+            return;
+        }
+        trace!(self, "{client:?} <- {shard}@{server} {reply:?}");
+        if matches!(reply, Reply::Welcome { .. } | Reply::Renewed { .. }) {
+            self.oracle.note_renewal(self.now(), client, shard);
+        }
+        self.drive(client, |core, now| core.on_reply(now, server, shard, reply));
+    }
+
+    fn resume_process(&mut self, client: ClientId, index: usize) {
+        self.maybe_forget(client);
+        let slot = &mut self.machine(client).processes[index];
+        let process = slot.as_mut().expect("only a waiting process is resumed");
+        let caller = process.caller;
+        let delay = match process.resume() {
+            None => return *slot = None,
+            Some(Syscall::Call { call, patience }) => {
+                return self.call(client, index, caller, call, patience);
+            }
+            Some(Syscall::Sleep(span)) => span,
+            Some(Syscall::Close(handle)) => {
+                trace!(self, "{client:?} closes {handle:?}");
+                self.oracle.close(client, handle);
+                self.drive(client, |core, now| core.close(now, handle));
+                self.soon()
+            }
+        };
+        self.respond(client, index, delay, Ok(Done::Unit));
+    }
+
+    fn call(
+        &mut self,
+        client: ClientId,
+        process: usize,
+        caller: Caller,
+        call: Call,
+        patience: Option<Duration>,
+    ) {
+        let id = CallId(self.last_call.1.0 + 1);
+        self.last_call = (client, id);
+        trace!(self, "{client:?} {id:?} {:?} {call:?}", caller.author);
+        self.oracle.begin(self.now(), client, id, caller, &call);
+        self.machine(client).callers.insert(id, process);
+        if let Some(patience) = patience {
+            self.agenda.after(patience, Event::Client(client, ClientEvent::Interrupt(id)));
+        }
+        if let Some(result) = self.drive(client, |core, now| core.call(now, id, caller, call)) {
+            self.finish(client, id, result);
+        }
+    }
+
+    fn finish(&mut self, client: ClientId, id: CallId, mut result: FsResult<Done>) {
+        trace!(self, "{client:?} {id:?} = {result:?}");
+        if let Ok(Done::Data(pieces)) = &mut result {
+            *pieces = vec![Piece::Bytes(self.store.fetch(client, pieces))];
+        }
+        let (now, machine) = (self.now(), self.clients[client.0].as_mut().expect("it has just answered"));
+        self.oracle.end(now, &machine.clock, id, &result);
+        if let (Some(known), Ok(Done::Found(found) | Done::Created { found, .. })) =
+            (&mut machine.known, &result)
+        {
+            known.extend((!known.contains(&found.stat.ino)).then_some(found.stat.ino));
+        }
+        let (process, delay) = (machine.callers.remove(&id).expect("the oracle knew the call"), self.soon());
+        self.respond(client, process, delay, result);
+    }
+
+    fn respond(&mut self, client: ClientId, process: usize, delay: Duration, result: FsResult<Done>) {
+        self.machine(client).processes[process].as_mut().expect("it is waiting").respond(result);
+        self.agenda.after(delay, Event::Client(client, ClientEvent::Resume { process }));
+    }
+
+    fn maybe_forget(&mut self, client: ClientId) {
+        let known = self.clients[client.0].as_mut().and_then(|machine| machine.known.as_mut());
+        let Some(known) = known.filter(|known| !known.is_empty() && self.rng.u8(..16) == 0) else { return };
+        let index = self.rng.usize(..known.len());
+        if !self.oracle.is_in_use(client, known[index]) {
+            let ino = known.swap_remove(index);
+            trace!(self, "{client:?} forgets {ino}");
+            self.oracle.front(client).forget(ino);
+            self.drive(client, |core, now| core.forget(now, ino));
+        }
+    }
+
+    /// Gives the core one input, and does what it asks in return.
+    fn drive<T>(&mut self, client: ClientId, input: impl FnOnce(&mut Client, Now) -> T) -> T {
+        let time = self.now();
+        let machine = self.machine(client);
+        let now = Now { instant: machine.clock.instant(time), wall: machine.clock.wall(time) };
+        let output = input(&mut machine.core, now);
+        let events: Vec<_> = std::iter::from_fn(|| machine.core.poll_event()).collect();
+        let due = machine.core.deadline().map(|deadline| machine.clock.time_of(deadline).max(time));
+        if let Some(due) = due.filter(|due| machine.alarm.is_none_or(|alarm| *due < alarm)) {
+            machine.alarm = Some(due);
+            self.agenda.at(due, Event::Client(client, ClientEvent::Timer));
+        }
+        for witness in probe::take_witnesses() {
+            trace!(self, "{client:?} {witness:?}");
+            self.oracle.witness_client(time, client, now.wall, witness);
+        }
+        // A read may point into a pack that the same input went on to close.
+        for event in &events {
+            if let deputy_client::Event::Upload { pack, parts } = event {
+                self.store.begin_upload(client, *pack, parts);
+            }
+        }
+        events.into_iter().for_each(|event| self.obey(client, event));
+        output
+    }
+
+    fn obey(&mut self, client: ClientId, event: deputy_client::Event) {
+        use deputy_client::Event::*;
+        match event {
+            Done { id, result } => self.finish(client, id, result),
+            Send { server, shard, request } => {
+                trace!(self, "{client:?} -> {shard}@{server} {}", super::servers::describe(&request));
+                let (frame, pipe) =
+                    (encode(&(shard, request)), self.network.dial(client.into(), server.into()));
+                if frame.len() > MAX_REQUEST_BYTES {
+                    broken!(Fair, "{client:?} sent a request of {} bytes", frame.len());
+                }
+                self.send(pipe, frame);
+            }
+            Upload { pack, .. } => {
+                let delay = self.about(self.settings.upload);
+                self.agenda.after(delay, Event::Client(client, ClientEvent::Uploaded(pack)));
+            }
+            Purge { id, ino } => {
+                trace!(self, "{client:?} purges {ino}");
+                self.oracle.front(client).begin_purge(id, ino);
+                let is_blocked = self.rng.u32(..100) < self.settings.blocked_purges;
+                let delay = if is_blocked { secs(20) } else { any_span(&mut self.rng, millis(20)) };
+                self.agenda.after(delay, Event::Client(client, ClientEvent::Purged(id)));
+            }
+            Evicted { .. } => trace!(self, "{client:?} {event:?}"),
+            Refused { server, refusal } => broken!(Fair, "server {server} refused {client:?}: {refusal}"),
+        }
+    }
+}

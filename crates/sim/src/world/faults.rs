@@ -1,0 +1,147 @@
+//! What can be done to a cluster. Servers' crashes and disks are in `servers`.
+
+use std::time::Duration;
+
+use deputy_proto::{Reply, ServerId};
+
+use super::{World, trace};
+use crate::network::{ClientId, Node};
+use crate::time::millis;
+
+impl World {
+    /// Stops a process, as `SIGSTOP` does. Its clock goes on.
+    pub fn pause(&mut self, node: impl Into<Node>) {
+        let node = node.into();
+        trace!(self, "FAULT pause {node:?}");
+        self.paused.entry(node).or_default();
+        self.note_troubles();
+    }
+
+    /// What waited for the node then reaches it in no particular order.
+    pub fn resume(&mut self, node: impl Into<Node>) {
+        let node = node.into();
+        trace!(self, "FAULT resume {node:?}");
+        for event in self.paused.remove(&node).unwrap_or_default() {
+            let delay = self.about(millis(1));
+            self.agenda.after(delay, event);
+        }
+    }
+
+    /// Holds back all that `from` sends to `to`.
+    pub fn cut(&mut self, from: impl Into<Node>, to: impl Into<Node>) {
+        let pair = (from.into(), to.into());
+        trace!(self, "FAULT cut {pair:?}");
+        self.network.cuts.push(pair);
+        self.note_troubles();
+    }
+
+    /// Undoes one such cut.
+    pub fn mend(&mut self, from: impl Into<Node>, to: impl Into<Node>) {
+        let pair = (from.into(), to.into());
+        trace!(self, "FAULT mend {pair:?}");
+        if let Some(index) = self.network.cuts.iter().position(|cut| *cut == pair) {
+            self.network.cuts.remove(index);
+        }
+    }
+
+    /// Cuts a node off from every server, both ways.
+    pub fn isolate(&mut self, node: impl Into<Node> + Copy) {
+        for server in self.settings.server_ids() {
+            self.cut(node, server);
+            self.cut(server, node);
+        }
+    }
+
+    /// Undoes every cut that touches `node`.
+    pub fn reconnect(&mut self, node: impl Into<Node>) {
+        let node = node.into();
+        trace!(self, "FAULT reconnect {node:?}");
+        self.network.cuts.retain(|&(from, to)| from != node && to != node);
+    }
+
+    /// Breaks a node's connections, with what is in them. It can make new ones at once.
+    pub fn reset_connections(&mut self, node: impl Into<Node>) {
+        let node = node.into();
+        trace!(self, "FAULT reset {node:?}");
+        self.network.reset(self.now(), node);
+        self.oracle.health.note_outage(self.now());
+    }
+
+    /// Adds `lag` to all that a node sends and receives. Zero ends it.
+    pub fn set_lag(&mut self, node: impl Into<Node>, lag: Duration) {
+        let node = node.into();
+        trace!(self, "FAULT lag {node:?} {lag:?}");
+        self.network.lags.retain(|&(lagging, _)| lagging != node);
+        self.network.lags.extend((!lag.is_zero()).then_some((node, lag)));
+        self.note_troubles();
+    }
+
+    pub fn set_store_stalled(&mut self, is_stalled: bool) {
+        trace!(self, "FAULT store stalled: {is_stalled}");
+        self.store.is_stalled = is_stalled;
+        self.note_troubles();
+    }
+
+    pub fn crash_client(&mut self, client: ClientId) {
+        trace!(self, "FAULT crash {client:?}");
+        self.bury_client(client);
+        self.crashed.push(client);
+        self.resume(client);
+        self.note_troubles();
+    }
+
+    /// Makes a client overlook some kinds of reply, as no network would. `None` ends it.
+    pub fn drop_replies(&mut self, client: ClientId, which: Option<fn(&Reply) -> bool>) {
+        self.machine(client).deafness = which;
+        self.note_troubles();
+    }
+
+    /// Sets a client's time of day to something else.
+    pub fn jump_clock(&mut self, client: ClientId) {
+        if let Some(machine) = &mut self.clients[client.0] {
+            machine.clock.set_wall(&mut self.rng);
+        }
+    }
+
+    /// Ends every fault, and restarts the servers that are down.
+    pub fn heal(&mut self) {
+        trace!(self, "FAULT heal");
+        self.note_troubles();
+        self.network.cuts.clear();
+        self.network.lags.clear();
+        self.store.is_stalled = false;
+        self.clients.iter_mut().flatten().for_each(|machine| machine.deafness = None);
+        for node in Vec::from_iter(self.paused.keys().copied()) {
+            self.resume(node);
+        }
+        for server in self.settings.server_ids() {
+            self.set_disk_lag(server, Duration::ZERO);
+            self.restart(server);
+        }
+    }
+
+    pub fn servers(&self) -> Vec<ServerId> {
+        self.settings.server_ids()
+    }
+
+    /// Tells the oracle what is wrong just now.
+    pub(super) fn note_troubles(&mut self) {
+        let now = self.now();
+        let cut_off = self.network.cuts.iter().map(|&(from, to)| from.min(to));
+        let lagging = self.network.lagging(now);
+        let dead = self.crashed.iter().copied().filter(|&client| self.oracle.has_session(client));
+        let is_deaf =
+            |client: &ClientId| self.clients[client.0].as_ref().is_some_and(|it| it.deafness.is_some());
+        let failed = self.clients().into_iter().filter(is_deaf).chain(dead).map(Node::from);
+        let troubled = self.paused.keys().copied().chain(cut_off).chain(lagging).chain(failed);
+        for node in Vec::from_iter(troubled) {
+            match node {
+                Node::Client(client) => self.oracle.health.note_unwell(now, client),
+                Node::Server(_) => self.oracle.health.note_outage(now),
+            }
+        }
+        if self.store.is_stalled || self.servers.iter().any(|server| !server.is_well()) {
+            self.oracle.health.note_outage(now);
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! A whole cluster in one thread: the cores that ship, and everything around them simulated.
+//!
+//! All that happens is an [`Event`] on one agenda, and all chance comes from one seed. The methods that
+//! inject faults serve both scripted scenarios and the random schedules of [`crate::run_seed`].
+
+mod audit;
+mod clients;
+mod faults;
+mod servers;
+
+use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use deputy_client::{CallId, PurgeId};
+use deputy_proto::{PackId, ServerId, ShardId};
+use fastrand::Rng;
+use rustc_hash::FxHasher;
+
+pub use clients::Task;
+pub use servers::Damage;
+
+use crate::network::{ClientId, Network, Node, Packet, PipeId};
+use crate::oracle::{Oracle, PATROL, broken};
+use crate::settings::Settings;
+use crate::store::Store;
+use crate::time::{Agenda, Time, any_span, millis, secs};
+use clients::Machine;
+use servers::Server;
+
+/// Set this variable to have a run tell all that happens in it.
+pub const TRACE_VARIABLE: &str = "DEPUTY_SIM_TRACE";
+/// So many events in a second can only be a loop.
+const MAX_EVENTS_PER_PATROL: u64 = 1_000_000;
+
+enum Event {
+    Deliver(PipeId),
+    Client(ClientId, ClientEvent),
+    /// Void if the server has restarted since `life`.
+    Replica {
+        server: ServerId,
+        life: u32,
+        shard: ShardId,
+        event: ReplicaEvent,
+    },
+    Patrol,
+    Collect,
+}
+
+enum ClientEvent {
+    Timer,
+    Resume { process: usize },
+    Interrupt(CallId),
+    Uploaded(PackId),
+    Purged(PurgeId),
+}
+
+enum ReplicaEvent {
+    Work,
+    Logged,
+    Finished,
+}
+
+macro_rules! trace {
+    ($world:expr, $($line:tt)*) => {
+        if $world.is_traced {
+            eprintln!("{:10.6} {}", $world.now().as_secs_f64(), format_args!($($line)*));
+        }
+    };
+}
+use trace;
+
+pub struct World {
+    settings: Settings,
+    rng: Rng,
+    agenda: Agenda<Event>,
+    network: Network,
+    store: Store,
+    servers: Vec<Server>,
+    /// `None` once crashed or shut down.
+    clients: Vec<Option<Machine>>,
+    /// What is waiting for each paused node.
+    paused: BTreeMap<Node, Vec<Event>>,
+    oracle: Oracle,
+    crashed: Vec<ClientId>,
+    last_call: (ClientId, CallId),
+    /// The digest of each shard at each log index where one has been taken.
+    digests: BTreeMap<(ShardId, u64), u64>,
+    events_since_patrol: u64,
+    fingerprint: FxHasher,
+    is_traced: bool,
+}
+
+impl World {
+    /// A new cluster, with no clients yet.
+    pub fn new(seed: u64, settings: Settings) -> World {
+        deputy_proto::probe::take_witnesses();
+        let mut rng = Rng::with_seed(seed);
+        let mut world = World {
+            agenda: Agenda::new(),
+            network: Network::new(rng.fork(), settings.latency),
+            store: Store::default(),
+            servers: settings.server_ids().iter().map(|_| Server::formatted(&settings, &mut rng)).collect(),
+            clients: Vec::new(),
+            paused: BTreeMap::new(),
+            oracle: Oracle::new(settings.shards),
+            crashed: Vec::new(),
+            last_call: (ClientId(0), CallId(0)),
+            digests: BTreeMap::new(),
+            events_since_patrol: 0,
+            fingerprint: FxHasher::default(),
+            is_traced: std::env::var_os(TRACE_VARIABLE).is_some(),
+            settings,
+            rng,
+        };
+        trace!(world, "{:?}", world.settings);
+        world.settings.server_ids().into_iter().for_each(|server| world.restart(server));
+        world.agenda.after(PATROL, Event::Patrol);
+        world.agenda.after(secs(1), Event::Collect);
+        world
+    }
+
+    pub fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.settings.shards).map(ShardId)
+    }
+
+    /// How many packs the object store holds.
+    pub fn packs(&self) -> usize {
+        self.store.durable().count()
+    }
+
+    /// A hash of every packet delivered so far, and when.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint.finish()
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_until(span, |_| false);
+    }
+
+    /// Stops as soon as `is_done`, or else after `limit`, and says which.
+    pub fn run_until(&mut self, limit: Duration, mut is_done: impl FnMut(&World) -> bool) -> bool {
+        let limit = self.now() + limit;
+        while !is_done(self) {
+            for (due, pipe) in self.network.woken.drain(..) {
+                self.agenda.at(due, Event::Deliver(pipe));
+            }
+            let Some(event) = self.agenda.next(limit) else { return false };
+            self.handle(event);
+        }
+        true
+    }
+
+    /// Runs until `is_done`, which must not take minutes.
+    pub fn await_that(&mut self, what: &str, is_done: impl FnMut(&World) -> bool) {
+        if !self.run_until(secs(180), is_done) {
+            broken!(Progress, "waited in vain until {what}: {}", self.describe_replicas());
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.events_since_patrol += 1;
+        if self.events_since_patrol > MAX_EVENTS_PER_PATROL {
+            broken!(Progress, "the cluster is spinning");
+        }
+        let node = match event {
+            Event::Deliver(pipe) => self.network.ends(pipe).1,
+            Event::Client(client, _) => client.into(),
+            Event::Replica { server, .. } => server.into(),
+            Event::Patrol => return self.patrol(),
+            Event::Collect => return self.collect_somewhere(),
+        };
+        if let Some(waiting) = self.paused.get_mut(&node) {
+            return waiting.push(event);
+        }
+        match event {
+            Event::Deliver(pipe) => self.deliver(pipe),
+            Event::Client(client, event) => self.on_client_event(client, event),
+            Event::Replica { server, life, shard, event } => {
+                self.on_replica_event(server, life, shard, event)
+            }
+            Event::Patrol | Event::Collect => unreachable!("those belong to no node"),
+        }
+    }
+
+    fn deliver(&mut self, pipe: PipeId) {
+        if self.network.is_cut(pipe) {
+            let retransmission = millis(self.rng.u64(50..400));
+            return self.agenda.after(retransmission, Event::Deliver(pipe));
+        }
+        let Some(packet) = self.network.receive(pipe) else { return };
+        (self.now(), pipe, &packet).hash(&mut self.fingerprint);
+        match self.network.ends(pipe) {
+            (Node::Server(server), Node::Client(client)) => self.deliver_to_client(server, client, packet),
+            (_, Node::Server(server)) => self.deliver_to_server(pipe, server, packet),
+            (Node::Client(_), Node::Client(_)) => unreachable!("clients do not talk to each other"),
+        }
+    }
+
+    fn send(&mut self, pipe: PipeId, frame: Vec<u8>) {
+        self.network.send(self.now(), pipe, Packet::Frame(frame));
+    }
+
+    fn patrol(&mut self) {
+        self.events_since_patrol = 0;
+        self.note_troubles();
+        self.oracle.check_waits(self.now());
+        self.agenda.after(PATROL, Event::Patrol);
+    }
+
+    /// Up to twice `mean`.
+    fn about(&mut self, mean: Duration) -> Duration {
+        mean * self.rng.u32(4..32) / 16
+    }
+
+    fn soon(&mut self) -> Duration {
+        any_span(&mut self.rng, Duration::from_micros(200))
+    }
+}

@@ -1,0 +1,371 @@
+//! A server: a replica of each shard, and a disk for each that forgets what it has not synced.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use deputy_proto::{Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe};
+use deputy_replica::{Action, Job, LogWrite, MemoryDisk, PeerMessage, Replica, Role, initial_placement};
+use deputy_shard::{ConnId, EvictionReason, Output, Shard};
+use fastrand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::{Event, ReplicaEvent, World, trace};
+use crate::network::{Node, Packet, PipeId};
+use crate::oracle::{RECALL_TIMEOUT, broken};
+use crate::settings::Settings;
+use crate::time::{Clock, Time};
+
+const REPLICAS: usize = 3;
+
+/// What may have happened to a disk while its server was down.
+#[derive(Clone, Copy, Debug)]
+pub enum Damage {
+    Wiped,
+    /// Put back as it was at [`World::back_up_disk`], or else when it was new.
+    Restored,
+    TornLog,
+    BadCheckpoint,
+}
+
+impl Damage {
+    pub const ALL: [Damage; 4] = [Damage::Wiped, Damage::Restored, Damage::TornLog, Damage::BadCheckpoint];
+}
+
+pub(super) struct Server {
+    disks: Vec<MemoryDisk<Shard>>,
+    backup: Vec<MemoryDisk<Shard>>,
+    disk_lag: Duration,
+    clock: Clock,
+    /// How often it has been started.
+    life: u32,
+    /// Empty while it is down.
+    hosted: Vec<Hosted>,
+    has_power: bool,
+}
+
+struct Hosted {
+    replica: Replica<Shard>,
+    /// The first of each is under way.
+    writes: VecDeque<LogWrite>,
+    jobs: VecDeque<Job<Shard>>,
+    /// When the earliest round of work on the agenda is due.
+    alarm: Option<Time>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum PeerFrame {
+    Replica(PeerMessage),
+    Note { from: ShardId, note: Note },
+}
+
+impl Server {
+    pub(super) fn formatted(settings: &Settings, rng: &mut Rng) -> Server {
+        let placement = |shard| initial_placement(ShardId(shard), &settings.server_ids(), REPLICAS);
+        let disks: Vec<_> =
+            (0..settings.shards).map(|shard| MemoryDisk::formatted(placement(shard))).collect();
+        let (backup, clock) = (disks.clone(), Clock::new(rng, settings.clocks_drift));
+        Server {
+            disks,
+            backup,
+            disk_lag: Duration::ZERO,
+            clock,
+            life: 0,
+            hosted: Vec::new(),
+            has_power: true,
+        }
+    }
+
+    pub(super) fn is_well(&self) -> bool {
+        !self.hosted.is_empty() && self.disk_lag.is_zero()
+    }
+}
+
+pub(super) fn describe(request: &Request) -> String {
+    match request {
+        Request::Batch(batch) => format!("batch {} {:?}", batch.seq, decode::<Vec<Record>>(&batch.records)),
+        other => format!("{other:?}"),
+    }
+}
+
+impl World {
+    /// Kills a server's process. Whatever its disk had not synced is lost.
+    pub fn crash(&mut self, server: ServerId) {
+        self.cut_power(server);
+        self.server(server).has_power = true;
+        self.network.bury(self.now(), server.into());
+    }
+
+    /// As [`crash`](World::crash), but nobody is told: its connections go quiet until it is back.
+    pub fn cut_power(&mut self, server: ServerId) {
+        trace!(self, "FAULT crash {server:?}");
+        self.server(server).hosted.clear();
+        self.server(server).has_power = false;
+        self.resume(server);
+        self.note_troubles();
+    }
+
+    /// Starts a server, unless it is running.
+    pub fn restart(&mut self, id: ServerId) {
+        if !self.server(id).hosted.is_empty() {
+            return;
+        }
+        trace!(self, "FAULT restart {id:?}");
+        self.oracle.health.note_outage(self.now());
+        self.network.bury(self.now(), id.into());
+        let clock = Clock::new(&mut self.rng, self.settings.clocks_drift);
+        let server = self.server(id);
+        (server.life, server.clock, server.has_power) = (server.life + 1, clock, true);
+        for shard in self.shards() {
+            let Settings { shards, reconnect_window, .. } = self.settings;
+            let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
+            let replica = Replica::start(
+                clock.instant(self.now()),
+                deputy_replica::Config { shard, server: id, servers, seed, limits },
+                deputy_shard::Config { id: shard, shards, recall_timeout: RECALL_TIMEOUT, reconnect_window },
+                self.server(id).disks[usize::from(shard.0)].load(),
+            );
+            let (writes, jobs, alarm) = Default::default();
+            self.server(id).hosted.push(Hosted { replica, writes, jobs, alarm });
+            self.wake(id, shard);
+        }
+    }
+
+    pub fn back_up_disk(&mut self, server: ServerId) {
+        let server = self.server(server);
+        server.backup = server.disks.clone();
+    }
+
+    /// Whether every replica has its share of the data, so that one disk can be spared.
+    pub fn may_damage_a_disk(&self) -> bool {
+        let has_recovered =
+            |hosted: &Hosted| !matches!(hosted.replica.status().role, Role::Loading | Role::Recovering);
+        self.servers.iter().all(|server| !server.hosted.is_empty() && server.hosted.iter().all(has_recovered))
+    }
+
+    /// The server must be down.
+    pub fn damage_disk(&mut self, id: ServerId, damage: Damage) {
+        trace!(self, "FAULT {id:?} {damage:?}");
+        let server = &mut self.servers[id.0 as usize];
+        for (disk, backup) in server.disks.iter_mut().zip(&server.backup) {
+            match damage {
+                Damage::Wiped => *disk = MemoryDisk::blank(),
+                Damage::Restored => *disk = backup.clone(),
+                Damage::TornLog => disk.tear_log(self.rng.usize(1..20)),
+                Damage::BadCheckpoint => disk.damage_checkpoint(),
+            }
+        }
+    }
+
+    /// Adds `lag` to each sync.
+    pub fn set_disk_lag(&mut self, server: ServerId, lag: Duration) {
+        trace!(self, "FAULT disk lag {server:?} {lag:?}");
+        self.server(server).disk_lag = lag;
+        self.note_troubles();
+    }
+
+    /// Asks for a shard to be moved to other servers. The first is to lead it.
+    pub fn place(&mut self, shard: ShardId, placement: Vec<ServerId>) {
+        let Some(leader) = self.leader(shard) else { return };
+        trace!(self, "FAULT place {shard:?} {placement:?}");
+        if self.hosted(leader, shard).replica.place(placement).is_ok() {
+            self.oracle.health.note_outage(self.now());
+            self.wake(leader, shard);
+        }
+    }
+
+    /// The server that was elected last, if it still thinks that it leads.
+    pub fn leader(&self, shard: ShardId) -> Option<ServerId> {
+        let statuses =
+            self.servers().into_iter().filter_map(|id| Some((id, self.replica(id, shard)?.status())));
+        statuses.filter(|(_, it)| it.role == Role::Leader).max_by_key(|(_, it)| it.term).map(|(id, _)| id)
+    }
+
+    pub(super) fn members(&self, shard: ShardId) -> Vec<ServerId> {
+        let leader = self.leader(shard).and_then(|leader| self.replica(leader, shard));
+        leader.map(|leader| leader.status().membership.placement).unwrap_or_default()
+    }
+
+    pub(super) fn replica(&self, server: ServerId, shard: ShardId) -> Option<&Replica<Shard>> {
+        self.servers[server.0 as usize].hosted.get(usize::from(shard.0)).map(|hosted| &hosted.replica)
+    }
+
+    pub(super) fn describe_replicas(&self) -> String {
+        let hosted = self.servers.iter().flat_map(|server| &server.hosted);
+        hosted.map(|hosted| format!("\n{:?}", hosted.replica.status())).collect()
+    }
+
+    fn server(&mut self, server: ServerId) -> &mut Server {
+        &mut self.servers[server.0 as usize]
+    }
+
+    fn hosted(&mut self, server: ServerId, shard: ShardId) -> &mut Hosted {
+        &mut self.server(server).hosted[usize::from(shard.0)]
+    }
+
+    pub(super) fn deliver_to_server(&mut self, pipe: PipeId, server: ServerId, packet: Packet) {
+        let time = self.now();
+        let now = self.server(server).clock.instant(time);
+        if self.server(server).hosted.is_empty() {
+            if self.server(server).has_power {
+                self.network.close(time, pipe.reverse());
+            }
+            return;
+        }
+        let conn = ConnId(pipe.0 as u64);
+        match (self.network.ends(pipe).0, packet) {
+            (Node::Client(client), Packet::Frame(frame)) => {
+                let (shard, request): (ShardId, Request) = decode(&frame).expect("requests decode");
+                let machine = self.hosted(server, shard).replica.machine_mut();
+                machine.on_request(now, conn, Principal(client.0 as u128), request);
+                self.wake(server, shard);
+            }
+            (Node::Server(peer), Packet::Frame(frame)) => {
+                let (shard, frame) = decode(&frame).expect("peers' frames decode");
+                let replica = &mut self.hosted(server, shard).replica;
+                match frame {
+                    PeerFrame::Replica(message) => replica.on_message(peer, message),
+                    PeerFrame::Note { from, note } => replica.machine_mut().on_note(now, from, note),
+                }
+                self.wake(server, shard);
+            }
+            (from, Packet::Closed) => {
+                for shard in self.shards() {
+                    let replica = &mut self.hosted(server, shard).replica;
+                    match from {
+                        Node::Client(_) => replica.machine_mut().on_disconnect(conn),
+                        Node::Server(peer) => replica.on_peer_lost(peer),
+                    }
+                    self.wake(server, shard);
+                }
+            }
+        }
+    }
+
+    pub(super) fn on_replica_event(&mut self, id: ServerId, life: u32, shard: ShardId, event: ReplicaEvent) {
+        let time = self.now();
+        let server = self.server(id);
+        let Some(hosted) = server.hosted.get_mut(usize::from(shard.0)).filter(|_| server.life == life) else {
+            return;
+        };
+        let disk = &mut server.disks[usize::from(shard.0)];
+        let has_more = match event {
+            ReplicaEvent::Work if hosted.alarm.take_if(|alarm| *alarm <= time).is_some() => {
+                return self.work(id, shard);
+            }
+            ReplicaEvent::Work => return,
+            ReplicaEvent::Logged => {
+                let write = hosted.writes.pop_front().expect("one was under way");
+                disk.write(&write);
+                hosted.replica.on_logged(write.id);
+                !hosted.writes.is_empty()
+            }
+            ReplicaEvent::Finished => {
+                hosted.replica.on_finished(disk.run(hosted.jobs.pop_front().expect("one was under way")));
+                !hosted.jobs.is_empty()
+            }
+        };
+        if has_more {
+            // One sync often covers several writes.
+            let delay = if self.rng.u8(..4) > 0 { Duration::ZERO } else { self.disk_delay(id) };
+            self.plan(id, shard, time + delay, event);
+        }
+        self.wake(id, shard);
+    }
+
+    fn plan(&mut self, server: ServerId, shard: ShardId, due: Time, event: ReplicaEvent) {
+        let life = self.server(server).life;
+        self.agenda.at(due, Event::Replica { server, life, shard, event });
+    }
+
+    fn disk_delay(&mut self, server: ServerId) -> Duration {
+        let mean = self.settings.disk_sync + self.server(server).disk_lag;
+        self.about(mean)
+    }
+
+    /// A replica works a little after its input, by when there may be more.
+    fn wake(&mut self, server: ServerId, shard: ShardId) {
+        let due = self.now() + self.soon();
+        self.set_alarm(server, shard, due);
+    }
+
+    fn set_alarm(&mut self, server: ServerId, shard: ShardId, due: Time) {
+        let alarm = &mut self.hosted(server, shard).alarm;
+        if alarm.is_none_or(|alarm| due < alarm) {
+            *alarm = Some(due);
+            self.plan(server, shard, due, ReplicaEvent::Work);
+        }
+    }
+
+    fn work(&mut self, server: ServerId, shard: ShardId) {
+        let (time, clock) = (self.now(), self.server(server).clock);
+        if self.hosted(server, shard).replica.work(clock.instant(time)) {
+            self.wake(server, shard);
+        }
+        let witnesses = probe::take_witnesses();
+        for &witness in &witnesses {
+            trace!(self, "{shard}@{server} {witness:?}");
+            if matches!(witness, probe::Witness::Applied { batch } if self.store.is_uploading(batch)) {
+                broken!(Saved, "{witness:?} before its pack was durable");
+            }
+        }
+        let replica = &self.servers[server.0 as usize].hosted[usize::from(shard.0)].replica;
+        self.oracle.witness_shard(time, witnesses, replica.machine());
+        while let Some(action) = self.hosted(server, shard).replica.poll_action() {
+            self.act(server, shard, action);
+        }
+        while let Some(output) = self.hosted(server, shard).replica.machine_mut().poll_output() {
+            self.output(server, shard, output);
+        }
+        let due = clock.time_of(self.hosted(server, shard).replica.deadline());
+        self.set_alarm(server, shard, due.max(time));
+    }
+
+    fn act(&mut self, server: ServerId, shard: ShardId, action: Action<Shard>) {
+        let hosted = self.hosted(server, shard);
+        let (queued, event, syncs) = match action {
+            Action::Send { to, message } => {
+                return self.send_to_peer(server, to, shard, PeerFrame::Replica(message));
+            }
+            Action::Log(write) => {
+                hosted.writes.push_back(write);
+                (hosted.writes.len(), ReplicaEvent::Logged, 1)
+            }
+            Action::Job(job) => {
+                hosted.jobs.push_back(job);
+                (hosted.jobs.len(), ReplicaEvent::Finished, 3)
+            }
+        };
+        if queued == 1 {
+            let due = self.now() + self.disk_delay(server) * syncs;
+            self.plan(server, shard, due, event);
+        }
+    }
+
+    fn output(&mut self, server: ServerId, shard: ShardId, output: Output) {
+        match output {
+            Output::Reply { reply: Reply::Refused(refusal), conn } => {
+                broken!(Fair, "{:?} was refused: {refusal}", self.network.ends(PipeId(conn.0 as usize)).0);
+            }
+            Output::Reply { conn, reply } => {
+                self.send(PipeId(conn.0 as usize).reverse(), encode(&(shard, reply)))
+            }
+            Output::Note { to, note } => {
+                trace!(self, "{shard}@{server} -> {to} {note:?}");
+                for peer in self.servers() {
+                    self.send_to_peer(server, peer, to, PeerFrame::Note { from: shard, note });
+                }
+            }
+            Output::Evicted { label, reason: reason @ EvictionReason::Overstepped(_), .. } => {
+                broken!(Fair, "{label} was evicted because {reason}");
+            }
+            Output::Evicted { label, reason, .. } => {
+                trace!(self, "{shard}@{server} evicts {label}: {reason}")
+            }
+        }
+    }
+
+    fn send_to_peer(&mut self, from: ServerId, to: ServerId, shard: ShardId, frame: PeerFrame) {
+        let pipe = self.network.dial(from.into(), to.into());
+        self.send(pipe, encode(&(shard, frame)));
+    }
+}

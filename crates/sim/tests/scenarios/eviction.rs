@@ -1,0 +1,97 @@
+//! Traps 31 to 35: who is evicted, and how they hear of it.
+
+use deputy_client::Author;
+use deputy_sim::millis;
+
+use super::*;
+
+#[test]
+fn trap_31_a_loss_is_reported_by_the_file_its_directory_and_syncfs() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.cache_items = 16);
+    let (kept, listing) = lose(&mut world, (a, b), async |fs| {
+        let closed = fs.open(fs.stat("d/old").await?.ino).await?;
+        fs.append(closed, "more").await.and(fs.close(closed).await)?;
+        fs.create(fs.locate("d/open").await?, true).await
+    });
+    assert_eq!(listing, ["old"]);
+    must(&mut world, a, async move |fs| {
+        fs.mkdir("filler").await.and(touch_many(&fs, "filler/f", 100).await)?;
+        assert_eq!((fs.fsync(kept).await, fs.fsync(kept).await, fs.close(kept).await), (LOST, LOST, LOST));
+        let reopened = fs.open(fs.stat("d/old").await?.ino).await?;
+        assert_eq!(fs.fsync(reopened).await, LOST);
+        assert_eq!((fs.fsync_dir("d").await, fs.fsync_dir("d").await), (LOST, Ok(())));
+        fs.close(reopened).await
+    });
+    // Another job's syncfs does not use up the report that is owed to the one that lost something.
+    let bystander = world.spawn_as(a, Author(7), async |fs| (fs.syncfs().await, fs.syncfs().await));
+    assert_eq!(world.join(bystander), (LOST, Ok(())));
+    assert_eq!((syncfs(&mut world, a), syncfs(&mut world, a)), (LOST, Ok(())));
+    world.audit();
+}
+
+#[test]
+fn trap_32_a_create_that_was_sent_but_never_answered_fails_visibly() {
+    let (mut world, a, b) = cluster();
+    world.isolate(a);
+    must(&mut world, a, async |fs| fs.touch("d/f").await);
+    let sync = world.spawn(a, async |fs| fs.syncfs().await);
+    assert_eq!(ls(&mut world, b, "d"), ["old"]);
+    // The batch is still in the old connection, and now arrives.
+    world.reconnect(a);
+    assert_eq!(world.join(sync), LOST);
+    assert_eq!(ls(&mut world, a, "d"), ["old"]);
+    world.audit();
+}
+
+#[test]
+fn trap_33_syncing_a_new_file_saves_its_name() {
+    let (mut world, a, b) = cluster();
+    must(&mut world, a, async |fs| {
+        fs.mkdir("d/new").await?;
+        let file = fs.create(fs.locate("d/new/f").await?, true).await?;
+        fs.append(file, "data").await.and(fs.fsync(file).await)
+    });
+    world.crash_client(a);
+    restart_servers(&mut world);
+    assert_eq!(must(&mut world, b, async |fs| fs.cat("d/new/f").await), "data");
+    world.audit();
+}
+
+#[test]
+fn trap_34_a_client_that_wakes_past_its_lease_answers_nothing_stale() {
+    // Somewhere in this range, the pause falls between a renewal and its reply.
+    for delay in (0..40).map(|step| millis(50) * step) {
+        let (mut world, a, b) =
+            cluster_with(Settings::default(), |config| config.front_cache = Some(secs(1)));
+        world.set_lag(a, millis(100));
+        world.run_for(delay);
+        must(&mut world, a, async |fs| fs.stat("d/old").await);
+        world.pause(a);
+        must(&mut world, b, async |fs| fs.unlink("d/old").await);
+        let lookup = world.spawn(a, async |fs| fs.stat("d/old").await.map(drop));
+        world.resume(a);
+        assert_eq!(world.join(lookup), Err(FsError::NotFound));
+        world.audit();
+    }
+}
+
+#[test]
+fn trap_35_a_stalled_server_evicts_nobody_when_it_resumes() {
+    for (stall, stalls_all) in [(secs(6), true), (secs(120), true), (secs(6), false), (secs(120), false)] {
+        let (mut world, a, b) = cluster();
+        must(&mut world, a, async |fs| fs.touch("d/f").await);
+        let reader = world.spawn(b, async |fs| fs.ls("d").await);
+        let leader = world.leader(ShardId(0)).unwrap();
+        world.await_that("a recall was open", |world| world.shard(ShardId(0)).status().open_recalls > 0);
+        if stalls_all {
+            pause_servers(&mut world)
+        } else {
+            world.pause(leader)
+        }
+        world.run_for(stall);
+        world.heal();
+        assert_eq!(world.join(reader).unwrap(), ["f", "old"]);
+        assert_eq!(evictions(&mut world), 0);
+        world.audit();
+    }
+}

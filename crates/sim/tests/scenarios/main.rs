@@ -1,0 +1,113 @@
+//! Scripted interleavings. The oracle judges every answer here too, and each script ends in an audit.
+//!
+//! Those named `trap_NN` are the mistakes of earlier file systems that `docs/TRAPS.md` lists.
+
+mod eviction;
+mod numbers;
+mod ordering;
+mod recall;
+mod replay;
+
+use std::time::Duration;
+
+use deputy_client::{Config, FsError};
+use deputy_proto::ShardId;
+use deputy_sim::{ClientId, Fs, FsResult, Settings, World, secs};
+
+/// A cluster and two clients. The first holds the directory `d`, which is saved and has the file `old`.
+fn cluster() -> (World, ClientId, ClientId) {
+    cluster_with(Settings::default(), |_| ())
+}
+
+fn cluster_with(settings: Settings, adjust: impl Fn(&mut Config)) -> (World, ClientId, ClientId) {
+    let mut world = World::new(0, settings);
+    let (a, b) = (world.add_client_with(&adjust), world.add_client_with(&adjust));
+    must(&mut world, a, async |fs| {
+        fs.mkdir("d").await?;
+        fs.put("d/old", "old").await?;
+        fs.syncfs().await
+    });
+    (world, a, b)
+}
+
+fn sharded(shards: u16) -> Settings {
+    Settings { shards, ..Settings::default() }
+}
+
+/// Runs a program that has to succeed.
+#[track_caller]
+fn must<T: 'static>(
+    world: &mut World,
+    client: ClientId,
+    program: impl AsyncFnOnce(Fs) -> FsResult<T> + 'static,
+) -> T {
+    world.run(client, program).unwrap()
+}
+
+fn ls(world: &mut World, client: ClientId, path: &'static str) -> Vec<String> {
+    must(world, client, async move |fs| fs.ls(path).await)
+}
+
+fn syncfs(world: &mut World, client: ClientId) -> FsResult<()> {
+    world.run(client, async |fs| fs.syncfs().await)
+}
+
+async fn touch_many(fs: &Fs, prefix: &str, count: usize) -> FsResult<()> {
+    for number in 0..count {
+        fs.touch(&format!("{prefix}{number}")).await?;
+    }
+    Ok(())
+}
+
+fn pause_servers(world: &mut World) {
+    world.servers().into_iter().for_each(|server| world.pause(server));
+}
+
+/// Kills every server at once, and starts them again.
+fn restart_servers(world: &mut World) {
+    world.servers().into_iter().for_each(|server| world.crash(server));
+    world.servers().into_iter().for_each(|server| world.restart(server));
+}
+
+/// Loses all that `client` tried to send while it was cut off, and lets it back.
+fn readmit(world: &mut World, client: ClientId) {
+    world.reset_connections(client);
+    world.reconnect(client);
+}
+
+fn evictions(world: &mut World) -> u64 {
+    let shards: Vec<ShardId> = world.shards().collect();
+    world.await_that("every shard had a leader", |world| shards.iter().all(|&id| world.leader(id).is_some()));
+    world.run_for(secs(1));
+    shards.iter().map(|&id| world.shard(id).status().evictions).sum()
+}
+
+/// Has `holder` evicted with `work` done but unsaved, by `rival` listing `d`. Returns that listing.
+fn lose<T: 'static>(
+    world: &mut World,
+    (holder, rival): (ClientId, ClientId),
+    work: impl AsyncFnOnce(Fs) -> FsResult<T> + 'static,
+) -> (T, Vec<String>) {
+    world.isolate(holder);
+    let result = must(world, holder, work);
+    let listing = ls(world, rival, "d");
+    readmit(world, holder);
+    (result, listing)
+}
+
+/// Moments close enough together to fall between any two steps of a few round trips.
+fn every_moment() -> impl Iterator<Item = Duration> {
+    (0..60).map(|step| Duration::from_micros(150) * step)
+}
+
+const LOST: FsResult<()> = Err(FsError::Lost);
+
+/// Makes a directory in the root whose entries are on shard 1, with the file `f` in it. Returns its name.
+fn remote_dir(world: &mut World, (user, maker): (ClientId, ClientId)) -> String {
+    let is_remote = |dir: &String| {
+        let (name, file) = (dir.clone(), format!("{dir}/f"));
+        must(world, maker, async move |fs| fs.mkdir(&name).await);
+        must(world, user, async move |fs| fs.touch(&file).await).origin() == ShardId(1)
+    };
+    (0..100).map(|number| format!("remote{number}")).find(is_remote).expect("directories spread")
+}

@@ -1,0 +1,125 @@
+//! Traps 8 to 12: getting a right back.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use deputy_proto::{Outcome, Reply};
+use deputy_sim::millis;
+
+use super::*;
+
+#[test]
+fn trap_08_neither_a_nonstop_writer_nor_a_nonstop_reader_starves_the_other() {
+    let (mut world, a, b) = cluster();
+    let (stop, written) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(0)));
+    let (stopped, count) = (Rc::clone(&stop), Rc::clone(&written));
+    let writer = world.spawn(a, async move |fs| {
+        while !stopped.get() {
+            fs.touch("d/f").await.and(fs.unlink("d/f").await).unwrap();
+            count.set(count.get() + 1);
+        }
+    });
+    let began = world.now();
+    for round in 0..100 {
+        ls(&mut world, b, "d");
+        if round % 10 == 0 {
+            must(&mut world, b, async |fs| fs.touch("d/g").await.and(fs.unlink("d/g").await));
+        }
+    }
+    assert!(world.now() - began < secs(3), "the reader took {:?}", world.now() - began);
+    assert!(written.get() > 100, "the writer made {} files", written.get());
+    stop.set(true);
+    world.join(writer);
+    world.audit();
+}
+
+/// A connection keeps its order, so the nearest thing to being overtaken is for the grant to be lost.
+#[test]
+fn trap_09_a_right_whose_grant_never_arrived_is_still_returned() {
+    let (mut world, a, b) = cluster();
+    let dir = must(&mut world, b, async |fs| fs.stat("d").await).ino;
+    world.drop_replies(b, Some(|reply| matches!(reply, Reply::Answer { outcome: Outcome::Granted(_), .. })));
+    let asker = world.spawn(b, async move |fs| fs.list(dir).await.and(fs.chmod("d", 0o700).await));
+    world.run_for(millis(500));
+    assert!(!asker.is_done());
+    let began = world.now();
+    must(&mut world, a, async |fs| fs.chmod("d", 0o750).await);
+    assert!(world.now() - began < secs(1));
+    world.drop_replies(b, None);
+    world.reset_connections(b);
+    assert_eq!((world.join(asker), evictions(&mut world)), (Ok(()), 0));
+    world.audit();
+}
+
+#[test]
+fn trap_10_a_holder_that_renews_but_ignores_the_recall_is_evicted_in_time() {
+    let (mut world, a, b) = cluster();
+    world.drop_replies(a, Some(|reply| matches!(reply, Reply::Recall(_))));
+    let began = world.now();
+    assert_eq!(ls(&mut world, b, "d"), ["old"]);
+    assert!(world.now() - began < secs(6));
+    assert_eq!(evictions(&mut world), 1);
+    world.audit();
+}
+
+#[test]
+fn trap_10_a_holder_that_drains_50_000_creates_is_not_evicted() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.linger = secs(3));
+    must(&mut world, a, async |fs| touch_many(&fs, "d/f", 50_000).await);
+    assert_eq!(ls(&mut world, b, "d").len(), 50_001);
+    assert_eq!(evictions(&mut world), 0);
+}
+
+#[test]
+fn trap_10_a_holder_that_waits_for_the_store_stays_and_the_reader_is_told() {
+    let (mut world, a, b) = cluster();
+    world.set_store_stalled(true);
+    must(&mut world, a, async |fs| fs.put("d/f", "stuck").await);
+    let began = world.now();
+    assert_eq!(world.run(b, async |fs| fs.ls("d").await), Err(FsError::Busy));
+    assert!(world.now() - began < secs(6));
+    world.run_for(secs(60));
+    world.heal();
+    assert_eq!(must(&mut world, b, async |fs| fs.cat("d/f").await), "stuck");
+    assert_eq!(evictions(&mut world), 0);
+    world.audit();
+}
+
+#[test]
+fn trap_11_pending_work_follows_a_renamed_ancestor() {
+    let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+    let deep = must(&mut world, a, async |fs| fs.mkdir("d/e").await.and(fs.mkdir("d/e/deep").await));
+    let writer = world.spawn(a, async move |fs| {
+        for name in 0..2000 {
+            fs.make(deputy_sim::place(deep, name.to_string()), deputy_client::NewInode::File).await.unwrap();
+        }
+    });
+    must(&mut world, b, async |fs| {
+        fs.chmod("d", 0o700).await?;
+        fs.mkdir("elsewhere").await?;
+        fs.rename("d/e", "elsewhere/e").await
+    });
+    world.join(writer);
+    assert_eq!(ls(&mut world, b, "elsewhere/e/deep").len(), 2000);
+    world.audit();
+}
+
+#[test]
+fn trap_12_a_create_that_races_a_relocation_can_be_written_afterwards() {
+    let mut relocations = 0;
+    for (index, head_start) in every_moment().map(|moment| moment * 4).enumerate() {
+        let (mut world, a, b) = cluster_with(sharded(4), |_| ());
+        // Where a directory goes depends on its number.
+        let dir = must(&mut world, a, async move |fs| {
+            touch_many(&fs, "pad", index).await.and(fs.mkdir("job").await)
+        });
+        let mover = world.spawn(b, async |fs| fs.put("job/b", "b").await);
+        world.run_for(head_start);
+        must(&mut world, a, async |fs| fs.put("job/a", "a").await.and(fs.chmod("job/a", 0o600).await));
+        world.join(mover).unwrap();
+        assert_eq!(must(&mut world, b, async |fs| fs.stat("job/a").await).attr.perm, 0o600);
+        relocations += usize::from(world.shard(dir.origin()).namespace().forward(dir).is_some());
+        world.audit();
+    }
+    assert!(relocations > 0);
+}

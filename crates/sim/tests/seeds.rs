@@ -1,0 +1,51 @@
+//! Random runs. To run more, or others: `cargo run -p deputy-sim -- --first 2000 --count 100000`.
+
+use deputy_proto::probe::{self, Bug};
+use deputy_sim::{Promise, run_seed, run_seeds, try_seed};
+
+#[test]
+fn two_thousand_seeds_break_no_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+    let summary = run_seeds(0..2000, threads);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let fingerprints = |seeds: std::ops::Range<u64>| Vec::from_iter(seeds.map(run_seed));
+    let first = fingerprints(0..20);
+    assert_eq!(first, std::thread::scope(|scope| scope.spawn(|| fingerprints(0..20)).join().unwrap()));
+    assert!(first[1..].iter().all(|other| *other != first[0]));
+}
+
+/// A bug may show in several ways. Some seed must blame the promise that it was planted to break.
+fn assert_caught(bug: Bug, promise: Promise) {
+    probe::plant(Some(bug));
+    let is_caught = |seed| try_seed(seed).is_err_and(|story| story.starts_with(&format!("{promise:?}:")));
+    assert!((0..2000).any(is_caught), "no seed caught {bug:?}");
+}
+
+#[test]
+fn an_answer_before_the_sync_is_caught() {
+    assert_caught(Bug::AnswerBeforeSync, Promise::Saved);
+}
+
+#[test]
+fn a_reordered_replay_is_caught() {
+    assert_caught(Bug::ReorderReplay, Promise::Prefix);
+}
+
+#[test]
+fn a_skipped_recall_is_caught() {
+    assert_caught(Bug::SkipRecall, Promise::Fresh);
+}
+
+#[test]
+fn a_swallowed_error_is_caught() {
+    assert_caught(Bug::SwallowError, Promise::Loud);
+}
+
+#[test]
+fn a_reused_range_is_caught() {
+    assert_caught(Bug::ReuseRange, Promise::Unique);
+}
