@@ -156,7 +156,7 @@ impl Part {
             }
             if op.round >= first_round {
                 part.ops.push(op);
-            } else if matches!(op.call, Call::Create { ino: Some(_), .. }) {
+            } else if op.call.birth().is_some() {
                 part.earlier_births.push(op);
             }
         }

@@ -10,8 +10,9 @@ pub(super) fn check_inode_numbers(history: &History) -> Vec<Violation> {
     let mut births = FxHashMap::default();
     let mut violations = Vec::new();
     for op in history.earlier_births.iter().chain(history.rounds.values().flatten()) {
-        if let Call::Create { ino: Some(ino), .. } = op.call
-            && let Some(first) = births.insert(ino, op)
+        if let Some((ino, at)) = op.call.birth()
+            && let Some((first, first_at)) = births.insert(ino, (op, at))
+            && (at != first_at || matches!(op.call, Call::Create { .. }))
         {
             let mut violation =
                 Violation::about(Promise::Unique, format!("two inodes were numbered {ino}"), op);

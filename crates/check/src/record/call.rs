@@ -162,6 +162,15 @@ impl Call {
         }
     }
 
+    /// An inode, with the name that it was made under. `O_CREAT` tells that only of names that nothing is moved to.
+    pub(crate) fn birth(&self) -> Option<(Ino, Entry)> {
+        match *self {
+            Call::OpenOrCreate { at: Entry { name: Name::Hot(_), .. }, .. } => None,
+            Call::Create { at, ino, .. } | Call::OpenOrCreate { at, ino } => Some((ino?, at)),
+            _ => None,
+        }
+    }
+
     /// Whether success means that something changed.
     pub(crate) fn is_change(&self) -> bool {
         self.subject().is_some()

@@ -33,7 +33,10 @@ impl Disk {
     }
 
     fn mount(&self) -> anyhow::Result<()> {
-        run(Command::new("mount").args(["-o", "loop,noinit_itable"]).arg(&self.image).arg(&self.mountpoint))
+        run(Command::new("mount")
+            .args(["-o", "loop,discard,noinit_itable"])
+            .arg(&self.image)
+            .arg(&self.mountpoint))
     }
 
     pub(super) fn data(&self) -> PathBuf {
