@@ -15,6 +15,7 @@ use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
 use super::error::{At, DiskError};
 use super::files;
+use super::log_files::LogFiles;
 use crate::entry::Entry;
 use crate::storage::{LogWrite, Standing};
 
@@ -45,7 +46,7 @@ pub(crate) struct Log(Arc<Shared>);
 
 struct Shared {
     path: PathBuf,
-    engine: Engine,
+    engine: Engine<LogFiles>,
     /// The engine can panic if a read meets a purge, so a purge holds this for writing.
     reading: RwLock<()>,
     /// The disk's directory, locked.
@@ -98,7 +99,7 @@ impl Log {
     }
 }
 
-fn open_engine(path: &Path) -> Result<Engine, DiskError> {
+fn open_engine(path: &Path) -> Result<Engine<LogFiles>, DiskError> {
     files::create_dir(path)?;
     let dir = path.to_str().ok_or_else(|| io::Error::other("the path is not UTF-8")).at(path)?;
     let config = raft_engine::Config {
@@ -107,11 +108,15 @@ fn open_engine(path: &Path) -> Result<Engine, DiskError> {
         purge_threshold: PURGE_SIZE,
         ..raft_engine::Config::default()
     };
-    Engine::open(config).at(path)
+    Engine::open_with_file_system(config, Arc::new(LogFiles::survey(path).at(path)?)).at(path)
 }
 
 fn is_damage(error: &raft_engine::Error) -> bool {
-    matches!(error, raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_))
+    match error {
+        raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_) => true,
+        raft_engine::Error::Io(error) => error.kind() == io::ErrorKind::InvalidData,
+        _ => false,
+    }
 }
 
 pub(crate) struct LogWriter {

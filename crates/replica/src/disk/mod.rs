@@ -14,6 +14,7 @@ mod error;
 mod files;
 mod identity;
 mod log;
+mod log_files;
 
 use std::path::Path;
 

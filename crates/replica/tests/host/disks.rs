@@ -165,7 +165,7 @@ fn a_full_disk_waits_while_the_others_go_on() {
 }
 
 #[test]
-fn the_log_takes_bounded_space_and_survives_the_loss_of_an_early_file() {
+fn the_log_takes_bounded_space_and_survives_damage_to_an_early_file() {
     let mut hosts = Hosts::new();
     (hosts.padding, hosts.limits.checkpoint_after_bytes) = (1 << 20, 8 << 20);
     hosts.form();
@@ -178,8 +178,15 @@ fn the_log_takes_bounded_space_and_survives_the_loss_of_an_early_file() {
 
     hosts.stop(0);
     let files = log_files(&hosts.dir(0));
-    edit(&files[files.len() - 2], |bytes| bytes.truncate(1000));
+    edit(&files[files.len() - 2], |bytes| *bytes.iter_mut().nth_back(100_000).unwrap() ^= 1);
     hosts.start(0);
     assert!(hosts.dir(0).join("log.damaged").exists());
+    hosts.settle();
+
+    hosts.stop(1);
+    let files = log_files(&hosts.dir(1));
+    edit(&files[files.len() - 2], |bytes| bytes.truncate(1000));
+    hosts.start(1);
+    assert!(hosts.dir(1).join("log.damaged").exists());
     hosts.settle();
 }

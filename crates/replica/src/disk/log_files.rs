@@ -1,0 +1,102 @@
+//! The file system as the log engine sees it: the ordinary one, with two of the engine's habits corrected.
+//!
+//! A failed sync stops the process with a message that names the file, where the engine would panic.
+//! And the engine may not cut short any file but the last. It takes damage at the end of an earlier one for a torn
+//! write too, and would then panic at the hole, or bring back entries that the lost write had replaced.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
+
+use super::error::At;
+
+/// A sync that takes this long is worth a line in the server's log.
+const SLOW_SYNC: Duration = Duration::from_secs(1);
+
+pub(super) struct LogFiles {
+    /// The files that were finished and synced before the engine was opened.
+    sealed: BTreeSet<PathBuf>,
+}
+
+impl LogFiles {
+    pub(super) fn survey(dir: &Path) -> io::Result<LogFiles> {
+        let paths = fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<BTreeSet<_>>>()?;
+        let all_but_last = |queue: &'static str| {
+            paths
+                .iter()
+                .filter(move |path| path.extension().is_some_and(|it| it == queue))
+                .rev()
+                .skip(1)
+                .cloned()
+        };
+        Ok(LogFiles { sealed: all_but_last("raftlog").chain(all_but_last("rewrite")).collect() })
+    }
+
+    fn wrap(&self, path: &Path, file: <DefaultFileSystem as FileSystem>::Handle) -> LogFile {
+        LogFile { file: Arc::new(file), path: path.to_owned(), is_sealed: self.sealed.contains(path) }
+    }
+}
+
+impl FileSystem for LogFiles {
+    type Handle = LogFile;
+    type Reader = <DefaultFileSystem as FileSystem>::Reader;
+    type Writer = <DefaultFileSystem as FileSystem>::Writer;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        Ok(self.wrap(path.as_ref(), DefaultFileSystem.create(&path)?))
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
+        Ok(self.wrap(path.as_ref(), DefaultFileSystem.open(&path, permission)?))
+    }
+
+    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        DefaultFileSystem.delete(path)
+    }
+
+    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        DefaultFileSystem.rename(from, to)
+    }
+
+    fn new_reader(&self, handle: Arc<LogFile>) -> io::Result<Self::Reader> {
+        DefaultFileSystem.new_reader(handle.file.clone())
+    }
+
+    fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<Self::Writer> {
+        DefaultFileSystem.new_writer(handle.file.clone())
+    }
+}
+
+pub(super) struct LogFile {
+    file: Arc<<DefaultFileSystem as FileSystem>::Handle>,
+    path: PathBuf,
+    is_sealed: bool,
+}
+
+impl Handle for LogFile {
+    fn truncate(&self, offset: usize) -> io::Result<()> {
+        if self.is_sealed {
+            let why = format!("{} is damaged at byte {offset}", self.path.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, why));
+        }
+        self.file.truncate(offset)
+    }
+
+    fn file_size(&self) -> io::Result<usize> {
+        self.file.file_size()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let start = Instant::now();
+        self.file.sync().at(&self.path).unwrap_or_else(|error| error.stop());
+        if start.elapsed() >= SLOW_SYNC {
+            tracing::warn!(path = %self.path.display(), took = ?start.elapsed(), "the disk is slow to sync");
+        }
+        Ok(())
+    }
+}
