@@ -5,8 +5,8 @@ use std::io::{self, IsTerminal};
 use anyhow::Context;
 use tracing_subscriber::EnvFilter;
 
-/// Libraries speak only when something is wrong.
-const DEFAULT_FILTER: &str = "warn,deputy=info,fuser=error";
+/// Libraries speak only when something is wrong. The log engine warns of corruption after every ordinary crash.
+const DEFAULT_FILTER: &str = "warn,deputy=info,fuser=error,raft_engine=error";
 
 #[derive(clap::Args)]
 #[group(id = "logging")]

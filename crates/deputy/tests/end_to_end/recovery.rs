@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use deputy_local::Condition;
 use deputy_local::Node::{Mount, Server};
 
 use crate::harness::{TestCluster, bash, eventually, fail, succeed, syncfs};
@@ -151,4 +152,34 @@ fn the_operator_can_go_on_without_a_server_that_is_gone() {
     assert_eq!(cluster.status()["available"], false);
     succeed(&mut cluster.command("override --accept-data-loss"));
     tree.check_in(&cluster.mount(1));
+}
+
+/// Detaches these file systems when dropped.
+struct Mounted(Vec<PathBuf>);
+
+impl Drop for Mounted {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").args(&self.0).status();
+    }
+}
+
+/// The disk is a sparse image on a file system that fills up. So it takes writes, and fails only to sync them.
+#[test]
+fn a_server_whose_sync_fails_stops_and_the_others_go_on() {
+    let cluster = TestCluster::up("--mounts 2");
+    let (root, backing) = (cluster.layout.root(), cluster.layout.root().join("backing"));
+    cluster.kill(&[Server(0)]);
+    let _mounted = Mounted(vec![cluster.layout.disk(0), backing.clone()]);
+    bash(root, "mkdir backing; mount -t tmpfs -o size=48m none backing; truncate -s 512m backing/image");
+    bash(root, "mkfs.ext4 -q backing/image; mount -o loop backing/image server-0");
+    cluster.revive();
+    let first = save(&cluster, "first", 200);
+
+    fs::write(backing.join("filler"), vec![1; 48 << 20]).unwrap_err();
+    let second = save(&cluster, "second", 2000);
+    let server = cluster.layout.process(Server(0));
+    eventually("server 0 has stopped", || server.condition().unwrap() == Condition::Dead);
+    assert!(cluster.log(Server(0)).contains("stopping, because the disk has failed"));
+    first.check_in(&cluster.mount(1));
+    second.check_in(&cluster.mount(1));
 }
