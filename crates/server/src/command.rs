@@ -38,7 +38,8 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     max_connections: Option<usize>,
     /// Memory for requests and replies that wait in clients' connections [default: 2 GiB]
-    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u64).range(16 << 20..))]
+    #[arg(long, value_name = "BYTES", env = "DEPUTY_BUFFER_BYTES")]
+    #[arg(value_parser = clap::value_parser!(u64).range(16 << 20..))]
     buffer_bytes: Option<u64>,
     /// Checkpoint a shard no sooner than its log has grown by this much
     #[arg(long, value_name = "BYTES", env = "DEPUTY_CHECKPOINT_BYTES")]

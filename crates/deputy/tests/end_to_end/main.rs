@@ -14,6 +14,7 @@ mod operator;
 mod posix;
 mod recovery;
 mod s3;
+mod servers;
 mod shards;
 mod tools;
 mod tree;

@@ -1,0 +1,136 @@
+//! Server processes that are attacked, stopped and replaced while a mount works.
+
+use std::fs;
+use std::process::Stdio;
+use std::thread;
+use std::time::Duration;
+
+use deputy_cluster::Cluster;
+use deputy_local::{Condition, Node, Signal, reserve_ports};
+use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, ToClient, ToServer};
+use deputy_proto::{Batch, Instant, MAX_REQUEST_BYTES, Reply, Request, Seq, ServerId, ShardId};
+
+use crate::harness::{TestCluster, eventually, succeed, syncfs};
+use crate::tree::Tree;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Saves one tree after another through the first mount while `trouble` runs. Then checks them from the second.
+fn under_load(cluster: &TestCluster, trouble: impl FnOnce() + Send) {
+    let (mut trees, mut is_over) = (Vec::new(), false);
+    thread::scope(|scope| {
+        let trouble = scope.spawn(trouble);
+        while !is_over {
+            is_over = trouble.is_finished();
+            let tree = Tree::new(&format!("tree{}", trees.len()), 100);
+            tree.unpack_in(&cluster.mount(0));
+            syncfs(&cluster.mount(0)).unwrap();
+            trees.push(tree);
+        }
+    });
+    trees.iter().for_each(|tree| tree.check_in(&cluster.mount(1)));
+}
+
+fn connect(cluster: &Cluster, server: ServerId) -> BlockingLink {
+    let credentials = Credentials::load(&cluster.client_credentials()).unwrap();
+    let address = cluster.server(server).unwrap().address.to_string();
+    BlockingLink::dial(&credentials, server, &address, Purpose::Sessions, PATIENCE).unwrap()
+}
+
+/// Opens connections that each leave a frame of the largest size unfinished.
+fn hog(cluster: &Cluster, server: ServerId, connections: usize) -> Vec<BlockingLink> {
+    let unfinished =
+        [&(MAX_REQUEST_BYTES as u32).to_le_bytes(), &vec![1; MAX_REQUEST_BYTES - 1][..]].concat();
+    let open = |_| {
+        let (mut link, mut outbox) = (connect(cluster, server), Outbox::default());
+        outbox.push_framed(&unfinished);
+        // The server is free to hang up first.
+        _ = link.send_all(outbox);
+        link
+    };
+    (0..connections).map(open).collect()
+}
+
+/// Sends batches as fast as they are taken, whatever the credit. They are repeats, so they change nothing.
+fn flood(cluster: &Cluster, server: ServerId, megabytes: usize) -> Result<(), LinkError> {
+    let mut link = connect(cluster, server);
+    let shard = ShardId(0);
+    let request = Request::Hello { sent: Instant(0), resume: None, label: "flood".into() };
+    link.send(&ToServer { shard, request })?;
+    if let ToClient::Reply(_, Reply::Welcome { .. }) = link.receive(1024, PATIENCE)? {
+        let request = Request::Batch(Batch { seq: Seq(0), records: vec![0; 1 << 20].into() });
+        (0..megabytes).try_for_each(|_| link.send(&ToServer { shard, request: &request }))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn hostile_clients_cost_bounded_memory_and_nothing_else() {
+    const HOGGED_BYTES: usize = 1 << 30;
+    let cluster = TestCluster::up("--mounts 2 --shards 2 --reconnect-window 1h --no-start");
+    let description = cluster.description();
+    for id in description.server_ids() {
+        let file = cluster.layout.environment_file(Node::Server(id.0));
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(file, "DEPUTY_BUFFER_BYTES=67108864\n").unwrap();
+    }
+    cluster.revive();
+
+    under_load(&cluster, || {
+        thread::scope(|scope| {
+            for server in description.server_ids() {
+                let (cluster, description) = (&cluster, &description);
+                scope.spawn(move || flood(description, server, 300));
+                scope.spawn(move || {
+                    let _hogs = hog(description, server, HOGGED_BYTES / MAX_REQUEST_BYTES);
+                    let metric = |name| cluster.metric(Node::Server(server.0), name);
+                    assert!(metric("deputy_server_refusals_total") > 0.0);
+                    let resident = metric("process_resident_memory_bytes");
+                    assert!(resident < 0.6 * HOGGED_BYTES as f64, "{resident}");
+                });
+            }
+        });
+    });
+    assert_eq!(cluster.status()["shards"][0]["evictions"], 0);
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn servers_are_terminated_and_restarted_one_after_another() {
+    let cluster = TestCluster::up("--mounts 2 --shards 3");
+    under_load(&cluster, || {
+        for server in cluster.servers() {
+            cluster.signal(&[server], Signal::TERM, Condition::Dead);
+            assert!(cluster.log(server).trim_end().ends_with("stopped"), "{}", cluster.log(server));
+            cluster.revive();
+        }
+    });
+}
+
+#[test]
+fn a_replacement_with_a_mistyped_address_is_abandoned_and_done_again() {
+    let cluster = TestCluster::up("--mounts 2 --shards 3");
+    let [wrong, right] = reserve_ports(cluster.layout.root(), 2).unwrap()[..] else { unreachable!() };
+    let is_known =
+        |id: u32| cluster.status()["servers"].as_array().unwrap().iter().any(|each| each["id"] == id);
+    let begin_and_interrupt = |address, new| {
+        let mut command = cluster.command(&format!("replace-server 0 --address {address}"));
+        let mut child = command.stderr(Stdio::null()).spawn().unwrap();
+        eventually("the newcomer is known", || is_known(new));
+        child.kill().and_then(|()| child.wait()).unwrap();
+    };
+    under_load(&cluster, || {
+        cluster.kill(&[Node::Server(0)]);
+        begin_and_interrupt(wrong, 3);
+        succeed(&mut cluster.command("remove-server 3"));
+        begin_and_interrupt(right, 4);
+
+        let mut server = cluster.command("server --id 4");
+        server.arg("--data").arg(cluster.layout.disk(4));
+        cluster.start(Node::Server(4), server);
+        succeed(&mut cluster.command(&format!("replace-server 0 --address {right}")));
+    });
+    assert_eq!(cluster.description().server_ids(), [1, 2, 4].map(ServerId));
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+}

@@ -1,0 +1,29 @@
+# Bounding what clients can cost a server
+
+A client has one connection for all shards. If a full shard stopped the reading of that connection, its leases with
+the other shards would run out, and one slow shard would stall them all.
+
+So requests for a full shard are held in their connection while reading goes on, up to 8 MiB; only then does TCP push
+back. Connections wait in line for the shard, and each worker may hand over one batch whenever the shard makes room, so a
+quick worker can't starve a slow one. A renewal never overtakes a batch for the same shard: the protocol assumes order.
+
+## One budget, and the greediest goes
+
+Limits for each connection don't add up to a useful bound: a request may be 4 MiB and a listing 1 GiB, and there may be
+65,536 connections. We weighed two ways to bound the sum, and built only the second.
+
+1. Reserve room before reading a large frame. Nobody is ever dropped; but a few connections that announce frames and never
+   finish them block everyone's large batches, and replies can't be reserved before they exist.
+2. Count what each connection really holds, in and out, against one budget (`--buffer-bytes`, 2 GiB). Past half, stop
+   reading from those that have requests held. Past all of it, refuse the connection that holds most. Ending a connection
+   harms no session.
+
+`hostile_clients_cost_bounded_memory_and_nothing_else` sends each server 1 GiB of unfinished frames, and the leader 300 MiB
+of batches beyond its credit, while a mount works. RESULT
+
+## What is not bounded
+
+Memory is bounded; fairness among holders of valid certificates is not. One of them can take every seat, or fill the
+budget so that an honest client with a huge listing is the greediest. A quota for each principal would stop that, but a
+farm's workers often share one certificate. Strangers get no further than the lobby, where a flood of them delays
+new connections by seconds and leaves established ones alone.

@@ -1,0 +1,51 @@
+# Connections: what a message costs
+
+The farm is 4,000 clients with a connection to each of three servers. We hoped for 500,000 small messages a second
+each way on a few cores. That is not to be had over TCP on this machine, and the reason is not in our code.
+
+All figures are from a 32-core virtual machine that others were using (load 10 to 100), so they are good for
+proportions only. `cargo run --release -p deputy-server --example wire_load` makes them: paced renewals that go to a
+shard's thread and straight back, over 12,000 connections.
+
+| One exchange of small messages, both ends together | CPU |
+|---|---|
+| bare `send` and `recv` in C on one thread, 100 loopback connections | 12 us |
+| the same over 9,000 connections | 22 us |
+| ours, with TLS, epoll and a shard's thread, when short of cores | 49 to 59 us |
+| ours, with cores to spare, so that threads are woken for nearly every message | 80 to 95 us |
+
+The most we saw was 161,000 exchanges a second, on 2.9 cores for the clients and 6.7 for the servers. A profile puts
+82% of the time in the kernel: 44% in the one write that each message needs, and about 30% in waking threads.
+So the way to go faster is to send fewer messages. Whatever is queued for a connection in one turn leaves in one write, and
+a read that comes back short is not followed by another to see `EAGAIN`.
+
+## Tried and dropped
+
+- **Napping between turns** (commit 23c8f15). A busy worker slept out 200 us, where nothing could wake it, to gather more
+  for each turn. In `bench farm` with 1,000 sessions the servers spent 11.9 us a change without it and 12.1 with it.
+  A loaded worker gathers by itself.
+- **`send` for `writev`** would save 1 us in 23 in the C loop. Not worth a copy out of rustls.
+
+## Handshakes
+
+After a restart every client calls at once, so handshakes are part of recovery time. The first try took 11.4 s for 12,000.
+The profile was all P-384, which two libraries had chosen by default: rcgen for keys, and rustls's ring provider for the
+exchange. P-256 keys made it 5.4 s, and X25519 then 1.5 s. We don't resume sessions: a restarted server would need to
+have kept the ticket key, and what is left to gain is under a second.
+
+That run also showed a wrong guess. A full lobby sent away anyone who had waited 1 s, so that idle strangers could not
+keep clients out. But a thread of the load generator began all its 3,000 handshakes before it finished any, and was sent
+away too. It now begins 16 a turn, and a full lobby waits 3 s.
+
+## The added round trip
+
+All of it is put on what arrives at the client, which takes one timer where half each way would take two. epoll's timeout
+counts in milliseconds, so the timer is a timerfd. With one client, `--rtt-us 500` moved the least round trip from 212 to
+713 us, and the median from 508 to 995 us.
+
+## Dead connections
+
+TCP's keepalive is answered by the kernel of a paused process, and a ping would wait unread behind requests for a full
+shard. So each end sends heartbeats unasked, and gives up after six or seven seconds of silence. Silence is counted in
+visits and not on the clock, so a process that was itself paused blames nobody. None of this bears on safety, or on how soon
+a client looks for another leader: the client core has its own timeouts.
