@@ -3,13 +3,13 @@
 A client has one connection for all shards. If a full shard stopped the reading of that connection, its leases with
 the other shards would run out, and one slow shard would stall them all.
 
-So requests for a full shard are held in their connection while reading goes on, up to 8 MiB; only then does TCP push
+So requests for a full shard are held in their connection while reading goes on, up to two of the largest; only then does TCP push
 back. Connections wait in line for the shard, and each worker may hand over one batch whenever the shard makes room, so a
 quick worker can't starve a slow one. A renewal never overtakes a batch for the same shard: the protocol assumes order.
 
 ## One budget, and the greediest goes
 
-Limits for each connection don't add up to a useful bound: a request may be 4 MiB and a listing 1 GiB, and there may be
+Limits for each connection don't add up to a useful bound: a request may be 8 MiB and a listing 1 GiB, and there may be
 65,536 connections. We weighed two ways to bound the sum, and built only the second.
 
 1. Reserve room before reading a large frame. Nobody is ever dropped; but a few connections that announce frames and never
@@ -19,7 +19,8 @@ Limits for each connection don't add up to a useful bound: a request may be 4 Mi
    harms no session.
 
 `hostile_clients_cost_bounded_memory_and_nothing_else` sends each server 1 GiB of unfinished frames, and the leader 300 MiB
-of batches beyond its credit, while a mount works. RESULT
+of batches beyond its credit, while a mount works. With a budget of 64 MiB the servers ended at 286 to 375 MB resident; with
+the budget lifted, at 1,604 to 1,661 MB, and the test fails.
 
 ## What is not bounded
 

@@ -15,7 +15,7 @@ use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster, eventually};
 use crate::wire::{Wire, Writer};
 
 const OTHER_SHARD: ShardId = ShardId(1);
-const BUDGET: usize = 16 << 20;
+const BUDGET: usize = 4 * MAX_REQUEST_BYTES;
 
 /// Holds up `shard`'s thread until the result is dropped.
 fn stall(cluster: &TestCluster, shard: ShardId) -> mpsc::Sender<()> {
