@@ -4,8 +4,6 @@
 //! Heartbeats are not answers, so a server that has stopped reading still proves that it lives. Silence is
 //! counted in visits and not in seconds, so a process that was itself paused blames nobody.
 
-use std::iter::StepBy;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 pub(crate) const VISIT_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,12 +54,46 @@ impl Rounds {
     }
 
     /// Which of `slots` places to visit now, if any.
-    pub fn take(&mut self, now: Instant, slots: usize) -> StepBy<Range<usize>> {
-        if now < self.due {
-            return (0..0).step_by(1);
+    ///
+    /// A loop whose turns are slow makes up for the slices that it missed, or its heartbeats would come too late.
+    /// But it visits no place twice.
+    pub fn take(&mut self, now: Instant, slots: usize) -> impl Iterator<Item = usize> + use<> {
+        let (first, mut count) = (self.slice, 0);
+        while self.due <= now && count < Self::SLICES {
+            self.due += VISIT_INTERVAL / Self::SLICES as u32;
+            count += 1;
         }
-        self.due = now + VISIT_INTERVAL / Self::SLICES as u32;
-        self.slice = (self.slice + 1) % Self::SLICES;
-        (self.slice..slots).step_by(Self::SLICES)
+        if self.due <= now {
+            self.due = now + VISIT_INTERVAL / Self::SLICES as u32;
+        }
+        self.slice = (first + count) % Self::SLICES;
+        (first..first + count).flat_map(move |slice| (slice % Self::SLICES..slots).step_by(Self::SLICES))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How often each of 25 places is visited in `turns` turns that are `gap_ms` apart.
+    fn visits(gap_ms: u64, turns: u64) -> [u32; 25] {
+        let (start, mut counts) = (Instant::now(), [0; 25]);
+        let mut rounds = Rounds::new(start + Duration::from_millis(1));
+        for turn in 1..=turns {
+            let now = start + Duration::from_millis(turn * gap_ms);
+            rounds.take(now, counts.len()).for_each(|slot| counts[slot] += 1);
+        }
+        counts
+    }
+
+    #[test]
+    fn each_place_is_visited_once_a_second_in_quick_turns_and_in_slow_ones() {
+        assert_eq!(visits(1, 7000), [7; 25]);
+        assert_eq!(visits(700, 10), [7; 25]);
+    }
+
+    #[test]
+    fn a_pause_of_any_length_counts_as_one_visit() {
+        assert_eq!(visits(60_000, 2), [2; 25]);
     }
 }
