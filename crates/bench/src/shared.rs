@@ -24,7 +24,7 @@ const LIVE_FILES: usize = 8;
 const FILES_PER_CHECK: u64 = 512;
 const SYNC_INTERVAL: Duration = Duration::from_secs(2);
 const NEIGHBOURS: usize = 64;
-const LONGEST_COMPARISON: Duration = Duration::from_secs(3);
+const LONGEST_COMPARISON: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -58,13 +58,18 @@ struct Group {
     blocking_round_trips_per_change: f64,
 }
 
-/// The same writers with prefixes, first in a directory each and then all in one.
+/// The same writers with prefixes, in a directory each and then all in one.
+///
+/// One directory is on one shard, while private ones spread over all. Writers who never pause are as fast
+/// as their shards, so the cost of sharing as such shows only beside private directories on one shard.
 #[derive(Serialize)]
 struct Neighbours {
     apart: Group,
+    apart_on_one_shard: Group,
     together: Group,
     /// Of its own rate apart, what the writer who lost most kept.
     least_share_kept: f64,
+    least_share_kept_on_one_shard: f64,
 }
 
 /// One writer's part in a measurement.
@@ -110,27 +115,43 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 fn compare(workspace: &Workspace, writers: &[Worker], span: Duration) -> anyhow::Result<Neighbours> {
-    let churn = |(id, dir)| Churn::new(dir, Naming::Prefixed(id), LIVE_FILES);
-    let own = workspace.dirs((0..writers.len()).map(|id| name(format_args!("writer{id}"))).collect())?;
-    let (apart, time_apart) = measure(writers, own.into_iter().enumerate().map(churn), span)?;
-    let common = workspace.dir(name(format_args!("neighbours")))?;
-    let (together, time_together) = measure(writers, (0..).map(|id| churn((id, common))), span)?;
-    verify(workspace, common, &together)?;
-
-    let kept = apart.iter().zip(&together).map(|(apart, together)| {
-        ratio(
-            rate(together.saved_changes, time_together) as f64,
-            rate(apart.saved_changes, time_apart) as f64,
-        )
-    });
-    let neighbours = Neighbours {
-        least_share_kept: kept.fold(f64::INFINITY, f64::min),
-        apart: Group::new(&apart, time_apart),
-        together: Group::new(&together, time_together),
+    let count = writers.len();
+    let homes = move || (0..count).map(|id| name(format_args!("writer{id}")));
+    let (parent, common) =
+        (workspace.dir(name(format_args!("apart")))?, workspace.dir(name(format_args!("together")))?);
+    // A directory that is not empty when it is handed over stays on its parent's shard.
+    let on_one_shard = workspace.keeper.run(async move |session| {
+        let mut dirs = Vec::new();
+        for home in homes() {
+            dirs.push(session.mkdir(parent, &home).await?);
+            session.mkdir(dirs[dirs.len() - 1], &home).await?;
+        }
+        session.sync().await.map(|()| dirs)
+    })?;
+    let trial = |dirs: Vec<Ino>| -> anyhow::Result<(Group, Vec<u64>)> {
+        let churn = |(id, &dir)| Churn::new(dir, Naming::Prefixed(id), LIVE_FILES);
+        let (stints, elapsed) = measure(writers, dirs.iter().enumerate().map(churn), span)?;
+        if dirs[0] == common {
+            verify(workspace, common, &stints)?;
+        }
+        let rates = stints.iter().map(|stint| rate(stint.saved_changes, elapsed)).collect();
+        let group = Group::new(&stints, elapsed);
+        clean_up(writers, stints).map(|()| (group, rates))
     };
-    clean_up(writers, apart)?;
-    clean_up(writers, together)?;
-    Ok(neighbours)
+    let (apart, rates_apart) = trial(workspace.dirs(homes().collect())?)?;
+    let (apart_on_one_shard, rates_on_one_shard) = trial(on_one_shard)?;
+    let (together, rates_together) = trial(vec![common; count])?;
+    let least_share = |rates: &[u64]| {
+        let shares = rates_together.iter().zip(rates).map(|(&kept, &had)| ratio(kept as f64, had as f64));
+        shares.fold(f64::INFINITY, f64::min)
+    };
+    Ok(Neighbours {
+        apart,
+        apart_on_one_shard,
+        together,
+        least_share_kept: least_share(&rates_apart),
+        least_share_kept_on_one_shard: least_share(&rates_on_one_shard),
+    })
 }
 
 fn measure(

@@ -161,8 +161,9 @@ impl Client {
 
     pub fn on_timer(&mut self, now: Now) {
         (self.now, self.deadline) = (now, None);
-        self.shards().for_each(|shard| self.tend(shard));
         self.keep_house();
+        self.gather_renewals();
+        self.shards().for_each(|shard| self.tend(shard));
         self.proceed();
     }
 

@@ -88,13 +88,12 @@ impl Client {
     }
 
     fn grow(&mut self, shard: ShardId, wire_bytes: usize) -> Seq {
-        let now = self.now.instant;
-        let stream = &mut self.session_mut(shard).stream;
+        let stream = &mut self.sessions[usize::from(shard.0)].stream;
         stream.open.wire_bytes += wire_bytes;
         let seq = stream.open_seq();
-        if stream.open.since.is_none() {
-            stream.open.since = Some(now);
-            self.wake_at(now + self.config.linger);
+        if stream.open.due.is_none() {
+            let due = *stream.open.due.insert(self.now.instant + self.config.linger);
+            self.wake_at(due);
         }
         seq
     }
@@ -212,7 +211,7 @@ impl Client {
     pub(crate) fn freeze(&mut self, shard: ShardId) {
         let now = self.now.instant;
         let session = self.session_mut(shard);
-        let (Some(id), Some(_)) = (session.id, session.stream.open.since) else { return };
+        let (Some(id), Some(_)) = (session.id, session.stream.open.due) else { return };
         let pack = PackId { shard, session: id, batch: session.stream.open_seq() };
         for ino in std::mem::take(&mut session.stream.open.modified) {
             self.write_out(ino);

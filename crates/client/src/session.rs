@@ -129,6 +129,23 @@ impl Client {
         self.tend(shard);
     }
 
+    /// When one renewal is due, brings forward those that are half due. Soon all keep the same beat, and
+    /// those for one server share a packet.
+    pub(crate) fn gather_renewals(&mut self) {
+        let now = self.now.instant;
+        let is_due =
+            |of: &Session| matches!(of.link.phase, Phase::Attached { renew_at, .. } if renew_at <= now);
+        if self.sessions.iter().any(is_due) {
+            for session in &mut self.sessions {
+                if let Phase::Attached { renew_at, .. } = &mut session.link.phase
+                    && renew_at.since(now) <= session.renewal_interval / 2
+                {
+                    *renew_at = now;
+                }
+            }
+        }
+    }
+
     /// Does whatever is due on one session, and sets the timer for what is next.
     pub(crate) fn tend(&mut self, shard: ShardId) {
         let now = self.now.instant;
@@ -146,6 +163,10 @@ impl Client {
             Phase::Attached { renew_at, expecting } if renew_at <= now => {
                 let renew_at = now + session.renewal_interval;
                 session.link.phase = Phase::Attached { renew_at, expecting };
+                // A batch that would fall due before the next renewal shares this one's packet and commit.
+                if let Some(due) = session.stream.open.due.as_mut().filter(|due| **due <= renew_at) {
+                    *due = now.min(*due);
+                }
                 self.renew(shard);
                 self.wake_at(renew_at);
             }
@@ -160,9 +181,9 @@ impl Client {
     /// that it is serving. If it is not, the batch stays here, where its records can go on merging, rather
     /// than lie in a stalled server's socket and be applied whenever that wakes.
     fn tend_open_batch(&mut self, shard: ShardId) {
-        let (now, linger) = (self.now.instant, self.config.linger);
+        let now = self.now.instant;
         let session = self.session_mut(shard);
-        let Some(due) = session.stream.open.since.map(|since| since + linger) else { return };
+        let Some(due) = session.stream.open.due else { return };
         if now < due {
             self.wake_at(due);
         } else if now < session.flowing_until || due <= session.confirmed_at {

@@ -42,7 +42,8 @@ pub(crate) struct Open {
     pub(crate) written_bytes: usize,
     /// At least what the records will take on the wire.
     pub(crate) wire_bytes: usize,
-    pub(crate) since: Option<Instant>,
+    /// When it has lingered enough. `None` while it is empty.
+    pub(crate) due: Option<Instant>,
     pub(crate) summary: Summary,
 }
 

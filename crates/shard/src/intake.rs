@@ -22,8 +22,10 @@ const LANE_BYTES: usize = 256 << 10;
 /// Unsaved records allowed to all clients together: about a fifth of a second's work.
 const TOTAL_CREDIT: usize = 1 << 18;
 const MAX_CREDIT: usize = 1 << 16;
+/// Half of this makes a batch of bulk, whatever its records are.
+const STARTING_CREDIT: usize = 256;
 /// How long sending bulk makes a session count as one of the crowd.
-const CROWD_MEMORY: Duration = Duration::from_millis(500);
+const CROWD_MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Intake {
@@ -33,7 +35,7 @@ pub(crate) struct Intake {
     /// How many batches each session has in `bulk`. Its later ones must not overtake them.
     in_bulk: FxHashMap<SessionId, usize>,
     crowd: FxHashSet<SessionId>,
-    previous_crowd: usize,
+    previous_crowd: FxHashSet<SessionId>,
     crowd_since: Instant,
 }
 
@@ -84,15 +86,20 @@ impl Intake {
         commands
     }
 
-    /// How many records each client may keep unsaved.
-    pub(crate) fn credit(&self) -> u32 {
-        (TOTAL_CREDIT / self.crowd.len().max(self.previous_crowd).max(1)).min(MAX_CREDIT) as u32
+    /// How many records `session`, one of `sessions`, may keep unsaved.
+    ///
+    /// Those who are sending bulk share the total. The rest might all start in the same instant, so each
+    /// gets only what would be its share then, or enough to be heard from if that is more.
+    pub(crate) fn credit(&self, session: SessionId, sessions: usize) -> u32 {
+        let busy_share = TOTAL_CREDIT / self.crowd.len().max(self.previous_crowd.len()).max(1);
+        let is_busy = self.crowd.contains(&session) || self.previous_crowd.contains(&session);
+        let share = if is_busy { busy_share } else { (TOTAL_CREDIT / sessions.max(1)).max(STARTING_CREDIT) };
+        share.min(busy_share).min(MAX_CREDIT) as u32
     }
 
     pub(crate) fn tick(&mut self, now: Instant) {
         if now.since(self.crowd_since) >= CROWD_MEMORY {
-            (self.previous_crowd, self.crowd_since) = (self.crowd.len(), now);
-            self.crowd.clear();
+            (self.previous_crowd, self.crowd_since) = (std::mem::take(&mut self.crowd), now);
         }
     }
 }
@@ -113,4 +120,26 @@ fn fill(
         commands.push(command);
     }
     taken
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{Batch, Seq};
+
+    use super::*;
+
+    #[test]
+    fn idle_sessions_that_all_start_at_once_have_a_bounded_backlog() {
+        let mut intake = Intake::default();
+        assert_eq!(intake.credit(SessionId(1), 2) as usize, MAX_CREDIT);
+        assert_eq!(intake.credit(SessionId(1), 4000) as usize, STARTING_CREDIT);
+
+        let batch = Batch { seq: Seq(1), records: vec![0; 2 * EXPRESS_BYTES].into() };
+        intake.push(Command::Batch { session: SessionId(1), batch });
+        assert_eq!(intake.credit(SessionId(1), 4000) as usize, MAX_CREDIT);
+        assert_eq!(intake.credit(SessionId(2), 4000) as usize, STARTING_CREDIT);
+
+        (1..=2).for_each(|spells| intake.tick(Instant::default() + spells * CROWD_MEMORY));
+        assert_eq!(intake.credit(SessionId(1), 4000) as usize, STARTING_CREDIT);
+    }
 }

@@ -41,6 +41,8 @@ pub(crate) struct Leader {
 struct Watch {
     conn: Option<ConnId>,
     lease: Lease,
+    /// The credit that the client was last told.
+    credit: u32,
 }
 
 struct Renewal {
@@ -58,7 +60,7 @@ struct Proposal {
 
 impl Leader {
     pub(crate) fn new(now: Instant, config: Config, state: &State) -> Leader {
-        let watch = || Watch { conn: None, lease: Lease::new(state.time, &config) };
+        let watch = || Watch { conn: None, lease: Lease::new(state.time, &config), credit: 0 };
         let mut intake = Intake::default();
         intake.push(Command::Lead);
         Leader {
@@ -187,6 +189,12 @@ impl Leader {
                 let recalled = state.arbiter.recalled_since(session).filter(|_| !draining);
                 let lease = watch.lease.renew(now, recalled, &self.config);
                 out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
+                // A client that has gone quiet must not keep credit from a time when it had few rivals.
+                if watch.credit / 2 >= self.intake.credit(session, self.watches.len())
+                    && let Some(through) = state.sessions.get(session).map(|of| of.saved)
+                {
+                    self.on_notice(now, Notice::Saved { session, through }, state, out);
+                }
             }
         }
     }
@@ -196,12 +204,14 @@ impl Leader {
             Notice::Reply(session, reply) => self.send(session, reply, out),
             Notice::Direct(output) => out.push_back(output),
             Notice::Saved { session, through } => {
-                self.send(session, Reply::Saved { through, credit: self.intake.credit() }, out);
+                let credit = self.intake.credit(session, self.watches.len());
+                self.watches.entry(session).and_modify(|watch| watch.credit = credit);
+                self.send(session, Reply::Saved { through, credit }, out);
             }
             Notice::Attached { conn, session, sent, saved } => {
                 // A connection carries one session of this shard, and a session uses one connection.
                 self.on_disconnect(conn);
-                let fresh = || Watch { conn: None, lease: Lease::new(now, &self.config) };
+                let fresh = || Watch { conn: None, lease: Lease::new(now, &self.config), credit: 0 };
                 let watch = self.watches.entry(session).or_insert_with(fresh);
                 if let Some(old) = watch.conn.replace(conn) {
                     self.sessions_by_conn.remove(&old);

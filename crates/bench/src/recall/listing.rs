@@ -1,6 +1,6 @@
 //! How long a listing takes when the directory's holder has a great deal that it has not sent.
 //!
-//! A client left to itself sends its changes within 100 ms, so this holder's batches are kept from its
+//! A client left to itself sends its changes a thousand at a time, so this holder's batches are kept from its
 //! socket until it is recalled. It goes on creating meanwhile, so that there is a moment to get wrong.
 
 use std::ops::Range;
