@@ -17,10 +17,14 @@ use crate::fault::{Fault, require};
 use crate::latency::Latencies;
 use crate::testbed::{Testbed, Workspace};
 
+const MAX_SPOILED_ROUNDS: u32 = 10;
+
 #[derive(Serialize)]
 pub(super) struct Listings {
-    rounds: u64,
-    /// The least of any round, by the holder's own count when the recall reached it.
+    rounds: u32,
+    /// Further rounds, in which a change of leader let the holder's batches out early. They are timed too.
+    spoiled_rounds: u32,
+    /// The least of the other rounds, by the holder's own count when the recall reached it.
     unflushed_at_recall: u64,
     listing_p50_ms: Option<f64>,
     listing_p99_ms: Option<f64>,
@@ -51,19 +55,22 @@ pub(super) fn measure(
     let parent = workspace.dir(name(format_args!("listed")))?;
     let config = Config { min_backlog_records: 4 * unflushed + 10_000, ..testbed.config("holder") };
     let (holder, reader) = (crew.hire_one(config)?, crew.hire_one(testbed.config("reader"))?);
-    let (mut latencies, mut least_unflushed) = (Latencies::default(), u64::MAX);
-    for round in 0..rounds {
+    let (mut latencies, mut backlogs) = (Latencies::default(), Vec::new());
+    let mut round = 0;
+    while backlogs.len() < rounds as usize && round < rounds.saturating_add(MAX_SPOILED_ROUNDS) {
         let (filled, to_list) = async_channel::bounded(1);
         let holding = holder.start(async move |session| {
             session.report(hold(&session, parent, round, unflushed.into(), filled).await)
         });
         let listing = reader.start(async move |session| session.report(list(&session, to_list).await));
         listing.wait()?.into_iter().for_each(|took| latencies.record(took));
-        least_unflushed = least_unflushed.min(holding.wait()?.unwrap_or(0));
+        backlogs.extend(holding.wait()?.filter(|&backlog| backlog >= unflushed.into()));
+        round += 1;
     }
     Ok(Listings {
-        rounds: latencies.count(),
-        unflushed_at_recall: least_unflushed,
+        rounds: backlogs.len() as u32,
+        spoiled_rounds: round - backlogs.len() as u32,
+        unflushed_at_recall: backlogs.into_iter().min().unwrap_or(0),
         listing_p50_ms: latencies.quantile_ms(0.5),
         listing_p99_ms: latencies.quantile_ms(0.99),
         listing_max_ms: latencies.max_ms(),

@@ -1,6 +1,8 @@
 //! Whole trees that one session wrote and others use.
 
 use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_proto::{Ino, Timestamp};
@@ -48,6 +50,9 @@ pub(super) fn share(
     let root = workspace.dir(name(format_args!("toolchain")))?;
     let readers = crew.hire((0..sessions).map(|id| testbed.config(format_args!("reader {id}"))))?;
     write(&workspace.keeper, root, &source)?;
+    // Until a writer has gone idle, readers get answers that they may not keep.
+    workspace.keeper.run(async |session| session.sync().await)?;
+    sleep(Duration::from_secs(1));
     let questions = || -> anyhow::Result<u64> {
         let counts = wait_for_all(readers.iter().map(|reader| {
             let source = source.clone();
