@@ -106,7 +106,6 @@ fn open_engine(path: &Path) -> Result<Engine<LogFiles>, DiskError> {
         dir: dir.to_owned(),
         target_file_size: FILE_SIZE,
         purge_threshold: PURGE_SIZE,
-        batch_compression_threshold: ReadableSize(0),
         ..raft_engine::Config::default()
     };
     Engine::open_with_file_system(config, Arc::new(LogFiles::survey(path).at(path)?)).at(path)
