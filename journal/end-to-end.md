@@ -25,11 +25,11 @@ checks resident memory, the live part of the log, and the store, and the disk wa
 | 90 s | 31.6 million | 294, 240, 208 | 174, 206, 207 |
 | 140 s | 47.2 million | 271, 260, 217 | 175, 212, 209 |
 
-**A create made while the servers are paused is not always lost.** The requirement reads: pause the servers, create, pause the
-mount, evict it, and the other mount never sees the file. But a batch leaves after its linger whether or not anyone reads the
-socket, and a server that wakes then commits it before the eviction. The file is saved, and the mount rightly reports no loss.
-So there are two tests. One kills the paused servers, sockets and all, and requires the loud loss. The other wakes them, and
-requires that the listing, `fsync` and `syncfs` all tell the same story.
+**A create made while the servers are paused was not always lost.** The requirement reads: pause the servers, create, pause the
+mount, evict it, and the other mount never sees the file. But a batch left after its linger whether or not anyone read the
+socket, so a server that woke could commit it before the eviction. That is safe, and surprising. Now the first batch after a sync or
+a lull waits until the shard has answered a renewal (`tend_open_batch`), and the requirement is tested as it reads. A stream that
+is already flowing can still leave a batch in the socket; there a test requires that the listing, `fsync` and `syncfs` tell the same story.
 
 **Recovery is proved by the survivor.** After a damaged server has rejoined, reading the tree back would show only that the other
 two still have it. So those tests then wipe the other two, and read what the damaged one recovered.

@@ -36,7 +36,7 @@ fn lose_a_create(bring_servers_back: fn(&TestCluster)) {
     assert_eq!(list(&ours), ["lost", "saved"]);
 
     // Long enough for the mount to send the create, if it were going to.
-    std::thread::sleep(std::time::Duration::from_millis(500));
+    sleep(Duration::from_millis(500));
     cluster.pause(&[Node::Mount(0)]);
     bring_servers_back(&cluster);
     assert_eq!(list(&theirs), ["saved"]);
@@ -70,18 +70,25 @@ fn a_pause_of_all_servers_longer_than_every_timeout_evicts_nobody() {
     syncfs(&job).unwrap();
 }
 
-/// Servers that wake may find the create in their sockets. Both outcomes are right; a mix of them is not.
+/// Servers that wake may find a flowing stream's create in their sockets. Both outcomes are right; a mix is not.
 #[test]
 fn a_create_that_reached_paused_servers_is_either_saved_quietly_or_lost_loudly() {
     let cluster = TestCluster::up("--mounts 2");
-    for (name, time_to_send) in [("hasty", Duration::ZERO), ("leisurely", Duration::from_secs(1))] {
+    for (name, seconds_to_send, is_flowing) in
+        [("hasty", 0, false), ("leisurely", 1, false), ("busy", 1, true)]
+    {
         let (ours, theirs) = (cluster.mount(0).join(name), cluster.mount(1).join(name));
         fs::create_dir(&ours).unwrap();
         syncfs(&ours).unwrap();
+        if is_flowing {
+            let before = cluster.changes();
+            File::create(cluster.mount(0).join("earlier")).unwrap();
+            eventually("the stream flows", || cluster.changes() > before);
+        }
 
         cluster.pause(&cluster.servers());
         File::create(ours.join("file")).unwrap();
-        sleep(time_to_send);
+        sleep(Duration::from_secs(seconds_to_send));
         cluster.pause(&[Node::Mount(0)]);
         cluster.resume(&cluster.servers());
         let seen = list(&theirs);
@@ -91,7 +98,7 @@ fn a_create_that_reached_paused_servers_is_either_saved_quietly_or_lost_loudly()
         assert_eq!((fsync(&ours).is_ok(), syncfs(&ours).is_ok()), (is_saved, is_saved), "{name}");
         assert_eq!((list(&ours), list(&theirs)), (seen.clone(), seen));
     }
-    assert_eq!(cluster.status()["shards"][0]["evictions"], 2);
+    assert_eq!(cluster.status()["shards"][0]["evictions"], 3);
 }
 
 #[test]
