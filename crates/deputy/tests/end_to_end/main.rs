@@ -3,6 +3,7 @@
 mod bench;
 mod churn;
 mod coherence;
+mod contents;
 mod crashes;
 mod delegation;
 mod harness;

@@ -159,3 +159,37 @@ fn job_directories_spread_when_their_workers_make_them() {
 fn job_directories_spread_when_one_scheduler_makes_them_all() {
     job_directories_spread(|_| 2);
 }
+
+#[test]
+fn fsck_raises_no_alarm_while_names_fly_between_shards() {
+    let cluster = TestCluster::up("--shards 4 --mounts 2");
+    let [a, b] = directories_on_two_shards(&cluster);
+    let shuffle = |k: u32| {
+        let script = format!(
+            "mkdir {a}/{k} {b}/{k}; cd {a}/{k}; far=../../{b}/{k}; mkdir -p d/e; echo x > f
+             until [ -e {stop} ]; do
+                 mv f $far/f; ln $far/f g; mv d $far/d; echo y > $far/d/e/h; mv $far/d/e/h g
+                 mv $far/f f; mv $far/d d; rm g; mkdir ../../top{k}; echo z > ../../top{k}/i; rm -r ../../top{k}
+             done",
+            stop = cluster.scratch().join("stop").display()
+        );
+        bash(&cluster.mount(k), &script)
+    };
+    thread::scope(|scope| {
+        let mounts = [0, 1].map(|k| scope.spawn(move || shuffle(k)));
+        let (mut runs, mut runs_in_motion, mut alarm) = (0, 0, None);
+        while (runs < 100 || runs_in_motion < 10)
+            && alarm.is_none()
+            && !mounts.iter().any(|it| it.is_finished())
+        {
+            let output = cluster.command("fsck --json").output().unwrap();
+            let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            runs += 1;
+            runs_in_motion += u32::from(report["unsettled_inodes"] != 0);
+            alarm = Some(output).filter(|output| !output.status.success());
+        }
+        fs::write(cluster.scratch().join("stop"), "").unwrap();
+        println!("{runs} runs, {runs_in_motion} with inodes in motion");
+        assert_eq!(alarm, None);
+    });
+}

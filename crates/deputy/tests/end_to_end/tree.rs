@@ -135,7 +135,7 @@ impl Entry {
     }
 }
 
-fn contents(length: usize, seed: u64) -> Vec<u8> {
+pub(crate) fn contents(length: usize, seed: u64) -> Vec<u8> {
     let mut bytes = vec![0; length];
     Rng::with_seed(seed).fill(&mut bytes);
     bytes

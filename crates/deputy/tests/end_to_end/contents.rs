@@ -1,0 +1,246 @@
+//! The life of file contents in a directory store: collection, damage, and a store that is away or full.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::thread;
+
+use deputy_local::Node;
+use rustix::io::Errno;
+
+use crate::harness::{TestCluster, eventually, fail, succeed, syncfs};
+use crate::tree::{Tree, contents};
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+fn store(cluster: &TestCluster) -> PathBuf {
+    cluster.layout.root().join("store")
+}
+
+fn packs(cluster: &TestCluster) -> Vec<PathBuf> {
+    let shards = fs::read_dir(store(cluster).join(cluster.description().id.to_string())).unwrap();
+    shards
+        .flat_map(|shard| fs::read_dir(shard.unwrap().path()))
+        .flatten()
+        .map(|it| it.unwrap().path())
+        .collect()
+}
+
+fn stored_bytes(cluster: &TestCluster) -> usize {
+    packs(cluster).iter().flat_map(fs::metadata).map(|pack| pack.len() as usize).sum()
+}
+
+fn retries(cluster: &TestCluster, mount: u32) -> f64 {
+    cluster.metric(Node::Mount(mount), "deputy_mount_store_retries_total")
+}
+
+/// A directory for mount 0, and a path to it that passes through no other. A mount that waits for the store
+/// can give up no right, so this one must not pick up any that the rest of the test needs.
+fn enter_job(cluster: &TestCluster) -> (File, PathBuf) {
+    fs::create_dir(cluster.mount(0).join("job")).unwrap();
+    let dir = File::open(cluster.mount(0).join("job")).unwrap();
+    let path = format!("/proc/{}/fd/{}", std::process::id(), dir.as_raw_fd());
+    (dir, path.into())
+}
+
+/// A tmpfs over a directory, until it is dropped.
+struct Cover(PathBuf);
+
+impl Cover {
+    fn new(dir: PathBuf, options: &str) -> Cover {
+        fs::create_dir_all(&dir).unwrap();
+        succeed(Command::new("mount").args(["-t", "tmpfs", "-o", options, "none"]).arg(&dir));
+        Cover(dir)
+    }
+}
+
+impl Drop for Cover {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+#[track_caller]
+fn check(path: &Path, length: usize, seed: u64) {
+    assert!(fs::read(path).unwrap() == contents(length, seed), "{path:?} has the wrong bytes");
+}
+
+#[test]
+fn the_store_shrinks_to_what_is_needed_through_crashes_and_keeps_what_is_open() {
+    const ROUNDS: u64 = 6;
+    const FILES: u64 = 400;
+    const LENGTH: usize = 30 * KIB;
+    let cluster = TestCluster::up("--shards 2 --mounts 3");
+    let path = |mount, n: u64| cluster.mount(mount).join(format!("job{}/{n}", n / FILES));
+    let is_kept = |n: &u64| n.is_multiple_of(20);
+
+    fs::write(cluster.mount(0).join("open"), contents(MIB, 1)).unwrap();
+    syncfs(&cluster.mount(0)).unwrap();
+    let mut open = File::open(cluster.mount(1).join("open")).unwrap();
+    fs::remove_file(cluster.mount(0).join("open")).unwrap();
+
+    thread::scope(|scope| {
+        let load = scope.spawn(|| {
+            for round in 0..ROUNDS {
+                let files = round * FILES..(round + 1) * FILES;
+                fs::create_dir(path(0, files.start).parent().unwrap()).unwrap();
+                files.clone().for_each(|n| fs::write(path(0, n), contents(LENGTH, n)).unwrap());
+                syncfs(&cluster.mount(0)).unwrap();
+                files.filter(|n| !is_kept(n)).for_each(|n| fs::remove_file(path(0, n)).unwrap());
+                cluster.kill(&[Node::Server(round as u32 % 3)]);
+                cluster.revive();
+            }
+            syncfs(&cluster.mount(0)).unwrap();
+        });
+        while !load.is_finished() {
+            succeed(&mut cluster.command("fsck --timeout 3m"));
+        }
+    });
+    let kept_bytes = (0..ROUNDS * FILES).filter(is_kept).count() * LENGTH + MIB;
+    eventually("the packs are compacted", || stored_bytes(&cluster) < 2 * kept_bytes);
+
+    (0..ROUNDS * FILES).filter(is_kept).for_each(|n| check(&path(2, n), LENGTH, n));
+    (0..ROUNDS).for_each(|round| fs::remove_dir_all(path(2, round * FILES).parent().unwrap()).unwrap());
+    eventually("only the open file is left", || stored_bytes(&cluster) < MIB + 64 * KIB);
+    let mut bytes = Vec::new();
+    open.read_to_end(&mut bytes).unwrap();
+    assert!(bytes == contents(MIB, 1));
+    succeed(&mut cluster.command("fsck"));
+    drop(open);
+    eventually("the store is empty", || packs(&cluster).is_empty());
+}
+
+#[test]
+fn a_pack_waits_for_its_replay_but_not_for_a_dead_client() {
+    let cluster = TestCluster::up("--mounts 3 --recall-timeout 30s --reconnect-window 30s");
+    // Each has its file open before the servers go, and gets its input after.
+    let mut writers = [0, 1].map(|k| {
+        let file = File::create(cluster.mount(k).join(format!("file{k}"))).unwrap();
+        file.sync_all().unwrap();
+        let mut dd = Command::new("dd");
+        dd.args(["conv=fsync", "status=none"]).stdin(Stdio::piped()).stdout(file).stderr(Stdio::null());
+        dd.spawn().unwrap()
+    });
+    cluster.kill(&cluster.servers());
+    writers.iter_mut().for_each(|dd| dd.stdin.take().unwrap().write_all(&contents(100 * KIB, 2)).unwrap());
+    eventually("both packs are uploaded", || stored_bytes(&cluster) > 200 * KIB);
+    cluster.kill(&[Node::Mount(0)]);
+    cluster.pause(&[Node::Mount(1)]);
+    cluster.revive();
+
+    // No file points into the first batch's pack, so its going shows that the collector has been round.
+    let garbage = packs(&cluster)[0].with_file_name("1-1");
+    fs::write(&garbage, "").unwrap();
+    eventually("the garbage is collected", || !garbage.exists());
+    assert!(stored_bytes(&cluster) > 200 * KIB);
+    cluster.resume(&[Node::Mount(1)]);
+    assert_eq!(writers.map(|mut dd| dd.wait().unwrap().success()), [false, true]);
+    check(&cluster.mount(2).join("file1"), 100 * KIB, 2);
+
+    eventually("the dead client's pack is collected", || stored_bytes(&cluster) < 200 * KIB);
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn a_damaged_or_missing_pack_gives_eio_for_its_own_bytes_and_fsck_names_the_file() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [damaged, missing, _] = ["damaged", "missing", "sound"].map(|name| {
+        let before = packs(&cluster);
+        fs::write(cluster.mount(0).join(name), contents(100 * KIB, 4)).unwrap();
+        syncfs(&cluster.mount(0)).unwrap();
+        let new = packs(&cluster).into_iter().filter(|pack| !before.contains(pack));
+        new.max_by_key(|pack| pack.metadata().unwrap().len()).unwrap()
+    });
+    let original = fs::read(&damaged).unwrap();
+    let middle = original.len() / 2;
+    File::options()
+        .write(true)
+        .open(&damaged)
+        .unwrap()
+        .write_all_at(&[!original[middle]], middle as u64)
+        .unwrap();
+    fs::remove_file(missing).unwrap();
+
+    for name in ["damaged", "missing"] {
+        let error = fs::read(cluster.mount(1).join(name)).unwrap_err();
+        assert_eq!(Errno::from_io_error(&error), Some(Errno::IO), "{name}");
+    }
+    check(&cluster.mount(1).join("sound"), 100 * KIB, 4);
+    assert!(cluster.log(Node::Mount(1)).contains("a pack is damaged"));
+    let named = |report: String| ["/damaged: ", "/missing: ", "/sound: "].map(|path| report.contains(path));
+    assert_eq!(named(fail(&mut cluster.command("fsck"))), [true, true, false]);
+    assert_eq!(named(fail(&mut cluster.command("fsck --quick"))), [false, true, false]);
+
+    fs::write(damaged, original).unwrap();
+    fs::remove_file(cluster.mount(1).join("missing")).unwrap();
+    check(&cluster.mount(1).join("damaged"), 100 * KIB, 4);
+    eventually("fsck is content", || cluster.command("fsck").output().unwrap().status.success());
+}
+
+#[test]
+fn a_store_that_is_away_for_longer_than_any_timeout_fails_only_those_who_need_the_writer() {
+    let cluster = TestCluster::up("--mounts 3 --recall-timeout 3s --reconnect-window 3s");
+    let (old, new) = (Tree::new("old", 1000), Tree::new("new", 3000));
+    let (_open, job) = enter_job(&cluster);
+    old.unpack_in(&cluster.mount(2));
+    syncfs(&cluster.mount(2)).unwrap();
+
+    thread::scope(|scope| {
+        let cover = Cover::new(store(&cluster), "ro");
+        let reader = scope.spawn(|| old.check_in(&cluster.mount(1)));
+        let writer = scope.spawn(|| {
+            new.unpack_in(&job);
+            syncfs(&job).unwrap();
+        });
+        eventually("both have met the outage", || retries(&cluster, 0).min(retries(&cluster, 1)) > 0.0);
+        let intruder =
+            fs::read_dir(cluster.mount(2).join("job/new")).and_then(|mut names| names.next().transpose());
+        assert_eq!(Errno::from_io_error(&intruder.unwrap_err()), Some(Errno::BUSY));
+        thread::sleep(3 * cluster.description().reconnect_window);
+        assert!(!reader.is_finished() && !writer.is_finished());
+        assert!(fail(&mut cluster.command("fsck")).contains("could not be completed"));
+        drop(cover);
+    });
+    new.check_in(&cluster.mount(1).join("job"));
+    (0..3).for_each(|k| assert_eq!(cluster.metric(Node::Mount(k), "deputy_mount_evictions_total"), 0.0));
+}
+
+#[test]
+fn a_full_store_makes_writers_wait_until_another_mount_makes_room() {
+    let cluster = TestCluster::empty();
+    let _small = Cover::new(store(&cluster), "size=48m");
+    succeed(cluster.up_command().args(["--mounts", "3"]));
+    let (_open, job) = enter_job(&cluster);
+    fs::write(cluster.mount(2).join("ballast"), contents(32 * MIB, 5)).unwrap();
+    fs::write(cluster.mount(2).join("saved"), contents(MIB, 6)).unwrap();
+    syncfs(&cluster.mount(2)).unwrap();
+
+    let writer = thread::spawn(move || {
+        (0..24).for_each(|n| fs::write(job.join(n.to_string()), contents(MIB, n)).unwrap());
+        syncfs(&job).unwrap();
+    });
+    eventually("the store is full", || cluster.log(Node::Mount(0)).contains("No space left on device"));
+    check(&cluster.mount(1).join("saved"), MIB, 6);
+    assert!(!writer.is_finished());
+    fs::remove_file(cluster.mount(2).join("ballast")).unwrap();
+    writer.join().unwrap();
+    (0..24).for_each(|n| check(&cluster.mount(1).join(format!("job/{n}")), MIB, n));
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn a_tree_of_small_files_is_read_a_megabyte_at_a_time() {
+    let cluster = TestCluster::up("--mounts 2");
+    let tree = Tree::new("tree", 10_000);
+    tree.unpack_in(&cluster.mount(0));
+    syncfs(&cluster.mount(0)).unwrap();
+    tree.check_in(&cluster.mount(1));
+    let chunks: u64 =
+        packs(&cluster).iter().map(|pack| pack.metadata().unwrap().len().div_ceil(MIB as u64)).sum();
+    let fetches = cluster.metric(Node::Mount(1), "deputy_mount_blocking_fetches_total");
+    assert!(fetches <= chunks as f64, "{fetches} fetches for {chunks} chunks");
+}
