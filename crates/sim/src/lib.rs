@@ -19,6 +19,7 @@
 //! world.audit();
 //! ```
 
+mod cue;
 mod nemesis;
 mod network;
 mod oracle;
@@ -32,7 +33,7 @@ mod world;
 
 pub use network::{ClientId, Node};
 pub use oracle::Promise;
-pub use process::{Fs, FsResult, place};
+pub use process::{Fs, FsResult, Signal, place};
 pub use run::{Summary, run_seed, run_seeds, try_seed};
 pub use settings::Settings;
 pub use time::{Time, millis, secs};

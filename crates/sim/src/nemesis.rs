@@ -5,6 +5,7 @@ use std::time::Duration;
 use deputy_proto::{ServerId, ShardId};
 use fastrand::Rng;
 
+use crate::cue::Cue;
 use crate::network::{ClientId, Node};
 use crate::run::Crew;
 use crate::time::{Agenda, any_span, millis, secs};
@@ -19,6 +20,7 @@ enum Fault {
     LagClient,
     ResetClient,
     JumpClock,
+    EvictClient,
     CrashServer,
     CutPower,
     CrashAllServers,
@@ -36,13 +38,13 @@ enum Fault {
 
 use Fault::*;
 
-/// Faults of clients appear twice: only they lose anything.
+/// Faults of clients appear more than once: only they lose anything.
 #[rustfmt::skip]
-const FAULTS: [Fault; 24] = [
+const FAULTS: [Fault; 28] = [
     CrashClient, PauseClient, PauseClient, CutClient, CutClient, CutClientFromOne, CutClientFromOne,
     LagClient, ResetClient, ResetClient, JumpClock, CrashServer, CutPower, CrashAllServers, DamageDisk,
     PauseServer, PauseAllServers, IsolateServer, CutServers, LagServer, ResetServer, SlowDisk, MoveShard,
-    StallStore,
+    StallStore, CrashClient, CutClient, CutClientFromOne, EvictClient,
 ];
 
 /// The most clients that a run sees, crashed ones included.
@@ -64,21 +66,28 @@ impl Nemesis {
     pub(crate) fn harass(mut self, world: &mut World, crew: &mut Crew, span: Duration) {
         let kinds = [0, 1, 2, 2, 3, 4, 6, 12][self.rng.usize(..8)];
         let faults: Vec<Fault> = (0..kinds).map(|_| FAULTS[self.rng.usize(..FAULTS.len())]).collect();
-        let gap = span / self.rng.u32(2..16);
+        let gap = span / self.rng.u32(2..10);
         while world.now() < span {
             let next = world.now() + gap * self.rng.u32(..64) / 32;
             while let Some(remedy) = self.remedies.next(next) {
                 world.run_for(self.remedies.now().saturating_sub(world.now()));
                 remedy(world);
+                if self.rng.bool() {
+                    crew.rouse(world);
+                }
             }
             world.run_for(next.saturating_sub(world.now()));
-            // Most of a run is quiet. Faults do more harm in the middle of something.
-            let (busy, after) = (world.last_call(), any_span(&mut self.rng, millis(50)));
-            if self.rng.bool() && world.run_until(gap, |world| world.last_call() != busy) {
-                world.run_for(after);
+            crew.rouse(world);
+            let Some(&fault) = self.rng.choice(&faults) else { continue };
+            world.run_for(any_span(&mut self.rng, millis(200)));
+            let suspect = world.await_cue(Cue::ALL[self.rng.usize(..Cue::ALL.len())], millis(500));
+            if self.rng.bool() {
+                let commit = 4 * world.settings().latency + 2 * world.settings().disk_sync;
+                world.run_for(commit * self.rng.u32(..32) / 16);
             }
-            if let Some(&fault) = self.rng.choice(&faults) {
-                self.inject(fault, world, crew);
+            self.inject(fault, suspect, world, crew);
+            if self.rng.bool() {
+                crew.rouse(world);
             }
         }
     }
@@ -93,10 +102,9 @@ impl Nemesis {
         self.remedies.at(world.now() + span, Box::new(remedy));
     }
 
-    fn inject(&mut self, fault: Fault, world: &mut World, crew: &mut Crew) {
+    fn inject(&mut self, fault: Fault, suspect: Option<ClientId>, world: &mut World, crew: &mut Crew) {
         let (clients, servers) = (world.clients(), world.servers());
-        let busy = Some(world.last_call().0).filter(|busy| clients.contains(busy));
-        let client = busy.filter(|_| self.rng.bool()).unwrap_or(clients[self.rng.usize(..clients.len())]);
+        let client = suspect.unwrap_or(clients[self.rng.usize(..clients.len())]);
         let shard = ShardId(self.rng.u16(..world.settings().shards));
         let other = servers[self.rng.usize(..servers.len())];
         let server = world.leader(shard).filter(|_| self.rng.u8(..3) > 0).unwrap_or(other);
@@ -111,6 +119,7 @@ impl Nemesis {
             LagClient => self.lag(world, client.into()),
             ResetClient => world.reset_connections(client),
             JumpClock => world.jump_clock(client),
+            EvictClient => world.evict(client, shard),
             CrashServer => self.crash(world, server),
             CutPower => {
                 world.cut_power(server);

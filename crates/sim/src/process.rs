@@ -14,12 +14,20 @@ use deputy_proto::{Ino, Name, Place, Target};
 
 pub type FsResult<T> = Result<T, FsError>;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signal {
+    /// Ends a call only if it has had no effect.
+    Interrupt,
+    /// Ends it at once, though it may yet take effect.
+    Kill,
+}
+
 #[derive(Debug)]
 pub(crate) enum Syscall {
-    /// Interrupted if it takes longer than `patience`.
+    /// With what the caller gets if the call takes longer than so much.
     Call {
         call: Call,
-        patience: Option<Duration>,
+        signal: Option<(Duration, Signal)>,
     },
     Close(Handle),
     Sleep(Duration),
@@ -81,11 +89,11 @@ impl Fs {
     }
 
     pub async fn call(&self, call: Call) -> FsResult<Done> {
-        self.syscall(Syscall::Call { call, patience: None }).await
+        self.syscall(Syscall::Call { call, signal: None }).await
     }
 
-    pub async fn call_within(&self, patience: Duration, call: Call) -> FsResult<Done> {
-        self.syscall(Syscall::Call { call, patience: Some(patience) }).await
+    pub async fn call_within(&self, patience: Duration, signal: Signal, call: Call) -> FsResult<Done> {
+        self.syscall(Syscall::Call { call, signal: Some((patience, signal)) }).await
     }
 
     pub async fn sleep(&self, span: Duration) {

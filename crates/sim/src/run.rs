@@ -14,6 +14,7 @@ use deputy_proto::probe;
 use fastrand::Rng;
 
 use crate::nemesis::Nemesis;
+use crate::network::ClientId;
 use crate::settings::{Settings, draw_client};
 use crate::time::{millis, secs};
 use crate::workload::{Worker, Workload};
@@ -31,14 +32,26 @@ impl Crew {
     /// Adds a client, and sets its processes to work.
     pub(crate) fn hire(&mut self, world: &mut World) {
         let client = world.add_client_with(|config| draw_client(&mut self.rng, config));
-        for process in 0..self.rng.usize(1..=4) {
-            let (rng, rest, stop) = (self.rng.fork(), self.rest, Rc::clone(&self.stop));
-            let (workload, budget) =
-                (self.workloads[self.rng.usize(..self.workloads.len())], self.rng.u32(20..200));
-            world.spawn_as(client, Author(self.rng.u32(..3)), async move |fs| {
-                Worker { fs, rng, id: (client.0, process), budget, rest, stop }.run(workload).await;
-            });
+        for _ in 0..self.rng.usize(1..=3) {
+            self.start(world, client, 20..160, self.rest);
         }
+    }
+
+    /// Starts short programs on a few clients, so that a fault finds them busy.
+    pub(crate) fn rouse(&mut self, world: &mut World) {
+        let clients = world.clients();
+        for _ in 0..self.rng.u8(1..5) {
+            let client = clients[self.rng.usize(..clients.len())];
+            self.start(world, client, 4..40, millis(100));
+        }
+    }
+
+    fn start(&mut self, world: &mut World, client: ClientId, budgets: Range<u32>, rest: Duration) {
+        let (rng, budget, stop) = (self.rng.fork(), self.rng.u32(budgets), Rc::clone(&self.stop));
+        let workload = self.workloads[self.rng.usize(..self.workloads.len())];
+        world.spawn_as(client, Author(self.rng.u32(..3)), async move |fs| {
+            Worker { fs, rng, client: client.0, budget, rest, stop }.run(workload).await;
+        });
     }
 }
 

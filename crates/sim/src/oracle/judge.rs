@@ -10,7 +10,7 @@ use super::front::Fact;
 use super::health::RECALL_TIMEOUT;
 use super::losses::covers;
 use super::{Descriptor, Oracle, Pending, broken};
-use crate::process::{FsResult, place};
+use crate::process::{FsResult, Signal, place};
 use crate::time::{Clock, Time, secs};
 
 pub(super) fn handle_of(call: &Call) -> Option<Handle> {
@@ -40,6 +40,9 @@ impl Oracle {
         }
         let done = match result {
             Ok(done) => done,
+            Err(FsError::Interrupted) if pending.signal == Some(Signal::Kill) => {
+                return drop(self.abandoned.insert(id, pending));
+            }
             Err(error) => return self.judge_failure(&pending, *error),
         };
         self.judge_success(&pending, done);
@@ -174,7 +177,7 @@ impl Oracle {
                 account.evicted.is_some_and(|evicted| has_cause || evicted > pending.stamp)
             }
             _ if pending.recorded.is_some() => false,
-            (FsError::Interrupted, _) => pending.interrupted,
+            (FsError::Interrupted, _) => pending.signal.is_some(),
             (FsError::Busy, _) => !self.health.is_calm(pending.began),
             (FsError::Locked, Call::Lock { lock, wait: false, .. }) => self.may_be_locked(pending, lock),
             _ => self.history.since(pending.moment).any(|tree| fits_failure(tree, op, error, is_pinned)),

@@ -26,6 +26,7 @@ pub(crate) use health::{PATROL, RECALL_TIMEOUT};
 pub(crate) use tree::Tree;
 
 use crate::network::ClientId;
+use crate::process::Signal;
 use crate::time::{Time, secs};
 use front::Front;
 use health::Health;
@@ -69,7 +70,7 @@ struct Pending {
     moment: Moment,
     /// Where it was recorded, and the inode that it changed, unless that has been lost.
     recorded: Option<(PackId, Option<Ino>)>,
-    interrupted: bool,
+    signal: Option<Signal>,
 }
 
 struct Descriptor {
@@ -88,6 +89,8 @@ struct Account {
     sessions: BTreeMap<ShardId, SessionId>,
     /// When each shard last renewed the lease.
     renewed: BTreeMap<ShardId, Time>,
+    /// The sessions that an operator has asked to have evicted.
+    banished: Vec<(ShardId, SessionId)>,
     descriptors: BTreeMap<Handle, Descriptor>,
     front: Front,
     losses: Losses,
@@ -101,6 +104,8 @@ pub(crate) struct Oracle {
     stamp: Stamp,
     history: History,
     calls: BTreeMap<CallId, Pending>,
+    /// Calls whose callers were killed. Each may still be recorded, once.
+    abandoned: BTreeMap<CallId, Pending>,
     accounts: BTreeMap<ClientId, Account>,
     /// When each directory's entries last changed.
     stirred: BTreeMap<Ino, Time>,
@@ -110,8 +115,8 @@ pub(crate) struct Oracle {
 
 impl Oracle {
     pub(crate) fn new(shards: u16) -> Oracle {
-        let (stamp, calls, accounts, stirred, locks, health) = Default::default();
-        Oracle { shards, stamp, history: History::new(), calls, accounts, stirred, locks, health }
+        let (stamp, calls, abandoned, accounts, stirred, locks, health) = Default::default();
+        Oracle { shards, stamp, history: History::new(), calls, abandoned, accounts, stirred, locks, health }
     }
 
     /// The tree, provided that every change is saved or lost.
@@ -149,15 +154,13 @@ impl Oracle {
         }
         let (op, stamp, moment) =
             (Op { caller, call: call.clone(), open }, self.next_stamp(), self.history.moment());
-        self.calls.insert(
-            id,
-            Pending { client, op, began: now, stamp, moment, recorded: None, interrupted: false },
-        );
+        self.calls
+            .insert(id, Pending { client, op, began: now, stamp, moment, recorded: None, signal: None });
     }
 
     /// False if the call has already ended.
-    pub(crate) fn interrupt(&mut self, id: CallId) -> bool {
-        self.calls.get_mut(&id).map(|pending| pending.interrupted = true).is_some()
+    pub(crate) fn interrupt(&mut self, id: CallId, signal: Signal) -> bool {
+        self.calls.get_mut(&id).map(|pending| pending.signal = Some(signal)).is_some()
     }
 
     pub(crate) fn close(&mut self, client: ClientId, handle: Handle) {
@@ -181,6 +184,14 @@ impl Oracle {
     pub(crate) fn has_session(&self, client: ClientId) -> bool {
         let mut sessions = self.accounts.get(&client).into_iter().flat_map(|account| &account.sessions);
         sessions.any(|(&shard, &session)| !self.history.has_ended(shard, session))
+    }
+
+    /// Returns the session that an operator is about to evict.
+    pub(crate) fn banish(&mut self, client: ClientId, shard: ShardId) -> Option<SessionId> {
+        let account = self.account(client);
+        let session = *account.sessions.get(&shard)?;
+        account.banished.push((shard, session));
+        Some(session)
     }
 
     pub(crate) fn note_renewal(&mut self, now: Time, client: ClientId, shard: ShardId) {
@@ -226,7 +237,11 @@ impl Oracle {
     }
 
     fn record(&mut self, now: Time, call: CallId, made: Option<Ino>, batch: PackId, wall: Timestamp) {
-        let pending = self.calls.get_mut(&call).expect("a call is recorded before it ends");
+        let pending = self
+            .calls
+            .get_mut(&call)
+            .or(self.abandoned.get_mut(&call))
+            .expect("a call is recorded before it ends");
         let (client, op) = (pending.client, pending.op.clone());
         if pending.recorded.is_some() {
             broken!(Unique, "{op:?} was carried out twice");
@@ -266,7 +281,8 @@ impl Oracle {
         if evicted {
             // The verdict may have been held up by an outage, during which no lease was renewed either.
             let renewed = account.renewed.get(&shard).copied().unwrap_or_default();
-            if self.health.unwell_for(client, renewed.saturating_sub(secs(8))) < secs(2) {
+            let was_unwell = self.health.unwell_for(client, renewed.saturating_sub(secs(8))) >= secs(2);
+            if !was_unwell && !account.banished.contains(&(shard, session)) {
                 broken!(Fair, "{client:?} was healthy, and shard {shard} evicted it");
             }
             probe::reached(if lost.is_empty() {
@@ -286,7 +302,9 @@ impl Oracle {
             open.doomed = open.doomed.or(doomed.contains(&open.ino).then_some(stamp));
         }
         for change in &lost {
-            self.calls.entry(change.call).and_modify(|pending| pending.recorded = None);
+            for calls in [&mut self.calls, &mut self.abandoned] {
+                calls.entry(change.call).and_modify(|pending| pending.recorded = None);
+            }
         }
         account.losses.lose(stamp, lost);
         self.check_fronts(now);

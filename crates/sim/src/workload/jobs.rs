@@ -50,7 +50,7 @@ impl Worker {
 
     pub(super) async fn write_prefix(&mut self) -> FsResult<()> {
         let dir = self.top("scratch").await?;
-        let (client, _) = self.id;
+        let client = self.client;
         while self.goes_on().await {
             let name = place(dir, format!("job{client}-{}", self.rng.u8(..12)));
             match self.fs.lookup(name.clone()).await {
@@ -70,7 +70,7 @@ impl Worker {
         let call = match self.rng.u8(..8) {
             0 => return self.maybe_sync(dir).await,
             1..3 => {
-                let home = self.top(&format!("home{}", self.id.0)).await?;
+                let home = self.top(&format!("home{}", self.client)).await?;
                 Call::Rename { from: temp, to: place(home, format!("o{}", self.rng.u8(..4))), replace: true }
             }
             _ => Call::Unlink { place: temp },

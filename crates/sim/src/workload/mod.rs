@@ -8,13 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{FsError, NewInode};
+use deputy_client::{Call, Done, FsError, NewInode};
 use deputy_proto::{Ino, Kind, Place};
 use fastrand::Rng;
 
 pub(crate) use jobs::read_tree;
 
-use crate::process::{Fs, FsResult, place};
+use crate::process::{Fs, FsResult, Signal, place};
 use crate::time::{any_span, millis, secs};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,8 +60,7 @@ impl Workload {
 pub(crate) struct Worker {
     pub fs: Fs,
     pub rng: Rng,
-    /// Distinct for each client, and for each of its processes.
-    pub id: (usize, usize),
+    pub client: usize,
     /// Steps left for this worker.
     pub budget: u32,
     /// The longest rest between bursts.
@@ -118,8 +117,9 @@ impl Worker {
         }
     }
 
-    fn patience(&mut self) -> Duration {
-        any_span(&mut self.rng, secs(2))
+    async fn call_impatiently(&mut self, call: Call) -> FsResult<Done> {
+        let signal = if self.one_in(3) { Signal::Kill } else { Signal::Interrupt };
+        self.fs.call_within(any_span(&mut self.rng, secs(2)), signal, call).await
     }
 
     /// Finds a directory, or makes it.

@@ -4,7 +4,7 @@
 //! working directory, long after they have been moved, removed or lost.
 
 use bytes::Bytes;
-use deputy_client::{Allocation, Call, Done, Handle, NewInode, Position, SetAttr, SetTime, Stat};
+use deputy_client::{Allocation, Call, Done, FsError, Handle, NewInode, Position, SetAttr, SetTime, Stat};
 use deputy_proto::{Ino, Kind, Lock, LockFamily, LockOwner, Mode, Place, Timestamp};
 
 use super::Worker;
@@ -26,7 +26,8 @@ struct Memory {
 
 impl Worker {
     pub(super) async fn scramble(&mut self, private: bool) -> FsResult<()> {
-        let name = if private { format!("home{}", self.id.0) } else { format!("common{}", self.rng.u8(..2)) };
+        let name =
+            if private { format!("home{}", self.client) } else { format!("common{}", self.rng.u8(..2)) };
         let mut memory = Memory { dirs: vec![self.top(&name).await?], ..Memory::default() };
         if self.one_in(2) {
             memory.dirs.push(self.top("common0").await?);
@@ -60,12 +61,8 @@ impl Worker {
                 None => return Ok(()),
             },
         };
-        let done = if self.one_in(20) {
-            let patience = self.patience();
-            self.fs.call_within(patience, call).await?
-        } else {
-            self.fs.call(call).await?
-        };
+        let done =
+            if self.one_in(20) { self.call_impatiently(call).await? } else { self.fs.call(call).await? };
         match done {
             Done::Found(found) => self.remember(memory, found.stat),
             Done::Created { found: deputy_client::Found { stat, .. }, handle }
@@ -141,7 +138,7 @@ impl Worker {
             }
             10 | 11 => Call::SetAttr { ino, handle: Some(handle), set: self.any_settings() },
             12 => Call::GetAttr { ino },
-            13 => Call::TestLock { handle, lock: self.any_lock() },
+            13 => Call::TestLock { handle, lock: self.any_lock(0) },
             14 => Call::Flush { handle },
             _ => Call::Fsync { handle },
         }
@@ -160,27 +157,29 @@ impl Worker {
         set
     }
 
-    fn any_lock(&mut self) -> Lock {
+    fn any_lock(&mut self, token: u64) -> Lock {
         let family = if self.one_in(4) { LockFamily::Flock } else { LockFamily::Fcntl };
         let mode = if self.one_in(3) { Mode::Read } else { Mode::Write };
         let (first, last) = match self.rng.u64(..6) {
             first if family == LockFamily::Fcntl && first < 4 => (first, first + self.rng.u64(..3)),
             _ => (0, u64::MAX),
         };
-        Lock { owner: LockOwner { family, token: self.id.1 as u64 }, mode, first, last, pid: 1 }
+        Lock { owner: LockOwner { family, token: token }, mode, first, last, pid: 1 }
     }
 
     pub(super) async fn append_under_lock(&mut self, handle: Handle, data: Bytes) -> FsResult<()> {
-        let mut owners = Vec::new();
+        let (mut owners, token) = (Vec::new(), self.rng.u64(..));
         for _ in 0..self.rng.u8(1..3) {
-            let (lock, patience, wait) = (self.any_lock(), self.patience(), self.one_in(2));
+            let (lock, wait) = (self.any_lock(token), self.one_in(2));
             owners.push(lock.owner);
-            if self.fs.call_within(patience, Call::Lock { handle, lock, wait }).await.is_ok() {
-                let _ = self.fs.append(handle, data.clone()).await;
-                self.goes_on().await;
+            match self.call_impatiently(Call::Lock { handle, lock, wait }).await {
+                Ok(_) => drop(self.fs.append(handle, data.clone()).await),
+                Err(FsError::Interrupted) => break,
+                Err(_) => {}
             }
+            self.goes_on().await;
             if self.one_in(4) {
-                let Lock { first, last, .. } = self.any_lock();
+                let Lock { first, last, .. } = self.any_lock(token);
                 let _ = self.fs.call(Call::Unlock { handle, owner: lock.owner, first, last }).await;
             }
         }

@@ -31,6 +31,10 @@ impl World {
         self.await_quiet();
         self.check_tree();
         self.check_store();
+        let snapshots = Vec::from_iter(self.shards().map(|shard| self.shard(shard).snapshot()));
+        if let Some(violation) = deputy_fsck::check(&snapshots).first() {
+            broken!(Tidy, "fsck finds that {violation}");
+        }
     }
 
     fn await_quiet(&mut self) {

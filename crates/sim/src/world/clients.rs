@@ -9,9 +9,10 @@ use deputy_client::{Author, Call, CallId, Caller, Client, Config, Counters, Done
 use deputy_proto::{Ino, MAX_REQUEST_BYTES, Reply, ServerId, ShardId, decode, encode, probe};
 
 use super::{ClientEvent, Event, World, trace};
+use crate::cue::Cue;
 use crate::network::{ClientId, Packet};
 use crate::oracle::broken;
-use crate::process::{Fs, FsResult, Process, Syscall};
+use crate::process::{Fs, FsResult, Process, Signal, Syscall};
 use crate::time::{Clock, Time, any_span, millis, secs};
 
 pub(super) struct Machine {
@@ -73,10 +74,6 @@ impl World {
     /// The clients that are alive.
     pub fn clients(&self) -> Vec<ClientId> {
         (0..self.clients.len()).filter(|&index| self.clients[index].is_some()).map(ClientId).collect()
-    }
-
-    pub(crate) fn last_call(&self) -> (ClientId, CallId) {
-        self.last_call
     }
 
     pub fn counters(&self, client: ClientId) -> Counters {
@@ -157,16 +154,19 @@ impl World {
                 self.drive(client, |core, now| core.on_timer(now));
             }
             ClientEvent::Resume { process } => self.resume_process(client, process),
-            ClientEvent::Interrupt(id) if self.oracle.interrupt(id) => {
-                trace!(self, "{client:?} interrupts {id:?}");
-                self.drive(client, |core, now| core.interrupt(now, id));
+            ClientEvent::Interrupt(id, signal) if self.oracle.interrupt(id, signal) => {
+                trace!(self, "{client:?} {id:?} gets {signal:?}");
+                self.drive(client, |core, now| match signal {
+                    Signal::Interrupt => core.interrupt(now, id),
+                    Signal::Kill => core.abandon(now, id),
+                });
             }
             ClientEvent::Uploaded(pack) => self.drive(client, |core, now| core.on_uploaded(now, pack)),
             ClientEvent::Purged(id) => {
                 self.oracle.front(client).end_purge(id);
                 self.drive(client, |core, now| core.on_purged(now, id));
             }
-            ClientEvent::Timer | ClientEvent::Interrupt(_) => {}
+            ClientEvent::Timer | ClientEvent::Interrupt(..) => {}
         }
     }
 
@@ -180,8 +180,12 @@ impl World {
             return;
         }
         trace!(self, "{client:?} <- {shard}@{server} {reply:?}");
-        if matches!(reply, Reply::Welcome { .. } | Reply::Renewed { .. }) {
-            self.oracle.note_renewal(self.now(), client, shard);
+        match reply {
+            Reply::Welcome { .. } | Reply::Renewed { .. } => {
+                self.oracle.note_renewal(self.now(), client, shard)
+            }
+            Reply::Recall(_) => self.give_cue(client, Cue::Recall),
+            _ => {}
         }
         self.drive(client, |core, now| core.on_reply(now, server, shard, reply));
     }
@@ -193,8 +197,8 @@ impl World {
         let caller = process.caller;
         let delay = match process.resume() {
             None => return *slot = None,
-            Some(Syscall::Call { call, patience }) => {
-                return self.call(client, index, caller, call, patience);
+            Some(Syscall::Call { call, signal }) => {
+                return self.call(client, index, caller, call, signal);
             }
             Some(Syscall::Sleep(span)) => span,
             Some(Syscall::Close(handle)) => {
@@ -213,15 +217,15 @@ impl World {
         process: usize,
         caller: Caller,
         call: Call,
-        patience: Option<Duration>,
+        signal: Option<(Duration, Signal)>,
     ) {
-        let id = CallId(self.last_call.1.0 + 1);
-        self.last_call = (client, id);
+        self.last_call.0 += 1;
+        let id = self.last_call;
         trace!(self, "{client:?} {id:?} {:?} {call:?}", caller.author);
         self.oracle.begin(self.now(), client, id, caller, &call);
         self.machine(client).callers.insert(id, process);
-        if let Some(patience) = patience {
-            self.agenda.after(patience, Event::Client(client, ClientEvent::Interrupt(id)));
+        if let Some((patience, signal)) = signal {
+            self.agenda.after(patience, Event::Client(client, ClientEvent::Interrupt(id, signal)));
         }
         if let Some(result) = self.drive(client, |core, now| core.call(now, id, caller, call)) {
             self.finish(client, id, result);
@@ -275,6 +279,9 @@ impl World {
         }
         for witness in probe::take_witnesses() {
             trace!(self, "{client:?} {witness:?}");
+            if let probe::Witness::Recorded { .. } = witness {
+                self.give_cue(client, Cue::Change);
+            }
             self.oracle.witness_client(time, client, now.wall, witness);
         }
         // A read may point into a pack that the same input went on to close.
@@ -292,6 +299,9 @@ impl World {
         match event {
             Done { id, result } => self.finish(client, id, result),
             Send { server, shard, request } => {
+                if let Some(cue) = self.cue.and_then(|_| Cue::of(&request)) {
+                    self.give_cue(client, cue);
+                }
                 trace!(self, "{client:?} -> {shard}@{server} {}", super::servers::describe(&request));
                 let (frame, pipe) =
                     (encode(&(shard, request)), self.network.dial(client.into(), server.into()));
@@ -301,6 +311,7 @@ impl World {
                 self.send(pipe, frame);
             }
             Upload { pack, .. } => {
+                self.give_cue(client, Cue::Upload);
                 let delay = self.about(self.settings.upload);
                 self.agenda.after(delay, Event::Client(client, ClientEvent::Uploaded(pack)));
             }

@@ -20,8 +20,10 @@ use rustc_hash::FxHasher;
 pub use clients::Task;
 pub use servers::Damage;
 
+use crate::cue::Cue;
 use crate::network::{ClientId, Network, Node, Packet, PipeId};
 use crate::oracle::{Oracle, PATROL, broken};
+use crate::process::Signal;
 use crate::settings::Settings;
 use crate::store::Store;
 use crate::time::{Agenda, Time, any_span, millis, secs};
@@ -50,7 +52,7 @@ enum Event {
 enum ClientEvent {
     Timer,
     Resume { process: usize },
-    Interrupt(CallId),
+    Interrupt(CallId, Signal),
     Uploaded(PackId),
     Purged(PurgeId),
 }
@@ -83,7 +85,9 @@ pub struct World {
     paused: BTreeMap<Node, Vec<Event>>,
     oracle: Oracle,
     crashed: Vec<ClientId>,
-    last_call: (ClientId, CallId),
+    last_call: CallId,
+    /// The cue that a fault is waiting for, and the client that has given it.
+    cue: Option<(Cue, Option<ClientId>)>,
     /// The digest of each shard at each log index where one has been taken.
     digests: BTreeMap<(ShardId, u64), u64>,
     events_since_patrol: u64,
@@ -105,7 +109,8 @@ impl World {
             paused: BTreeMap::new(),
             oracle: Oracle::new(settings.shards),
             crashed: Vec::new(),
-            last_call: (ClientId(0), CallId(0)),
+            last_call: CallId(0),
+            cue: None,
             digests: BTreeMap::new(),
             events_since_patrol: 0,
             fingerprint: FxHasher::default(),
@@ -163,6 +168,19 @@ impl World {
     pub fn await_that(&mut self, what: &str, is_done: impl FnMut(&World) -> bool) {
         if !self.run_until(secs(180), is_done) {
             broken!(Progress, "waited in vain until {what}: {}", self.describe_replicas());
+        }
+    }
+
+    /// Runs until some client gives `cue`, or else for `limit`.
+    pub(crate) fn await_cue(&mut self, cue: Cue, limit: Duration) -> Option<ClientId> {
+        self.cue = Some((cue, None));
+        self.run_until(limit, |world| matches!(world.cue, Some((_, Some(_)))));
+        self.cue.take()?.1
+    }
+
+    fn give_cue(&mut self, client: ClientId, given: Cue) {
+        if self.cue == Some((given, None)) {
+            self.cue = Some((given, Some(client)));
         }
     }
 

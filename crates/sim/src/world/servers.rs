@@ -10,7 +10,7 @@ use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::{Event, ReplicaEvent, World, trace};
-use crate::network::{Node, Packet, PipeId};
+use crate::network::{ClientId, Node, Packet, PipeId};
 use crate::oracle::{RECALL_TIMEOUT, broken};
 use crate::settings::Settings;
 use crate::time::{Clock, Time};
@@ -171,6 +171,16 @@ impl World {
             self.oracle.health.note_outage(self.now());
             self.wake(leader, shard);
         }
+    }
+
+    /// Asks, as an operator would, for one of a client's sessions to be evicted.
+    pub fn evict(&mut self, client: ClientId, shard: ShardId) {
+        let (Some(leader), Some(session)) = (self.leader(shard), self.oracle.banish(client, shard)) else {
+            return;
+        };
+        trace!(self, "FAULT evict {client:?} from {shard:?}");
+        self.hosted(leader, shard).replica.machine_mut().evict(session);
+        self.oracle.health.note_outage(self.now());
     }
 
     /// The server that was elected last, if it still thinks that it leads.

@@ -1,0 +1,40 @@
+//! Moments at which a fault does the most harm. Most of a run is quiet, so faults wait for one.
+
+use deputy_proto::{Record, Request, decode};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cue {
+    /// A client has made a change, and not yet sent it.
+    Change,
+    Upload,
+    Prepare,
+    Decide,
+    Question,
+    /// A client has been sent a recall.
+    Recall,
+    Greeting,
+}
+
+impl Cue {
+    #[rustfmt::skip]
+    pub(crate) const ALL: [Cue; 10] = [
+        Cue::Change, Cue::Change, Cue::Upload, Cue::Prepare, Cue::Prepare, Cue::Decide, Cue::Decide,
+        Cue::Question, Cue::Recall, Cue::Greeting,
+    ];
+
+    pub(crate) fn of(request: &Request) -> Option<Cue> {
+        let of_record = |record| match record {
+            Record::Prepare { .. } => Some(Cue::Prepare),
+            Record::Decide { .. } => Some(Cue::Decide),
+            _ => None,
+        };
+        match request {
+            Request::Hello { .. } => Some(Cue::Greeting),
+            Request::Ask { .. } => Some(Cue::Question),
+            Request::Batch(batch) => {
+                decode::<Vec<Record>>(&batch.records).ok()?.into_iter().find_map(of_record)
+            }
+            Request::Renew { .. } | Request::Goodbye { .. } => None,
+        }
+    }
+}
