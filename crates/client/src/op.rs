@@ -96,11 +96,12 @@ impl Op {
         let Some((next, next_name)) = self.cx.lacks.as_ref().filter(|_| self.cx.claims.contains(&ino)) else {
             return Duration::ZERO;
         };
-        let is_in_order = match (span, next_name) {
-            (Span::Names(range), Some(next_name)) if ino == *next => range.start < *next_name,
-            _ => ino < *next,
-        };
-        if is_in_order { (MIN_HOLD + now.since(self.began)).min(MAX_HOLD) } else { Duration::ZERO }
+        match (span, next_name) {
+            _ if ino < *next => (MIN_HOLD + now.since(self.began)).min(MAX_HOLD),
+            // Within a directory, the shard's queue can close a ring all the same.
+            (Span::Names(range), Some(next_name)) if ino == *next && range.start < *next_name => MIN_HOLD,
+            _ => Duration::ZERO,
+        }
     }
 
     /// Its numbers in that shard's stream mean nothing from now on.

@@ -109,10 +109,10 @@ impl Network {
             return;
         }
         let lags = self.lags.iter().filter(|(node, _)| [pipe.from, pipe.to].contains(node));
-        let mean = self.latency + lags.clone().map(|(_, lag)| *lag).sum::<Duration>();
+        let mean = self.latency + lags.map(|(_, lag)| *lag).sum::<Duration>();
         let due = now + mean * self.rng.u32(8..24) / 16;
-        for (node, _) in lags {
-            let until = self.lagged_until.entry(*node).or_default();
+        for node in [pipe.from, pipe.to].into_iter().filter(|_| mean > self.latency) {
+            let until = self.lagged_until.entry(node).or_default();
             *until = due.max(*until);
         }
         if !std::mem::replace(&mut pipe.is_announced, true) {
@@ -122,7 +122,7 @@ impl Network {
         pipe.queue.push_back((due, packet));
     }
 
-    /// The nodes that lag, or still have packets on the way from when they did.
+    /// The nodes that lag, or are at either end of a packet that is late because one did.
     pub(crate) fn lagging(&self, now: Time) -> impl Iterator<Item = Node> {
         let lingering = self.lagged_until.iter().filter(move |(_, until)| now < **until);
         self.lags.iter().map(|&(node, _)| node).chain(lingering.map(|(node, _)| *node))

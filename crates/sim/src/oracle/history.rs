@@ -7,10 +7,10 @@
 use std::collections::BTreeSet;
 
 use deputy_client::CallId;
-use deputy_proto::{Ino, LockFamily, PackId, SessionId, ShardId, Timestamp};
+use deputy_proto::{Entries, Ino, LockFamily, PackId, Place, SessionId, ShardId, Timestamp};
 
-use super::broken;
 use super::tree::{Footprint, Op, Tree};
+use super::{broken, lists};
 use crate::network::ClientId;
 
 /// Orders the beginnings and ends of calls, and losses.
@@ -44,6 +44,8 @@ pub(crate) struct History {
     moments: Vec<Tree>,
     /// The tree after each saved batch.
     saved: Vec<Tree>,
+    /// The names that each saved transaction changes on other shards, and the index in `saved` before it.
+    decided: Vec<(usize, Vec<Place>)>,
     /// Neither saved nor lost, oldest first.
     pub unsaved: Vec<Change>,
     numbers: BTreeSet<Ino>,
@@ -53,9 +55,17 @@ pub(crate) struct History {
 
 impl History {
     pub(crate) fn new() -> History {
-        let (unsaved, applied, ended) = Default::default();
+        let (decided, unsaved, applied, ended) = Default::default();
         let numbers = BTreeSet::from([Ino::ROOT]);
-        History { moments: vec![Tree::new()], saved: vec![Tree::new()], unsaved, numbers, applied, ended }
+        History {
+            moments: vec![Tree::new()],
+            saved: vec![Tree::new()],
+            decided,
+            unsaved,
+            numbers,
+            applied,
+            ended,
+        }
     }
 
     pub(crate) fn moment(&self) -> Moment {
@@ -75,8 +85,27 @@ impl History {
         self.moments[moment.done..].iter().rev()
     }
 
-    pub(crate) fn saved_since(&self, moment: Moment) -> impl Iterator<Item = &Tree> {
-        self.saved[moment.saved..].iter().rev()
+    /// Whether `dir` had just the entries `listed` on its shard, at some time from `moment` on. That is as
+    /// it was saved, but for whole transactions that had been decided elsewhere and not yet arrived.
+    pub(crate) fn was_saved_as(&self, moment: Moment, dir: Ino, listed: &Entries) -> bool {
+        (moment.saved..self.saved.len()).any(|index| {
+            let Some(mut node) = self.saved[index].get(dir).cloned() else { return false };
+            for (before, places) in
+                self.decided.iter().rev().filter(|(at, _)| (moment.saved..index).contains(at))
+            {
+                let places = places.iter().filter(|place| place.dir == dir);
+                if places.clone().all(|it| node.entries.get(&it.name).copied() == listed.get(&it.name)) {
+                    continue;
+                }
+                for place in places {
+                    match self.saved[*before].entry(place) {
+                        Some(target) => node.entries.insert_mut(place.name.clone(), target),
+                        None => drop(node.entries.remove_mut(&place.name)),
+                    }
+                }
+            }
+            lists(&node, listed)
+        })
     }
 
     pub(crate) fn has_ended(&self, shard: ShardId, session: SessionId) -> bool {
@@ -106,7 +135,7 @@ impl History {
 
     /// Each replica reports each batch, and again whenever it replays its log. Returns the directories
     /// that have changed, if this is news.
-    pub(crate) fn apply(&mut self, batch: PackId) -> Vec<Ino> {
+    pub(crate) fn apply(&mut self, batch: PackId, is_elsewhere: impl Fn(Ino) -> bool) -> Vec<Ino> {
         let mut dirs = Vec::new();
         if !self.applied.insert(batch) {
             return dirs;
@@ -117,6 +146,9 @@ impl History {
         let mut tree = self.saved().clone();
         for change in self.unsaved.extract_if(.., |change| change.batch == batch) {
             replay(&mut tree, &change, "it was saved");
+            let places =
+                Vec::from_iter(change.op.places().into_iter().filter(|it| is_elsewhere(it.dir)).cloned());
+            self.decided.extend((!places.is_empty()).then_some((self.saved.len() - 1, places)));
             dirs.extend(change.print.dirs);
         }
         self.saved.push(tree);

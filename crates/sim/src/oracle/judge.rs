@@ -105,7 +105,7 @@ impl Oracle {
     /// With several writers at work in a directory, the one moment that a listing shows may be a shard's:
     /// it has some of what each did during the call. Every name must still be fresh.
     fn is_saved_listing(&self, pending: &Pending, done: &Done) -> bool {
-        let (&Call::List { dir }, Done::Listing { entries, .. }) = (&pending.op.call, done) else {
+        let (&Call::List { dir }, Done::Listing { entries, parent }) = (&pending.op.call, done) else {
             return false;
         };
         let nodes: Vec<_> = self.history.since(pending.moment).filter_map(|tree| tree.get(dir)).collect();
@@ -113,7 +113,8 @@ impl Oracle {
             let (name, listed) = (place(dir, name).name, entries.get(name));
             nodes.iter().any(|node| node.entries.get(&name).copied() == listed)
         };
-        self.history.saved_since(pending.moment).any(|tree| fits_success(tree, &pending.op, done))
+        self.history.was_saved_as(pending.moment, dir, entries)
+            && nodes.iter().any(|node| node.parent == *parent)
             && entries.iter().all(|(name, _)| is_fresh(name))
             && nodes.iter().all(|node| node.entries.keys().all(|name| is_fresh(name)))
     }

@@ -221,7 +221,9 @@ impl Oracle {
         let mut changed = BTreeSet::new();
         for witness in witnesses {
             match witness {
-                Witness::Applied { batch } => changed.extend(self.history.apply(batch)),
+                Witness::Applied { batch } => {
+                    changed.extend(self.history.apply(batch, |dir| replica.namespace().get(dir).is_none()))
+                }
                 Witness::Ended { shard, session, evicted } => self.end_session(now, shard, session, evicted),
                 other => unreachable!("only clients say {other:?}"),
             }

@@ -19,24 +19,33 @@ pub(crate) struct Op {
 }
 
 impl Op {
-    /// The inodes that the call is addressed to.
-    pub(crate) fn inos(&self) -> Vec<Ino> {
+    /// The names that the call is about.
+    pub(crate) fn places(&self) -> Vec<&Place> {
         match &self.call {
             Call::Lookup { place }
             | Call::Make { place, .. }
             | Call::Create { place, .. }
+            | Call::Link { place, .. }
             | Call::Unlink { place }
-            | Call::Rmdir { place } => vec![place.dir],
+            | Call::Rmdir { place } => vec![place],
+            Call::Rename { from, to, .. } => vec![from, to],
+            _ => Vec::new(),
+        }
+    }
+
+    /// The inodes that the call is addressed to.
+    pub(crate) fn inos(&self) -> Vec<Ino> {
+        let named = match self.call {
             Call::GetAttr { ino }
             | Call::SetAttr { ino, .. }
             | Call::ReadLink { ino }
+            | Call::Link { ino, .. }
             | Call::Open { ino, .. }
             | Call::List { dir: ino }
-            | Call::OpenDir { dir: ino } => vec![*ino],
-            Call::Link { ino, place } => vec![*ino, place.dir],
-            Call::Rename { from, to, .. } => vec![from.dir, to.dir],
-            _ => Vec::from_iter(self.open),
-        }
+            | Call::OpenDir { dir: ino } => Some(ino),
+            _ => self.open,
+        };
+        named.into_iter().chain(self.places().iter().map(|place| place.dir)).collect()
     }
 }
 
