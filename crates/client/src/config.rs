@@ -22,7 +22,8 @@ pub struct Config {
     /// The longest that a cache in front of the core, such as the kernel's, may keep an answer.
     /// With `Some`, the core sends purges, and keeps a removed inode until it is forgotten.
     pub front_cache: Option<Duration>,
-    /// The longest that a batch stays open for more records when nobody is waiting for it.
+    /// How long a batch stays open for more records when nobody is waiting for it. In a steady trickle,
+    /// the batches that follow it stay open until the next renewal of the lease.
     pub linger: Duration,
     /// A batch closes when it has this many records.
     pub batch_records: u32,
@@ -44,7 +45,7 @@ impl Config {
             label,
             synchronous: false,
             front_cache: None,
-            linger: Duration::from_secs(1),
+            linger: Duration::from_millis(100),
             batch_records: 1024,
             batch_bytes: 8 << 20,
             min_backlog_records: 64,

@@ -88,11 +88,12 @@ impl Client {
     }
 
     fn grow(&mut self, shard: ShardId, wire_bytes: usize) -> Seq {
-        let stream = &mut self.sessions[usize::from(shard.0)].stream;
-        stream.open.wire_bytes += wire_bytes;
-        let seq = stream.open_seq();
-        if stream.open.due.is_none() {
-            let due = *stream.open.due.insert(self.now.instant + self.config.linger);
+        let session = &mut self.sessions[usize::from(shard.0)];
+        session.stream.open.wire_bytes += wire_bytes;
+        let seq = session.stream.open_seq();
+        if session.stream.open.due.is_none() {
+            let due = session.batch_deadline(self.now.instant, self.config.linger);
+            session.stream.open.due = Some(due);
             self.wake_at(due);
         }
         seq

@@ -53,6 +53,15 @@ impl Session {
         }
     }
 
+    /// When a batch that is opened now should be closed. With one packet and one commit for each beat of
+    /// the lease, a client that trickles changes to many shards costs little more than an idle one.
+    pub(crate) fn batch_deadline(&self, now: Instant, linger: Duration) -> Instant {
+        match self.link.phase {
+            Phase::Attached { renew_at, .. } if now < self.flowing_until => renew_at,
+            _ => now + linger,
+        }
+    }
+
     fn extend_lease(&mut self, sent: Instant, lease: Duration) {
         self.lease_until = self.lease_until.max(sent + lease);
         self.confirmed_at = self.confirmed_at.max(sent);
@@ -163,10 +172,6 @@ impl Client {
             Phase::Attached { renew_at, expecting } if renew_at <= now => {
                 let renew_at = now + session.renewal_interval;
                 session.link.phase = Phase::Attached { renew_at, expecting };
-                // A batch that would fall due before the next renewal shares this one's packet and commit.
-                if let Some(due) = session.stream.open.due.as_mut().filter(|due| **due <= renew_at) {
-                    *due = now.min(*due);
-                }
                 self.renew(shard);
                 self.wake_at(renew_at);
             }
