@@ -11,3 +11,11 @@ Test: `a_learner_with_the_best_log_blocks_no_election`.
 Found by the replica's random faults (seed 3463), in the fix for the bug above. A move never ended. An append replaced an
 uncommitted membership entry and raised the commit index in one step, and the replica looked at its own copy of the log before
 Raft had handed the replacement over. Test: `a_membership_that_is_being_overwritten_is_not_taken_for_committed`.
+
+## A longer linger kept lone changes, and their contents, at the client
+
+Found by the simulator's scripts for traps 20 and 22. **Symptom:** half a second after a create, the shard had not heard of
+it; and a client cut off from the servers never uploaded its pack. **Cause:** every batch had been made to wait for the next
+renewal, to save packets; and a batch that was held back from a silent shard was never closed. **Fix:** only a batch that follows
+another in a steady trickle waits for the renewal, and a batch closes as usual once the client has given up on the server.
+The scripts are unchanged.

@@ -183,8 +183,8 @@ impl Client {
     }
 
     /// Closes the open batch once it has lingered. After a pause in the stream, the shard must first show
-    /// that it is serving. If it is not, the batch stays here, where its records can go on merging, rather
-    /// than lie in a stalled server's socket and be applied whenever that wakes.
+    /// that it is serving. If it is not, the batch stays here, rather than lie in a stalled server's socket
+    /// and be applied whenever that wakes.
     fn tend_open_batch(&mut self, shard: ShardId) {
         let now = self.now.instant;
         let session = self.session_mut(shard);
@@ -194,7 +194,10 @@ impl Client {
         } else if now < session.flowing_until || due <= session.confirmed_at {
             session.flowing_until = now + FLOW_GAP;
             self.freeze(shard);
-        } else if session.link.is_attached() && session.renewed_at < due {
+        } else if !session.link.is_attached() {
+            // Nothing is sent before a welcome, and its contents may as well go to the store meanwhile.
+            self.freeze(shard);
+        } else if session.renewed_at < due {
             self.renew(shard);
         }
     }
