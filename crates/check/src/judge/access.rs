@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 
 use super::fate::OpId;
@@ -89,7 +89,16 @@ impl<'a> Registers<'a> {
                 registers.removals.entry(dir).or_default().push(id);
             }
         }
+        let born = |op: &Op| op.call.subject().filter(|_| matches!(op.call, Call::Create { .. }));
+        let made_exclusively: FxHashSet<Ino> = ops.iter().filter_map(born).collect();
         for (id, op) in ops.iter().enumerate().filter(|(_, op)| op.start < history.horizon) {
+            // If another call made the file, this one only found it.
+            if let Call::OpenOrCreate { at, ino: Some(ino) } = op.call
+                && made_exclusively.contains(&ino)
+            {
+                registers.read(Key::Name(at), id, Found::Is(ino.0));
+                continue;
+            }
             if op.error.is_none() {
                 registers.add_answer(id, op);
             }

@@ -216,6 +216,14 @@ fn only_one_exclusive_create_wins() {
 }
 
 #[test]
+fn o_creat_cannot_open_a_file_that_was_removed() {
+    let removed = || created().ok(B, Call::Unlink { at: at(0) }).syncs(A).syncs(B);
+    let open = |ino| Call::OpenOrCreate { at: at(0), ino: Some(Ino(ino)) };
+    assert_eq!(removed().ok(C, open(11)).broken(), HELD);
+    assert_eq!(removed().ok(C, open(10)).broken(), [SavedLoudOrFresh]);
+}
+
+#[test]
 fn a_removed_directory_was_empty_and_stays_so() {
     let top = Entry { dir: OTHER_DIR, name: Name::Arena };
     let made = Script::new().ok(A, Call::Create { at: top, kind: Kind::Directory, ino: Some(DIR) });
