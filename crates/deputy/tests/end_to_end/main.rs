@@ -13,6 +13,7 @@ mod locks;
 mod monitoring;
 mod operator;
 mod posix;
+mod promises;
 mod recovery;
 mod s3;
 mod servers;
