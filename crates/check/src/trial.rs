@@ -95,7 +95,7 @@ impl Trial {
             signal_hook::flag::register(signal, is_interrupted.clone())?;
         }
         let dir = new_directory(args.dir.as_deref().context("no directory was given")?)?;
-        let Size { servers, shards, mounts } = args.size;
+        let Size { servers, shards, mounts, .. } = args.size;
         println!("Starting {servers} servers, {shards} shards and {mounts} mounts in {}", dir.display());
         let rig = Rig::start(&dir, args.size)?;
         fs::create_dir(dir.join("records"))?;

@@ -257,7 +257,7 @@ impl Storms {
 mod tests {
     use super::*;
 
-    const SIZE: Size = Size { servers: 3, shards: 4, mounts: 8 };
+    const SIZE: Size = Size { servers: 3, shards: 4, mounts: 8, sync_mounts: 0 };
 
     #[test]
     fn the_seed_fixes_the_storms() {

@@ -7,6 +7,7 @@ use rustix::io::Errno;
 
 use super::fate::OpId;
 use super::history::{History, Op};
+use super::links;
 use crate::record::{CELLS, Call, Cell, Entry, Ino, SECOND, Stamp, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -17,11 +18,12 @@ pub(super) enum Key {
     Cell(Ino, u8),
     Size(Ino),
     Mode(Ino),
+    Links(Ino),
     /// Holds the append's place in the file.
     Append(Ino, Stamp),
 }
 
-/// Every register begins `Absent`, which also stands for a size or mode of zero.
+/// Every register begins `Absent`, which also stands for a number that is zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Value {
     Absent,
@@ -46,6 +48,7 @@ pub(super) enum Effect {
     /// Sets it if absent; otherwise it must hold this already.
     Ensure(Value),
     AtLeast(u64),
+    Add(i64),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +61,7 @@ pub(super) struct Access {
 }
 
 impl Access {
-    fn read(op: OpId, found: Found) -> Access {
+    pub(super) fn read(op: OpId, found: Found) -> Access {
         Access { op, found, effect: Effect::None, is_final: false }
     }
 
@@ -108,6 +111,7 @@ impl<'a> Registers<'a> {
                 registers.add_refusal(history, id, op);
             }
         }
+        registers.keys.extend(links::accesses(history, ops));
         registers
     }
 
@@ -136,7 +140,7 @@ impl<'a> Registers<'a> {
                     self.read(Key::Cell(file, index), id, found_in(Some(*cell)));
                 }
             }
-            Call::Stat { file, cells, mode } => {
+            Call::Stat { file, cells, mode, .. } => {
                 self.read(Key::Size(file), id, cells.map_or(Found::Anything, number));
                 self.read(Key::Mode(file), id, number(mode));
             }
@@ -253,7 +257,7 @@ fn found_in(cell: Option<Cell>) -> Found {
 }
 
 /// A call that met an eviction or a dead mount may or may not have happened. A write may be refused half way.
-fn may_have_had_effect(op: &Op) -> bool {
+pub(super) fn may_have_had_effect(op: &Op) -> bool {
     matches!(op.error, None | Some(Errno::IO))
         || op.found_mount_dead()
         || matches!(op.call, Call::Write { .. })
@@ -266,6 +270,7 @@ impl fmt::Display for Key {
             Key::Cell(file, cell) => write!(f, "cell {cell} of {file}"),
             Key::Size(file) => write!(f, "the size of {file}"),
             Key::Mode(file) => write!(f, "the mode of {file}"),
+            Key::Links(file) => write!(f, "the link count of {file}"),
             Key::Append(file, stamp) => write!(f, "append {stamp} in {file}"),
         }
     }

@@ -10,6 +10,7 @@ mod errors;
 mod excuses;
 mod fate;
 mod history;
+mod links;
 mod moment;
 mod register;
 mod round;

@@ -282,6 +282,10 @@ impl Pending {
             (Effect::Ensure(value), _) => (value == before || value == Value::Unknown).then_some(before),
             (Effect::AtLeast(least), Value::Is(size)) => Some(Value::Is(size.max(least))),
             (Effect::AtLeast(least), _) => Some(Value::Is(least)),
+            (Effect::Add(step), _) => {
+                let count = if let Value::Is(count) = before { count } else { 0 }.checked_add_signed(step)?;
+                Some(if count == 0 { Value::Absent } else { Value::Is(count) })
+            }
         }
     }
 }

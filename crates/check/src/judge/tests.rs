@@ -224,6 +224,18 @@ fn o_creat_cannot_open_a_file_that_was_removed() {
 }
 
 #[test]
+fn stat_shows_the_link_count_as_it_is() {
+    let [first, second] = [1, 2].map(|serial| Entry { dir: DIR, name: Name::Own { actor: 0, serial } });
+    let stat = |links| Call::Stat { file: FILE, cells: Some(0), mode: 0, links };
+    let linked = || {
+        let made = Script::new().ok(A, Call::Create { at: first, kind: Kind::File, ino: Some(FILE) });
+        made.ok(A, Call::Link { from: first, to: second, ino: FILE }).ok(B, stat(2))
+    };
+    assert_eq!(linked().ok(A, Call::Unlink { at: first }).ok(B, stat(1)).syncs(A).broken(), HELD);
+    assert_eq!(linked().ok(A, Call::Unlink { at: first }).ok(B, stat(2)).syncs(A).broken(), [FreshOrLoud]);
+}
+
+#[test]
 fn a_removed_directory_was_empty_and_stays_so() {
     let top = Entry { dir: OTHER_DIR, name: Name::Arena };
     let made = Script::new().ok(A, Call::Create { at: top, kind: Kind::Directory, ino: Some(DIR) });

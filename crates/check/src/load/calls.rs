@@ -309,9 +309,14 @@ fn peek(dir: &Open, name: Name) -> Option<Ino> {
 }
 
 fn attributes(file: Ino, stat: Option<&fs::Stat>) -> Call {
-    let (size, mode) = stat.map_or((0, 0), |stat| (stat.st_size as usize, (stat.st_mode & 0o77) as u8));
-    let cell = cell_size(file);
-    Call::Stat { file, cells: (size % cell == 0).then(|| u8::try_from(size / cell).unwrap_or(u8::MAX)), mode }
+    let Some(stat) = stat else { return Call::Stat { file, cells: None, mode: 0, links: 0 } };
+    let (size, cell) = (stat.st_size as usize, cell_size(file));
+    Call::Stat {
+        file,
+        cells: (size % cell == 0).then(|| u8::try_from(size / cell).unwrap_or(u8::MAX)),
+        mode: (stat.st_mode & 0o77) as u8,
+        links: u8::try_from(stat.st_nlink).unwrap_or(u8::MAX),
+    }
 }
 
 fn read_all(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {

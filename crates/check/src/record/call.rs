@@ -110,6 +110,7 @@ pub(crate) enum Call {
         file: Ino,
         cells: Option<u8>,
         mode: u8,
+        links: u8,
     },
     Append {
         file: Ino,
@@ -270,10 +271,10 @@ impl fmt::Display for Call {
                     cells.iter().map(Cell::to_string).collect::<Vec<_>>().join(", ")
                 )
             }
-            Call::Stat { file, cells: Some(cells), mode } => {
-                write!(f, "stat {file}: {cells} cells, mode 6{mode:02o}")
+            Call::Stat { file, cells, mode, links } => {
+                write!(f, "stat {file}: mode 6{mode:02o}, {links} links")?;
+                cells.map_or(Ok(()), |cells| write!(f, ", {cells} cells"))
             }
-            Call::Stat { file, cells: None, mode } => write!(f, "stat {file}: mode 6{mode:02o}"),
             Call::Append { file, stamp } => write!(f, "append {stamp} to {file}"),
             Call::ReadLog { file, cells } => write!(f, "read {file}: {} appends", cells.len()),
             Call::Lock { file } => write!(f, "lock {file}"),

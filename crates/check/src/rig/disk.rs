@@ -112,3 +112,22 @@ impl Drop for Disk {
 fn remove_tree(path: &Path) -> io::Result<()> {
     if path.exists() { fs::remove_dir_all(path) } else { Ok(()) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_power_cut_loses_exactly_what_was_not_synced() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::new(dir.path(), Node::Server(0)).unwrap();
+        let file = disk.mountpoint.join("file");
+        fs::write(&file, "synced").unwrap();
+        disk.sync().unwrap();
+        io::Write::write_all(&mut File::options().write(true).open(&file).unwrap(), b"cached").unwrap();
+
+        disk.cut_power().unwrap();
+        disk.restore_power().unwrap();
+        assert_eq!(fs::read_to_string(&file).unwrap(), "synced");
+    }
+}

@@ -59,6 +59,9 @@ pub(crate) struct Size {
     pub shards: u16,
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(3..=32))]
     pub mounts: u16,
+    /// How many of the mounts run with delegation off
+    #[arg(long, default_value_t = 0)]
+    pub sync_mounts: u16,
 }
 
 impl Size {
@@ -179,6 +182,7 @@ impl Rig {
             Node::Mount(number) => {
                 fs::create_dir_all(self.mountpoint(number))?;
                 command.args(["mount", "--label", &node.to_string()]).arg(self.mountpoint(number));
+                command.args((self.size.mounts - number <= self.size.sync_mounts).then_some("--sync"));
             }
         }
         command.arg("--cluster").arg(&self.operator.description);
