@@ -19,3 +19,10 @@ it; and a client cut off from the servers never uploaded its pack. **Cause:** ev
 renewal, to save packets; and a batch that was held back from a silent shard was never closed. **Fix:** only a batch that follows
 another in a steady trickle waits for the renewal, and a batch closes as usual once the client has given up on the server.
 The scripts are unchanged.
+
+## A listing of several writers showed a state that never existed
+
+Found by `deputy check` with no fault at all, in 3 of 63,000 listings. Each writer marked its stream when the recall reached it and went
+on, so a listing could lack one mount's unlink and yet show a later one by another mount. Each mount's own prefix held, which is all
+that we had reasoned about. A listing now takes a mark only from a sole writer, and keeps others out until it is answered; several writers
+must give up their ranges. Test: `a_listing_of_two_writers_shows_no_change_without_one_that_had_returned_before_it`.

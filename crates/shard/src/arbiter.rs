@@ -5,8 +5,8 @@
 //! rivals are recalled unless they have been already. So no wake-up can be missed, and it does not matter
 //! why a right went away.
 //!
-//! Waiters that will take a right are served in order. A passing reader takes none, so it neither waits
-//! for the queue nor holds it up.
+//! Waiters that will take a right are served in order. A passing reader takes none, so it does not wait
+//! for the queue, and only a listing holds it up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::output::{Notice, Notices};
 use crate::policy::HOT_SPELL;
 use crate::rights::Claim;
+use crate::split::Split;
 use crate::state::State;
 
 /// Time for an eviction to commit, after which a holder that is still there must be alive.
@@ -219,6 +220,8 @@ impl State {
         if let Stage::Marking(marks) = &waiter.stage
             && marks.iter().any(|mark| self.arbiter.recalls.contains_key(mark))
         {
+            // A second writer must not get in between the mark and the listing.
+            ahead.whole |= waiter.need == Need::List;
             return None;
         }
         let claim = self.choose(waiter.session, ino, inode, &waiter.need, crowded);
@@ -245,9 +248,22 @@ impl State {
             }
             return Some(self.grant(ino, waiter, &claim, crowded, out));
         }
+        // One writer's stream up to a mark is a state that the directory was really in. Several writers
+        // would each mark at a different time, so for a listing they all have to stop.
+        let has_many_writers = |split: &Split| is_behind || split.holders(Mode::Write).nth(1).is_some();
+        let would_blur = waiter.need == Need::List
+            && !rivals.is_empty()
+            && writer.is_none()
+            && self.split(ino).is_some_and(has_many_writers);
         match &mut waiter.stage {
+            Stage::Passing if would_blur => {
+                probe::reached("stopped several writers for a listing");
+                waiter.stage = Stage::Firm { ousted: false };
+                self.advance(ino, waiter, crowded, ahead, out)
+            }
             Stage::Passing if !rivals.is_empty() && !probe::planted(Bug::SkipRecall) => {
                 waiter.stage = Stage::Marking(self.recall(ino, waiter, &claim, rivals, Demand::Mark, out));
+                ahead.whole |= waiter.need == Need::List;
                 None
             }
             Stage::Marking(_) if !rivals.is_empty() && self.leads_to_dir(ino, &waiter.need) => {

@@ -123,3 +123,29 @@ fn trap_12_a_create_that_races_a_relocation_can_be_written_afterwards() {
     }
     assert!(relocations > 0);
 }
+
+#[test]
+fn a_listing_of_two_writers_shows_no_change_without_one_that_had_returned_before_it() {
+    let (mut world, a, b) = cluster();
+    let reader = world.add_client();
+    for round in 0..8 {
+        must(&mut world, a, async move |fs| fs.touch(&format!("d/a-{round}")).await);
+        must(&mut world, b, async move |fs| fs.touch(&format!("d/b-{round}")).await);
+    }
+    // The second writer hears of the listing long after the first.
+    world.drop_replies(b, Some(|reply| matches!(reply, Reply::Recall(_))));
+    let listing = world.spawn(reader, async |fs| fs.ls("d").await.unwrap());
+    world.run_for(millis(20));
+    let early = world.spawn(a, async |fs| fs.touch("d/a-early").await);
+    world.run_for(millis(20));
+    let had_returned = early.is_done();
+    must(&mut world, b, async |fs| fs.touch("d/b-late").await);
+    world.drop_replies(b, None);
+    world.reset_connections(b);
+
+    let listing = world.join(listing);
+    assert!(listing.contains(&"b-late".into()));
+    assert_eq!(listing.contains(&"a-early".into()), had_returned);
+    world.join(early).unwrap();
+    world.audit();
+}
