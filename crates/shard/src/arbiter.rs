@@ -166,8 +166,7 @@ impl Waiter {
         reach: u32,
         now: Instant,
     ) -> Waiter {
-        // Trial: every reader takes the right from the writer.
-        let is_passing = false;
+        let is_passing = matches!(need, Need::Stat | Need::List | Need::Lookup { .. });
         let stage = if is_passing { Stage::Passing } else { Stage::Firm { ousted: false } };
         Waiter { session, id, need, also, reach, since: now, stage }
     }
