@@ -35,6 +35,6 @@ No wrong answer, error or eviction, and the count of changes equalled the server
 | MooseFS 3, one copy, no fsync, 0.5 ms | 79.0 | 79.4 | 80.5 |
 
 The two peers and `--sync` ran at the same time as each other; all three wait on round trips and leave the machine nearly idle. `--sync` was
-stopped at 120 s, still unpacking. `ceph-fuse` has no asynchronous directory operations, so this is not CephFS at its best.
+stopped at 120 s. `ceph-fuse` has no asynchronous directory operations, so this is not CephFS at its best.
 
 Distance had already stopped mattering. What was left was the serving thread waking on another core: 5.9 times the floor.
