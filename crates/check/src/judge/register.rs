@@ -81,16 +81,18 @@ pub(super) fn explain(history: &History, ops: &[Op], fates: &Fates, accesses: &[
 
     let start = State { shared: Value::Absent, ghost: None, done: 0 };
     let mut sweep = Sweep { states: vec![(start, Ways::default())], slots: Vec::new(), live: 0 };
-    let mut slot_of = vec![0; calls.len()];
+    let mut slot_of = vec![None; calls.len()];
     let mut returned: Bits = 0;
     for (time, is_return, index) in events {
         if time >= history.horizon && history.horizon != Time::NEVER {
             break;
         }
         if !is_return {
-            let Some(slot) = sweep.begin(calls[index]) else { return Outcome::TooTangled };
-            slot_of[index] = slot;
-        } else if !sweep.end(slot_of[index]) {
+            if !sweep.is_crowded_with(&calls[index]) {
+                let Some(slot) = sweep.begin(calls[index]) else { return Outcome::TooTangled };
+                slot_of[index] = Some(slot);
+            }
+        } else if slot_of[index].is_some_and(|slot| !sweep.end(slot)) {
             return Outcome::TooTangled;
         } else if sweep.states.is_empty() {
             return Outcome::Unexplained(index);
@@ -158,6 +160,20 @@ struct Sweep {
 }
 
 impl Sweep {
+    /// With uncertain clocks, a mount can repeat a cached read hundreds of times before the first counts as
+    /// over. Repeats say next to nothing, so they are left out when room runs short.
+    fn is_crowded_with(&self, call: &Pending) -> bool {
+        let is_repeat = |other: &Pending| {
+            other.access.is_read()
+                && other.worker == call.worker
+                && other.access.found == call.access.found
+                && other.end < call.start
+        };
+        call.access.is_read()
+            && self.live.count_ones() > Bits::BITS / 2
+            && ones(self.live).any(|slot| is_repeat(&self.slots[slot]))
+    }
+
     fn begin(&mut self, mut call: Pending) -> Option<usize> {
         let slot = ones(!self.live).next()?;
         let is_before = |other: &Pending| other.worker == call.worker && other.end < call.start;

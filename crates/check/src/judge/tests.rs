@@ -293,6 +293,14 @@ fn uncertain_clocks_excuse_only_what_they_could_explain() {
 }
 
 #[test]
+fn a_burst_of_reads_within_the_uncertainty_is_still_judged() {
+    let burst = || (0..500).fold(created().syncs(A), |script, _| script.sees(B, 0, 10));
+    let broken = |script| Script { uncertainty: SECOND / 2, ..script }.broken();
+    assert_eq!(broken(burst()), HELD);
+    assert_eq!(broken(burst().misses(B, 0)), [SavedLoudOrFresh]);
+}
+
+#[test]
 fn nothing_is_judged_beyond_an_unfinished_record() {
     let script = || Script::new().syncs(A).sees(B, 0, 10).syncs(B);
     assert_eq!(Script { unfinished: Some(A), ..script() }.broken(), HELD);
