@@ -26,3 +26,16 @@ Found by `deputy check` with no fault at all, in 3 of 63,000 listings. Each writ
 on, so a listing could lack one mount's unlink and yet show a later one by another mount. Each mount's own prefix held, which is all
 that we had reasoned about. A listing now takes a mark only from a sole writer, and keeps others out until it is answered; several writers
 must give up their ranges. Test: `a_listing_of_two_writers_shows_no_change_without_one_that_had_returned_before_it`.
+
+## A damaged log header asked for five exabytes
+
+Found by the `log` fuzzing target after about 17,000 inputs. The server aborted at every start, where it should have set the log
+aside and fetched it. `raft-engine` has no checksum on a file's header, and skips padding by the alignment written there. We never
+ask for alignment, so any is now damage. Test: `crates/fuzz/regressions/log/alignment-in-a-file-header`.
+
+## One flipped bit made compressed bytes pass for log entries
+
+Suspected while reading the engine for the bug above, and confirmed by flipping one bit in each byte of a log; 17,000 random inputs
+had missed it. The engine keeps "this batch is compressed" outside its checksums, and panicked on a slice that was out of range. It no
+longer compresses; we do, entry by entry, with the same lz4. `throughput DIR 4 4000 4 3` (test profile, load over 80) gave 5.0, 3.5
+and 4.0 million changes a second before, and 4.9, 3.8 and 4.4 after. Test: `no_byte_of_a_log_is_believed_blindly`.

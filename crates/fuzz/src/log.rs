@@ -28,8 +28,13 @@ static DISK: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
 });
 
 pub(crate) fn run(input: &[u8]) {
-    let (dir, mut files) = (tempfile::tempdir().unwrap(), DISK.clone());
+    let mut files = DISK.clone();
     let _ = damage(&mut files, &mut Unstructured::new(input));
+    open(&files);
+}
+
+fn open(files: &[(PathBuf, Vec<u8>)]) {
+    let dir = tempfile::tempdir().unwrap();
     fs::create_dir(dir.path().join("log")).unwrap();
     files.iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
     if let Ok(host) = start(dir.path(), 0) {
@@ -71,7 +76,7 @@ struct Counter {
     may_propose: bool,
 }
 
-/// The last is large enough for the log to compress it.
+/// The last is large, and compresses well.
 fn entry(number: u8) -> Vec<u8> {
     vec![number; if number + 1 == ENTRIES { 10_000 } else { 10 }]
 }
@@ -142,4 +147,19 @@ impl Sink<Counter> for Nowhere {
     fn flush(&mut self) {}
 
     fn has_room(&mut self) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The engine's headers have no checksums. The lowest bit of one byte says whether a batch is compressed.
+    #[test]
+    fn no_byte_of_a_log_is_believed_blindly() {
+        for at in 0..DISK[0].1.len() {
+            let mut files = DISK.clone();
+            files[0].1[at] ^= 1;
+            open(&files);
+        }
+    }
 }

@@ -106,6 +106,7 @@ fn open_engine(path: &Path) -> Result<Engine<LogFiles>, DiskError> {
         dir: dir.to_owned(),
         target_file_size: FILE_SIZE,
         purge_threshold: PURGE_SIZE,
+        batch_compression_threshold: ReadableSize(0),
         ..raft_engine::Config::default()
     };
     Engine::open_with_file_system(config, Arc::new(LogFiles::survey(path).at(path)?)).at(path)
@@ -141,7 +142,7 @@ impl LogWriter {
                 batch.add_command(self.group, Command::Clean);
                 self.group += GENERATION;
             }
-            let entries: Vec<_> = write.entries.into_iter().map(Entry::into_raft).collect();
+            let entries = write.entries.into_iter().map(compress).collect::<io::Result<Vec<_>>>().at(path)?;
             batch.add_entries::<RaftEntries>(self.group, &entries).at(path)?;
             if let Some(trim) = write.trim {
                 batch.add_command(self.group, Command::Compact { index: trim + 1 });
@@ -190,6 +191,19 @@ impl LogReader {
         let _no_purge = reading.read();
         let entry = engine.get_entry::<RaftEntries>(group, index).at(path)?;
         let entry = entry.ok_or_else(|| io::Error::other(format!("entry {index} is gone"))).at(path)?;
-        Entry::decode(entry).map_err(io::Error::other).at(path)
+        decompress(entry).at(path)
     }
+}
+
+/// The engine could compress for us. But it keeps the fact that it did outside every checksum, and with that one
+/// bit flipped it takes the compressed bytes for entries.
+fn compress(entry: Entry) -> io::Result<eraftpb::Entry> {
+    let mut entry = entry.into_raft();
+    entry.data = lz4::block::compress(&entry.data, None, true)?.into();
+    Ok(entry)
+}
+
+fn decompress(mut entry: eraftpb::Entry) -> io::Result<Entry> {
+    entry.data = lz4::block::decompress(&entry.data, None)?.into();
+    Entry::decode(entry).map_err(io::Error::other)
 }

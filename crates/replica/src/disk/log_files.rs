@@ -1,12 +1,14 @@
-//! The file system as the log engine sees it: the ordinary one, with two of the engine's habits corrected.
+//! The file system as the log engine sees it: the ordinary one, with three of the engine's habits corrected.
 //!
 //! A failed sync stops the process with a message that names the file, where the engine would panic.
 //! And the engine may not cut short any file but the last. It takes damage at the end of an earlier one for a torn
 //! write too, and would then panic at the hole, or bring back entries that the lost write had replaced.
+//! Last, it believes the alignment in a file's header, which has no checksum, and allocates that much.
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +19,9 @@ use super::error::At;
 
 /// A sync that takes this long is worth a line in the server's log.
 const SLOW_SYNC: Duration = Duration::from_secs(1);
+/// A header is 53 bytes of magic, a version and an alignment.
+const MAGIC_PREFIX: &[u8] = b"RAFT-LOG-FILE-HEADER";
+const ALIGNMENT_FIELD: Range<usize> = 61..69;
 
 pub(super) struct LogFiles {
     /// The files that were finished and synced before the engine was opened.
@@ -52,6 +57,7 @@ impl FileSystem for LogFiles {
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
+        check_alignment(path.as_ref())?;
         Ok(self.wrap(path.as_ref(), DefaultFileSystem.open(&path, permission)?))
     }
 
@@ -70,6 +76,17 @@ impl FileSystem for LogFiles {
     fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<Self::Writer> {
         DefaultFileSystem.new_writer(handle.file.clone())
     }
+}
+
+/// We never ask for any. A header that is torn or has no magic is left to the engine, which copes.
+fn check_alignment(path: &Path) -> io::Result<()> {
+    let mut header = Vec::new();
+    File::open(path)?.take(ALIGNMENT_FIELD.end as u64).read_to_end(&mut header)?;
+    if header.starts_with(MAGIC_PREFIX) && header.get(ALIGNMENT_FIELD).is_some_and(|field| field != [0; 8]) {
+        let why = format!("{} is damaged in its header", path.display());
+        return Err(io::Error::new(io::ErrorKind::InvalidData, why));
+    }
+    Ok(())
 }
 
 pub(super) struct LogFile {
