@@ -56,14 +56,18 @@ impl Disk {
 
     /// The server must be gone.
     pub(crate) fn restore_power(&self) -> anyhow::Result<()> {
-        // A process that is being started elsewhere in the checker may hold our descriptor for a moment.
-        for _ in 0..100 {
-            if unmount(&self.mountpoint, UnmountFlags::empty()).is_ok() {
-                return self.mount();
-            }
-            std::thread::sleep(std::time::Duration::from_millis(20));
+        unmount(&self.mountpoint, UnmountFlags::DETACH)?;
+        self.mount()?;
+        if File::create(self.mountpoint.join("probe")).is_ok() {
+            return Ok(());
         }
-        anyhow::bail!("{} stays busy", self.mountpoint.display())
+        // Any mount namespace that was made meanwhile keeps the dead file system alive, and `mount` found it
+        // again by its image. A copy of the image is a new disk.
+        unmount(&self.mountpoint, UnmountFlags::DETACH)?;
+        let copy = self.image.with_extension("copy");
+        run(Command::new("cp").arg("--sparse=always").arg(&self.image).arg(&copy))?;
+        fs::rename(copy, &self.image)?;
+        self.mount()
     }
 
     pub(crate) fn has_old_copy(&self) -> bool {
@@ -126,6 +130,11 @@ mod tests {
         disk.sync().unwrap();
         io::Write::write_all(&mut File::options().write(true).open(&file).unwrap(), b"cached").unwrap();
 
+        disk.cut_power().unwrap();
+        disk.restore_power().unwrap();
+        assert_eq!(fs::read_to_string(&file).unwrap(), "synced");
+
+        let _keeps_it_alive = File::open(&file).unwrap();
         disk.cut_power().unwrap();
         disk.restore_power().unwrap();
         assert_eq!(fs::read_to_string(&file).unwrap(), "synced");
