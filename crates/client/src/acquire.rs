@@ -110,8 +110,7 @@ impl Client {
         match self.cached_entry(place, Mode::Write)? {
             Some(entry) => Ok(entry),
             None => {
-                let range =
-                    self.habits.entry(place.dir).or_default().range_for(&place.name, self.now.instant);
+                let range = self.habits.range_for(place, self.now.instant);
                 Err(self.request(cx, place.dir, Need::Change { name: place.name.clone(), range }))
             }
         }

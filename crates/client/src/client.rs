@@ -6,7 +6,7 @@ use deputy_proto::{AskId, Ino, Instant, PackId, Reply, ServerId, ShardId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::acquire::Ask;
-use crate::habit::Habit;
+use crate::habit::Habits;
 use crate::handles::Handles;
 use crate::loss::Losses;
 use crate::node::Node;
@@ -34,7 +34,7 @@ pub struct Client {
     pub(crate) split_dirs: FxHashSet<Ino>,
     /// Where some directories that moved have gone. Only a hint: their origins know too.
     pub(crate) homes: FxHashMap<Ino, ShardId>,
-    pub(crate) habits: FxHashMap<Ino, Habit>,
+    pub(crate) habits: Habits,
     pub(crate) read_ahead: ReadAhead,
 
     pub(crate) handles: Handles,
@@ -69,7 +69,7 @@ impl Client {
             orphans: FxHashSet::default(),
             split_dirs: FxHashSet::default(),
             homes: FxHashMap::default(),
-            habits: FxHashMap::default(),
+            habits: Habits::default(),
             read_ahead: ReadAhead::default(),
             handles: Handles::default(),
             losses: Losses::default(),

@@ -1,9 +1,13 @@
-//! Guessing, from the names that a client has made in a shared directory, which range it will use.
+//! Guessing, from the names that a client has made in shared directories, which range it will use.
+//!
+//! A prefix is learnt in one directory. Once a shard has granted it there, it is tried in every other at
+//! the first miss: a job puts the same mark on its names wherever it makes them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Instant, Mode, Name, NameRange, Place};
+use deputy_proto::{Ino, Instant, Mode, Name, NameRange, Place};
+use rustc_hash::FxHashMap;
 
 use crate::Client;
 
@@ -14,39 +18,86 @@ const EVIDENCE: usize = 3;
 const MEMORY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(crate) struct Habit {
+pub(crate) struct Habits {
+    dirs: FxHashMap<Ino, Habit>,
+    /// Ranges that were granted in some directory.
+    proven: VecDeque<NameRange>,
+    /// Those of every directory. A prefix that others use in one, such as `tmp.`, they use in all.
+    rivals: Rivals,
+}
+
+#[derive(Default)]
+struct Habit {
     /// The latest names that each needed a right of their own.
     names: VecDeque<Name>,
-    /// Names for which another writer took a range back, and when.
-    rivals: VecDeque<(Name, Instant)>,
+    rivals: Rivals,
     used_at: Instant,
 }
 
+/// Names for which another writer took a range back, and when.
+#[derive(Default)]
+struct Rivals(VecDeque<(Name, Instant)>);
+
+impl Rivals {
+    fn contest(&self, range: &NameRange, now: Instant) -> bool {
+        self.0.iter().any(|(rival, at)| now.since(*at) < MEMORY && range.contains(rival))
+    }
+}
+
 impl Habit {
-    pub(crate) fn is_current(&self, now: Instant) -> bool {
-        now.since(self.used_at) < MEMORY
-    }
-
-    /// The range to ask for in order to change `name`.
-    pub(crate) fn range_for(&mut self, name: &Name, now: Instant) -> NameRange {
-        self.used_at = now;
-        self.guess(name, now)
-    }
-
-    /// The same for a name that the client may only be looking for.
-    pub(crate) fn guess(&self, name: &Name, now: Instant) -> NameRange {
+    fn prefix_of(&self, name: &Name) -> Option<NameRange> {
         let shared = |other: &Name| name.iter().zip(other.iter()).take_while(|(a, b)| a == b).count();
         let mut lengths: Vec<usize> = self.names.iter().filter(|&other| other != name).map(shared).collect();
         lengths.sort_unstable_by(|a, b| b.cmp(a));
-        let range = lengths.get(EVIDENCE - 1).map(|&len| NameRange::sharing_prefix(name, len));
-        let is_contested = |range: &NameRange| {
-            self.rivals.iter().any(|(rival, at)| now.since(*at) < MEMORY && range.contains(rival))
-        };
-        range.filter(|range| !is_contested(range)).unwrap_or_else(|| NameRange::only(name))
+        lengths.get(EVIDENCE - 1).map(|&len| NameRange::sharing_prefix(name, len))
+    }
+}
+
+impl Habits {
+    /// The range to ask for in order to change `place`.
+    pub(crate) fn range_for(&mut self, place: &Place, now: Instant) -> NameRange {
+        self.dirs.entry(place.dir).or_default().used_at = now;
+        self.guess(place, now).expect("the directory has a habit now")
     }
 
-    pub(crate) fn note_rival(&mut self, name: &Name, now: Instant) {
-        remember(&mut self.rivals, (name.clone(), now));
+    /// The same for a name that the client may only be looking for. `None` if it makes no names there.
+    pub(crate) fn guess(&self, place: &Place, now: Instant) -> Option<NameRange> {
+        let habit = self.dirs.get(&place.dir)?;
+        let is_free = |range: &NameRange| !habit.rivals.contest(range, now);
+        let fits = |range: &&NameRange| {
+            range.contains(&place.name) && is_free(range) && !self.rivals.contest(range, now)
+        };
+        let widest_proven = self.proven.iter().filter(fits).min_by_key(|range| range.start.len()).cloned();
+        let learnt = || habit.prefix_of(&place.name).filter(is_free);
+        Some(widest_proven.or_else(learnt).unwrap_or_else(|| NameRange::only(&place.name)))
+    }
+
+    pub(crate) fn note_rival(&mut self, dir: Ino, name: &Name, now: Instant) {
+        if let Some(habit) = self.dirs.get_mut(&dir) {
+            remember(&mut habit.rivals.0, (name.clone(), now));
+            remember(&mut self.rivals.0, (name.clone(), now));
+            self.proven.retain(|range| !range.contains(name));
+        }
+    }
+
+    /// Notes that `place` was made under a right on `range`.
+    fn learn(&mut self, place: &Place, range: &NameRange, now: Instant) {
+        let habit = self.dirs.entry(place.dir).or_default();
+        habit.used_at = now;
+        if range.is_single() {
+            if !habit.names.contains(&place.name) {
+                remember(&mut habit.names, place.name.clone());
+            }
+        } else if !range.start.is_empty() && !self.proven.contains(range) {
+            remember(&mut self.proven, range.clone());
+        }
+    }
+
+    pub(crate) fn forget_unused(&mut self, now: Instant) {
+        self.dirs.retain(|_, habit| now.since(habit.used_at) < MEMORY);
+        if self.dirs.is_empty() {
+            self.proven.clear();
+        }
     }
 }
 
@@ -60,18 +111,43 @@ fn remember<T>(latest: &mut VecDeque<T>, item: T) {
 impl Client {
     /// Notes a name that has just been made.
     pub(crate) fn learn_habit(&mut self, place: &Place) {
-        let now = self.now.instant;
-        let Some(node) = self.nodes.get_mut(&place.dir).filter(|node| !node.holds(Mode::Write)) else {
-            return;
-        };
-        let is_single = node
-            .dir_mut()
-            .and_then(|dir| dir.part_mut(&place.name))
-            .is_some_and(|part| part.range.is_single());
-        let habit = self.habits.entry(place.dir).or_default();
-        habit.used_at = now;
-        if is_single && !habit.names.contains(&place.name) {
-            remember(&mut habit.names, place.name.clone());
+        let node = self.nodes.get_mut(&place.dir).filter(|node| !node.holds(Mode::Write));
+        if let Some(part) = node.and_then(|node| node.dir_mut()?.part_mut(&place.name)) {
+            self.habits.learn(place, &part.range, self.now.instant);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Instant = Instant(1);
+
+    fn place(dir: u64, name: &str) -> Place {
+        Place { dir: Ino(dir), name: Name::new(name.as_bytes()).unwrap() }
+    }
+
+    /// Makes a name, with whatever range the habits ask for. Returns whether that was more than the name.
+    fn make(habits: &mut Habits, dir: u64, name: &str) -> bool {
+        let range = habits.range_for(&place(dir, name), NOW);
+        habits.learn(&place(dir, name), &range, NOW);
+        !range.is_single()
+    }
+
+    #[test]
+    fn a_prefix_from_one_directory_is_tried_in_others_until_a_rival_uses_it() {
+        let habits = &mut Habits::default();
+        assert_eq!(
+            ["a-1", "a-2", "a-3", "a-4"].map(|name| make(habits, 1, name)),
+            [false, false, false, true]
+        );
+        assert!(make(habits, 2, "a-5"));
+        assert!(!make(habits, 2, "b-1"));
+
+        habits.note_rival(Ino(2), &place(2, "a-9").name, NOW);
+        assert!(!make(habits, 3, "a-6"));
+        assert!(make(habits, 1, "a-7"), "where nobody has contested it, it is still worth asking for");
+        assert!(!make(habits, 4, "a-8"));
     }
 }

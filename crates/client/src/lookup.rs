@@ -22,8 +22,7 @@ impl Client {
             (None, Some(glimpse)) if glimpse.attr.kind != Kind::Dir => return Err(FsError::NotDir.into()),
             (None, Some(glimpse)) => (glimpse.entries.get(&place.name), glimpse.child),
             (None, None) => {
-                let now = self.now.instant;
-                let creating = self.habits.get_mut(&place.dir).map(|habit| habit.guess(&place.name, now));
+                let creating = self.habits.guess(place, self.now.instant);
                 return Err(self.request(cx, place.dir, Need::Lookup { name: place.name.clone(), creating }));
             }
         };

@@ -147,10 +147,8 @@ impl Client {
             // The shard believes in a right that never arrived, or has not seen it released yet.
             self.record_release(shard, recall.ino, Span::Whole);
         }
-        if let (Demand::Leave, Span::Names(range), Some(habit)) =
-            (recall.demand, &recall.span, self.habits.get_mut(&recall.ino))
-        {
-            habit.note_rival(&range.start, now);
+        if let (Demand::Leave, Span::Names(range)) = (recall.demand, &recall.span) {
+            self.habits.note_rival(recall.ino, &range.start, now);
         }
         for (ino, cession) in cessions {
             match cession {

@@ -25,7 +25,7 @@ impl Client {
         }
         if now >= self.upkeep_at {
             self.upkeep_at = now + UPKEEP_INTERVAL;
-            self.habits.retain(|_, habit| habit.is_current(now));
+            self.habits.forget_unused(now);
             for dir in self.split_dirs.iter().copied().collect::<Vec<_>>() {
                 self.release_idle_parts(dir);
             }
