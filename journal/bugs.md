@@ -39,3 +39,10 @@ Suspected while reading the engine for the bug above, and confirmed by flipping 
 had missed it. The engine keeps "this batch is compressed" outside its checksums, and panicked on a slice that was out of range. It no
 longer compresses; we do, entry by entry, with the same lz4. `throughput DIR 4 4000 4 3` (test profile, load over 80) gave 5.0, 3.5
 and 4.0 million changes a second before, and 4.9, 3.8 and 4.4 after. Test: `no_byte_of_a_log_is_believed_blindly`.
+
+## `deputy who` missed a saved path (found by trying docs/OPERATIONS.md)
+
+Symptom: on 8 shards, `who /s/tmp` right after `mkdir -p` and `syncfs` said that there was no such path, in 10 of 12 tries. The data
+was safe. Cause: a directory is in use at its new shard as soon as that decides, and the operator's lookup read the empty
+copy at the origin, which had not heard yet. Fix: such a lookup waits for the move. Test:
+`who_follows_a_directory_that_has_only_just_moved_to_another_shard`.

@@ -1,12 +1,12 @@
 //! The `deputy` command: one binary for servers, mounts and the operator's tools.
 
+mod daemon;
 mod down;
 mod health;
 mod init;
 mod issue;
 mod logging;
 mod mount_helper;
-mod readiness;
 mod status;
 mod top;
 mod up;

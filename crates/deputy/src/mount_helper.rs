@@ -4,17 +4,17 @@
 //! file system serves.
 
 use std::ffi::OsString;
-use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use clap::Parser;
+use deputy_local::{detach, mountpoint};
 
-use crate::readiness::Readiness;
+use crate::daemon::Daemon;
 
 const NAME: &str = "mount.deputy";
 const DEFAULT_LOG: &str = "/var/log/deputy-mount.log";
@@ -72,7 +72,12 @@ pub(crate) fn run(cli: Cli) -> Result<()> {
         let error = error.to_string();
         bail!("-o {}: {}", cli.options.join(","), error.lines().next().unwrap_or_default());
     }
-    deputy_cluster::Cluster::load(&cli.cluster)?;
+    // `mount -a` knows a mounted entry by its source, but ours is listed as a loop device.
+    let path = std::path::absolute(&cli.mountpoint)?;
+    if mountpoint::is_mounted(&path)? && rustix::fs::statfs(&path).is_ok() {
+        eprintln!("deputy: {} is mounted already", path.display());
+        return Ok(());
+    }
 
     let mut command = Command::new(std::env::current_exe()?);
     command.arg0("deputy").args(words);
@@ -82,21 +87,19 @@ pub(crate) fn run(cli: Cli) -> Result<()> {
     if cli.fake {
         return Ok(());
     }
-    let output = File::options().append(true).create(true).open(&log).with_context(|| log.clone())?;
-    let mut readiness = Readiness::of(&mut command)?;
-    command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).current_dir("/");
-    let mut child = deputy_local::detach(&mut command).spawn()?;
-    while !readiness.is_ready() {
-        if let Some(status) = child.try_wait()? {
-            bail!("the mount ended with {status}: see {log}");
-        }
+    let mut daemon = Daemon::start(command, log, |mut command, log| {
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).current_dir("/");
+        Ok(detach(&mut command).spawn()?)
+    })?;
+    while !daemon.is_ready() {
+        daemon.check("the mount")?;
         sleep(Duration::from_millis(10));
     }
     Ok(())
 }
 
 /// The arguments for `deputy`, and where its log goes. The daemon runs in `/`, so paths become absolute.
-fn translate(cli: &Cli) -> Result<(Vec<OsString>, String)> {
+fn translate(cli: &Cli) -> Result<(Vec<OsString>, PathBuf)> {
     let mut words: Vec<OsString> = vec!["mount".into(), std::path::absolute(&cli.mountpoint)?.into()];
     words.extend(["--cluster".into(), std::path::absolute(&cli.cluster)?.into()]);
     let mut log = DEFAULT_LOG;
@@ -113,5 +116,5 @@ fn translate(cli: &Cli) -> Result<(Vec<OsString>, String)> {
             _ => words.push(format!("--{option}").into()),
         }
     }
-    Ok((words, log.to_owned()))
+    Ok((words, log.into()))
 }

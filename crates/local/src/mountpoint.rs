@@ -12,10 +12,10 @@ use rustix::mount::{UnmountFlags, unmount};
 
 const TABLE: &str = "/proc/self/mounts";
 
-/// Whether a FUSE file system is mounted at `path`, which must be canonical.
+/// Whether a Deputy file system is mounted at `path`, which must be canonical.
 pub fn is_mounted(path: &Path) -> Result<bool> {
     let table = fs::read(TABLE).context(TABLE)?;
-    Ok(fuse_mounts(&table).any(|mounted| mounted == path))
+    Ok(deputy_mounts(&table).any(|mounted| mounted == path))
 }
 
 /// Removes what a dead or dying daemon has left at `path`, even while programs use it. Their calls fail.
@@ -37,11 +37,11 @@ pub fn clear(path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn fuse_mounts(table: &[u8]) -> impl Iterator<Item = PathBuf> {
+fn deputy_mounts(table: &[u8]) -> impl Iterator<Item = PathBuf> {
     table.split(|&byte| byte == b'\n').filter_map(|line| {
         let mut fields = line.split(|&byte| byte == b' ').skip(1);
         let (path, kind) = (fields.next()?, fields.next()?);
-        kind.starts_with(b"fuse").then(|| unescape(path))
+        kind.ends_with(b".deputy").then(|| unescape(path))
     })
 }
 
@@ -61,11 +61,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_fuse_mounts_are_found_whatever_their_names() {
-        let table = b"tmpfs /c/mnt0 tmpfs rw 0 0\n\
+    fn only_deputy_mounts_are_found_whatever_their_names() {
+        let table = b"host: /c/mnt0 fuse.sshfs rw 0 0\n\
                       /dev/loop3 /my\\040cluster\\134/mnt1 fuseblk.deputy rw 0 0\n\
                       deputy /c/mnt2 fuse.deputy rw 0 0\n";
-        let found: Vec<_> = fuse_mounts(table).collect();
+        let found: Vec<_> = deputy_mounts(table).collect();
         assert_eq!(found, [Path::new("/my cluster\\/mnt1"), Path::new("/c/mnt2")]);
     }
 }

@@ -6,11 +6,11 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{io, thread};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use deputy_client::Config;
 use deputy_cluster::{Cluster, ClusterOption};
 use deputy_driver::{Driver, Notice};
-use deputy_net::{Credentials, Dialer};
+use deputy_net::{Credentials, Dialer, Role};
 use deputy_packs::{Packs, Store};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -119,7 +119,10 @@ fn plan(args: &Args) -> (Transport, bool) {
 
 /// Talks to no server yet.
 fn start(args: &Args, cluster: &Cluster, config: Config) -> Result<&'static Mount> {
-    let credentials = Credentials::load(&args.credentials.clone().unwrap_or(cluster.client_credentials()))?;
+    let path = args.credentials.clone().unwrap_or(cluster.client_credentials());
+    let credentials = Credentials::load(&path)?;
+    let role = credentials.role();
+    ensure!(role == Role::Client, "{}: these credentials are for {role}, not a client", path.display());
     let addresses = cluster.servers.iter().map(|server| (server.id, server.address.to_string())).collect();
     let dialer = Dialer::new(&credentials, addresses, cluster.added_round_trip)?;
     let packs = Packs::new(Store::open(cluster)?, (args.cache_mib as usize) << 20);

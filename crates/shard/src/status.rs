@@ -105,6 +105,11 @@ impl Shard {
             .collect()
     }
 
+    /// Whether `dir` is prepared to move to another shard. It may be in use there already.
+    pub fn is_relocating(&self, dir: Ino) -> bool {
+        self.state.txns.is_relocating(dir)
+    }
+
     pub fn leftovers(&self) -> Leftovers {
         let state = &self.state;
         Leftovers {

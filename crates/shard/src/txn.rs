@@ -73,7 +73,7 @@ impl Txns {
         self.outbox.iter().copied().chain(doubts)
     }
 
-    fn is_relocating(&self, ino: Ino) -> bool {
+    pub(crate) fn is_relocating(&self, ino: Ino) -> bool {
         self.prepared_changes().any(|change| matches!(*change, Change::Relocate { dir, .. } if dir == ino))
     }
 }

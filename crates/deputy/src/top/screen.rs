@@ -31,7 +31,7 @@ pub(super) fn draw(activity: &Activity, rates: &[u64], area: Rect, buffer: &mut 
     history.block(Block::bordered().title(" Saved changes a second; q quits ")).render(graph, buffer);
     shards(activity).render(shards_area, buffer);
     servers(activity).render(servers_area, buffer);
-    ranking(" Busiest directories ", &activity.directories).render(directories, buffer);
+    ranking(" Busiest directories, sampled ", &activity.directories).render(directories, buffer);
     ranking(" Busiest clients ", &activity.clients).render(clients, buffer);
     let waits =
         activity.recalled.iter().map(|(name, wait)| [printable(name), format!("{} ms", wait.as_millis())]);

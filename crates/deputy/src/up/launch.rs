@@ -1,30 +1,22 @@
 //! Starting the nodes that are dead, and watching those that we started.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{ErrorKind, Read, Seek, SeekFrom};
-use std::path::Path;
-use std::process::{Child, Command};
+use std::fs;
+use std::io::ErrorKind;
+use std::process::Command;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use deputy_cluster::Cluster;
 use deputy_local::{Condition, Layout, Node};
 
 use super::mounts::{self, Mounts};
-use crate::readiness::Readiness;
+use crate::daemon::Daemon;
 
 pub(super) struct Launcher<'a> {
     pub(super) layout: &'a Layout,
     pub(super) cluster: &'a Cluster,
     mounts: &'a Mounts,
-    started: BTreeMap<Node, Started>,
-}
-
-struct Started {
-    child: Child,
-    readiness: Readiness,
-    /// Where this run's part of the log begins.
-    log_start: u64,
+    started: BTreeMap<Node, Daemon>,
 }
 
 impl<'a> Launcher<'a> {
@@ -54,31 +46,19 @@ impl<'a> Launcher<'a> {
 
     /// Fails, with its last words, if a node that we started has exited.
     pub(super) fn check_on_children(&mut self) -> Result<()> {
-        for (&node, started) in &mut self.started {
-            if let Some(status) = started.child.try_wait()? {
-                let path = self.layout.log(node);
-                let words = read_from(&path, started.log_start).unwrap_or_default();
-                bail!("{node} ended with {status}. From {}:\n{}", path.display(), words.trim_end());
-            }
-        }
-        Ok(())
+        self.started.iter_mut().try_for_each(|(node, daemon)| daemon.check(node))
     }
 
     /// Those that we started and that have yet to say that they serve.
     pub(super) fn unready_mounts(&mut self) -> Vec<Node> {
         let mounts = self.started.iter_mut().filter(|(node, _)| matches!(node, Node::Mount(_)));
-        mounts.filter_map(|(&node, started)| (!started.readiness.is_ready()).then_some(node)).collect()
+        mounts.filter_map(|(&node, daemon)| (!daemon.is_ready()).then_some(node)).collect()
     }
 
-    fn start(&self, node: Node) -> Result<Started> {
-        let mut command = self.command(node)?;
-        let readiness = Readiness::of(&mut command)?;
-        let path = self.layout.log(node);
-        let log = fs::create_dir_all(path.with_file_name(""))
-            .and_then(|()| File::options().append(true).create(true).open(&path))
-            .with_context(|| path.display().to_string())?;
-        let log_start = log.metadata()?.len();
-        Ok(Started { child: self.layout.process(node).start(command, log)?, readiness, log_start })
+    fn start(&self, node: Node) -> Result<Daemon> {
+        let log = self.layout.log(node);
+        fs::create_dir_all(log.with_file_name("")).with_context(|| log.display().to_string())?;
+        Daemon::start(self.command(node)?, log, |command, log| self.layout.process(node).start(command, log))
     }
 
     fn command(&self, node: Node) -> Result<Command> {
@@ -107,14 +87,4 @@ impl<'a> Launcher<'a> {
         }
         Ok(command)
     }
-}
-
-/// The text of a file from `start` on, or only its end if that is long.
-fn read_from(path: &Path, start: u64) -> std::io::Result<String> {
-    const MOST_BYTES: u64 = 2000;
-    let mut file = File::open(path)?;
-    file.seek(SeekFrom::Start(start.max(file.metadata()?.len().saturating_sub(MOST_BYTES))))?;
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
-    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }

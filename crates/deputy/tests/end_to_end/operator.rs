@@ -61,6 +61,15 @@ fn the_holder_of_a_path_is_found_and_evicted() {
     assert_eq!(bash(&cluster.mount(1), "cat job/file"), "saved\n");
 }
 
+#[test]
+fn who_follows_a_directory_that_has_only_just_moved_to_another_shard() {
+    let cluster = TestCluster::up("--shards 8");
+    let script =
+        format!("mkdir -p mnt0/job/tmp; sync -f mnt0; '{DEPUTY}' who /job/tmp --cluster cluster.toml");
+    let holders = bash(cluster.layout.root(), &script);
+    assert!(holders.contains("(mount-0), for writing") && !holders.contains("on shard 0"), "{holders}");
+}
+
 /// Each node gets only the files that the instructions say to copy, in a directory of its own.
 #[test]
 fn a_cluster_is_put_together_from_its_parts_and_mounted_by_convention() {
@@ -94,12 +103,13 @@ fn a_cluster_is_put_together_from_its_parts_and_mounted_by_convention() {
     let session = "mkdir mnt; mount --bind sbin /sbin
                    trap 'umount mnt' EXIT
                    ! mount -t deputy -o nonsense worker/cluster.toml mnt 2>&1
-                   mount --fstab fstab $PWD/mnt; echo written >mnt/file; umount mnt
+                   ! mount -t deputy -o credentials=credentials/admin.pem,logfile=log/mnt cluster.toml mnt 2>&1
+                   mount --fstab fstab $PWD/mnt; mount --fstab fstab -a 2>&1; echo written >mnt/file; umount mnt
                    mount -t deputy -o ro,logfile=log/mnt worker/cluster.toml mnt
                    cat mnt/file; ! touch mnt/other 2>&1";
     let printed =
         succeed(Command::new("unshare").args(["--mount", "bash", "-ec", session]).current_dir(root));
-    for words in ["--nonsense", "written", "Read-only file system"] {
+    for words in ["--nonsense", "not a client", "mounted already", "written", "Read-only file system"] {
         assert!(printed.contains(words), "{printed}");
     }
     assert!(!mountpoint::is_mounted(&root.join("mnt")).unwrap());

@@ -1,0 +1,71 @@
+//! A node that we start in the background, watched until it says that it serves or dies trying.
+//!
+//! It says so by systemd's notification protocol. Trying a mount would also tell us, but would take rights from
+//! other mounts, and could evict a paused one.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::net::UnixDatagram;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use anyhow::{Context, Result, bail};
+use tempfile::TempDir;
+
+/// How much of its log is shown when it dies.
+const LAST_WORDS_BYTES: u64 = 2000;
+
+pub(crate) struct Daemon {
+    child: Child,
+    log: PathBuf,
+    /// Where this run's part of the log begins.
+    log_start: u64,
+    socket: UnixDatagram,
+    _socket_dir: TempDir,
+    is_ready: bool,
+}
+
+impl Daemon {
+    /// `spawn` is given `command`, and the log opened for appending.
+    pub(crate) fn start(
+        mut command: Command,
+        log: PathBuf,
+        spawn: impl FnOnce(Command, File) -> Result<Child>,
+    ) -> Result<Daemon> {
+        let dir = tempfile::tempdir().context("cannot make a temporary directory")?;
+        let path = dir.path().join("ready");
+        let socket = UnixDatagram::bind(&path).with_context(|| path.display().to_string())?;
+        socket.set_nonblocking(true)?;
+        command.env("NOTIFY_SOCKET", path);
+
+        let output = File::options().append(true).create(true).open(&log);
+        let output = output.with_context(|| log.display().to_string())?;
+        let log_start = output.metadata()?.len();
+        let child = spawn(command, output)?;
+        Ok(Daemon { child, log, log_start, socket, _socket_dir: dir, is_ready: false })
+    }
+
+    pub(crate) fn is_ready(&mut self) -> bool {
+        let mut message = [0; 4096];
+        while let Ok(length) = self.socket.recv(&mut message) {
+            self.is_ready |= message[..length].split(|&byte| byte == b'\n').any(|line| line == b"READY=1");
+        }
+        self.is_ready
+    }
+
+    /// Fails, with its last words, if it has exited.
+    pub(crate) fn check(&mut self, name: impl std::fmt::Display) -> Result<()> {
+        let Some(status) = self.child.try_wait()? else { return Ok(()) };
+        let words = self.last_words().unwrap_or_default();
+        bail!("{name} ended with {status}. From {}:\n{}", self.log.display(), words.trim_end())
+    }
+
+    fn last_words(&self) -> io::Result<String> {
+        let mut log = File::open(&self.log)?;
+        let start = log.metadata()?.len().saturating_sub(LAST_WORDS_BYTES).max(self.log_start);
+        log.seek(SeekFrom::Start(start))?;
+        let mut bytes = Vec::new();
+        log.read_to_end(&mut bytes)?;
+        Ok(String::from_utf8_lossy(&bytes).into_owned())
+    }
+}
