@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use deputy_proto::{Ino, Lock, LockOwner, Mode, Outcome, SessionId};
 use serde::{Deserialize, Serialize};
 
+use crate::output::{Notice, Notices};
 use crate::state::State;
 
 /// The most locks that a session may ask for. Unlocking the middle of a range may take it to twice that.
@@ -27,7 +28,14 @@ impl Locks {
 }
 
 impl State {
-    pub(crate) fn try_lock(&mut self, session: SessionId, ino: Ino, lock: Lock, test: bool) -> Outcome {
+    pub(crate) fn try_lock(
+        &mut self,
+        session: SessionId,
+        ino: Ino,
+        lock: Lock,
+        test: bool,
+        out: &mut Notices,
+    ) -> Outcome {
         let is_in_way = |&&(holder, other): &&(SessionId, Lock)| {
             other.owner.family == lock.owner.family
                 && (holder, other.owner) != (session, lock.owner)
@@ -36,6 +44,8 @@ impl State {
                 && lock.first <= other.last
         };
         if let Some(&(holder, other)) = self.locks.0.get(&ino).into_iter().flatten().find(is_in_way) {
+            // If the holder is dead, its lock must not outlast the recall timeout.
+            out.push(|| Notice::Wanted(holder));
             // A process id means nothing on another machine.
             return Outcome::Conflict(Some(Lock {
                 pid: if holder == session { other.pid } else { 0 },

@@ -150,7 +150,7 @@ impl State {
             Want::Numbers { ranges } => {
                 self.pool.grant(&mut session.ranges, ranges).map_or(Outcome::Exhausted, Outcome::Numbers)
             }
-            Want::Lock { ino, lock, test } => self.try_lock(asker, ino, lock, test),
+            Want::Lock { ino, lock, test } => self.try_lock(asker, ino, lock, test, out),
             Want::Usage => Outcome::Usage(self.tree.usage()),
         };
         self.answer(asker, id, outcome, out);

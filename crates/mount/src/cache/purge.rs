@@ -111,7 +111,9 @@ impl Cache {
     }
 
     fn expire(&self, ino: Ino, cached: &mut Cached) -> io::Result<()> {
-        await_filing(&cached.recipients, now() + FRONT_CACHE);
+        let began = now();
+        await_filing(&cached.recipients, began + FRONT_CACHE);
+        let filed = now();
         let node = INodeNo(ino.0);
         cached.names.sort_unstable();
         cached.names.dedup();
@@ -123,6 +125,8 @@ impl Cache {
         } else if cached.attributes {
             self.expire_attributes(ino);
         }
+        let (filing, expiring) = (filed.since(began), now().since(filed));
+        tracing::debug!(%ino, names = cached.names.len(), ?filing, ?expiring, "purged");
         Ok(())
     }
 }
