@@ -1,5 +1,6 @@
 //! What can be found out about the thread that made a request.
 
+use std::fs;
 use std::time::Duration;
 
 use deputy_client::Author;
@@ -19,6 +20,14 @@ const HARMLESS: [i32; 8] = [
     libc::SIGTSTP,
     libc::SIGTTIN,
     libc::SIGTTOU,
+];
+
+const RENAMES: &[libc::c_long] = &[
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+    libc::SYS_renameat,
+    libc::SYS_renameat2,
 ];
 
 impl Task {
@@ -64,6 +73,15 @@ impl Task {
     /// The core that it last ran on. Waits as [`busy_time`](Self::busy_time) does.
     pub(crate) fn core(self) -> Option<usize> {
         self.process()?.stat().ok()?.processor?.try_into().ok()
+    }
+
+    /// Whether it sleeps in a rename. Waits as [`busy_time`](Self::busy_time) does.
+    pub(crate) fn is_renaming(self) -> bool {
+        let call = fs::read_to_string(format!("/proc/{}/syscall", self.0)).unwrap_or_default();
+        call.split(' ')
+            .next()
+            .and_then(|number| number.parse().ok())
+            .is_some_and(|number| RENAMES.contains(&number))
     }
 
     fn process(self) -> Option<Process> {

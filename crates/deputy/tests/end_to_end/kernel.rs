@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 use std::thread::{self, JoinHandle};
@@ -134,6 +134,53 @@ fn a_mount_that_is_killed_during_a_blocked_purge_leaves_nobody_stuck() {
     eventually("unlink has failed", || unlink.is_finished());
     assert_eq!(errno(unlink.join().unwrap()), Some(Errno::CONNABORTED));
     eventually("the daemon is gone", || !fs::exists(format!("/proc/{daemon}/fd/0")).unwrap_or(false));
+}
+
+/// Starts a rename on mount 0 that waits, with the kernel's locks held, until mount 2 is resumed or evicted.
+fn stall_a_rename(cluster: &TestCluster, to: &str) -> JoinHandle<io::Result<()>> {
+    let [from, to] = ["private/new", to].map(|path| cluster.mount(0).join(path));
+    cluster.pause(&[Node::Mount(2)]);
+    let rename = thread::spawn(move || fs::rename(from, to));
+    eventually("rename waits", || is_waiting(std::process::id().cast_signed(), "answer"));
+    rename
+}
+
+#[test]
+fn a_directory_that_another_mount_moved_is_found_while_a_rename_waits() {
+    let cluster = TestCluster::up("--mounts 3");
+    bash(
+        cluster.layout.root(),
+        "cd mnt0; mkdir -p private shared old/moved new; touch private/new shared/held; sync -f .",
+    );
+    let in_use = File::open(cluster.mount(0).join("old/moved")).unwrap();
+    fs::rename(cluster.mount(1).join("old/moved"), cluster.mount(1).join("new/moved")).unwrap();
+    fs::write(cluster.mount(2).join("shared/held"), "by another").unwrap();
+
+    let rename = stall_a_rename(&cluster, "shared/held");
+    let found = fs::metadata(cluster.mount(0).join("new/moved")).unwrap();
+    assert_eq!(found.ino(), in_use.metadata().unwrap().ino());
+    rename.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_rename_that_waits_through_a_purge_leaves_no_stale_name() {
+    let cluster = TestCluster::up("--mounts 3");
+    for round in 0..5 {
+        let shared = |k| cluster.mount(k).join(format!("shared-{round}"));
+        fs::create_dir(shared(0)).unwrap();
+        fs::write(shared(2).join("target"), "by another").unwrap();
+        bash(&shared(0), "ls; sleep 1; ls; mkdir -p ../private; touch ../private/new");
+
+        let rename = stall_a_rename(&cluster, &format!("shared-{round}/target"));
+        let rival = shared(1).join("rival");
+        let rival = thread::spawn(|| fs::write(rival, ""));
+        thread::sleep(std::time::Duration::from_millis(100));
+        cluster.resume(&[Node::Mount(2)]);
+        rename.join().unwrap().unwrap();
+        fs::remove_file(shared(1).join("target")).unwrap();
+        assert_eq!(errno(File::open(shared(0).join("target"))), Some(Errno::NOENT), "round {round}");
+        rival.join().unwrap().unwrap();
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use deputy_client::{Handle, Stat};
-use deputy_proto::{Ino, Instant, Name, Place};
+use deputy_proto::{Ino, Instant, Kind, Name, Place};
 use rustc_hash::FxHashMap;
 
 use super::pages::{Dropper, Pages};
@@ -36,6 +36,9 @@ struct Inode {
     readers: u32,
     /// One of those was open at an eviction, so each read must ask whether it has failed for good.
     in_doubt: bool,
+    /// Where the kernel has it, if it is a directory.
+    parent: Option<Ino>,
+    has_heard_of_move: bool,
 }
 
 impl Inode {
@@ -84,10 +87,19 @@ impl Ledger {
         inode.lookups == 0 && self.inodes.remove(&ino).is_some()
     }
 
-    /// A rename is about to begin. The kernel will move the old name's timeout to the new one.
-    pub(crate) fn renaming(&mut self, from: Ino, to: &Place, now: Instant) {
-        if self.names.contains_key(&from) {
-            self.names.entry(to.dir).or_default().push((to.name.clone(), now + FRONT_CACHE));
+    /// Where the kernel may still have a directory that has been found in `parent`, if that is elsewhere.
+    pub(crate) fn former_parent(&self, dir: Ino, parent: Ino) -> Option<Ino> {
+        self.inodes.get(&dir)?.parent.filter(|&former| former != parent)
+    }
+
+    /// The kernel is being told of the move with nothing seen in its way. If it fails all the same, it
+    /// asks once more, and that answer needs the same care.
+    pub(crate) fn telling_of_move(&mut self, dir: Ino, parent: Ino) {
+        if let Some(inode) = self.inodes.get_mut(&dir) {
+            inode.has_heard_of_move ^= true;
+            if !inode.has_heard_of_move {
+                inode.parent = Some(parent);
+            }
         }
     }
 
@@ -133,12 +145,11 @@ impl Ledger {
         Cached { recipients, names, attributes, pages }
     }
 
-    /// Ends the work that [`take`](Self::take) began. Returns false if renames have brought new names.
-    pub(super) fn expired(&mut self, ino: Ino, cached: &Cached) -> bool {
+    /// Ends the work that [`take`](Self::take) began.
+    pub(super) fn expired(&mut self, ino: Ino, cached: &Cached) {
         if let Some(inode) = self.inodes.get_mut(&ino).filter(|inode| Some(inode.pages) == cached.pages) {
             inode.pages.dropped_by(Dropper::Purge);
         }
-        !self.names.contains_key(&ino)
     }
 
     fn sweep(&mut self, now: Instant) {
@@ -167,18 +178,27 @@ impl Answer<'_> {
     pub(crate) fn name(&mut self, place: Place, ttl: Duration) -> Duration {
         let ttl = self.shorten(ttl);
         if !ttl.is_zero() {
-            self.handout.dir = Some(place.dir);
-            let names = self.ledger.names.entry(place.dir).or_default();
-            // A create follows a lookup of the same name.
-            names.pop_if(|(last, _)| *last == place.name);
-            names.push((place.name, self.now + FRONT_CACHE));
+            self.believed(place);
         }
         ttl
     }
 
-    /// Attributes that come with a name, and so give the kernel a reference.
-    pub(crate) fn reference(&mut self, stat: &Stat) -> Duration {
-        self.ledger.inodes.entry(stat.ino).or_default().lookups += 1;
+    /// The kernel will believe this name for a while, even if the reply has no say in that.
+    pub(crate) fn believed(&mut self, place: Place) {
+        self.handout.dir = Some(place.dir);
+        let names = self.ledger.names.entry(place.dir).or_default();
+        // A create follows a lookup of the same name.
+        names.pop_if(|(last, _)| *last == place.name);
+        names.push((place.name, self.now + FRONT_CACHE));
+    }
+
+    /// Attributes that come with a name in `dir`, and so give the kernel a reference.
+    pub(crate) fn reference(&mut self, dir: Ino, stat: &Stat) -> Duration {
+        let inode = self.ledger.inodes.entry(stat.ino).or_default();
+        inode.lookups += 1;
+        if stat.attr.kind == Kind::Dir {
+            inode.parent.get_or_insert(dir);
+        }
         self.attributes(stat)
     }
 

@@ -38,6 +38,9 @@ pub(crate) struct Cache {
     ledger: Mutex<Ledger>,
     /// The ledger has a purge for a worker.
     work: Condvar,
+    /// Held while a rename is put to the core and, if it is answered at once, noted. A purge lets that
+    /// finish first: a rename's answer brings a timeout along whether we like it or not.
+    pub(crate) renaming: Mutex<()>,
     /// Purges begun. Changes only under the ledger's lock.
     purges: AtomicU64,
     notifier: OnceLock<Notifier>,
@@ -107,6 +110,11 @@ impl Cache {
     pub(crate) fn expire_attributes(&self, ino: Ino) {
         // It fails only once the connection has ended, and its caches with it.
         let _ = self.notifier().inval_inode(INodeNo(ino.0), -1, 0);
+    }
+
+    /// Has the kernel forget an inode, if nothing uses it. Never waits, and is only a wish.
+    pub(crate) fn prune(&self, ino: Ino) {
+        let _ = self.notifier().prune(&[INodeNo(ino.0)]);
     }
 
     fn notifier(&self) -> &Notifier {

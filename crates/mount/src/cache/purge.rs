@@ -91,20 +91,16 @@ impl Cache {
             {
                 tracing::warn!(%error, "cannot start a thread; handovers may be slow");
             }
-            loop {
-                let mut cached = ledger.take(ino, now());
-                MutexGuard::unlocked(&mut ledger, || {
-                    if let Err(error) = self.expire(ino, &mut cached) {
-                        tracing::debug!(%ino, %error, "cannot purge; waiting for the timeouts instead");
-                        thread::sleep(FRONT_CACHE);
-                    }
-                });
-                if ledger.expired(ino, &cached) {
-                    break;
+            MutexGuard::unlocked(&mut ledger, || drop(self.renaming.lock()));
+            let mut cached = ledger.take(ino, now());
+            MutexGuard::unlocked(&mut ledger, || {
+                if let Err(error) = self.expire(ino, &mut cached) {
+                    tracing::debug!(%ino, %error, "cannot purge; waiting for the timeouts instead");
+                    thread::sleep(FRONT_CACHE);
                 }
-            }
-            // Still under the lock, so that no rename brings a name in between.
-            ids.into_iter().for_each(|id| driver.purged(id));
+                ids.into_iter().for_each(|id| driver.purged(id));
+            });
+            ledger.expired(ino, &cached);
             ledger.queue.finish(ino);
             ledger.queue.idle += 1;
         }

@@ -28,11 +28,10 @@ impl Mount {
                 Some(handle) => self.before_read(origin, stat, handle, reply),
                 None => self.cache.answer(origin.ticket, |answer| match answer.quarantine(ino) {
                     None => reply.attr(&answer.attributes(&stat), &file_attr(&stat)),
-                    // If there is no thread to be had, dropping the reply fails the request.
-                    Some(rest) => drop(thread::Builder::new().spawn(move || {
+                    Some(rest) => self.defer(move || {
                         thread::sleep(rest);
                         self.getattr(origin, ino, None, reply);
-                    })),
+                    }),
                 }),
             }
         });

@@ -80,7 +80,7 @@ impl Mount {
             };
             self.cache.answer(origin.ticket, |answer| {
                 let flags = opening.admit(answer, &stat, handle);
-                let (attr_ttl, name_ttl) = (answer.reference(&stat), answer.name(place, ttl));
+                let (attr_ttl, name_ttl) = (answer.reference(place.dir, &stat), answer.name(place, ttl));
                 let handle = FileHandle(handle.0);
                 reply.created_with_ttls(&attr_ttl, &name_ttl, &file_attr(&stat), GENERATION, handle, flags);
             });

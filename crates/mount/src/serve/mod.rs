@@ -12,10 +12,12 @@ mod locks;
 mod names;
 mod translate;
 
+use std::thread;
 use std::time::Duration;
 
 use deputy_client::{Author, Call, CallId, Caller, Done};
 use deputy_driver::Driver;
+use deputy_proto::Ino;
 use fuser::{Errno, ReplyEmpty, Request};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -53,6 +55,8 @@ struct Pending {
     ticket: Ticket,
     /// Programs expect `EINTR` from a lock, but not from `stat` or `mkdir`, which the kernel would not restart.
     ends_at_any_signal: bool,
+    /// The directory that the kernel may have locked for it.
+    dir: Option<Ino>,
 }
 
 type Outcome = Result<Done, Errno>;
@@ -96,7 +100,7 @@ impl Mount {
             drop(calls);
             return then(Err(Errno::ENOTCONN));
         }
-        calls.insert(id, Pending { ticket, ends_at_any_signal });
+        calls.insert(id, Pending { ticket, ends_at_any_signal, dir: locked_directory(&call) });
         drop(calls);
         self.driver.call(id, Caller { uid, gid, author }, call, move |outcome| {
             self.calls.lock().remove(&id);
@@ -116,11 +120,19 @@ impl Mount {
         });
     }
 
+    /// For the rare reply that must be held back. If no thread is to be had, dropping it fails the request.
+    fn defer(&self, work: impl FnOnce() + Send + 'static) {
+        self.placement.stop_following();
+        if let Err(error) = thread::Builder::new().name("deferred".into()).spawn(work) {
+            tracing::error!(%error, "cannot start a thread");
+        }
+    }
+
     /// The thread behind `id` has been sent a signal.
     fn interrupt(&self, id: CallId) {
         // fuser is about to start the thread that asks again.
         self.placement.stop_following();
-        let Some(Pending { ticket, ends_at_any_signal }) = self.calls.lock().get(&id).copied() else {
+        let Some(Pending { ticket, ends_at_any_signal, .. }) = self.calls.lock().get(&id).copied() else {
             return;
         };
         let is_dying = ticket.task.is_dying();
@@ -130,6 +142,19 @@ impl Mount {
         } else if is_dying || ends_at_any_signal {
             self.driver.interrupt(id);
         }
+    }
+}
+
+fn locked_directory(call: &Call) -> Option<Ino> {
+    match call {
+        Call::Lookup { place }
+        | Call::Make { place, .. }
+        | Call::Create { place, .. }
+        | Call::Link { place, .. }
+        | Call::Unlink { place }
+        | Call::Rmdir { place } => Some(place.dir),
+        Call::GetAttr { ino } | Call::SetAttr { ino, .. } => Some(*ino),
+        _ => None,
     }
 }
 
