@@ -154,7 +154,7 @@ impl Client {
             Need::Stat | Need::List | Need::Whole(_) => None,
         };
         let span = name.as_ref().map_or(Span::Whole, |name| Span::Names(NameRange::only(name)));
-        cx.lacks = Some((ino, name));
+        cx.lacks = Some(ino);
         self.need_link(shard)?;
         if self.asks.len() >= MAX_ASKS || self.asks.values().any(|ask| ask.asks_for(ino, &need)) {
             return Ok(());

@@ -3,6 +3,7 @@
 //! Each first makes sure of every right that it needs, and only then changes anything.
 
 use bytes::Bytes;
+use deputy_proto::probe;
 use deputy_proto::{
     Attr, Change, Edits, Ino, Instant, Kind, MAX_LINK_BYTES, Mode, Place, Record, Removal, Settings, Target,
 };
@@ -14,6 +15,7 @@ use crate::op::{Context, Step};
 use crate::{Caller, Client, Done, Found, FsError, NewInode};
 
 const MAX_LINKS: u32 = 65_000;
+const MAX_SETBACKS: u32 = 2;
 const SET_GID: u16 = 0o2000;
 /// Deeper than any real tree. It only stops a walk round a cycle that a hostile client has made.
 const MAX_DEPTH: usize = 1 << 16;
@@ -169,11 +171,9 @@ impl Client {
 
     pub(crate) fn rename(&mut self, cx: &mut Context, from: &Place, to: &Place, replace: bool) -> Step<Done> {
         let (source, existing) = if (from.dir, &from.name) <= (to.dir, &to.name) {
-            let source = self.need_name(cx, from)?;
-            (source, self.need_name(cx, to)?)
+            self.need_names(cx, from, to)?
         } else {
-            let existing = self.need_name(cx, to)?;
-            (self.need_name(cx, from)?, existing)
+            self.need_names(cx, to, from).map(|(existing, source)| (source, existing))?
         };
         let target = source.ok_or(FsError::NotFound)?;
         match existing {
@@ -197,6 +197,25 @@ impl Client {
         let change =
             Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time: self.now.wall };
         self.change(cx, change, Done::Unit)
+    }
+
+    /// Holding one name while waiting for another in the same directory could close a ring through the
+    /// shard's queue. So a call that keeps losing the first asks for the whole directory, in one question.
+    fn need_names(
+        &mut self,
+        cx: &mut Context,
+        first: &Place,
+        second: &Place,
+    ) -> Step<(Option<Target>, Option<Target>)> {
+        if first.dir == second.dir && cx.setbacks >= MAX_SETBACKS {
+            probe::reached("took a whole directory for a rename");
+            self.need_whole(cx, first.dir, Mode::Write)?;
+        }
+        let entry = self.need_name(cx, first);
+        let is_taken = entry.is_err() && cx.lacks.is_some();
+        cx.setbacks += u32::from(cx.has_first_name && is_taken);
+        cx.has_first_name = entry.is_ok();
+        Ok((entry?, self.need_name(cx, second)?))
     }
 
     /// Makes sure that `to` is not in or below `moved`, whose parent is `from`.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Glimpse, Ino, Instant, Name, Outcome, Seq, ShardId, Span};
+use deputy_proto::{Glimpse, Ino, Instant, Outcome, Seq, ShardId};
 use smallvec::SmallVec;
 
 use crate::sync::Saving;
@@ -44,7 +44,10 @@ pub(crate) struct Context {
     pub(crate) stage: Stage,
     /// The inodes on which it has needed a right in order to change something, and the one it lacks now.
     pub(crate) claims: SmallVec<[Ino; 4]>,
-    pub(crate) lacks: Option<(Ino, Option<Name>)>,
+    pub(crate) lacks: Option<Ino>,
+    /// Whether a rename has the first of its two names, and how often it has had to give that up.
+    pub(crate) has_first_name: bool,
+    pub(crate) setbacks: u32,
     /// Answers that are for this call alone, with the inode that each is about.
     pub(crate) answers: Vec<(Ino, Outcome)>,
     /// The earlier changes of this client that must be saved before its question is put.
@@ -70,6 +73,8 @@ impl Op {
             stage: Stage::Trying,
             claims: SmallVec::new(),
             lacks: None,
+            has_first_name: false,
+            setbacks: 0,
             answers: Vec::new(),
             floor: None,
             retries: 0,
@@ -88,20 +93,13 @@ impl Op {
         }
     }
 
-    /// For how long it holds on to this right, if that is recalled at `now`, while it waits for another.
+    /// For how long it holds on to its rights on `ino`, if they are recalled at `now`, while it waits for another.
     ///
-    /// It does only if the other comes later in an order that all clients share, so that calls on different
+    /// It does only if the other inode comes later in an order that all clients share, so that calls on different
     /// clients don't wait in a ring; and for longer as it ages, so that long queues don't starve it.
-    pub(crate) fn hold_on(&self, ino: Ino, span: &Span, now: Instant) -> Duration {
-        let Some((next, next_name)) = self.cx.lacks.as_ref().filter(|_| self.cx.claims.contains(&ino)) else {
-            return Duration::ZERO;
-        };
-        match (span, next_name) {
-            _ if ino < *next => (MIN_HOLD + now.since(self.began)).min(MAX_HOLD),
-            // Within a directory, the shard's queue can close a ring all the same.
-            (Span::Names(range), Some(next_name)) if ino == *next && range.start < *next_name => MIN_HOLD,
-            _ => Duration::ZERO,
-        }
+    pub(crate) fn hold_on(&self, ino: Ino, now: Instant) -> Duration {
+        let holds = self.cx.claims.contains(&ino) && Some(ino) < self.cx.lacks;
+        if holds { (MIN_HOLD + now.since(self.began)).min(MAX_HOLD) } else { Duration::ZERO }
     }
 
     /// Its numbers in that shard's stream mean nothing from now on.

@@ -118,7 +118,7 @@ impl Client {
             return false;
         }
         let mut ready_at = now;
-        let holds = self.waiting.iter().map(|op| op.hold_on(recall.ino, &recall.span, handover.since));
+        let holds = self.waiting.iter().map(|op| op.hold_on(recall.ino, handover.since));
         if let Some(hold) = holds.max().filter(|hold| recall.demand > Demand::Mark && !hold.is_zero()) {
             probe::reached("held a recall for a waiting call");
             ready_at = ready_at.max(handover.since + hold);

@@ -100,8 +100,8 @@ impl Client {
     fn bury(&mut self, ino: Ino) {
         let node = self.nodes.get_mut(&ino).expect("orphans are nodes");
         let (shard, stream) = (node.home, &mut self.sessions[usize::from(node.home.0)].stream);
-        // If no recall has been answered since its birth, nobody else can know of it, or want its last bytes.
-        node.is_modified &= node.born <= stream.last_answer;
+        // If its birth is still in the open batch, nobody else can know of it, or want its last bytes.
+        node.is_modified &= node.born != stream.open_seq();
         let slot = node.slot.filter(|_| node.dirty == stream.open_seq() && !node.is_modified);
         match slot.and_then(|slot| removal_in(&mut stream.open.records[slot as usize])) {
             Some(removal) => {

@@ -139,6 +139,7 @@ impl Client {
         };
         self.conclude(&txn, committed);
         if txn.has_lost_work {
+            probe::reached("lost a directory while relocating it");
             return Err(FsError::Lost.into());
         }
         let is_relocation = matches!(txn.change, Change::Relocate { .. });

@@ -43,9 +43,7 @@ impl Client {
 
     /// Whether no call is at work on `ino`.
     fn is_unwanted(&self, ino: Ino) -> bool {
-        let wants = |op: &crate::op::Op| {
-            op.cx.claims.contains(&ino) || op.cx.lacks.as_ref().is_some_and(|(lacked, _)| *lacked == ino)
-        };
+        let wants = |op: &crate::op::Op| op.cx.claims.contains(&ino) || op.cx.lacks == Some(ino);
         !self.in_txn.contains(&ino) && !self.waiting.iter().any(wants)
     }
 

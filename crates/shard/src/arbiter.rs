@@ -71,6 +71,8 @@ enum Stage {
 struct Ahead {
     whole: bool,
     names: BTreeSet<Name>,
+    /// A listing, anywhere in the queue, waits for its mark. No second writer may get in meanwhile.
+    is_listing: bool,
 }
 
 impl Ahead {
@@ -116,6 +118,10 @@ impl Arbiter {
 
     pub(crate) fn recalls_open(&self) -> usize {
         self.recalls.len()
+    }
+
+    fn awaits_marks(&self, waiter: &Waiter) -> bool {
+        matches!(&waiter.stage, Stage::Marking(marks) if marks.iter().any(|mark| self.recalls.contains_key(mark)))
     }
 
     fn open_to(&self, session: SessionId) -> impl Iterator<Item = &OpenRecall> {
@@ -186,7 +192,9 @@ impl State {
             let mut writers = queue.iter().filter(|waiter| matches!(waiter.need, Need::Change { .. }));
             let first = writers.next().map(|waiter| waiter.session);
             let crowded = writers.any(|waiter| Some(waiter.session) != first);
-            let mut ahead = Ahead::default();
+            let is_listing =
+                queue.iter().any(|waiter| waiter.need == Need::List && self.arbiter.awaits_marks(waiter));
+            let mut ahead = Ahead { is_listing, ..Ahead::default() };
             queue.retain_mut(|waiter| {
                 let outcome = self.advance(ino, waiter, crowded, &mut ahead, out);
                 outcome.map(|outcome| self.dismiss(waiter, outcome, out)).is_none()
@@ -217,11 +225,7 @@ impl State {
             probe::reached("waited for a transaction in doubt");
             return None;
         }
-        if let Stage::Marking(marks) = &waiter.stage
-            && marks.iter().any(|mark| self.arbiter.recalls.contains_key(mark))
-        {
-            // A second writer must not get in between the mark and the listing.
-            ahead.whole |= waiter.need == Need::List;
+        if self.arbiter.awaits_marks(waiter) {
             return None;
         }
         let claim = self.choose(waiter.session, ino, inode, &waiter.need, crowded);
@@ -241,7 +245,8 @@ impl State {
         };
         let is_dir = inode.attr.kind == Kind::Dir;
 
-        if rivals.is_empty() && !is_behind && !is_glance {
+        let is_held_back = is_behind || ahead.is_listing && claim.mode == Mode::Write;
+        if rivals.is_empty() && !is_held_back && !is_glance {
             if matches!(waiter.stage, Stage::Firm { ousted: true }) {
                 // Once may be a handover. If anyone wants it back soon, it is a fight.
                 self.heat(ino, self.time + HOT_SPELL);
@@ -249,12 +254,14 @@ impl State {
             return Some(self.grant(ino, waiter, &claim, crowded, out));
         }
         // One writer's stream up to a mark is a state that the directory was really in. Several writers
-        // would each mark at a different time, so for a listing they all have to stop.
-        let has_many_writers = |split: &Split| is_behind || split.holders(Mode::Write).nth(1).is_some();
-        let would_blur = waiter.need == Need::List
-            && !rivals.is_empty()
-            && writer.is_none()
-            && self.split(ino).is_some_and(has_many_writers);
+        // would each mark at a different time, so for a listing they all have to stop. So must the asker.
+        let has_many_writers = |split: &Split| {
+            let mut writers = split.holders(Mode::Write);
+            writers
+                .next()
+                .is_some_and(|first| is_behind || first == waiter.session || writers.next().is_some())
+        };
+        let would_blur = waiter.need == Need::List && self.split(ino).is_some_and(has_many_writers);
         match &mut waiter.stage {
             Stage::Passing if would_blur => {
                 probe::reached("stopped several writers for a listing");
@@ -263,7 +270,7 @@ impl State {
             }
             Stage::Passing if !rivals.is_empty() && !probe::planted(Bug::SkipRecall) => {
                 waiter.stage = Stage::Marking(self.recall(ino, waiter, &claim, rivals, Demand::Mark, out));
-                ahead.whole |= waiter.need == Need::List;
+                ahead.is_listing |= waiter.need == Need::List;
                 None
             }
             Stage::Marking(_) if !rivals.is_empty() && self.leads_to_dir(ino, &waiter.need) => {

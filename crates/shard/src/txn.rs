@@ -84,6 +84,9 @@ impl State {
         Reach::spanning(change, |effect| {
             let has_left =
                 !matches!(effect, Effect::Relocated { .. }) && self.txns.is_relocating(effect.subject());
+            if has_left {
+                probe::reached("a change named a directory that was still leaving");
+            }
             self.tree.concerns(effect) && !has_left
         })
     }
