@@ -21,6 +21,8 @@ enum Fault {
     ResetClient,
     JumpClock,
     EvictClient,
+    /// Keeps a client from some or all servers for long enough to be evicted.
+    Strand,
     CrashServer,
     CutPower,
     CrashAllServers,
@@ -65,7 +67,10 @@ impl Nemesis {
     /// Runs `world` for `span`, and leaves it as it is then.
     pub(crate) fn harass(mut self, world: &mut World, crew: &mut Crew, span: Duration) {
         let kinds = [0, 1, 2, 2, 3, 4, 6, 12][self.rng.usize(..8)];
-        let faults: Vec<Fault> = (0..kinds).map(|_| FAULTS[self.rng.usize(..FAULTS.len())]).collect();
+        let mut faults: Vec<Fault> = (0..kinds).map(|_| FAULTS[self.rng.usize(..FAULTS.len())]).collect();
+        if self.rng.u8(..3) == 0 {
+            faults.extend([Strand; 2]);
+        }
         let gap = span / self.rng.u32(2..10);
         while world.now() < span {
             let next = world.now() + gap * self.rng.u32(..64) / 32;
@@ -120,6 +125,7 @@ impl Nemesis {
             ResetClient => world.reset_connections(client),
             JumpClock => world.jump_clock(client),
             EvictClient => world.evict(client, shard),
+            Strand => self.strand(world, client),
             CrashServer => self.crash(world, server),
             CutPower => {
                 world.cut_power(server);
@@ -155,6 +161,17 @@ impl Nemesis {
         if self.rng.u8(..4) == 0 {
             world.back_up_disk(other);
         }
+    }
+
+    fn strand(&mut self, world: &mut World, client: ClientId) {
+        let (loses_notes, spared) = (self.rng.bool(), self.rng.u32(..8));
+        world.isolate(client);
+        world.mend(client, ServerId(spared));
+        world.mend(ServerId(spared), client);
+        world.set_notes_lost(loses_notes);
+        let mut end = |remedy| self.remedies.at(world.now() + millis(self.rng.u64(5500..9000)), remedy);
+        end(Box::new(move |world| world.reconnect(client)));
+        end(Box::new(|world| world.set_notes_lost(false)));
     }
 
     fn pause(&mut self, world: &mut World, node: Node) {

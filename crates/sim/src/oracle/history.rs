@@ -7,10 +7,10 @@
 use std::collections::BTreeSet;
 
 use deputy_client::CallId;
-use deputy_proto::{Entries, Ino, LockFamily, PackId, Place, SessionId, ShardId, Timestamp};
+use deputy_proto::{Ino, LockFamily, PackId, SessionId, ShardId, Timestamp};
 
+use super::broken;
 use super::tree::{Footprint, Op, Tree};
-use super::{broken, lists};
 use crate::network::ClientId;
 
 /// Orders the beginnings and ends of calls, and losses.
@@ -19,10 +19,7 @@ pub(crate) struct Stamp(pub u64);
 
 /// A place in the history.
 #[derive(Clone, Copy)]
-pub(crate) struct Moment {
-    done: usize,
-    saved: usize,
-}
+pub(crate) struct Moment(usize);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Change {
@@ -42,10 +39,7 @@ pub(crate) struct Change {
 pub(crate) struct History {
     /// The tree after each change and each loss. The last has all changes that are not lost.
     moments: Vec<Tree>,
-    /// The tree after each saved batch.
-    saved: Vec<Tree>,
-    /// The names that each saved transaction changes on other shards, and the index in `saved` before it.
-    decided: Vec<(usize, Vec<Place>)>,
+    pub saved: Tree,
     /// Neither saved nor lost, oldest first.
     pub unsaved: Vec<Change>,
     numbers: BTreeSet<Ino>,
@@ -55,57 +49,22 @@ pub(crate) struct History {
 
 impl History {
     pub(crate) fn new() -> History {
-        let (decided, unsaved, applied, ended) = Default::default();
+        let (unsaved, applied, ended) = Default::default();
         let numbers = BTreeSet::from([Ino::ROOT]);
-        History {
-            moments: vec![Tree::new()],
-            saved: vec![Tree::new()],
-            decided,
-            unsaved,
-            numbers,
-            applied,
-            ended,
-        }
+        History { moments: vec![Tree::new()], saved: Tree::new(), unsaved, numbers, applied, ended }
     }
 
     pub(crate) fn moment(&self) -> Moment {
-        Moment { done: self.moments.len() - 1, saved: self.saved.len() - 1 }
-    }
-
-    pub(crate) fn saved(&self) -> &Tree {
-        &self.saved[self.moment().saved]
+        Moment(self.moments.len() - 1)
     }
 
     pub(crate) fn current(&self) -> &Tree {
-        &self.moments[self.moment().done]
+        &self.moments[self.moment().0]
     }
 
     /// The states from `moment` on, newest first.
     pub(crate) fn since(&self, moment: Moment) -> impl Iterator<Item = &Tree> {
-        self.moments[moment.done..].iter().rev()
-    }
-
-    /// Whether `dir` had just the entries `listed` on its shard, at some time from `moment` on. That is as
-    /// it was saved, but for whole transactions that had been decided elsewhere and not yet arrived.
-    pub(crate) fn was_saved_as(&self, moment: Moment, dir: Ino, listed: &Entries) -> bool {
-        (moment.saved..self.saved.len()).any(|index| {
-            let Some(mut node) = self.saved[index].get(dir).cloned() else { return false };
-            for (before, places) in
-                self.decided.iter().rev().filter(|(at, _)| (moment.saved..index).contains(at))
-            {
-                let places = places.iter().filter(|place| place.dir == dir);
-                if places.clone().all(|it| node.entries.get(&it.name).copied() == listed.get(&it.name)) {
-                    continue;
-                }
-                for place in places {
-                    match self.saved[*before].entry(place) {
-                        Some(target) => node.entries.insert_mut(place.name.clone(), target),
-                        None => drop(node.entries.remove_mut(&place.name)),
-                    }
-                }
-            }
-            lists(&node, listed)
-        })
+        self.moments[moment.0..].iter().rev()
     }
 
     pub(crate) fn has_ended(&self, shard: ShardId, session: SessionId) -> bool {
@@ -135,7 +94,7 @@ impl History {
 
     /// Each replica reports each batch, and again whenever it replays its log. Returns the directories
     /// that have changed, if this is news.
-    pub(crate) fn apply(&mut self, batch: PackId, is_elsewhere: impl Fn(Ino) -> bool) -> Vec<Ino> {
+    pub(crate) fn apply(&mut self, batch: PackId) -> Vec<Ino> {
         let mut dirs = Vec::new();
         if !self.applied.insert(batch) {
             return dirs;
@@ -143,15 +102,10 @@ impl History {
         if self.has_ended(batch.shard, batch.session) {
             broken!(Prefix, "{batch:?} was applied after its session had ended");
         }
-        let mut tree = self.saved().clone();
         for change in self.unsaved.extract_if(.., |change| change.batch == batch) {
-            replay(&mut tree, &change, "it was saved");
-            let places =
-                Vec::from_iter(change.op.places().into_iter().filter(|it| is_elsewhere(it.dir)).cloned());
-            self.decided.extend((!places.is_empty()).then_some((self.saved.len() - 1, places)));
+            replay(&mut self.saved, &change, "it was saved");
             dirs.extend(change.print.dirs);
         }
-        self.saved.push(tree);
         let same_stream = |other: PackId| (other.shard, other.session) == (batch.shard, batch.session);
         if let Some(skipped) = self.unsaved.iter().find(|it| same_stream(it.batch) && it.batch < batch) {
             broken!(Prefix, "{batch:?} was applied ahead of {skipped:?}");
@@ -167,7 +121,7 @@ impl History {
         let in_stream = |change: &mut Change| (change.batch.shard, change.batch.session) == (shard, session);
         let lost: Vec<Change> = self.unsaved.extract_if(.., in_stream).collect();
         if !lost.is_empty() {
-            let mut tree = self.saved().clone();
+            let mut tree = self.saved.clone();
             self.unsaved.iter().for_each(|change| replay(&mut tree, change, "another stream was lost"));
             self.moments.push(tree);
         }

@@ -10,8 +10,11 @@ use super::front::Fact;
 use super::health::RECALL_TIMEOUT;
 use super::losses::covers;
 use super::{Descriptor, Oracle, Pending, broken};
-use crate::process::{FsResult, Signal, place};
-use crate::time::{Clock, Time, secs};
+use crate::process::{FsResult, Signal};
+use crate::time::{Clock, Time, millis, secs};
+
+/// Ten seconds, on the fastest of clocks.
+const LINGER: Duration = millis(9500);
 
 pub(super) fn handle_of(call: &Call) -> Option<Handle> {
     match *call {
@@ -43,11 +46,14 @@ impl Oracle {
             Err(FsError::Interrupted) if pending.signal == Some(Signal::Kill) => {
                 return drop(self.abandoned.insert(id, pending));
             }
-            Err(error) => return self.judge_failure(&pending, *error),
+            Err(error) => return self.judge_failure(now, &pending, *error),
         };
         self.judge_success(&pending, done);
         self.judge_attributes(&pending, done);
         self.fill_front(now, clock, &pending, done);
+        if let Done::Found(found) | Done::Created { found, .. } = done {
+            self.account(pending.client).found.insert(found.stat.ino, pending.began);
+        }
         if let Some(change) = self.history.unsaved.iter_mut().rev().find(|change| change.call == id) {
             change.returned = Some(stamp);
         }
@@ -91,32 +97,12 @@ impl Oracle {
             | (Call::StatFs, Done::Usage(_)) => true,
             _ => match pending.recorded {
                 Some((_, subject)) => fits_change(op, subject, done),
-                None => {
-                    self.history.since(pending.moment).any(|tree| fits_success(tree, op, done))
-                        || self.is_saved_listing(pending, done)
-                }
+                None => self.history.since(pending.moment).any(|tree| fits_success(tree, op, done)),
             },
         };
         if !fits {
             broken!(Fresh, "{client:?} {op:?} answered {done:?}, but {}", self.describe(&op.inos()));
         }
-    }
-
-    /// With several writers at work in a directory, the one moment that a listing shows may be a shard's:
-    /// it has some of what each did during the call. Every name must still be fresh.
-    fn is_saved_listing(&self, pending: &Pending, done: &Done) -> bool {
-        let (&Call::List { dir }, Done::Listing { entries, parent }) = (&pending.op.call, done) else {
-            return false;
-        };
-        let nodes: Vec<_> = self.history.since(pending.moment).filter_map(|tree| tree.get(dir)).collect();
-        let is_fresh = |name: &[u8]| {
-            let (name, listed) = (place(dir, name).name, entries.get(name));
-            nodes.iter().any(|node| node.entries.get(&name).copied() == listed)
-        };
-        self.history.was_saved_as(pending.moment, dir, entries)
-            && nodes.iter().any(|node| node.parent == *parent)
-            && entries.iter().all(|(name, _)| is_fresh(name))
-            && nodes.iter().all(|node| node.entries.keys().all(|name| is_fresh(name)))
     }
 
     fn judge_attributes(&mut self, pending: &Pending, done: &Done) {
@@ -164,12 +150,17 @@ impl Oracle {
         self.locks.may_conflict(pending.client, pending.op.inos()[0], lock, since)
     }
 
-    fn judge_failure(&mut self, pending: &Pending, error: FsError) {
+    fn judge_failure(&mut self, now: Time, pending: &Pending, error: FsError) {
         let Pending { client, op, .. } = pending;
         let account = &*self.accounts.entry(*client).or_default();
         let is_pinned = |ino| {
             let pins = |open: &Descriptor| open.ino == ino && open.opened < pending.stamp && !open.unpinned;
-            account.descriptors.values().any(|open| !open.is_dir && pins(open))
+            // Nor may another client's removal come between a lookup and the open that follows it.
+            let lingers = account.found.get(&ino).is_some_and(|&found| now < found + LINGER)
+                && matches!(op.call, Call::Open { .. } | Call::GetAttr { .. } | Call::ReadLink { .. })
+                && self.removers.get(&ino).is_some_and(|remover| remover != client)
+                && self.history.current().get(ino).is_some_and(|node| node.kind != Kind::Dir);
+            lingers || account.descriptors.values().any(|open| !open.is_dir && pins(open))
         };
         let fits = match (error, &op.call) {
             (FsError::Lost, _) => {

@@ -92,6 +92,8 @@ struct Account {
     /// The sessions that an operator has asked to have evicted.
     banished: Vec<(ShardId, SessionId)>,
     descriptors: BTreeMap<Handle, Descriptor>,
+    /// When the latest call began that led it to each inode by name.
+    found: BTreeMap<Ino, Time>,
     front: Front,
     losses: Losses,
     evicted: Option<Stamp>,
@@ -109,14 +111,27 @@ pub(crate) struct Oracle {
     accounts: BTreeMap<ClientId, Account>,
     /// When each directory's entries last changed.
     stirred: BTreeMap<Ino, Time>,
+    /// Who last removed a name of each inode.
+    removers: BTreeMap<Ino, ClientId>,
     locks: Locks,
     pub health: Health,
 }
 
 impl Oracle {
     pub(crate) fn new(shards: u16) -> Oracle {
-        let (stamp, calls, abandoned, accounts, stirred, locks, health) = Default::default();
-        Oracle { shards, stamp, history: History::new(), calls, abandoned, accounts, stirred, locks, health }
+        let (stamp, calls, abandoned, accounts, stirred, removers, locks, health) = Default::default();
+        Oracle {
+            shards,
+            stamp,
+            history: History::new(),
+            calls,
+            abandoned,
+            accounts,
+            stirred,
+            removers,
+            locks,
+            health,
+        }
     }
 
     /// The tree, provided that every change is saved or lost.
@@ -124,7 +139,7 @@ impl Oracle {
         if let Some(change) = self.history.unsaved.first() {
             broken!(Progress, "neither saved nor lost: {change:?}");
         }
-        self.history.saved()
+        &self.history.saved
     }
 
     pub(crate) fn front(&mut self, client: ClientId) -> &mut Front {
@@ -221,16 +236,14 @@ impl Oracle {
         let mut changed = BTreeSet::new();
         for witness in witnesses {
             match witness {
-                Witness::Applied { batch } => {
-                    changed.extend(self.history.apply(batch, |dir| replica.namespace().get(dir).is_none()))
-                }
+                Witness::Applied { batch } => changed.extend(self.history.apply(batch)),
                 Witness::Ended { shard, session, evicted } => self.end_session(now, shard, session, evicted),
                 other => unreachable!("only clients say {other:?}"),
             }
         }
         // Whoever brings news is up to date, unless it has yet to hear how a transaction was decided.
         for dir in changed.into_iter().filter(|_| replica.leftovers().prepared == 0) {
-            let node = self.history.saved().get(dir).expect("a saved change was made in it");
+            let node = self.history.saved.get(dir).expect("a saved change was made in it");
             let kept = replica.namespace().get(dir).and_then(|inode| inode.dir());
             if let Some(kept) = kept.filter(|kept| !lists(node, &kept.entries)) {
                 broken!(Prefix, "the changes saved so far make {dir} {node}, but its shard has {kept:?}");
@@ -255,6 +268,8 @@ impl Oracle {
             self.history.record(Change { client, call, op, made, wall, batch, print, guard, returned });
         pending.recorded = Some((batch, change.print.subject));
         self.stirred.extend(change.print.dirs.iter().map(|&dir| (dir, now)));
+        let unnamed = change.op.places().last().and_then(|place| before.entry(place));
+        self.removers.extend(unnamed.filter(|_| !change.print.dirs.is_empty()).map(|old| (old.ino, client)));
         let account = self.accounts.entry(client).or_default();
         account.losses.check_no_hole(&change);
         account.last_change = self.stamp;

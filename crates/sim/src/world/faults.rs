@@ -76,6 +76,13 @@ impl World {
         self.note_troubles();
     }
 
+    /// Drops all that shards tell each other about transactions.
+    pub fn set_notes_lost(&mut self, are_lost: bool) {
+        trace!(self, "FAULT notes lost: {are_lost}");
+        self.loses_notes = are_lost;
+        self.note_troubles();
+    }
+
     pub fn set_store_stalled(&mut self, is_stalled: bool) {
         trace!(self, "FAULT store stalled: {is_stalled}");
         self.store.is_stalled = is_stalled;
@@ -109,7 +116,7 @@ impl World {
         self.note_troubles();
         self.network.cuts.clear();
         self.network.lags.clear();
-        self.store.is_stalled = false;
+        (self.store.is_stalled, self.loses_notes) = (false, false);
         self.clients.iter_mut().flatten().for_each(|machine| machine.deafness = None);
         for node in Vec::from_iter(self.paused.keys().copied()) {
             self.resume(node);
@@ -140,7 +147,7 @@ impl World {
                 Node::Server(_) => self.oracle.health.note_outage(now),
             }
         }
-        if self.store.is_stalled || self.servers.iter().any(|server| !server.is_well()) {
+        if self.store.is_stalled || self.loses_notes || self.servers.iter().any(|server| !server.is_well()) {
             self.oracle.health.note_outage(now);
         }
     }

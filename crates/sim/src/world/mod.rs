@@ -77,6 +77,7 @@ pub struct World {
     rng: Rng,
     agenda: Agenda<Event>,
     network: Network,
+    loses_notes: bool,
     store: Store,
     servers: Vec<Server>,
     /// `None` once crashed or shut down.
@@ -103,6 +104,7 @@ impl World {
         let mut world = World {
             agenda: Agenda::new(),
             network: Network::new(rng.fork(), settings.latency),
+            loses_notes: false,
             store: Store::default(),
             servers: settings.server_ids().iter().map(|_| Server::formatted(&settings, &mut rng)).collect(),
             clients: Vec::new(),

@@ -359,6 +359,7 @@ impl World {
             Output::Reply { conn, reply } => {
                 self.send(PipeId(conn.0 as usize).reverse(), encode(&(shard, reply)))
             }
+            Output::Note { .. } if self.loses_notes => {}
             Output::Note { to, note } => {
                 trace!(self, "{shard}@{server} -> {to} {note:?}");
                 for peer in self.servers() {

@@ -3,8 +3,10 @@
 //! Those named `trap_NN` are the mistakes of earlier file systems that `docs/TRAPS.md` lists.
 
 mod eviction;
+mod found;
 mod numbers;
 mod ordering;
+mod outages;
 mod recall;
 mod replay;
 

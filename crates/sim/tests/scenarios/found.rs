@@ -1,0 +1,204 @@
+//! Bugs that a seed has found, each cut down to a script, since a seed's story changes with the code.
+
+use deputy_client::{Call, Handle};
+use deputy_proto::{Lock, LockFamily, LockOwner, Mode};
+use deputy_sim::{Signal, millis};
+
+use super::*;
+
+fn flock(handle: Handle, mode: Mode, wait: bool) -> Call {
+    let owner = LockOwner { family: LockFamily::Flock, token: 0 };
+    Call::Lock { handle, lock: Lock { owner, mode, first: 0, last: u64::MAX, pid: 1 }, wait }
+}
+
+async fn open_old(fs: &Fs) -> FsResult<Handle> {
+    fs.open(fs.stat("d/old").await?.ino).await
+}
+
+async fn lock_old(fs: &Fs, mode: Mode) -> FsResult<Handle> {
+    let file = open_old(fs).await?;
+    fs.call(flock(file, mode, true)).await.and(Ok(file))
+}
+
+#[test]
+fn an_interrupt_that_crosses_a_question_about_a_lock_is_not_forgotten() {
+    let (mut world, a, b) = cluster();
+    must(&mut world, a, async |fs| lock_old(&fs, Mode::Write).await);
+    for patience in every_moment() {
+        let waited = world.run(b, async move |fs| {
+            fs.call_within(patience, Signal::Interrupt, flock(open_old(&fs).await?, Mode::Write, true)).await
+        });
+        assert_eq!(waited.map(drop), Err(FsError::Interrupted));
+    }
+}
+
+#[test]
+fn a_lock_is_not_downgraded_before_what_was_written_under_it_is_saved() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.linger = secs(3));
+    must(&mut world, a, async |fs| {
+        let file = lock_old(&fs, Mode::Write).await?;
+        fs.append(file, "er").await?;
+        fs.call(flock(file, Mode::Read, true)).await
+    });
+    world.crash_client(a);
+    assert_eq!(must(&mut world, b, async |fs| fs.read(lock_old(&fs, Mode::Read).await?).await), "older");
+    world.audit();
+}
+
+#[test]
+fn fsync_and_close_report_a_lock_that_was_lost_unbeknown() {
+    for closes in [false, true] {
+        let (mut world, a, b) = cluster();
+        let file = must(&mut world, a, async |fs| lock_old(&fs, Mode::Write).await);
+        world.isolate(a);
+        must(&mut world, b, async |fs| lock_old(&fs, Mode::Write).await);
+        let end =
+            world.spawn(a, async move |fs| if closes { fs.close(file).await } else { fs.fsync(file).await });
+        world.run_for(secs(1));
+        world.reconnect(a);
+        assert_eq!(world.join(end), LOST);
+    }
+}
+
+/// Where a directory goes depends on its number, so scripts that need a relocation try several.
+fn with_each_number(script: impl Fn(&mut World, ClientId, ClientId) -> bool) {
+    let try_after = |skipped| {
+        let (mut world, a, b) = cluster_with(sharded(2), |config| config.linger = secs(3));
+        for client in [a, b] {
+            must(&mut world, client, async move |fs| {
+                touch_many(&fs, &format!("pad{}-", client.0), skipped).await
+            });
+            must(&mut world, client, async |fs| fs.call(Call::StatFs).await);
+        }
+        let was_relocated = script(&mut world, a, b);
+        world.audit();
+        was_relocated
+    };
+    assert!((1..12).map(try_after).filter(|&was_relocated| was_relocated).count() > 0);
+}
+
+#[test]
+fn a_mkdir_that_is_lost_while_it_relocates_fails() {
+    with_each_number(|world, a, b| {
+        // The failure fetches the directory, which then counts as shared.
+        assert_eq!(world.run(b, async |fs| fs.unlink("d/absent").await), Err(FsError::NotFound));
+        let new = must(world, b, async |fs| fs.locate("d/new").await);
+        world.isolate(b);
+        let mkdir = world.spawn(b, async |fs| fs.make(new, deputy_client::NewInode::Dir).await.map(drop));
+        assert_eq!(ls(world, a, "d"), ["old"]);
+        let relocates = !mkdir.is_done();
+        readmit(world, b);
+        assert_eq!(world.join(mkdir), if relocates { LOST } else { Ok(()) });
+        relocates
+    });
+}
+
+#[test]
+fn a_participant_commits_though_another_of_the_directories_has_moved_to_it() {
+    with_each_number(|world, a, b| {
+        let remote = remote_dir(world, (a, b));
+        must(world, a, async |fs| fs.mkdir("d/from").await);
+        must(world, a, async move |fs| fs.rename(&remote, "d/from/moved").await);
+        world.set_notes_lost(true);
+        // The participant hears of the decision only when the batch with its `Finish` has lingered.
+        must(world, a, async |fs| fs.rename("d/from/moved", "d/moved").await);
+        must(world, b, async |fs| fs.touch("d/from/f").await).origin() == ShardId(1)
+    });
+}
+
+#[test]
+fn a_participant_commits_though_the_clients_rights_have_been_cleared_away() {
+    for moment in every_moment().map(|moment| moment * 3) {
+        let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+        let remote = remote_dir(&mut world, (a, b));
+        // After a fight, each gets only its own names.
+        for (round, client) in [b, a, b, a].into_iter().enumerate() {
+            let path = format!("{remote}/{round}");
+            must(&mut world, client, async move |fs| fs.touch(&path).await);
+        }
+        world.set_notes_lost(true);
+        let target = format!("{remote}/moved");
+        world.spawn(a, async move |fs| fs.rename("d/old", &target).await);
+        world.run_for(moment);
+        world.crash_client(a);
+        world.spawn(b, async move |fs| fs.ls(&remote).await);
+        world.run_for(secs(7));
+        world.audit();
+    }
+}
+
+#[test]
+fn a_file_that_another_has_looked_up_keeps_its_last_write_when_removed() {
+    // A pause of the leader puts the mark and the create that follows it into one log entry.
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.batch_records = 3);
+    let name = must(&mut world, b, async |fs| fs.locate("d/f").await);
+    must(&mut world, a, async |fs| fs.touch("d/busy").await);
+    world.pause(a);
+    let lookup = world.spawn(b, async |fs| fs.lookup(name).await);
+    world.run_for(millis(20));
+    let leader = world.leader(ShardId(0)).unwrap();
+    world.pause(leader);
+    world.resume(a);
+    world.run_for(millis(5));
+    must(&mut world, a, async |fs| fs.touch("d/f").await.and(touch_many(&fs, "d/pad", 2).await));
+    world.run_for(millis(5));
+    world.resume(leader);
+    let file = world.join(lookup).unwrap().ino;
+    must(&mut world, a, async move |fs| {
+        let handle = fs.open(file).await?;
+        fs.append(handle, "last").await.and(fs.close(handle).await)?;
+        fs.unlink("d/f").await
+    });
+    assert_eq!(must(&mut world, b, async move |fs| fs.read(fs.open(file).await?).await), "last");
+    world.audit();
+}
+
+#[test]
+fn readers_do_not_keep_a_call_from_gathering_its_rights() {
+    let (mut world, a, b) = cluster_with(Settings { latency: millis(15), ..Settings::default() }, |_| ());
+    let inner = must(&mut world, b, async |fs| fs.mkdir("d/inner").await);
+    let outer = must(&mut world, b, async |fs| fs.stat("d").await).ino;
+    for dir in [inner, outer] {
+        world.spawn(b, async move |fs| {
+            while fs.list(dir).await.is_ok() {
+                fs.sleep(millis(5)).await;
+            }
+        });
+    }
+    let began = world.now();
+    must(&mut world, a, async |fs| fs.rmdir("d/inner").await);
+    assert!(world.now() - began < secs(1));
+}
+
+#[test]
+fn renames_in_one_directory_do_not_wait_in_a_ring() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, Settings::default());
+        let first = world.add_client();
+        must(&mut world, first, async |fs| fs.mkdir("d").await.and(fs.touch("d/0").await));
+        for index in 0..8 {
+            let client = world.add_client();
+            world.spawn(client, async move |fs| {
+                for round in index..index + 20 {
+                    let _ = fs.rename(&format!("d/{}", round % 3), &format!("d/{}", round % 4)).await;
+                    fs.chmod("d", 0o700).await.unwrap();
+                }
+            });
+        }
+        world.audit();
+    }
+}
+
+#[test]
+fn a_client_finds_the_leader_in_time_among_servers_that_hang() {
+    for outage in (10..30).map(secs) {
+        let (mut world, _, _) = cluster_with(Settings { servers: 7, ..Settings::default() }, |_| ());
+        pause_servers(&mut world);
+        world.run_for(outage);
+        world.servers().into_iter().take(2).for_each(|server| world.resume(server));
+        world.run_for(secs(2));
+        let newcomer = world.add_client();
+        assert_eq!(ls(&mut world, newcomer, "d"), ["old"]);
+        assert_eq!(evictions(&mut world), 0);
+    }
+}

@@ -1,0 +1,78 @@
+//! The times and outcomes that the semantics document gives for each kind of failure.
+
+use deputy_proto::ServerId;
+use deputy_sim::{Damage, millis};
+
+use super::*;
+
+#[test]
+fn a_dead_holder_costs_a_reader_one_recall_timeout() {
+    let (mut world, a, b) = cluster();
+    world.crash_client(a);
+    let began = world.now();
+    assert_eq!(ls(&mut world, b, "d"), ["old"]);
+    assert!(world.now() - began < millis(5200));
+    world.audit();
+}
+
+#[test]
+fn a_client_that_is_back_within_the_reconnect_window_loses_nothing() {
+    for (absence, outcome) in [(secs(43), Ok(())), (secs(47), LOST)] {
+        let (mut world, a, _) = cluster();
+        must(&mut world, a, async |fs| fs.touch("d/f").await);
+        world.pause(a);
+        world.run_for(absence);
+        world.resume(a);
+        assert_eq!(syncfs(&mut world, a), outcome);
+        world.audit();
+    }
+}
+
+#[test]
+fn an_outage_of_an_hour_loses_nothing_and_evicts_nobody() {
+    let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+    world.servers().into_iter().for_each(|server| world.cut_power(server));
+    must(&mut world, a, async |fs| fs.put("d/f", "kept").await);
+    let reader = world.spawn(b, async |fs| fs.cat("d/f").await);
+    world.run_for(secs(3600));
+    world.heal();
+    assert_eq!(world.join(reader).unwrap(), "kept");
+    assert_eq!((syncfs(&mut world, a), evictions(&mut world)), (Ok(()), 0));
+    world.audit();
+}
+
+#[test]
+fn a_removed_file_stays_for_as_long_as_it_is_open() {
+    let (mut world, a, b) = cluster();
+    let file = must(&mut world, a, async |fs| fs.open(fs.stat("d/old").await?.ino).await);
+    must(&mut world, b, async |fs| fs.unlink("d/old").await);
+    restart_servers(&mut world);
+    world.run_for(secs(120));
+    assert_eq!(
+        must(&mut world, a, async move |fs| fs.append(file, "er").await.and(fs.read(file).await)),
+        "older"
+    );
+    world.audit();
+}
+
+#[test]
+fn what_only_a_paused_server_still_has_is_waited_for() {
+    for damage in [Damage::Wiped, Damage::Restored] {
+        let (mut world, a, b) = cluster();
+        let [keeper, forgetter, laggard] = [0, 1, 2].map(ServerId);
+        world.back_up_disk(forgetter);
+        world.crash(laggard);
+        must(&mut world, a, async |fs| fs.put("d/f", "saved").await.and(fs.syncfs().await));
+        world.crash_client(a);
+        world.pause(keeper);
+        world.crash(forgetter);
+        world.damage_disk(forgetter, damage);
+        [forgetter, laggard].into_iter().for_each(|server| world.restart(server));
+        let reader = world.spawn(b, async |fs| fs.cat("d/f").await);
+        world.run_for(secs(60));
+        assert!(!reader.is_done());
+        world.resume(keeper);
+        assert_eq!(world.join(reader).unwrap(), "saved");
+        world.audit();
+    }
+}
