@@ -46,3 +46,15 @@ Symptom: on 8 shards, `who /s/tmp` right after `mkdir -p` and `syncfs` said that
 was safe. Cause: a directory is in use at its new shard as soon as that decides, and the operator's lookup read the empty
 copy at the origin, which had not heard yet. Fix: such a lookup waits for the move. Test:
 `who_follows_a_directory_that_has_only_just_moved_to_another_shard`.
+## One question could make every later checkpoint unreadable
+
+Found by reading. A range's bound may have 256 bytes, so a hostile client could ask for a *name* of 256. The right that it got
+ended at 257 bytes, which encodes and does not decode: neither in a recall to another client, nor in a checkpoint, once the log
+behind it was gone. The leader now refuses such a question. Test: `a_name_that_only_a_bound_may_be_cannot_spoil_the_checkpoint`.
+
+## Shortening the recall timeout lost saved changes
+
+Found by reading. Applying the log consulted the replica's own `recall_timeout`. Replayed under a shorter one, a waiter that had
+been granted a right was turned away instead, and its saved batches then counted as oversteps. A leader with the shorter timeout
+also evicted clients whose leases still ran. The timeout is now in each leader's first entry.
+Tests: `crates/shard/tests/core/settings.rs`.

@@ -1,6 +1,7 @@
 //! What a log entry holds.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use deputy_proto::{AskId, Batch, Ino, Instant, Note, Principal, SessionId, ShardId, Want};
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,9 @@ pub(crate) struct Entry {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// A leader's first command. Every client will greet it and ask again, so the queues start empty.
-    Lead,
+    Lead {
+        recall_timeout: Duration,
+    },
     Hello {
         conn: ConnId,
         who: Principal,

@@ -1,4 +1,4 @@
-//! A shard's settings. Every replica of a shard must be given the same ones.
+//! A shard's settings. Replicas must agree on `id` and `shards`; the times are the leader's to choose.
 
 use std::time::Duration;
 

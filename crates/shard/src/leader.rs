@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use deputy_proto::{
-    Instant, MAX_LABEL_BYTES, MAX_REACH, Note, Principal, Refusal, Reply, Request, ServerId, SessionId,
-    ShardId, Want, encode,
+    Instant, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_REACH, Need, Note, Principal, Refusal, Reply, Request,
+    ServerId, SessionId, ShardId, Want, encode,
 };
 use rustc_hash::FxHashMap;
 
@@ -60,9 +60,10 @@ struct Proposal {
 
 impl Leader {
     pub(crate) fn new(now: Instant, config: Config, state: &State) -> Leader {
-        let watch = || Watch { conn: None, lease: Lease::new(state.time, &config), credit: 0 };
+        let promised_until = state.promises.last_until(state.time).max(state.time + config.recall_timeout);
+        let watch = || Watch { conn: None, lease: Lease::new(state.time, promised_until), credit: 0 };
         let mut intake = Intake::default();
-        intake.push(Command::Lead);
+        intake.push(Command::Lead { recall_timeout: config.recall_timeout });
         Leader {
             config,
             clock: LeaseClock::starting_at(state.time, now),
@@ -211,7 +212,7 @@ impl Leader {
             Notice::Attached { conn, session, sent, saved } => {
                 // A connection carries one session of this shard, and a session uses one connection.
                 self.on_disconnect(conn);
-                let fresh = || Watch { conn: None, lease: Lease::new(now, &self.config), credit: 0 };
+                let fresh = || Watch { conn: None, lease: Lease::new(now, now), credit: 0 };
                 let watch = self.watches.entry(session).or_insert_with(fresh);
                 if let Some(old) = watch.conn.replace(conn) {
                     self.sessions_by_conn.remove(&old);
@@ -250,6 +251,11 @@ fn exceeded_limit(request: &Request) -> Option<&'static str> {
         {
             Some("the question reaches too far ahead")
         }
+        // A bound may be longer than a name, but the bound that follows it could never be decoded.
+        Request::Ask {
+            want: Want::Right { need: Need::Lookup { name, .. } | Need::Change { name, .. }, .. },
+            ..
+        } if name.len() > MAX_NAME_BYTES => Some("the name is too long"),
         _ => None,
     }
 }

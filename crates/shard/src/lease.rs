@@ -4,11 +4,12 @@
 //! promise less a margin, and the client counts it from when it *sent* its request. So a client has
 //! stopped using its rights before anybody else gets them, provided that clocks run within a tenth of the
 //! same speed. A new leader starts by promising a full timeout to everyone, which outlasts any lease that
-//! its predecessor gave.
+//! its predecessors gave.
 
 use std::time::Duration;
 
 use deputy_proto::Instant;
+use serde::{Deserialize, Serialize};
 
 use crate::{Config, EvictionReason};
 
@@ -41,6 +42,27 @@ impl LeaseClock {
     }
 }
 
+/// What the log says of leaders' promises. An operator may change the recall timeout between two leaders,
+/// or before a log is replayed, so no replica may go by its own.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Promises {
+    /// The latest leader's.
+    pub(crate) recall_timeout: Duration,
+    /// When those of the leaders before it have all run out.
+    earlier_until: Instant,
+}
+
+impl Promises {
+    /// When every promise made up to `now` has run out.
+    pub(crate) fn last_until(&self, now: Instant) -> Instant {
+        self.earlier_until.max(now + self.recall_timeout)
+    }
+
+    pub(crate) fn on_new_leader(&mut self, now: Instant, recall_timeout: Duration) {
+        *self = Promises { recall_timeout, earlier_until: self.last_until(now) };
+    }
+}
+
 pub(crate) struct Lease {
     promised_until: Instant,
     heard_at: Instant,
@@ -58,8 +80,7 @@ enum Standing {
 }
 
 impl Lease {
-    pub(crate) fn new(now: Instant, config: &Config) -> Lease {
-        let promised_until = now + config.recall_timeout;
+    pub(crate) fn new(now: Instant, promised_until: Instant) -> Lease {
         Lease { promised_until, heard_at: now, wanted_until: Instant::default(), standing: Standing::Good }
     }
 

@@ -107,7 +107,7 @@ impl Shard {
         let mut notices = if self.leader.is_some() { Notices::collecting() } else { Notices::default() };
         let entry: Entry = decode(entry)?;
         let marks = marks_in(&entry.commands);
-        self.state.apply(entry, &self.config, &mut notices);
+        self.state.apply(entry, &mut notices);
         self.audits.after_entry(&mut self.state, &marks);
         if let Some(leader) = &mut self.leader {
             leader.on_applied(now, notices.into_vec(), &self.state, &mut self.outputs);

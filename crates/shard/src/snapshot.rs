@@ -8,6 +8,7 @@ use deputy_proto::{DecodeError, Extent, Ino, Instant, PackId, ShardId, decode, e
 use serde::{Deserialize, Serialize};
 
 use crate::arbiter::Arbiter;
+use crate::lease::Promises;
 use crate::locks::Locks;
 use crate::numbers::Pool;
 use crate::orphans::Orphans;
@@ -46,6 +47,7 @@ struct Head {
     shard: ShardId,
     shards: u16,
     time: Instant,
+    promises: Promises,
     sessions: Sessions,
     pool: Pool,
     arbiter: Arbiter,
@@ -137,6 +139,7 @@ impl Head {
         let State {
             shards,
             time,
+            promises,
             tree,
             rights: _,
             sessions,
@@ -148,15 +151,29 @@ impl Head {
             totals,
             moved: _,
         } = state;
-        Head { shard: tree.shard(), shards, time, sessions, pool, arbiter, orphans, locks, txns, totals }
+        Head {
+            shard: tree.shard(),
+            shards,
+            time,
+            promises,
+            sessions,
+            pool,
+            arbiter,
+            orphans,
+            locks,
+            txns,
+            totals,
+        }
     }
 
     fn into_state(self) -> State {
-        let Head { shard, shards, time, sessions, pool, arbiter, orphans, locks, txns, totals } = self;
+        let Head { shard, shards, time, promises, sessions, pool, arbiter, orphans, locks, txns, totals } =
+            self;
         let (tree, rights) = (Namespace::empty(shard), Rights::default());
         State {
             shards,
             time,
+            promises,
             tree,
             rights,
             sessions,

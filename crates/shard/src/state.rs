@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arbiter::{Arbiter, Waiter};
 use crate::command::{Command, Entry};
+use crate::lease::Promises;
 use crate::locks::Locks;
 use crate::numbers::Pool;
 use crate::orphans::Orphans;
@@ -29,6 +30,7 @@ pub(crate) const CHORE_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct State {
     pub(crate) shards: u16,
     pub(crate) time: Instant,
+    pub(crate) promises: Promises,
     pub(crate) tree: Namespace,
     pub(crate) rights: Rights,
     pub(crate) sessions: Sessions,
@@ -55,6 +57,7 @@ impl State {
         State {
             shards: config.shards,
             time: Instant::default(),
+            promises: Promises::default(),
             tree: Namespace::new(config.id),
             rights: Rights::default(),
             sessions: Sessions::default(),
@@ -68,7 +71,7 @@ impl State {
         }
     }
 
-    pub(crate) fn apply(&mut self, entry: Entry, config: &Config, out: &mut Notices) {
+    pub(crate) fn apply(&mut self, entry: Entry, out: &mut Notices) {
         let turn = |time: Instant| time.0 / CHORE_INTERVAL.as_nanos() as u64;
         let last_turn = turn(self.time);
         self.time = self.time.max(entry.time);
@@ -78,14 +81,15 @@ impl State {
         self.reap_orphans();
         if turn(self.time) != last_turn {
             self.sweep_rights(turn(self.time));
-            self.refuse_overdue(config.recall_timeout, out);
+            self.refuse_overdue(self.promises.recall_timeout, out);
         }
         self.arbitrate(out);
     }
 
     fn on_command(&mut self, command: Command, out: &mut Notices) {
         match command {
-            Command::Lead => {
+            Command::Lead { recall_timeout } => {
+                self.promises.on_new_leader(self.time, recall_timeout);
                 self.arbiter.reset();
                 for id in self.sessions.iter().map(|(id, _)| id).collect::<Vec<_>>() {
                     self.sessions.get_mut(id).expect("just listed").asks = 0;

@@ -1,0 +1,5 @@
+//! One shard core, spoken to directly: what no correct client says, and what no simulated cluster does.
+
+mod limits;
+mod rig;
+mod settings;

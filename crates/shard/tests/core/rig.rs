@@ -1,0 +1,136 @@
+//! A leader whose proposals commit at once, and clients that say whatever a test likes.
+
+use std::time::Duration;
+
+use deputy_proto::{
+    AskId, Batch, Edits, Ino, Instant, Kind, Mode, Name, Need, Outcome, Place, Principal, Record, Reply,
+    Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, Want, encode,
+};
+use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
+
+pub(crate) const SECOND: Duration = Duration::from_secs(1);
+const TICK: Duration = Duration::from_millis(50);
+
+pub(crate) fn config(recall_timeout: Duration) -> Config {
+    Config { id: ShardId(0), shards: 2, recall_timeout, reconnect_window: 45 * SECOND }
+}
+
+pub(crate) struct Rig {
+    pub(crate) shard: Shard,
+    pub(crate) log: Vec<Vec<u8>>,
+    /// How many notes have been sent to other shards.
+    pub(crate) notes: usize,
+    now: Instant,
+    clients: Vec<Client>,
+}
+
+#[derive(Default)]
+struct Client {
+    session: Option<SessionId>,
+    saved: Seq,
+    replies: Vec<Reply>,
+}
+
+impl Rig {
+    pub(crate) fn new() -> Rig {
+        let shard = Shard::new(config(5 * SECOND));
+        let mut rig = Rig { shard, log: Vec::new(), notes: 0, now: Instant::default(), clients: Vec::new() };
+        rig.shard.lead(rig.now);
+        rig
+    }
+
+    /// Goes on from a checkpoint, as the leader.
+    pub(crate) fn restart(&mut self, config: Config) {
+        self.shard = Shard::restore(config, Snapshot::from_chunks(self.shard.snapshot().chunks()).unwrap());
+        self.shard.lead(self.now);
+        self.commit();
+    }
+
+    /// Opens a session for a new client, and returns that client's number.
+    pub(crate) fn join(&mut self) -> usize {
+        self.clients.push(Client::default());
+        self.greet(self.clients.len() - 1);
+        self.clients.len() - 1
+    }
+
+    pub(crate) fn greet(&mut self, client: usize) {
+        let resume = self.clients[client].session;
+        self.send(client, Request::Hello { sent: self.now, resume, label: String::new() });
+    }
+
+    /// Returns the first reply, if there is one at once.
+    pub(crate) fn send(&mut self, client: usize, request: Request) -> Option<Reply> {
+        self.clients[client].replies.clear();
+        self.shard.on_request(self.now, ConnId(client as u64), Principal(client as u128), request);
+        self.commit();
+        self.replies(client).first().cloned()
+    }
+
+    /// What has come since the client last spoke.
+    pub(crate) fn replies(&self, client: usize) -> &[Reply] {
+        &self.clients[client].replies
+    }
+
+    pub(crate) fn ask(&mut self, client: usize, ino: Ino, need: Need) -> Option<Reply> {
+        let want = Want::Right { ino, need, also: Vec::new(), reach: 0 };
+        self.send(client, Request::Ask { id: AskId(0), want })
+    }
+
+    pub(crate) fn take_root(&mut self, client: usize) {
+        self.ask(client, Ino::ROOT, Need::Whole(Mode::Write));
+    }
+
+    pub(crate) fn stream(&mut self, client: usize, records: Vec<Record>) -> Option<Reply> {
+        let batch = Batch { seq: self.clients[client].saved.next(), records: encode(&records).into() };
+        self.send(client, Request::Batch(batch))
+    }
+
+    /// Makes and saves a file in the root, which the client must hold.
+    pub(crate) fn create(&mut self, client: usize, name: &str) -> Ino {
+        let numbers = self.send(client, Request::Ask { id: AskId(0), want: Want::Numbers { ranges: 1 } });
+        let Some(Reply::Answer { outcome: Outcome::Numbers(numbers), .. }) = numbers else {
+            panic!("{numbers:?}")
+        };
+        let time = Timestamp::default();
+        let record = Record::Create {
+            place: Place { dir: Ino::ROOT, name: Name::new(name.as_bytes()).unwrap() },
+            target: Target { ino: numbers.start, kind: Kind::File },
+            time,
+            settings: Settings { perm: 0, uid: 0, gid: 0, size: 0, atime: time, mtime: time, ctime: time },
+            edits: Edits::new(),
+            link: Default::default(),
+        };
+        assert!(matches!(self.stream(client, vec![record]), Some(Reply::Saved { .. })));
+        numbers.start
+    }
+
+    /// Lets time pass. The `busy` clients keep saying that they are about to answer their recalls.
+    pub(crate) fn wait(&mut self, span: Duration, busy: &[usize]) {
+        for _ in 0..span.div_duration_f32(TICK).round() as u32 {
+            self.now += TICK;
+            self.shard.tick(self.now);
+            self.commit();
+            for &client in busy {
+                self.send(client, Request::Renew { sent: self.now, draining: true });
+            }
+        }
+    }
+
+    pub(crate) fn commit(&mut self) {
+        while let Some(entry) = self.shard.propose(self.now) {
+            self.shard.apply(self.now, &entry).unwrap();
+            self.log.push(entry);
+        }
+        while let Some(output) = self.shard.poll_output() {
+            self.notes += usize::from(matches!(output, Output::Note { .. }));
+            let Output::Reply { conn, reply } = output else { continue };
+            let client = &mut self.clients[conn.0 as usize];
+            match reply {
+                Reply::Welcome { session, .. } => client.session = Some(session),
+                Reply::Saved { through, .. } => client.saved = through,
+                _ => {}
+            }
+            client.replies.push(reply);
+        }
+    }
+}
