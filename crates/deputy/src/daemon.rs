@@ -16,6 +16,7 @@ use tempfile::TempDir;
 const LAST_WORDS_BYTES: u64 = 2000;
 
 pub(crate) struct Daemon {
+    name: String,
     child: Child,
     log: PathBuf,
     /// Where this run's part of the log begins.
@@ -28,6 +29,7 @@ pub(crate) struct Daemon {
 impl Daemon {
     /// `spawn` is given `command`, and the log opened for appending.
     pub(crate) fn start(
+        name: String,
         mut command: Command,
         log: PathBuf,
         spawn: impl FnOnce(Command, File) -> Result<Child>,
@@ -42,22 +44,28 @@ impl Daemon {
         let output = output.with_context(|| log.display().to_string())?;
         let log_start = output.metadata()?.len();
         let child = spawn(command, output)?;
-        Ok(Daemon { child, log, log_start, socket, _socket_dir: dir, is_ready: false })
+        Ok(Daemon { name, child, log, log_start, socket, _socket_dir: dir, is_ready: false })
     }
 
+    /// Passes on any status that comes with the news: the user would not look in the log of what seems to work.
     pub(crate) fn is_ready(&mut self) -> bool {
         let mut message = [0; 4096];
         while let Ok(length) = self.socket.recv(&mut message) {
-            self.is_ready |= message[..length].split(|&byte| byte == b'\n').any(|line| line == b"READY=1");
+            for line in String::from_utf8_lossy(&message[..length]).lines() {
+                self.is_ready |= line == "READY=1";
+                if let Some(status) = line.strip_prefix("STATUS=") {
+                    eprintln!("deputy: {}: {status}", self.name);
+                }
+            }
         }
         self.is_ready
     }
 
     /// Fails, with its last words, if it has exited.
-    pub(crate) fn check(&mut self, name: impl std::fmt::Display) -> Result<()> {
+    pub(crate) fn check(&mut self) -> Result<()> {
         let Some(status) = self.child.try_wait()? else { return Ok(()) };
         let words = self.last_words().unwrap_or_default();
-        bail!("{name} ended with {status}. From {}:\n{}", self.log.display(), words.trim_end())
+        bail!("{} ended with {status}. From {}:\n{}", self.name, self.log.display(), words.trim_end())
     }
 
     fn last_words(&self) -> io::Result<String> {

@@ -1,6 +1,7 @@
 //! `deputy down`: stops what `deputy up` started, whatever state it is in, and keeps the data.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -8,6 +9,8 @@ use deputy_local::{Condition, Layout, Node, Signal, mountpoint};
 
 /// A killed process only has to free its memory and finish the disk writes that it had begun.
 const TIME_TO_DIE: Duration = Duration::from_secs(60);
+/// Some init processes look for dead children only every two seconds, and some never do.
+const TIME_TO_REAP: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -25,6 +28,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let file = layout.cluster_file();
     ensure!(!nodes.is_empty() || file.exists(), "there is no cluster here: {} is missing", file.display());
 
+    let pids: Vec<_> = nodes.iter().map(|&node| layout.process(node).pid()).collect::<Result<_>>()?;
     let (mounts, servers): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| matches!(node, Node::Mount(_)));
     let mut can_save = false;
     for &server in &servers {
@@ -37,6 +41,13 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
     // A server keeps nothing that it has promised in memory alone, so it loses nothing by being killed.
     stop(&layout, &servers, Duration::from_secs(2))?;
+
+    // A script may check on us with `kill -0`, which takes a zombie for a live process.
+    let deadline = Instant::now() + TIME_TO_REAP.min(args.timeout);
+    let is_listed = |pid| Path::new(&format!("/proc/{pid}")).exists();
+    while pids.iter().flatten().any(is_listed) && Instant::now() < deadline {
+        sleep(Duration::from_millis(10));
+    }
     Ok(())
 }
 

@@ -87,12 +87,12 @@ pub(crate) fn run(cli: Cli) -> Result<()> {
     if cli.fake {
         return Ok(());
     }
-    let mut daemon = Daemon::start(command, log, |mut command, log| {
+    let mut daemon = Daemon::start(path.display().to_string(), command, log, |mut command, log| {
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).current_dir("/");
         Ok(detach(&mut command).spawn()?)
     })?;
     while !daemon.is_ready() {
-        daemon.check("the mount")?;
+        daemon.check()?;
         sleep(Duration::from_millis(10));
     }
     Ok(())

@@ -11,7 +11,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use deputy_cluster::{Cluster, Server};
 use deputy_local::{Layout, Node, reserve_ports};
 use deputy_proto::ServerId;
@@ -64,7 +64,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let mut launcher = Launcher::new(&layout, &cluster, &mounts);
     launcher.start_the_dead()?;
     if !args.no_wait {
-        wait::until_all_serve(&mut launcher, args.timeout)?;
+        let hint = format!("Whatever runs is left running; `deputy down {}` stops it.", args.dir.display());
+        wait::until_all_serve(&mut launcher, args.timeout).map_err(|error| anyhow!("{error:#}\n{hint}"))?;
     }
     for node in launcher.nodes() {
         if let Node::Mount(k) = node {

@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
     let path = std::path::absolute(&args.mountpoint)?;
     let cluster = args.cluster.load()?;
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
-    let (transport, synchronous) = plan(&args);
+    let (transport, synchronous, caveat) = plan(&args);
 
     let label = args.label.clone().unwrap_or_else(|| {
         format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), path.display())
@@ -90,7 +90,9 @@ pub fn run(args: Args) -> Result<()> {
     clear_dead_mount(&path)?;
     let attachment = connection.attach(&path)?;
     info!(path = %path.display(), ?transport, synchronous, "mounted");
-    if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {
+    let news: Vec<_> =
+        caveat.as_deref().map(NotifyState::Status).into_iter().chain([NotifyState::Ready]).collect();
+    if let Err(error) = sd_notify::notify(&news) {
         warn!(%error, "cannot report readiness to NOTIFY_SOCKET");
     }
 
@@ -102,19 +104,19 @@ pub fn run(args: Args) -> Result<()> {
     detached.inspect(|()| info!(path = %path.display(), "unmounted; everything is saved"))
 }
 
-/// How to mount, and whether every change must then be saved before it is answered.
-fn plan(args: &Args) -> (Transport, bool) {
-    match choose_transport() {
-        Ok(transport) => (transport, args.sync),
-        Err(why) if args.allow_silent_syncfs => {
-            warn!(%why, "syncfs does not reach this mount, and will succeed without saving; use fsync");
-            (Transport::Plain, false)
-        }
-        Err(why) => {
-            warn!(%why, "syncfs does not reach this mount, so it runs synchronously; see --allow-silent-syncfs");
-            (Transport::Plain, true)
-        }
-    }
+/// How to mount, whether every change must then be saved before it is answered, and what the user should know.
+fn plan(args: &Args) -> (Transport, bool, Option<String>) {
+    let why = match choose_transport() {
+        Ok(transport) => return (transport, args.sync, None),
+        Err(why) => why,
+    };
+    let consequence = match args.allow_silent_syncfs {
+        true => "and will succeed without saving; use fsync",
+        false => "so it runs synchronously; see --allow-silent-syncfs",
+    };
+    let caveat = format!("syncfs does not reach this mount, {consequence} ({why})");
+    warn!("{caveat}");
+    (Transport::Plain, !args.allow_silent_syncfs, Some(caveat))
 }
 
 /// Talks to no server yet.

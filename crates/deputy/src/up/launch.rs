@@ -46,7 +46,7 @@ impl<'a> Launcher<'a> {
 
     /// Fails, with its last words, if a node that we started has exited.
     pub(super) fn check_on_children(&mut self) -> Result<()> {
-        self.started.iter_mut().try_for_each(|(node, daemon)| daemon.check(node))
+        self.started.values_mut().try_for_each(Daemon::check)
     }
 
     /// Those that we started and that have yet to say that they serve.
@@ -58,7 +58,9 @@ impl<'a> Launcher<'a> {
     fn start(&self, node: Node) -> Result<Daemon> {
         let log = self.layout.log(node);
         fs::create_dir_all(log.with_file_name("")).with_context(|| log.display().to_string())?;
-        Daemon::start(self.command(node)?, log, |command, log| self.layout.process(node).start(command, log))
+        Daemon::start(node.to_string(), self.command(node)?, log, |command, log| {
+            self.layout.process(node).start(command, log)
+        })
     }
 
     fn command(&self, node: Node) -> Result<Command> {

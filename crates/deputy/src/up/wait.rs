@@ -46,7 +46,7 @@ pub(super) fn until_all_serve(launcher: &mut Launcher, timeout: Duration) -> Res
         }
         let reasons = || explain(&health, &paused, &mounts);
         if last_hope.elapsed() > STUCK_AFTER || start.elapsed() > timeout {
-            bail!("the nodes are running, but not all of them serve:{}", reasons());
+            bail!("not every node serves:{}", reasons());
         }
         if last_word.elapsed() > PROGRESS_INTERVAL {
             eprintln!("deputy: still waiting:{}", reasons());

@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(180);
 
 /// Waits for the test to close its pipe, or to die or hang, and then takes the cluster down. Ending the
 /// mounts also frees a test that is stuck in one.
-const JANITOR: &str = r#"timeout 1700 cat; "$0" down "$1" --timeout 2s; rm -rf --one-file-system "$1""#;
+const JANITOR: &str = r#"timeout 1700 cat; "$0" down "$1" --timeout 0s; rm -rf --one-file-system "$1""#;
 
 pub(crate) struct TestCluster {
     pub(crate) layout: Layout,

@@ -123,3 +123,23 @@ fn up_tells_why_a_node_would_not_start() {
     let complaint = fail(&mut cluster.up_command());
     assert!(complaint.contains("server-1 ended") && complaint.contains(&address), "{complaint}");
 }
+
+#[test]
+fn without_a_loop_device_a_mount_either_hears_of_syncfs_or_says_that_it_runs_synchronously() {
+    let cluster = TestCluster::empty();
+    let script = format!(
+        "trap \"'{DEPUTY}' down .\" EXIT
+         mount --bind /dev/null /dev/loop-control
+         '{DEPUTY}' up . 2>&1
+         echo saved >mnt0/file; sync -f mnt0; kill -9 $(cat run/mount-0.pid)
+         '{DEPUTY}' up . >/dev/null 2>&1; cat mnt0/file"
+    );
+    let printed = succeed(
+        Command::new("unshare").args(["--mount", "bash", "-ec", &script]).current_dir(cluster.layout.root()),
+    );
+    assert!(printed.ends_with("saved\n"), "{printed}");
+    assert_eq!(
+        printed.contains("so it runs synchronously"),
+        cluster.log(Node::Mount(0)).contains("synchronous=true")
+    );
+}
