@@ -65,6 +65,7 @@ impl Client {
             Kind::File
                 if may_read_and_write(cx.caller, &self.need_whole(cx, existing.ino, Mode::Read)?.attr) =>
             {
+                self.node_mut(existing.ino).parent = Some(place.dir);
                 let (stat, handle) = self.open(cx, existing.ino, truncate)?;
                 Ok(Done::Created {
                     found: Found { stat, ttl: self.expose_name(place, Some(Kind::File)) },

@@ -55,12 +55,16 @@ impl Losses {
             if change.returned.is_none_or(|returned| returned > began) || !covers(sync.open, change) {
                 continue;
             }
-            let alike = |report: &Report| report.on.map(|(ino, _)| ino) == sync.open;
+            // A client may not know the directory of a file that it wrote. Then a `syncfs` settles the matter.
+            let is_indirect = sync.open.is_some() && sync.open == change.print.home;
+            let alike =
+                |it: &Report| it.on.map(|(ino, _)| ino) == sync.open || is_indirect && it.on.is_none();
             let is_owed_to_author = change.op.caller.author == author;
             let is_owed_to_handle = opened.is_some_and(|opened| opened < *lost);
             if !self.is_reported(*lost, alike)
                 || is_owed_to_author && !self.is_reported(*lost, |it| alike(it) && it.author == author)
-                || is_owed_to_handle && !self.is_reported(*lost, |it| it.on == on)
+                || is_owed_to_handle
+                    && !self.is_reported(*lost, |it| it.on == on || is_indirect && it.on.is_none())
             {
                 broken!(
                     Loud,
