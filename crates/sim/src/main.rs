@@ -5,6 +5,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulates whole Deputy clusters under faults, and checks every answer.
 ///
 /// To see all that happens in one seed, run it alone with DEPUTY_SIM_TRACE=1.
