@@ -58,3 +58,13 @@ Found by reading. Applying the log consulted the replica's own `recall_timeout`.
 been granted a right was turned away instead, and its saved batches then counted as oversteps. A leader with the shorter timeout
 also evicted clients whose leases still ran. The timeout is now in each leader's first entry.
 Tests: `crates/shard/tests/core/settings.rs`.
+
+## A correct client could break the limits meant for hostile ones
+
+Found by reading each of the shard's limits and asking what keeps a client under it. Tests: `crates/sim/tests/scenarios/limits.rs`.
+
+- With more than 256 changes across shards in progress, a mount was evicted and lost its unsaved work. The next one now waits.
+- Giving back 18,000 long names of one directory made a batch of 9 MB, which no server takes, so the stream stopped for good.
+  The batch is now closed on the way.
+- A client that was granted a whole directory forgot its rights on names there, and the shard did not. After 65,536 of those,
+  lookups would have failed with `ENOSPC`. They now go back.

@@ -81,12 +81,13 @@ impl Client {
                     node.attr.nlink = if attr.nlink == 0 { 0 } else { 2 + subdirs as u32 };
                 }
             }
-            if span == Span::Whole && mode == Mode::Write {
-                dir.parts.clear();
-            }
         }
         if span == Span::Whole {
             node.whole = Some(mode);
+            if mode == Mode::Write {
+                // The shard would go on counting them against this session's limit.
+                self.release_parts(ino, |_| true);
+            }
         }
     }
 

@@ -37,6 +37,7 @@ impl Client {
             let shard = self.home_of(place.dir);
             self.need_number(shard)?;
             self.need_link(self.spread_home(self.session(shard).numbers.peek()))?;
+            self.need_room_for_txn()?;
         }
         let found = self.give_birth(cx, place, perm, inode)?;
         if is_top {
@@ -238,7 +239,10 @@ impl Client {
     fn change(&mut self, cx: &mut Context, change: Change, done: Done) -> Step<Done> {
         let shards = self.shards_of(&change);
         shards.iter().try_for_each(|&shard| self.need_room(shard))?;
-        let &[shard] = &shards[..] else { return Err(self.begin_txn(cx, change, &shards, Some(done))) };
+        let &[shard] = &shards[..] else {
+            self.need_room_for_txn()?;
+            return Err(self.begin_txn(cx, change, &shards, Some(done)));
+        };
 
         let stream = &mut self.session_mut(shard).stream;
         let (seq, slot) = (stream.open_seq(), stream.open.records.len() as u32);

@@ -46,6 +46,7 @@ impl Client {
         }
         for part in chosen {
             self.record_release(shard, ino, Span::Names(part.range));
+            self.freeze_if_full(shard);
         }
     }
 

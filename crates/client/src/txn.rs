@@ -7,7 +7,7 @@ use std::hash::{DefaultHasher, Hasher};
 
 use deputy_namespace::effects;
 use deputy_proto::probe;
-use deputy_proto::{Change, Ino, Record, Seq, ShardId, Span, TxnId};
+use deputy_proto::{Change, Ino, MAX_PREPARED, Record, Seq, ShardId, Span, TxnId};
 use smallvec::SmallVec;
 
 use crate::op::{Context, Stage, Step, Stop};
@@ -66,6 +66,11 @@ impl Client {
         shards
     }
 
+    /// Waits while one more transaction might be more than a shard allows. Each has at least one inode.
+    pub(crate) fn need_room_for_txn(&self) -> Step<()> {
+        if self.in_txn.len() < MAX_PREPARED { Ok(()) } else { Err(Stop::Waiting) }
+    }
+
     pub(crate) fn spread_home(&self, dir: Ino) -> ShardId {
         // A client's numbers come at regular intervals, so this takes a hash that mixes well.
         let mut hasher = DefaultHasher::new();
@@ -81,6 +86,7 @@ impl Client {
             return Ok(());
         }
         self.need_link(home)?;
+        self.need_room_for_txn()?;
         self.top_up_numbers(home);
         self.write_out(dir);
         let node = self.node_mut(dir);

@@ -22,8 +22,8 @@ pub use extents::{Extent, Extents, MAX_FILE_BYTES};
 pub use ids::{AskId, Ino, PackId, Principal, RecallId, Seq, ServerId, SessionId, ShardId, TxnId};
 pub use lock::{Lock, LockFamily, LockOwner};
 pub use message::{
-    Batch, Glimpse, MAX_ASKS, MAX_LABEL_BYTES, MAX_REACH, Note, Outcome, RANGE_SIZE, Refusal, Reply, Request,
-    Usage, Want,
+    Batch, Glimpse, MAX_ASKS, MAX_LABEL_BYTES, MAX_PREPARED, MAX_REACH, Note, Outcome, RANGE_SIZE, Refusal,
+    Reply, Request, Usage, Want,
 };
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal, Settings};

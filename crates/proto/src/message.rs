@@ -15,6 +15,8 @@ use crate::{
 pub const RANGE_SIZE: u64 = 1000;
 /// The most questions that a session may have unanswered.
 pub const MAX_ASKS: usize = 256;
+/// The most transactions that a session may have prepared at once.
+pub const MAX_PREPARED: usize = 256;
 /// The most inodes that one question may fetch ahead.
 pub const MAX_REACH: u32 = 8192;
 /// The longest label that a session may have.

@@ -12,15 +12,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use deputy_namespace::{Effect, Reach};
 use deputy_proto::probe;
-use deputy_proto::{Change, Ino, Note, SessionId, ShardId, TxnId};
+use deputy_proto::{Change, Ino, MAX_PREPARED, Note, SessionId, ShardId, TxnId};
 use serde::{Deserialize, Serialize};
 
 use crate::output::{Notice, Notices, Output};
 use crate::state::State;
 use crate::stream::Overstep;
 
-/// The most transactions that a session may have prepared at once.
-const MAX_PREPARED: usize = 256;
 /// A change has at most four inodes, and one of them is the coordinator's.
 const MAX_PARTICIPANTS: usize = 3;
 

@@ -4,6 +4,7 @@
 
 mod eviction;
 mod found;
+mod limits;
 mod numbers;
 mod ordering;
 mod outages;

@@ -1,0 +1,71 @@
+//! A correct client, however hard it is pushed, stays within the limits that shards set for hostile ones.
+
+use deputy_proto::{Mode, Span};
+use deputy_sim::{millis, place};
+
+use super::*;
+
+#[test]
+fn any_number_of_programs_may_span_shards_at_once() {
+    const DIRS: usize = 1000;
+    let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+    must(&mut world, a, async |fs| {
+        for number in 0..DIRS {
+            fs.mkdir(&format!("d/{number}")).await?;
+        }
+        fs.syncfs().await
+    });
+    remote_dir(&mut world, (b, a));
+    // Each first entry moves its directory, and shard 1 is slow to decide that.
+    world.set_lag(world.leader(ShardId(1)).unwrap(), millis(200));
+    let touch = |number| world.spawn(b, async move |fs| fs.touch(&format!("d/{number}/f")).await);
+    for task in Vec::from_iter((0..DIRS).map(touch)) {
+        world.join(task).unwrap();
+    }
+    assert_eq!(evictions(&mut world), 0);
+    world.audit();
+}
+
+#[test]
+fn any_number_of_names_can_be_given_back_at_once() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.front_cache = Some(secs(4)));
+    let dir = must(&mut world, b, async |fs| fs.stat("d").await).ino;
+    // Two writers keep the directory split, and old enough for its names to be cached for long.
+    for (client, prefix) in [(a, "a"), (b, "b")] {
+        world.spawn(client, async move |fs| {
+            for number in 0..100 {
+                fs.touch(&format!("d/{prefix}{}{number}", number % 7)).await.unwrap();
+                fs.sleep(millis(80)).await;
+            }
+        });
+    }
+    world.run_for(secs(6));
+    let look = |program| {
+        world.spawn(b, async move |fs| {
+            for number in 0..180 {
+                let name = format!("{:z<255}", format!("z{number}-{program}"));
+                assert_eq!(fs.lookup(place(dir, name)).await.err(), Some(FsError::NotFound));
+            }
+        })
+    };
+    Vec::from_iter((0..100).map(look)).into_iter().for_each(|task| world.join(task));
+    let held = world.shard(ShardId(0)).holders(dir).len();
+    assert!(held * 2 * 255 > deputy_proto::MAX_REQUEST_BYTES, "{held}");
+    must(&mut world, a, async |fs| fs.chmod("d", 0o700).await);
+    world.audit();
+}
+
+#[test]
+fn names_go_back_when_their_whole_directory_is_granted() {
+    let (mut world, a, b) = cluster();
+    for (client, path) in [(b, "d/b"), (a, "d/a"), (b, "d/c")] {
+        must(&mut world, client, async move |fs| fs.touch(path).await);
+    }
+    let dir = must(&mut world, b, async |fs| fs.stat("d").await).ino;
+    assert!(world.shard(ShardId(0)).holders(dir).iter().all(|(.., span)| *span != Span::Whole));
+    must(&mut world, b, async |fs| fs.chmod("d", 0o700).await);
+    world.run_for(secs(10));
+    // Each would count against the session's limit for as long as the directory stayed in its cache.
+    assert!(matches!(world.shard(ShardId(0)).holders(dir)[..], [(_, Mode::Write, Span::Whole)]));
+    world.audit();
+}
