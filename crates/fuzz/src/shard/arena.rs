@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use deputy_net::{ToClient, ToServer};
 use deputy_proto::{
-    AskId, Ino, Instant, Mode, Need, Note, Outcome, Principal, RecallId, Reply, Request, Seq, SessionId,
-    ShardId, Want, encode,
+    AskId, Batch, Ino, Instant, Kind, Mode, Name, Need, Note, Outcome, Place, Principal, RecallId, Record,
+    Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, Want, encode,
 };
 use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
 
@@ -37,7 +38,7 @@ pub(super) struct Seat {
     pub(super) session: Option<SessionId>,
     pub(super) sent: Seq,
     pub(super) numbers: Range<Ino>,
-    pub(super) recall: RecallId,
+    pub(super) recalls: Vec<RecallId>,
     must_greet: bool,
 }
 
@@ -49,7 +50,7 @@ pub(crate) struct Transcript {
 }
 
 impl Arena {
-    /// Every client has sessions and inode numbers, and the first holds the root.
+    /// Every client has sessions and inode numbers, and the first holds the root, `/a` and `/a/b`.
     pub(crate) fn new() -> Arena {
         let shards = || std::array::from_fn(|shard| Shard::new(config(ShardId(shard as u16))));
         let mut arena = Arena {
@@ -64,8 +65,17 @@ impl Arena {
         arena.leaders.iter_mut().for_each(|leader| leader.lead(arena.now));
         arena.seats.as_flattened_mut().iter_mut().for_each(|seat| seat.must_greet = true);
         arena.commit();
-        let want = Want::Right { ino: Ino::ROOT, need: Need::Whole(Mode::Write), also: Vec::new(), reach: 0 };
-        arena.send(0, 0, Request::Ask { id: AskId(0), want });
+        arena.obtain(0, 0, &[Ino::ROOT]);
+        for (depth, name) in [b"a", b"b"].into_iter().enumerate() {
+            let (ino, time) = (arena.seats[0][0].numbers.start, Timestamp(0));
+            let place = Place { dir: arena.tried[depth], name: Name::new(name).unwrap() };
+            let settings =
+                Settings { perm: 0o755, uid: 0, gid: 0, size: 0, atime: time, mtime: time, ctime: time };
+            let (target, edits, link) = (Target { ino, kind: Kind::Dir }, Default::default(), Bytes::new());
+            arena.stream(0, 0, &[Record::Create { place, target, time, settings, edits, link }]);
+            arena.seats[0][0].numbers.start = ino.next();
+            arena.tried.push(ino);
+        }
         arena.commit();
         Arena { transcript: Transcript::default(), ..arena }
     }
@@ -77,6 +87,29 @@ impl Arena {
     pub(super) fn send(&mut self, shard: usize, client: usize, request: Request) {
         self.transcript.frames.push(encode(&ToServer { shard: ShardId(shard as u16), request: &request }));
         self.leaders[shard].on_request(self.now, ConnId(client as u64), Principal(client as u128), request);
+    }
+
+    /// Asks for the right to write each of `inos`, which the other clients give up as they should.
+    pub(super) fn obtain(&mut self, shard: usize, client: usize, inos: &[Ino]) {
+        for &ino in inos {
+            let want = Want::Right { ino, need: Need::Whole(Mode::Write), also: Vec::new(), reach: 0 };
+            self.send(shard, client, Request::Ask { id: AskId(0), want });
+        }
+        self.commit();
+        for other in (0..CLIENTS).filter(|&other| other != client) {
+            let recalls = self.seats[shard][other].recalls.drain(..);
+            let answers: Vec<_> = recalls.map(|recall| Record::Answer { recall }).collect();
+            if !answers.is_empty() {
+                self.stream(shard, other, &answers);
+            }
+        }
+        self.commit();
+    }
+
+    fn stream(&mut self, shard: usize, client: usize, records: &[Record]) {
+        let seq = self.seats[shard][client].sent.next();
+        self.seats[shard][client].sent = seq;
+        self.send(shard, client, Request::Batch(Batch { seq, records: encode(records).into() }));
     }
 
     pub(super) fn forge_note(&mut self, shard: usize, note: Note) {
@@ -152,7 +185,7 @@ impl Arena {
                 }
             }
             Reply::Answer { outcome: Outcome::Numbers(numbers), .. } => seat.numbers = numbers.clone(),
-            Reply::Recall(recall) => seat.recall = recall.id,
+            Reply::Recall(recall) => seat.recalls.push(recall.id),
             Reply::Ended { .. } => *seat = Seat { must_greet: true, ..Seat::default() },
             Reply::Refused(_) | Reply::NotLeader { .. } => self.reconnect(shard, client),
             Reply::Answer { .. } | Reply::Renewed { .. } | Reply::Saved { .. } => {}

@@ -22,6 +22,8 @@ pub(super) struct Forge<'a, 'b> {
     pub(super) shard: usize,
     pub(super) client: usize,
     pub(super) has_transacted: bool,
+    /// The inodes that the request names.
+    pub(super) named: Vec<Ino>,
 }
 
 impl Forge<'_, '_> {
@@ -79,7 +81,12 @@ impl Forge<'_, '_> {
     }
 
     fn batch(&mut self) -> Result<Batch> {
-        let records: Vec<_> = (0..=self.pick(3)?).map(|_| self.record()).collect::<Result<_>>()?;
+        let records: Vec<_> =
+            (0..=self.pick(6)?.saturating_sub(3)).map(|_| self.record()).collect::<Result<_>>()?;
+        // Without the rights, a record gets no further than the check for them.
+        if self.pick(4)? < 3 {
+            self.arena.obtain(self.shard, self.client, &self.named);
+        }
         let next = self.seat().sent.next();
         let seq = if self.is_lying()? { Seq(self.number()?) } else { next };
         self.seat().sent = next;
@@ -108,9 +115,7 @@ impl Forge<'_, '_> {
                 let span = if self.flag()? { Span::Whole } else { Span::Names(self.range()?) };
                 Record::Release { ino: self.ino()?, span }
             }
-            16 | 17 => {
-                Record::Answer { recall: RecallId(self.seat().recall.0.wrapping_sub(self.pick(2)? as u64)) }
-            }
+            16 | 17 => Record::Answer { recall: RecallId(self.seat().recalls.pop().map_or(1, |id| id.0)) },
             18 => Record::Pin { ino: self.ino()? },
             19 => Record::Unpin { ino: self.ino()? },
             20 => Record::Unlock {
@@ -153,6 +158,7 @@ impl Forge<'_, '_> {
             Some(target) if !self.is_lying()? => target,
             _ => self.target()?,
         };
+        self.named.push(target.ino);
         Ok(Removal { target, retained: self.flag()? })
     }
 
@@ -170,7 +176,10 @@ impl Forge<'_, '_> {
         let target =
             |&ino| Some(Target { ino, kind: tree.get(ino)?.attr.kind }).filter(|it| is_wanted(it.kind));
         let targets: Vec<_> = self.arena.tried.iter().rev().filter_map(target).collect();
-        Ok(self.choices.choose(&targets).copied().unwrap_or(Target { ino: Ino::ROOT, kind: Kind::Dir }))
+        let target =
+            self.choices.choose(&targets).copied().unwrap_or(Target { ino: Ino::ROOT, kind: Kind::Dir });
+        self.named.push(target.ino);
+        Ok(target)
     }
 
     fn target(&mut self) -> Result<Target> {

@@ -32,7 +32,8 @@ impl Arena {
         let actor = choices.choose_index(SHARDS * CLIENTS * 8)?;
         let (shard, client, is_pipelined) =
             (actor % SHARDS, actor / SHARDS % CLIENTS, actor / SHARDS / CLIENTS == 7);
-        let mut forge = Forge { choices, arena: self, shard, client, has_transacted: false };
+        let mut forge =
+            Forge { choices, arena: self, shard, client, has_transacted: false, named: Vec::new() };
         match forge.choices.choose_index(32)? {
             0..=26 => {
                 let request = forge.request()?;
