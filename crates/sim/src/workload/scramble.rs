@@ -164,7 +164,7 @@ impl Worker {
             first if family == LockFamily::Fcntl && first < 4 => (first, first + self.rng.u64(..3)),
             _ => (0, u64::MAX),
         };
-        Lock { owner: LockOwner { family, token: token }, mode, first, last, pid: 1 }
+        Lock { owner: LockOwner { family, token }, mode, first, last, pid: 1 }
     }
 
     pub(super) async fn append_under_lock(&mut self, handle: Handle, data: Bytes) -> FsResult<()> {
