@@ -78,7 +78,10 @@ impl Client {
         }
         match cx.glimpse(ino) {
             Some(glimpse) if glimpse.attr.kind != Kind::Dir => Err(FsError::NotDir.into()),
-            Some(glimpse) => Ok(Done::Listing { parent: glimpse.parent, entries: glimpse.entries.clone() }),
+            Some(glimpse) => {
+                self.read_ahead.on_glimpsed(ino, glimpse.entries.len());
+                Ok(Done::Listing { parent: glimpse.parent, entries: glimpse.entries.clone() })
+            }
             None => {
                 // The shard collects marks from the other writers. This client's own part is to wait.
                 cx.floor = cx.floor.or(dirty);

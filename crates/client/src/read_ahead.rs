@@ -17,11 +17,18 @@ pub(crate) struct ReadAhead {
     removing: u32,
     /// The inode last reached through a name, and the directory of that name.
     latest: (Ino, Ino),
+    /// The directory last listed without a right. It counts as listed if the right comes later.
+    glimpsed: Ino,
 }
 
 impl ReadAhead {
     pub(crate) fn on_listed(&mut self, entries: usize) {
         self.reading = self.reading.saturating_add(entries.min(MAX_REACH as usize) as u32).min(MAX_REACH);
+    }
+
+    pub(crate) fn on_glimpsed(&mut self, dir: Ino, entries: usize) {
+        self.glimpsed = dir;
+        self.on_listed(entries);
     }
 
     pub(crate) fn on_found(&mut self, dir: Ino, ino: Ino) {
@@ -41,7 +48,8 @@ impl ReadAhead {
 impl Client {
     /// The `also` and `reach` for a question about `ino`. Only directories that were listed count as walked.
     pub(crate) fn plan_read_ahead(&mut self, ino: Ino, need: &Need) -> (Vec<Ino>, u32) {
-        let listed = |dir: Ino| self.nodes.get(&dir).and_then(|node| node.dir()).filter(|dir| dir.was_listed);
+        let glimpsed = self.read_ahead.glimpsed;
+        let listed = |ino: Ino| self.nodes.get(&ino)?.dir().filter(|dir| dir.was_listed || ino == glimpsed);
         let (latest, latest_dir) = self.read_ahead.latest;
         let parent =
             self.nodes.get(&ino).and_then(|node| node.parent).or((latest == ino).then_some(latest_dir));
