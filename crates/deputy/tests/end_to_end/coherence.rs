@@ -60,6 +60,8 @@ fn cached_names_and_attributes_are_never_stale() {
         let mode = |name| fs::metadata(here.join(name)).ok().map(|stat| stat.mode() & 0o777);
         let keep_cached =
             || ["made", "removed", "changed", "moved", "arrived"].into_iter().for_each(|name| _ = mode(name));
+        // Open, so that a stale name would still lead somewhere.
+        let _removed = File::open(here.join("removed")).unwrap();
         keep_cached();
         alongside(keep_cached, || {
             for step in (0..4).cycle().skip(round).take(4) {
@@ -91,7 +93,8 @@ fn a_cached_name_that_a_rename_moves_is_not_stale_either() {
         let name = round.to_string();
         fs::write(private.join(&name), "").unwrap();
         fs::rename(private.join(&name), here.join(&name)).unwrap();
-        fs::remove_file(there.join(&name)).unwrap();
+        // Were it removed, a stale name would lead to no inode, and the kernel would look again.
+        fs::rename(there.join(&name), there.join("gone")).unwrap();
         assert!(!here.join(&name).exists(), "round {round}");
     }
 }

@@ -2,10 +2,12 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use deputy_local::{Node, Signal};
 use rustix::io::Errno;
@@ -38,7 +40,7 @@ fn trap_36_syncfs_reaches_the_mount() {
         assert_eq!(sync.try_wait().unwrap(), None, "syncfs returned with no server to save to");
         is_waiting(sync.id().cast_signed(), "answer")
     });
-    thread::sleep(std::time::Duration::from_millis(500));
+    thread::sleep(Duration::from_millis(500));
     assert_eq!(sync.try_wait().unwrap(), None, "syncfs returned with no server to save to");
     cluster.resume(&cluster.servers());
     assert!(sync.wait().unwrap().success());
@@ -165,22 +167,26 @@ fn a_directory_that_another_mount_moved_is_found_while_a_rename_waits() {
 #[test]
 fn a_rename_that_waits_through_a_purge_leaves_no_stale_name() {
     let cluster = TestCluster::up("--mounts 3");
-    for round in 0..5 {
-        let shared = |k| cluster.mount(k).join(format!("shared-{round}"));
-        fs::create_dir(shared(0)).unwrap();
-        fs::write(shared(2).join("target"), "by another").unwrap();
-        bash(&shared(0), "ls; sleep 1; ls; mkdir -p ../private; touch ../private/new");
+    let [here, there] = [0, 1].map(|k| cluster.mount(k));
+    bash(&here, "mkdir private shared; touch private/new shared/target; sync -f .");
+    fs::write(cluster.mount(2).join("shared/target"), "by another").unwrap();
+    list(&there);
+    // Names are cached in full only in directories that have been calm for a while.
+    thread::sleep(Duration::from_secs(3));
+    let chmod = |dir: PathBuf| fs::set_permissions(dir, PermissionsExt::from_mode(0o750));
+    ["shared", "private"].into_iter().for_each(|dir| chmod(here.join(dir)).unwrap());
+    assert!(!here.join("private/first").exists() && here.join("private/new").exists());
 
-        let rename = stall_a_rename(&cluster, &format!("shared-{round}/target"));
-        let rival = shared(1).join("rival");
-        let rival = thread::spawn(|| fs::write(rival, ""));
-        thread::sleep(std::time::Duration::from_millis(100));
-        cluster.resume(&[Node::Mount(2)]);
-        rename.join().unwrap().unwrap();
-        fs::remove_file(shared(1).join("target")).unwrap();
-        assert_eq!(errno(File::open(shared(0).join("target"))), Some(Errno::NOENT), "round {round}");
-        rival.join().unwrap().unwrap();
-    }
+    // The purge takes both names, and blocks at the first. By the time it is free, the second has moved.
+    let rename = stall_a_rename(&cluster, "shared/target");
+    let private = there.join("private");
+    let recall = thread::spawn(move || chmod(private));
+    thread::sleep(Duration::from_millis(100));
+    cluster.resume(&[Node::Mount(2)]);
+    rename.join().unwrap().unwrap();
+    fs::rename(there.join("shared/target"), there.join("shared/gone")).unwrap();
+    assert!(!here.join("shared/target").exists());
+    recall.join().unwrap().unwrap();
 }
 
 #[test]
