@@ -68,3 +68,22 @@ Found by reading each of the shard's limits and asking what keeps a client under
   The batch is now closed on the way.
 - A client that was granted a whole directory forgot its rights on names there, and the shard did not. After 65,536 of those,
   lookups would have failed with `ENOSPC`. They now go back.
+
+## A directory that another mount had moved gave ESTALE
+
+Found by `deputy check`. The kernel moves its one entry for a directory only if it can take the mount's rename lock and the old parent's
+lock at once, and an unrelated rename held the first while it waited for a paused mount. Such a lookup now has the kernel forget the
+old place, or waits for the calls that hold those locks. Two lost races in a row can still fail it, and SEMANTICS.md says so.
+Test: `a_directory_that_another_mount_moved_is_found_while_a_rename_waits`.
+
+## A name stayed in the kernel after the mount's own rename
+
+Found by `deputy check`. The new name was noted for purging only if the old directory had cached names. A purge of that directory
+had taken them off the list and was blocked on the rename's lock, so the moved entry kept its timeout unnoticed. The new name is now
+always noted, when the rename ends. The first test written for it passed on the faulty build: it purged the wrong directory, and
+removed the file, after which the kernel looks again by itself. Test: `a_rename_that_waits_through_a_purge_leaves_no_stale_name`.
+
+## A dead mount's lock lasted 45 s
+
+Seen in how long a test took. A waiter for a lock did not count as needing its holder, so that session lasted for the whole reconnect
+window. Now 5.4 s. Test, which does not assert the time: `a_wait_for_a_lock_ends_at_a_signal_or_with_the_holders_mount`.

@@ -1,0 +1,37 @@
+# Letting the kernel cache without ever being stale
+
+**Problem.** With no caching, each component of each path costs a lookup and a getattr. With caching, the kernel answers by itself
+after a right has gone. Expiring a name blocks on the directory's lock, and `INC_EPOCH`, which does not, detaches bind mounts.
+
+**Choice.** Timeouts of at most a second; a ledger of the names handed out; expire-only invalidation from a pool of threads; and if
+that blocks, the core waits the timeout out. With three programs looking names up without a break, the first change from another
+mount took 34 to 88 ms, later ones under 20 ms but for three of 40 to 69 ms (load average about 60 on 32 cores). In a scripted
+deadlock the purge blocked for 1.32 s and the handover went ahead. Two mounts that both cache a directory and create in it at
+the same instant pay that once.
+
+## What the kernel's source says, and what follows
+
+- **A timeout starts when the caller next runs, not when we reply**, and a revalidation holds no lock. A purge in between is undone.
+  So a purge first waits until each recent recipient has slept or run for a millisecond, as `/proc` shows.
+- **Invalidating an inode makes the kernel discard a getattr in flight**, size included, and a read then stops at the old end. So
+  pages can't be dropped by invalidating before the reply, which was the first plan. Instead the getattr that precedes a read reports
+  a different mtime, with no timeout, and the kernel drops the pages itself. No `stat` ever shows that time.
+- **`open` drops pages at its own pace.** A second opener that is told to keep them could read old ones, so they count as stale
+  until the first opener is heard from again.
+- **A rename moves a name's timeout.** The core carries the exposure over, and the ledger notes the new name when the rename ends.
+- **A name is useless without its directory's attributes**, which can be expired without blocking. If we were paused between choosing
+  a timeout and sending it, the attributes are expired at once, and getattrs of the directory wait until the name has run out.
+
+Writes on write-only and append descriptors bypass the page cache. It would put an append at the kernel's idea of the end, and split it.
+
+## What is left
+
+These are races inside the kernel that a daemon can narrow and not close. None has been seen, except the last.
+
+- A mount is paused for a whole lease within the few instructions before a reply, and a program calls `fstat` in the microseconds
+  between that reply and its retraction.
+- A caller gets no processor for more than 350 ms between being woken and filing its answer, and the right goes back after that.
+- Timeouts are in jiffies, which stand still while a machine is suspended: up to a second of stale answers after waking.
+- Two threads read one cached descriptor's file while another mount extends it. If the older getattr is filed while the newer is in
+  flight, the newer is discarded and that read is short.
+- To follow another mount's move of a directory, the kernel only *tries* two locks, and gives `ESTALE` after two failures. See bugs.md.
