@@ -87,3 +87,14 @@ removed the file, after which the kernel looks again by itself. Test: `a_rename_
 
 Seen in how long a test took. A waiter for a lock did not count as needing its holder, so that session lasted for the whole reconnect
 window. Now 5.4 s. Test, which does not assert the time: `a_wait_for_a_lock_ends_at_a_signal_or_with_the_holders_mount`.
+## A reader got `EBUSY` for a holder that was dead
+
+Found by `deputy check`, about once in 150 faults. Any recall that outlived its deadline was taken to mean a live holder, but one that said
+"draining" once and was then cut off has a later deadline. The leader now turns waiters away only for a holder that is still saying so.
+Test: `a_holder_that_dies_while_draining_is_waited_out_and_the_reader_gets_no_error`.
+
+## Two cut-off mounts cost two recall timeouts in turn
+
+Found by `deputy check`: a lookup took 9.9 s. A mount that could send but not hear kept greeting the leader, and each greeting renewed a lease
+that it never received, so its five seconds began only with the recall. A greeting no longer extends the lease.
+Test: `a_holder_that_has_long_been_deaf_is_evicted_as_soon_as_it_is_needed`.

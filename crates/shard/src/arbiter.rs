@@ -9,7 +9,6 @@
 //! for the queue, and only a listing holds it up.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
@@ -23,8 +22,6 @@ use crate::rights::Claim;
 use crate::split::Split;
 use crate::state::State;
 
-/// Time for an eviction to commit, after which a holder that is still there must be alive.
-const EVICTION_GRACE: Duration = Duration::from_millis(500);
 /// With more rivals than this, none is asked for what the waiter might want next.
 const FEW_RIVALS: usize = 4;
 
@@ -328,11 +325,11 @@ impl State {
         rivals.into_iter().map(recall_from).collect()
     }
 
-    /// Turns away those who have waited out the recall timeout for a holder that is alive but held up.
-    pub(crate) fn refuse_overdue(&mut self, recall_timeout: Duration, out: &mut Notices) {
-        let now = self.time;
-        let is_overdue = |since| now.since(since) > recall_timeout + EVICTION_GRACE;
-        let overdue = self.arbiter.recalls.values().filter(|open| is_overdue(open.since));
+    /// Turns away those who have waited out the recall timeout for `holder`, which is alive but held up.
+    pub(crate) fn refuse_overdue(&mut self, holder: SessionId, out: &mut Notices) {
+        let (now, recall_timeout) = (self.time, self.promises.recall_timeout);
+        let is_overdue = |since| now.since(since) >= recall_timeout;
+        let overdue = self.arbiter.open_to(holder).filter(|open| is_overdue(open.since));
         for ino in overdue.map(|open| open.recall.ino).collect::<BTreeSet<_>>() {
             let Some(queue) = self.arbiter.queues.get_mut(&ino) else { continue };
             for waiter in queue.extract_if(.., |waiter| is_overdue(waiter.since)).collect::<Vec<_>>() {

@@ -51,6 +51,10 @@ pub(crate) enum Command {
         from: ShardId,
         note: Note,
     },
+    /// The session is past the deadline of a recall, and still says that it is working on it.
+    Overdue {
+        session: SessionId,
+    },
     /// Changes nothing, but every replica passes it at the same state.
     Audit {
         id: AuditId,

@@ -149,14 +149,20 @@ impl Leader {
             let is_recalled = || state.arbiter.recalled_since(session).is_some();
             if let Some(reason) = watch.lease.expire(now, is_recalled, &self.config) {
                 self.intake.push(Command::Evict { session, reason });
+            } else if watch.lease.is_draining(now, &self.config)
+                && state
+                    .arbiter
+                    .recalled_since(session)
+                    .is_some_and(|at| now.since(at) >= self.config.recall_timeout)
+            {
+                self.intake.push(Command::Overdue { session });
             }
         }
         if now.since(self.notes_sent_at) >= NOTE_INTERVAL {
             self.notes_sent_at = now;
             out.extend(state.txns.notes().map(|(to, note)| Output::Note { to, note }));
         }
-        self.chores_are_due = now.since(state.time) >= CHORE_INTERVAL
-            && (state.arbiter.recalls_open() > 0 || state.orphans.any_due(now));
+        self.chores_are_due = now.since(state.time) >= CHORE_INTERVAL && state.orphans.any_due(now);
     }
 
     pub(crate) fn propose(&mut self, now: Instant) -> Option<Vec<u8>> {
@@ -187,8 +193,8 @@ impl Leader {
         {
             let Renewal { conn, sent, draining } = renewal;
             if let Some(watch) = self.watches.get_mut(&session).filter(|watch| watch.conn == Some(conn)) {
-                let recalled = state.arbiter.recalled_since(session).filter(|_| !draining);
-                let lease = watch.lease.renew(now, recalled, &self.config);
+                let lease =
+                    watch.lease.renew(now, state.arbiter.recalled_since(session), draining, &self.config);
                 out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
                 // A client that has gone quiet must not keep credit from a time when it had few rivals.
                 if watch.credit / 2 >= self.intake.credit(session, self.watches.len())
@@ -212,13 +218,17 @@ impl Leader {
             Notice::Attached { conn, session, sent, saved } => {
                 // A connection carries one session of this shard, and a session uses one connection.
                 self.on_disconnect(conn);
-                let fresh = || Watch { conn: None, lease: Lease::new(now, now), credit: 0 };
+                let fresh = || Watch {
+                    conn: None,
+                    lease: Lease::new(now, now + self.config.recall_timeout),
+                    credit: 0,
+                };
                 let watch = self.watches.entry(session).or_insert_with(fresh);
                 if let Some(old) = watch.conn.replace(conn) {
                     self.sessions_by_conn.remove(&old);
                 }
                 self.sessions_by_conn.insert(conn, session);
-                let lease = watch.lease.renew(now, state.arbiter.recalled_since(session), &self.config);
+                let lease = watch.lease.greet(now);
                 self.send(session, Reply::Welcome { sent, session, saved, lease }, out);
                 self.on_notice(now, Notice::Saved { session, through: saved }, state, out);
             }

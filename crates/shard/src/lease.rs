@@ -66,6 +66,7 @@ impl Promises {
 pub(crate) struct Lease {
     promised_until: Instant,
     heard_at: Instant,
+    draining_at: Option<Instant>,
     wanted_until: Instant,
     standing: Standing,
 }
@@ -81,19 +82,42 @@ enum Standing {
 
 impl Lease {
     pub(crate) fn new(now: Instant, promised_until: Instant) -> Lease {
-        Lease { promised_until, heard_at: now, wanted_until: Instant::default(), standing: Standing::Good }
+        Lease {
+            promised_until,
+            heard_at: now,
+            draining_at: None,
+            wanted_until: Instant::default(),
+            standing: Standing::Good,
+        }
+    }
+
+    /// Returns what is left of the lease. A greeting adds nothing to it: a client that can speak but not
+    /// hear goes on greeting, and must run out of time like any other that is cut off.
+    pub(crate) fn greet(&mut self, now: Instant) -> Duration {
+        self.heard_at = now;
+        if self.standing == Standing::Good { self.promised_until.since(now) * 9 / 10 } else { Duration::ZERO }
     }
 
     /// Returns the lease to tell the client. It never runs past the deadline of a recall, if one has been
-    /// open since `recalled`.
-    pub(crate) fn renew(&mut self, now: Instant, recalled: Option<Instant>, config: &Config) -> Duration {
-        self.heard_at = now;
-        if self.standing != Standing::Good {
-            return Duration::ZERO;
+    /// open since `recalled`, unless the client is `draining`.
+    pub(crate) fn renew(
+        &mut self,
+        now: Instant,
+        recalled: Option<Instant>,
+        draining: bool,
+        config: &Config,
+    ) -> Duration {
+        if self.standing == Standing::Good {
+            let from = recalled.filter(|_| !draining).map_or(now, |recalled| recalled.min(now));
+            self.promised_until = self.promised_until.max(from + config.recall_timeout);
+            self.draining_at = draining.then_some(now);
         }
-        self.promised_until =
-            self.promised_until.max(recalled.unwrap_or(now).min(now) + config.recall_timeout);
-        self.promised_until.since(now) * 9 / 10
+        self.greet(now)
+    }
+
+    /// Whether its latest renewal said that it is draining, and the next is not yet missing.
+    pub(crate) fn is_draining(&self, now: Instant, config: &Config) -> bool {
+        self.draining_at.is_some_and(|at| now.since(at) < config.recall_timeout / 4)
     }
 
     pub(crate) fn silent_for(&self, now: Instant) -> Duration {

@@ -81,7 +81,6 @@ impl State {
         self.reap_orphans();
         if turn(self.time) != last_turn {
             self.sweep_rights(turn(self.time));
-            self.refuse_overdue(self.promises.recall_timeout, out);
         }
         self.arbitrate(out);
     }
@@ -106,6 +105,7 @@ impl State {
                 out.push(|| Notice::Direct(Output::Reply { conn, reply }));
             }
             Command::Evict { session, reason } => self.evict(session, reason, out),
+            Command::Overdue { session } => self.refuse_overdue(session, out),
             Command::Note { from, note } => self.on_note(from, note, out),
             Command::Audit { .. } => {}
         }

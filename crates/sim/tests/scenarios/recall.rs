@@ -149,3 +149,24 @@ fn a_listing_of_two_writers_shows_no_change_without_one_that_had_returned_before
     world.join(early).unwrap();
     world.audit();
 }
+
+#[test]
+fn a_holder_that_dies_while_draining_is_waited_out_and_the_reader_gets_no_error() {
+    let (mut world, a, b) = cluster();
+    world.set_store_stalled(true);
+    must(&mut world, a, async |fs| fs.put("d/f", "stuck").await);
+    let listing = world.spawn(b, async |fs| fs.ls("d").await);
+    world.run_for(secs(2));
+    world.isolate(a);
+    assert_eq!(world.join(listing).unwrap(), ["old"]);
+}
+
+#[test]
+fn a_holder_that_has_long_been_deaf_is_evicted_as_soon_as_it_is_needed() {
+    let (mut world, a, b) = cluster();
+    world.drop_replies(a, Some(|_| true));
+    world.run_for(secs(8));
+    let began = world.now();
+    assert_eq!(ls(&mut world, b, "d"), ["old"]);
+    assert!(world.now() - began < secs(1));
+}
