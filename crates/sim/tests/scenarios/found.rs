@@ -1,8 +1,8 @@
 //! Bugs that a seed has found, each cut down to a script, since a seed's story changes with the code.
 
-use deputy_client::{Call, Handle};
-use deputy_proto::{Lock, LockFamily, LockOwner, Mode};
-use deputy_sim::{Signal, millis};
+use deputy_client::{Call, Handle, NewInode};
+use deputy_proto::{Lock, LockFamily, LockOwner, Mode, Reply};
+use deputy_sim::{Signal, millis, place};
 
 use super::*;
 
@@ -84,7 +84,7 @@ fn a_mkdir_that_is_lost_while_it_relocates_fails() {
         assert_eq!(world.run(b, async |fs| fs.unlink("d/absent").await), Err(FsError::NotFound));
         let new = must(world, b, async |fs| fs.locate("d/new").await);
         world.isolate(b);
-        let mkdir = world.spawn(b, async |fs| fs.make(new, deputy_client::NewInode::Dir).await.map(drop));
+        let mkdir = world.spawn(b, async |fs| fs.make(new, NewInode::Dir).await.map(drop));
         assert_eq!(ls(world, a, "d"), ["old"]);
         let relocates = !mkdir.is_done();
         readmit(world, b);
@@ -150,6 +150,47 @@ fn a_file_that_another_has_looked_up_keeps_its_last_write_when_removed() {
         fs.unlink("d/f").await
     });
     assert_eq!(must(&mut world, b, async move |fs| fs.read(fs.open(file).await?).await), "last");
+    world.audit();
+}
+
+#[test]
+fn a_listing_lacks_none_of_the_listers_changes_while_showing_a_later_one() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.linger = secs(3));
+    let rival = world.add_client();
+    for round in 0..8 {
+        must(&mut world, a, async move |fs| fs.touch(&format!("d/a-{round}")).await.and(fs.syncfs().await));
+        must(&mut world, b, async move |fs| fs.touch(&format!("d/b-{round}")).await);
+    }
+    let dir = must(&mut world, a, async |fs| fs.stat("d").await).ino;
+    world.drop_replies(a, Some(|reply| matches!(reply, Reply::Recall(_))));
+    world.isolate(a);
+    let listing = world.spawn(a, async move |fs| fs.list(dir).await);
+    world.run_for(millis(1));
+    must(&mut world, a, async move |fs| fs.make(place(dir, "a-early"), NewInode::File).await);
+    must(&mut world, b, async |fs| fs.touch("d/b-late").await);
+    world.unmount(b);
+    // The question arrives to find its asker the only writer, and another question ahead of it.
+    world.spawn(rival, async move |fs| fs.call(Call::Unlink { place: place(dir, "a-7") }).await);
+    world.run_for(millis(50));
+    world.reconnect(a);
+    world.run_for(millis(500));
+    world.drop_replies(a, None);
+    world.reset_connections(a);
+    assert!(world.join(listing).unwrap().iter().any(|(name, _)| *name == place(dir, "a-early")));
+    world.audit();
+}
+
+#[test]
+fn the_directory_of_a_file_that_a_create_truncated_reports_its_loss() {
+    let (mut world, b, a) = cluster();
+    let old = must(&mut world, a, async |fs| fs.locate("d/old").await);
+    let truncate = Call::Create { place: old, perm: 0o666, exclusive: false, truncate: true };
+    must(&mut world, a, async |fs| fs.call(truncate).await);
+    world.isolate(a);
+    assert_eq!(must(&mut world, b, async |fs| fs.cat("d/old").await), "old");
+    readmit(&mut world, a);
+    assert_eq!(syncfs(&mut world, a), LOST);
+    assert_eq!(world.run(a, async |fs| fs.fsync_dir("d").await), LOST);
     world.audit();
 }
 
