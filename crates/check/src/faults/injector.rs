@@ -256,6 +256,9 @@ fn harm(action: Action, node: Node) -> (Harm, Option<Worker>) {
             (Harm::Nothing, None)
         }
         (Action::Kill, Node::Mount(number)) => (Harm::MountKilled, Some(Worker(number))),
+        (Action::Impair { sending: false, .. }, Node::Mount(number)) => {
+            (Harm::MountDeafened, Some(Worker(number)))
+        }
         (_, Node::Mount(number)) => (Harm::MountSilenced, Some(Worker(number))),
     }
 }

@@ -1,7 +1,8 @@
-//! Every error needs a reason that the documents give. No fault on servers is ever one.
+//! Every error needs a reason that the documents give. A fault on servers alone is never one.
 
 use rustix::io::Errno;
 
+use super::access::may_have_had_effect;
 use super::excuses::Excuses;
 use super::history::Op;
 use super::round::Round;
@@ -10,6 +11,8 @@ use crate::record::{Call, Kind, SECOND};
 
 /// After this long, a file that was looked up but not opened may be gone.
 const LOOKUP_LIFETIME: i64 = 10 * SECOND;
+/// The recall timeout, less the time that it may take to start a change.
+const STUCK: i64 = 4 * SECOND;
 
 pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option<Violation> {
     let error = op.error?;
@@ -44,17 +47,58 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
         (Errno::STALE, call) => {
             let was_slow = call.directories().next().is_some() && op.end - op.start > LOOKUP_LIFETIME;
             (
-                is_gone() || was_slow || was_evicted(),
+                is_gone() || was_slow || was_evicted() || met_a_moved_directory(round, op),
                 "ESTALE, though the directory was neither removed nor lost",
             )
         }
         (Errno::IO, _) => (was_evicted(), "EIO on a mount that was never away long enough to be evicted"),
         (Errno::BUSY, _) => (
-            excuses.is_none_or(|excuses| excuses.store.iter().any(|stall| stall.meets(op.start, end))),
-            "EBUSY, though the object store was not stalled",
+            excuses.is_none_or(|excuses| {
+                excuses.store.iter().any(|stall| stall.meets(op.start, end))
+                    || met_a_stuck_change(round, op, excuses)
+            }),
+            "EBUSY, though the store was not stalled and no mount was stuck between shards",
         ),
         _ if op.found_mount_dead() => (was_killed(), "the mount died by itself"),
         _ => (false, "an error that nothing in the documents allows"),
     };
     (!is_allowed).then(|| Violation::about(Promise::NothingFails, claim, op))
+}
+
+/// Whether another mount, which may have been unable to reach a shard, spent the call's wait inside a change
+/// of names. Which changes span shards cannot be told from outside.
+fn met_a_stuck_change(round: &Round, op: &Op, excuses: &Excuses) -> bool {
+    let uncertainty = round.history.uncertainty;
+    round.history.during(op.start, op.end).any(|other| {
+        let (from, to) = (other.start.max(op.start), other.end.min(op.end));
+        other.actor.worker != op.actor.worker
+            && other.call.is_change()
+            && other.call.directories().next().is_some()
+            && other.error != Some(Errno::BUSY)
+            && to - from + uncertainty >= STUCK
+            && excuses.may_miss_a_shard(other.actor.worker, from, to)
+    })
+}
+
+/// Whether this is the lookup of a directory that another mount has moved there, while its own mount was
+/// renaming between directories or changing a former parent.
+fn met_a_moved_directory(round: &Round, op: &Op) -> bool {
+    let Call::Lookup { at, .. } = op.call else { return false };
+    let end = op.end + round.history.uncertainty;
+    let moves = round.ops.iter().filter(|other| other.start <= end && may_have_had_effect(other)).filter_map(
+        |other| match other.call {
+            Call::Rename { from, to, ino, kind: Kind::Directory, .. } => {
+                Some((other.actor.worker, from, to, ino))
+            }
+            _ => None,
+        },
+    );
+    let Some((.., moved)) = moves.clone().find(|&(worker, _, to, _)| to == at && worker != op.actor.worker)
+    else {
+        return false;
+    };
+    let was_parent = |dir| moves.clone().any(|(_, from, _, ino)| ino == moved && from.dir == dir);
+    let own = |other: &&Op| other.actor.worker == op.actor.worker && other.call.is_change();
+    let mut changes = round.history.during(op.start, op.end).filter(own);
+    changes.any(|other| other.call.directories().count() == 2 || other.call.directories().any(was_parent))
 }

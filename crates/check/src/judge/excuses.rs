@@ -7,6 +7,8 @@ use crate::record::{Fault, Harm, MILLISECOND, SECOND, Time, Worker};
 /// A mount that is away for less than this is back well within the recall timeout, even after TCP has
 /// doubled the gap by backing off.
 const HARMLESS_SILENCE: i64 = 1300 * MILLISECOND;
+/// A mount that can still send counts as failed this long after it stopped hearing.
+const DEAFNESS_SHOWS: i64 = 2 * SECOND;
 /// Time to elect, catch up and reconnect once a fault is healed.
 const RECOVERY: i64 = 5 * SECOND;
 
@@ -35,6 +37,8 @@ pub(super) struct Excuses {
     pub store: Vec<Span>,
     /// Every time that a mount was killed, paused or cut off.
     pub away: Vec<(Worker, Span)>,
+    /// When each of those counts as having failed.
+    pub failures: Vec<Time>,
     killed: Vec<(Worker, Span)>,
     evictable: Vec<(Worker, Span)>,
 }
@@ -49,6 +53,11 @@ impl Excuses {
         for fault in faults {
             let (start, end) = (fault.start(), fault.end());
             let span = Span::after(start, end);
+            match fault.harm {
+                Harm::MountKilled | Harm::MountSilenced => excuses.failures.push(start),
+                Harm::MountDeafened => excuses.failures.extend([start, start + DEAFNESS_SHOWS]),
+                _ => {}
+            }
             match (fault.harm, fault.worker) {
                 (Harm::Servers, _) => excuses.servers.push(span),
                 (Harm::Store, _) => excuses.store.push(span),
@@ -56,7 +65,7 @@ impl Excuses {
                     excuses.away.push((worker, span));
                     excuses.killed.push((worker, span));
                 }
-                (Harm::MountSilenced, Some(worker)) => {
+                (Harm::MountSilenced | Harm::MountDeafened, Some(worker)) => {
                     excuses.away.push((worker, span));
                     let silence = last_silence.entry(worker).or_insert((start, end));
                     *silence = if start < silence.1 + RECOVERY {
@@ -72,6 +81,11 @@ impl Excuses {
             }
         }
         excuses
+    }
+
+    pub(super) fn may_miss_a_shard(&self, worker: Worker, from: Time, to: Time) -> bool {
+        let own = self.away.iter().filter(|(victim, _)| *victim == worker).map(|(_, span)| span);
+        self.servers.iter().chain(own).any(|span| span.meets(from, to))
     }
 
     pub(super) fn was_killed(&self, worker: Worker, from: Time, to: Time) -> bool {

@@ -122,6 +122,12 @@ impl History {
         lines.try_for_each(|line| writeln!(out, "{line}"))
     }
 
+    /// The calls, in any round, that were under way between the two times. It is slow.
+    pub(super) fn during(&self, from: Time, to: Time) -> impl Iterator<Item = &Op> {
+        let begun = self.rounds.values().flat_map(move |ops| ops.iter().take_while(move |op| op.start <= to));
+        begun.filter(move |op| from <= op.end)
+    }
+
     /// Whether the mount may have reported a loss between the two times.
     pub(super) fn has_reported(&self, worker: Worker, from: Time, to: Time) -> bool {
         self.reports[&worker].iter().any(|&(start, end)| start <= to && from <= end)

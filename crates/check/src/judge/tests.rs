@@ -323,8 +323,45 @@ fn a_reader_waits_for_servers_but_not_for_a_dead_mount() {
         |harm, worker, ms| Script::new().fault(harm, worker, 20.0).event(B, list(&[]), None, ms).broken();
     assert_eq!(wait(Harm::MountKilled, Some(A), 5500), HELD);
     assert_eq!(wait(Harm::MountKilled, Some(A), 7000), [BoundedWait]);
+    assert_eq!(wait(Harm::MountSilenced, Some(A), 7000), [BoundedWait]);
+    assert_eq!(wait(Harm::MountDeafened, Some(A), 7000), HELD);
+    assert_eq!(wait(Harm::MountDeafened, Some(A), 8500), [BoundedWait]);
     assert_eq!(wait(Harm::MountSilenced, Some(B), 21_000), HELD);
     assert_eq!(wait(Harm::Servers, None, 21_000), HELD);
+}
+
+#[test]
+fn ebusy_needs_a_stalled_store_or_a_mount_stuck_in_a_change() {
+    let busy = |script: Script| {
+        Script { now_ms: 1000, ..script }.event(B, list(&[]), Some(Errno::BUSY), 5000).broken()
+    };
+    let fault = |harm| Script::new().fault(harm, None, 6.0);
+    let stuck = |script: Script| script.event(A, create(0, 10), None, 6000);
+    assert_eq!(busy(fault(Harm::Store)), HELD);
+    assert_eq!(busy(stuck(fault(Harm::Servers))), HELD);
+    assert_eq!(busy(fault(Harm::Servers)), [NothingFails]);
+    assert_eq!(busy(stuck(fault(Harm::Nothing))), [NothingFails]);
+}
+
+#[test]
+fn estale_on_a_moved_directory_needs_a_rename_of_its_own_mount_under_way() {
+    let from = Entry { dir: OTHER_DIR, name: Name::Hot(0) };
+    let move_it = Call::Rename { from, to: at(0), ino: Some(FILE), kind: Kind::Directory, replace: true };
+    let broken = |is_moved: bool, is_renaming: bool| {
+        let mut script = Script::new().fault(Harm::MountSilenced, Some(A), 6.0);
+        if is_moved {
+            script = script.fails(A, move_it.clone(), Errno::IO);
+        }
+        script = script.fails(B, Call::Lookup { at: at(0), ino: None }, Errno::STALE);
+        if is_renaming {
+            script.now_ms -= 1;
+            script = script.fails(B, rename(at(1), from, 11), Errno::NOENT);
+        }
+        script.broken()
+    };
+    assert_eq!(broken(true, true), HELD);
+    assert_eq!(broken(true, false), [NothingFails]);
+    assert_eq!(broken(false, true), [NothingFails]);
 }
 
 #[test]

@@ -16,12 +16,10 @@ pub(super) fn check(op: &Op, excuses: &Excuses, tally: &mut Tally) -> Option<Vio
     if op.end - op.start < SECOND {
         return None;
     }
-    // Each mount that goes away may be the one that the call needs next, so the wait starts anew then.
-    let mounts = excuses.away.iter().map(|&(worker, span)| match worker == op.actor.worker {
-        true => span,
-        false => Span { from: span.from, to: span.from },
-    });
-    let mut spans: Vec<Span> = excuses.servers.iter().chain(&excuses.store).copied().chain(mounts).collect();
+    let own = excuses.away.iter().filter(|(worker, _)| *worker == op.actor.worker).map(|(_, span)| span);
+    let mut spans: Vec<Span> = excuses.servers.iter().chain(&excuses.store).chain(own).copied().collect();
+    // Each mount that fails may be one that the call needs, so the timeout starts anew then.
+    spans.extend(excuses.failures.iter().map(|&time| Span { from: time, to: time }));
     spans.retain(|span| span.meets(op.start, op.end));
     spans.push(Span { from: op.end, to: Time::NEVER });
     spans.sort_by_key(|span| span.from);

@@ -20,6 +20,8 @@ pub(crate) enum Harm {
     MountKilled,
     /// The mount is paused, or cut off from at least one server.
     MountSilenced,
+    /// The mount can still send, but hears nothing from at least one server.
+    MountDeafened,
     /// Should cost nothing: a jump of a clock, or a little delay.
     Nothing,
 }
