@@ -98,3 +98,8 @@ Test: `a_holder_that_dies_while_draining_is_waited_out_and_the_reader_gets_no_er
 Found by `deputy check`: a lookup took 9.9 s. A mount that could send but not hear kept greeting the leader, and each greeting renewed a lease
 that it never received, so its five seconds began only with the recall. A greeting no longer extends the lease.
 Test: `a_holder_that_has_long_been_deaf_is_evicted_as_soon_as_it_is_needed`.
+## One batch could stall every replica for minutes
+
+Found by reading. A file's extents were one sorted array, so each edit moved all that followed it. A 3 MB batch of 500,000 edits
+in falling order took 76 s to apply (machine busy), and would again at each replay; random writes to a large file drift the same
+way. They now lie in leaves of 256, and the whole test takes 0.3 s. Test: `a_batch_may_cut_a_file_into_any_number_of_extents`.

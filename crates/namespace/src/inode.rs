@@ -73,14 +73,13 @@ impl Inode {
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         let (small, large) = match &self.contents {
-            &Contents::Small { shard, session, batch, pack_offset, len } => (
-                Some(Extent { offset: 0, len, pack: PackId { shard, session, batch }, pack_offset }),
-                &[][..],
-            ),
-            Contents::Large(extents) => (None, extents.as_slice()),
-            _ => (None, &[][..]),
+            &Contents::Small { shard, session, batch, pack_offset, len } => {
+                (Some(Extent { offset: 0, len, pack: PackId { shard, session, batch }, pack_offset }), None)
+            }
+            Contents::Large(extents) => (None, Some(extents.iter())),
+            _ => (None, None),
         };
-        small.into_iter().chain(large.iter().copied())
+        small.into_iter().chain(large.into_iter().flatten())
     }
 
     /// What a right on `span` lets a client cache.
@@ -99,6 +98,9 @@ impl Inode {
     }
 
     fn copy_extents(&self) -> Extents {
+        if let Contents::Large(extents) = &self.contents {
+            return Extents::clone(extents);
+        }
         let mut extents = Extents::default();
         self.extents().for_each(|extent| extents.put(extent));
         extents
@@ -122,9 +124,9 @@ impl Inode {
             }
         }
         extents.clear(self.attr.size..u64::MAX);
-        self.contents = match *extents.as_slice() {
-            [] => Contents::None,
-            [Extent { offset: 0, len, pack: PackId { shard, session, batch }, pack_offset }] => {
+        self.contents = match [0, 1].map(|nth| extents.iter().nth(nth)) {
+            [None, _] => Contents::None,
+            [Some(Extent { offset: 0, len, pack: PackId { shard, session, batch }, pack_offset }), None] => {
                 Contents::Small { shard, session, batch, pack_offset, len }
             }
             _ => Contents::Large(Arc::new(extents)),

@@ -2,12 +2,16 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::PackId;
 
 /// The largest size that a file may have: what `off_t` can express.
 pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
+/// A leaf splits when it grows past this. It is small in tests, so that a few edits make many leaves.
+const LEAF_EXTENTS: usize = if cfg!(test) { 2 } else { 256 };
 
 /// `len` bytes of a file, from `offset`, which are found in `pack` from `pack_offset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,26 +39,35 @@ impl Extent {
 }
 
 /// A file's extents: sorted, disjoint and none empty. What they leave out reads as zeros.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Extents(Vec<Extent>);
+///
+/// A disk image that is written at random has millions, so they lie in leaves, and an edit moves only one.
+#[derive(Clone, Debug, Default)]
+pub struct Extents {
+    /// In order. None is empty.
+    leaves: SmallVec<[Vec<Extent>; 1]>,
+}
 
 impl Extents {
-    pub fn as_slice(&self) -> &[Extent] {
-        &self.0
+    pub fn iter(&self) -> impl Iterator<Item = Extent> {
+        self.leaves.iter().flatten().copied()
     }
 
     /// The parts of extents that fall in `range`, in order.
     pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = Extent> {
-        self.0[self.touching(&range)].iter().filter_map(move |extent| extent.clipped(&range))
+        let (start, end) = (range.start, range.end);
+        let leaves = self.leaves[self.leaves_touching(&range)].iter();
+        leaves
+            .flat_map(move |leaf| &leaf[touching(leaf, &(start..end))])
+            .filter_map(move |extent| extent.clipped(&range))
     }
 
     /// Lays `extent` over whatever was there.
     pub fn put(&mut self, extent: Extent) {
-        // Most files have one extent for life; `Vec` would make room for four.
-        if self.0.capacity() == 0 {
-            self.0.reserve_exact(1);
+        if self.leaves.is_empty() && extent.len > 0 {
+            self.leaves.push(vec![extent]);
+        } else {
+            self.replace(extent.offset..extent.end(), Some(extent));
         }
-        self.replace(extent.offset..extent.end(), Some(extent));
     }
 
     /// Makes `range` a hole.
@@ -63,19 +76,65 @@ impl Extents {
     }
 
     fn replace(&mut self, range: Range<u64>, with: Option<Extent>) {
-        if range.is_empty() {
+        if range.is_empty() || self.leaves.is_empty() {
             return;
         }
-        let touched = self.touching(&range);
-        let old = &self.0[touched.clone()];
+        let Range { start: index, end } = self.leaves_touching(&range);
+        if end > index + 1 {
+            // Those in between are covered whole.
+            let last = self.leaves.drain(index + 1..end).next_back();
+            self.leaves[index].extend(last.into_iter().flatten());
+        }
+
+        let leaf = &mut self.leaves[index];
+        let touched = touching(leaf, &range);
+        let old = &leaf[touched.clone()];
         let head = old.first().and_then(|first| first.clipped(&(0..range.start)));
         let tail = old.last().and_then(|last| last.clipped(&(range.end..u64::MAX)));
-        self.0.splice(touched, head.into_iter().chain(with).chain(tail));
+        leaf.splice(touched, head.into_iter().chain(with).chain(tail));
+
+        if leaf.is_empty() {
+            self.leaves.remove(index);
+        }
+        while let Some(leaf) = self.leaves.get_mut(index).filter(|leaf| leaf.len() > LEAF_EXTENTS) {
+            let upper = leaf.split_off(leaf.len() - LEAF_EXTENTS / 2);
+            leaf.shrink_to_fit();
+            self.leaves.insert(index + 1, upper);
+        }
     }
 
-    fn touching(&self, range: &Range<u64>) -> Range<usize> {
-        let first = self.0.partition_point(|extent| extent.end() <= range.start);
-        first..first + self.0[first..].partition_point(|extent| extent.offset < range.end)
+    /// The leaf in which `range` begins or would go, and any later ones that it reaches.
+    fn leaves_touching(&self, range: &Range<u64>) -> Range<usize> {
+        let Some(later) = self.leaves.get(1..) else { return 0..0 };
+        let first = later.partition_point(|leaf| leaf[0].offset <= range.start);
+        first..first + 1 + later[first..].partition_point(|leaf| leaf[0].offset < range.end)
+    }
+}
+
+fn touching(leaf: &[Extent], range: &Range<u64>) -> Range<usize> {
+    let first = leaf.partition_point(|extent| extent.end() <= range.start);
+    first..first + leaf[first..].partition_point(|extent| extent.offset < range.end)
+}
+
+impl PartialEq for Extents {
+    fn eq(&self, other: &Extents) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+// Without the leaves, which a replica that has restored a checkpoint cuts differently.
+impl Serialize for Extents {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut all = serializer.serialize_seq(Some(self.leaves.iter().map(Vec::len).sum()))?;
+        self.iter().try_for_each(|extent| all.serialize_element(&extent))?;
+        all.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Extents {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Extents, D::Error> {
+        let all = Vec::<Extent>::deserialize(deserializer)?;
+        Ok(Extents { leaves: all.chunks(LEAF_EXTENTS).map(<[Extent]>::to_vec).collect() })
     }
 }
 
@@ -103,6 +162,9 @@ mod tests {
                 let found: Vec<_> = extents.within(at..at + 1).map(|e| (e.pack, e.pack_offset)).collect();
                 prop_assert_eq!(found, Vec::from_iter(expected));
             }
+            let bytes = |e: Extent| (0..e.len).map(move |i| (e.pack, e.pack_offset + i));
+            prop_assert!(extents.within(9..50).flat_map(bytes).eq(model[9..50].iter().flatten().copied()));
+            prop_assert_eq!(crate::decode(&crate::encode(&extents)), Ok(extents));
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use deputy_client::Piece;
-use deputy_proto::{Extent, PackId, ShardId, probe};
+use deputy_proto::{Extent, Extents, PackId, ShardId, probe};
 use deputy_shard::Snapshot;
 
 use crate::network::ClientId;
@@ -72,9 +72,9 @@ impl Store {
     }
 
     /// A file's contents, as a shard has them.
-    pub(crate) fn contents(&self, extents: &[Extent], size: u64) -> Vec<u8> {
+    pub(crate) fn contents(&self, extents: &Extents, size: u64) -> Vec<u8> {
         let mut data = vec![0; size as usize];
-        for extent in extents {
+        for extent in extents.iter() {
             let pack = self.packs.get(&extent.pack).filter(|pack| pack.has(extent.pack_offset, extent.len));
             let Some(pack) = pack.filter(|_| extent.end() <= size) else {
                 broken!(Saved, "{extent:?} is outside its pack, or its file of {size} bytes");

@@ -1,6 +1,9 @@
 //! What a hostile client can leave behind in the replicated state.
 
-use deputy_proto::{Ino, MAX_NAME_BYTES, Name, NameRange, Need, Record, Refusal, Reply, Span};
+use deputy_proto::{
+    Edit, Ino, MAX_NAME_BYTES, Name, NameRange, Need, Record, Refusal, Reply, Settings, Span,
+};
+use deputy_shard::Snapshot;
 
 use crate::rig::{Rig, SECOND, config};
 
@@ -20,4 +23,23 @@ fn a_name_that_only_a_bound_may_be_cannot_spoil_the_checkpoint() {
         rig.restart(config(5 * SECOND));
         assert!(matches!(reply, Some(Reply::Refused(Refusal::Limit(_)))), "{reply:?}");
     }
+}
+
+/// The worst order for a plain array. With one, applying this took every replica over a minute.
+#[test]
+fn a_batch_may_cut_a_file_into_any_number_of_extents() {
+    const EXTENTS: u32 = 500_000;
+    let mut rig = Rig::new();
+    let client = rig.join();
+    rig.take_root(client);
+    let ino = rig.create(client, "file");
+    let settings =
+        Settings { size: EXTENTS.into(), ..rig.shard.namespace().get(ino).unwrap().attr.settings() };
+    let edits =
+        (0..EXTENTS).rev().map(|at| Edit::Put { offset: at.into(), len: 1, pack_offset: 0 }).collect();
+    rig.stream(client, vec![Record::Update { ino, settings, edits }]);
+
+    let digest = rig.shard.snapshot().digest();
+    assert_eq!(Snapshot::from_chunks(rig.shard.snapshot().chunks()).unwrap().digest(), digest);
+    assert!(rig.shard.snapshot().extents().map(|extent| extent.offset).eq(0..EXTENTS.into()));
 }

@@ -98,7 +98,7 @@ impl World {
             let Some((_, inode)) = inodes.remove(&ino) else { broken!(Saved, "no shard has {ino}, {node}") };
             let has_contents = match inode.body(&Span::Whole) {
                 Body::Dir { parent, entries } => parent == node.parent && lists(node, &entries),
-                Body::File(extents) => node.data == self.store.contents(extents.as_slice(), inode.attr.size),
+                Body::File(extents) => node.data == self.store.contents(&extents, inode.attr.size),
                 Body::Symlink(target) => node.data == target,
                 Body::Special => node.kind != Kind::File,
             };
