@@ -103,3 +103,13 @@ Test: `a_holder_that_has_long_been_deaf_is_evicted_as_soon_as_it_is_needed`.
 Found by reading. A file's extents were one sorted array, so each edit moved all that followed it. A 3 MB batch of 500,000 edits
 in falling order took 76 s to apply (machine busy), and would again at each replay; random writes to a large file drift the same
 way. They now lie in leaves of 256, and the whole test takes 0.3 s. Test: `a_batch_may_cut_a_file_into_any_number_of_extents`.
+
+## Three tables grew without bound
+
+Found by reading; each has a test in `crates/shard/tests/core/limits.rs`.
+
+- Decisions awaiting confirmation. A hostile client could add 100,000 with each batch, and the leader repeated all of them five
+  times a second. They are now capped, and go 32,768 at a time.
+- Prepared transactions. The limit was for each session, but they outlive it, and every question searched them all. They are now
+  capped for the shard, and indexed.
+- Marks. Each reader turned away from a holder that was held up left its recall open. Only the oldest now stays.

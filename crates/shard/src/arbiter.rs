@@ -338,5 +338,11 @@ impl State {
             }
             self.arbiter.stir(ino);
         }
+        // Nobody waits for these marks any more. The oldest recall stays, since the lease is reckoned from it.
+        let overdue = self.arbiter.open_to(holder).skip(1).take_while(|open| is_overdue(open.since));
+        let marks = overdue.filter(|open| open.recall.demand == Demand::Mark).map(|open| open.recall.id);
+        for id in marks.collect::<Vec<_>>() {
+            self.arbiter.close(holder, id);
+        }
     }
 }

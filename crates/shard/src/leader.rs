@@ -160,7 +160,9 @@ impl Leader {
         }
         if now.since(self.notes_sent_at) >= NOTE_INTERVAL {
             self.notes_sent_at = now;
-            out.extend(state.txns.notes().map(|(to, note)| Output::Note { to, note }));
+            for to in (0..self.config.shards).map(ShardId) {
+                out.extend(state.txns.notes_to(to).map(|note| Output::Note { to, note }));
+            }
         }
         self.chores_are_due = now.since(state.time) >= CHORE_INTERVAL && state.orphans.any_due(now);
     }

@@ -18,6 +18,7 @@ mod numbers;
 mod orphans;
 mod output;
 mod policy;
+mod prepared;
 mod rights;
 mod session;
 mod shard;

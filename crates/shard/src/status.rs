@@ -114,7 +114,7 @@ impl Shard {
         let state = &self.state;
         Leftovers {
             prepared: state.txns.prepared_count(),
-            notes: state.txns.notes().count(),
+            notes: state.txns.notes_count(),
             orphans: state.orphans.len(),
             pins: state.orphans.pins.len(),
             locks: state.locks.len(),

@@ -38,7 +38,11 @@ impl State {
             Err(Refusal::OutOfOrder { got: batch.seq, expected })
         };
         let records = match records {
-            Ok(records) => records,
+            Ok(records) if self.txns.has_room_for(&records) => records,
+            Ok(_) => {
+                let refusal = Refusal::Limit("too many changes across shards are unfinished".into());
+                return out.push(|| Notice::Reply(id, Reply::Refused(refusal)));
+            }
             Err(refusal) => return out.push(|| Notice::Reply(id, Reply::Refused(refusal))),
         };
 

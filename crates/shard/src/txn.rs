@@ -12,67 +12,92 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use deputy_namespace::{Effect, Reach};
 use deputy_proto::probe;
-use deputy_proto::{Change, Ino, MAX_PREPARED, Note, SessionId, ShardId, TxnId};
+use deputy_proto::{Change, Ino, MAX_PREPARED, Note, Record, SessionId, ShardId, TxnId};
 use serde::{Deserialize, Serialize};
 
 use crate::output::{Notice, Notices, Output};
+use crate::prepared::{Prepared, PreparedTable};
 use crate::state::State;
 use crate::stream::Overstep;
 
 /// A change has at most four inodes, and one of them is the coordinator's.
 const MAX_PARTICIPANTS: usize = 3;
+/// With this many prepared, or this many notes unconfirmed, a batch that would add to them is turned away.
+/// Both outlive their sessions, so no limit for each session could bound them. Correct clients stay far below.
+const MAX_ALL_PREPARED: usize = 1 << 18;
+const MAX_OUTBOX: usize = 1 << 20;
+/// The most notes of one kind that go to one shard at a time. The rest follow as those are answered.
+const NOTES_AT_ONCE: usize = 1 << 15;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Txns {
-    prepared: BTreeMap<TxnId, Prepared>,
+    prepared: PreparedTable,
     /// Those of `prepared` whose session has ended.
     in_doubt: BTreeSet<TxnId>,
     /// Notes to repeat until they are confirmed.
-    outbox: BTreeSet<(ShardId, Note)>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Prepared {
-    session: SessionId,
-    change: Change,
-    reach: Reach,
-}
-
-impl Prepared {
-    fn involves(&self, ino: Ino) -> bool {
-        self.reach.effects(&self.change).any(|effect| effect.subject() == ino)
-    }
+    outbox: BTreeMap<ShardId, BTreeSet<Note>>,
 }
 
 impl Txns {
     pub(crate) fn prepared_count(&self) -> usize {
-        self.prepared.len()
+        self.prepared.iter().len()
     }
 
     pub(crate) fn prepared_changes(&self) -> impl Iterator<Item = &Change> {
-        self.prepared.values().map(|prepared| &prepared.change)
+        self.prepared.iter().map(|prepared| &prepared.change)
     }
 
     pub(crate) fn involves(&self, ino: Ino) -> bool {
-        self.prepared.values().any(|prepared| prepared.involves(ino))
+        self.prepared.involving(ino).next().is_some()
     }
 
     pub(crate) fn is_in_doubt(&self, ino: Ino) -> bool {
-        self.in_doubt.iter().filter_map(|txn| self.prepared.get(txn)).any(|prepared| prepared.involves(ino))
-    }
-
-    pub(crate) fn post(&mut self, to: ShardId, note: Note) {
-        self.outbox.insert((to, note));
-    }
-
-    /// What this shard is still waiting to have answered.
-    pub(crate) fn notes(&self) -> impl Iterator<Item = (ShardId, Note)> {
-        let doubts = self.in_doubt.iter().map(|&txn| (txn.coordinator, Note::InDoubt { txn }));
-        self.outbox.iter().copied().chain(doubts)
+        self.prepared.involving(ino).any(|txn| self.in_doubt.contains(&txn))
     }
 
     pub(crate) fn is_relocating(&self, ino: Ino) -> bool {
-        self.prepared_changes().any(|change| matches!(*change, Change::Relocate { dir, .. } if dir == ino))
+        let mut prepared = self.prepared.involving(ino).filter_map(|txn| self.prepared.get(txn));
+        prepared.any(|prepared| matches!(prepared.change, Change::Relocate { .. }))
+    }
+
+    pub(crate) fn has_room_for(&self, records: &[Record]) -> bool {
+        let is_barred = |record: &Record| match record {
+            Record::Prepare { .. } => self.prepared_count() >= MAX_ALL_PREPARED,
+            Record::Decide { .. } => self.outbox_len() >= MAX_OUTBOX,
+            _ => false,
+        };
+        !records.iter().any(is_barred)
+    }
+
+    pub(crate) fn post(&mut self, to: ShardId, note: Note) {
+        self.outbox.entry(to).or_default().insert(note);
+    }
+
+    fn is_posted(&self, to: ShardId, note: Note) -> bool {
+        self.outbox.get(&to).is_some_and(|notes| notes.contains(&note))
+    }
+
+    fn withdraw(&mut self, to: ShardId, note: Note) {
+        if let Some(notes) = self.outbox.get_mut(&to) {
+            notes.remove(&note);
+        }
+    }
+
+    fn outbox_len(&self) -> usize {
+        self.outbox.values().map(BTreeSet::len).sum()
+    }
+
+    /// How many notes this shard is still waiting to have answered.
+    pub(crate) fn notes_count(&self) -> usize {
+        self.outbox_len() + self.in_doubt.len()
+    }
+
+    /// Those of them to send to `to` next.
+    pub(crate) fn notes_to(&self, to: ShardId) -> impl Iterator<Item = Note> {
+        let doubts = self.in_doubt.range(TxnId { coordinator: to, session: SessionId(0), number: 0 }..);
+        let doubts = doubts.take_while(move |txn| txn.coordinator == to).map(|&txn| Note::InDoubt { txn });
+        let posted = self.outbox.get(&to).into_iter().flatten().copied();
+        posted.take(NOTES_AT_ONCE).chain(doubts.take(NOTES_AT_ONCE))
     }
 }
 
@@ -91,8 +116,8 @@ impl State {
 
     /// Puts in doubt what a session that is ending has prepared, and still has the rights for.
     pub(crate) fn abandon_txns(&mut self, session: SessionId) {
-        let abandoned = self.txns.prepared.extract_if(.., |_, prepared| prepared.session == session);
-        for (txn, prepared) in abandoned.collect::<Vec<_>>() {
+        for txn in self.txns.prepared.of_session(session).collect::<Vec<_>>() {
+            let Some(prepared) = self.txns.prepared.remove(txn) else { continue };
             if self.authorise(session, &prepared.change, prepared.reach).is_ok() {
                 self.txns.prepared.insert(txn, prepared);
                 self.txns.in_doubt.insert(txn);
@@ -104,9 +129,8 @@ impl State {
         self.check_peer(txn.coordinator)?;
         let reach = self.reach_of(&change);
         self.authorise(session, &change, reach)?;
-        let is_at_limit = self.txns.prepared.len() >= MAX_PREPARED
-            && self.txns.prepared.values().filter(|other| other.session == session).count() >= MAX_PREPARED;
-        if is_at_limit || self.txns.prepared.contains_key(&txn) {
+        let is_at_limit = self.txns.prepared.of_session(session).count() >= MAX_PREPARED;
+        if is_at_limit || self.txns.prepared.get(txn).is_some() {
             return Err(Overstep::Transaction);
         }
         self.txns.prepared.insert(txn, Prepared { session, change, reach });
@@ -139,10 +163,10 @@ impl State {
 
     /// Carries out a decision that `by`, or else the coordinator, reports. Usually both do.
     pub(crate) fn finish(&mut self, txn: TxnId, committed: bool, by: Option<SessionId>) {
-        if self.txns.prepared.get(&txn).is_none_or(|prepared| by.is_some_and(|by| by != prepared.session)) {
+        if self.txns.prepared.get(txn).is_none_or(|prepared| by.is_some_and(|by| by != prepared.session)) {
             return;
         }
-        let Prepared { session, change, reach } = self.txns.prepared.remove(&txn).expect("just seen");
+        let Prepared { session, change, reach } = self.txns.prepared.remove(txn).expect("just seen");
         let was_in_doubt = self.txns.in_doubt.remove(&txn);
         if was_in_doubt {
             probe::reached(if committed {
@@ -171,13 +195,12 @@ impl State {
                 Note::Finished { txn }
             }
             Note::Finished { txn } => {
-                self.txns.outbox.remove(&(from, Note::Decided { txn, committed: true }));
-                self.txns.outbox.remove(&(from, Note::Decided { txn, committed: false }));
+                self.txns.withdraw(from, Note::Decided { txn, committed: true });
+                self.txns.withdraw(from, Note::Decided { txn, committed: false });
                 return;
             }
             Note::InDoubt { txn } if txn.coordinator == self.tree.shard() => {
-                let is_decided =
-                    |committed| self.txns.outbox.contains(&(from, Note::Decided { txn, committed }));
+                let is_decided = |committed| self.txns.is_posted(from, Note::Decided { txn, committed });
                 if self.sessions.is_live(txn.session) && !is_decided(true) && !is_decided(false) {
                     return out.push(|| Notice::Wanted(txn.session));
                 }
@@ -193,7 +216,7 @@ impl State {
                 Note::Unforwarded { dir }
             }
             Note::Unforwarded { dir } => {
-                self.txns.outbox.remove(&(from, Note::Removed { dir }));
+                self.txns.withdraw(from, Note::Removed { dir });
                 return;
             }
             Note::Decided { .. } | Note::InDoubt { .. } => return,

@@ -1,7 +1,8 @@
 //! What a hostile client can leave behind in the replicated state.
 
 use deputy_proto::{
-    Edit, Ino, MAX_NAME_BYTES, Name, NameRange, Need, Record, Refusal, Reply, Settings, Span,
+    Change, Edit, Ino, Kind, MAX_NAME_BYTES, MAX_PREPARED, Name, NameRange, Need, Place, Record, Refusal,
+    Reply, SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId,
 };
 use deputy_shard::Snapshot;
 
@@ -21,7 +22,7 @@ fn a_name_that_only_a_bound_may_be_cannot_spoil_the_checkpoint() {
         rig.stream(other, vec![Record::Release { ino: Ino::ROOT, span: Span::Whole }]);
         let reply = rig.ask(hostile, Ino::ROOT, need);
         rig.restart(config(5 * SECOND));
-        assert!(matches!(reply, Some(Reply::Refused(Refusal::Limit(_)))), "{reply:?}");
+        assert!(is_over_a_limit(reply));
     }
 }
 
@@ -42,4 +43,61 @@ fn a_batch_may_cut_a_file_into_any_number_of_extents() {
     let digest = rig.shard.snapshot().digest();
     assert_eq!(Snapshot::from_chunks(rig.shard.snapshot().chunks()).unwrap().digest(), digest);
     assert!(rig.shard.snapshot().extents().map(|extent| extent.offset).eq(0..EXTENTS.into()));
+}
+
+#[test]
+fn decisions_that_nobody_confirms_are_bounded_and_repeated_a_few_at_a_time() {
+    const EACH: u64 = 100_000;
+    let mut rig = Rig::new();
+    let client = rig.join();
+    let decide = |number| Record::Decide { number, change: None, participants: vec![ShardId(1)] };
+    let send = |batch| rig.stream(client, (batch * EACH..(batch + 1) * EACH).map(decide).collect());
+    assert!((0..20).map(send).any(is_over_a_limit));
+    rig.wait(SECOND / 4, &[]);
+    assert!((1..EACH as usize).contains(&rig.notes), "{}", rig.notes);
+
+    // The session is unharmed, and goes on with anything else.
+    rig.greet(client);
+    rig.take_root(client);
+    rig.create(client, "file");
+}
+
+#[test]
+fn transactions_that_outlive_their_sessions_are_bounded() {
+    let mut rig = Rig::new();
+    let elsewhere = Ino::first_of(ShardId(1));
+    let change = Change::Link {
+        place: Place { dir: elsewhere, name: Name::new(b"x").unwrap() },
+        target: Target { ino: elsewhere.next(), kind: Kind::File },
+        time: Timestamp::default(),
+    };
+    let abandon = |session| {
+        let txn = |number| TxnId { coordinator: ShardId(1), session: SessionId(session), number };
+        let prepare = |number| Record::Prepare { txn: txn(number), change: change.clone() };
+        let client = rig.join();
+        let reply = rig.stream(client, (0..MAX_PREPARED as u64).map(prepare).collect());
+        rig.leave(client);
+        reply
+    };
+    assert!((0..2000).map(abandon).any(is_over_a_limit));
+}
+
+#[test]
+fn marks_do_not_pile_up_behind_a_holder_that_is_held_up() {
+    let mut rig = Rig::new();
+    let (holder, reader) = (rig.join(), rig.join());
+    rig.take_root(holder);
+    for _ in 0..100 {
+        rig.ask(reader, Ino::ROOT, Need::Stat);
+        rig.wait(SECOND, &[holder, reader]);
+    }
+    assert!(rig.shard.status().open_recalls < 10, "{:?}", rig.shard.status());
+    // The first is still owed, and the holder is evicted for it once it stops making excuses.
+    assert!(rig.shard.sessions()[holder].recalled_for > Some(99 * SECOND));
+    rig.wait(6 * SECOND, &[reader]);
+    assert_eq!(rig.shard.status().evictions, 1);
+}
+
+fn is_over_a_limit(reply: Option<Reply>) -> bool {
+    matches!(reply, Some(Reply::Refused(Refusal::Limit(_))))
 }

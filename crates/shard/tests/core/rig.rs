@@ -71,6 +71,11 @@ impl Rig {
         &self.clients[client].replies
     }
 
+    pub(crate) fn leave(&mut self, client: usize) {
+        let session = self.clients[client].session.unwrap();
+        self.send(client, Request::Goodbye { session, unused: Vec::new() });
+    }
+
     pub(crate) fn ask(&mut self, client: usize, ino: Ino, need: Need) -> Option<Reply> {
         let want = Want::Right { ino, need, also: Vec::new(), reach: 0 };
         self.send(client, Request::Ask { id: AskId(0), want })
