@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use deputy_client::Piece;
-use deputy_proto::{Extent, Extents, PackId, ShardId, probe};
+use deputy_proto::{Extents, PackId, ShardId, probe};
 use deputy_shard::Snapshot;
 
 use crate::network::ClientId;
