@@ -162,4 +162,15 @@ mod tests {
             open(&files);
         }
     }
+
+    /// Batches in the middle are all of one size, so one of these cuts takes out exactly one.
+    #[test]
+    fn a_batch_that_is_cut_out_leaves_no_hole() {
+        for len in 1..160 {
+            let mut files = DISK.clone();
+            let middle = files[0].1.len() / 2;
+            files[0].1.drain(middle..middle + len);
+            open(&files);
+        }
+    }
 }

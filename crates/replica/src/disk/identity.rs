@@ -11,7 +11,7 @@ use super::error::{At, DiskError};
 use super::files;
 
 /// The version of this crate's own formats. That of the entries in them is [`VERSION`].
-const DISK_VERSION: u16 = 2;
+const DISK_VERSION: u16 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Identity {

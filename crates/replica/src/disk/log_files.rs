@@ -16,12 +16,13 @@ use std::time::{Duration, Instant};
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
 
 use super::error::At;
+use super::placed::{HEADER_BYTES, Placed};
 
 /// A sync that takes this long is worth a line in the server's log.
 const SLOW_SYNC: Duration = Duration::from_secs(1);
 /// A header is 53 bytes of magic, a version and an alignment.
 const MAGIC_PREFIX: &[u8] = b"RAFT-LOG-FILE-HEADER";
-const ALIGNMENT_FIELD: Range<usize> = 61..69;
+const ALIGNMENT_FIELD: Range<usize> = 61..HEADER_BYTES;
 
 pub(super) struct LogFiles {
     /// The files that were finished and synced before the engine was opened.
@@ -49,8 +50,8 @@ impl LogFiles {
 
 impl FileSystem for LogFiles {
     type Handle = LogFile;
-    type Reader = <DefaultFileSystem as FileSystem>::Reader;
-    type Writer = <DefaultFileSystem as FileSystem>::Writer;
+    type Reader = Placed<<DefaultFileSystem as FileSystem>::Reader>;
+    type Writer = Placed<<DefaultFileSystem as FileSystem>::Writer>;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
         Ok(self.wrap(path.as_ref(), DefaultFileSystem.create(&path)?))
@@ -70,11 +71,11 @@ impl FileSystem for LogFiles {
     }
 
     fn new_reader(&self, handle: Arc<LogFile>) -> io::Result<Self::Reader> {
-        DefaultFileSystem.new_reader(handle.file.clone())
+        DefaultFileSystem.new_reader(handle.file.clone()).map(Placed)
     }
 
     fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<Self::Writer> {
-        DefaultFileSystem.new_writer(handle.file.clone())
+        DefaultFileSystem.new_writer(handle.file.clone()).map(Placed)
     }
 }
 

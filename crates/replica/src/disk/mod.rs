@@ -15,6 +15,7 @@ mod files;
 mod identity;
 mod log;
 mod log_files;
+mod placed;
 
 use std::path::Path;
 
