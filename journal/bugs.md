@@ -113,3 +113,10 @@ Found by reading; each has a test in `crates/shard/tests/core/limits.rs`.
 - Prepared transactions. The limit was for each session, but they outlive it, and every question searched them all. They are now
   capped for the shard, and indexed.
 - Marks. Each reader turned away from a holder that was held up left its recall open. Only the oldest now stays.
+
+## A log with one batch cut out of it stopped the server at every start
+
+Found by the `log` fuzzing target after 44,000 more inputs. The engine's checksums don't cover where a batch lies, and it panics at
+the hole. Its own consistency check was no cure: it would condemn the lawful holes in the queue of rewritten entries. Log files are now
+XORed with a function of the offset (`disk/placed.rs`). `throughput DIR 4 4000 4 3` (test profile, load over 100) gave 2.1, 1.9 and 2.0
+million changes a second before, and 1.9, 1.9 and 2.0 after. Test: `a_batch_that_is_cut_out_leaves_no_hole`.
