@@ -106,6 +106,11 @@ impl Pool {
         self.tell(client, Client::shut_down);
     }
 
+    /// Closes the connections of a client that has shut down.
+    pub fn hang_up(&mut self, client: ClientKey) {
+        self.dialer.hang_up(client);
+    }
+
     /// Makes a client send nothing more, as if its machine had lost power. Its connections stay open.
     pub fn silence(&mut self, client: ClientKey) {
         self.members[client.0 as usize].muzzle = Muzzle::Everything;

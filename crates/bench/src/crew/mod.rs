@@ -9,7 +9,6 @@ mod session;
 mod thread;
 
 use std::sync::mpsc;
-use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use deputy_client::Config;
@@ -47,8 +46,16 @@ impl Crew {
         Ok(Crew { threads: (0..threads).map(spawn).collect::<Result<_, _>>()?, workers: Vec::new() })
     }
 
-    /// Adds workers, dealt out to the threads in turn, and waits until each has a session with every shard.
+    /// Adds workers, and waits until each has a session with every shard.
     pub(crate) fn hire(&mut self, configs: impl IntoIterator<Item = Config>) -> anyhow::Result<Vec<Worker>> {
+        let hired = self.hire_on_call(configs);
+        let greetings = hired.iter().map(|worker| worker.start(async |session| session.greet_shards().await));
+        wait_for_all(greetings)?.into_iter().collect::<Result<(), Fault>>()?;
+        Ok(hired)
+    }
+
+    /// Adds workers, dealt out to the threads in turn. Each opens a session when it first needs that shard.
+    pub(crate) fn hire_on_call(&mut self, configs: impl IntoIterator<Item = Config>) -> Vec<Worker> {
         let first = self.workers.len();
         for config in configs {
             let (round, thread) =
@@ -57,10 +64,7 @@ impl Crew {
             orders.send(Order::Hire(config));
             self.workers.push(Worker { orders, client: ClientKey(round as u32) });
         }
-        let hired = self.workers[first..].to_vec();
-        let greetings = hired.iter().map(|worker| worker.start(async |session| session.greet_shards().await));
-        wait_for_all(greetings)?.into_iter().collect::<Result<(), Fault>>()?;
-        Ok(hired)
+        self.workers[first..].to_vec()
     }
 
     pub(crate) fn hire_one(&mut self, config: Config) -> anyhow::Result<Worker> {
@@ -81,8 +85,7 @@ impl Crew {
 
     /// Ends every session, so that the next run finds no rights left over.
     pub(crate) fn dismiss(&self) -> anyhow::Result<Verdict> {
-        const PATIENCE: Duration = Duration::from_secs(20);
-        wait_for_all(self.workers.iter().map(|worker| worker.start(|session| session.leave(PATIENCE))))?;
+        wait_for_all(self.workers.iter().map(|worker| worker.start(Session::leave)))?;
         let (mut verdict, mut numbers) = (Verdict::default(), Numbers::default());
         for (part, given) in self.visit(Floor::conclude)? {
             verdict.merge(part);

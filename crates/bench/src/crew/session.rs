@@ -117,12 +117,14 @@ impl Session {
         self.call(Call::StatFs).await.map(drop).map_err(|error| Fault::of("statfs", error))
     }
 
-    pub(super) async fn leave(self, patience: Duration) {
+    /// Ends this client's sessions and closes its connections. Leaving again does nothing.
+    pub(crate) async fn leave(self) {
+        const PATIENCE: Duration = Duration::from_secs(20);
         if self.floor().seat(self.client).silenced {
             return;
         }
         self.floor().pool.shut_down(self.client);
-        let end = self.now() + patience;
+        let end = self.now() + PATIENCE;
         while !self.floor().pool.core(self.client).is_shut_down() {
             if self.recently() > end {
                 self.report::<()>(Err(Fault::Failed("a shard did not confirm a goodbye".into())));
@@ -130,6 +132,7 @@ impl Session {
             }
             self.sleep_until(self.recently() + Duration::from_millis(20)).await;
         }
+        self.floor().pool.hang_up(self.client);
     }
 
     /// The call is made at once; only its wait, if there is one, is left to the future.

@@ -20,7 +20,7 @@ use self::job::Builder;
 use self::measurement::Measurement;
 pub(crate) use self::measurement::{MergeArgs, merge};
 use self::scratch::ScratchDirs;
-use crate::crew::{Session, name, wait_for_all};
+use crate::crew::{Pending, Session, name, wait_for_all};
 use crate::fault::Fault;
 use crate::source::Source;
 use crate::testbed::{Options, Testbed, Workspace, parse_seconds};
@@ -94,13 +94,18 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let jobs = workspace.dir(name(format_args!("jobs")))?;
     let scratch = (0..args.scratch_dirs.get()).map(|rank| name(format_args!("scratch{rank}")));
     let scratch = ScratchDirs::new(workspace.dirs(scratch.collect())?, args.scratch_percent);
+    // With a process for each worker, idle keepers and inspectors would triple the leases that servers renew.
+    let is_keeper_needed = args.start_at.is_none() || args.scheduler;
+    if !is_keeper_needed {
+        workspace.keeper.start(Session::leave).wait()?;
+    }
     let seed = args.options.seed;
     let source = |index| {
         Source::new(seed.wrapping_mul(SOURCES).wrapping_add(index), args.files as usize, args.contents)
     };
     let sources = (0..SOURCES).map(source).collect();
     let workers = crew.hire(ids.clone().map(|id| testbed.config(format_args!("worker {id}"))))?;
-    let inspectors = crew.hire((0..inspector_count).map(|_| testbed.config("inspector")))?;
+    let inspectors = crew.hire_on_call((0..inspector_count).map(|_| testbed.config("inspector")));
 
     let (samples, sampled) = async_channel::bounded(inspector_count);
     let (orders, ordered) = async_channel::bounded(sessions);
@@ -119,7 +124,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         inspectors: samples,
     });
     crew.begin(start)?;
-    let scheduling = workspace.keeper.start(move |session| schedule(session, jobs, ordered));
+    let scheduling =
+        is_keeper_needed.then(|| workspace.keeper.start(move |session| schedule(session, jobs, ordered)));
     let inspecting = inspectors.iter().map(|inspector| {
         let sampled = sampled.clone();
         inspector.start(move |session| inspect::serve(session, jobs, sampled))
@@ -131,7 +137,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     }))?;
     orders.close();
     sampled.close();
-    scheduling.wait()?;
+    scheduling.map(Pending::wait).transpose()?;
     let elapsed = now().instant.since(start);
 
     let mut measurement = Measurement::new(sessions, elapsed, crew.tally()?);
