@@ -1,0 +1,40 @@
+# On separate machines
+
+Everything else in this journal ran on one machine. These runs used virtual machines with 4 GiB a core (AMD EPYC,
+Linux 7.3), whose power and network could be cut from outside. A power cut kills a machine's programs without closing their
+connections, and drops what they had written but not synced. Packets go through tunnels that use the machines' own cores,
+and a round trip took 0.9 to 2.7 ms, not the farm's 0.5. Processors differ by up to a factor of two between machines.
+
+Each cluster was set up as [OPERATIONS.md](../docs/OPERATIONS.md) says, with three replicas and TLS. The store was one
+Garage node on a machine of its own, with SQLite, `data_fsync` and `metadata_fsync`.
+
+    deputy init conf --server meta0:7400,...,meta4:7400 --metrics-port 7401 --shards 8 \
+        --store s3://deputy --s3-endpoint http://store:3900 --s3-region garage
+    deputy server --cluster conf/cluster.toml --id K --data /data/deputy --form     # --form the first time only
+    deputy mount --cluster conf/cluster.toml --credentials OWN.pem /mnt/deputy
+
+## The job through two power cuts and a lost server
+
+Commit c3037b6. Five two-core servers, 8 shards, a four-core store, and ten mounts on one-core machines. Each mount
+repeated `mkdir`, `tar x` of 10,358 files of Linux (125 MB), `sync -f`, and for two trees in three `rm -rf`, `sync -f`.
+Beside that, it wrote and fsynced one small file after another. Every success was logged off the mount. A tree took about
+8 s, bound by the store's processors.
+
+| Second | What happened | What programs saw |
+|---|---|---|
+| 33 | Power cut on all five servers and the store; started again 8 s later | A wait of 15 to 17 s. No error, no eviction. |
+| 58 | Server 2 destroyed with its disk | No error. No `fsync` took over 3 s. |
+| 170 | Its replacement started, with `deputy replace-server 2 --address ...` waiting for it | Five shards moved in 22 s, under load. |
+| 193 | The store's 8 GiB were full. We had not planned that. | Writes and syncs waited. |
+| 214 | Power cut on every machine, the mounts too, each in the middle of a tree | |
+
+After the restart, each machine checked another's log through a new mount. All **93 saved trees** (963,294 files) were right
+in every byte, mode and time (`diff -r` and `tar d`), all 157 trees whose removal was saved were gone, and all 2,759 fsynced
+files were right. `deputy fsck` read 1,074,912 inodes, 4,157 packs and 24 replicas, and found nothing.
+
+What went wrong, none of it in Deputy:
+
+- Garage would not start on its full disk. We moved its database, as the cut had left it, to another. The mounts' reads
+  waited those 90 s and then went on; `fsck` said that it could not finish, and why.
+- The replacement could have started at second 70. We copied `cluster.toml` before `replace-server` had rewritten it, and the
+  new server refused to start, naming the file.
