@@ -188,7 +188,7 @@ impl Leader {
     ) {
         let now = self.advance_clock(now);
         for notice in notices {
-            self.on_notice(now, notice, state, out);
+            self.on_notice(now, notice, out);
         }
         for (session, renewal) in
             self.in_flight.pop_front().into_iter().flat_map(|proposal| proposal.renewals)
@@ -202,13 +202,13 @@ impl Leader {
                 if watch.credit / 2 >= self.intake.credit(session, self.watches.len())
                     && let Some(through) = state.sessions.get(session).map(|of| of.saved)
                 {
-                    self.on_notice(now, Notice::Saved { session, through }, state, out);
+                    self.on_notice(now, Notice::Saved { session, through }, out);
                 }
             }
         }
     }
 
-    fn on_notice(&mut self, now: Instant, notice: Notice, state: &State, out: &mut VecDeque<Output>) {
+    fn on_notice(&mut self, now: Instant, notice: Notice, out: &mut VecDeque<Output>) {
         match notice {
             Notice::Reply(session, reply) => self.send(session, reply, out),
             Notice::Direct(output) => out.push_back(output),
@@ -232,7 +232,7 @@ impl Leader {
                 self.sessions_by_conn.insert(conn, session);
                 let lease = watch.lease.greet(now);
                 self.send(session, Reply::Welcome { sent, session, saved, lease }, out);
-                self.on_notice(now, Notice::Saved { session, through: saved }, state, out);
+                self.on_notice(now, Notice::Saved { session, through: saved }, out);
             }
             Notice::Ended(session) => {
                 if let Some(conn) = self.watches.remove(&session).and_then(|watch| watch.conn) {
