@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug, Witness};
-use deputy_proto::{AskId, Ino, Instant, MAX_ASKS, Outcome, Principal, Refusal, Reply, SessionId, Want};
+use deputy_proto::{AskId, Ino, Instant, MAX_ASKS, Outcome, Principal, Refusal, Reply, Seq, SessionId, Want};
 use serde::{Deserialize, Serialize};
 
 use crate::arbiter::{Arbiter, Waiter};
@@ -184,7 +184,9 @@ impl State {
     pub(crate) fn evict(&mut self, id: SessionId, reason: EvictionReason, out: &mut Notices) {
         let Some(session) = self.sessions.get(id) else { return };
         probe::reached("evicted a session");
-        self.totals.evictions += 1;
+        // A greeting that timed out leaves a session that its client never heard of. Its end harms nobody.
+        let is_unused = session.saved == Seq(0) && session.ranges.to_vec().is_empty();
+        self.totals.evictions += u64::from(!(is_unused && matches!(reason, EvictionReason::Silent)));
         if probe::planted(Bug::ReuseRange) {
             self.pool.reclaim(&session.ranges, &session.ranges.to_vec());
         }
