@@ -120,3 +120,10 @@ Found by the `log` fuzzing target after 44,000 more inputs. The engine's checksu
 the hole. Its own consistency check was no cure: it would condemn the lawful holes in the queue of rewritten entries. Log files are now
 XORed with a function of the offset (`disk/placed.rs`). `throughput DIR 4 4000 4 3` (test profile, load over 100) gave 2.1, 1.9 and 2.0
 million changes a second before, and 1.9, 1.9 and 2.0 after. Test: `a_batch_that_is_cut_out_leaves_no_hole`.
+
+## Jobs piled up on their parent's shard (found by an end-to-end test on a busy machine)
+
+Symptom: of 4,000 job directories made by two mounts, one of 8 shards got 707, which is 1.41 times the mean. The first guess, a slow
+first recall, was wrong: a trace showed the unmoved ones in one run at the end. Cause: once one mount had finished, the other got the parent whole,
+and no longer took it for shared. Fix: a client remembers for 30 s that it made directories in a split parent. Test:
+`a_worker_that_is_left_alone_with_the_shared_parent_goes_on_spreading_its_jobs`.

@@ -33,3 +33,7 @@ is already flowing can still leave a batch in the socket; there a test requires 
 
 **Recovery is proved by the survivor.** After a damaged server has rejoined, reading the tree back would show only that the other
 two still have it. So those tests then wipe the other two, and read what the damaged one recovered.
+
+**The tools are built without optimisation.** Garage, cargo-deny, fsx and pjdfstest come from `cargo install --debug`, side by side,
+which took 15 minutes of processor time in all, and they are fast enough for the tests. `make demo` and `make test` were tried in a bare
+Debian 12 from `debootstrap`. Confined to two cores of the busy machine, the 355 tests of the time took 17 minutes, not counting builds.

@@ -31,6 +31,8 @@ struct Habit {
     /// The latest names that each needed a right of their own.
     names: VecDeque<Name>,
     rivals: Rivals,
+    /// Whether the client has made a directory here while others had names here too.
+    is_nursery: bool,
     used_at: Instant,
 }
 
@@ -91,6 +93,15 @@ impl Habits {
         } else if !range.start.is_empty() && !self.proven.contains(range) {
             remember(&mut self.proven, range.clone());
         }
+    }
+
+    /// Whether `dir` has lately been a shared parent of directories, as that of a farm's jobs is.
+    pub(crate) fn is_nursery(&self, dir: Ino) -> bool {
+        self.dirs.get(&dir).is_some_and(|habit| habit.is_nursery)
+    }
+
+    pub(crate) fn note_nursery(&mut self, dir: Ino) {
+        self.dirs.entry(dir).or_default().is_nursery = true;
     }
 
     pub(crate) fn forget_unused(&mut self, now: Instant) {

@@ -41,6 +41,9 @@ impl Client {
         }
         let found = self.give_birth(cx, place, perm, inode)?;
         if is_top {
+            if !self.node_mut(place.dir).holds(Mode::Write) {
+                self.habits.note_nursery(place.dir);
+            }
             self.spread(cx, found.stat.ino, Some(Done::Found(found)))?;
         }
         Ok(Done::Found(found))
@@ -123,11 +126,14 @@ impl Client {
         Ok(Found { stat: self.expose_attr(target.ino), ttl: self.expose_name(place, Some(kind)) })
     }
 
-    /// Whether others seem to make entries in a held directory too: it is split, or was only just fetched.
+    /// Whether others seem to make entries in a held directory too: it is split, was only just fetched,
+    /// or was split a moment ago. Whenever the other workers pause, one of them gets the shared parent whole.
     fn is_shared(&self, dir: Ino) -> bool {
-        self.nodes
-            .get(&dir)
-            .is_some_and(|node| !node.holds(Mode::Write) || node.changed_at == Instant::default())
+        self.habits.is_nursery(dir)
+            || self
+                .nodes
+                .get(&dir)
+                .is_some_and(|node| !node.holds(Mode::Write) || node.changed_at == Instant::default())
     }
 
     pub(crate) fn link(&mut self, cx: &mut Context, ino: Ino, place: &Place) -> Step<Done> {

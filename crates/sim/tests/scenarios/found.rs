@@ -243,3 +243,26 @@ fn a_client_finds_the_leader_in_time_among_servers_that_hang() {
         assert_eq!(evictions(&mut world), 0);
     }
 }
+
+#[test]
+fn a_worker_that_is_left_alone_with_the_shared_parent_goes_on_spreading_its_jobs() {
+    let (mut world, a, b) = cluster_with(sharded(4), |_| ());
+    let relocated = |world: &mut World, client, jobs: std::ops::Range<u32>| {
+        let has_moved = |job: &u32| {
+            let path = format!("d/job{job}");
+            let dir = must(world, client, async move |fs| fs.mkdir(&path).await);
+            world.run_for(millis(200));
+            world.shard(dir.origin()).namespace().forward(dir).is_some()
+        };
+        jobs.filter(has_moved).count()
+    };
+    for (job, client) in (0..).zip([b, a, b, a, b, a]) {
+        relocated(&mut world, client, job..job + 1);
+    }
+    world.run_for(secs(10));
+    assert!(relocated(&mut world, a, 100..120) >= 10);
+    // In the end the directory is the worker's own, and a mkdir in it waits for nobody.
+    world.run_for(secs(60));
+    assert!(relocated(&mut world, a, 200..220) <= 1);
+    world.audit();
+}
