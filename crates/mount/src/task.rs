@@ -10,6 +10,15 @@ use procfs::process::Process;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Task(pub(crate) u32);
 
+pub(crate) enum Activity {
+    /// Awake, having run for this long in all. It may be inside any call.
+    Running(Duration),
+    /// Asleep inside a rename.
+    Renaming,
+    /// Asleep somewhere else, or gone.
+    Elsewhere,
+}
+
 /// Signals that by default do nothing, or only stop the process.
 const HARMLESS: [i32; 8] = [
     libc::SIGCHLD,
@@ -62,12 +71,8 @@ impl Task {
     ///
     /// Not for the serving thread: this waits for a task in `exec`, which may be waiting for the mount.
     pub(crate) fn busy_time(self) -> Option<Duration> {
-        let process = self.process()?;
-        let stat = process.stat().ok().filter(|stat| matches!(stat.state, 'R' | 'D'))?;
-        Some(match process.schedstat() {
-            Ok(schedule) => Duration::from_nanos(schedule.sum_exec_runtime),
-            Err(_) => Duration::from_millis((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second()),
-        })
+        self.process()?.stat().ok().filter(|stat| matches!(stat.state, 'R' | 'D'))?;
+        self.run_time()
     }
 
     /// The core that it last ran on. Waits as [`busy_time`](Self::busy_time) does.
@@ -75,13 +80,30 @@ impl Task {
         self.process()?.stat().ok()?.processor?.try_into().ok()
     }
 
-    /// Whether it sleeps in a rename. Waits as [`busy_time`](Self::busy_time) does.
-    pub(crate) fn is_renaming(self) -> bool {
+    /// Whether it sleeps as one does for a kernel lock, not for an answer.
+    /// Waits as [`busy_time`](Self::busy_time) does.
+    pub(crate) fn is_blocked(self) -> bool {
+        self.process().and_then(|process| process.stat().ok()).is_some_and(|stat| stat.state == 'D')
+    }
+
+    /// Waits as [`busy_time`](Self::busy_time) does.
+    pub(crate) fn activity(self) -> Activity {
+        // One read decides, since the thread may fall asleep or wake between two.
         let call = fs::read_to_string(format!("/proc/{}/syscall", self.0)).unwrap_or_default();
-        call.split(' ')
-            .next()
-            .and_then(|number| number.parse().ok())
-            .is_some_and(|number| RENAMES.contains(&number))
+        match call.split_whitespace().next().unwrap_or_default() {
+            "running" => Activity::Running(self.run_time().unwrap_or_default()),
+            number if number.parse().is_ok_and(|number| RENAMES.contains(&number)) => Activity::Renaming,
+            _ => Activity::Elsewhere,
+        }
+    }
+
+    fn run_time(self) -> Option<Duration> {
+        let process = self.process()?;
+        if let Ok(schedule) = process.schedstat() {
+            return Some(Duration::from_nanos(schedule.sum_exec_runtime));
+        }
+        let stat = process.stat().ok()?;
+        Some(Duration::from_millis((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second()))
     }
 
     fn process(self) -> Option<Process> {

@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use deputy_local::Node;
 
@@ -108,6 +109,13 @@ fn an_open_file_shows_writes_that_keep_its_size_and_time() {
     let writer = File::options().write(true).open(there.join("f")).unwrap();
     let time = reader.metadata().unwrap().modified().unwrap();
     for round in 1..=100 {
+        if round <= 3 {
+            // Once the attributes have run out there is no purge, and the pages are still there.
+            for pause in [100, 100, 2000] {
+                reader.read_exact_at(&mut [0; 10_000], 0).unwrap();
+                thread::sleep(Duration::from_millis(pause));
+            }
+        }
         writer.write_all_at(&[round; 10_000], 0).unwrap();
         writer.set_modified(time).unwrap();
         match round % 3 {

@@ -71,7 +71,11 @@ fn trap_37_every_descriptor_reports_a_loss_however_often_it_succeeded_before() {
     cluster.resume(&[Node::Mount(0)]);
 
     // This fills the page cache anew, which must not bring the old descriptors back to life.
-    assert!(fs::read(here.join("f")).unwrap() == [1; 8192]);
+    for _ in 0..3 {
+        thread::sleep(Duration::from_millis(100));
+        assert!(fs::read(here.join("f")).unwrap() == [1; 8192]);
+        fs::metadata(here.join("f")).unwrap();
+    }
     assert_eq!(errno(reader.read_exact_at(&mut bytes, 0)), Some(Errno::IO));
     assert_eq!(errno(file.write_all_at(b"x", 0)), Some(Errno::IO));
     assert_eq!(errno(file.sync_all()), Some(Errno::IO));

@@ -18,7 +18,7 @@ pub(crate) struct Ledger {
     inodes: FxHashMap<Ino, Inode>,
     /// By directory: present and absent names, and until when each may be believed.
     names: FxHashMap<Ino, Vec<(Name, Instant)>>,
-    /// Each thread's latest cacheable answer. It waits for each, so it has filed all earlier ones.
+    /// Each thread's latest answer. It waits for each, so it has filed all earlier ones.
     handouts: FxHashMap<Task, Handout>,
     /// Directories that may hold a stale name until then.
     quarantined: FxHashMap<Ino, Instant>,
@@ -48,7 +48,7 @@ impl Inode {
     }
 }
 
-/// The inodes that a cacheable answer spoke of.
+/// The inodes of which an answer said something that may be cached.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Handout {
     dir: Option<Ino>,
@@ -122,6 +122,11 @@ impl Ledger {
     /// What the kernel had cached ran out with the lease. Only open files need minding.
     pub(crate) fn evicted(&mut self) {
         self.inodes.values_mut().for_each(|inode| inode.in_doubt = inode.readers > 0);
+    }
+
+    /// The threads that have lately been told of names or attributes.
+    pub(crate) fn recent_tasks(&self) -> Vec<Task> {
+        self.handouts.keys().copied().collect()
     }
 
     pub(crate) fn inodes(&self) -> usize {
@@ -245,12 +250,8 @@ impl Answer<'_> {
 
     /// Also returns whether there is now work for a purge.
     pub(super) fn finish(mut self) -> (Handout, bool) {
-        if self.handout.inodes().next().is_some() {
-            self.handout.until = self.now + FRONT_CACHE;
-            self.ledger.handouts.insert(self.task, self.handout);
-        } else {
-            self.ledger.handouts.remove(&self.task);
-        }
+        self.handout.until = self.now + FRONT_CACHE;
+        self.ledger.handouts.insert(self.task, self.handout);
         (self.handout, self.queued_work)
     }
 

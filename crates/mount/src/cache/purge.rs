@@ -70,6 +70,10 @@ impl Cache {
         self.hire(&mut self.ledger().queue, driver)
     }
 
+    pub(crate) fn is_purging(&self, ino: Ino) -> bool {
+        self.ledger().queue.jobs.contains_key(&ino)
+    }
+
     fn hire(&'static self, queue: &mut Queue, driver: &'static Driver) -> io::Result<()> {
         thread::Builder::new().name("purge".into()).spawn(move || self.work(driver))?;
         queue.workers += 1;

@@ -9,6 +9,7 @@ mod files;
 mod leaving;
 mod listings;
 mod locks;
+mod moves;
 mod names;
 mod translate;
 
