@@ -24,6 +24,10 @@ the same instant pay that once.
 
 Writes on write-only and append descriptors bypass the page cache. It would put an append at the kernel's idea of the end, and split it.
 
+Each of these was switched off in turn, and a test failed: purging; expiring rather than removing; noting renamed names; the changed
+mtime; asking about descriptors that were open at an eviction. The last two needed stronger tests first. No test fails without the wait
+for recipients, and none reaches the late reply: both races are too narrow to hit from outside.
+
 ## What is left
 
 These are races inside the kernel that a daemon can narrow and not close. None has been seen, except the last.

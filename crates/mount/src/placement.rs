@@ -17,6 +17,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use procfs::{Current, LoadAverage};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
@@ -111,6 +112,9 @@ impl Placement {
             let next_try = self.state.lock().next_try;
             if let Some(rest) = next_try.and_then(|time| time.checked_duration_since(Instant::now())) {
                 thread::sleep(rest);
+            } else if is_busy && is_overloaded() {
+                self.stop_following();
+                thread::sleep(MAX_BACKOFF / 8);
             } else if is_busy && let Some(core) = Task(self.caller.load(Relaxed)).core() {
                 self.follow(core);
             }
@@ -168,6 +172,16 @@ impl Placement {
             restored.unwrap_or_else(|error| tracing::debug!(%error, "cannot release the serving thread"));
         }
     }
+}
+
+/// With no core idle there is no slow wake-up to avoid, and following only risks starving.
+#[allow(unsafe_code)]
+fn is_overloaded() -> bool {
+    // The scout, the serving thread and the program.
+    const OURS: i64 = 3;
+    // SAFETY: no memory is passed.
+    let cores = unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) };
+    LoadAverage::current().is_ok_and(|load| i64::from(load.cur) > cores + OURS)
 }
 
 fn has_requests(device: &OwnedFd) -> bool {

@@ -1,0 +1,44 @@
+# Where the serving thread runs
+
+**Problem.** tar makes about 10 requests a file. Left to the scheduler, tar and the serving thread each wake an idle core for every
+one of them. A FUSE server that does nothing took 6.7 s for 10,007 files of Linux that way, and 1.08 s pinned with tar to one core.
+
+**Tried on that server** (quiet 32-core virtual machine, Linux 7.3; create + close a second, then tar): unpinned 4,500 and 6.7 s; only
+`SCHED_IDLE` 4,700 and 6.1 s; only pinned 5,800 and 6.2 s; both pinned 24,900 and 1.08 s. So it has to be on the caller's core, and the
+caller has to stay there, which it does if the core counts as idle.
+
+**Choice.** Follow a caller that has made 16 requests in a row, as `SCHED_IDLE`. A guard at ordinary priority ends that after 2 ms
+without progress, so a lock that the serving thread holds is stuck no longer than that. c18363f is the plain thread, e814ef9 adds
+following, and `--no-follow` turns it off. With the real adapter over a core that kept the tree in memory, two runs each:
+
+| | create + close a second | tar, s | rm, s |
+|---|---|---|---|
+| plain thread | 3,800; 4,400 | 7.04; 6.64 | 1.78; 1.73 |
+| following | 22,200; 21,100 | 1.25; 1.26 | 0.33; 0.32 |
+| plain, pinned with its caller | 22,000; 21,300 | 1.14; 1.13 | 0.30; 0.27 |
+| 4 cores with 4 spinning loops, plain | 9,500; 4,400 | 5.92; 5.89 | 1.85; 2.05 |
+| the same, following | 10,400; 11,400 | 2.34; 2.19 | 0.82; 0.86 |
+
+**A wrong guess:** that the guard makes following harmless on any machine. At a load average of 115 to 170, six alternating runs of tar took
+1.8 to 7.3 s following (median 2.5) and 1.4 to 3.4 s plain (median 1.9). With no core idle there is nothing to gain, so the mount no longer
+follows while more threads are runnable than there are cores.
+
+## The whole system beside its peers
+
+`scripts/bench-mount DIR` runs the same job anywhere. 10,007 files, round trip 0.5 ms, three servers, `syncfs` included. The machine was
+shared throughout, so the load average is given.
+
+| | load | create + close a second | tar, s | rm, s |
+|---|---|---|---|---|
+| do-nothing server, pinned with its caller | 60 | 25,200; 25,500 | 1.07; 1.04 | 0.30; 0.30 |
+| Deputy, nothing pinned | 60 | 15,300; 16,900 | 1.87; 1.51 | 0.47; 0.44 |
+| MooseFS 3 | 2 | | 81.4; 81.0; 78.7 | 13.8; 14.4; 13.8 |
+| CephFS 16, `ceph-fuse` | 2 to 12 | | 56.1; 63.7; 73.6 | 31.9; 43.2; 40.6 |
+
+- `make -j16` of a tiny kernel, both at once on the same 16 cores at a load of 125: 162 s, against 72 s on ext4. One run, and not yet
+  explained. Each `open` and `close` costs three requests, and one thread serves them all.
+- Memory: 123 MB (peak 136) for 200,000 empty files. With Linux unpacked three times (251,000 files) 599 MB (peak 703), of which the cache
+  of contents was 262. The rest grew by about 800 bytes a file, and the allocator keeps what the backlog once needed.
+- Through a second mount, at a load of 75, of a tree that the first had just written: `find -size` 0.92 s and 26 round trips, `tar c` 1.98 s and
+  6, `rm -rf` 1.22 s and 32. Of 50,000 files just created: `ls -f` 71 and 87 ms; `ls -l` 2.8 s and 155 round trips. That had not finished
+  after 16,000 round trips before a listing taken without a right counted for read-ahead.
