@@ -111,7 +111,12 @@ impl Network {
         let lags = self.lags.iter().filter(|(node, _)| [pipe.from, pipe.to].contains(node));
         let mean = self.latency + lags.map(|(_, lag)| *lag).sum::<Duration>();
         let due = now + mean * self.rng.u32(8..24) / 16;
-        for node in [pipe.from, pipe.to].into_iter().filter(|_| mean > self.latency) {
+        // A slow server makes its clients late, but a slow client is no outage.
+        let is_late = |node: &Node| {
+            self.lags.iter().any(|(lagging, _)| lagging == node)
+                || matches!(node, Node::Client(_)) && mean > self.latency
+        };
+        for node in [pipe.from, pipe.to].into_iter().filter(is_late) {
             let until = self.lagged_until.entry(node).or_default();
             *until = due.max(*until);
         }
@@ -122,7 +127,7 @@ impl Network {
         pipe.queue.push_back((due, packet));
     }
 
-    /// The nodes that lag, or are at either end of a packet that is late because one did.
+    /// The nodes that lag, or have a packet on the way that is late because they or their server did.
     pub(crate) fn lagging(&self, now: Time) -> impl Iterator<Item = Node> {
         let lingering = self.lagged_until.iter().filter(move |(_, until)| now < **until);
         self.lags.iter().map(|&(node, _)| node).chain(lingering.map(|(node, _)| *node))

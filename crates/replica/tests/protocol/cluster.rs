@@ -23,8 +23,8 @@ pub(crate) struct Server {
     pub is_paused: bool,
     pub is_log_stalled: bool,
     pub are_jobs_stalled: bool,
-    /// Its history is meant to differ, so until it restarts it is not compared with the others.
-    pub is_given_up: bool,
+    /// Its history is meant to differ. Until it restarts, it may apply no number later than this one.
+    pub given_up_after: Option<u64>,
     writes: VecDeque<LogWrite>,
     jobs: VecDeque<Job<Ledger>>,
     checked: usize,
@@ -66,7 +66,7 @@ impl Cluster {
             is_paused: false,
             is_log_stalled: false,
             are_jobs_stalled: false,
-            is_given_up: false,
+            given_up_after: None,
             writes: VecDeque::new(),
             jobs: VecDeque::new(),
             checked: 0,
@@ -99,7 +99,7 @@ impl Cluster {
     /// Cuts the power: whatever was not synced is lost.
     pub(crate) fn crash(&mut self, number: usize) {
         let server = &mut self.servers[number];
-        (server.replica, server.is_paused, server.is_given_up, server.checked) = (None, false, false, 0);
+        (server.replica, server.is_paused, server.given_up_after, server.checked) = (None, false, None, 0);
         server.writes.clear();
         server.jobs.clear();
     }
@@ -116,6 +116,11 @@ impl Cluster {
     pub(crate) fn start_with(&mut self, number: usize, disk: MemoryDisk<Ledger>) {
         self.servers[number].disk = disk;
         self.start(number);
+    }
+
+    /// Acknowledgements that were on their way to it may still commit what it had proposed, but nothing newer.
+    pub(crate) fn give_up(&mut self, number: usize) {
+        self.servers[number].given_up_after = Some(self.serial);
     }
 
     pub(crate) fn isolate(&mut self, number: usize) {
@@ -234,10 +239,14 @@ impl Cluster {
                 Action::Job(job) => self.servers[number].jobs.push_back(job),
             }
         }
-        let Server { replica: Some(replica), checked, is_given_up: false, .. } = &mut self.servers[number]
-        else {
+        let Server { replica: Some(replica), checked, given_up_after, .. } = &mut self.servers[number] else {
             return has_more;
         };
+        if let Some(last) = *given_up_after {
+            let is_old = replica.machine().numbers.iter().all(|value| *value <= last);
+            assert!(is_old, "server {number} went on with its own history");
+            return has_more;
+        }
         self.confirmed.extend(std::iter::from_fn(|| replica.machine_mut().poll_output()));
         let numbers = &replica.machine().numbers;
         for (at, value) in numbers.iter().enumerate().skip(*checked) {

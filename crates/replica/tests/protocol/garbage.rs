@@ -17,7 +17,7 @@ fn no_mangled_message_makes_a_replica_panic() {
         cluster.is_loaded = true;
         let honest_ms = cluster.rng.u64(..3000);
         cluster.run_ms(honest_ms + 100);
-        cluster.servers.iter_mut().for_each(|server| server.is_given_up = true);
+        cluster.servers.iter_mut().for_each(|server| server.given_up_after = Some(u64::MAX));
         for _ in 0..1000 {
             let recording = cluster.recording.as_ref().unwrap();
             let age = cluster.rng.usize(..recording.len().min(200));

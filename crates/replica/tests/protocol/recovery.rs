@@ -196,10 +196,11 @@ fn a_server_whose_changes_were_given_up_stands_aside() {
         cluster.until("they go on", |cluster| cluster.leader().is_some());
         let leader = cluster.leader().unwrap();
         cluster.history = cluster.replica(leader).machine().numbers.clone();
-        cluster.servers[0].is_given_up = true;
+        cluster.give_up(0);
         cluster.save(100);
 
         cluster.servers[0].is_paused = false;
+        cluster.is_loaded = true;
         cluster.until("0 notices", |cluster| cluster.status(0).waiting == Some(Waiting::Diverged));
         cluster.save(100);
         cluster.start_with(0, MemoryDisk::blank());

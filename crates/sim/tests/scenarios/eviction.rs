@@ -95,3 +95,19 @@ fn trap_35_a_stalled_server_evicts_nobody_when_it_resumes() {
         world.audit();
     }
 }
+
+/// The oracle can't tell whether a client knew a file's directory, and lets a `syncfs` speak for it.
+#[test]
+fn a_directory_that_is_known_reports_a_lost_write_even_after_a_syncfs_has() {
+    let (mut world, a, b) = cluster();
+    world.isolate(a);
+    must(&mut world, a, async |fs| {
+        let file = fs.open(fs.stat("d/old").await?.ino).await?;
+        fs.append(file, "more").await.and(fs.close(file).await)
+    });
+    assert_eq!(must(&mut world, b, async |fs| fs.cat("d/old").await), "old");
+    readmit(&mut world, a);
+    assert_eq!(syncfs(&mut world, a), LOST);
+    assert_eq!(world.run(a, async |fs| (fs.fsync_dir("d").await, fs.fsync_dir("d").await)), (LOST, Ok(())));
+    world.audit();
+}
