@@ -128,3 +128,10 @@ Symptom: of 4,000 job directories made by two mounts, one of 8 shards got 707, w
 first recall, was wrong: a trace showed the unmoved ones in one run at the end. Cause: once one mount had finished, the other got the parent whole,
 and no longer took it for shared. Fix: a client remembers for 30 s that it made directories in a split parent. Test:
 `a_worker_that_is_left_alone_with_the_shared_parent_goes_on_spreading_its_jobs`.
+
+## After an override, a server that woke could delete new contents
+
+Found by reading. The surviving log issued the lost entries' session ids again, and with them their packs' names. A paused leader that
+woke with the lost entries would sweep before it heard of the override, and take those packs for garbage. Inode numbers were reused
+too. The first leader after an override now skips 2^22 session ids and 2^38 numbers. That is enough unless the lost entries held
+more, and allows about 500 overrides of a shard. Test: `nothing_that_the_lost_entries_issued_is_issued_again`.

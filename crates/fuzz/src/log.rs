@@ -107,7 +107,7 @@ impl Machine for Counter {
         chunks.flatten().next().ok_or_else(|| "empty".into())
     }
 
-    fn lead(&mut self, _: Instant) {
+    fn lead(&mut self, _: Instant, _: u64) {
         self.may_propose = true;
     }
 

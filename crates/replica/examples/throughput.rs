@@ -41,7 +41,7 @@ impl Machine for Pump {
     fn from_chunks(_: impl Iterator<Item = Vec<u8>>) -> Result<(), String> {
         Ok(())
     }
-    fn lead(&mut self, _: Instant) {}
+    fn lead(&mut self, _: Instant, _: u64) {}
     fn follow(&mut self, _: Option<ServerId>) {
         self.proposed_at.clear();
     }

@@ -20,7 +20,9 @@ pub trait Machine: Send + Sized + 'static {
 
     /// This replica leads, and has applied its whole log. Until [`follow`](Self::follow), the entries
     /// applied are exactly those that [`propose`](Self::propose) returned, in order.
-    fn lead(&mut self, now: Instant);
+    ///
+    /// `era` rises with each operator's override, which may have given up the end of the log.
+    fn lead(&mut self, now: Instant, era: u64);
     /// This replica does not lead. It believes that `leader` does, or is about to.
     fn follow(&mut self, leader: Option<ServerId>);
     fn tick(&mut self, now: Instant);

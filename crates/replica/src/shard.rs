@@ -38,8 +38,8 @@ impl Machine for Shard {
         Snapshot::from_chunks(chunks).map_err(|error| error.to_string())
     }
 
-    fn lead(&mut self, now: Instant) {
-        Shard::lead(self, now);
+    fn lead(&mut self, now: Instant, era: u64) {
+        Shard::lead(self, now, era);
     }
 
     fn follow(&mut self, leader: Option<ServerId>) {

@@ -19,6 +19,7 @@ pub(crate) struct Entry {
 pub(crate) enum Command {
     /// A leader's first command. Every client will greet it and ask again, so the queues start empty.
     Lead {
+        era: u64,
         recall_timeout: Duration,
     },
     Hello {

@@ -59,11 +59,11 @@ struct Proposal {
 }
 
 impl Leader {
-    pub(crate) fn new(now: Instant, config: Config, state: &State) -> Leader {
+    pub(crate) fn new(now: Instant, era: u64, config: Config, state: &State) -> Leader {
         let promised_until = state.promises.last_until(state.time).max(state.time + config.recall_timeout);
         let watch = || Watch { conn: None, lease: Lease::new(state.time, promised_until), credit: 0 };
         let mut intake = Intake::default();
-        intake.push(Command::Lead { recall_timeout: config.recall_timeout });
+        intake.push(Command::Lead { era, recall_timeout: config.recall_timeout });
         Leader {
             config,
             clock: LeaseClock::starting_at(state.time, now),

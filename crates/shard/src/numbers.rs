@@ -15,6 +15,8 @@ const MAX_RANGES_AT_ONCE: u32 = 256;
 pub(crate) const MAX_OPEN_GRANTS: usize = 256;
 /// The most returned ranges that are kept for reuse. Any more are retired.
 const MAX_RETURNED: usize = 4096;
+/// More numbers than are granted in any end of a log that an override gives up.
+const NUMBERS_SKIPPED: u64 = 1 << 38;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Pool {
@@ -47,6 +49,12 @@ impl Pool {
         })?;
         to.0.push_back(range.clone());
         Some(range)
+    }
+
+    pub(crate) fn skip_eras(&mut self, eras: u64) {
+        self.returned.clear();
+        let start = eras.saturating_mul(NUMBERS_SKIPPED).saturating_add(self.fresh.start.0);
+        self.fresh.start = Ino(start).min(self.fresh.end);
     }
 
     /// Takes back the tail of each of `granted` that the client says it never showed.

@@ -13,6 +13,8 @@ const MAX_SESSIONS: usize = 1 << 17;
 const MAX_SESSIONS_EACH: u32 = 1 << 14;
 /// Evicted sessions remembered. A client that returns after more must assume that it lost everything.
 const MAX_TOMBSTONES: usize = 1 << 14;
+/// More sessions than are opened in any end of a log that an override gives up.
+const SESSIONS_SKIPPED: u64 = 1 << 22;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Session {
@@ -53,6 +55,11 @@ impl Sessions {
             Session { owner, label, saved, ranges, asks: 0, parts: 0, locks: 0, changes: 0, last_dir };
         self.live.insert(self.newest, session);
         Some(self.newest)
+    }
+
+    pub(crate) fn skip_eras(&mut self, eras: u64) {
+        let newest = eras.saturating_mul(SESSIONS_SKIPPED).saturating_add(self.newest.0.into());
+        self.newest = SessionId(newest.try_into().unwrap_or(u32::MAX));
     }
 
     /// Turns a live session into a tombstone.

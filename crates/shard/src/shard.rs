@@ -53,9 +53,11 @@ impl Shard {
 
     /// Call once this replica leads and has applied every entry of earlier terms. From then until
     /// [`follow`](Shard::follow), the entries applied must be exactly those proposed, in order.
-    pub fn lead(&mut self, now: Instant) {
+    ///
+    /// `era` must have risen if committed entries may have been given up since the last leader.
+    pub fn lead(&mut self, now: Instant, era: u64) {
         self.follow(None);
-        self.leader = Some(Leader::new(now, self.config, &self.state));
+        self.leader = Some(Leader::new(now, era, self.config, &self.state));
     }
 
     pub fn follow(&mut self, leader: Option<ServerId>) {

@@ -47,6 +47,7 @@ struct Head {
     shard: ShardId,
     shards: u16,
     time: Instant,
+    era: u64,
     promises: Promises,
     sessions: Sessions,
     pool: Pool,
@@ -139,6 +140,7 @@ impl Head {
         let State {
             shards,
             time,
+            era,
             promises,
             tree,
             rights: _,
@@ -155,6 +157,7 @@ impl Head {
             shard: tree.shard(),
             shards,
             time,
+            era,
             promises,
             sessions,
             pool,
@@ -167,12 +170,25 @@ impl Head {
     }
 
     fn into_state(self) -> State {
-        let Head { shard, shards, time, promises, sessions, pool, arbiter, orphans, locks, txns, totals } =
-            self;
+        let Head {
+            shard,
+            shards,
+            time,
+            era,
+            promises,
+            sessions,
+            pool,
+            arbiter,
+            orphans,
+            locks,
+            txns,
+            totals,
+        } = self;
         let (tree, rights) = (Namespace::empty(shard), Rights::default());
         State {
             shards,
             time,
+            era,
             promises,
             tree,
             rights,

@@ -30,6 +30,8 @@ pub(crate) const CHORE_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct State {
     pub(crate) shards: u16,
     pub(crate) time: Instant,
+    /// It rises with each operator's override.
+    pub(crate) era: u64,
     pub(crate) promises: Promises,
     pub(crate) tree: Namespace,
     pub(crate) rights: Rights,
@@ -57,6 +59,7 @@ impl State {
         State {
             shards: config.shards,
             time: Instant::default(),
+            era: 0,
             promises: Promises::default(),
             tree: Namespace::new(config.id),
             rights: Rights::default(),
@@ -87,7 +90,8 @@ impl State {
 
     fn on_command(&mut self, command: Command, out: &mut Notices) {
         match command {
-            Command::Lead { recall_timeout } => {
+            Command::Lead { era, recall_timeout } => {
+                self.enter_era(era);
                 self.promises.on_new_leader(self.time, recall_timeout);
                 self.arbiter.reset();
                 for id in self.sessions.iter().map(|(id, _)| id).collect::<Vec<_>>() {
@@ -108,6 +112,17 @@ impl State {
             Command::Overdue { session } => self.refuse_overdue(session, out),
             Command::Note { from, note } => self.on_note(from, note, out),
             Command::Audit { .. } => {}
+        }
+    }
+
+    /// After an override, skips whatever ids the entries that were given up may have issued. Programs have
+    /// seen those inode numbers. And a server that wakes with those entries would take the packs of a new
+    /// session for the garbage of an old one with the same id.
+    fn enter_era(&mut self, era: u64) {
+        if era > self.era {
+            self.sessions.skip_eras(era - self.era);
+            self.pool.skip_eras(era - self.era);
+            self.era = era;
         }
     }
 

@@ -54,7 +54,7 @@ impl Farm {
             b_file: root,
         };
         for shard in 0..2 {
-            farm.shards[shard].lead(Instant(0));
+            farm.shards[shard].lead(Instant(0), 0);
             farm.request(shard, Request::Hello { sent: Instant(0), resume: None, label: String::new() });
             farm.ask(shard, Want::Numbers { ranges: 1 });
         }

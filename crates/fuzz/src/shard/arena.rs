@@ -62,7 +62,7 @@ impl Arena {
             has_transacted: false,
             transcript: Transcript::default(),
         };
-        arena.leaders.iter_mut().for_each(|leader| leader.lead(arena.now));
+        arena.leaders.iter_mut().for_each(|leader| leader.lead(arena.now, 0));
         arena.seats.as_flattened_mut().iter_mut().for_each(|seat| seat.must_greet = true);
         arena.commit();
         arena.obtain(0, 0, &[Ino::ROOT]);
@@ -135,7 +135,7 @@ impl Arena {
         let checkpoint = Snapshot::from_chunks(self.leaders[shard].snapshot().chunks()).unwrap();
         let restarted = Shard::restore(config(ShardId(shard as u16)), checkpoint);
         self.leaders[shard] = std::mem::replace(&mut self.followers[shard], restarted);
-        self.leaders[shard].lead(self.now);
+        self.leaders[shard].lead(self.now, 0);
         self.seats[shard].iter_mut().for_each(|seat| seat.must_greet = true);
     }
 

@@ -4,6 +4,7 @@ use deputy_proto::{Instant, ServerId};
 use raft::eraftpb::{ConfChange, ConfChangeType};
 
 use super::Replica;
+use super::recovery::OVERRIDE_TERM_GAP;
 use crate::entry::{Entry, Payload};
 use crate::machine::Machine;
 use crate::membership::Membership;
@@ -39,7 +40,7 @@ impl<M: Machine> Replica<M> {
             self.duty = Duty::Lead { term: self.node.raft.term };
             self.counters.elections_won += 1;
             self.steering.take_office(self.ticks);
-            self.machine.lead(now);
+            self.machine.lead(now, self.node.raft.term / OVERRIDE_TERM_GAP);
         }
     }
 

@@ -21,7 +21,7 @@ const URGENT_PROBE_TICKS: u64 = 2;
 /// How often a leader, a spare or a replica without a leader asks.
 const PROBE_TICKS: u64 = 10;
 /// An override skips this many terms, so that it cannot reuse one that only a silent replica knows of.
-const OVERRIDE_TERM_GAP: u64 = 1_000_000;
+pub(super) const OVERRIDE_TERM_GAP: u64 = 1_000_000;
 
 impl<M: Machine> Replica<M> {
     /// The operator's override: go on with the best log among the replicas that have answered. Whatever only

@@ -10,6 +10,7 @@ const MAX_PROPOSED: usize = 16;
 #[derive(Default)]
 pub(crate) struct Ledger {
     pub numbers: Vec<u64>,
+    pub era: u64,
     /// Each entry is padded by this much, with bytes that don't compress.
     padding: usize,
     is_leading: bool,
@@ -45,7 +46,8 @@ impl Machine for Ledger {
         Ok(lists.map_err(|error| error.to_string())?.concat())
     }
 
-    fn lead(&mut self, _: Instant) {
+    fn lead(&mut self, _: Instant, era: u64) {
+        self.era = era;
         assert!(!std::mem::replace(&mut self.is_leading, true), "told twice to lead");
     }
 

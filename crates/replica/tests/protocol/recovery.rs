@@ -196,6 +196,7 @@ fn a_server_whose_changes_were_given_up_stands_aside() {
         cluster.until("they go on", |cluster| cluster.leader().is_some());
         let leader = cluster.leader().unwrap();
         cluster.history = cluster.replica(leader).machine().numbers.clone();
+        assert!(cluster.replica(leader).machine().era > cluster.replica(0).machine().era);
         cluster.give_up(0);
         cluster.save(100);
 

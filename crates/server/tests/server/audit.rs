@@ -33,7 +33,7 @@ fn damage(cluster: &TestCluster, server: ServerId, edit: impl FnOnce(&mut Namesp
         let mut core =
             Shard::restore(Config { id: ROOT_SHARD, shards, recall_timeout, reconnect_window }, snapshot);
         if replica.is_leading() {
-            core.lead(Instant::default());
+            core.lead(Instant::default(), 0);
         }
         *replica.machine_mut() = core;
         done.send(()).unwrap();

@@ -35,14 +35,14 @@ impl Rig {
     pub(crate) fn new() -> Rig {
         let shard = Shard::new(config(5 * SECOND));
         let mut rig = Rig { shard, log: Vec::new(), notes: 0, now: Instant::default(), clients: Vec::new() };
-        rig.shard.lead(rig.now);
+        rig.shard.lead(rig.now, 0);
         rig
     }
 
     /// Goes on from a checkpoint, as the leader.
     pub(crate) fn restart(&mut self, config: Config) {
         self.shard = Shard::restore(config, Snapshot::from_chunks(self.shard.snapshot().chunks()).unwrap());
-        self.shard.lead(self.now);
+        self.shard.lead(self.now, 0);
         self.commit();
     }
 

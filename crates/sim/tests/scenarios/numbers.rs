@@ -71,7 +71,7 @@ fn trap_18_a_create_with_a_number_outside_the_range_is_refused() {
         recall_timeout: secs(5),
         reconnect_window: secs(45),
     });
-    shard.lead(now);
+    shard.lead(now, 0);
     let mut send = |request| {
         shard.on_request(now, conn, Principal(0), request);
         while let Some(entry) = shard.propose(now) {
