@@ -6,12 +6,13 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, socket_with, sockopt};
 
 /// Well-known services mostly sit below this.
 const LOWEST: u16 = 10_000;
@@ -54,14 +55,24 @@ fn claim(claims: &Path, owner: &Path, candidates: Vec<u16>, count: usize) -> io:
     candidates
         .into_iter()
         .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
-        .filter(|address| !link(address).exists() && TcpListener::bind(address).is_ok())
+        .filter(|address| !link(address).exists() && try_to_bind(address).is_ok())
         .take(count)
         .map(|address| symlink(owner, link(&address)).map(|()| address))
         .collect()
 }
 
+/// It must not listen. A child that another thread is starting keeps a copy of the socket for a moment, which
+/// would then stand in the way of the port's real server, or pass for it.
+fn try_to_bind(address: &SocketAddr) -> rustix::io::Result<()> {
+    let socket = socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    bind(&socket, address)
+}
+
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
     use super::*;
 
     #[test]
