@@ -164,6 +164,20 @@ fn a_full_disk_waits_while_the_others_go_on() {
     hosts.settle();
 }
 
+/// Stops a server, and returns the last file of its log but one. Just after a purge there is none, so it goes on.
+fn stop_with_a_finished_file(hosts: &mut Hosts, server: usize) -> PathBuf {
+    loop {
+        hosts.stop(server);
+        if let [.., finished, _] = &log_files(&hosts.dir(server))[..] {
+            return finished.clone();
+        }
+        hosts.start(server);
+        hosts.settle();
+        hosts.save(0, 40);
+        hosts.settle();
+    }
+}
+
 #[test]
 fn the_log_takes_bounded_space_and_survives_damage_to_an_early_file() {
     let mut hosts = Hosts::new();
@@ -176,16 +190,14 @@ fn the_log_takes_bounded_space_and_survives_damage_to_an_early_file() {
     let bytes: u64 = files.iter().map(|path| path.metadata().unwrap().len()).sum();
     assert!(bytes < 350 << 20, "500 MiB of entries left {bytes} bytes of log");
 
-    hosts.stop(0);
-    let files = log_files(&hosts.dir(0));
-    edit(&files[files.len() - 2], |bytes| *bytes.iter_mut().nth_back(100_000).unwrap() ^= 1);
+    edit(&stop_with_a_finished_file(&mut hosts, 0), |bytes| {
+        *bytes.iter_mut().nth_back(100_000).unwrap() ^= 1
+    });
     hosts.start(0);
     assert!(hosts.dir(0).join("log.damaged").exists());
     hosts.settle();
 
-    hosts.stop(1);
-    let files = log_files(&hosts.dir(1));
-    edit(&files[files.len() - 2], |bytes| bytes.truncate(1000));
+    edit(&stop_with_a_finished_file(&mut hosts, 1), |bytes| bytes.truncate(1000));
     hosts.start(1);
     assert!(hosts.dir(1).join("log.damaged").exists());
     hosts.settle();
