@@ -21,7 +21,8 @@ following, and `--no-follow` turns it off. With the real adapter over a core tha
 
 **A wrong guess:** that the guard makes following harmless on any machine. At a load average of 115 to 170, six alternating runs of tar took
 1.8 to 7.3 s following (median 2.5) and 1.4 to 3.4 s plain (median 1.9). With no core idle there is nothing to gain, so the mount no longer
-follows while more threads are runnable than there are cores.
+follows while more threads are runnable than there are cores. Five alternating runs after that, at a load of 150: 1.00 to 1.41 s
+(median 1.12), against 0.96 to 1.32 s (median 1.09) with `--no-follow`.
 
 ## The whole system beside its peers
 
@@ -32,11 +33,13 @@ shared throughout, so the load average is given.
 |---|---|---|---|---|
 | do-nothing server, pinned with its caller | 60 | 25,200; 25,500 | 1.07; 1.04 | 0.30; 0.30 |
 | Deputy, nothing pinned | 60 | 15,300; 16,900 | 1.87; 1.51 | 0.47; 0.44 |
+| Deputy with `--sync` | 150 | | 228 | |
 | MooseFS 3 | 2 | | 81.4; 81.0; 78.7 | 13.8; 14.4; 13.8 |
 | CephFS 16, `ceph-fuse` | 2 to 12 | | 56.1; 63.7; 73.6 | 31.9; 43.2; 40.6 |
 
-- `make -j16` of a tiny kernel, both at once on the same 16 cores at a load of 125: 162 s, against 72 s on ext4. One run, and not yet
-  explained. Each `open` and `close` costs three requests, and one thread serves them all.
+- `make -j16` of a tiny kernel, both at once on the same 16 cores at a load of about 120: 162 s against 72 s on ext4, and in a second
+  run 47 s against 22 s. That build made about 1.7 million requests and waited for 81 round trips; the one serving thread ran for 16 s. Each `open`
+  and `close` costs three requests, and every name is asked for again each second. Longer timeouts and more threads are untried.
 - Memory: 123 MB (peak 136) for 200,000 empty files. With Linux unpacked three times (251,000 files) 599 MB (peak 703), of which the cache
   of contents was 262. The rest grew by about 800 bytes a file, and the allocator keeps what the backlog once needed.
 - Through a second mount, at a load of 75, of a tree that the first had just written: `find -size` 0.92 s and 26 round trips, `tar c` 1.98 s and
