@@ -4,6 +4,7 @@
 //! partition does to TCP: no error, only silence and ever longer gaps between retries. The namespaces have no
 //! names and no way out, and vanish with the process.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
@@ -11,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -47,6 +49,13 @@ struct Link {
     delay_ms: AtomicU32,
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Delayed {
+    due: Instant,
+    receiver: usize,
+    packet: Vec<u8>,
+}
+
 pub(crate) struct Network(Arc<Vec<Host>>);
 
 impl Network {
@@ -60,14 +69,11 @@ impl Network {
         }
         let hosts = Arc::new(hosts);
         for sender in 0..hosts.len() {
-            let (delay, delayed) = mpsc::sync_channel::<(Instant, usize, Vec<u8>)>(MOST_DELAYED);
+            let (delay, delayed) = mpsc::sync_channel(MOST_DELAYED);
             let (for_prompt, for_delayed) = (hosts.clone(), hosts.clone());
             thread::spawn(move || forward(&for_prompt, sender, &delay));
             thread::spawn(move || {
-                for (due, receiver, packet) in delayed {
-                    thread::sleep(due.saturating_duration_since(Instant::now()));
-                    let _ = for_delayed[receiver].device.send(&packet);
-                }
+                hold_back(&delayed, |late| drop(for_delayed[late.receiver].device.send(&late.packet)));
             });
         }
         Ok(Network(hosts))
@@ -126,7 +132,7 @@ pub(super) fn enter(namespace: &Path) -> Command {
     command
 }
 
-fn forward(hosts: &[Host], sender: usize, delay: &mpsc::SyncSender<(Instant, usize, Vec<u8>)>) {
+fn forward(hosts: &[Host], sender: usize, delay: &mpsc::SyncSender<Delayed>) {
     const DESTINATION: std::ops::Range<usize> = 16..20;
     let mut buffer = vec![0; usize::from(MTU)];
     loop {
@@ -142,9 +148,45 @@ fn forward(hosts: &[Host], sender: usize, delay: &mpsc::SyncSender<(Instant, usi
             (0, 0) => drop(hosts[receiver].device.send(packet)),
             (0, milliseconds) => {
                 let due = Instant::now() + Duration::from_millis(milliseconds.into());
-                let _ = delay.try_send((due, receiver, packet.to_vec()));
+                let _ = delay.try_send(Delayed { due, receiver, packet: packet.to_vec() });
             }
             _ => {}
         }
+    }
+}
+
+/// Delivers each packet when it is due, so that a slow link holds up none of its sender's others.
+fn hold_back(arrivals: &mpsc::Receiver<Delayed>, mut deliver: impl FnMut(Delayed)) {
+    let mut held: BTreeSet<Delayed> = BTreeSet::new();
+    loop {
+        let wait =
+            held.first().map_or(Duration::MAX, |next| next.due.saturating_duration_since(Instant::now()));
+        match arrivals.recv_timeout(wait) {
+            Ok(late) if held.len() < MOST_DELAYED => drop(held.insert(late)),
+            Ok(_) | Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        while held.first().is_some_and(|next| next.due <= Instant::now()) {
+            held.pop_first().into_iter().for_each(&mut deliver);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_delay_holds_up_no_shorter_one() {
+        let (delay, delayed) = mpsc::channel();
+        for (receiver, wait) in [(0, Duration::from_secs(3600)), (1, Duration::from_millis(5))] {
+            delay.send(Delayed { due: Instant::now() + wait, receiver, packet: Vec::new() }).unwrap();
+        }
+        let (mut delay, mut receivers) = (Some(delay), Vec::new());
+        hold_back(&delayed, |late| {
+            receivers.push(late.receiver);
+            delay.take();
+        });
+        assert_eq!(receivers, [1]);
     }
 }
