@@ -135,3 +135,23 @@ Found by reading. The surviving log issued the lost entries' session ids again, 
 woke with the lost entries would sweep before it heard of the override, and take those packs for garbage. Inode numbers were reused
 too. The first leader after an override now skips 2^22 session ids and 2^38 numbers. That is enough unless the lost entries held
 more, and allows about 500 overrides of a shard. Test: `nothing_that_the_lost_entries_issued_is_issued_again`.
+
+## Twelve bugs in the client and shard cores, found by the simulator
+
+A seed's story changes with the code, so each is now a script in `crates/sim/tests/scenarios/found.rs`. Each script was seen to fail
+with its fix taken out. The rates are those of the run that first showed the bug.
+
+| Symptom | Cause | Fix | Script |
+|---|---|---|---|
+| Half of a committed cross-shard rename was missing (1 seed in 6,000) | A participant checked the client's rights again at `Finish`, after an eviction had cleared them away | A transaction in doubt is checked for rights as its session ends | `a_participant_commits_though_the_clients_rights…` |
+| The same, and then an honest client was evicted for overstepping (1 in 6,000) | Another directory of the rename had relocated to the participant, which then took that effect for its own | A shard's share of the effects is fixed at `Prepare` | `a_participant_commits_though_another…` |
+| `mkdir` succeeded after it had been lost (1 in 2,000) | A relocation returned the call's result whatever became of its `Create` | It waits for that batch | `a_mkdir_that_is_lost…` |
+| An `open` saw a removed file without its last write (1 in 3,000) | The client dropped the bytes if it had answered no recall since the file's birth. But a glimpse can be later than its mark | Only a file born in the open batch is private | `a_file_that_another_has_looked_up…` |
+| A listing showed another's change, and not the lister's own earlier one (1 in 3,000) | A sole writer needed no mark, even if it was the asker | Such an asker takes the right | `a_listing_lacks_none…` |
+| A lock was granted before what was written under the last one was saved (2 in 2,000) | A downgrade is a question, and overtook the stream | It waits for the writes | `a_lock_is_not_downgraded…` |
+| `fsync` and `close` succeeded on a file whose lock was lost (by reading, on the trail of a false alarm) | With nothing unsaved, they needed no lease | A lock needs one too | `fsync_and_close_report…` |
+| A directory's `fsync` missed a lost truncation (1 in 6,000) | `O_CREAT` on an existing file did not note its directory | It does | `the_directory_of_a_file…` |
+| A wait for a lock ignored its interrupt (2 in 2,000) | The interrupt was dropped if a question was in flight | It is remembered | `an_interrupt_that_crosses…` |
+| `rmdir` starved under two readers, with no fault (3 in 6,000) | Marks took in turn the two idle rights that it had gathered | A mark takes nothing that a call has claimed | `readers_do_not_keep…` |
+| Renames starved in one busy directory, with no fault (1 in 8,000) | A call lost its first name while waiting for the second. Holding on closed rings through the shard's queue | After two setbacks it asks for the whole directory | `renames_in_one_directory…` |
+| A healthy client was evicted after an outage (1 in 8,000) | Its patience had grown to 4 s, which it spent on each hung server in turn | It goes on after 300 ms, and leaves its greeting open | `a_client_finds_the_leader…` |
