@@ -28,9 +28,10 @@ the shards' notes, 536 of 4,000, and 23 committed one in doubt.
   listings of a state that had never existed. Without the exception, 117 of 2,000 seeds found them too, and later one more bug.
 - **Blind.** It caught a reordered replay in many ways, but never as a broken prefix, because it believed the numbers of the batches.
   Hence the comparison with the shard's directories.
-- **Too strict**, four times. It refused `EEXIST` from a `link` of a lost inode to a name that was taken. It took the descriptor of a
+- **Too strict**, five times. It refused `EEXIST` from a `link` of a lost inode to a name that was taken. It took the descriptor of a
   lost directory for a file's. It called a client healthy while packets to or from it were still seconds late from a fault that had
-  ended. And it wanted a directory's `fsync` to report a lost write to one of its files even after a `syncfs` had, which the
+  ended. It missed that an eviction can fall between a synchronous client opening a file and saying so (seed 26156).
+  And it wanted a directory's `fsync` to report a lost write to one of its files even after a `syncfs` had, which the
   semantics document excuses when the mount can't name the directory.
 
 ## Holding one right while waiting for another

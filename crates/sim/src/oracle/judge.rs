@@ -63,11 +63,14 @@ impl Oracle {
             (Done::OpenedDir(handle), Call::OpenDir { dir }) => (*handle, *dir),
             _ => return,
         };
+        // A synchronous client opens a file some time before it says so.
+        let ended = self.account(pending.client).ended.get(&ino.origin());
+        let unpinned = ended.is_some_and(|&ended| ended > pending.stamp);
         let open = Descriptor {
             ino,
             is_dir: matches!(done, Done::OpenedDir(_)),
             opened: stamp,
-            unpinned: false,
+            unpinned,
             doomed: None,
         };
         if self.account(pending.client).descriptors.insert(handle, open).is_some() {
@@ -166,7 +169,7 @@ impl Oracle {
             (FsError::Lost, _) => {
                 let is_gone = op.open.is_some_and(|ino| self.history.current().is_removed(ino));
                 let has_cause = !account.losses.is_empty() || account.has_locked || is_gone;
-                account.evicted.is_some_and(|evicted| has_cause || evicted > pending.stamp)
+                account.ended.values().any(|&ended| has_cause || ended > pending.stamp)
             }
             _ if pending.recorded.is_some() => false,
             (FsError::Interrupted, _) => pending.signal.is_some(),
