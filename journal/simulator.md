@@ -52,4 +52,4 @@ shard's queue defeats any order of names. So names are not held at all now: a re
 ## What it does not reach
 
 It runs the cores, not their shells: no FUSE, TLS, `raft-engine` or real store. Its clients are honest; the fuzzers are not. No
-run is large enough to fill a shard's intake, to overflow its tombstones, or to reach a session's limits.
+run is large enough to fill a shard's intake or to reach a session's limits.

@@ -37,4 +37,4 @@ pub use process::{Fs, FsResult, Signal, place};
 pub use run::{Summary, run_seed, run_seeds, try_seed};
 pub use settings::Settings;
 pub use time::{Time, millis, secs};
-pub use world::{Damage, TRACE_VARIABLE, Task, World};
+pub use world::{Damage, Task, World};

@@ -22,6 +22,8 @@ pub struct Settings {
     pub clocks_drift: bool,
     /// Of each hundred purges, how many block for many seconds.
     pub blocked_purges: u32,
+    /// Tell evicted clients no watermark, as a shard does that has evicted thousands since.
+    pub forgets_evictions: bool,
 }
 
 /// A cluster as it ships, on a quiet network.
@@ -37,6 +39,7 @@ impl Default for Settings {
             upload: millis(5),
             clocks_drift: false,
             blocked_purges: 0,
+            forgets_evictions: false,
         }
     }
 }
@@ -57,6 +60,7 @@ impl Settings {
             upload: any_span(rng, millis(100)),
             clocks_drift: rng.bool(),
             blocked_purges: pick(rng, &[0, 0, 5, 50]),
+            forgets_evictions: false,
         }
     }
 

@@ -175,7 +175,10 @@ impl World {
             trace!(self, "{client:?} loses {server:?}");
             return self.drive(client, |core, now| core.on_disconnect(now, server));
         };
-        let (shard, reply): (ShardId, Reply) = decode(&frame).expect("replies decode");
+        let (shard, mut reply): (ShardId, Reply) = decode(&frame).expect("replies decode");
+        if let Reply::Ended { saved, .. } = &mut reply {
+            saved.take_if(|_| self.settings.forgets_evictions);
+        }
         if self.machine(client).deafness.is_some_and(|is_dropped| is_dropped(&reply)) {
             return;
         }

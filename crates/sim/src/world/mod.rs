@@ -31,7 +31,7 @@ use clients::Machine;
 use servers::Server;
 
 /// Set this variable to have a run tell all that happens in it.
-pub const TRACE_VARIABLE: &str = "DEPUTY_SIM_TRACE";
+const TRACE_VARIABLE: &str = "DEPUTY_SIM_TRACE";
 /// So many events in a second can only be a loop.
 const MAX_EVENTS_PER_PATROL: u64 = 1_000_000;
 

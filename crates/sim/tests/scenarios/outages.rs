@@ -76,3 +76,25 @@ fn what_only_a_paused_server_still_has_is_waited_for() {
         world.audit();
     }
 }
+
+#[test]
+fn a_client_that_cannot_learn_a_transactions_fate_says_so_and_then_sees_it() {
+    let mut unknown_fates = 0;
+    for moment in every_moment() {
+        let (mut world, a, b) = cluster_with(Settings { forgets_evictions: true, ..sharded(2) }, |_| ());
+        let remote = remote_dir(&mut world, (a, b));
+        assert_eq!(syncfs(&mut world, a), Ok(()));
+        let target = format!("{remote}/moved");
+        let rename = world.spawn(a, async move |fs| fs.rename("d/old", &target).await);
+        world.run_for(moment);
+        world.isolate(a);
+        let left = ls(&mut world, b, "d").len();
+        readmit(&mut world, a);
+        let outcome = world.join(rename);
+        unknown_fates += usize::from(outcome == LOST);
+        let arrived = must(&mut world, a, async move |fs| fs.ls(&remote).await).len() - 1;
+        assert!(if outcome == LOST { left + arrived == 1 } else { arrived == 1 });
+        world.audit();
+    }
+    assert!(unknown_fates > 0);
+}
