@@ -155,3 +155,9 @@ with its fix taken out. The rates are those of the run that first showed the bug
 | `rmdir` starved under two readers, with no fault (3 in 6,000) | Marks took in turn the two idle rights that it had gathered | A mark takes nothing that a call has claimed | `readers_do_not_keep…` |
 | Renames starved in one busy directory, with no fault (1 in 8,000) | A call lost its first name while waiting for the second. Holding on closed rings through the shard's queue | After two setbacks it asks for the whole directory | `renames_in_one_directory…` |
 | A healthy client was evicted after an outage (1 in 8,000) | Its patience had grown to 4 s, which it spent on each hung server in turn | It goes on after 300 ms, and leaves its greeting open | `a_client_finds_the_leader…` |
+## A deaf mount still bought itself two seconds
+
+Found by `deputy check`, once in 300 faults: listings ended 7.3 s after three holders had gone silent. A mount that no longer heard went on
+renewing until it gave up on the server, and each renewal restarted its five seconds. It now has one renewal outstanding at most. The
+record also shows 1 s that this does not explain, on a machine with a load of 110, where the lease clock runs slow by design. The first
+form of the fix waited for ever if that one renewal went unanswered on a link that had been heard from since (simulator seed 1529).

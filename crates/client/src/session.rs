@@ -205,6 +205,12 @@ impl Client {
     fn renew(&mut self, shard: ShardId) {
         let now = self.now.instant;
         let session = self.session_mut(shard);
+        // One at a time: a client that no longer hears the answers must not keep its session alive.
+        if session.confirmed_at < session.renewed_at {
+            // Other replies may have come since, but this one is still due.
+            session.link.expect_reply(now);
+            return;
+        }
         session.renewed_at = now;
         let draining = session.stream.has_unsaved_answer() || self.is_handing_over(shard);
         self.send(shard, Request::Renew { sent: now, draining });
