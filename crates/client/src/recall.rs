@@ -15,6 +15,7 @@ use crate::node::Node;
 const IDLE: Duration = Duration::from_millis(100);
 /// The same, if it has done that before and then needed it back.
 const IDLE_AGAIN: Duration = Duration::from_secs(1);
+const IDLE_ANSWERS: u32 = 16;
 
 /// A recall that has not been answered.
 pub(crate) struct Handover {
@@ -49,17 +50,26 @@ impl Client {
         let is_leaving = recall.demand == Demand::Leave;
         recall.also.retain(|&ino| {
             self.nodes.get(&ino).is_some_and(|node| {
-                let is_in_use = self.now.instant.since(node.used_at) < IDLE || self.handles.is_open(ino);
+                let is_in_use = self.now.instant.since(node.used_at) < self.idle_after(shard)
+                    || self.handles.is_open(ino);
                 node.home == shard && self.is_done_writing(node) && !(is_leaving && is_in_use)
             })
         });
         self.handovers.push(Handover { shard, recall, since: self.now.instant });
     }
 
+    /// How long an inode must lie untouched to count as idle. A reader on a fast network could ask hundreds of
+    /// times in [`IDLE`], so a client that has done nothing through several recalls does not wait that out.
+    fn idle_after(&self, shard: ShardId) -> Duration {
+        let has_stopped = self.session(shard).stream.idle_answers >= IDLE_ANSWERS && self.waiting.is_empty();
+        if has_stopped { Duration::ZERO } else { IDLE }
+    }
+
     /// A file counts as busy for as long as its directory is: whoever made it may well remove it.
     fn is_done_writing(&self, node: &Node) -> bool {
         let is_idle = |node: &Node| {
-            self.now.instant.since(node.changed_at) >= if node.was_downgraded { IDLE_AGAIN } else { IDLE }
+            self.now.instant.since(node.changed_at)
+                >= if node.was_downgraded { IDLE_AGAIN } else { self.idle_after(node.home) }
         };
         let dir = node.parent.filter(|_| !node.is_dir()).and_then(|parent| self.nodes.get(&parent));
         is_idle(node) && dir.is_none_or(is_idle)
@@ -168,7 +178,8 @@ impl Client {
             self.freeze_if_full(shard);
         }
         let (seq, _) = self.push(shard, Record::Answer { recall: recall.id });
-        self.session_mut(shard).stream.last_answer = seq;
+        let stream = &mut self.session_mut(shard).stream;
+        (stream.last_answer, stream.idle_answers) = (seq, stream.idle_answers.saturating_add(1));
         if recall.demand > Demand::Mark {
             // The answer itself takes away whatever the shard still finds in the way.
             self.note_release(shard, recall.ino, &recall.span);

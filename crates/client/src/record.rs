@@ -115,7 +115,7 @@ impl Client {
         self.witness(shard, cx.id, made);
         self.counters.changes += u64::from(is_change);
         let stream = &mut self.session_mut(shard).stream;
-        stream.last_work = stream.open_seq();
+        (stream.last_work, stream.idle_answers) = (stream.open_seq(), 0);
         stream.open.summary.changes += u64::from(is_change);
         if !stream.open.summary.authors.contains(&author) {
             stream.open.summary.authors.push(author);

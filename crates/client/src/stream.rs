@@ -25,6 +25,8 @@ pub(crate) struct Stream {
     /// The last batch with something that a program did.
     pub(crate) last_work: Seq,
     pub(crate) last_answer: Seq,
+    /// Recalls answered since a program last did anything.
+    pub(crate) idle_answers: u32,
     pub(crate) last_dir_move: Seq,
     pub(crate) last_unlock: Seq,
 }
