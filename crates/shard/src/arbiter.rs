@@ -169,7 +169,8 @@ impl Waiter {
         reach: u32,
         now: Instant,
     ) -> Waiter {
-        let is_passing = matches!(need, Need::Stat | Need::List | Need::Lookup { .. });
+        // Trial: every reader takes the right from the writer.
+        let is_passing = false;
         let stage = if is_passing { Stage::Passing } else { Stage::Firm { ousted: false } };
         Waiter { session, id, need, also, reach, since: now, stage }
     }
@@ -233,7 +234,7 @@ impl State {
         }
         // The attributes of a split directory are not worth a word with each of its writers.
         let is_glance =
-            waiter.need == Need::Stat && !self.suits_whole(waiter.session, ino, inode, Mode::Read);
+            false;
         let writer = self.writer(inode).filter(|&writer| writer != waiter.session);
         let rivals = if is_glance {
             writer.into_iter().collect()
