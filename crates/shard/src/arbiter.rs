@@ -169,8 +169,7 @@ impl Waiter {
         reach: u32,
         now: Instant,
     ) -> Waiter {
-        // Trial: every reader takes the right from the writer.
-        let is_passing = false;
+        let is_passing = matches!(need, Need::Stat | Need::List | Need::Lookup { .. });
         let stage = if is_passing { Stage::Passing } else { Stage::Firm { ousted: false } };
         Waiter { session, id, need, also, reach, since: now, stage }
     }
@@ -234,7 +233,7 @@ impl State {
         }
         // The attributes of a split directory are not worth a word with each of its writers.
         let is_glance =
-            false;
+            waiter.need == Need::Stat && !self.suits_whole(waiter.session, ino, inode, Mode::Read);
         let writer = self.writer(inode).filter(|&writer| writer != waiter.session);
         let rivals = if is_glance {
             writer.into_iter().collect()
