@@ -11,6 +11,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use crate::name::Head;
 use crate::{Ino, Kind, Name, NameRange, Target};
 
 /// A leaf splits when it grows past this.
@@ -22,8 +23,21 @@ const OVERHEAD: usize = 1 + 8 + 1;
 #[derive(Clone, Default)]
 pub struct Entries {
     /// In order of name. None is empty.
-    leaves: SmallVec<[Arc<Leaf>; 1]>,
+    branches: SmallVec<[Branch; 1]>,
     len: usize,
+}
+
+/// A leaf, and the head of its first name. With that at hand, a search visits no leaves but the last few.
+#[derive(Clone, Default)]
+struct Branch {
+    head: Head,
+    leaf: Arc<Leaf>,
+}
+
+impl Branch {
+    fn new(leaf: Leaf) -> Branch {
+        Branch { head: leaf.head_at(0), leaf: Arc::new(leaf) }
+    }
 }
 
 impl Entries {
@@ -36,40 +50,43 @@ impl Entries {
     }
 
     pub fn get(&self, name: &[u8]) -> Option<Target> {
-        let leaf = self.leaves.get(self.leaf_for(name))?;
+        let leaf = &self.branches.get(self.leaf_for(name))?.leaf;
         leaf.search(name).ok().map(|slot| leaf.entry(slot).1)
     }
 
     /// Adds an entry, or replaces the one of that name.
     pub fn insert(&mut self, name: &[u8], target: Target) {
-        if self.leaves.is_empty() {
-            self.leaves.push(Arc::default());
+        if self.branches.is_empty() {
+            self.branches.push(Branch::default());
         }
         let index = self.leaf_for(name);
-        let is_last_leaf = index + 1 == self.leaves.len();
-        let leaf = Arc::make_mut(&mut self.leaves[index]);
+        let is_last_leaf = index + 1 == self.branches.len();
+        let Branch { head, leaf } = &mut self.branches[index];
+        let leaf = Arc::make_mut(leaf);
         let slot = leaf.search(name).inspect(|&slot| leaf.remove(slot)).unwrap_or_else(|slot| {
             self.len += 1;
             slot
         });
         leaf.insert(slot, name, target);
+        *head = leaf.head_at(0);
         if leaf.bytes.len() > LEAF_BYTES {
             // Archives list names in order. Splitting at the end leaves their leaves full.
             let appended = is_last_leaf && slot + 1 == leaf.len();
             let upper = leaf.split_off(if appended { slot } else { leaf.len() / 2 });
-            self.leaves.insert(index + 1, Arc::new(upper));
+            self.branches.insert(index + 1, Branch::new(upper));
         }
     }
 
     pub fn remove(&mut self, name: &[u8]) -> Option<Target> {
         let index = self.leaf_for(name);
-        let leaf = self.leaves.get_mut(index)?;
+        let Branch { head, leaf } = self.branches.get_mut(index)?;
         let slot = leaf.search(name).ok()?;
         let target = leaf.entry(slot).1;
         if leaf.len() == 1 {
-            self.leaves.remove(index);
+            self.branches.remove(index);
         } else {
             Arc::make_mut(leaf).remove(slot);
+            *head = leaf.head_at(0);
         }
         self.len -= 1;
         Some(target)
@@ -81,9 +98,12 @@ impl Entries {
 
     /// The entries whose names are `start` or later, in order.
     pub fn iter_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = (&'a [u8], Target)> + use<'a> {
-        let leaves = &self.leaves[self.leaf_for(start)..];
-        let skip = leaves.first().map_or(0, |leaf| leaf.search(start).unwrap_or_else(|slot| slot));
-        leaves.iter().flat_map(|leaf| (0..leaf.len()).map(|slot| leaf.entry(slot))).skip(skip)
+        let branches = &self.branches[self.leaf_for(start)..];
+        let skip = branches.first().map_or(0, |first| first.leaf.search(start).unwrap_or_else(|slot| slot));
+        branches
+            .iter()
+            .flat_map(|Branch { leaf, .. }| (0..leaf.len()).map(|slot| leaf.entry(slot)))
+            .skip(skip)
     }
 
     pub fn within<'a>(&'a self, range: &'a NameRange) -> impl Iterator<Item = (&'a [u8], Target)> {
@@ -98,7 +118,11 @@ impl Entries {
     }
 
     fn leaf_for(&self, name: &[u8]) -> usize {
-        self.leaves.get(1..).map_or(0, |rest| rest.partition_point(|leaf| leaf.name_at(0) <= name))
+        let head = Head::of(name);
+        let begins_by_name = |branch: &Branch| {
+            if branch.head == head { branch.leaf.name_at(0) <= name } else { branch.head < head }
+        };
+        self.branches.get(1..).map_or(0, |rest| rest.partition_point(begins_by_name))
     }
 }
 
@@ -124,26 +148,28 @@ impl fmt::Debug for Entries {
 
 impl Serialize for Entries {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.leaves.serialize(serializer)
+        serializer.collect_seq(self.branches.iter().map(|branch| &branch.leaf))
     }
 }
 
 impl<'de> Deserialize<'de> for Entries {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Entries, D::Error> {
-        let leaves = Vec::<Arc<Leaf>>::deserialize(deserializer)?;
-        let entries = Entries { len: leaves.iter().map(|leaf| leaf.len()).sum(), leaves: leaves.into() };
-        let names = entries.leaves.iter().flat_map(|leaf| leaf.starts.iter().map(|&at| leaf.name_at(at)));
+        let leaves = Vec::<Leaf>::deserialize(deserializer)?;
+        let names = leaves.iter().flat_map(|leaf| leaf.starts.iter().map(|&at| leaf.name_at(at)));
         if !names.is_sorted_by(|a, b| a < b) {
             return Err(D::Error::custom("entries out of order"));
         }
-        Ok(entries)
+        Ok(Entries {
+            len: leaves.iter().map(Leaf::len).sum(),
+            branches: leaves.into_iter().map(Branch::new).collect(),
+        })
     }
 }
 
 #[derive(Clone, Default)]
 struct Leaf {
     bytes: Vec<u8>,
-    /// Where each entry begins in `bytes`, for binary search.
+    /// Where each entry begins in `bytes`.
     starts: SmallVec<[u16; 20]>,
 }
 
@@ -178,8 +204,19 @@ impl Leaf {
         (name, Target { ino: Ino(u64::from_le_bytes(*ino)), kind: Kind::ALL[usize::from(kind[0])] })
     }
 
+    fn head_at(&self, at: u16) -> Head {
+        let [len, word @ ..] = *self.bytes[usize::from(at)..].first_chunk::<9>().expect("entries are whole");
+        Head::within(word, len)
+    }
+
+    /// A leaf is seldom in the cache. Counting reads all its lines at once, where bisecting would wait for
+    /// one after another.
     fn search(&self, name: &[u8]) -> Result<usize, usize> {
-        self.starts.binary_search_by(|&at| self.name_at(at).cmp(name))
+        let head = Head::of(name);
+        let below = self.starts.iter().filter(|&&at| self.head_at(at) < head).count();
+        let ties = self.starts[below..].iter().take_while(|&&at| self.head_at(at) == head).count();
+        let found = self.starts[below..][..ties].binary_search_by(|&at| self.name_at(at).cmp(name));
+        found.map(|tie| below + tie).map_err(|tie| below + tie)
     }
 
     fn insert(&mut self, slot: usize, name: &[u8], target: Target) {
@@ -242,11 +279,17 @@ mod tests {
 
     proptest! {
         #[test]
-        fn agrees_with_a_btree(edits in prop::collection::vec((0..200u8, 0..3u8), 0..600), from in 0..200u8) {
+        fn agrees_with_a_btree(
+            edits in prop::collection::vec((0..200u8, 0..3u8), 0..600),
+            from in 0..200u8,
+            stem in 0..10usize,
+        ) {
             let mut entries = Entries::default();
             let mut model = BTreeMap::new();
             for (ino, (key, action)) in (0..).zip(edits) {
-                let name = vec![key; 1 + usize::from(key) * 37 % 255];
+                // With a long enough stem all heads are alike.
+                let mut name = vec![key; 1 + usize::from(key) * 37 % 255];
+                name.iter_mut().take(stem).for_each(|byte| *byte = key % 2);
                 if action == 0 {
                     prop_assert_eq!(entries.remove(&name), model.remove(&name));
                 } else {

@@ -1,5 +1,6 @@
 //! Names in a directory, and ranges of them.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::ops::Deref;
 
@@ -13,11 +14,12 @@ pub const MAX_NAME_BYTES: usize = 255;
 const MAX_BOUND_BYTES: usize = MAX_NAME_BYTES + 1;
 
 /// Any short string of bytes, ordered bytewise. Not every one [names an entry](Name::is_entry).
-#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Default, PartialEq, Eq, Hash)]
 pub struct Name(SmallVec<[u8; 32]>);
 
 impl Name {
     /// `None` if `bytes` is longer than [`MAX_NAME_BYTES`].
+    #[inline]
     pub fn new(bytes: &[u8]) -> Option<Name> {
         (bytes.len() <= MAX_NAME_BYTES).then(|| Name(SmallVec::from_slice(bytes)))
     }
@@ -32,14 +34,30 @@ impl Name {
 
 // Not derived: `SmallVec` would clone byte by byte, and names are cloned on every hot path.
 impl Clone for Name {
+    #[inline]
     fn clone(&self) -> Name {
         Name(SmallVec::from_slice(self))
+    }
+}
+
+impl Ord for Name {
+    #[inline]
+    fn cmp(&self, other: &Name) -> Ordering {
+        Head::of(self).cmp(&Head::of(other)).then_with(|| self[..].cmp(other))
+    }
+}
+
+impl PartialOrd for Name {
+    #[inline]
+    fn partial_cmp(&self, other: &Name) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
 impl Deref for Name {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         &self.0
     }
@@ -70,6 +88,26 @@ impl<'de> Deserialize<'de> for Name {
             return Err(D::Error::custom("name too long"));
         }
         Ok(Name(SmallVec::from_slice(bytes)))
+    }
+}
+
+/// A name's first eight bytes, padded with zeros. Names whose heads differ are in the order of their
+/// heads, so most comparisons take one instruction and no call.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Head(u64);
+
+impl Head {
+    #[inline]
+    pub(crate) fn of(name: &[u8]) -> Head {
+        Head(match name.first_chunk() {
+            Some(&word) => u64::from_be_bytes(word),
+            None => name.iter().rev().fold(0, |word, &byte| word >> 8 | u64::from(byte) << 56),
+        })
+    }
+
+    /// The head of a name of `len` bytes that begins `word`, whatever follows it there. It takes no branch.
+    pub(crate) fn within(word: [u8; 8], len: u8) -> Head {
+        Head(u64::from_be_bytes(word) & !u64::MAX.unbounded_shr(8 * u32::from(len)))
     }
 }
 
@@ -128,6 +166,12 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn names_are_ordered_bytewise(stem in 0..10usize, a in names(), b in names()) {
+            let [a, b] = [a, b].map(|tail| [&vec![1; stem], &tail[..]].concat());
+            prop_assert_eq!(Name::new(&a).cmp(&Name::new(&b)), a.cmp(&b));
+        }
+
         #[test]
         fn ranges_hold_what_they_are_named_for(name in names(), other in names(), len in 0..4usize) {
             let len = len.min(name.len());
