@@ -161,3 +161,8 @@ Found by `deputy check`, once in 300 faults: listings ended 7.3 s after three ho
 renewing until it gave up on the server, and each renewal restarted its five seconds. It now has one renewal outstanding at most. The
 record also shows 1 s that this does not explain, on a machine with a load of 110, where the lease clock runs slow by design. The first
 form of the fix waited for ever if that one renewal went unanswered on a link that had been heard from since (simulator seed 1529).
+
+## Unlocking was as slow as a file's locks were many
+
+Found by reading. Each unlock copied all of a file's locks: 130,000 unlocks among 10,000 locks took 7.8 s (machine busy). Locks are now
+kept in order. Test: `a_batch_may_unlock_any_number_of_ranges_among_many_locks`.

@@ -12,16 +12,19 @@ use crate::state::State;
 pub(crate) const MAX_LOCKS: usize = 1 << 14;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Locks(BTreeMap<Ino, Vec<(SessionId, Lock)>>);
+pub(crate) struct Locks(BTreeMap<Ino, Held>);
+
+/// By holder and first byte. One owner's locks are disjoint.
+type Held = BTreeMap<(SessionId, LockOwner, u64), Lock>;
 
 impl Locks {
     pub(crate) fn len(&self) -> usize {
-        self.0.values().map(Vec::len).sum()
+        self.0.values().map(Held::len).sum()
     }
 
     pub(crate) fn drop_session(&mut self, session: SessionId) {
         self.0.retain(|_, held| {
-            held.retain(|&(holder, _)| holder != session);
+            held.retain(|&(holder, ..), _| holder != session);
             !held.is_empty()
         });
     }
@@ -36,14 +39,15 @@ impl State {
         test: bool,
         out: &mut Notices,
     ) -> Outcome {
-        let is_in_way = |&&(holder, other): &&(SessionId, Lock)| {
+        let is_in_way = |&(holder, other): &(SessionId, Lock)| {
             other.owner.family == lock.owner.family
                 && (holder, other.owner) != (session, lock.owner)
                 && other.mode.max(lock.mode) == Mode::Write
                 && other.first <= lock.last
                 && lock.first <= other.last
         };
-        if let Some(&(holder, other)) = self.locks.0.get(&ino).into_iter().flatten().find(is_in_way) {
+        let held = self.locks.0.get(&ino).into_iter().flatten();
+        if let Some((holder, other)) = held.map(|(&(holder, ..), &other)| (holder, other)).find(is_in_way) {
             // If the holder is dead, its lock must not outlast the recall timeout.
             out.push(|| Notice::Wanted(holder));
             // A process id means nothing on another machine.
@@ -70,32 +74,37 @@ impl State {
         (first, last): (u64, u64),
         mut new: Option<Lock>,
     ) {
-        let old = self.locks.0.remove(&ino).unwrap_or_default();
-        let mut held = Vec::new();
-        for &(holder, lock) in &old {
-            let is_own = (holder, lock.owner) == (session, owner);
-            let adjoins = lock.first <= last.saturating_add(1) && first <= lock.last.saturating_add(1);
+        if first > last {
+            return;
+        }
+        let held = self.locks.0.entry(ino).or_default();
+        let before = held.len();
+        let own = held.range((session, owner, 0)..=(session, owner, last.saturating_add(1)));
+        let adjoining =
+            own.rev().map(|(_, &lock)| lock).take_while(|lock| first <= lock.last.saturating_add(1));
+        let mut kept = Vec::new();
+        for lock in adjoining.collect::<Vec<_>>() {
+            held.remove(&(session, owner, lock.first));
             match &mut new {
-                _ if !is_own || !adjoins || first > last => held.push((holder, lock)),
                 Some(new) if new.mode == lock.mode => {
                     (new.first, new.last) = (new.first.min(lock.first), new.last.max(lock.last));
                 }
                 _ => {
                     if lock.first < first {
-                        held.push((holder, Lock { last: first - 1, ..lock }));
+                        kept.push(Lock { last: first - 1, ..lock });
                     }
                     if last < lock.last {
-                        held.push((holder, Lock { first: last + 1, ..lock }));
+                        kept.push(Lock { first: last + 1, ..lock });
                     }
                 }
             }
         }
-        held.extend(new.map(|lock| (session, lock)));
+        held.extend(kept.into_iter().chain(new).map(|lock| ((session, owner, lock.first), lock)));
         if let Some(holder) = self.sessions.get_mut(session) {
-            holder.locks = holder.locks + held.len() - old.len();
+            holder.locks = holder.locks + held.len() - before;
         }
-        if !held.is_empty() {
-            self.locks.0.insert(ino, held);
+        if held.is_empty() {
+            self.locks.0.remove(&ino);
         }
     }
 }

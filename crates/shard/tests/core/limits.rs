@@ -1,8 +1,9 @@
 //! What a hostile client can leave behind in the replicated state.
 
 use deputy_proto::{
-    Change, Edit, Ino, Kind, MAX_NAME_BYTES, MAX_PREPARED, Name, NameRange, Need, Place, Record, Refusal,
-    Reply, SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId,
+    AskId, Change, Edit, Ino, Kind, Lock, LockFamily, LockOwner, MAX_NAME_BYTES, MAX_PREPARED, Mode, Name,
+    NameRange, Need, Place, Record, Refusal, Reply, Request, SessionId, Settings, ShardId, Span, Target,
+    Timestamp, TxnId, Want,
 };
 use deputy_shard::Snapshot;
 
@@ -100,4 +101,19 @@ fn marks_do_not_pile_up_behind_a_holder_that_is_held_up() {
 
 fn is_over_a_limit(reply: Option<Reply>) -> bool {
     matches!(reply, Some(Reply::Refused(Refusal::Limit(_))))
+}
+
+/// When each unlock copied all of a file's locks, applying this took every replica several seconds.
+#[test]
+fn a_batch_may_unlock_any_number_of_ranges_among_many_locks() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    let (ino, owner) = (Ino::ROOT, LockOwner { family: LockFamily::Fcntl, token: 0 });
+    for at in (0..10_000).map(|number| 2 * number) {
+        let lock = Lock { owner, mode: Mode::Write, first: at, last: at, pid: 0 };
+        rig.send(client, Request::Ask { id: AskId(at), want: Want::Lock { ino, lock, test: false } });
+    }
+    let unlock = |at| Record::Unlock { ino, owner, first: at, last: at };
+    rig.stream(client, (19_000..149_000).rev().map(unlock).collect());
+    assert_eq!(rig.shard.leftovers().locks, 9_500);
 }
