@@ -58,7 +58,7 @@ impl Client {
     /// The shards that hold the inodes of `change`, without repeats.
     pub(crate) fn shards_of(&self, change: &Change) -> SmallVec<[ShardId; 4]> {
         let mut shards = SmallVec::new();
-        for home in effects(change).iter().map(|effect| self.home_of(effect.subject())) {
+        for home in effects(change).map(|effect| self.home_of(effect.subject())) {
             if !shards.contains(&home) {
                 shards.push(home);
             }

@@ -1,8 +1,7 @@
 //! A hash map whose clones share memory.
 
-use std::sync::Arc;
-
 use rustc_hash::FxHashMap;
+use triomphe::Arc;
 
 const BUCKET_BITS: u32 = 10;
 

@@ -5,7 +5,6 @@
 
 use deputy_proto::{Attr, Change, Ino, Place, Removal, ShardId, Target, Timestamp};
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Effect<'a> {
@@ -61,44 +60,49 @@ pub enum Reach {
 
 impl Reach {
     pub fn spanning(change: &Change, is_ours: impl Fn(&Effect<'_>) -> bool) -> Reach {
-        Reach::Spanning(
-            effects(change).iter().zip(0..).map(|(effect, bit)| u8::from(is_ours(effect)) << bit).sum(),
-        )
+        Reach::Spanning(effects(change).zip(0..).map(|(effect, bit)| u8::from(is_ours(&effect)) << bit).sum())
     }
 
+    #[inline]
     pub fn effects(self, change: &Change) -> impl Iterator<Item = Effect<'_>> {
         let bits = if let Reach::Spanning(bits) = self { bits } else { u8::MAX };
-        effects(change)
-            .into_iter()
-            .zip(0..)
-            .filter(move |(_, bit)| bits >> bit & 1 == 1)
-            .map(|(effect, _)| effect)
+        effects(change).zip(0..).filter(move |(_, bit)| bits >> bit & 1 == 1).map(|(effect, _)| effect)
     }
 }
 
-pub fn effects(change: &Change) -> SmallVec<[Effect<'_>; 4]> {
+/// Each is made when it is asked for: every change is gone through several times.
+#[inline]
+pub fn effects(change: &Change) -> impl Iterator<Item = Effect<'_>> {
+    (0..).map_while(|index| nth_effect(change, index))
+}
+
+#[inline]
+fn nth_effect(change: &Change, index: usize) -> Option<Effect<'_>> {
     match *change {
-        Change::Link { ref place, target, time } => {
-            smallvec![
-                Effect::Entry { place, was: None, now: Some(target), time },
-                Effect::Linked { target, time }
-            ]
-        }
-        Change::Unlink { ref place, removed, time } => smallvec![
-            Effect::Entry { place, was: Some(removed.target), now: None, time },
-            Effect::Unlinked { removed, time },
-        ],
-        Change::Rename { ref from, ref to, target, replaced, time } => {
-            let mut all = smallvec![
-                Effect::Entry { place: from, was: Some(target), now: None, time },
-                Effect::Entry { place: to, was: replaced.map(|old| old.target), now: Some(target), time },
-                Effect::Renamed { target, from: from.dir, to: to.dir, time },
-            ];
-            Extend::extend(&mut all, replaced.map(|removed| Effect::Unlinked { removed, time }));
-            all
-        }
+        Change::Link { ref place, target, time } => match index {
+            0 => Some(Effect::Entry { place, was: None, now: Some(target), time }),
+            1 => Some(Effect::Linked { target, time }),
+            _ => None,
+        },
+        Change::Unlink { ref place, removed, time } => match index {
+            0 => Some(Effect::Entry { place, was: Some(removed.target), now: None, time }),
+            1 => Some(Effect::Unlinked { removed, time }),
+            _ => None,
+        },
+        Change::Rename { ref from, ref to, target, replaced, time } => match index {
+            0 => Some(Effect::Entry { place: from, was: Some(target), now: None, time }),
+            1 => Some(Effect::Entry {
+                place: to,
+                was: replaced.map(|old| old.target),
+                now: Some(target),
+                time,
+            }),
+            2 => Some(Effect::Renamed { target, from: from.dir, to: to.dir, time }),
+            3 => replaced.map(|removed| Effect::Unlinked { removed, time }),
+            _ => None,
+        },
         Change::Relocate { dir, home, parent, ref attr } => {
-            smallvec![Effect::Relocated { dir, home, parent, attr }]
+            (index == 0).then_some(Effect::Relocated { dir, home, parent, attr })
         }
     }
 }

@@ -1,12 +1,11 @@
 //! An inode as a replica keeps it. There are hundreds of millions, so every byte here counts.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use deputy_proto::{
     Attr, Body, Edit, Entries, Extent, Extents, Ino, Kind, PackId, Seq, SessionId, ShardId, Span,
 };
 use serde::{Deserialize, Serialize};
+use triomphe::Arc;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inode {

@@ -4,9 +4,8 @@
 //! by side. A page holds those of 64 consecutive numbers with no gaps and no keys: a file costs its
 //! inode and little else, even when it is the last survivor of its page.
 
-use std::sync::Arc;
-
 use deputy_proto::Ino;
+use triomphe::Arc;
 
 use crate::{CowMap, Inode};
 

@@ -5,11 +5,11 @@
 //! costs a pointer for every few dozen entries, and the leaves go on the wire as they are.
 
 use std::fmt;
-use std::sync::Arc;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
+use triomphe::Arc;
 
 use crate::name::Head;
 use crate::{Ino, Kind, Name, NameRange, Target};

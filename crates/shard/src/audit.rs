@@ -123,10 +123,7 @@ impl State {
 
 /// The inodes that gain, lose or change a name, or change shards.
 fn renamed_by(change: &Change) -> impl Iterator<Item = Ino> {
-    effects(change)
-        .into_iter()
-        .filter(|effect| !matches!(effect, Effect::Entry { .. }))
-        .map(|it| it.subject())
+    effects(change).filter(|effect| !matches!(effect, Effect::Entry { .. })).map(|it| it.subject())
 }
 
 impl Snapshot {
