@@ -10,6 +10,7 @@ use crate::habit::Habits;
 use crate::handles::Handles;
 use crate::loss::Losses;
 use crate::node::Node;
+use crate::nodes::Nodes;
 use crate::op::{Op, Stage, Stop};
 use crate::read_ahead::ReadAhead;
 use crate::recall::Handover;
@@ -25,7 +26,7 @@ pub struct Client {
     pub(crate) sessions: Vec<Session>,
 
     /// The inodes on which this client holds some right, and no others.
-    pub(crate) nodes: FxHashMap<Ino, Node>,
+    pub(crate) nodes: Nodes,
     /// At least the number of nodes and entries cached. Counted properly only when it passes the limit.
     pub(crate) cached_at_most: usize,
     /// Those of `nodes` that have no name left.
@@ -64,7 +65,7 @@ impl Client {
             sessions: (0..config.shards).map(|shard| Session::new(ShardId(shard), &config.servers)).collect(),
             config,
             now: Now::default(),
-            nodes: FxHashMap::default(),
+            nodes: Nodes::default(),
             cached_at_most: 0,
             orphans: FxHashSet::default(),
             split_dirs: FxHashSet::default(),

@@ -54,7 +54,7 @@ impl Client {
         let node = self
             .nodes
             .entry(ino)
-            .or_insert_with(|| Node { parent, ..Node::new(attr, body, shard, version, now) });
+            .or_insert_with(|| Box::new(Node { parent, ..Node::new(attr, body, shard, version, now) }));
         if node.home != shard || node.holds(Mode::Write) {
             return;
         }

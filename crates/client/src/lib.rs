@@ -23,6 +23,7 @@ mod lookup;
 mod loss;
 mod names;
 mod node;
+mod nodes;
 mod numbers;
 mod op;
 mod read_ahead;

@@ -115,7 +115,7 @@ impl Client {
         let mut node = Node::new(Attr::new(kind, &settings), body, shard, self.fresh_number(), now);
         (node.whole, node.parent, node.born) = (Some(Mode::Write), Some(place.dir), seq);
         node.changed_by(seq, Some(slot), now);
-        self.nodes.insert(target.ino, node);
+        self.nodes.insert(target.ino, Box::new(node));
         self.cached_at_most += 2;
         let parent = self.node_mut(place.dir);
         parent.changed_by(seq, None, now);

@@ -72,7 +72,7 @@ impl Client {
                 >= if node.was_downgraded { IDLE_AGAIN } else { self.idle_after(node.home) }
         };
         let dir = node.parent.filter(|_| !node.is_dir()).and_then(|parent| self.nodes.get(&parent));
-        is_idle(node) && dir.is_none_or(is_idle)
+        is_idle(node) && dir.is_none_or(|dir| is_idle(dir))
     }
 
     /// Answers every recall that nothing holds up any more.
