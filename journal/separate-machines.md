@@ -22,7 +22,7 @@ Beside that, it wrote and fsynced one small file after another. Every success wa
 
 | Second | What happened | What programs saw |
 |---|---|---|
-| 33 | Power cut on all five servers and the store; started again 8 s later | A wait of 15 to 17 s. No error, no eviction. |
+| 33 | Power cut on all five servers and the store; started again 8 s later | A wait of about 16 s. No error, no eviction. |
 | 58 | Server 2 destroyed with its disk | No error. No `fsync` took over 3 s. |
 | 170 | Its replacement started, with `deputy replace-server 2 --address ...` waiting for it | Five shards moved in 22 s, under load. |
 | 193 | The store's 8 GiB were full. We had not planned that. | Writes and syncs waited. |
