@@ -45,6 +45,10 @@ impl Session {
 
     /// Makes a directory that another process may be making too.
     pub(crate) async fn ensure_dir(&self, dir: Ino, name: &Name) -> Result<Ino, Fault> {
+        // Thousands of processes may ask at once. They can all look together, but only try to make it in turn.
+        if let Some(stat) = self.lookup(dir, name).await? {
+            return Ok(stat.ino);
+        }
         match self.mkdir(dir, name).await {
             Ok(ino) => Ok(ino),
             Err(fault) => self.lookup(dir, name).await?.map(|stat| stat.ino).ok_or(fault),
