@@ -100,11 +100,19 @@ impl Trial {
         let rig = Rig::start(&dir, args.size)?;
         fs::create_dir(dir.join("records"))?;
 
-        let (clock, cues) = (Clock::new(), format!("deputy-check-{}", std::process::id()));
-        let injector = Injector::new(&rig, Cues::listen(&cues)?);
+        let (clock, cues) = (Clock::from_wall_clock(), format!("deputy-check-{}", std::process::id()));
+        let injector = Injector::new(&rig, clock, Cues::listen(&cues)?);
         let TrialArgs { seconds, seed, rate, keep_going, .. } = *args;
         let start = clock.now().seconds() as u32 + 1;
-        let plan = Plan { workers: mounts, start, seconds, seed, rate, cues: Some(cues) };
+        let plan = Plan {
+            workers: mounts,
+            start,
+            seconds,
+            seed,
+            rate,
+            cues: Some(cues),
+            clock_offset: clock.offset,
+        };
         let (actors, failures) = Default::default();
         Ok(Trial { dir, plan, clock, rig, injector, actors, keep_going, is_interrupted, failures })
     }

@@ -39,10 +39,10 @@ pub(crate) struct Injector {
 }
 
 impl Injector {
-    pub(crate) fn new(rig: &Rig, cues: Cues) -> Injector {
+    pub(crate) fn new(rig: &Rig, clock: Clock, cues: Cues) -> Injector {
         Injector {
             log: Vec::new(),
-            clock: Clock::new(),
+            clock,
             cues,
             lookout: Lookout::start(rig.operator.clone()),
             blows: VecDeque::new(),
@@ -98,6 +98,7 @@ impl Injector {
         self.log.push(Fault {
             harm,
             worker,
+            is_partial: false,
             from: now - CHECKPOINT_PATIENCE.as_secs_f64(),
             to: Some(now),
             what,
@@ -126,7 +127,8 @@ impl Injector {
 
         let (harm, worker) = harm(blow.action, first);
         let what = describe(&blow, &nodes) + aim;
-        self.log.push(Fault { harm, worker, from: self.clock.now().seconds(), to: None, what });
+        let is_partial = matches!(blow.action, Action::Impair { peers: Peers::One(_), .. });
+        self.log.push(Fault { harm, worker, is_partial, from: self.clock.now().seconds(), to: None, what });
         let victims = nodes.iter().map(|&node| (node, rig.pid(node))).collect();
         match blow.action {
             Action::Kill | Action::PowerCut | Action::EmptyDisk | Action::OldDisk => {

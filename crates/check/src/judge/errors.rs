@@ -7,6 +7,7 @@ use super::excuses::Excuses;
 use super::history::Op;
 use super::round::Round;
 use super::story::{Promise, Violation};
+use super::verdict::Tally;
 use crate::record::{Call, Kind, SECOND};
 
 /// After this long, a file that was looked up but not opened may be gone.
@@ -14,7 +15,12 @@ const LOOKUP_LIFETIME: i64 = 10 * SECOND;
 /// The recall timeout, less the time that it may take to start a change.
 const STUCK: i64 = 4 * SECOND;
 
-pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option<Violation> {
+pub(super) fn check(
+    round: &Round,
+    op: &Op,
+    excuses: Option<&Excuses>,
+    tally: &mut Tally,
+) -> Option<Violation> {
     let error = op.error?;
     let (worker, end) = (op.actor.worker, op.end + round.history.uncertainty);
     // A loss stays with a file or directory until it is reported, so anything since the tree was made counts.
@@ -47,7 +53,10 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
         (Errno::STALE, call) => {
             let was_slow = call.directories().next().is_some() && op.end - op.start > LOOKUP_LIFETIME;
             (
-                is_gone() || was_slow || was_evicted() || met_a_moved_directory(round, op),
+                is_gone()
+                    || was_slow
+                    || was_evicted()
+                    || counted(met_a_moved_directory(round, op), &mut tally.moved_directories),
                 "ESTALE, though the directory was neither removed nor lost",
             )
         }
@@ -55,7 +64,7 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
         (Errno::BUSY, _) => (
             excuses.is_none_or(|excuses| {
                 excuses.store.iter().any(|stall| stall.meets(op.start, end))
-                    || met_a_stuck_change(round, op, excuses)
+                    || counted(met_a_stuck_change(round, op, excuses), &mut tally.stuck_changes)
             }),
             "EBUSY, though the store was not stalled and no mount was stuck between shards",
         ),
@@ -63,6 +72,12 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
         _ => (false, "an error that nothing in the documents allows"),
     };
     (!is_allowed).then(|| Violation::about(Promise::NothingFails, claim, op))
+}
+
+/// These two excuses are limits of the design that a user would not expect, so every use is reported.
+fn counted(applies: bool, uses: &mut u64) -> bool {
+    *uses += u64::from(applies);
+    applies
 }
 
 /// Whether another mount, which may have been unable to reach a shard, spent the call's wait inside a change
@@ -81,7 +96,7 @@ fn met_a_stuck_change(round: &Round, op: &Op, excuses: &Excuses) -> bool {
 }
 
 /// Whether this is the lookup of a directory that another mount has moved there, while its own mount was
-/// renaming between directories or changing a former parent.
+/// renaming between directories or changing a former parent, time after time.
 fn met_a_moved_directory(round: &Round, op: &Op) -> bool {
     let Call::Lookup { at, .. } = op.call else { return false };
     let end = op.end + round.history.uncertainty;
@@ -99,6 +114,9 @@ fn met_a_moved_directory(round: &Round, op: &Op) -> bool {
     };
     let was_parent = |dir| moves.clone().any(|(_, from, _, ino)| ino == moved && from.dir == dir);
     let own = |other: &&Op| other.actor.worker == op.actor.worker && other.call.is_change();
-    let mut changes = round.history.during(op.start, op.end).filter(own);
-    changes.any(|other| other.call.directories().count() == 2 || other.call.directories().any(was_parent))
+    let changes = round.history.during(op.start, op.end).filter(own);
+    changes
+        .filter(|other| other.call.directories().count() == 2 || other.call.directories().any(was_parent))
+        .count()
+        > 1
 }

@@ -39,6 +39,9 @@ pub(super) struct Excuses {
     pub away: Vec<(Worker, Span)>,
     /// When each of those counts as having failed.
     pub failures: Vec<Time>,
+    partly_cut_off: Vec<(Worker, Span)>,
+    /// When a mount could exchange nothing with any server, with no time for recovery added.
+    silent: Vec<(Worker, Span)>,
     killed: Vec<(Worker, Span)>,
     evictable: Vec<(Worker, Span)>,
 }
@@ -57,6 +60,11 @@ impl Excuses {
                 Harm::MountKilled | Harm::MountSilenced => excuses.failures.push(start),
                 Harm::MountDeafened => excuses.failures.extend([start, start + DEAFNESS_SHOWS]),
                 _ => {}
+            }
+            match fault.worker.filter(|_| fault.harm != Harm::Nothing) {
+                Some(worker) if fault.is_partial => excuses.partly_cut_off.push((worker, span)),
+                Some(worker) => excuses.silent.push((worker, Span { from: start, to: end })),
+                None => {}
             }
             match (fault.harm, fault.worker) {
                 (Harm::Servers, _) => excuses.servers.push(span),
@@ -83,9 +91,13 @@ impl Excuses {
         excuses
     }
 
+    /// Whether the mount may have lacked one shard between the two times, and yet seemed alive at the end.
     pub(super) fn may_miss_a_shard(&self, worker: Worker, from: Time, to: Time) -> bool {
-        let own = self.away.iter().filter(|(victim, _)| *victim == worker).map(|(_, span)| span);
-        self.servers.iter().chain(own).any(|span| span.meets(from, to))
+        let own = |(victim, span): &(Worker, Span)| (*victim == worker).then_some(*span);
+        let mut outages = self.servers.iter().copied().chain(self.partly_cut_off.iter().filter_map(own));
+        let mut silences = self.silent.iter().filter_map(own);
+        outages.any(|span| span.meets(from, to))
+            && !silences.any(|span| span.from + DEAFNESS_SHOWS <= to && to <= span.to)
     }
 
     pub(super) fn was_killed(&self, worker: Worker, from: Time, to: Time) -> bool {

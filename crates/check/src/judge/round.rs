@@ -35,7 +35,7 @@ pub(super) fn judge(history: &History, ops: &[Op], excuses: Option<&Excuses>) ->
     for (id, op) in ops.iter().enumerate().filter(|(_, op)| op.end < history.horizon) {
         violations.extend(unique::check_listing(op));
         violations.extend(round.check_bytes(op));
-        violations.extend(errors::check(&round, op, excuses));
+        violations.extend(errors::check(&round, op, excuses, &mut tally));
         violations.extend(excuses.and_then(|excuses| waits::check(op, excuses, &mut tally)));
         tally.count(op, round.fates.of(id));
     }

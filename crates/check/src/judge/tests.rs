@@ -76,8 +76,14 @@ impl Script {
 
     fn fault(mut self, harm: Harm, worker: Option<u16>, seconds: f64) -> Script {
         let from = self.now_ms as f64 / 1000.0;
-        let fault =
-            Fault { harm, worker: worker.map(Worker), from, to: Some(from + seconds), what: String::new() };
+        let fault = Fault {
+            harm,
+            worker: worker.map(Worker),
+            is_partial: false,
+            from,
+            to: Some(from + seconds),
+            what: String::new(),
+        };
         self.faults.get_or_insert_default().push(fault);
         self
     }
@@ -341,27 +347,30 @@ fn ebusy_needs_a_stalled_store_or_a_mount_stuck_in_a_change() {
     assert_eq!(busy(stuck(fault(Harm::Servers))), HELD);
     assert_eq!(busy(fault(Harm::Servers)), [NothingFails]);
     assert_eq!(busy(stuck(fault(Harm::Nothing))), [NothingFails]);
+    assert_eq!(busy(stuck(fault(Harm::Nothing).fault(Harm::MountSilenced, Some(A), 6.0))), [NothingFails]);
+    assert_eq!(busy(stuck(fault(Harm::Servers).fault(Harm::MountSilenced, Some(A), 6.0))), [NothingFails]);
 }
 
 #[test]
-fn estale_on_a_moved_directory_needs_a_rename_of_its_own_mount_under_way() {
+fn estale_on_a_moved_directory_needs_its_own_mount_to_rename_again_and_again() {
     let from = Entry { dir: OTHER_DIR, name: Name::Hot(0) };
     let move_it = Call::Rename { from, to: at(0), ino: Some(FILE), kind: Kind::Directory, replace: true };
-    let broken = |is_moved: bool, is_renaming: bool| {
+    let broken = |is_moved: bool, renames: usize| {
         let mut script = Script::new().fault(Harm::MountSilenced, Some(A), 6.0);
         if is_moved {
             script = script.fails(A, move_it.clone(), Errno::IO);
         }
+        let began = script.now_ms;
         script = script.fails(B, Call::Lookup { at: at(0), ino: None }, Errno::STALE);
-        if is_renaming {
-            script.now_ms -= 1;
+        for _ in 0..renames {
+            script.now_ms = began;
             script = script.fails(B, rename(at(1), from, 11), Errno::NOENT);
         }
         script.broken()
     };
-    assert_eq!(broken(true, true), HELD);
-    assert_eq!(broken(true, false), [NothingFails]);
-    assert_eq!(broken(false, true), [NothingFails]);
+    assert_eq!(broken(true, 2), HELD);
+    assert_eq!(broken(true, 1), [NothingFails]);
+    assert_eq!(broken(false, 2), [NothingFails]);
 }
 
 #[test]

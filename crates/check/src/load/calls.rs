@@ -52,8 +52,8 @@ pub(super) struct Calls {
 const FILE_MODE: u32 = 0o600;
 
 impl Calls {
-    pub(super) fn new(writer: Writer, actor: u32) -> Calls {
-        let (clock, last_stamp) = (Clock::new(), Stamp(u64::from(actor) << 32));
+    pub(super) fn new(writer: Writer, actor: u32, clock: Clock) -> Calls {
+        let last_stamp = Stamp(u64::from(actor) << 32);
         Calls { clock, count: 0, mount_died: false, writer, write_error: None, descriptors: 0, last_stamp }
     }
 

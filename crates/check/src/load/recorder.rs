@@ -11,7 +11,7 @@ use rustix::process::{self, Signal};
 
 use super::actor::Acting;
 use super::calls::Calls;
-use crate::record::{Actor, Role, SECOND, Time, Worker, Writer};
+use crate::record::{Actor, Clock, Role, SECOND, Time, Worker, Writer};
 
 pub(crate) const ROUND: i64 = 15 * SECOND;
 
@@ -35,6 +35,9 @@ pub(crate) struct Plan {
     /// The socket on which the injector listens for cues
     #[arg(long, hide = true)]
     pub cues: Option<String>,
+    /// From the monotonic clock to the records' times, in nanoseconds
+    #[arg(long, hide = true, default_value_t = Clock::from_wall_clock().offset)]
+    pub clock_offset: i64,
 }
 
 impl Plan {
@@ -110,6 +113,7 @@ pub(crate) fn start_actor(actor: Actor, plan: &Plan, dir: &Path, out: &Path) -> 
         ("--seconds", Some(plan.seconds.to_string())),
         ("--seed", Some(plan.seed.to_string())),
         ("--rate", Some(plan.rate.to_string())),
+        ("--clock-offset", Some(plan.clock_offset.to_string())),
         ("--cues", plan.cues.clone()),
     ] {
         command.args(value.iter().flat_map(|value| [option, value]));
@@ -123,5 +127,6 @@ fn act(actor: Actor, plan: Plan, dir: &Path, out: &Path) -> anyhow::Result<()> {
     process::setsid().context("cannot start a process session")?;
     let writer = Writer::create(&actor.record_in(out), actor)?;
     let base = plan.base(dir);
-    Acting::new(actor, plan, base, Calls::new(writer, actor.number()))?.run()
+    let calls = Calls::new(writer, actor.number(), Clock { offset: plan.clock_offset });
+    Acting::new(actor, plan, base, calls)?.run()
 }

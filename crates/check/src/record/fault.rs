@@ -32,6 +32,9 @@ pub(crate) struct Fault {
     /// The mount that is harmed, if one is.
     #[serde(default)]
     pub worker: Option<Worker>,
+    /// Whether it can still reach some servers.
+    #[serde(default)]
+    pub is_partial: bool,
     /// Seconds since 1970.
     pub from: f64,
     /// Absent while the fault lasts.

@@ -2,7 +2,8 @@
 
 use std::fmt;
 use std::ops::{Add, Sub};
-use std::time::{Instant, SystemTime};
+
+use rustix::time::{ClockId, clock_gettime};
 
 pub(crate) const MILLISECOND: i64 = 1_000_000;
 pub(crate) const SECOND: i64 = 1000 * MILLISECOND;
@@ -53,25 +54,25 @@ impl fmt::Display for Time {
     }
 }
 
-/// The monotonic clock, set once from the wall clock, so that a jump of the latter cannot reorder a record.
+/// The monotonic clock plus an offset, so that a step of the wall clock cannot reorder a record.
+///
+/// Virtual machines step theirs all the time, so processes whose times are compared exactly must share one offset.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
-    origin: Instant,
-    at_origin: Time,
+    pub offset: i64,
 }
 
 impl Clock {
-    pub(crate) fn new() -> Clock {
-        // Being preempted between the two readings would shift every later time, so keep the tightest pair.
-        let sample = || {
-            let origin = Instant::now();
-            let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            (origin.elapsed(), Clock { origin, at_origin: Time(wall.as_nanos() as i64) })
-        };
-        (0..100).map(|_| sample()).fold(sample(), |best, next| if next.0 < best.0 { next } else { best }).1
+    pub(crate) fn from_wall_clock() -> Clock {
+        Clock { offset: read(ClockId::Realtime) - read(ClockId::Monotonic) }
     }
 
-    pub(crate) fn now(&self) -> Time {
-        self.at_origin + self.origin.elapsed().as_nanos() as i64
+    pub(crate) fn now(self) -> Time {
+        read(ClockId::Monotonic) + self.offset
     }
+}
+
+fn read(clock: ClockId) -> Time {
+    let time = clock_gettime(clock);
+    Time(time.tv_sec * SECOND + time.tv_nsec)
 }
