@@ -112,6 +112,10 @@ impl Client {
             self.write_out(effect.subject());
             self.in_txn.push(effect.subject());
         }
+        if let Change::Rename { from, to, .. } = &change {
+            // Now as well as at the end: a purge of the source that ends meanwhile may have missed the name.
+            self.carry_exposure(from, to);
+        }
         let prepare =
             |&shard| (shard, Some(self.push(shard, Record::Prepare { txn: id, change: change.clone() }).0));
         let participants = others.iter().map(prepare).collect();

@@ -266,3 +266,24 @@ fn a_worker_that_is_left_alone_with_the_shared_parent_goes_on_spreading_its_jobs
     assert!(relocated(&mut world, a, 200..220) <= 1);
     world.audit();
 }
+
+#[test]
+fn a_name_that_is_renamed_out_from_under_a_purge_is_purged_at_its_new_place() {
+    for moment in every_moment() {
+        let (mut world, a, b) = cluster_with(sharded(2), |config| config.front_cache = Some(secs(1)));
+        let remote = remote_dir(&mut world, (a, b));
+        must(&mut world, a, async |fs| fs.chmod("d", 0o755).await);
+        let (from, to) = must(&mut world, a, async move |fs| {
+            Ok((fs.locate("d/old").await?, fs.locate(&format!("{remote}/moved")).await?))
+        });
+        world.run_for(secs(3) + moment);
+        let (cached, moved, absent) = (from.clone(), to.clone(), place(from.dir, "absent"));
+        must(&mut world, a, async |fs| fs.lookup(cached).await);
+        world.spawn(b, async |fs| fs.call(Call::Unlink { place: absent }).await);
+        let recalls = world.counters(a).recalls;
+        world.await_that("the purge had begun", |world| world.counters(a).recalls > recalls);
+        must(&mut world, a, async |fs| fs.call(Call::Rename { from, to, replace: true }).await);
+        must(&mut world, b, async |fs| fs.call(Call::Unlink { place: moved }).await);
+        world.audit();
+    }
+}
