@@ -172,7 +172,8 @@ impl Client {
             self.need_saved(shard, seq)?;
         }
         let (also, reach) = self.plan_read_ahead(ino, &need);
-        self.ask(shard, Some(cx.id), Want::Right { ino, need, also, reach });
+        let seniority = self.now.instant.since(cx.began);
+        self.ask(shard, Some(cx.id), Want::Right { ino, need, also, reach, seniority });
         Ok(())
     }
 

@@ -31,7 +31,6 @@ pub(crate) type Step<T> = Result<T, Stop>;
 pub(crate) struct Op {
     pub(crate) id: CallId,
     call: Call,
-    began: Instant,
     pub(crate) cx: Context,
     /// Its caller has been answered already.
     pub(crate) is_abandoned: bool,
@@ -41,6 +40,7 @@ pub(crate) struct Op {
 pub(crate) struct Context {
     pub(crate) id: CallId,
     pub(crate) caller: Caller,
+    pub(crate) began: Instant,
     pub(crate) stage: Stage,
     /// The inodes on which it has needed a right in order to change something, and the one it lacks now.
     pub(crate) claims: SmallVec<[Ino; 4]>,
@@ -70,6 +70,7 @@ impl Op {
         let cx = Context {
             id,
             caller,
+            began,
             stage: Stage::Trying,
             claims: SmallVec::new(),
             lacks: None,
@@ -81,7 +82,7 @@ impl Op {
             retry_at: Instant::default(),
             is_interrupted: false,
         };
-        Op { id, call, began, cx, is_abandoned: false }
+        Op { id, call, cx, is_abandoned: false }
     }
 
     /// Whether abandoning it would leave no trace.
@@ -99,7 +100,7 @@ impl Op {
     /// clients don't wait in a ring; and for longer as it ages, so that long queues don't starve it.
     pub(crate) fn hold_on(&self, ino: Ino, now: Instant) -> Duration {
         let holds = self.cx.claims.contains(&ino) && Some(ino) < self.cx.lacks;
-        if holds { (MIN_HOLD + now.since(self.began)).min(MAX_HOLD) } else { Duration::ZERO }
+        if holds { (MIN_HOLD + now.since(self.cx.began)).min(MAX_HOLD) } else { Duration::ZERO }
     }
 
     /// Its numbers in that shard's stream mean nothing from now on.

@@ -77,6 +77,8 @@ pub enum Want {
         need: Need,
         also: Vec<Ino>,
         reach: u32,
+        /// How long the call has already waited, as for other rights. It queues as if it had asked that much sooner.
+        seniority: Duration,
     },
     /// This many more ranges of inode numbers.
     Numbers {

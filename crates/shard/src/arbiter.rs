@@ -5,10 +5,12 @@
 //! rivals are recalled unless they have been already. So no wake-up can be missed, and it does not matter
 //! why a right went away.
 //!
-//! Waiters that will take a right are served in order. A passing reader takes none, so it does not wait
+//! Waiters that will take a right are served in order of their calls' age, so one that needs several
+//! rights queues only once. A passing reader takes none, so it does not wait
 //! for the queue, and only a listing holds it up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
@@ -22,6 +24,8 @@ use crate::rights::Claim;
 use crate::split::Split;
 use crate::state::State;
 
+/// The most that a question may jump the queue by, so that a client which lies starves nobody.
+const MAX_SENIORITY: Duration = Duration::from_secs(4);
 /// With more rivals than this, none is asked for what the waiter might want next.
 const FEW_RIVALS: usize = 4;
 
@@ -50,6 +54,8 @@ pub(crate) struct Waiter {
     pub(crate) also: Vec<Ino>,
     pub(crate) reach: u32,
     since: Instant,
+    /// Its place in the queue: when its call began to wait, perhaps for another inode.
+    rank: Instant,
     stage: Stage,
 }
 
@@ -87,7 +93,8 @@ impl Ahead {
 
 impl Arbiter {
     pub(crate) fn enqueue(&mut self, ino: Ino, waiter: Waiter) {
-        self.queues.entry(ino).or_default().push(waiter);
+        let queue = self.queues.entry(ino).or_default();
+        queue.insert(queue.partition_point(|other| other.rank <= waiter.rank), waiter);
         self.stirred.insert(ino);
     }
 
@@ -167,11 +174,13 @@ impl Waiter {
         need: Need,
         also: Vec<Ino>,
         reach: u32,
+        seniority: Duration,
         now: Instant,
     ) -> Waiter {
         let is_passing = matches!(need, Need::Stat | Need::List | Need::Lookup { .. });
         let stage = if is_passing { Stage::Passing } else { Stage::Firm { ousted: false } };
-        Waiter { session, id, need, also, reach, since: now, stage }
+        let rank = Instant(now.0.saturating_sub(seniority.min(MAX_SENIORITY).as_nanos() as u64));
+        Waiter { session, id, need, also, reach, since: now, rank, stage }
     }
 
     /// Whether all that `writer` had done when this waiter asked is known to be applied.

@@ -162,9 +162,11 @@ impl State {
         self.totals.asks += 1;
         let outcome = match want {
             Want::Right { .. } if session.asks >= MAX_ASKS => Outcome::Exhausted,
-            Want::Right { ino, need, also, reach } => {
+            Want::Right { ino, need, also, reach, seniority } => {
                 session.asks += 1;
-                return self.arbiter.enqueue(ino, Waiter::new(asker, id, need, also, reach, self.time));
+                return self
+                    .arbiter
+                    .enqueue(ino, Waiter::new(asker, id, need, also, reach, seniority, self.time));
             }
             Want::Numbers { ranges } => {
                 self.pool.grant(&mut session.ranges, ranges).map_or(Outcome::Exhausted, Outcome::Numbers)

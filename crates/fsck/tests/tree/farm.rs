@@ -60,7 +60,13 @@ impl Farm {
         }
         farm.ask(
             0,
-            Want::Right { ino: Ino::ROOT, need: Need::Whole(Mode::Write), also: Vec::new(), reach: 0 },
+            Want::Right {
+                ino: Ino::ROOT,
+                need: Need::Whole(Mode::Write),
+                also: Vec::new(),
+                reach: 0,
+                seniority: Default::default(),
+            },
         );
         farm.a = farm.create(0, place(Ino::ROOT, "a"), Kind::Dir);
         farm.b = farm.create(0, place(Ino::ROOT, "b"), Kind::Dir);

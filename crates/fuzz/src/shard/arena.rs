@@ -92,7 +92,13 @@ impl Arena {
     /// Asks for the right to write each of `inos`, which the other clients give up as they should.
     pub(super) fn obtain(&mut self, shard: usize, client: usize, inos: &[Ino]) {
         for &ino in inos {
-            let want = Want::Right { ino, need: Need::Whole(Mode::Write), also: Vec::new(), reach: 0 };
+            let want = Want::Right {
+                ino,
+                need: Need::Whole(Mode::Write),
+                also: Vec::new(),
+                reach: 0,
+                seniority: Default::default(),
+            };
             self.send(shard, client, Request::Ask { id: AskId(0), want });
         }
         self.commit();

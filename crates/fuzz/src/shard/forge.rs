@@ -77,7 +77,13 @@ impl Forge<'_, '_> {
             _ => Need::Whole(self.mode()?),
         };
         let also = (0..self.pick(3)?).map(|_| self.ino()).collect::<Result<_>>()?;
-        Ok(Want::Right { ino: self.ino()?, need, also, reach: self.number()? as u32 })
+        Ok(Want::Right {
+            ino: self.ino()?,
+            need,
+            also,
+            reach: self.number()? as u32,
+            seniority: std::time::Duration::from_millis(self.number()?),
+        })
     }
 
     fn batch(&mut self) -> Result<Batch> {

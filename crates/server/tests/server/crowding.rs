@@ -109,7 +109,13 @@ fn a_client_that_asks_and_never_reads_is_dropped() {
     let batch = writer.batch(Ino::ROOT, &names);
     writer.save(batch);
     for id in 2..200 {
-        let want = Want::Right { ino: Ino::ROOT, need: Need::List, also: Vec::new(), reach: 0 };
+        let want = Want::Right {
+            ino: Ino::ROOT,
+            need: Need::List,
+            also: Vec::new(),
+            reach: 0,
+            seniority: Default::default(),
+        };
         let request = Request::Ask { id: AskId(id), want };
         if writer.wire.0.send(&ToServer { shard: ROOT_SHARD, request }).is_err() {
             break;

@@ -85,8 +85,13 @@ impl Writer {
     pub(crate) fn open(cluster: &TestCluster) -> Writer {
         let (mut wire, (session, saved)) = attach(cluster, None);
         let Outcome::Numbers(numbers) = wire.ask(Want::Numbers { ranges: 50 }) else { panic!("no numbers") };
-        let right =
-            Want::Right { ino: Ino::ROOT, need: Need::Whole(Mode::Write), also: Vec::new(), reach: 0 };
+        let right = Want::Right {
+            ino: Ino::ROOT,
+            need: Need::Whole(Mode::Write),
+            also: Vec::new(),
+            reach: 0,
+            seniority: Default::default(),
+        };
         assert!(matches!(wire.ask(right), Outcome::Granted(_)));
         Writer { wire, session, saved, numbers }
     }

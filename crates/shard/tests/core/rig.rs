@@ -77,7 +77,7 @@ impl Rig {
     }
 
     pub(crate) fn ask(&mut self, client: usize, ino: Ino, need: Need) -> Option<Reply> {
-        let want = Want::Right { ino, need, also: Vec::new(), reach: 0 };
+        let want = Want::Right { ino, need, also: Vec::new(), reach: 0, seniority: Default::default() };
         self.send(client, Request::Ask { id: AskId(0), want })
     }
 

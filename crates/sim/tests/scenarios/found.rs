@@ -1,6 +1,6 @@
 //! Bugs that a seed has found, each cut down to a script, since a seed's story changes with the code.
 
-use deputy_client::{Call, Handle, NewInode};
+use deputy_client::{Call, Handle, NewInode, SetAttr};
 use deputy_proto::{Lock, LockFamily, LockOwner, Mode, Reply};
 use deputy_sim::{Signal, millis, place};
 
@@ -269,14 +269,18 @@ fn a_worker_that_is_left_alone_with_the_shared_parent_goes_on_spreading_its_jobs
 
 #[test]
 fn a_name_that_is_renamed_out_from_under_a_purge_is_purged_at_its_new_place() {
-    for moment in every_moment() {
+    for skipped in 0..60 {
         let (mut world, a, b) = cluster_with(sharded(2), |config| config.front_cache = Some(secs(1)));
         let remote = remote_dir(&mut world, (a, b));
         must(&mut world, a, async |fs| fs.chmod("d", 0o755).await);
         let (from, to) = must(&mut world, a, async move |fs| {
             Ok((fs.locate("d/old").await?, fs.locate(&format!("{remote}/moved")).await?))
         });
-        world.run_for(secs(3) + moment);
+        // Each call moves the generator on, and so changes how long the purge will take.
+        for _ in 0..skipped {
+            must(&mut world, b, async |fs| fs.syncfs().await);
+        }
+        world.run_for(secs(3));
         let (cached, moved, absent) = (from.clone(), to.clone(), place(from.dir, "absent"));
         must(&mut world, a, async |fs| fs.lookup(cached).await);
         world.spawn(b, async |fs| fs.call(Call::Unlink { place: absent }).await);
@@ -286,4 +290,28 @@ fn a_name_that_is_renamed_out_from_under_a_purge_is_purged_at_its_new_place() {
         must(&mut world, b, async |fs| fs.call(Call::Unlink { place: moved }).await);
         world.audit();
     }
+}
+
+#[test]
+fn a_call_that_needs_several_busy_rights_queues_only_once() {
+    let mut world = World::new(0, Settings { latency: millis(15), ..Settings::default() });
+    let mover = world.add_client();
+    // Each right that the rename needs comes earlier, in the order of holding on, than the last.
+    let mut make = |path: &'static str| must(&mut world, mover, async move |fs| fs.mkdir(path).await);
+    let dirs = ["moved", "replaced", "to", "from"].map(&mut make);
+    must(&mut world, mover, async |fs| {
+        fs.rename("moved", "from/d").await.and(fs.rename("replaced", "to/d").await)
+    });
+    assert_eq!(syncfs(&mut world, mover), Ok(()));
+    for ino in dirs.repeat(12) {
+        let (client, set) = (world.add_client(), SetAttr { perm: Some(0o777), ..SetAttr::default() });
+        world.spawn(client, async move |fs| {
+            while fs.call(Call::SetAttr { ino, handle: None, set }).await.is_ok() {
+                fs.sleep(millis(50)).await;
+            }
+        });
+    }
+    world.run_for(secs(1));
+    let rename = Call::Rename { from: place(dirs[3], "d"), to: place(dirs[2], "d"), replace: true };
+    must(&mut world, mover, async |fs| fs.call(rename).await);
 }

@@ -82,7 +82,13 @@ fn trap_18_a_create_with_a_number_outside_the_range_is_refused() {
     send(Request::Hello { sent: now, resume: None, label: String::new() });
     send(Request::Ask {
         id,
-        want: Want::Right { ino: Ino::ROOT, need: Need::Whole(Mode::Write), also: vec![], reach: 0 },
+        want: Want::Right {
+            ino: Ino::ROOT,
+            need: Need::Whole(Mode::Write),
+            also: vec![],
+            reach: 0,
+            seniority: Default::default(),
+        },
     });
     send(Request::Ask { id: id.next(), want: Want::Numbers { ranges: 1 } });
     let (time, edits, link) = Default::default();
