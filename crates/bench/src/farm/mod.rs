@@ -25,7 +25,7 @@ use crate::fault::Fault;
 use crate::source::Source;
 use crate::testbed::{Options, Testbed, Workspace, parse_seconds};
 
-/// Jobs choose among this many trees.
+/// Jobs choose among this many trees. A process with fewer workers keeps one for each: a full one takes 15 MB.
 const SOURCES: u64 = 8;
 const SESSIONS_PER_INSPECTOR: usize = 32;
 /// How long after the end of a farm of many processes the first of them reads the servers' counters.
@@ -103,7 +103,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let source = |index| {
         Source::new(seed.wrapping_mul(SOURCES).wrapping_add(index), args.files as usize, args.contents)
     };
-    let sources = (0..SOURCES).map(source).collect();
+    let sources = ids.clone().take(SOURCES as usize).map(|id| source(id % SOURCES)).collect();
     let workers = crew.hire(ids.clone().map(|id| testbed.config(format_args!("worker {id}"))))?;
     let inspectors = crew.hire_on_call((0..inspector_count).map(|_| testbed.config("inspector")));
 
