@@ -5,6 +5,7 @@
 //! costs a pointer for every few dozen entries, and the leaves go on the wire as they are.
 
 use std::fmt;
+use std::hint::black_box;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -18,6 +19,7 @@ use crate::{Ino, Kind, Name, NameRange, Target};
 const LEAF_BYTES: usize = 1024;
 /// An entry is its name's length, the name, the inode number and the kind.
 const OVERHEAD: usize = 1 + 8 + 1;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// A sorted map from names to what they point to.
 #[derive(Clone, Default)]
@@ -169,7 +171,7 @@ impl<'de> Deserialize<'de> for Entries {
 #[derive(Clone, Default)]
 struct Leaf {
     bytes: Vec<u8>,
-    /// Where each entry begins in `bytes`.
+    /// Where each entry begins in `bytes`, for binary search.
     starts: SmallVec<[u16; 20]>,
 }
 
@@ -209,14 +211,13 @@ impl Leaf {
         Head::within(word, len)
     }
 
-    /// A leaf is seldom in the cache. Counting reads all its lines at once, where bisecting would wait for
-    /// one after another.
     fn search(&self, name: &[u8]) -> Result<usize, usize> {
+        // A leaf is seldom in the cache. This fetches all its lines at once, where bisecting alone would
+        // wait for one after another.
+        black_box(self.bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all | byte));
         let head = Head::of(name);
-        let below = self.starts.iter().filter(|&&at| self.head_at(at) < head).count();
-        let ties = self.starts[below..].iter().take_while(|&&at| self.head_at(at) == head).count();
-        let found = self.starts[below..][..ties].binary_search_by(|&at| self.name_at(at).cmp(name));
-        found.map(|tie| below + tie).map_err(|tie| below + tie)
+        self.starts
+            .binary_search_by(|&at| self.head_at(at).cmp(&head).then_with(|| self.name_at(at).cmp(name)))
     }
 
     fn insert(&mut self, slot: usize, name: &[u8], target: Target) {

@@ -99,9 +99,11 @@ pub(crate) struct Head(u64);
 impl Head {
     #[inline]
     pub(crate) fn of(name: &[u8]) -> Head {
-        Head(match name.first_chunk() {
-            Some(&word) => u64::from_be_bytes(word),
-            None => name.iter().rev().fold(0, |word, &byte| word >> 8 | u64::from(byte) << 56),
+        let half = |bytes: &[u8; 4]| u64::from(u32::from_be_bytes(*bytes));
+        Head(match (name.first_chunk(), name.first_chunk().zip(name.last_chunk())) {
+            (Some(&word), _) => u64::from_be_bytes(word),
+            (None, Some((first, last))) => half(first) << 32 | half(last) << (64 - 8 * name.len()),
+            (None, None) => name.iter().rev().fold(0, |word, &byte| word >> 8 | u64::from(byte) << 56),
         })
     }
 
