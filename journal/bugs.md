@@ -166,3 +166,12 @@ form of the fix waited for ever if that one renewal went unanswered on a link th
 
 Found by reading. Each unlock copied all of a file's locks: 130,000 unlocks among 10,000 locks took 7.8 s (machine busy). Locks are now
 kept in order. Test: `a_batch_may_unlock_any_number_of_ranges_among_many_locks`.
+
+## A read gave EOF 37 ms after another mount's write (found by the checker on ten machines)
+
+Once in a million calls, with no fault. The reader's `open` waited for the writer, and a third mount's rename over the file waited behind
+it, so the grant came with a recall on its heels. The purge invalidated the inode while the getattr before the read was in flight. The
+kernel discarded our answer and used the size from before the write. The first guess, an old answer that outlived a purge, was wrong:
+the read took 152 us, too long for one that asked nothing. Fix: only attributes that the kernel trusts, and so has right, are
+invalidated; see kernel-caches.md. Test: `a_recall_during_a_read_does_not_cut_it_short`, which failed in 10 to 13 of its 16 threads in
+each of three runs before.

@@ -148,6 +148,40 @@ fn a_reader_follows_a_file_that_grows() {
 }
 
 #[test]
+fn a_recall_during_a_read_does_not_cut_it_short() {
+    let cluster = TestCluster::up("--mounts 3");
+    let [here, there] = shared_directory(&cluster);
+    let elsewhere = cluster.mount(2).join("dir");
+    let names: Vec<_> = (0..400).map(|name| name.to_string()).collect();
+    names.iter().for_each(|name| drop(File::create(here.join(name)).unwrap()));
+    let race = |name: &String| {
+        let writer = File::options().write(true).open(there.join(name)).unwrap();
+        let rival = File::open(elsewhere.join(name)).unwrap();
+        // Until the writer has been idle for a while, readers are given no right.
+        thread::sleep(Duration::from_millis(120));
+        let is_written = AtomicBool::new(false);
+        thread::scope(|scope| {
+            // Half of the reads go through a descriptor that was open all along.
+            let older = Some(File::open(here.join(name)).unwrap()).filter(|_| name.as_str() < "28");
+            scope.spawn(|| {
+                writer.write_all_at(b"x", 0).unwrap();
+                is_written.store(true, Ordering::SeqCst);
+                // This recall queues up behind the reader's open, and so arrives along with its grant.
+                rival.set_permissions(PermissionsExt::from_mode(0o600)).unwrap();
+            });
+            loop {
+                let reader = File::open(here.join(name)).unwrap();
+                if is_written.load(Ordering::SeqCst) {
+                    let reader = older.as_ref().unwrap_or(&reader);
+                    break assert_eq!(reader.read_at(&mut [0], 0).unwrap(), 1, "file {name} seems empty");
+                }
+            }
+        });
+    };
+    thread::scope(|scope| names.chunks(25).for_each(|names| _ = scope.spawn(|| names.iter().for_each(race))));
+}
+
+#[test]
 fn a_file_that_is_replaced_without_a_break_can_always_be_read() {
     let cluster = TestCluster::up("--mounts 2");
     let [here, there] = shared_directory(&cluster);

@@ -22,6 +22,8 @@ pub(crate) struct Ledger {
     handouts: FxHashMap<Task, Handout>,
     /// Directories that may hold a stale name until then.
     quarantined: FxHashMap<Ino, Instant>,
+    /// Files whose attributes we have expired. The kernel may discard the answer to a call begun before then.
+    unsettled: FxHashMap<Ino, Instant>,
     next_sweep: Instant,
     pub(super) queue: Queue,
 }
@@ -144,14 +146,24 @@ impl Ledger {
             self.handouts.iter().filter(|(_, handout)| concerns(handout)).map(|(&task, _)| task).collect();
         let names = self.names.remove(&ino).unwrap_or_default().into_iter();
         let names = names.filter(|&(_, until)| until > now).map(|(name, _)| name).collect();
-        let inode = self.inodes.get_mut(&ino);
-        let pages = inode.as_ref().filter(|inode| inode.readers > 0).map(|inode| inode.pages);
-        let attributes = inode.is_some_and(|inode| std::mem::take(&mut inode.attributes_until) > now);
-        Cached { recipients, names, attributes, pages }
+        let mut cached = Cached { recipients, names, attributes: false, pages: None };
+        let Some(inode) = self.inodes.get_mut(&ino) else { return cached };
+        // Attributes that the kernel does not trust are left alone, since their size may be out of date.
+        cached.attributes = std::mem::take(&mut inode.attributes_until) > now;
+        let must_drop = matches!(inode.pages, Pages::Dropping { by: Dropper::Purge, .. });
+        cached.pages = (must_drop || cached.attributes && inode.readers > 0).then_some(inode.pages);
+        let is_dir = inode.parent.is_some() || ino == Ino::ROOT;
+        if (cached.attributes || must_drop) && !is_dir {
+            self.unsettled.insert(ino, Instant(u64::MAX));
+        }
+        cached
     }
 
     /// Ends the work that [`take`](Self::take) began.
-    pub(super) fn expired(&mut self, ino: Ino, cached: &Cached) {
+    pub(super) fn expired(&mut self, ino: Ino, cached: &Cached, now: Instant) {
+        if let Some(until) = self.unsettled.get_mut(&ino) {
+            *until = (*until).min(now + SLACK);
+        }
         if let Some(inode) = self.inodes.get_mut(&ino).filter(|inode| Some(inode.pages) == cached.pages) {
             inode.pages.dropped_by(Dropper::Purge);
         }
@@ -165,6 +177,7 @@ impl Ledger {
         });
         self.handouts.retain(|_, handout| handout.until > now);
         self.quarantined.retain(|_, until| *until > now);
+        self.unsettled.retain(|_, until| now.since(*until) < FRONT_CACHE);
     }
 }
 
@@ -208,7 +221,8 @@ impl Answer<'_> {
     }
 
     pub(crate) fn attributes(&mut self, stat: &Stat) -> Duration {
-        let ttl = if self.quarantine(stat.ino).is_some() { Duration::ZERO } else { self.shorten(stat.ttl) };
+        let is_withheld = self.quarantine(stat.ino).is_some() || self.is_unsettled(stat.ino);
+        let ttl = if is_withheld { Duration::ZERO } else { self.shorten(stat.ttl) };
         let inode = self.ledger.inodes.entry(stat.ino).or_default();
         inode.pages.observe(stat.version);
         if ttl.is_zero() {
@@ -224,7 +238,9 @@ impl Answer<'_> {
             }
             return Duration::ZERO;
         }
-        inode.attributes_until = self.now + FRONT_CACHE;
+        // A file's must not seem trusted under some later right, when its size may have changed.
+        let lifetime = if stat.attr.kind == Kind::File { ttl + SLACK } else { FRONT_CACHE };
+        inode.attributes_until = inode.attributes_until.max(self.now + lifetime);
         ttl
     }
 
@@ -233,6 +249,12 @@ impl Answer<'_> {
         let inode = self.ledger.inodes.entry(stat.ino).or_default();
         inode.readers += 1;
         inode.pages.open(stat.version, handle)
+    }
+
+    /// Whether the kernel may have begun this call before we last expired the attributes of `ino`.
+    pub(crate) fn is_unsettled(&self, ino: Ino) -> bool {
+        let age = self.age.unwrap_or_default();
+        self.ledger.unsettled.get(&ino).is_some_and(|&until| until > self.now || self.now.since(until) < age)
     }
 
     pub(crate) fn has_stale_pages(&self, ino: Ino) -> bool {

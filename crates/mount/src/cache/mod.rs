@@ -1,7 +1,7 @@
 //! The kernel's caches of names, attributes and pages, kept from ever giving a stale answer.
 //!
 //! An answer may be cached for as long as the core says, and is noted in a [`Ledger`] as it goes out. Before
-//! a right goes back, [`purge`] expires whatever the ledger lists. Three things can come between:
+//! a right goes back, [`purge`] expires whatever the ledger lists. Four things can come between:
 //!
 //! - **A purge overtakes an answer** that the core has given and we have not yet sent. Each call starts
 //!   with a [`Ticket`], and its answer is not cached if any purge has begun since.
@@ -9,6 +9,9 @@
 //!   runs, and would undo the purge. So a purge first waits for those callers to move on.
 //! - **We are paused between choosing a timeout and sending it.** The kernel counts from arrival. So
 //!   timeouts are [`SLACK`] shorter than allowed, and an answer that was later than that is taken back.
+//! - **A purge overtakes the getattr before a read.** The kernel discards the answer, and the read stops at
+//!   the size that it had. So a file is expired only while the kernel is known to have its true size: after
+//!   an answer with a timeout. And an answer that the last purge may have voided is given none.
 
 mod ledger;
 mod pages;

@@ -104,7 +104,7 @@ impl Cache {
                 }
                 ids.into_iter().for_each(|id| driver.purged(id));
             });
-            ledger.expired(ino, &cached);
+            ledger.expired(ino, &cached, now());
             ledger.queue.finish(ino);
             ledger.queue.idle += 1;
         }

@@ -40,7 +40,8 @@ impl Opening {
         flags.set(FopenFlags::FOPEN_KEEP_CACHE, answer.reader(stat, handle));
         // An append must come whole, and only the core knows where it lands. And pages of a file that
         // another mount is writing would be dropped before each read.
-        flags.set(FopenFlags::FOPEN_DIRECT_IO, self.has(libc::O_APPEND) || stat.ttl.is_zero());
+        let is_contended = stat.ttl.is_zero() || answer.is_unsettled(stat.ino);
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, self.has(libc::O_APPEND) || is_contended);
         flags
     }
 }
