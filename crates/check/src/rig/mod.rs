@@ -5,6 +5,7 @@
 
 mod clock;
 mod disk;
+mod janitor;
 mod network;
 mod operator;
 mod store;
@@ -27,6 +28,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use self::clock::Clocks;
 pub(crate) use self::disk::Disk;
+use self::janitor::Janitor;
 pub(crate) use self::network::{Impairment, Network};
 pub(crate) use self::operator::{Operator, Status};
 pub(crate) use self::store::Store;
@@ -88,6 +90,8 @@ pub(crate) struct Rig {
     pub operator: Operator,
     dir: PathBuf,
     running: BTreeMap<Node, Child>,
+    /// Last, so that it is dismissed only after everything has been unmounted.
+    _janitor: Janitor,
 }
 
 impl Rig {
@@ -113,6 +117,9 @@ impl Rig {
         fs::create_dir_all(dir.join("log"))?;
 
         let network = Network::new(size).context("cannot make the nodes' network")?;
+        let disks = size.all_servers().map(|node| dir.join(node.to_string()));
+        let mounts = (0..size.mounts).map(|number| mountpoint(dir, number));
+        let janitor = Janitor::start(mounts.chain(disks).chain([dir.join("store")]))?;
         let mut rig = Rig {
             size,
             disks: size.all_servers().map(|node| Disk::new(dir, node)).collect::<Result<_, _>>()?,
@@ -122,6 +129,7 @@ impl Rig {
             network,
             dir: dir.to_owned(),
             running: BTreeMap::new(),
+            _janitor: janitor,
         };
         for node in size.all_nodes() {
             rig.launch(node, true)?;
@@ -153,7 +161,7 @@ impl Rig {
     }
 
     pub(crate) fn mountpoint(&self, number: u16) -> PathBuf {
-        self.dir.join(format!("mnt{number}"))
+        mountpoint(&self.dir, number)
     }
 
     pub(crate) fn log(&self, node: Node) -> PathBuf {
@@ -253,6 +261,10 @@ impl Drop for Rig {
     fn drop(&mut self) {
         self.kill_all();
     }
+}
+
+fn mountpoint(dir: &Path, number: u16) -> PathBuf {
+    dir.join(format!("mnt{number}"))
 }
 
 fn run(command: &mut Command) -> anyhow::Result<()> {
