@@ -38,3 +38,26 @@ What went wrong, none of it in Deputy:
   waited those 90 s and then went on; `fsck` said that it could not finish, and why.
 - The replacement could have started at second 70. We copied `cluster.toml` before `replace-server` had rewritten it, and the
   new server refused to start, naming the file.
+
+This run was luckier than it looked: its store could have lost packs in those cuts, as the next one did.
+
+## The promises under power cuts and partitions
+
+The same machines. On each of the ten mounts, and then on one machine:
+
+    deputy check record /mnt/deputy --out records --worker K --workers 10 --start T --seconds 275 --seed 1
+    deputy check judge records/ --uncertainty-ms 50 --faults faults.jsonl
+    deputy fsck
+
+Servers had `--checkpoint-bytes 1000000`. Clocks were up to 51 ms apart, by a UDP echo before and after. There were 27 faults,
+drawn from a seed, 2 to 6 s apart: 3 power cuts on all servers and the store, 4 on one server, 6 one-way partitions of a
+server, 9 of a mount (8 of them one-way), and 5 that split two servers and two mounts from the rest. Partitions lasted 7 or 8 s.
+
+**First run, commit 5d3b525: failed.** 1,027,705 calls and 290,605 changes, of which 126 were lost with their sessions, all loudly.
+
+1. **Garage loses objects that it has confirmed.** After the cuts on the store, `fsck` found 12 extents whose packs were
+   gone, and the judge 9 reads with an unexcused `EIO`. It happens without Deputy: of 243 objects put with `curl` before a
+   power cut, the last 23 gave 404. `metadata_fsync` gives SQLite `synchronous = NORMAL`, which doesn't sync its log at a
+   commit (and LMDB `NO_META_SYNC`). Our own advice to operators was therefore not enough.
+2. **A stale size, against promise 3,** with no fault in force. One mount's `open` of an empty file overlapped another's first
+   `write` to it. Its `read` began 37 ms after that write had returned, and gave end of file.
