@@ -179,9 +179,22 @@ impl Namespace {
         }
     }
 
-    pub fn check(&self, change: &Change, reach: Reach) -> Result<(), Breach> {
+    /// `is_leaving` tells the directories that may have moved to another shard, and on from there.
+    pub fn check(
+        &self,
+        change: &Change,
+        reach: Reach,
+        is_leaving: impl Fn(Ino) -> bool,
+    ) -> Result<(), Breach> {
         check_shape(change, reach)?;
-        reach.effects(change).try_for_each(|effect| self.check_effect(&effect))
+        reach.effects(change).try_for_each(|effect| {
+            self.check_effect(&effect)?;
+            let Effect::Renamed { target: Target { ino, kind: Kind::Dir }, from, to, .. } = effect else {
+                return Ok(());
+            };
+            let mut path = self.ancestors(to).take_while(|&dir| dir != from && !is_leaving(dir));
+            require(!path.any(|dir| dir == ino), Breach::Cycle(ino))
+        })
     }
 
     /// Applies this shard's part of a change that has just passed [`check`](Namespace::check).
@@ -207,11 +220,9 @@ impl Namespace {
             }
             Effect::Linked { target, .. } => is_a(target.kind),
             Effect::Unlinked { removed, .. } => is_a(removed.target.kind).and_then(|()| is_empty()),
-            Effect::Renamed { target, from, to, .. } => {
+            Effect::Renamed { target, from, .. } => {
                 is_a(target.kind)?;
-                let Some(dir) = inode.dir() else { return Ok(()) };
-                require(dir.parent == from, Breach::WrongEntry(from))?;
-                require(from == to || !self.ancestors(to).any(|above| above == ino), Breach::Cycle(ino))
+                require(inode.dir().is_none_or(|dir| dir.parent == from), Breach::WrongEntry(from))
             }
             Effect::Relocated { .. } => is_a(Kind::Dir).and_then(|()| is_empty()),
         }

@@ -136,7 +136,7 @@ impl State {
                 _ => self.require_whole(id, effect.subject())?,
             }
         }
-        Ok(self.tree.check(change, reach)?)
+        Ok(self.tree.check(change, reach, |dir| self.txns.is_relocating(dir))?)
     }
 
     /// Applies this shard's part of a change that has just been authorised.

@@ -179,7 +179,7 @@ impl State {
         // This fails only if the client spoiled its own transaction after preparing it. The rights of a
         // session that has ended may be cleared away by now, and were checked as it did.
         let is_sound = || match was_in_doubt {
-            true => self.tree.check(&change, reach).is_ok(),
+            true => self.tree.check(&change, reach, |dir| self.txns.is_relocating(dir)).is_ok(),
             false => self.authorise(session, &change, reach).is_ok(),
         };
         if committed && is_sound() {

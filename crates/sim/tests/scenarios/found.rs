@@ -315,3 +315,21 @@ fn a_call_that_needs_several_busy_rights_queues_only_once() {
     let rename = Call::Rename { from: place(dirs[3], "d"), to: place(dirs[2], "d"), replace: true };
     must(&mut world, mover, async |fs| fs.call(rename).await);
 }
+
+#[test]
+fn the_old_parent_of_a_directory_that_has_left_makes_no_cycle() {
+    with_each_number(|world, a, b| {
+        assert_eq!(world.run(b, async |fs| fs.unlink("d/absent").await), Err(FsError::NotFound));
+        world.set_notes_lost(true);
+        let file = must(world, b, async |fs| fs.mkdir("d/new").await.and(fs.touch("d/new/f").await));
+        // Its origin is left in doubt, with a copy that still says where it was made.
+        world.isolate(b);
+        ls(world, a, "d");
+        readmit(world, b);
+        let has_left = file.origin() == ShardId(1);
+        if has_left {
+            must(world, b, async |fs| fs.rename("d/new", "new").await.and(fs.rename("d", "new/d").await));
+        }
+        has_left
+    });
+}
