@@ -73,7 +73,7 @@ impl Client {
             let dir = node.dir_mut().ok_or(FsError::NotDir)?;
             dir.was_listed = true;
             let entries = dir.entries.clone();
-            self.read_ahead.on_listed(entries.len());
+            self.read_ahead.on_listed(ino, entries.len());
             return Ok(Done::Listing { parent, entries });
         }
         match cx.glimpse(ino) {

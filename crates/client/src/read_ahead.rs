@@ -10,6 +10,8 @@ use crate::Client;
 
 /// Inodes fetched for each one lately visited.
 const EAGERNESS: u32 = 4;
+/// How far up a walker is expected to come back.
+const MAX_CLIMB: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct ReadAhead {
@@ -19,20 +21,27 @@ pub(crate) struct ReadAhead {
     latest: (Ino, Ino),
     /// The directory last listed without a right. It counts as listed if the right comes later.
     glimpsed: Ino,
+    /// The directory last listed under a right.
+    listed: Ino,
 }
 
 impl ReadAhead {
-    pub(crate) fn on_listed(&mut self, entries: usize) {
+    pub(crate) fn on_listed(&mut self, dir: Ino, entries: usize) {
+        self.listed = dir;
+        self.on_visited(entries);
+    }
+
+    fn on_visited(&mut self, entries: usize) {
         self.reading = self.reading.saturating_add(entries.min(MAX_REACH as usize) as u32).min(MAX_REACH);
     }
 
     pub(crate) fn on_glimpsed(&mut self, dir: Ino, entries: usize) {
         self.glimpsed = dir;
-        self.on_listed(entries);
+        self.on_visited(entries);
     }
 
     pub(crate) fn on_found(&mut self, dir: Ino, ino: Ino) {
-        self.on_listed(1);
+        self.on_visited(1);
         self.on_target(dir, ino);
     }
 
@@ -46,6 +55,19 @@ impl ReadAhead {
 }
 
 impl Client {
+    /// A walker may go from a listing straight to a subdirectory, with no lookup. That subdirectory is
+    /// then in the directory listed last, or in one above it.
+    fn walked_parent(&self, ino: Ino) -> Option<Ino> {
+        let above = |dir: &Ino| self.nodes.get(dir)?.parent.filter(|parent| parent != dir);
+        let has_entry = |dir: &Ino| {
+            let dir = self.nodes.get(dir).and_then(|node| node.dir());
+            dir.is_some_and(|dir| {
+                dir.entries.iter().take(MAX_REACH as usize).any(|(_, target)| target.ino == ino)
+            })
+        };
+        std::iter::successors(Some(self.read_ahead.listed), above).take(MAX_CLIMB).find(has_entry)
+    }
+
     /// The `also` and `reach` for a question about `ino`. Only directories that were listed count as walked.
     pub(crate) fn plan_read_ahead(&mut self, ino: Ino, need: &Need) -> (Vec<Ino>, u32) {
         let glimpsed = self.read_ahead.glimpsed;
@@ -53,6 +75,7 @@ impl Client {
         let (latest, latest_dir) = self.read_ahead.latest;
         let parent =
             self.nodes.get(&ino).and_then(|node| node.parent).or((latest == ino).then_some(latest_dir));
+        let parent = parent.or_else(|| if *need == Need::List { self.walked_parent(ino) } else { None });
         let siblings = parent.filter(|&parent| parent != ino).and_then(listed);
         let (mode, appetite) = match need {
             Need::Change { .. } if listed(ino).is_some() => (Mode::Write, &mut self.read_ahead.removing),
