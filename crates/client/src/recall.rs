@@ -68,8 +68,9 @@ impl Client {
     /// A file counts as busy for as long as its directory is: whoever made it may well remove it.
     fn is_done_writing(&self, node: &Node) -> bool {
         let is_idle = |node: &Node| {
+            let is_regained = node.was_downgraded && node.holds(Mode::Write);
             self.now.instant.since(node.changed_at)
-                >= if node.was_downgraded { IDLE_AGAIN } else { self.idle_after(node.home) }
+                >= if is_regained { IDLE_AGAIN } else { self.idle_after(node.home) }
         };
         let dir = node.parent.filter(|_| !node.is_dir()).and_then(|parent| self.nodes.get(&parent));
         is_idle(node) && dir.is_none_or(|dir| is_idle(dir))
