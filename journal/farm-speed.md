@@ -42,3 +42,44 @@ needs both sides to cost half as much.
 - 64 neighbours: 752,000 a second together, 1,061,000 apart on one shard, 3,431,000 apart on eight. The worst-off writer kept **0.38** and
   0.10 of its rate, **short of half**, with far fewer than one round trip in 100. The trials last 2 s, and a writer's first four names each wait for a round trip
   behind the others' bulk.
+
+# The second round: less work for each change
+
+The machine had a load of 75 to 140 throughout, and one binary's CPU for a change varied fivefold from run to run. So these were judged by
+**shares of a profile** (one run each, three or four seconds of samples), and by pairs of runs made at the same time. No rate here says anything about a quiet machine.
+
+**Names.** Shares of the shard's thread in `bench shared --sessions 4000`:
+
+| | `memcmp` | finding the leaf | within the leaf | the map of ranges |
+|---|---|---|---|---|
+| before | 19.3% | 15.7% | 7.2% | 6.1% |
+| first eight bytes as an integer, kept beside each leaf's pointer; counting within the leaf (5c13a1b) | 6.3% | 7.3% | 14.3% | 9.6% |
+| touching the leaf's lines and then bisecting (fea2ce5) | 3.9% | 7.2% | 9.6% | 8.1% |
+
+Counting was meant to overlap the cache misses. But it reads every entry twice when all the names in a leaf begin alike, as one job's do.
+In a pair of runs the first form took the servers from 6.2 to 5.2 µs a change; in another, the second form took them from 6.3 to 5.6.
+
+**Also kept.**
+- The client's nodes are boxed, and consecutive numbers hash side by side. From one farm profile to two later ones, inserting a node went from 5.1% of the
+  load generator to 1.2% or less, and `write_out` from 5.3% to between 1.1% and 2.0%.
+- `Arc::make_mut` took a locked instruction, six times for a create; `triomphe` takes none. A change's effects are made one at a time, not copied
+  as a list four times. Neither was measured by itself.
+
+With all of it, CPU for a change in `bench farm` (µs; load generator, then servers):
+
+| pair | before | after |
+|---|---|---|
+| 4,000 sessions, without fea2ce5 | 13.9, 32.9 | 11.5, 28.5 |
+| 4,000 sessions | 8.1, 21.1 | 7.8, 20.8 |
+| 400 sessions | 5.1, 22.2 | 4.5, 21.9 |
+| 400 sessions | 5.0, 21.0 | 4.6, 20.2 |
+
+That is 4 to 17% for the clients and 1 to 13% for the servers, at under 170,000 changes a second, where costs that don't grow with the rate dominate. It is far from half.
+
+**Tried, and not kept.**
+- Fat LTO with one codegen unit: stopped when the last step alone had taken over three minutes of CPU. Its speed is unknown.
+- Sizing the buffer for messages to a peer in advance (it is in the second pair above): those threads' share stayed at 6%.
+
+**Open: zeroing pages** is 10 to 16% of both profiles. The allocator already asks for huge pages, and returns idle ones after a second. It seems that a thread
+with short-lived buffers then has 2 MB zeroed for a few kilobytes: half the time of the threads that send to peers goes there. With `MIMALLOC_PURGE_DELAY=-1` the load
+generator's share was 4.8% in one run, but a delay of 10 s gave no lower cost in another, and the first round saw no gain either. It needs a quiet machine.
