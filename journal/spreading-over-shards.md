@@ -21,3 +21,6 @@ of its own stays on one shard however large it grows. Nothing rebalances later.
 **Two things that we nearly got wrong.** The new home must be the coordinator of the move, or a reader could follow the note to a shard that
 has not heard yet, and be told that the directory is gone. And a client that aborts must first wait for every `Prepare` to be saved or lost:
 otherwise a participant can confirm the abort, prepare afterwards, and wait for ever for a decision that has been forgotten.
+
+**Measured.** With 4,000 workers that make their own directories, the busiest of 8 shards carried 1.06 to 1.13 times the mean in six runs of
+`deputy bench farm`. One case was missed: a worker that was left alone with the shared parent stopped spreading (see [bugs.md](bugs.md)).

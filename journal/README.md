@@ -1,0 +1,40 @@
+# Journal
+
+One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses.
+
+**Baselines and evidence**
+- [The first version](first-version.md): the commit that later work is timed against, beside CephFS, MooseFS and bare FUSE
+- [Bugs that the checks found](bugs.md)
+- [The simulator](simulator.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
+- [What the benchmarks count](load-generator.md)
+
+**The protocol**
+- [One way to change the tree](one-way-to-change-the-tree.md): the server never executes a request
+- [Questions go through the log](questions-through-the-log.md)
+- [A reader marks the writer's stream](read-recall.md)
+- [Spreading directories over shards](spreading-over-shards.md)
+- [The farm's speed](farm-speed.md)
+
+**Replication**
+- [A starting replica asks first](start-up-rule.md)
+- [The log and the checkpoints](log-and-checkpoints.md)
+- [Elections](elections.md)
+- [How running nodes learn of a new server](learning-of-new-servers.md)
+
+**The network**
+- [What a message costs](connections.md)
+- [Bounding what clients can cost a server](bounding-clients.md)
+- [One agent under the mount and the load generator](driver.md)
+
+**Contents**
+- [The format of packs](pack-format.md)
+- [Collecting packs](collection.md)
+
+**The kernel**
+- [Getting syncfs to the mount](syncfs.md)
+- [Letting the kernel cache](kernel-caches.md)
+- [Where the serving thread runs](core-placement.md)
+
+**Operating**
+- [fsck on a cluster that keeps moving](fsck.md)
+- [`deputy up`](local-cluster.md)
