@@ -175,3 +175,9 @@ kernel discarded our answer and used the size from before the write. The first g
 the read took 152 us, too long for one that asked nothing. Fix: only attributes that the kernel trusts, and so has right, are
 invalidated; see kernel-caches.md. Test: `a_recall_during_a_read_does_not_cut_it_short`, which failed in 10 to 13 of its 16 threads in
 each of three runs before.
+
+## Some evictions were not counted
+
+Found by reading. To keep a greeting that timed out from counting as an eviction, the shard left out every expired session that had no saved batch and
+no inode numbers. But a removal, a rename, a write and a lock need no number, so a mount could lose those and the alert stay quiet. Now only a session that
+never asked for anything is left out. Tests: `crates/shard/tests/core/expiry.rs`.

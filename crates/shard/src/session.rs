@@ -23,6 +23,8 @@ pub(crate) struct Session {
     /// The watermark: every batch up to here is applied, and none after.
     pub(crate) saved: Seq,
     pub(crate) ranges: Ranges,
+    /// Until it has, its client holds no right, lock or number here.
+    pub(crate) has_asked: bool,
     /// Questions waiting in the arbiter.
     pub(crate) asks: usize,
     /// Rights held on names.
@@ -50,9 +52,18 @@ impl Sessions {
         }
         self.newest = SessionId(self.newest.0.checked_add(1)?);
         self.opened_by.insert(owner, opened + 1);
-        let (saved, ranges, last_dir) = (Seq(0), Ranges::default(), Ino::ROOT);
-        let session =
-            Session { owner, label, saved, ranges, asks: 0, parts: 0, locks: 0, changes: 0, last_dir };
+        let session = Session {
+            owner,
+            label,
+            saved: Seq(0),
+            ranges: Ranges::default(),
+            has_asked: false,
+            asks: 0,
+            parts: 0,
+            locks: 0,
+            changes: 0,
+            last_dir: Ino::ROOT,
+        };
         self.live.insert(self.newest, session);
         Some(self.newest)
     }

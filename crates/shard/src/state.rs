@@ -159,6 +159,7 @@ impl State {
 
     fn on_ask(&mut self, asker: SessionId, id: AskId, want: Want, out: &mut Notices) {
         let Some(session) = self.sessions.get_mut(asker) else { return };
+        session.has_asked = true;
         self.totals.asks += 1;
         let outcome = match want {
             Want::Right { .. } if session.asks >= MAX_ASKS => Outcome::Exhausted,
@@ -202,7 +203,7 @@ impl State {
         let Some(session) = self.sessions.get(id) else { return };
         probe::reached("evicted a session");
         // A greeting that timed out leaves a session that its client never heard of. Its end harms nobody.
-        let is_unused = session.saved == Seq(0) && session.ranges.to_vec().is_empty();
+        let is_unused = session.saved == Seq(0) && !session.has_asked;
         self.totals.evictions += u64::from(!(is_unused && matches!(reason, EvictionReason::Silent)));
         if probe::planted(Bug::ReuseRange) {
             self.pool.reclaim(&session.ranges, &session.ranges.to_vec());

@@ -18,6 +18,7 @@ pub struct Status {
     pub records: u64,
     pub asks: u64,
     pub recalls: u64,
+    /// Leaves out sessions that expired without ever having asked or sent anything.
     pub evictions: u64,
     pub sessions: u64,
     /// Questions that are waiting for a right.

@@ -1,0 +1,26 @@
+//! Sessions that fall silent while nobody needs them.
+
+use crate::rig::{Rig, SECOND};
+
+/// How many sessions are left once the reconnect window has passed, and how many evictions were counted.
+fn after_a_silence(mut rig: Rig) -> (u64, u64) {
+    rig.wait(60 * SECOND, &[]);
+    let status = rig.shard.status();
+    (status.sessions, status.evictions)
+}
+
+#[test]
+fn the_end_of_a_session_that_was_never_used_is_no_eviction() {
+    let mut rig = Rig::new();
+    rig.join();
+    assert_eq!(after_a_silence(rig), (0, 0));
+}
+
+/// It may have removed, renamed or written under its right, none of which takes an inode number.
+#[test]
+fn the_end_of_a_holder_that_has_sent_no_change_is_an_eviction() {
+    let mut rig = Rig::new();
+    let holder = rig.join();
+    rig.take_root(holder);
+    assert_eq!(after_a_silence(rig), (0, 1));
+}
