@@ -22,7 +22,7 @@ const MAX_SPOILED_ROUNDS: u32 = 10;
 #[derive(Serialize)]
 pub(super) struct Listings {
     rounds: u32,
-    /// Further rounds, in which a change of leader let the holder's batches out early. They are timed too.
+    /// Further rounds, in which batches got out early, as after a change of leader. They are timed too.
     spoiled_rounds: u32,
     /// The least of the other rounds, by the holder's own count when the recall reached it.
     unflushed_at_recall: u64,

@@ -73,6 +73,7 @@ fn a_recalled_holder_really_has_its_creates_unsent() {
     let cluster = TestCluster::up("--shards 2 --mounts 0");
     let report =
         bench(&cluster, "recall --rounds 3 --seconds 1 --sessions 3 --also busy,dead,readers,handover");
+    assert_eq!(report["rounds"], 3, "{report:#}");
     assert!(report["unflushed_at_recall"].as_u64().unwrap() >= 50_000, "{report:#}");
     assert_eq!(report["readers"]["questions_on_reading_again"], 0, "{report:#}");
     for walk in ["read", "remove"] {

@@ -64,8 +64,8 @@ impl Oracle {
             _ => return,
         };
         // A synchronous client opens a file some time before it says so.
-        let ended = self.account(pending.client).ended.get(&ino.origin());
-        let unpinned = ended.is_some_and(|&ended| ended > pending.stamp);
+        let evicted = self.account(pending.client).evicted.get(&ino.origin());
+        let unpinned = evicted.is_some_and(|&evicted| evicted > pending.stamp);
         let open = Descriptor {
             ino,
             is_dir: matches!(done, Done::OpenedDir(_)),
@@ -169,7 +169,7 @@ impl Oracle {
             (FsError::Lost, _) => {
                 let is_gone = op.open.is_some_and(|ino| self.history.current().is_removed(ino));
                 let has_cause = !account.losses.is_empty() || account.has_locked || is_gone;
-                account.ended.values().any(|&ended| has_cause || ended > pending.stamp)
+                account.evicted.values().any(|&evicted| has_cause || evicted > pending.stamp)
             }
             _ if pending.recorded.is_some() => false,
             (FsError::Interrupted, _) => pending.signal.is_some(),

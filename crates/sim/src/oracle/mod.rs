@@ -96,8 +96,8 @@ struct Account {
     found: BTreeMap<Ino, Time>,
     front: Front,
     losses: Losses,
-    /// When a session with each shard last ended.
-    ended: BTreeMap<ShardId, Stamp>,
+    /// When each shard last evicted it.
+    evicted: BTreeMap<ShardId, Stamp>,
     has_locked: bool,
     last_change: Stamp,
 }
@@ -308,10 +308,10 @@ impl Oracle {
             } else {
                 "sim: eviction with loss"
             });
+            account.evicted.insert(shard, stamp);
         } else if let Some(change) = lost.first() {
             broken!(Saved, "a goodbye dropped {change:?}");
         }
-        account.ended.insert(shard, stamp);
         let mut doomed = self.locks.end(client, shard);
         let of_the_file = |change: &&Change| change.made.is_some() || change.print.dirs.is_empty();
         doomed.extend(lost.iter().filter(of_the_file).filter_map(|change| change.print.subject));
