@@ -43,7 +43,7 @@ needs both sides to cost half as much.
   0.10 of its rate, **short of half**, with far fewer than one round trip in 100. The trials last 2 s, and a writer's first four names each wait for a round trip
   behind the others' bulk.
 
-# The second round: less work for each change
+# Then less work for each change
 
 The machine had a load of 75 to 140 throughout, and one binary's CPU for a change varied fivefold from run to run. So these were judged by
 **shares of a profile** (one run each, three or four seconds of samples), and by pairs of runs made at the same time. No rate here says anything about a quiet machine.

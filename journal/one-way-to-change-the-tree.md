@@ -1,6 +1,6 @@
 # One way to change the tree
 
-**Problem.** The design that we started from had two ways to make a change: locally under a right, or synchronously on
+**Problem.** Our first design had two ways to make a change: locally under a right, or synchronously on
 the server, with results kept until the client confirms them. Many of the traps that we collected from CephFS, Lustre and NFS
 come from those two paths meeting: a synchronous request that overtakes a delegated one, waits behind its own
 grant, or runs twice.
