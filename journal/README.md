@@ -5,7 +5,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 **Baselines and evidence**
 - [The first version](first-version.md): the commit that later work is timed against, beside CephFS, MooseFS and bare FUSE
 - [Bugs that the checks found](bugs.md)
-- [The simulator](simulator.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
+- [The black-box checker](check.md), [the simulator](simulator.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
 - [What the benchmarks count](load-generator.md)
 
 **The protocol**
