@@ -40,8 +40,28 @@ shared throughout, so the load average is given.
 - `make -j16` of a tiny kernel, both at once on the same 16 cores at a load of about 120: 162 s against 72 s on ext4, and in a second
   run 47 s against 22 s. That build made about 1.7 million requests and waited for 81 round trips; the one serving thread ran for 16 s. Each `open`
   and `close` costs three requests, and every name is asked for again each second. Longer timeouts and more threads are untried.
-- Memory: 123 MB (peak 136) for 200,000 empty files. With Linux unpacked three times (251,000 files) 599 MB (peak 703), of which the cache
-  of contents was 262. The rest grew by about 800 bytes a file, and the allocator keeps what the backlog once needed.
 - Through a second mount, at a load of 75, of a tree that the first had just written: `find -size` 0.92 s and 26 round trips, `tar c` 1.98 s and
   6, `rm -rf` 1.22 s and 32. Of 50,000 files just created: `ls -f` 71 and 87 ms; `ls -l` 2.8 s and 155 round trips. That had not finished
   after 16,000 round trips before a listing taken without a right counted for read-ahead.
+
+## A mount's memory
+
+**Problem.** A tree of 200,000 files may cost 200 MB beside the cache of contents. Empty files took 123 MB, but Linux unpacked three times
+(251,000 files) took 337. The first guess, 800 bytes more of our own for each file, was wrong: a mount that only looks at every file of
+such a tree has 125 MB in all. The rest was memory that buffers of contents had passed through, and that the allocator kept resident.
+
+Resident MB less the 268 of a full cache, for three copies of the first 66,667 files of Linux (3.7 GB). Three `tar x` at once wrote them, then
+three `tar c` read them through a second mount. Test profile, one run each, load average about 100.
+
+| | writer (peak) | reader (peak) |
+|---|---|---|
+| the allocator's defaults | 276 (291) | 566 (566) |
+| no huge pages, and a forced collection each second | 200 (212) | 263 (302) |
+| no huge pages, and free pages returned at once | 141 (154) | 186 (186) |
+
+**Choice.** The last, for mounts only (`memory.rs`). **It costs speed on large files**, since each buffer is faulted in anew. In two runs,
+writing 1,500 MiB took 3.8 and 3.1 s instead of 1.8, and reading them 3.7 and 3.4 s instead of 2.4 and 2.2. Unpacking 170 MB of Linux took 3.9
+and 3.7 s against 4.1 and 3.9. The figures in the sections above are from before this. `MIMALLOC_PURGE_DELAY=1000` in a mount's environment buys
+most of that speed back (writing 2.8 and 2.1 s, reading 2.2 and 2.4).
+A pool of buffers might give both, and is untried. The tables of inodes double at about 229,000, so the
+limit is not promised beyond that.

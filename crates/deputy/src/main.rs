@@ -6,6 +6,7 @@ mod health;
 mod init;
 mod issue;
 mod logging;
+mod memory;
 mod mount_helper;
 mod status;
 mod top;
@@ -104,7 +105,10 @@ impl Command {
             Command::Init(args) => init::run(args),
             Command::Issue(args) => issue::run(args),
             Command::Server(args) => deputy_server::command::run(args),
-            Command::Mount(args) => deputy_mount::run(args),
+            Command::Mount(args) => {
+                memory::stay_lean();
+                deputy_mount::run(args)
+            }
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),
             Command::Fsck(args) => fsck::run(args),
