@@ -78,11 +78,19 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Probes the members and, unless it leads them, everybody else: they may all have been replaced.
+    ///
+    /// A spare takes the others one at a time. In a large cluster nearly every replica is a spare, and all
+    /// asking all would cost the number of shards times the square of the number of servers.
     pub(super) fn probe_around(&mut self) {
         let own = self.report();
         let mut servers: BTreeSet<_> =
             self.survey(&own).memberships().flat_map(Membership::members).collect();
-        if !self.is_elected() {
+        if self.phase == Phase::Spare {
+            servers.insert(self.config.server);
+            let others: Vec<_> = self.config.servers.iter().filter(|it| !servers.contains(it)).collect();
+            let turn = (self.ticks / PROBE_TICKS) as usize % others.len().max(1);
+            servers.extend(others.get(turn).copied());
+        } else if !self.is_elected() {
             servers.extend(&self.config.servers);
         }
         servers.into_iter().for_each(|server| self.probe(server));

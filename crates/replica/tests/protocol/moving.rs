@@ -81,3 +81,21 @@ fn only_a_leader_takes_a_placement_and_only_a_possible_one() {
     assert_eq!(cluster.replica(0).place(ids(&[1, 2, 3])), Ok(()));
     assert_eq!(cluster.replica(0).place(ids(&[0, 2, 3])), Err(PlaceError::Busy));
 }
+
+#[test]
+fn spares_keep_track_of_a_shard_without_all_asking_all() {
+    const SERVERS: usize = 24;
+    let mut cluster = Cluster::of(SERVERS);
+    cluster.recording = Some(Vec::new());
+    cluster.run_ms(10_000);
+    let messages = cluster.recording.take().unwrap();
+    let between_spares = messages.iter().filter(|(from, to, _)| *from > 2 && *to > 2).count();
+    assert!(between_spares < 10 * 6 * SERVERS, "{between_spares} messages in 10 s");
+
+    cluster.isolate(3);
+    cluster.is_loaded = true;
+    move_to(&mut cluster, &[20, 21, 22]);
+    (0..3).for_each(|number| cluster.crash(number));
+    cluster.cut.clear();
+    cluster.until("3 finds the shard again", |cluster| cluster.status(3).leader == Some(ServerId(20)));
+}
