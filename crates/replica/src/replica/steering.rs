@@ -69,7 +69,9 @@ impl<M: Machine> Replica<M> {
         let report = self.peers.get(&server).and_then(|peer| peer.report.as_ref());
         self.has_heard(server, FIT_TICKS)
             && progress.is_some_and(|it| {
-                it.state == ProgressState::Replicate && it.matched >= self.steering.recent_commit
+                // After a checkpoint with nothing behind it, Raft goes on probing until there is a new entry.
+                let is_in_step = it.state == ProgressState::Replicate || it.matched == self.last().index;
+                is_in_step && it.matched >= self.steering.recent_commit
             })
             && report.is_some_and(|report| report.is_current && report.is_keeping_up)
     }

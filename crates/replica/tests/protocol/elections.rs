@@ -116,3 +116,18 @@ fn a_leader_whose_disk_stalls_hands_over() {
     cluster.servers[0].is_log_stalled = false;
     cluster.settle();
 }
+
+#[test]
+fn an_idle_shard_goes_back_to_a_leader_that_caught_up_by_a_checkpoint_alone() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(0);
+    cluster.until("it has an heir", |cluster| cluster.leader() == Some(1));
+    while cluster.status(1).checkpoint_index < cluster.status(1).last_index {
+        cluster.submit(1);
+        cluster.run_ms(200);
+    }
+    cluster.run_ms(10_000);
+    cluster.start(0);
+    cluster.until("it leads again", |cluster| cluster.leader() == Some(0));
+    assert_eq!(cluster.status(0).counters.checkpoints_fetched, 1);
+}
