@@ -181,3 +181,19 @@ each of three runs before.
 Found by reading. To keep a greeting that timed out from counting as an eviction, the shard left out every expired session that had no saved batch and
 no inode numbers. But a removal, a rename, a write and a lock need no number, so a mount could lose those and the alert stay quiet. Now only a session that
 never asked for anything is left out. Tests: `crates/shard/tests/core/expiry.rs`.
+
+## An idle shard never went back to its preferred leader
+
+Found by reading, after `leaders_spread_and_spread_again_after_a_restart` had hung once. A replica that catches up by a checkpoint with
+no entry behind it stays in Raft's probing state until the next entry, and only followers past that state were fit to lead or to be
+promoted. One that holds the whole log is now fit too. Test: `an_idle_shard_goes_back_to_a_leader_that_caught_up_by_a_checkpoint_alone`.
+
+We had guessed that this was the hang. But when that test hung again, once in 480 runs of 40 at a time on two cores, it was the test's
+own fault. It stopped a server that a starting replica had not yet heard from, and the shard waited as the start-up rule says. It now
+lets all replicas join first.
+
+## A full disk stopped a server that was purging its log
+
+Found by reading. Writes wait while under 32 MiB is free, but a purge may have more than that to move, and another program may take the
+rest between our look and our write. The server then exited; nothing saved was lost. The log's files now wait for room themselves.
+Test: `a_purge_and_a_write_that_find_no_room_wait_for_it_and_lose_nothing`.

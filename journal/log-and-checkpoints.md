@@ -50,5 +50,6 @@ larger part of a restart, and checkpointing twice as often would shorten it at t
   sync into a clear stop.
 - Its `sync()` writes an empty batch, which it skips. So at start we write a real one, to make sure that what a killed process left in
   the page cache is on the disk before we count it.
-- On a full disk it starts a new file at every attempt. We don't let it get there: writes wait while under 32 MiB is free.
+- On a full disk it starts a new file at every attempt. We don't let it get there: writes wait while under 32 MiB is free,
+  and if the disk fills all the same, the wrapper waits for room.
 - A deleted group's number must not be reused, so a cleared log moves to a new one.

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
 use deputy_cluster::ClusterOption;
@@ -9,7 +10,7 @@ use deputy_net::serve_metrics;
 use deputy_proto::ServerId;
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::flag::register_conditional_default;
+use signal_hook::flag;
 use signal_hook::iterator::Signals;
 use tracing::{info, warn};
 
@@ -48,6 +49,12 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut signals = Signals::new(STOP_SIGNALS)?;
+    // Starting and stopping wait for the disk. Whoever asks twice need not.
+    let was_asked = Arc::new(AtomicBool::new(false));
+    for signal in STOP_SIGNALS {
+        flag::register_conditional_default(signal, was_asked.clone())?;
+        flag::register(signal, was_asked.clone())?;
+    }
     let cluster = args.cluster.load()?;
     let id = ServerId(args.id);
     let description = cluster
@@ -74,10 +81,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 
     info!(signal = signals.forever().next(), "stopping");
-    // Stopping waits for the disk. Whoever asks twice need not.
-    for signal in STOP_SIGNALS {
-        register_conditional_default(signal, Arc::new(true.into()))?;
-    }
     drop(server);
     info!("stopped");
     Ok(())

@@ -20,7 +20,7 @@ use crate::entry::Entry;
 use crate::storage::{LogWrite, Standing};
 
 pub(super) const DIR: &str = "log";
-/// Writes wait while less than this is free, because the engine does not recover well from a write that fails.
+/// Writes wait while less than this is free, so that a purge usually has room to work, and the server to start.
 pub(super) const RESERVE_BYTES: u64 = 32 << 20;
 const FILE_SIZE: ReadableSize = ReadableSize::mb(32);
 /// Dead files are kept, for reuse, until the log is this large.

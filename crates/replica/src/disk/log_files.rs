@@ -1,6 +1,7 @@
-//! The file system as the log engine sees it: the ordinary one, with three of the engine's habits corrected.
+//! The file system as the log engine sees it: the ordinary one, with four of the engine's habits corrected.
 //!
 //! A failed sync stops the process with a message that names the file, where the engine would panic.
+//! A full disk is waited out.
 //! And the engine may not cut short any file but the last. It takes damage at the end of an earlier one for a torn
 //! write too, and would then panic at the hole, or bring back entries that the lost write had replaced.
 //! Last, it believes the alignment in a file's header, which has no checksum, and allocates that much.
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
 
 use super::error::At;
+use super::patient::{Patient, persist};
 use super::placed::{HEADER_BYTES, Placed};
 
 /// A sync that takes this long is worth a line in the server's log.
@@ -51,10 +53,11 @@ impl LogFiles {
 impl FileSystem for LogFiles {
     type Handle = LogFile;
     type Reader = Placed<<DefaultFileSystem as FileSystem>::Reader>;
-    type Writer = Placed<<DefaultFileSystem as FileSystem>::Writer>;
+    type Writer = Placed<Patient<<DefaultFileSystem as FileSystem>::Writer>>;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        Ok(self.wrap(path.as_ref(), DefaultFileSystem.create(&path)?))
+        let path = path.as_ref();
+        Ok(self.wrap(path, persist(path, || DefaultFileSystem.create(path))?))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
@@ -75,7 +78,8 @@ impl FileSystem for LogFiles {
     }
 
     fn new_writer(&self, handle: Arc<LogFile>) -> io::Result<Self::Writer> {
-        DefaultFileSystem.new_writer(handle.file.clone()).map(Placed)
+        let file = DefaultFileSystem.new_writer(handle.file.clone())?;
+        Ok(Placed(Patient { file, path: handle.path.clone() }))
     }
 }
 

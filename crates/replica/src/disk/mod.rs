@@ -15,7 +15,11 @@ mod files;
 mod identity;
 mod log;
 mod log_files;
+mod patient;
 mod placed;
+#[cfg(test)]
+#[path = "../../tests/common/tmpfs.rs"]
+mod tmpfs;
 
 use std::path::Path;
 
@@ -25,6 +29,7 @@ pub(crate) use self::checkpoints::Checkpoints;
 pub use self::error::DiskError;
 pub use self::identity::Identity;
 pub(crate) use self::log::{Log, LogReader, LogWriter};
+pub(crate) use self::patient::FULL_DISK_PAUSE;
 use crate::machine::Machine;
 use crate::placement::initial_placement;
 use crate::storage::{Finished, Job, LogWrite, Outcome, Stored, Task};

@@ -4,17 +4,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use deputy_proto::ShardId;
 
 use super::inbox::{Event, Inbox};
-use crate::disk::{self, Checkpoints, Log, LogWriter};
+use crate::disk::{self, Checkpoints, FULL_DISK_PAUSE, Log, LogWriter};
 use crate::machine::Machine;
 use crate::storage::{Job, LogWrite};
-
-/// How often a writer looks whether a full disk has room again.
-const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Workers<M: Machine> {
     log: Sender<LogWrite>,

@@ -7,6 +7,7 @@ use std::process::Command;
 use deputy_replica::{DiskError, Identity, Role, Waiting};
 
 use crate::hosts::{Hosts, SHARDS, identity};
+use crate::tmpfs::Tmpfs;
 
 fn run(program: &str, args: &[&str], paths: &[&Path]) {
     assert!(Command::new(program).args(args).args(paths).status().unwrap().success(), "{program} failed");
@@ -109,6 +110,8 @@ fn leaders_spread_and_spread_again_after_a_restart() {
     let mut hosts = Hosts::new();
     hosts.form();
     hosts.until("each server leads a shard", are_spread);
+    // Two replicas can elect a leader while the third has yet to hear from server 1. It would wait for that.
+    hosts.settle();
     hosts.stop(1);
     save_everywhere(&mut hosts, 20);
     hosts.start(1);
@@ -127,26 +130,13 @@ fn a_disk_that_is_not_ours_is_refused() {
     }
     let file = hosts.dir(0).join("identity");
     fs::write(&file, "format 99.1\n").unwrap();
-    assert!(matches!(hosts.try_start(0, identity(0)), Err(DiskError::Version { .. })));
+    let refusal = hosts.try_start(0, identity(0)).err().unwrap().to_string();
+    assert!(
+        refusal.contains("server-0/identity is in format 99.1, and this program reads format "),
+        "{refusal}"
+    );
     fs::remove_file(&file).unwrap();
     assert!(matches!(hosts.try_start(0, identity(0)), Err(DiskError::Unidentified(_))));
-}
-
-/// A file system in memory, for as long as this lives. Mounting it takes root.
-struct Tmpfs(PathBuf);
-
-impl Tmpfs {
-    fn mount(dir: PathBuf, size: &str) -> Tmpfs {
-        fs::create_dir(&dir).unwrap();
-        run("mount", &["-t", "tmpfs", "-o", &format!("size={size}"), "none"], &[&dir]);
-        Tmpfs(dir)
-    }
-}
-
-impl Drop for Tmpfs {
-    fn drop(&mut self) {
-        run("umount", &["--lazy"], &[&self.0]);
-    }
 }
 
 #[test]

@@ -5,3 +5,5 @@ mod disks;
 mod hosts;
 #[path = "../common/ledger.rs"]
 mod ledger;
+#[path = "../common/tmpfs.rs"]
+mod tmpfs;
