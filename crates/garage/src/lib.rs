@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
 use std::process::{Child, Command};
 use std::thread::sleep;
 use std::time::Duration;
 
 use deputy_cluster::{Cluster, Store};
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -34,7 +36,7 @@ impl Garage {
             data_dir = "data"
             metadata_fsync = true
             data_fsync = true
-            db_engine = "sqlite"
+            db_engine = "lmdb"
             replication_factor = 1
             rpc_bind_addr = "{rpc}"
             rpc_public_addr = "{rpc}"
@@ -45,6 +47,7 @@ impl Garage {
             "#
         );
         fs::write(dir.path().join("garage.toml"), config).unwrap();
+        sync_every_write(&dir.path().join("meta"));
         Garage { process: launch(&dir, address), dir, address }
     }
 
@@ -84,6 +87,14 @@ impl Drop for Garage {
     fn drop(&mut self) {
         self.kill();
     }
+}
+
+/// `chattr +S`, as OPERATIONS.md asks: `metadata_fsync` alone does not sync each commit.
+fn sync_every_write(dir: &Path) {
+    fs::create_dir(dir).unwrap();
+    let dir = File::open(dir).unwrap();
+    // Not every file system has the flag. No test cuts this store's power, so they can do without.
+    let _ = ioctl_getflags(&dir).and_then(|flags| ioctl_setflags(&dir, flags | IFlags::SYNC));
 }
 
 fn launch(dir: &TempDir, address: SocketAddr) -> Child {
