@@ -18,6 +18,7 @@ pub(super) enum Key {
     Cell(Ino, u8),
     Size(Ino),
     Mode(Ino),
+    Time(Ino),
     Links(Ino),
     /// Holds the append's place in the file.
     Append(Ino, Stamp),
@@ -140,9 +141,10 @@ impl<'a> Registers<'a> {
                     self.read(Key::Cell(file, index), id, found_in(Some(*cell)));
                 }
             }
-            Call::Stat { file, cells, mode, .. } => {
+            Call::Stat { file, cells, mode, time, .. } => {
                 self.read(Key::Size(file), id, cells.map_or(Found::Anything, number));
                 self.read(Key::Mode(file), id, number(mode));
+                self.read(Key::Time(file), id, number(time));
             }
             Call::ReadLog { file, ref cells } => {
                 self.listings.entry(file).or_default().push(id);
@@ -185,6 +187,7 @@ impl<'a> Registers<'a> {
                 add(Key::Size(file), Found::Anything, Effect::Set(number(cells)));
             }
             Call::Chmod { file, mode } => add(Key::Mode(file), Found::Anything, Effect::Set(number(mode))),
+            Call::Touch { file, time } => add(Key::Time(file), Found::Anything, Effect::Set(number(time))),
             Call::Append { file, stamp } => {
                 add(Key::Append(file, stamp), Found::Absent, Effect::Set(Value::Unknown))
             }
@@ -270,6 +273,7 @@ impl fmt::Display for Key {
             Key::Cell(file, cell) => write!(f, "cell {cell} of {file}"),
             Key::Size(file) => write!(f, "the size of {file}"),
             Key::Mode(file) => write!(f, "the mode of {file}"),
+            Key::Time(file) => write!(f, "the time of {file}"),
             Key::Links(file) => write!(f, "the link count of {file}"),
             Key::Append(file, stamp) => write!(f, "append {stamp} in {file}"),
         }

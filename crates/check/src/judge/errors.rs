@@ -8,7 +8,7 @@ use super::history::Op;
 use super::round::Round;
 use super::story::{Promise, Violation};
 use super::verdict::Tally;
-use crate::record::{Call, Kind, SECOND};
+use crate::record::{Call, Ino, Kind, SECOND, Time};
 
 /// After this long, a file that was looked up but not opened may be gone.
 const LOOKUP_LIFETIME: i64 = 10 * SECOND;
@@ -47,8 +47,11 @@ pub(super) fn check(
             | Call::Link { .. },
         )
         | (Errno::EXIST, Call::Create { .. } | Call::Link { .. } | Call::Rename { replace: false, .. })
-        | (Errno::NOTEMPTY, Call::Rmdir { .. })
-        | (Errno::INVAL, Call::Rename { kind: Kind::Directory, .. }) => return None,
+        | (Errno::NOTEMPTY, Call::Rmdir { .. }) => return None,
+        (Errno::INVAL, &Call::Rename { to, ino, kind: Kind::Directory, .. }) => (
+            ino.is_none_or(|moved| was_ever_within(round, to.dir, moved, end)),
+            "EINVAL, though the new parent was never inside the directory",
+        ),
         (Errno::NOENT, _) => (is_gone() || was_evicted(), "ENOENT, though nothing was removed or lost"),
         (Errno::STALE, call) => {
             let was_slow = call.directories().next().is_some() && op.end - op.start > LOOKUP_LIFETIME;
@@ -72,6 +75,27 @@ pub(super) fn check(
         _ => (false, "an error that nothing in the documents allows"),
     };
     (!is_allowed).then(|| Violation::about(Promise::NothingFails, claim, op))
+}
+
+/// Whether some chain of parents, each from any time up to `by`, leads from `dir` to `ancestor`. A kernel may
+/// still believe in any of them.
+fn was_ever_within(round: &Round, dir: Ino, ancestor: Ino, by: Time) -> bool {
+    let mut found = vec![dir];
+    let mut next = 0;
+    while let Some(&child) = found.get(next) {
+        for op in round.ops.iter().filter(|op| op.start <= by) {
+            let parent = match op.call {
+                Call::Create { at, ino, .. } | Call::Lookup { at, ino } if ino == Some(child) => at.dir,
+                Call::Rename { to, ino, .. } if ino == Some(child) && may_have_had_effect(op) => to.dir,
+                _ => continue,
+            };
+            if !found.contains(&parent) {
+                found.push(parent);
+            }
+        }
+        next += 1;
+    }
+    found.contains(&ancestor)
 }
 
 /// These two excuses are limits of the design that a user would not expect, so every use is reported.

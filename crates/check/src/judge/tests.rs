@@ -232,7 +232,7 @@ fn o_creat_cannot_open_a_file_that_was_removed() {
 #[test]
 fn stat_shows_the_link_count_as_it_is() {
     let [first, second] = [1, 2].map(|serial| Entry { dir: DIR, name: Name::Own { actor: 0, serial } });
-    let stat = |links| Call::Stat { file: FILE, cells: Some(0), mode: 0, links };
+    let stat = |links| Call::Stat { file: FILE, cells: Some(0), mode: 0, links, time: 0 };
     let linked = || {
         let made = Script::new().ok(A, Call::Create { at: first, kind: Kind::File, ino: Some(FILE) });
         made.ok(A, Call::Link { from: first, to: second, ino: FILE }).ok(B, stat(2))
@@ -371,6 +371,29 @@ fn estale_on_a_moved_directory_needs_its_own_mount_to_rename_again_and_again() {
     assert_eq!(broken(true, 2), HELD);
     assert_eq!(broken(true, 1), [NothingFails]);
     assert_eq!(broken(false, 2), [NothingFails]);
+}
+
+#[test]
+fn a_time_that_was_set_is_seen() {
+    let stat = |time| Call::Stat { file: FILE, cells: Some(0), mode: 0, links: 1, time };
+    let touched = || created().ok(A, Call::Touch { file: FILE, time: 7 }).syncs(A);
+    assert_eq!(touched().ok(B, stat(7)).broken(), HELD);
+    assert_eq!(touched().ok(B, stat(0)).broken(), [SavedLoudOrFresh]);
+}
+
+#[test]
+fn einval_needs_a_new_parent_that_was_once_inside_the_directory() {
+    let (outer, middle, inner) = (Ino(20), Ino(21), Ino(22));
+    let inside = |dir| Entry { dir, name: Name::Hot(9) };
+    let mkdir = |at, ino| Call::Create { at, kind: Kind::Directory, ino: Some(ino) };
+    let broken = |target| {
+        let script = Script::new().ok(A, mkdir(at(0), outer)).ok(A, mkdir(inside(outer), middle));
+        let (from, to) = (at(0), Entry { dir: target, name: Name::Hot(0) });
+        let move_it = Call::Rename { from, to, ino: Some(outer), kind: Kind::Directory, replace: false };
+        script.ok(A, mkdir(inside(middle), inner)).fails(B, move_it, Errno::INVAL).broken()
+    };
+    assert_eq!(broken(inner), HELD);
+    assert_eq!(broken(OTHER_DIR), [NothingFails]);
 }
 
 #[test]

@@ -137,9 +137,10 @@ impl Acting {
     }
 
     pub(super) fn change(&mut self, file: &Open) -> Step {
-        match self.rng.u8(..5) {
+        match self.rng.u8(..6) {
             0 => self.calls.truncate(file, self.rng.u8(..=CELLS as u8))?,
             1 => self.calls.chmod(file, self.rng.u8(1..0o100))?,
+            2 => self.calls.touch(file, self.rng.u8(1..))?,
             _ => self.calls.write(file, self.rng.u8(..CELLS as u8), None)?,
         };
         self.cue(Cue::Changed);

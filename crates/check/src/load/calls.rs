@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::OwnedFd;
 
-use rustix::fs::{self, AtFlags, FileType, FlockOperation, Mode, OFlags, RenameFlags};
+use rustix::fs::{self, AtFlags, FileType, FlockOperation, Mode, OFlags, RenameFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
 use super::contents::{self, append_size, cell_size};
@@ -125,7 +125,7 @@ impl Calls {
     /// Makes a directory or a symbolic link.
     pub(super) fn make(&mut self, dir: &Open, name: Name, kind: Kind) -> Answer<Option<Ino>> {
         let (times, made) = self.timed(|| match kind {
-            Kind::Symlink => fs::symlinkat("nowhere", &dir.fd, name.to_string()),
+            Kind::Symlink => fs::symlinkat(target(dir, name), &dir.fd, name.to_string()),
             _ => fs::mkdirat(&dir.fd, name.to_string(), Mode::RWXU),
         });
         // Under any other name, what is there a moment later may be somebody else's.
@@ -162,6 +162,14 @@ impl Calls {
             self.note(dir.round, times, attributes(Ino(stat.st_ino), Some(&stat)), Ok(()))?;
         }
         Ok(Some(kind))
+    }
+
+    pub(super) fn read_link(&mut self, dir: &Open, name: Name) -> Answer<()> {
+        self.perform(dir.round, Call::Lookup { at: dir.entry(name), ino: None }, || {
+            // A wrong target is recorded as an error that nothing excuses.
+            let found = fs::readlinkat(&dir.fd, name.to_string(), Vec::new())?;
+            if found.as_bytes() == target(dir, name).as_bytes() { Ok(()) } else { Err(Errno::BADMSG) }
+        })
     }
 
     pub(super) fn fstat(&mut self, file: &Open) -> Answer<()> {
@@ -243,6 +251,14 @@ impl Calls {
         self.perform(file.round, Call::Chmod { file: file.ino, mode }, || fs::fchmod(&file.fd, bits))
     }
 
+    pub(super) fn touch(&mut self, file: &Open, time: u8) -> Answer<()> {
+        let times = Timestamps {
+            last_access: Timespec { tv_sec: time.into(), tv_nsec: 0 },
+            last_modification: Timespec { tv_sec: 0, tv_nsec: fs::UTIME_OMIT },
+        };
+        self.perform(file.round, Call::Touch { file: file.ino, time }, || fs::futimens(&file.fd, &times))
+    }
+
     /// Returns the first cell.
     pub(super) fn read(&mut self, file: &Open) -> Answer<Cell> {
         let size = cell_size(file.ino);
@@ -296,6 +312,11 @@ impl Calls {
     }
 }
 
+/// Symbolic links are never renamed, so each one's target can follow from its place.
+fn target(dir: &Open, name: Name) -> String {
+    format!("nowhere/{}", dir.entry(name))
+}
+
 fn file_flags(name: Name) -> OFlags {
     OFlags::RDWR | if name == Name::Log { OFlags::APPEND } else { OFlags::empty() }
 }
@@ -309,13 +330,14 @@ fn peek(dir: &Open, name: Name) -> Option<Ino> {
 }
 
 fn attributes(file: Ino, stat: Option<&fs::Stat>) -> Call {
-    let Some(stat) = stat else { return Call::Stat { file, cells: None, mode: 0, links: 0 } };
+    let Some(stat) = stat else { return Call::Stat { file, cells: None, mode: 0, links: 0, time: 0 } };
     let (size, cell) = (stat.st_size as usize, cell_size(file));
     Call::Stat {
         file,
         cells: (size % cell == 0).then(|| u8::try_from(size / cell).unwrap_or(u8::MAX)),
         mode: (stat.st_mode & 0o77) as u8,
         links: u8::try_from(stat.st_nlink).unwrap_or(u8::MAX),
+        time: u8::try_from(stat.st_atime).unwrap_or(0),
     }
 }
 

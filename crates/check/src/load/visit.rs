@@ -63,6 +63,7 @@ impl Acting {
                 (Some(Kind::File), 0) => drop(self.calls.unlink(&dir, name)?),
                 (Some(Kind::File), 1) => self.change_file(&dir, name)?,
                 (Some(Kind::File), 2..25) => self.read_file(&dir, name)?,
+                (Some(Kind::Symlink), 0..25) => drop(self.calls.read_link(&dir, name)?),
                 (_, 25..32) => self.use_held_file()?,
                 _ => {}
             }
@@ -113,6 +114,8 @@ impl Acting {
             Some(kind @ (Kind::File | Kind::Symlink)) => {
                 if kind == Kind::File {
                     self.read_file(parent, name)?;
+                } else {
+                    self.calls.read_link(parent, name)?;
                 }
                 if remove {
                     self.calls.unlink(parent, name)?;

@@ -75,7 +75,7 @@ pub(crate) enum Call {
         kind: Kind,
         replace: bool,
     },
-    /// `stat` or `open`.
+    /// `stat`, `open` or `readlink`.
     Lookup {
         at: Entry,
         ino: Option<Ino>,
@@ -101,16 +101,22 @@ pub(crate) enum Call {
         file: Ino,
         mode: u8,
     },
+    /// Sets the time of last access, which nothing else changes, to this many seconds after 1970.
+    Touch {
+        file: Ino,
+        time: u8,
+    },
     Read {
         file: Ino,
         cells: Vec<Cell>,
     },
-    /// `cells` is `None` if the size is not a whole number of them.
+    /// `cells` is `None` if the size is not a whole number of them. `time` is 0 unless a `Touch` could have set it.
     Stat {
         file: Ino,
         cells: Option<u8>,
         mode: u8,
         links: u8,
+        time: u8,
     },
     Append {
         file: Ino,
@@ -158,6 +164,7 @@ impl Call {
             | Call::Write { file, .. }
             | Call::Truncate { file, .. }
             | Call::Chmod { file, .. }
+            | Call::Touch { file, .. }
             | Call::Append { file, .. } => Some(file),
             _ => None,
         }
@@ -264,6 +271,7 @@ impl fmt::Display for Call {
             }
             Call::Truncate { file, cells } => write!(f, "truncate {file} to {cells} cells"),
             Call::Chmod { file, mode } => write!(f, "chmod 6{mode:02o} {file}"),
+            Call::Touch { file, time } => write!(f, "set the time of {file} to {time}"),
             Call::Read { file, cells } => {
                 write!(
                     f,
@@ -271,8 +279,8 @@ impl fmt::Display for Call {
                     cells.iter().map(Cell::to_string).collect::<Vec<_>>().join(", ")
                 )
             }
-            Call::Stat { file, cells, mode, links } => {
-                write!(f, "stat {file}: mode 6{mode:02o}, {links} links")?;
+            Call::Stat { file, cells, mode, links, time } => {
+                write!(f, "stat {file}: mode 6{mode:02o}, {links} links, time {time}")?;
                 cells.map_or(Ok(()), |cells| write!(f, ", {cells} cells"))
             }
             Call::Append { file, stamp } => write!(f, "append {stamp} to {file}"),
