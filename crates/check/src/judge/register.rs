@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::access::{Access, Effect, Found, Value};
 use super::fate::{Fate, Fates, OpId};
 use super::history::{History, Op};
-use crate::record::{Time, Worker};
+use crate::record::{Call, Time, Worker};
 
 /// A set of calls under way, or of changes in doubt.
 type Bits = u128;
@@ -120,6 +120,7 @@ fn describe(history: &History, ops: &[Op], fates: &Fates, accesses: &[Access]) -
             // Until a change has returned, its own kernel may show the old state, though others see the new.
             let own = changes.iter().filter(|change| change.actor.worker == op.actor.worker);
             start = own.map(|change| change.start).fold(start, Time::min);
+            end = end.max(end_of_own_write(ops, accesses, access).unwrap_or(end));
         } else {
             changes.push(op);
         }
@@ -151,6 +152,15 @@ fn describe(history: &History, ops: &[Op], fates: &Fates, accesses: &[Access]) -
         call.access.found = Found::Anything;
     }
     (calls, doubts)
+}
+
+/// The kernel copies a write into its cache before it tells the mount. So a read on that mount may show those
+/// bytes, and only those, before the write has taken effect for others.
+fn end_of_own_write(ops: &[Op], accesses: &[Access], read: Access) -> Option<Time> {
+    let (op, Found::Is(found)) = (&ops[read.op], read.found) else { return None };
+    let Call::Read { .. } = op.call else { return None };
+    let write = &ops[accesses.iter().find(|access| access.effect == Effect::Set(Value::Is(found)))?.op];
+    (write.actor.worker == op.actor.worker && write.start <= op.end).then_some(write.end)
 }
 
 struct Sweep {

@@ -374,6 +374,17 @@ fn estale_on_a_moved_directory_needs_its_own_mount_to_rename_again_and_again() {
 }
 
 #[test]
+fn only_its_own_mount_may_see_a_write_early_and_only_while_it_is_under_way() {
+    let old = || created().ok(C, write(1, None)).syncs(C);
+    let early = |reader| old().meanwhile(A, write(2, None)).ok(reader, read(holds(2)));
+    let broken = |script: Script| script.ok(C, read(holds(1))).later().syncs(A).broken();
+    assert_eq!(broken(early(A)), HELD);
+    assert_ne!(broken(early(B)), HELD);
+    assert_ne!(broken(early(A).later()), HELD);
+    assert_ne!(broken(old().ok(A, read(holds(2))).meanwhile(A, write(2, None))), HELD);
+}
+
+#[test]
 fn a_time_that_was_set_is_seen() {
     let stat = |time| Call::Stat { file: FILE, cells: Some(0), mode: 0, links: 1, time };
     let touched = || created().ok(A, Call::Touch { file: FILE, time: 7 }).syncs(A);
