@@ -71,9 +71,16 @@ fn writers_share_a_directory() {
 #[test]
 fn a_recalled_holder_really_has_its_creates_unsent() {
     let cluster = TestCluster::up("--shards 2 --mounts 0");
+    let elections = || -> usize {
+        cluster.servers().into_iter().map(|node| cluster.log(node).matches("role=leader").count()).sum()
+    };
+    let at_first = elections();
+    assert!(at_first >= 2, "the logs no longer tell of elections");
     let report =
         bench(&cluster, "recall --rounds 3 --seconds 1 --sessions 3 --also busy,dead,readers,handover");
     assert_eq!(report["rounds"], 3, "{report:#}");
+    // Nothing but a change of leader may let a batch out early.
+    assert!(report["spoiled_rounds"].as_u64().unwrap() as usize <= elections() - at_first, "{report:#}");
     assert!(report["unflushed_at_recall"].as_u64().unwrap() >= 50_000, "{report:#}");
     assert_eq!(report["readers"]["questions_on_reading_again"], 0, "{report:#}");
     for walk in ["read", "remove"] {
