@@ -9,6 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use deputy_local::Node;
+use rustix::mm::{self, MapFlags, MsyncFlags, ProtFlags};
 
 use crate::harness::{TestCluster, bash, list};
 use crate::posix::open_cluster;
@@ -201,6 +202,55 @@ fn a_file_that_is_replaced_without_a_break_can_always_be_read() {
     let go_on = |version: &u64| *version < 300 || *version < 100_000 && reads.load(Ordering::Relaxed) < 300;
     alongside(read, || (1..).take_while(go_on).for_each(publish));
     assert_no_eviction(&cluster, &[0, 1]);
+}
+
+#[test]
+fn another_mounts_changes_advance_the_times_that_make_compares() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_directory(&cluster);
+    let writer = File::create(there.join("f")).unwrap();
+    let times = || [here.join("f"), here.clone()].map(|path| fs::metadata(path).unwrap().modified().unwrap());
+    for round in 0..20 {
+        let before = times();
+        // Longer than a tick of the coarsest clock that a time may come from.
+        thread::sleep(Duration::from_millis(11));
+        writer.write_all_at(b"x", 0).unwrap();
+        fs::create_dir(there.join(round.to_string())).unwrap();
+        let after = times();
+        assert!(after[0] > before[0] && after[1] > before[1], "round {round}: {before:?}, then {after:?}");
+    }
+}
+
+#[test]
+#[expect(unsafe_code, reason = "a mapping that another mount changes has no safe form")]
+fn stores_through_a_mapping_reach_another_mounts_mapping() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_directory(&cluster);
+    fs::write(there.join("f"), [0]).unwrap();
+    let [reader, writer] =
+        [here, there].map(|dir| File::options().read(true).write(true).open(dir.join("f")).unwrap());
+    // SAFETY: each pointer is to the first byte of a live mapping of a file that has that byte.
+    unsafe {
+        let map =
+            |file, access| mm::mmap(std::ptr::null_mut(), 1, access, MapFlags::SHARED, file, 0).unwrap();
+        let seen = map(&reader, ProtFlags::READ);
+        let mut stored = map(&writer, ProtFlags::WRITE);
+        for round in 1..=90 {
+            stored.cast::<u8>().write_volatile(round);
+            match round % 3 {
+                0 => mm::msync(stored, 1, MsyncFlags::SYNC).unwrap(),
+                1 => writer.sync_all().unwrap(),
+                _ => {
+                    mm::munmap(stored, 1).unwrap();
+                    stored = map(&writer, ProtFlags::WRITE);
+                }
+            }
+            let mut byte = [0];
+            reader.read_exact_at(&mut byte, 0).unwrap();
+            assert_eq!((byte[0], seen.cast::<u8>().read_volatile()), (round, round));
+        }
+        [seen, stored].into_iter().for_each(|mapping| mm::munmap(mapping, 1).unwrap());
+    }
 }
 
 #[test]

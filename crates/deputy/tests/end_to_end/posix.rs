@@ -6,7 +6,10 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::fs::{CWD, FallocateFlags, RenameFlags, XattrFlags, fallocate, renameat_with, setxattr, statvfs};
+use rustix::fs::{
+    CWD, FallocateFlags, Mode, OFlags, RenameFlags, StatVfsMountFlags, XattrFlags, fallocate, open,
+    renameat_with, setxattr, statvfs,
+};
 use rustix::io::Errno;
 
 use crate::harness::{TestCluster, bash, succeed};
@@ -84,6 +87,8 @@ fn what_is_unsupported_is_refused_and_the_rest_works() {
     assert_eq!(rename(&a, &b, RenameFlags::WHITEOUT), Err(Errno::INVAL));
     assert_eq!(rename(&a, &c, RenameFlags::NOREPLACE), Ok(()));
     assert_eq!(setxattr(&c, "user.x", b"1", XattrFlags::empty()), Err(Errno::OPNOTSUPP));
+    let nameless = open(cluster.mount(0), OFlags::TMPFILE | OFlags::RDWR, Mode::RWXU);
+    assert_eq!(nameless.err(), Some(Errno::OPNOTSUPP));
 
     let file = File::options().write(true).open(&c).unwrap();
     fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 1, 2).unwrap();
@@ -99,6 +104,7 @@ fn what_is_unsupported_is_refused_and_the_rest_works() {
     file.sync_all().unwrap();
     let usage = statvfs(&c).unwrap();
     assert_eq!((usage.f_files - usage.f_ffree, usage.f_namemax), (3, 255));
+    assert!(usage.f_flag.contains(StatVfsMountFlags::NOSUID | StatVfsMountFlags::NODEV));
 
     let odd: Vec<u8> = (1..=255).filter(|&byte| byte != b'/').collect();
     let odd = cluster.mount(0).join(std::ffi::OsStr::from_bytes(&odd));
