@@ -12,6 +12,8 @@ const WARM_UP_ROUNDS: usize = 10;
 const MEASURED_ROUNDS: usize = 30;
 /// Less than any record of a file would take, here spread over every file of the measured rounds.
 const LEAK_BYTES_PER_FILE: u64 = 48;
+/// Huge pages and pages kept for reuse would make a server's 10 MB anything from 40 to 80, and hide a leak or feign one.
+const EXACT_MEMORY: &str = "MIMALLOC_ALLOW_THP=0\nMIMALLOC_PURGE_DELAY=0\n";
 
 /// No name is ever used again, and the files are saved before they are removed, so that nothing cancels.
 fn job(mount: &Path, round: usize) {
@@ -36,7 +38,7 @@ fn memory(cluster: &TestCluster, node: Node) -> u64 {
 
 #[test]
 fn nothing_grows_with_the_number_of_files_that_have_been() {
-    let cluster = TestCluster::up_with_short_logs("--shards 2");
+    let cluster = TestCluster::up_with_short_logs_and("--shards 2", EXACT_MEMORY);
     let nodes = cluster.layout.started_nodes();
     let mut rounds = 0..;
     // The least over a few rounds, since an allocator gives memory back when it sees fit.

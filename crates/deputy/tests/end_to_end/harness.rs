@@ -36,11 +36,16 @@ impl TestCluster {
 
     /// The same, with servers that checkpoint and trim their logs after every few hundred files.
     pub(crate) fn up_with_short_logs(options: &str) -> TestCluster {
+        TestCluster::up_with_short_logs_and(options, "")
+    }
+
+    /// The same, with more lines of environment for the servers.
+    pub(crate) fn up_with_short_logs_and(options: &str, environment: &str) -> TestCluster {
         let cluster = TestCluster::up(&format!("{options} --no-start"));
         for id in cluster.description().server_ids() {
             let file = cluster.layout.environment_file(Node::Server(id.0));
             fs::create_dir_all(file.parent().unwrap()).unwrap();
-            fs::write(file, "DEPUTY_CHECKPOINT_BYTES=20000\n").unwrap();
+            fs::write(file, format!("DEPUTY_CHECKPOINT_BYTES=20000\n{environment}")).unwrap();
         }
         cluster.revive();
         cluster
