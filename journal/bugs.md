@@ -197,3 +197,13 @@ lets all replicas join first.
 Found by reading. Writes wait while under 32 MiB is free, but a purge may have more than that to move, and another program may take the
 rest between our look and our write. The server then exited; nothing saved was lost. The log's files now wait for room themselves.
 Test: `a_purge_and_a_write_that_find_no_room_wait_for_it_and_lose_nothing`.
+
+## Two tests that failed though nothing was wrong
+
+Found by running the whole suite over and over on busy eight-core machines.
+
+- The checker blamed an `EIO` from the `fsync` of a new directory. The mount had lost a write to a file with two links 11 s before, in
+  the round before, and that process had made no `syncfs` since. The checker looked back only to the start of the round.
+  Test: `an_old_eviction_fails_the_fsync_of_a_new_directory_only_until_a_syncfs`.
+- A server seemed to grow by 8 MB under create-and-delete. Over 160 rounds its resident memory wandered between 39 and 80 MB. Without
+  huge pages and the allocator's delay in freeing, it was 6 to 11 MB throughout. The test now runs its servers that way, under the same limit.

@@ -63,7 +63,10 @@ pub(super) fn check(
                 "ESTALE, though the directory was neither removed nor lost",
             )
         }
-        (Errno::IO, _) => (was_evicted(), "EIO on a mount that was never away long enough to be evicted"),
+        (Errno::IO, _) => (
+            was_evicted() || excuses.is_some_and(|excuses| may_report_an_unplaced_loss(round, op, excuses)),
+            "EIO on a mount that was never away long enough to be evicted",
+        ),
         (Errno::BUSY, _) => (
             excuses.is_none_or(|excuses| {
                 excuses.store.iter().any(|stall| stall.meets(op.start, end))
@@ -102,6 +105,20 @@ fn was_ever_within(round: &Round, dir: Ino, ancestor: Ino, by: Time) -> bool {
 fn counted(applies: bool, uses: &mut u64) -> bool {
     *uses += u64::from(applies);
     applies
+}
+
+/// Whether this is an `fsync` on a directory, by a process that has had no successful `syncfs` since its mount
+/// may have been evicted. A lost write whose directory the mount can't name fails that, however new the directory.
+fn may_report_an_unplaced_loss(round: &Round, op: &Op, excuses: &Excuses) -> bool {
+    let Call::Fsync { ino } = op.call else { return false };
+    // The number of a directory that many make at once is not in the record of its `mkdir`. That of a file is.
+    let makes_it_a_file = |other: &Op| match other.call {
+        Call::Create { kind: Kind::File, ino: made, .. } | Call::OpenOrCreate { ino: made, .. } => {
+            made == Some(ino)
+        }
+        _ => false,
+    };
+    !round.ops.iter().any(makes_it_a_file) && excuses.may_be_evicted(op.actor.worker, op.last_settled, op.end)
 }
 
 /// Whether another mount, which may have been unable to reach a shard, spent the call's wait inside a change

@@ -408,6 +408,22 @@ fn einval_needs_a_new_parent_that_was_once_inside_the_directory() {
 }
 
 #[test]
+fn an_old_eviction_fails_the_fsync_of_a_new_directory_only_until_a_syncfs() {
+    let broken = |kind, is_reported: bool| {
+        let mut script = Script::new().fault(Harm::MountSilenced, Some(A), 6.0);
+        script.now_ms += 100_000;
+        if is_reported {
+            script = script.syncs(A);
+        }
+        let make = Call::Create { at: at(0), kind, ino: Some(FILE) };
+        script.ok(B, make).syncs(B).fails(A, Call::Fsync { ino: FILE }, Errno::IO).broken()
+    };
+    assert_eq!(broken(Kind::Directory, false), HELD);
+    assert_eq!(broken(Kind::Directory, true), [NothingFails]);
+    assert_eq!(broken(Kind::File, false), [NothingFails]);
+}
+
+#[test]
 fn a_story_leaves_out_the_calls_that_do_not_matter() {
     let script = (0..50).fold(created().syncs(A), |script, _| script.sees(C, 0, 10));
     let verdict = script.misses(B, 0).verdict();
