@@ -18,7 +18,7 @@ use signal_hook::iterator::Signals;
 use tracing::{error, info, warn};
 
 use crate::cache::{Cache, FRONT_CACHE};
-use crate::kernel::{Connection, Restrictions, Transport, choose_transport, clear_dead_mount};
+use crate::kernel::{Connection, Device, Restrictions, Transport, choose_transport, clear_dead_mount};
 use crate::metrics;
 use crate::serve::{Adapter, Mount};
 
@@ -73,6 +73,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let mount = start(&args, &cluster, config)?;
     let (connection, session) = Connection::open(transport, args.restrictions, Adapter(mount))?;
+    mount.connect(Device::new(session.as_fd().try_clone_to_owned()?));
     mount.cache.start_purging(session.notifier(), &mount.driver)?;
     if !args.no_follow
         && let Err(error) = mount.placement.start(session.as_fd().try_clone_to_owned()?)

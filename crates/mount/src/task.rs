@@ -1,6 +1,5 @@
 //! What can be found out about the thread that made a request.
 
-use std::fs;
 use std::time::Duration;
 
 use deputy_client::Author;
@@ -9,15 +8,6 @@ use procfs::process::Process;
 /// A thread's id. The kernel gives 0 for one outside our process namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Task(pub(crate) u32);
-
-pub(crate) enum Activity {
-    /// Awake, having run for this long in all. It may be inside any call.
-    Running(Duration),
-    /// Asleep inside a rename.
-    Renaming,
-    /// Asleep somewhere else, or gone.
-    Elsewhere,
-}
 
 /// Signals that by default do nothing, or only stop the process.
 const HARMLESS: [i32; 8] = [
@@ -29,14 +19,6 @@ const HARMLESS: [i32; 8] = [
     libc::SIGTSTP,
     libc::SIGTTIN,
     libc::SIGTTOU,
-];
-
-const RENAMES: &[libc::c_long] = &[
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_rename,
-    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
-    libc::SYS_renameat,
-    libc::SYS_renameat2,
 ];
 
 impl Task {
@@ -78,23 +60,6 @@ impl Task {
     /// The core that it last ran on. Waits as [`busy_time`](Self::busy_time) does.
     pub(crate) fn core(self) -> Option<usize> {
         self.process()?.stat().ok()?.processor?.try_into().ok()
-    }
-
-    /// Whether it sleeps as one does for a kernel lock, not for an answer.
-    /// Waits as [`busy_time`](Self::busy_time) does.
-    pub(crate) fn is_blocked(self) -> bool {
-        self.process().and_then(|process| process.stat().ok()).is_some_and(|stat| stat.state == 'D')
-    }
-
-    /// Waits as [`busy_time`](Self::busy_time) does.
-    pub(crate) fn activity(self) -> Activity {
-        // One read decides, since the thread may fall asleep or wake between two.
-        let call = fs::read_to_string(format!("/proc/{}/syscall", self.0)).unwrap_or_default();
-        match call.split_whitespace().next().unwrap_or_default() {
-            "running" => Activity::Running(self.run_time().unwrap_or_default()),
-            number if number.parse().is_ok_and(|number| RENAMES.contains(&number)) => Activity::Renaming,
-            _ => Activity::Elsewhere,
-        }
     }
 
     fn run_time(self) -> Option<Duration> {

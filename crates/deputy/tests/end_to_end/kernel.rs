@@ -16,12 +16,12 @@ use rustix::process::{Pid, kill_process};
 use crate::coherence::{assert_no_eviction, shared_directory};
 use crate::harness::{TestCluster, bash, eventually, list, syncfs};
 
-fn errno<T>(result: io::Result<T>) -> Option<Errno> {
+pub(crate) fn errno<T>(result: io::Result<T>) -> Option<Errno> {
     Errno::from_io_error(&result.err()?)
 }
 
 /// Whether a thread of that process sleeps in a kernel function whose name has `word` in it.
-fn is_waiting(pid: i32, word: &str) -> bool {
+pub(crate) fn is_waiting(pid: i32, word: &str) -> bool {
     let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
     threads.any(|thread| fs::read_to_string(thread.path().join("wchan")).is_ok_and(|at| at.contains(word)))
 }

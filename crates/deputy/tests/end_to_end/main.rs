@@ -11,6 +11,7 @@ mod kernel;
 mod lifecycle;
 mod locks;
 mod monitoring;
+mod moves;
 mod operator;
 mod posix;
 mod promises;

@@ -5,12 +5,15 @@
 use std::time::Duration;
 
 use deputy_client::{Handle, Stat};
-use deputy_proto::{Ino, Instant, Kind, Name, Place};
+use deputy_proto::{Ino, Instant, Kind, Name};
+use fuser::INodeNo;
 use rustc_hash::FxHashMap;
 
+use super::moves::Moves;
+use super::nodes::{Nodes, Slot, Spot, Told, own_node};
 use super::pages::{Dropper, Pages};
 use super::purge::Queue;
-use super::{FRONT_CACHE, SLACK};
+use super::{FRONT_CACHE, SLACK, Ticket};
 use crate::task::Task;
 
 #[derive(Default)]
@@ -25,12 +28,14 @@ pub(crate) struct Ledger {
     /// Files whose attributes we have expired. The kernel may discard the answer to a call begun before then.
     unsettled: FxHashMap<Ino, Instant>,
     next_sweep: Instant,
+    pub(super) nodes: Nodes,
+    pub(super) moves: Moves,
     pub(super) queue: Queue,
 }
 
 #[derive(Default)]
 struct Inode {
-    /// References that the kernel has yet to give back.
+    /// References that the kernel has yet to give back, over all its nodes.
     lookups: u64,
     attributes_until: Instant,
     pages: Pages,
@@ -38,9 +43,6 @@ struct Inode {
     readers: u32,
     /// One of those was open at an eviction, so each read must ask whether it has failed for good.
     in_doubt: bool,
-    /// Where the kernel has it, if it is a directory.
-    parent: Option<Ino>,
-    has_heard_of_move: bool,
 }
 
 impl Inode {
@@ -68,6 +70,7 @@ impl Handout {
 pub(super) struct Cached {
     /// Threads that may not have filed their answers yet.
     pub(super) recipients: Vec<Task>,
+    pub(super) nodes: Vec<Told>,
     pub(super) names: Vec<Name>,
     pub(super) attributes: bool,
     pub(super) pages: Option<Pages>,
@@ -75,34 +78,47 @@ pub(super) struct Cached {
 
 impl Ledger {
     /// `age` is how long ago the core may have answered, or `None` if nothing is to be cached.
-    pub(super) fn answer(&mut self, task: Task, now: Instant, age: Option<Duration>) -> Answer<'_> {
+    pub(super) fn answer(&mut self, ticket: Ticket, now: Instant, age: Option<Duration>) -> Answer<'_> {
         if now >= self.next_sweep {
             self.sweep(now);
         }
-        Answer { ledger: self, task, now, age, handout: Handout::default(), queued_work: false }
+        Answer { ledger: self, ticket, now, age, handout: Handout::default(), queued_work: false }
     }
 
-    /// Returns whether that was the kernel's last reference.
-    pub(crate) fn forget(&mut self, ino: Ino, lookups: u64) -> bool {
-        let Some(inode) = self.inodes.get_mut(&ino) else { return false };
+    /// Returns the inode, if that was the kernel's last reference to it.
+    pub(crate) fn forget(&mut self, node: INodeNo, lookups: u64) -> Option<Ino> {
+        let ino = self.nodes.ino(node);
+        self.nodes.forget(node, lookups);
+        let inode = self.inodes.get_mut(&ino)?;
         inode.lookups = inode.lookups.saturating_sub(lookups);
-        inode.lookups == 0 && self.inodes.remove(&ino).is_some()
+        (inode.lookups == 0 && self.inodes.remove(&ino).is_some()).then_some(ino)
     }
 
-    /// Where the kernel may still have a directory that has been found in `parent`, if that is elsewhere.
-    pub(crate) fn former_parent(&self, dir: Ino, parent: Ino) -> Option<Ino> {
-        self.inodes.get(&dir)?.parent.filter(|&former| former != parent)
+    pub(crate) fn slot(&self, spot: &Spot) -> Slot {
+        self.nodes.slot(spot)
     }
 
-    /// The kernel is being told of the move with nothing seen in its way. If it fails all the same, it
-    /// asks once more, and that answer needs the same care.
-    pub(crate) fn telling_of_move(&mut self, dir: Ino, parent: Ino) {
-        if let Some(inode) = self.inodes.get_mut(&dir) {
-            inode.has_heard_of_move ^= true;
-            if !inode.has_heard_of_move {
-                inode.parent = Some(parent);
-            }
-        }
+    /// The directory that a rename by `task` would replace. The kernel always looks its target up, and last.
+    pub(crate) fn rename_target(&self, task: Task, to: &Spot) -> Option<INodeNo> {
+        let is_there = |&id: &INodeNo| {
+            self.nodes
+                .get(id)
+                .is_some_and(|node| node.home.iter().chain(&node.heading).any(|spot| spot == to))
+        };
+        self.moves.last_found(task).filter(|node| task.is_visible() && is_there(node))
+    }
+
+    /// The kernel is about to hear that it has removed `node`.
+    pub(crate) fn removed(&mut self, node: INodeNo) {
+        self.nodes.retire(node);
+    }
+
+    pub(crate) fn rename_begun(&mut self, from: &Spot, to: &Spot) {
+        self.moves.renames += u32::from(from.dir != to.dir);
+    }
+
+    pub(crate) fn rename_ended(&mut self, from: &Spot, to: &Spot) {
+        self.moves.renames -= u32::from(from.dir != to.dir);
     }
 
     /// A request has come through `handle`, so its `open` has finished.
@@ -126,13 +142,16 @@ impl Ledger {
         self.inodes.values_mut().for_each(|inode| inode.in_doubt = inode.readers > 0);
     }
 
-    /// The threads that have lately been told of names or attributes.
-    pub(crate) fn recent_tasks(&self) -> Vec<Task> {
-        self.handouts.keys().copied().collect()
-    }
-
     pub(crate) fn inodes(&self) -> usize {
         self.inodes.len()
+    }
+
+    pub(crate) fn has_stale_names(&self, node: INodeNo, now: Instant) -> bool {
+        self.nodes.is_misled(node, now) || self.is_quarantined(self.nodes.ino(node), now)
+    }
+
+    fn is_quarantined(&self, dir: Ino, now: Instant) -> bool {
+        self.quarantined.get(&dir).is_some_and(|&until| until > now)
     }
 
     pub(super) fn quarantine(&mut self, handout: Handout, until: Instant) {
@@ -146,13 +165,14 @@ impl Ledger {
             self.handouts.iter().filter(|(_, handout)| concerns(handout)).map(|(&task, _)| task).collect();
         let names = self.names.remove(&ino).unwrap_or_default().into_iter();
         let names = names.filter(|&(_, until)| until > now).map(|(name, _)| name).collect();
-        let mut cached = Cached { recipients, names, attributes: false, pages: None };
+        let mut cached =
+            Cached { recipients, nodes: self.nodes.told(ino), names, attributes: false, pages: None };
         let Some(inode) = self.inodes.get_mut(&ino) else { return cached };
         // Attributes that the kernel does not trust are left alone, since their size may be out of date.
         cached.attributes = std::mem::take(&mut inode.attributes_until) > now;
         let must_drop = matches!(inode.pages, Pages::Dropping { by: Dropper::Purge, .. });
         cached.pages = (must_drop || cached.attributes && inode.readers > 0).then_some(inode.pages);
-        let is_dir = inode.parent.is_some() || ino == Ino::ROOT;
+        let is_dir = ino == Ino::ROOT || self.nodes.of(ino).any(|node| self.nodes.get(node).is_some());
         if (cached.attributes || must_drop) && !is_dir {
             self.unsettled.insert(ino, Instant(u64::MAX));
         }
@@ -161,6 +181,7 @@ impl Ledger {
 
     /// Ends the work that [`take`](Self::take) began.
     pub(super) fn expired(&mut self, ino: Ino, cached: &Cached, now: Instant) {
+        cached.nodes.iter().for_each(|&told| self.nodes.purged(told));
         if let Some(until) = self.unsettled.get_mut(&ino) {
             *until = (*until).min(now + SLACK);
         }
@@ -176,6 +197,7 @@ impl Ledger {
             !names.is_empty()
         });
         self.handouts.retain(|_, handout| handout.until > now);
+        self.moves.sweep(now);
         self.quarantined.retain(|_, until| *until > now);
         self.unsettled.retain(|_, until| now.since(*until) < FRONT_CACHE);
     }
@@ -184,7 +206,7 @@ impl Ledger {
 /// One reply in the making. Each method notes what the reply will say, and most return its timeout.
 pub(crate) struct Answer<'a> {
     ledger: &'a mut Ledger,
-    task: Task,
+    ticket: Ticket,
     now: Instant,
     age: Option<Duration>,
     handout: Handout,
@@ -193,36 +215,64 @@ pub(crate) struct Answer<'a> {
 
 impl Answer<'_> {
     /// `ttl` is the core's.
-    pub(crate) fn name(&mut self, place: Place, ttl: Duration) -> Duration {
-        let ttl = self.shorten(ttl);
+    pub(crate) fn name(&mut self, spot: Spot, ttl: Duration) -> Duration {
+        let may_cache = self.ledger.nodes.may_cache(spot.dir, self.now);
+        let ttl = if may_cache { self.shorten(ttl) } else { Duration::ZERO };
         if !ttl.is_zero() {
-            self.believed(place);
+            self.believed(spot);
         }
         ttl
     }
 
-    /// The kernel will believe this name for a while, even if the reply has no say in that.
-    pub(crate) fn believed(&mut self, place: Place) {
-        self.handout.dir = Some(place.dir);
-        let names = self.ledger.names.entry(place.dir).or_default();
+    /// The same, for a name that is not there.
+    pub(crate) fn absence(&mut self, spot: Spot, ttl: Duration) -> Duration {
+        self.ledger.nodes.answered(&spot, None);
+        self.ledger.moves.answered(self.ticket, None);
+        self.name(spot, ttl)
+    }
+
+    /// The kernel will move what it has at `from`, and its timeout with it, whatever the reply says.
+    pub(crate) fn renamed(&mut self, source: &Slot, from: &Spot, to: Spot) {
+        self.ledger.rename_ended(from, &to);
+        self.ledger.nodes.renamed(source, from, &to, self.now);
+        self.believed(to);
+    }
+
+    fn believed(&mut self, spot: Spot) {
+        let (dir, until) = (self.ledger.nodes.ino(spot.dir), self.now + FRONT_CACHE);
+        self.handout.dir = Some(dir);
+        self.ledger.nodes.tell(spot.dir, until);
+        let names = self.ledger.names.entry(dir).or_default();
         // A create follows a lookup of the same name.
-        names.pop_if(|(last, _)| *last == place.name);
-        names.push((place.name, self.now + FRONT_CACHE));
+        names.pop_if(|(last, _)| *last == spot.name);
+        names.push((spot.name, until));
     }
 
-    /// Attributes that come with a name in `dir`, and so give the kernel a reference.
-    pub(crate) fn reference(&mut self, dir: Ino, stat: &Stat) -> Duration {
-        let inode = self.ledger.inodes.entry(stat.ino).or_default();
-        inode.lookups += 1;
-        if stat.attr.kind == Kind::Dir {
-            inode.parent.get_or_insert(dir);
-        }
-        self.attributes(stat)
+    /// Whether this mount has renamed a directory into or out of `dir` since the call began.
+    pub(crate) fn is_overtaken(&self, dir: INodeNo) -> bool {
+        self.ledger.nodes.get(dir).is_some_and(|dir| dir.renamed_at > self.ticket.issued)
     }
 
-    pub(crate) fn attributes(&mut self, stat: &Stat) -> Duration {
-        let is_withheld = self.quarantine(stat.ino).is_some() || self.is_unsettled(stat.ino);
+    /// Attributes that come with a name, and so give the kernel a reference. Also returns the node.
+    pub(crate) fn reference(&mut self, spot: &Spot, stat: &Stat) -> (INodeNo, Duration) {
+        let Ledger { inodes, nodes, moves, .. } = self.ledger;
+        inodes.entry(stat.ino).or_default().lookups += 1;
+        let dir = (stat.attr.kind == Kind::Dir).then(|| moves.choose(nodes, self.ticket, stat.ino, spot));
+        nodes.answered(spot, dir);
+        moves.answered(self.ticket, dir);
+        let node = dir.unwrap_or(own_node(stat.ino));
+        (node, self.attributes(node, stat))
+    }
+
+    pub(crate) fn attributes(&mut self, node: INodeNo, stat: &Stat) -> Duration {
+        let is_dir = stat.attr.kind == Kind::Dir;
+        let is_withheld = self.ledger.is_quarantined(stat.ino, self.now)
+            || self.is_unsettled(stat.ino)
+            || is_dir && !self.ledger.nodes.describe(node, self.now, self.now + FRONT_CACHE);
         let ttl = if is_withheld { Duration::ZERO } else { self.shorten(stat.ttl) };
+        if is_dir && !ttl.is_zero() {
+            self.ledger.nodes.tell(node, self.now + FRONT_CACHE);
+        }
         let inode = self.ledger.inodes.entry(stat.ino).or_default();
         inode.pages.observe(stat.version);
         if ttl.is_zero() {
@@ -261,19 +311,15 @@ impl Answer<'_> {
         self.ledger.inodes.get(&ino).is_some_and(Inode::has_stale_pages)
     }
 
-    /// How much longer the kernel must be kept from using the names in `dir`.
-    pub(crate) fn quarantine(&self, dir: Ino) -> Option<Duration> {
-        self.ledger
-            .quarantined
-            .get(&dir)
-            .filter(|&&until| until > self.now)
-            .map(|until| until.since(self.now))
+    /// Whether the kernel must be kept from using the names under `node`.
+    pub(crate) fn has_stale_names(&self, node: INodeNo) -> bool {
+        self.ledger.has_stale_names(node, self.now)
     }
 
     /// Also returns whether there is now work for a purge.
     pub(super) fn finish(mut self) -> (Handout, bool) {
         self.handout.until = self.now + FRONT_CACHE;
-        self.ledger.handouts.insert(self.task, self.handout);
+        self.ledger.handouts.insert(self.ticket.task, self.handout);
         (self.handout, self.queued_work)
     }
 

@@ -12,8 +12,12 @@
 //! - **A purge overtakes the getattr before a read.** The kernel discards the answer, and the read stops at
 //!   the size that it had. So a file is expired only while the kernel is known to have its true size: after
 //!   an answer with a timeout. And an answer that the last purge may have voided is given none.
+//!
+//! A directory that another mount has moved may be in the kernel twice: see [`nodes`] and [`moves`].
 
 mod ledger;
+mod moves;
+mod nodes;
 mod pages;
 mod purge;
 
@@ -27,6 +31,8 @@ use fuser::{INodeNo, Notifier};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 pub(crate) use self::ledger::{Answer, Ledger};
+pub(crate) use self::moves::Progress;
+pub(crate) use self::nodes::{Spot, own_node};
 use crate::task::Task;
 
 /// The longest that the kernel keeps an answer, and so that a handover waits for a purge that blocks.
@@ -83,7 +89,7 @@ impl Cache {
         let mut ledger = self.ledger();
         let may_cache = ticket.purges == self.purges() && ticket.task.is_visible();
         let chosen = now();
-        let mut answer = ledger.answer(ticket.task, chosen, may_cache.then(|| chosen.since(ticket.issued)));
+        let mut answer = ledger.answer(ticket, chosen, may_cache.then(|| chosen.since(ticket.issued)));
         send(&mut answer);
         let (handout, queued_work) = answer.finish();
         if queued_work {
@@ -97,7 +103,45 @@ impl Cache {
             // Expiring a name could deadlock here, but expiring attributes never waits. And the kernel
             // uses no name before it has checked the directory's permissions.
             ledger.quarantine(handout, sent + FRONT_CACHE);
-            handout.inodes().for_each(|ino| self.expire_attributes(ino));
+            handout
+                .inodes()
+                .flat_map(|ino| ledger.nodes.of(ino))
+                .for_each(|node| self.expire_attributes(node));
+        }
+    }
+
+    /// The inode that a request is about.
+    pub(crate) fn ino(&self, node: INodeNo) -> Ino {
+        if nodes::is_spare(node) { self.ledger().nodes.ino(node) } else { Ino(node.0) }
+    }
+
+    /// A call about `node` has ended, and may have changed it. To be told before the kernel is.
+    pub(crate) fn call_ended(
+        &self,
+        ticket: Ticket,
+        node: Option<INodeNo>,
+        progress: Progress,
+        is_change: bool,
+    ) {
+        let ledger = &mut *self.ledger();
+        ledger.moves.heard(&mut ledger.nodes, ticket, node, progress);
+        if let Some(node) = node.filter(|_| is_change) {
+            self.changed(ledger, node);
+        }
+    }
+
+    /// Keeps a change through one node of a directory from being hidden by the caches of its others.
+    pub(crate) fn changed(&self, ledger: &mut Ledger, through: INodeNo) {
+        if !ledger.nodes.has_forks() {
+            return;
+        }
+        let Some((ino, misled)) = ledger.nodes.changed(through, now()) else { return };
+        // Like a purge, it may overtake an answer.
+        self.purges.fetch_add(1, Ordering::Release);
+        if !misled.is_empty() {
+            misled.into_iter().for_each(|node| self.expire_attributes(node));
+            ledger.queue.push(ino, None);
+            self.work.notify_one();
         }
     }
 
@@ -110,14 +154,9 @@ impl Cache {
     }
 
     /// Never waits.
-    pub(crate) fn expire_attributes(&self, ino: Ino) {
+    pub(crate) fn expire_attributes(&self, node: INodeNo) {
         // It fails only once the connection has ended, and its caches with it.
-        let _ = self.notifier().inval_inode(INodeNo(ino.0), -1, 0);
-    }
-
-    /// Has the kernel forget an inode, if nothing uses it. Never waits, and is only a wish.
-    pub(crate) fn prune(&self, ino: Ino) {
-        let _ = self.notifier().prune(&[INodeNo(ino.0)]);
+        let _ = self.notifier().inval_inode(node, -1, 0);
     }
 
     fn notifier(&self) -> &Notifier {

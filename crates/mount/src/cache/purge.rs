@@ -14,11 +14,12 @@ use std::{io, thread};
 use deputy_client::PurgeId;
 use deputy_driver::Driver;
 use deputy_proto::{Ino, Instant};
-use fuser::{INodeNo, Notifier};
+use fuser::Notifier;
 use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
 
 use super::ledger::Cached;
+use super::nodes::Told;
 use super::{Cache, FRONT_CACHE, now};
 use crate::task::Task;
 
@@ -70,10 +71,6 @@ impl Cache {
         self.hire(&mut self.ledger().queue, driver)
     }
 
-    pub(crate) fn is_purging(&self, ino: Ino) -> bool {
-        self.ledger().queue.jobs.contains_key(&ino)
-    }
-
     fn hire(&'static self, queue: &mut Queue, driver: &'static Driver) -> io::Result<()> {
         thread::Builder::new().name("purge".into()).spawn(move || self.work(driver))?;
         queue.workers += 1;
@@ -114,16 +111,17 @@ impl Cache {
         let began = now();
         await_filing(&cached.recipients, began + FRONT_CACHE);
         let filed = now();
-        let node = INodeNo(ino.0);
         cached.names.sort_unstable();
         cached.names.dedup();
-        for name in &cached.names {
-            self.notifier().expire_entry(node, OsStr::from_bytes(name))?;
-        }
-        if cached.pages.is_some() {
-            self.notifier().inval_inode(node, 0, 0)?;
-        } else if cached.attributes {
-            self.expire_attributes(ino);
+        for &Told { node, .. } in &cached.nodes {
+            for name in &cached.names {
+                self.notifier().expire_entry(node, OsStr::from_bytes(name))?;
+            }
+            if cached.pages.is_some() {
+                self.notifier().inval_inode(node, 0, 0)?;
+            } else if cached.attributes {
+                self.expire_attributes(node);
+            }
         }
         let (filing, expiring) = (filed.since(began), now().since(filed));
         tracing::debug!(%ino, names = cached.names.len(), ?filing, ?expiring, "purged");

@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use deputy_client::{Call, Done, Handle, SetAttr, Stat};
 use deputy_proto::{Ino, Kind};
-use fuser::{Errno, ReplyAttr, ReplyStatfs};
+use fuser::{Errno, INodeNo, ReplyAttr, ReplyStatfs};
 
 use super::translate::{file_attr, set_time};
 use super::{Mount, Origin, failure};
+use crate::cache::{now, own_node};
 
 const SETUID: u16 = 0o4000;
 const SETGID: u16 = 0o2000;
 const GROUP_EXECUTE: u16 = 0o010;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// An object store has no size that it could tell us, so a pebibyte is always free.
@@ -21,19 +24,29 @@ const FREE_INODES: u64 = 1 << 40;
 
 impl Mount {
     /// The kernel gives a handle only when it asks for its own sake, before a read or a seek.
-    pub(super) fn getattr(&'static self, origin: Origin, ino: Ino, handle: Option<Handle>, reply: ReplyAttr) {
-        self.call(origin, Call::GetAttr { ino }, move |outcome| {
+    pub(super) fn getattr(
+        &'static self,
+        origin: Origin,
+        node: INodeNo,
+        handle: Option<Handle>,
+        reply: ReplyAttr,
+    ) {
+        self.call(origin.about(node), Call::GetAttr { ino: self.cache.ino(node) }, move |outcome| {
             let Ok(Done::Stat(stat)) = outcome else { return reply.error(failure(outcome)) };
-            match handle {
-                Some(handle) => self.before_read(origin, stat, handle, reply),
-                None => self.cache.answer(origin.ticket, |answer| match answer.quarantine(ino) {
-                    None => reply.attr(&answer.attributes(&stat), &file_attr(&stat)),
-                    Some(rest) => self.defer(move || {
-                        thread::sleep(rest);
-                        self.getattr(origin, ino, None, reply);
-                    }),
-                }),
+            if let Some(handle) = handle {
+                return self.before_read(origin, stat, handle, reply);
             }
+            self.cache.answer(origin.ticket, |answer| {
+                if !answer.has_stale_names(node) {
+                    return reply.attr(&answer.attributes(node, &stat), &file_attr(&stat));
+                }
+                self.defer(move || {
+                    while self.cache.ledger().has_stale_names(node, now()) {
+                        thread::sleep(POLL_INTERVAL);
+                    }
+                    self.getattr(origin, node, None, reply);
+                });
+            });
         });
     }
 
@@ -43,7 +56,7 @@ impl Mount {
         self.call(origin, Call::Flush { handle }, move |outcome| match outcome {
             Err(errno) => reply.error(errno),
             Ok(_) => self.cache.answer(origin.ticket, |answer| {
-                let (ttl, mut attr) = (answer.attributes(&stat), file_attr(&stat));
+                let (ttl, mut attr) = (answer.attributes(own_node(stat.ino), &stat), file_attr(&stat));
                 if answer.has_stale_pages(stat.ino) {
                     // The kernel drops the pages if mtime has changed, but a writer may have put it back.
                     // No program sees this one: it comes with no timeout, so `stat` asks again.
@@ -57,12 +70,13 @@ impl Mount {
     pub(super) fn setattr(
         &'static self,
         origin: Origin,
-        ino: Ino,
+        node: INodeNo,
         handle: Option<Handle>,
         changes: fuser::SetAttr,
         drop_privileges: bool,
         reply: ReplyAttr,
     ) {
+        let (origin, ino) = (origin.about(node), self.cache.ino(node));
         let set = SetAttr {
             perm: changes.mode.map(|mode| mode.bits()),
             uid: changes.uid,
@@ -80,8 +94,9 @@ impl Mount {
             };
             self.call(origin, Call::SetAttr { ino, handle, set }, move |outcome| {
                 let Ok(Done::Stat(stat)) = outcome else { return reply.error(failure(outcome)) };
-                self.cache
-                    .answer(origin.ticket, |answer| reply.attr(&answer.attributes(&stat), &file_attr(&stat)));
+                self.cache.answer(origin.ticket, |answer| {
+                    reply.attr(&answer.attributes(node, &stat), &file_attr(&stat))
+                });
             });
         });
     }
@@ -99,7 +114,7 @@ impl Mount {
             let set = SetAttr { perm, ..SetAttr::default() };
             self.call(origin, Call::SetAttr { ino, handle: None, set }, move |outcome| {
                 // The reply that follows carries no attributes, and the kernel would keep the old mode.
-                self.cache.expire_attributes(ino);
+                self.cache.expire_attributes(own_node(ino));
                 then(outcome.map(drop));
             });
         });

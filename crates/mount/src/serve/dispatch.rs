@@ -20,7 +20,7 @@ use fuser::{
 
 use super::files::{Opening, Write};
 use super::locks::{LAST_BYTE, Wanted};
-use super::translate::place;
+use super::translate::spot;
 use super::{Mount, failure};
 
 /// Without these, answers would be wrong.
@@ -62,8 +62,8 @@ impl Adapter {
         inode: NewInode,
         reply: ReplyEntry,
     ) {
-        let place = or_refuse!(place(dir, name), reply);
-        self.0.entry(self.0.origin(request), place, |place| Call::Make { place, perm, inode }, reply);
+        let spot = or_refuse!(spot(dir, name), reply);
+        self.0.make(self.0.origin(request), spot, |place| Call::Make { place, perm, inode }, reply);
     }
 }
 
@@ -92,16 +92,16 @@ impl Filesystem for Adapter {
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let place = or_refuse!(place(dir, name), reply);
-        self.0.entry(self.0.origin(request), place, |place| Call::Lookup { place }, reply);
+        let spot = or_refuse!(spot(dir, name), reply);
+        self.0.lookup(self.0.origin(request), spot, reply);
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        self.0.forget(Ino(ino.0), lookups);
+        self.0.forget(ino, lookups);
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
-        self.0.getattr(self.0.origin(request), Ino(ino.0), file.map(|file| Handle(file.0)), reply);
+        self.0.getattr(self.0.origin(request), ino, file.map(|file| Handle(file.0)), reply);
     }
 
     fn setattr(
@@ -114,7 +114,7 @@ impl Filesystem for Adapter {
         reply: ReplyAttr,
     ) {
         let handle = file.map(|file| Handle(file.0));
-        self.0.setattr(self.0.origin(request), Ino(ino.0), handle, changes, drop_privileges, reply);
+        self.0.setattr(self.0.origin(request), ino, handle, changes, drop_privileges, reply);
     }
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
@@ -177,18 +177,22 @@ impl Filesystem for Adapter {
     }
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let place = or_refuse!(place(dir, name), reply);
-        self.0.entry(self.0.origin(request), place, |place| Call::Link { ino: Ino(ino.0), place }, reply);
+        let spot = or_refuse!(spot(dir, name), reply);
+        self.0.make(self.0.origin(request), spot, |place| Call::Link { ino: Ino(ino.0), place }, reply);
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let place = or_refuse!(place(dir, name), reply);
-        self.0.acknowledge(self.0.origin(request), Call::Unlink { place }, reply);
+        let spot = or_refuse!(spot(dir, name), reply);
+        self.0.acknowledge(
+            self.0.origin(request).about(dir),
+            Call::Unlink { place: self.0.place(&spot) },
+            reply,
+        );
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let place = or_refuse!(place(dir, name), reply);
-        self.0.acknowledge(self.0.origin(request), Call::Rmdir { place }, reply);
+        let spot = or_refuse!(spot(dir, name), reply);
+        self.0.rmdir(self.0.origin(request), spot, reply);
     }
 
     fn rename(
@@ -202,8 +206,8 @@ impl Filesystem for Adapter {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
-        let from = or_refuse!(place(dir, name), reply);
-        let to = or_refuse!(place(new_dir, new_name), reply);
+        let from = or_refuse!(spot(dir, name), reply);
+        let to = or_refuse!(spot(new_dir, new_name), reply);
         self.0.rename(self.0.origin(request), from, to, flags, reply);
     }
 
@@ -220,8 +224,8 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let place = or_refuse!(place(dir, name), reply);
-        self.0.create(self.0.origin(request), place, mode.bits(), Opening { flags, drop_privileges }, reply);
+        let spot = or_refuse!(spot(dir, name), reply);
+        self.0.create(self.0.origin(request), spot, mode.bits(), Opening { flags, drop_privileges }, reply);
     }
 
     fn open(
@@ -327,11 +331,11 @@ impl Filesystem for Adapter {
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.0.opendir(self.0.origin(request), Ino(dir.0), reply);
+        self.0.opendir(self.0.origin(request), dir, reply);
     }
 
     fn readdir(&self, request: &Request, dir: INodeNo, file: FileHandle, offset: u64, reply: ReplyDirectory) {
-        self.0.readdir(self.0.origin(request), Ino(dir.0), Handle(file.0), offset, reply);
+        self.0.readdir(self.0.origin(request), self.0.cache.ino(dir), Handle(file.0), offset, reply);
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, file: FileHandle, _: OpenFlags, reply: ReplyEmpty) {

@@ -7,7 +7,7 @@ use std::io::IoSlice;
 
 use bytes::Bytes;
 use deputy_client::{Allocation, Call, Done, Found, Handle, Piece, Position, Stat};
-use deputy_proto::{Ino, Place};
+use deputy_proto::Ino;
 use fuser::{
     Errno, FallocateFlags, FileHandle, FopenFlags, OpenAccMode, OpenFlags, ReplyCreate, ReplyData,
     ReplyEmpty, ReplyOpen, ReplyWrite, WriteFlags,
@@ -16,7 +16,7 @@ use fuser::{
 use super::names::GENERATION;
 use super::translate::file_attr;
 use super::{Mount, Origin, failure};
-use crate::cache::Answer;
+use crate::cache::{Answer, Spot};
 
 /// How a program asked for a file to be opened.
 #[derive(Clone, Copy)]
@@ -69,19 +69,20 @@ impl Mount {
     pub(super) fn create(
         &'static self,
         origin: Origin,
-        place: Place,
+        spot: Spot,
         perm: u16,
         opening: Opening,
         reply: ReplyCreate,
     ) {
         let (exclusive, truncate) = (opening.has(libc::O_EXCL), opening.has(libc::O_TRUNC));
-        self.call(origin, Call::Create { place: place.clone(), perm, exclusive, truncate }, move |outcome| {
+        let call = Call::Create { place: self.place(&spot), perm, exclusive, truncate };
+        self.call(origin.about(spot.dir), call, move |outcome| {
             let Ok(Done::Created { found: Found { stat, ttl }, handle }) = outcome else {
                 return reply.error(failure(outcome));
             };
             self.cache.answer(origin.ticket, |answer| {
                 let flags = opening.admit(answer, &stat, handle);
-                let (attr_ttl, name_ttl) = (answer.reference(place.dir, &stat), answer.name(place, ttl));
+                let ((_, attr_ttl), name_ttl) = (answer.reference(&spot, &stat), answer.name(spot, ttl));
                 let handle = FileHandle(handle.0);
                 reply.created_with_ttls(&attr_ttl, &name_ttl, &file_attr(&stat), GENERATION, handle, flags);
             });

@@ -52,8 +52,8 @@ impl Listing {
 }
 
 impl Mount {
-    pub(super) fn opendir(&'static self, origin: Origin, dir: Ino, reply: ReplyOpen) {
-        self.call(origin, Call::OpenDir { dir }, |outcome| match outcome {
+    pub(super) fn opendir(&'static self, origin: Origin, dir: INodeNo, reply: ReplyOpen) {
+        self.call(origin.about(dir), Call::OpenDir { dir: self.cache.ino(dir) }, |outcome| match outcome {
             Ok(Done::OpenedDir(handle)) => reply.opened(FileHandle(handle.0), FopenFlags::empty()),
             other => reply.error(failure(other)),
         });

@@ -9,23 +9,24 @@ mod files;
 mod leaving;
 mod listings;
 mod locks;
-mod moves;
 mod names;
 mod translate;
 
+use std::sync::OnceLock;
 use std::thread;
 use std::time::Duration;
 
-use deputy_client::{Author, Call, CallId, Caller, Done};
+use deputy_client::{Author, Call, CallId, Caller, Done, FsError};
 use deputy_driver::Driver;
-use deputy_proto::Ino;
-use fuser::{Errno, ReplyEmpty, Request};
+use deputy_proto::Place;
+use fuser::{Errno, INodeNo, ReplyEmpty, Request};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::dispatch::Adapter;
 pub(crate) use self::translate::NO_INODE;
-use crate::cache::{Cache, Ticket};
+use crate::cache::{Cache, Progress, Spot, Ticket};
+use crate::kernel::Device;
 use crate::placement::Placement;
 use crate::task::Task;
 
@@ -36,6 +37,7 @@ pub(crate) struct Mount {
     pub(crate) placement: Placement,
     /// The kernel's threads bound them.
     calls: Mutex<FxHashMap<CallId, Pending>>,
+    device: OnceLock<Device>,
     listings: listings::Listings,
     lockers: locks::Lockers,
     departure: leaving::Departure,
@@ -48,6 +50,14 @@ struct Origin {
     uid: u32,
     gid: u32,
     ticket: Ticket,
+    /// What it is about, if that may be a directory.
+    node: Option<INodeNo>,
+}
+
+impl Origin {
+    fn about(self, node: INodeNo) -> Origin {
+        Origin { node: Some(node), ..self }
+    }
 }
 
 /// A call that the core has not answered.
@@ -56,8 +66,6 @@ struct Pending {
     ticket: Ticket,
     /// Programs expect `EINTR` from a lock, but not from `stat` or `mkdir`, which the kernel would not restart.
     ends_at_any_signal: bool,
-    /// The directory that the kernel may have locked for it.
-    dir: Option<Ino>,
 }
 
 type Outcome = Result<Done, Errno>;
@@ -69,10 +77,19 @@ impl Mount {
             cache,
             placement: Placement::default(),
             calls: Mutex::default(),
+            device: OnceLock::new(),
             listings: listings::Listings::default(),
             lockers: locks::Lockers::default(),
             departure: leaving::Departure::new(save_timeout),
         }
+    }
+
+    pub(crate) fn connect(&self, device: Device) {
+        self.device.get_or_init(|| device);
+    }
+
+    fn place(&self, spot: &Spot) -> Place {
+        Place { dir: self.cache.ino(spot.dir), name: spot.name.clone() }
     }
 
     fn origin(&self, request: &Request) -> Origin {
@@ -83,11 +100,12 @@ impl Mount {
             uid: request.uid().unwrap_or(u32::MAX),
             gid: request.gid().unwrap_or(u32::MAX),
             ticket: self.cache.ticket(Task(request.pid())),
+            node: None,
         }
     }
 
     fn call(&'static self, origin: Origin, call: Call, then: impl FnOnce(Outcome) + Send + 'static) {
-        let Origin { id, uid, gid, ticket } = origin;
+        let Origin { id, uid, gid, ticket, node } = origin;
         let author = match call {
             Call::Lookup { .. } | Call::GetAttr { .. } | Call::Read { .. } | Call::Unlock { .. } => {
                 Author::default()
@@ -96,15 +114,18 @@ impl Mount {
         };
         let ends_at_any_signal = matches!(call, Call::Lock { wait: true, .. });
         let (is_lock, is_flush) = (matches!(call, Call::Lock { .. }), matches!(call, Call::Flush { .. }));
+        let (progress, is_change) = (progress(&call), changes_directory(&call));
         let mut calls = self.calls.lock();
         if self.departure.refuses(&call) {
             drop(calls);
             return then(Err(Errno::ENOTCONN));
         }
-        calls.insert(id, Pending { ticket, ends_at_any_signal, dir: locked_directory(&call) });
+        calls.insert(id, Pending { ticket, ends_at_any_signal });
         drop(calls);
         self.driver.call(id, Caller { uid, gid, author }, call, move |outcome| {
             self.calls.lock().remove(&id);
+            let progress = if matches!(outcome, Err(FsError::Stale)) { Progress::Stale } else { progress };
+            self.cache.call_ended(ticket, node, progress, is_change);
             then(outcome.map_err(|error| translate::errno(error, is_lock)));
         });
         // A process that is exiting closes its files, and no further signal would end that wait.
@@ -133,7 +154,7 @@ impl Mount {
     fn interrupt(&self, id: CallId) {
         // fuser is about to start the thread that asks again.
         self.placement.stop_following();
-        let Some(Pending { ticket, ends_at_any_signal, .. }) = self.calls.lock().get(&id).copied() else {
+        let Some(Pending { ticket, ends_at_any_signal }) = self.calls.lock().get(&id).copied() else {
             return;
         };
         let is_dying = ticket.task.is_dying();
@@ -146,17 +167,24 @@ impl Mount {
     }
 }
 
-fn locked_directory(call: &Call) -> Option<Ino> {
+fn progress(call: &Call) -> Progress {
     match call {
-        Call::Lookup { place }
-        | Call::Make { place, .. }
-        | Call::Create { place, .. }
-        | Call::Link { place, .. }
-        | Call::Unlink { place }
-        | Call::Rmdir { place } => Some(place.dir),
-        Call::GetAttr { ino } | Call::SetAttr { ino, .. } => Some(*ino),
-        _ => None,
+        Call::Lookup { .. } | Call::GetAttr { .. } | Call::ReadLink { .. } => Progress::Walking,
+        _ => Progress::Arrived,
     }
+}
+
+fn changes_directory(call: &Call) -> bool {
+    matches!(
+        call,
+        Call::Make { .. }
+            | Call::Create { .. }
+            | Call::Link { .. }
+            | Call::Unlink { .. }
+            | Call::Rmdir { .. }
+            | Call::Rename { .. }
+            | Call::SetAttr { .. }
+    )
 }
 
 /// The errno for an outcome other than the one that the call names.

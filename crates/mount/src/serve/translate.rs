@@ -5,11 +5,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use deputy_client::{FsError, SetTime, Stat};
-use deputy_proto::{Ino, Kind, Name, Place, Timestamp};
+use deputy_proto::{Kind, Name, Timestamp};
 use fuser::{Errno, FileAttr, FileType, INodeNo, TimeOrNow};
 
+use crate::cache::Spot;
+
 /// The size of write that programs are advised to make. Each costs a request.
-const BLOCK_BYTES: u32 = 64 << 10;
+pub(super) const BLOCK_BYTES: u32 = 64 << 10;
 
 /// In the reply to a lookup, this says that there is no such name.
 pub(crate) const NO_INODE: FileAttr = FileAttr {
@@ -52,8 +54,8 @@ pub(super) fn errno(error: FsError, is_lock: bool) -> Errno {
     }
 }
 
-pub(super) fn place(dir: INodeNo, name: &OsStr) -> Result<Place, Errno> {
-    Ok(Place { dir: Ino(dir.0), name: Name::new(name.as_bytes()).ok_or(Errno::ENAMETOOLONG)? })
+pub(super) fn spot(dir: INodeNo, name: &OsStr) -> Result<Spot, Errno> {
+    Ok(Spot { dir, name: Name::new(name.as_bytes()).ok_or(Errno::ENAMETOOLONG)? })
 }
 
 pub(super) fn file_attr(stat: &Stat) -> FileAttr {

@@ -1,0 +1,308 @@
+//! Directories that another mount has moved, which the kernel has in the wrong place.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use deputy_local::Node;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::io::Errno;
+
+use crate::coherence::assert_no_eviction;
+use crate::harness::{TestCluster, bash, eventually, list, under_load};
+use crate::kernel::{errno, is_waiting};
+
+/// A path that leads to what is open, wherever that is now.
+fn through(open: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", open.as_raw_fd()).into()
+}
+
+fn ino(path: impl AsRef<Path>) -> u64 {
+    fs::metadata(path).unwrap().ino()
+}
+
+/// Mount 0 has `a/b` open, and mount 1 turns that into `b/a`. Returns `a` as it was opened, and `b`.
+fn turn_inside_out(cluster: &TestCluster) -> [File; 2] {
+    bash(&cluster.mount(0), "mkdir -p a/b elsewhere");
+    let open = ["a", "a/b"].map(|path| File::open(cluster.mount(0).join(path)).unwrap());
+    bash(&cluster.mount(1), "mv a/b b; mv a b/a");
+    open
+}
+
+/// Runs `body` while a rename on mount 0 holds the kernel's rename lock. It ends only afterwards.
+fn with_a_rename_stuck(cluster: &TestCluster, body: impl FnOnce()) {
+    let here = cluster.mount(0);
+    bash(&here, "mkdir private shared; touch private/new shared/held; sync -f .");
+    fs::write(cluster.mount(2).join("shared/held"), "by another").unwrap();
+    cluster.pause(&[Node::Mount(2)]);
+    let rename = thread::spawn(move || fs::rename(here.join("private/new"), here.join("shared/held")));
+    eventually("rename waits", || is_waiting(std::process::id().cast_signed(), "answer"));
+    body();
+    assert!(!rename.is_finished(), "the lookups waited for the rename");
+    cluster.resume(&[Node::Mount(2)]);
+    rename.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_directory_is_found_inside_its_former_child() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [a, b] = turn_inside_out(&cluster);
+    let path = through(&b).join("a");
+    // This shows what the lookup itself said.
+    let first = statx(CWD, &path, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS).unwrap();
+    let true_stat = fs::metadata(cluster.mount(1).join("b/a")).unwrap();
+    assert_eq!(
+        (first.stx_ino, u32::from(first.stx_mode), u64::from(first.stx_nlink), first.stx_ctime.tv_sec),
+        (true_stat.ino(), true_stat.mode(), true_stat.nlink(), true_stat.ctime())
+    );
+    assert_eq!(i64::from(first.stx_ctime.tv_nsec), true_stat.ctime_nsec());
+    assert_eq!(ino(&path), ino(through(&a)));
+    assert_eq!(ino(path.join("..")), ino(through(&b)));
+    assert_eq!(ino(cluster.mount(0).join("b/a")), true_stat.ino());
+    assert!(!cluster.log(Node::Mount(0)).contains("ERROR"));
+}
+
+#[test]
+fn the_kernel_is_known_to_have_followed_this_mounts_own_renames() {
+    let cluster = TestCluster::up("--mounts 2");
+    bash(&cluster.mount(0), "mkdir a b");
+    let [a, b] = ["a", "b"].map(|path| File::open(cluster.mount(0).join(path)).unwrap());
+    bash(&cluster.mount(0), "mv b a/b");
+    bash(&cluster.mount(1), "mv a/b b; mv a b/a");
+    assert_eq!(ino(through(&b).join("a")), ino(through(&a)));
+}
+
+#[test]
+fn a_program_inside_a_moved_directory_follows_it_once_the_new_name_is_used() {
+    let cluster = TestCluster::up("--mounts 2");
+    let here = cluster.mount(0);
+    bash(&here, "mkdir -p 0/moved/below 1 2 3");
+    let inside = File::open(here.join("0/moved/below")).unwrap();
+    for to in 1..=3 {
+        bash(&cluster.mount(1), &format!("mv {}/moved {to}", to - 1));
+        let path = here.join(format!("{to}/moved/below"));
+        list(&path);
+        assert_eq!(fs::read_link(through(&inside)).unwrap(), path);
+    }
+}
+
+#[test]
+fn moved_directories_are_found_while_a_rename_is_stuck() {
+    let cluster = TestCluster::up("--mounts 3");
+    let here = cluster.mount(0);
+    bash(&here, "mkdir -p old/{outer,inner,self} new");
+    let open = ["outer", "inner", "self"].map(|name| File::open(here.join("old").join(name)).unwrap());
+    bash(&cluster.mount(1), "mv old/outer old/self new; mv old/inner new/outer");
+    with_a_rename_stuck(&cluster, || {
+        assert_eq!(ino(here.join("new/outer/inner")), ino(through(&open[1])));
+        assert_eq!(ino(through(&open[2]).join("../../new/self")), ino(through(&open[2])));
+    });
+}
+
+#[test]
+fn moved_directories_are_found_while_their_old_parent_is_locked() {
+    let cluster = TestCluster::up("--mounts 3");
+    let here = cluster.mount(0);
+    bash(&here, "mkdir -p old/{outer,inner,self} new; touch old/held");
+    let open = ["outer", "inner", "self"].map(|name| File::open(here.join("old").join(name)).unwrap());
+    bash(&cluster.mount(1), "mv old/outer old/self new; mv old/inner new/outer");
+    let numbers = open.each_ref().map(|open| ino(through(open)));
+    fs::write(cluster.mount(2).join("old/held"), "by another").unwrap();
+    cluster.pause(&[Node::Mount(2)]);
+    let held = here.join("old/held");
+    let unlink = thread::spawn(move || fs::remove_file(held));
+    eventually("unlink waits", || is_waiting(std::process::id().cast_signed(), "answer"));
+
+    // Each thread starts with a try to spend. The second walk of the last path leads through the directory itself.
+    let paths = [(here.join("new/outer/inner"), 1), (through(&open[2]).join("../../new/self"), 2)];
+    for (path, k) in paths {
+        let found = thread::spawn(|| File::open(path).unwrap()).join().unwrap();
+        assert_eq!(ino(through(&found)), numbers[k]);
+    }
+    assert!(!unlink.is_finished(), "the lookups waited for the unlink");
+    cluster.resume(&[Node::Mount(2)]);
+    unlink.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_moved_directory_can_be_moved_on_by_the_call_that_first_finds_it() {
+    let cluster = TestCluster::up("--mounts 2");
+    let here = cluster.mount(0);
+    bash(&here, "mkdir -p old/moved new third");
+    let open = File::open(here.join("old/moved")).unwrap();
+    bash(&cluster.mount(1), "mv old/moved new");
+    fs::rename(here.join("new/moved"), here.join("third/moved")).unwrap();
+    assert_eq!(ino(here.join("third/moved")), ino(through(&open)));
+}
+
+/// Runs `test` on a directory that mount 0's kernel has twice, with two paths that lead to one node each.
+/// Each call gets a new directory, whose nodes have not yet been found to disagree.
+fn with_two_nodes(cluster: &TestCluster, test: impl Fn(&Path, &Path)) {
+    for is_swapped in [false, true] {
+        let [old, b] = turn_inside_out(cluster);
+        let new = File::open(through(&b).join("a")).unwrap();
+        assert_ne!(fs::read_link(through(&old)).unwrap(), fs::read_link(through(&new)).unwrap());
+        bash(&cluster.mount(0), "touch elsewhere/file");
+        fs::write(through(&new).join("present"), "").unwrap();
+        // Names are cached in full only in directories that have been calm for a while.
+        thread::sleep(Duration::from_millis(1500));
+        let [one, other] = if is_swapped { [&new, &old] } else { [&old, &new] }.map(through);
+        assert!(other.join("present").exists() && !other.join("absent").exists());
+        fs::metadata(&other).unwrap();
+        test(&one, &other);
+        bash(&cluster.mount(1), "rm -rf b elsewhere");
+    }
+}
+
+#[test]
+fn a_change_through_one_node_of_a_directory_shows_through_the_other() {
+    let cluster = TestCluster::up("--mounts 2");
+    let elsewhere = cluster.mount(0).join("elsewhere/file");
+    with_two_nodes(&cluster, |one, other| {
+        fs::write(one.join("absent"), "").unwrap();
+        assert!(other.join("absent").exists());
+    });
+    with_two_nodes(&cluster, |one, other| {
+        fs::remove_file(one.join("present")).unwrap();
+        assert!(!other.join("present").exists());
+    });
+    with_two_nodes(&cluster, |one, other| {
+        fs::set_permissions(one, PermissionsExt::from_mode(0o701)).unwrap();
+        assert_eq!(fs::metadata(other).unwrap().mode() & 0o777, 0o701);
+    });
+    with_two_nodes(&cluster, |one, other| {
+        fs::rename(&elsewhere, one.join("absent")).unwrap();
+        assert!(other.join("absent").exists());
+        // The rename has brought a timeout along.
+        fs::remove_file(other.join("absent")).unwrap();
+        assert!(!one.join("absent").exists());
+    });
+}
+
+#[test]
+fn a_recall_reaches_both_nodes_of_a_directory() {
+    let cluster = TestCluster::up("--mounts 2");
+    with_two_nodes(&cluster, |one, other| {
+        assert!(one.join("present").exists() && !one.join("absent").exists());
+        bash(&cluster.mount(1), "cd b/a; mv present absent; chmod 701 .");
+        for dir in [one, other] {
+            assert!(!dir.join("present").exists() && dir.join("absent").exists());
+            assert_eq!(fs::metadata(dir).unwrap().mode() & 0o777, 0o701);
+        }
+    });
+}
+
+#[test]
+fn renaming_a_moved_directory_to_its_own_name_does_nothing() {
+    let cluster = TestCluster::up("--mounts 2");
+    let here = cluster.mount(0);
+    bash(&here, "mkdir -p old/moved new; touch old/moved/file");
+    let open = File::open(here.join("old/moved")).unwrap();
+    bash(&cluster.mount(1), "mv old/moved new");
+    let path = here.join("new/moved");
+    fs::rename(&path, &path).unwrap();
+    assert_eq!([list(&path), list(&through(&open))], [["file"]; 2]);
+}
+
+#[test]
+fn a_directory_outlives_either_of_its_nodes() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [old, b] = turn_inside_out(&cluster);
+    let new = File::open(through(&b).join("a")).unwrap();
+    let inodes = || cluster.metric(Node::Mount(0), "deputy_mount_kernel_inodes");
+    let before = inodes();
+    // Finding the old names gone, the kernel drops their nodes as soon as they are closed.
+    drop(new);
+    assert!(!cluster.mount(0).join("a").exists());
+    list(&cluster.mount(0).join("b"));
+    drop(old);
+    fs::write(through(&b).join("a/file"), "").unwrap();
+    assert_eq!(list(&cluster.mount(1).join("b/a")), ["file"]);
+    drop(b);
+    bash(&cluster.mount(0), "rm -r b");
+    eventually("both are forgotten", || inodes() <= before - 2.0);
+}
+
+#[test]
+fn three_mounts_that_shuffle_directories_get_only_true_answers() {
+    const DIRS: u64 = 6;
+    const THREADS: usize = 9;
+    let moves: u64 = std::env::var("DEPUTY_TEST_MOVES").map_or(1000, |moves| moves.parse().unwrap());
+    let cluster = TestCluster::up("--mounts 3");
+    // Each directory keeps its name. The first stays where it is.
+    (0..DIRS).for_each(|dir| fs::create_dir(cluster.mount(0).join(dir.to_string())).unwrap());
+    bash(&cluster.mount(0), &format!("mv [1-{}] 0", DIRS - 1));
+    let path = |dir| if dir == 0 { "0".into() } else { format!("0/{dir}") };
+    let numbers: Vec<_> = (0..DIRS).map(|dir| ino(cluster.mount(0).join(path(dir)))).collect();
+    let open = |thread| {
+        (0..DIRS).map(|dir| File::open(cluster.mount(thread % 3).join(path(dir))).unwrap()).collect()
+    };
+    let held: Vec<Mutex<Vec<File>>> = (0..THREADS as u32).map(open).map(Mutex::new).collect();
+    let (steps, moved, wrong) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Vec::new()));
+
+    let step = |thread: usize| -> io::Result<()> {
+        let mut held = held[thread].lock().unwrap();
+        let step = steps.fetch_add(1, Ordering::Relaxed);
+        let dice = step.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let [from, to] = [dice % DIRS, dice / DIRS % DIRS].map(|dir| dir as usize);
+        let (source, target) = (through(&held[from]), through(&held[to]));
+        let names = list(&source).into_iter().filter_map(|name| name.parse::<usize>().ok());
+        let Some(dir) = names.cycle().nth((dice >> 8) as usize % 8) else { return Ok(()) };
+        let name = dir.to_string();
+        match dice >> 16 & 3 {
+            0 | 1 => match fs::rename(source.join(&name), target.join(&name)) {
+                Ok(()) => drop(moved.fetch_add(u64::from(from != to), Ordering::Relaxed)),
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                Err(error) => return Err(error),
+            },
+            _ => {
+                let found = File::open(source.join(&name))?;
+                let file = format!("file-{thread}");
+                let [old, new] = [&held[dir], &found].map(|dir| through(dir).join(&file));
+                let expect = |holds: bool, what: &str| {
+                    let nodes = || [&held[dir], &found].map(|dir| fs::read_link(through(dir)));
+                    let error = || format!("step {step}, thread {thread}: {what} in {:?}", nodes());
+                    if holds { Ok(()) } else { Err(io::Error::other(error())) }
+                };
+                expect(ino(through(&found)) == numbers[dir], "the wrong number")?;
+                expect(!fs::exists(&old)?, "a file too early")?;
+                expect(fs::write(&new, "").is_ok(), "cannot create")?;
+                expect(fs::exists(&old)?, "a new file is missing")?;
+                expect(fs::remove_file(&old).is_ok(), "cannot remove")?;
+                expect(!fs::exists(&new)?, "a removed file is there")?;
+                if dice >> 18 & 1 == 0 {
+                    held[dir] = found;
+                }
+            }
+        }
+        Ok(())
+    };
+    let checked = |thread| {
+        let Err(error) = step(thread) else { return };
+        let text = error.to_string();
+        if errno::<()>(Err(error)) != Some(Errno::NOENT) {
+            wrong.lock().unwrap().push(text);
+        }
+    };
+    under_load(THREADS, checked, || {
+        let until_quarter = |n| eventually("enough moves", || moved.load(Ordering::Relaxed) >= moves * n / 4);
+        until_quarter(1);
+        cluster.pause(&[Node::Mount(2)]);
+        thread::sleep(Duration::from_secs(2));
+        cluster.resume(&[Node::Mount(2)]);
+        until_quarter(2);
+        cluster.kill(&[Node::Server(0)]);
+        until_quarter(3);
+        cluster.revive();
+        until_quarter(4);
+    });
+    println!("{steps:?} steps, {moved:?} moves");
+    assert_eq!(*wrong.lock().unwrap(), [""; 0]);
+    assert_no_eviction(&cluster, &[0, 1, 2]);
+}
