@@ -50,6 +50,8 @@ pub(super) struct Calls {
 }
 
 const FILE_MODE: u32 = 0o600;
+/// More than a log usually gets in its round.
+const USUAL_APPENDS: usize = 256;
 
 impl Calls {
     pub(super) fn new(writer: Writer, actor: u32, clock: Clock) -> Calls {
@@ -282,7 +284,7 @@ impl Calls {
 
     pub(super) fn read_log(&mut self, log: &Open) -> Answer<()> {
         let size = append_size(log.ino);
-        let (times, bytes) = self.timed(|| read_all(&log.fd, 256 * size));
+        let (times, bytes) = self.timed(|| read_to_short_read(&log.fd, USUAL_APPENDS * size));
         // A local file system, too, may show the first pages of an append that is under way.
         let found = bytes.as_deref().unwrap_or_default().chunks_exact(size);
         let cells = found.map(|found| contents::recognise(log.ino, 0, found, size)).collect();
@@ -339,6 +341,18 @@ fn attributes(file: Ino, stat: Option<&fs::Stat>) -> Call {
         links: u8::try_from(stat.st_nlink).unwrap_or(u8::MAX),
         time: u8::try_from(stat.st_atime).unwrap_or(0),
     }
+}
+
+/// Takes a short read for the end, as POSIX allows. Reading on until nothing comes would chase a file that
+/// grows, and the waits of all those calls would be judged as one.
+fn read_to_short_read(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    while bytes.len() == bytes.capacity() {
+        bytes.reserve(expected);
+        let offset = bytes.len() as u64;
+        rustix::io::pread(fd, rustix::buffer::spare_capacity(&mut bytes), offset)?;
+    }
+    Ok(bytes)
 }
 
 fn read_all(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {
