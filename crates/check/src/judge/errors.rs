@@ -56,10 +56,7 @@ pub(super) fn check(
         (Errno::STALE, call) => {
             let was_slow = call.directories().next().is_some() && op.end - op.start > LOOKUP_LIFETIME;
             (
-                is_gone()
-                    || was_slow
-                    || was_evicted()
-                    || counted(met_a_moved_directory(round, op), &mut tally.moved_directories),
+                is_gone() || was_slow || was_evicted(),
                 "ESTALE, though the directory was neither removed nor lost",
             )
         }
@@ -101,7 +98,7 @@ fn was_ever_within(round: &Round, dir: Ino, ancestor: Ino, by: Time) -> bool {
     found.contains(&ancestor)
 }
 
-/// These two excuses are limits of the design that a user would not expect, so every use is reported.
+/// This excuse is a limit of the design that a user would not expect, so every use is reported.
 fn counted(applies: bool, uses: &mut u64) -> bool {
     *uses += u64::from(applies);
     applies
@@ -134,30 +131,4 @@ fn met_a_stuck_change(round: &Round, op: &Op, excuses: &Excuses) -> bool {
             && to - from + uncertainty >= STUCK
             && excuses.may_miss_a_shard(other.actor.worker, from, to)
     })
-}
-
-/// Whether this is the lookup of a directory that another mount has moved there, while its own mount was
-/// renaming between directories or changing a former parent, time after time.
-fn met_a_moved_directory(round: &Round, op: &Op) -> bool {
-    let Call::Lookup { at, .. } = op.call else { return false };
-    let end = op.end + round.history.uncertainty;
-    let moves = round.ops.iter().filter(|other| other.start <= end && may_have_had_effect(other)).filter_map(
-        |other| match other.call {
-            Call::Rename { from, to, ino, kind: Kind::Directory, .. } => {
-                Some((other.actor.worker, from, to, ino))
-            }
-            _ => None,
-        },
-    );
-    let Some((.., moved)) = moves.clone().find(|&(worker, _, to, _)| to == at && worker != op.actor.worker)
-    else {
-        return false;
-    };
-    let was_parent = |dir| moves.clone().any(|(_, from, _, ino)| ino == moved && from.dir == dir);
-    let own = |other: &&Op| other.actor.worker == op.actor.worker && other.call.is_change();
-    let changes = round.history.during(op.start, op.end).filter(own);
-    changes
-        .filter(|other| other.call.directories().count() == 2 || other.call.directories().any(was_parent))
-        .count()
-        > 1
 }

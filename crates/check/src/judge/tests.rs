@@ -352,25 +352,20 @@ fn ebusy_needs_a_stalled_store_or_a_mount_stuck_in_a_change() {
 }
 
 #[test]
-fn estale_on_a_moved_directory_needs_its_own_mount_to_rename_again_and_again() {
+fn estale_needs_a_directory_that_was_removed_and_not_merely_moved() {
     let from = Entry { dir: OTHER_DIR, name: Name::Hot(0) };
-    let move_it = Call::Rename { from, to: at(0), ino: Some(FILE), kind: Kind::Directory, replace: true };
-    let broken = |is_moved: bool, renames: usize| {
-        let mut script = Script::new().fault(Harm::MountSilenced, Some(A), 6.0);
-        if is_moved {
-            script = script.fails(A, move_it.clone(), Errno::IO);
-        }
-        let began = script.now_ms;
-        script = script.fails(B, Call::Lookup { at: at(0), ino: None }, Errno::STALE);
-        for _ in 0..renames {
-            script.now_ms = began;
-            script = script.fails(B, rename(at(1), from, 11), Errno::NOENT);
-        }
-        script.broken()
+    let broken = |call| {
+        let script = Script::new().fault(Harm::Nothing, None, 1.0);
+        let script =
+            script.ok(A, Call::Create { at: from, kind: Kind::Directory, ino: Some(DIR) }).ok(A, call);
+        script.syncs(A).fails(B, Call::Lookup { at: at(0), ino: None }, Errno::STALE).broken()
     };
-    assert_eq!(broken(true, 2), HELD);
-    assert_eq!(broken(true, 1), [NothingFails]);
-    assert_eq!(broken(false, 2), [NothingFails]);
+    let to = Entry { name: Name::Hot(1), ..from };
+    assert_eq!(broken(Call::Rmdir { at: from, ino: Some(DIR) }), HELD);
+    assert_eq!(
+        broken(Call::Rename { from, to, ino: Some(DIR), kind: Kind::Directory, replace: true }),
+        [NothingFails]
+    );
 }
 
 #[test]

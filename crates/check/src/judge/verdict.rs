@@ -26,7 +26,6 @@ pub(super) struct Tally {
     /// The longest wait of a reader that no fault excuses, if over a second.
     pub longest_read: i64,
     pub stuck_changes: u64,
-    pub moved_directories: u64,
 }
 
 impl Tally {
@@ -63,7 +62,6 @@ impl Tally {
     pub(super) fn add(&mut self, other: &Tally) {
         self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
         self.stuck_changes += other.stuck_changes;
-        self.moved_directories += other.moved_directories;
         self.longest_read = self.longest_read.max(other.longest_read);
     }
 }
@@ -107,7 +105,6 @@ impl fmt::Display for Verdict {
         }
         if let Some(faults) = &self.faults {
             writeln!(f, "{:>12} EBUSY behind a change that may span shards", self.tally.stuck_changes)?;
-            writeln!(f, "{:>12} ESTALE on a directory that had been moved", self.tally.moved_directories)?;
             writeln!(f, "{:>12} faults", faults.len())?;
             let seconds = self.tally.longest_read as f64 / SECOND as f64;
             writeln!(
