@@ -6,7 +6,7 @@ connections, and drops what they had written but not synced. Packets go through 
 and a round trip took 0.9 to 2.7 ms, not the farm's 0.5. Processors differ by up to a factor of two between machines.
 
 Each cluster was set up as [OPERATIONS.md](../docs/OPERATIONS.md) says, with three replicas and TLS. The store was one
-Garage node on a machine of its own, with SQLite, `data_fsync` and `metadata_fsync`.
+Garage node, built without optimisation, on a machine of its own, with `data_fsync` and `metadata_fsync`.
 
     deputy init conf --server meta0:7400,...,meta4:7400 --metrics-port 7401 --shards 8 \
         --store s3://deputy --s3-endpoint http://store:3900 --s3-region garage
@@ -41,23 +41,47 @@ What went wrong, none of it in Deputy:
 
 This run was luckier than it looked: its store could have lost packs in those cuts, as the next one did.
 
+## A store that keeps what it confirms
+
+With both of its fsync settings on, **Garage 2.5.0 loses objects that it has confirmed.** `metadata_fsync` gives SQLite
+`synchronous = NORMAL`, which doesn't sync its log at a commit, and LMDB `NO_META_SYNC`, which may lose the last one.
+`chattr +S` on the metadata directory makes the kernel sync every write instead. To compare, one client put 5 to 29 objects of up to
+100 KB, and at the last confirmation shut down the store's ext4 without flushing. That was done 40 times for each set-up:
+
+| Database | Objects confirmed | Lost | Cuts that lost some | Puts a second, roughly |
+|---|---|---|---|---|
+| SQLite | 681 | 353 | 40 | 60 |
+| LMDB | 752 | 4 | 4 | 45 |
+| SQLite, `+S` | 659 | 0 | 0 | 15 |
+| LMDB, `+S` | 656 | 0 | 0 | 22 |
+
+The tests, the advice to operators and all but the first run below use LMDB with `+S`.
+
 ## The promises under power cuts and partitions
 
-The same machines. On each of the ten mounts, and then on one machine:
+Five two-core servers with `--checkpoint-bytes 1000000`, 8 shards, a four-core store, and ten mounts on one-core machines. On each
+mount, and then on one machine:
 
-    deputy check record /mnt/deputy --out records --worker K --workers 10 --start T --seconds 275 --seed 1
-    deputy check judge records/ --uncertainty-ms 50 --faults faults.jsonl
+    deputy check record /mnt/deputy --out records --worker K --workers 10 --start T --seconds 660 --seed 1
+    deputy check judge records/ --uncertainty-ms U --faults faults.jsonl
     deputy fsck
 
-Servers had `--checkpoint-bytes 1000000`. Clocks were up to 51 ms apart, by a UDP echo before and after. There were 27 faults,
-drawn from a seed, 2 to 6 s apart: 3 power cuts on all servers and the store, 4 on one server, 6 one-way partitions of a
-server, 9 of a mount (8 of them one-way), and 5 that split two servers and two mounts from the rest. Partitions lasted 7 or 8 s.
+`U` is the most by which the recorders' clocks differed, by a UDP echo every 5 s. There were 31 faults, drawn from a seed, 2 to 24 s apart:
 
-**First run, commit 5d3b525: failed.** 1,027,705 calls and 290,605 changes, of which 126 were lost with their sessions, all loudly.
+| Faults | |
+|---|---|
+| 11 power cuts of 2 to 8 s | 5 on all servers and the store, 2 on all servers, 1 on the store, 3 on one server |
+| 17 partitions of 7 to 9 s | 5 of a server, one way; 8 of a mount, 6 of them one way; 4 that split two servers and two mounts from the rest |
+| 3 mounts killed | |
 
-1. **Garage loses objects that it has confirmed.** After the cuts on the store, `fsck` found 12 extents whose packs were
-   gone, and the judge 9 reads with an unexcused `EIO`. It happens without Deputy: of 243 objects put with `curl` before a
-   power cut, the last 23 gave 404. `metadata_fsync` gives SQLite `synchronous = NORMAL`, which doesn't sync its log at a
-   commit (and LMDB `NO_META_SYNC`). Our own advice to operators was therefore not enough.
-2. **A stale size, against promise 3,** with no fault in force. One mount's `open` of an empty file overlapped another's first
+**Commit 5d3b525 failed.** That was a shorter run, with 27 other faults, 1,027,705 calls, and SQLite without `+S`.
+
+1. `fsck` found 12 extents whose packs the store had lost, and the judge 9 reads with an unexcused `EIO`.
+2. A stale size, against promise 3, with no fault in force. One mount's `open` of an empty file overlapped another's first
    `write` to it. Its `read` began 37 ms after that write had returned, and gave end of file.
+
+**Commit d198eb6 failed,** on 14 waits and 10 `EBUSY`. None of its 921,734 answers was wrong, and `fsck` found nothing.
+
+1. A request that was with the store when its power failed waited 15 s, for the first TCP keepalive, though the store was back
+   after 2.5 s. No test on one machine could have shown that: a process that is killed closes its connections.
+2. The checker's own fault: it read a growing log until no more came, and timed all those calls as one.
