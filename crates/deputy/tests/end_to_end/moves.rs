@@ -211,6 +211,18 @@ fn renaming_a_moved_directory_to_its_own_name_does_nothing() {
 }
 
 #[test]
+fn a_rename_never_replaces_a_directory_with_itself() {
+    let cluster = TestCluster::up("--mounts 2");
+    with_two_nodes(&cluster, |one, other| {
+        fs::create_dir(one.join("sub")).unwrap();
+        fs::write(one.join("sub/file"), "").unwrap();
+        let target = File::open(other.join("sub")).unwrap();
+        assert!(matches!(errno(fs::rename(one.join("sub"), other.join("sub"))), None | Some(Errno::STALE)));
+        assert_eq!(list(&through(&target)), ["file"]);
+    });
+}
+
+#[test]
 fn a_directory_outlives_either_of_its_nodes() {
     let cluster = TestCluster::up("--mounts 2");
     let [old, b] = turn_inside_out(&cluster);
