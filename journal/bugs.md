@@ -69,13 +69,12 @@ Found by reading each of the shard's limits and asking what keeps a client under
 - A client that was granted a whole directory forgot its rights on names there, and the shard did not. After 65,536 of those,
   lookups would have failed with `ENOSPC`. They now go back.
 
-## A directory that another mount had moved gave ESTALE
+## A directory that another mount had moved gave ESTALE or ELOOP
 
 Found by `deputy check`. The kernel moves its one entry for a directory only if it can take the mount's rename lock and the old parent's
-lock at once, and an unrelated rename held the first while it waited for a paused mount. Such a lookup now has the kernel forget the
-old place, or waits for the calls that hold those locks. That took the checker from 1 in 60,000 calls to 1 in 370,000. It now also watches threads that are
-running, or blocked, inside a rename. Two lost races in a row can still fail it, and SEMANTICS.md says so.
-Test: `a_directory_that_another_mount_moved_is_found_while_a_rename_waits`.
+lock at once, and never into a former child. Holding the answer back took the checker from 1 in 60,000 calls to 1 in 370,000, and no
+further. The directory now gets a second node where the first can't be moved: see [moved-directories.md](moved-directories.md).
+Tests: `end_to_end/moves.rs`.
 
 ## A name stayed in the kernel after the mount's own rename
 

@@ -34,7 +34,7 @@ for recipients, and none reaches the late reply: both races are too narrow to hi
 
 ## What is left
 
-These are races inside the kernel that a daemon can narrow and not close. None has been seen, except the last.
+These are races inside the kernel that a daemon can narrow and not close. None has been seen.
 
 - A mount is paused for a whole lease within the few instructions before a reply, and a program calls `fstat` in the microseconds
   between that reply and its retraction.
@@ -43,4 +43,4 @@ These are races inside the kernel that a daemon can narrow and not close. None h
 - Two threads read one cached descriptor's file while another mount extends it. If the older getattr is filed while the newer is in
   flight, the newer is discarded and that read is short. So is one whose caller stalls for over 250 ms before its getattr reaches
   us, between two purges; or whose getattr meets the invalidation that retracts a late reply or follows the loss of a setuid bit.
-- To follow another mount's move of a directory, the kernel only *tries* two locks, and gives `ESTALE` after two failures. See bugs.md.
+- Following another mount's move of a directory has [a file of its own](moved-directories.md).

@@ -1,0 +1,68 @@
+# Directories that another mount has moved
+
+**Problem.** The kernel keeps a directory's node in one place. When a lookup finds it in another, the kernel moves it, and that can
+fail. It gives `ELOOP` if it still has the directory above the new parent. And it only *tries* for the mount's rename lock and the old
+parent's lock; if either is taken it starts the system call over, and the second failure is `ESTALE`. A rename between directories that is
+the first call to use the new name holds that lock itself, so it failed every time that the directory was in use.
+
+| Option | |
+|---|---|
+| Hold the answer back until `/proc` shows nobody with those locks | What we had. About 3 wrong answers in a million calls of the checker, waits of up to 8 s, and no help with `ELOOP` |
+| A new generation | Makes the old inode bad, so its descriptors give `EIO` |
+| Always a new node | Can't fail. But a program inside a moved directory would never see its new `..` or `getcwd`, and the whole tree below would be in the kernel twice |
+| **One try at a move for each system call, then new nodes** | Chosen |
+
+## How it works
+
+`mount/src/cache/nodes.rs` notes where the kernel has each directory, own renames included. `moves.rs` chooses the node.
+
+- A try is answered at once, with no timeout for the attributes. A thread that got through asks about that node next. One that asks
+  anything else is taken to be starting over, and gets new nodes until it makes a request that is no part of a walk. So does one that we
+  give `ESTALE` ourselves. There is no try if it could make a loop, or while one of the mount's renames holds the lock.
+- New nodes are numbered from a shard that can't exist, so other requests need no table. `st_ino` does not change. fuser can't send a node
+  that differs from the number, so that one reply is written by hand.
+- Both nodes may cache, since the old one often lies unused for good. A change through one expires the other's attributes, which never
+  blocks, and its getattrs wait until its names are purged or have run out. After that neither caches until one is forgotten.
+
+## Numbers
+
+`three_mounts_that_shuffle_directories_get_only_true_answers` has nine threads move five directories into each other. For a longer run, set
+`DEPUTY_TEST_MOVES=4000`. The first row had no faults; the rest pause a mount and kill a server, with 8 to 24 clusters at once on 32 cores.
+
+| Code | Steps | Wrong answers |
+|---|---|---|
+| Before | 8,703 | 86 `ESTALE`, 49 `ELOOP` |
+| First version | 850,000 | 3 `ENOTEMPTY`; in 2 of 24 runs an open directory looked empty for good |
+| Second | 880,000 | 4 `ESTALE` in one run; an empty-looking directory in 11 of 24 |
+| Third, and as landed | 860,000 and 875,000 | None |
+
+The test accepts `ENOENT` from a lookup or rename, and `EINVAL` from a rename, without asking whether they were deserved.
+
+Making 30,000 files in 2,000 directories took a median of 58.6 µs each before and 56.5 µs after (15 alternating runs, test build, busy
+machine; 52 to 72 µs in all). Five parts were switched off in turn, and a test failed for each; the last needed a new test first.
+
+## Wrong guesses
+
+- *A getattr proves that the move worked.* Not for `../../new/dir` from inside `dir`: the second walk passes through it too. If the node was
+  in use, the same lookup by the same thread within 250 ms now counts as starting over.
+- *A rename's two lookups find different directories.* With two nodes they can find the same one. The kernel then marks the target as removed,
+  and finds nothing in it ever again. Such a rename is now refused, with `ENOENT` if the source has gone and `ESTALE`, for a second pass, if
+  both names are one.
+- *A rename moves what we last answered for its source.* Another thread's check of that name takes no lock, and can come between. If more than
+  one node may be there, all are retired.
+- *An old node can be used again when its directory comes back.* Not if a newer one lies below it: the kernel sees a cycle, and gives `ENOTEMPTY`.
+
+## What is left
+
+- The kernel checks a rename for cycles before it asks us, so stale ancestry still gives `EINVAL` or `ENOTEMPTY`.
+- A program that holds a node which was left behind keeps the old `..`. A new node is sometimes given needlessly, because a cached name that
+  has changed makes the kernel ask twice as well.
+- Renaming a directory to its own name, by paths through two nodes of its parent, gives `ESTALE`.
+
+These follow from the kernel's source, and have not been seen:
+
+- If another mount moves a directory away and puts another in its place, between the lookup and the request of an `rmdir` or a rename
+  onto it, the kernel marks the wrong one as removed. Its name leads to a new node, but whoever has it open finds nothing in it.
+- A system call starts over only once. If a failed move has used that up, a create that then loses a race gives `ESTALE`.
+- A second walk that leads through the directory itself is not recognised if it takes over 250 ms, or the first took over 1.25 s. Nor do we
+  foresee a loop made by a whole rename between our answer and the kernel's filing it.
