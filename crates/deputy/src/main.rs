@@ -104,7 +104,10 @@ impl Command {
             Command::Down(args) => down::run(args),
             Command::Init(args) => init::run(args),
             Command::Issue(args) => issue::run(args),
-            Command::Server(args) => deputy_server::command::run(args),
+            Command::Server(args) => {
+                memory::stay_warm();
+                deputy_server::command::run(args)
+            }
             Command::Mount(args) => {
                 memory::stay_lean();
                 deputy_mount::run(args)
@@ -118,7 +121,10 @@ impl Command {
             Command::ReplaceServer(args) => servers::replace(args),
             Command::RemoveServer(args) => servers::remove(args),
             Command::Override(args) => overrule::run(args),
-            Command::Bench(args) => deputy_bench::run(args),
+            Command::Bench(args) => {
+                memory::stay_warm();
+                deputy_bench::run(args)
+            }
             Command::Check(args) => deputy_check::run(args),
             Command::Completions { shell } => {
                 // Not straight to the output: the generator panics if a write fails.

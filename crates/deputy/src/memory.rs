@@ -1,19 +1,31 @@
-//! Keeps a mount's resident memory near what it uses. A mount shares its machine with the real work.
+//! How soon free memory goes back to the kernel. Call one of these before starting threads.
+
+use std::ffi::c_long;
 
 use libmimalloc_sys::{mi_option_set_default, mi_option_t};
 
 /// How many milliseconds the allocator keeps free pages. Its bindings have no name for this option.
 const PURGE_DELAY: mi_option_t = 15;
 
-/// Contents pass through in buffers of every size, and leave gaps between what stays. Call before starting threads.
-#[allow(unsafe_code)]
+/// For a mount, which shares its machine with the real work. Contents pass through in buffers of every size, and
+/// leave gaps between what stays.
 pub(crate) fn stay_lean() {
     // A huge page is resident as a whole, gaps and all.
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::debug!(%error, "cannot do without huge pages");
     }
+    keep_free_pages(0);
+}
+
+/// For a server or a load generator. What it frees it soon needs again, and the kernel would zero it each time.
+pub(crate) fn stay_warm() {
+    keep_free_pages(30_000);
+}
+
+#[allow(unsafe_code)]
+fn keep_free_pages(milliseconds: c_long) {
     // SAFETY: it takes no pointer, and no other thread is reading the allocator's options.
-    unsafe { mi_option_set_default(PURGE_DELAY, 0) };
+    unsafe { mi_option_set_default(PURGE_DELAY, milliseconds) };
 }
 
 #[cfg(test)]

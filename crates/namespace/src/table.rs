@@ -4,6 +4,8 @@
 //! by side. A page holds those of 64 consecutive numbers with no gaps and no keys: a file costs its
 //! inode and little else, even when it is the last survivor of its page.
 
+use std::collections::VecDeque;
+
 use deputy_proto::Ino;
 use triomphe::Arc;
 
@@ -20,8 +22,8 @@ pub(crate) struct Table {
 struct Page {
     /// A bit for each number that is in use.
     present: u64,
-    /// One for each bit, in order.
-    inodes: Vec<Inode>,
+    /// One for each bit, in order. `rm` tends to take them from the front.
+    inodes: VecDeque<Inode>,
 }
 
 impl Page {
@@ -70,7 +72,7 @@ impl Table {
         let index = page.find(ino).ok()?;
         let page = Arc::make_mut(page);
         page.present &= !bit(ino);
-        let inode = page.inodes.remove(index);
+        let inode = page.inodes.remove(index)?;
         if page.inodes.is_empty() {
             self.pages.remove(ino.0 / PAGE_SLOTS);
         } else if page.inodes.capacity() > 4 * page.inodes.len() {

@@ -5,21 +5,14 @@
 //! costs a pointer for every few dozen entries, and the leaves go on the wire as they are.
 
 use std::fmt;
-use std::hint::black_box;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
-use triomphe::Arc;
 
+use crate::leaf::Leaf;
 use crate::name::Head;
-use crate::{Ino, Kind, Name, NameRange, Target};
-
-/// A leaf splits when it grows past this.
-const LEAF_BYTES: usize = 1024;
-/// An entry is its name's length, the name, the inode number and the kind.
-const OVERHEAD: usize = 1 + 8 + 1;
-const CACHE_LINE_BYTES: usize = 64;
+use crate::{Name, NameRange, Target};
 
 /// A sorted map from names to what they point to.
 #[derive(Clone, Default)]
@@ -30,15 +23,15 @@ pub struct Entries {
 }
 
 /// A leaf, and the head of its first name. With that at hand, a search visits no leaves but the last few.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Branch {
     head: Head,
-    leaf: Arc<Leaf>,
+    leaf: Leaf,
 }
 
 impl Branch {
     fn new(leaf: Leaf) -> Branch {
-        Branch { head: leaf.head_at(0), leaf: Arc::new(leaf) }
+        Branch { head: leaf.first_head(), leaf }
     }
 }
 
@@ -59,19 +52,19 @@ impl Entries {
     /// Adds an entry, or replaces the one of that name.
     pub fn insert(&mut self, name: &[u8], target: Target) {
         if self.branches.is_empty() {
-            self.branches.push(Branch::default());
+            self.branches.push(Branch { head: Head::default(), leaf: Leaf::empty() });
         }
         let index = self.leaf_for(name);
         let is_last_leaf = index + 1 == self.branches.len();
         let Branch { head, leaf } = &mut self.branches[index];
-        let leaf = Arc::make_mut(leaf);
+
         let slot = leaf.search(name).inspect(|&slot| leaf.remove(slot)).unwrap_or_else(|slot| {
             self.len += 1;
             slot
         });
         leaf.insert(slot, name, target);
-        *head = leaf.head_at(0);
-        if leaf.bytes.len() > LEAF_BYTES {
+        *head = leaf.first_head();
+        if leaf.is_overfull() {
             // Archives list names in order. Splitting at the end leaves their leaves full.
             let appended = is_last_leaf && slot + 1 == leaf.len();
             let upper = leaf.split_off(if appended { slot } else { leaf.len() / 2 });
@@ -87,8 +80,8 @@ impl Entries {
         if leaf.len() == 1 {
             self.branches.remove(index);
         } else {
-            Arc::make_mut(leaf).remove(slot);
-            *head = leaf.head_at(0);
+            leaf.remove(slot);
+            *head = leaf.first_head();
         }
         self.len -= 1;
         Some(target)
@@ -122,7 +115,7 @@ impl Entries {
     fn leaf_for(&self, name: &[u8]) -> usize {
         let head = Head::of(name);
         let begins_by_name = |branch: &Branch| {
-            if branch.head == head { branch.leaf.name_at(0) <= name } else { branch.head < head }
+            if branch.head == head { branch.leaf.first_name() <= name } else { branch.head < head }
         };
         self.branches.get(1..).map_or(0, |rest| rest.partition_point(begins_by_name))
     }
@@ -157,7 +150,7 @@ impl Serialize for Entries {
 impl<'de> Deserialize<'de> for Entries {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Entries, D::Error> {
         let leaves = Vec::<Leaf>::deserialize(deserializer)?;
-        let names = leaves.iter().flat_map(|leaf| leaf.starts.iter().map(|&at| leaf.name_at(at)));
+        let names = leaves.iter().flat_map(|leaf| (0..leaf.len()).map(|slot| leaf.entry(slot).0));
         if !names.is_sorted_by(|a, b| a < b) {
             return Err(D::Error::custom("entries out of order"));
         }
@@ -168,107 +161,6 @@ impl<'de> Deserialize<'de> for Entries {
     }
 }
 
-#[derive(Clone, Default)]
-struct Leaf {
-    bytes: Vec<u8>,
-    /// Where each entry begins in `bytes`, for binary search.
-    starts: SmallVec<[u16; 20]>,
-}
-
-impl Leaf {
-    fn parse(bytes: &[u8]) -> Option<Leaf> {
-        if bytes.is_empty() || bytes.len() > 4 * LEAF_BYTES {
-            return None;
-        }
-        let mut starts = SmallVec::new();
-        let mut at = 0;
-        while let Some(&len) = bytes.get(at) {
-            starts.push(at as u16);
-            at += OVERHEAD + usize::from(len);
-            Kind::ALL.get(usize::from(*bytes.get(at - 1)?))?;
-        }
-        Some(Leaf { bytes: bytes.to_vec(), starts })
-    }
-
-    fn len(&self) -> usize {
-        self.starts.len()
-    }
-
-    fn name_at(&self, at: u16) -> &[u8] {
-        let at = usize::from(at);
-        &self.bytes[at + 1..][..usize::from(self.bytes[at])]
-    }
-
-    fn entry(&self, slot: usize) -> (&[u8], Target) {
-        let name = self.name_at(self.starts[slot]);
-        let rest = &self.bytes[usize::from(self.starts[slot]) + 1 + name.len()..];
-        let (ino, kind) = rest.split_first_chunk().expect("entries are whole");
-        (name, Target { ino: Ino(u64::from_le_bytes(*ino)), kind: Kind::ALL[usize::from(kind[0])] })
-    }
-
-    fn head_at(&self, at: u16) -> Head {
-        let [len, word @ ..] = *self.bytes[usize::from(at)..].first_chunk::<9>().expect("entries are whole");
-        Head::within(word, len)
-    }
-
-    fn search(&self, name: &[u8]) -> Result<usize, usize> {
-        // A leaf is seldom in the cache. This fetches all its lines at once, where bisecting alone would
-        // wait for one after another.
-        black_box(self.bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all | byte));
-        let head = Head::of(name);
-        self.starts
-            .binary_search_by(|&at| self.head_at(at).cmp(&head).then_with(|| self.name_at(at).cmp(name)))
-    }
-
-    fn insert(&mut self, slot: usize, name: &[u8], target: Target) {
-        let (size, end) = (OVERHEAD + name.len(), self.bytes.len());
-        let at = self.starts.get(slot).map_or(end, |&at| usize::from(at));
-        if end + size > self.bytes.capacity() {
-            // Doubling would waste a quarter of the memory that names take.
-            self.bytes.reserve_exact(size.max(128));
-        }
-        self.bytes.resize(end + size, 0);
-        self.bytes.copy_within(at..end, at + size);
-        let entry = &mut self.bytes[at..at + size];
-        entry[0] = u8::try_from(name.len()).expect("names fit in 255 bytes");
-        entry[1..=name.len()].copy_from_slice(name);
-        entry[1 + name.len()..size - 1].copy_from_slice(&target.ino.0.to_le_bytes());
-        entry[size - 1] = target.kind as u8;
-        self.starts[slot..].iter_mut().for_each(|start| *start += size as u16);
-        self.starts.insert(slot, at as u16);
-    }
-
-    fn remove(&mut self, slot: usize) {
-        let at = usize::from(self.starts.remove(slot));
-        let size = OVERHEAD + usize::from(self.bytes[at]);
-        self.bytes.drain(at..at + size);
-        self.starts[slot..].iter_mut().for_each(|start| *start -= size as u16);
-        if self.bytes.capacity() > 256.max(8 * self.bytes.len()) {
-            self.bytes.shrink_to_fit();
-        }
-    }
-
-    fn split_off(&mut self, slot: usize) -> Leaf {
-        let at = self.starts[slot];
-        let starts = self.starts.drain(slot..).map(|start| start - at).collect();
-        let bytes = self.bytes.split_off(usize::from(at));
-        self.bytes.shrink_to_fit();
-        Leaf { bytes, starts }
-    }
-}
-
-impl Serialize for Leaf {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.bytes)
-    }
-}
-
-impl<'de> Deserialize<'de> for Leaf {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Leaf, D::Error> {
-        Leaf::parse(<&[u8]>::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("malformed entries"))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
@@ -276,7 +168,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{decode, encode};
+    use crate::{Ino, Kind, decode, encode};
 
     proptest! {
         #[test]

@@ -7,6 +7,7 @@ mod codec;
 mod entries;
 mod extents;
 mod ids;
+mod leaf;
 mod lock;
 mod message;
 mod name;
@@ -16,7 +17,9 @@ mod right;
 mod time;
 
 pub use attr::{Attr, Kind, Target};
-pub use codec::{DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, VERSION, decode, encode, encode_into};
+pub use codec::{
+    DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, VERSION, decode, decode_next, encode, encode_into,
+};
 pub use entries::Entries;
 pub use extents::{Extent, Extents, MAX_FILE_BYTES};
 pub use ids::{AskId, Ino, PackId, Principal, RecallId, Seq, ServerId, SessionId, ShardId, TxnId};

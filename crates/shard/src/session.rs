@@ -36,7 +36,8 @@ pub(crate) struct Session {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Sessions {
-    live: BTreeMap<SessionId, Session>,
+    /// Boxed, so that the map itself stays in the processor's cache.
+    live: BTreeMap<SessionId, Box<Session>>,
     /// Kept so that a client which comes back learns exactly what it lost.
     tombstones: BTreeMap<SessionId, Session>,
     opened_by: BTreeMap<Principal, u32>,
@@ -64,7 +65,7 @@ impl Sessions {
             changes: 0,
             last_dir: Ino::ROOT,
         };
-        self.live.insert(self.newest, session);
+        self.live.insert(self.newest, Box::new(session));
         Some(self.newest)
     }
 
@@ -83,7 +84,7 @@ impl Sessions {
         if self.tombstones.len() >= MAX_TOMBSTONES {
             self.tombstones.pop_first();
         }
-        Some(self.tombstones.entry(id).or_insert(session))
+        Some(self.tombstones.entry(id).or_insert(*session))
     }
 
     pub(crate) fn forget(&mut self, id: SessionId) -> Option<Session> {
@@ -105,18 +106,18 @@ impl Sessions {
     }
 
     pub(crate) fn get(&self, id: SessionId) -> Option<&Session> {
-        self.live.get(&id)
+        self.live.get(&id).map(Box::as_ref)
     }
 
     pub(crate) fn get_mut(&mut self, id: SessionId) -> Option<&mut Session> {
-        self.live.get_mut(&id)
+        self.live.get_mut(&id).map(Box::as_mut)
     }
 
     pub(crate) fn live_or_ended(&self, id: SessionId) -> Option<&Session> {
-        self.live.get(&id).or_else(|| self.tombstones.get(&id))
+        self.get(id).or_else(|| self.tombstones.get(&id))
     }
 
     pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = (SessionId, &Session)> {
-        self.live.iter().map(|(&id, session)| (id, session))
+        self.live.iter().map(|(&id, session)| (id, &**session))
     }
 }

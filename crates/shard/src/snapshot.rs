@@ -1,10 +1,11 @@
 //! A shard's state at one log index, for checkpoints, catching up, checking and collecting packs.
 
+use std::borrow::Cow;
 use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 
 use deputy_namespace::{Inode, Namespace};
-use deputy_proto::{DecodeError, Extent, Ino, Instant, PackId, ShardId, decode, encode, encode_into};
+use deputy_proto::{DecodeError, Extent, Ino, Instant, PackId, ShardId, decode_next, encode_into};
 use serde::{Deserialize, Serialize};
 
 use crate::arbiter::Arbiter;
@@ -18,7 +19,8 @@ use crate::split::Split;
 use crate::state::{State, Totals};
 use crate::txn::Txns;
 
-const ITEMS_PER_CHUNK: usize = 8192;
+/// A chunk ends at the first item past this, so that it is still in the processor's cache when it is written.
+const CHUNK_BYTES: usize = 128 << 10;
 
 #[derive(Clone)]
 pub struct Snapshot(pub(crate) State);
@@ -33,9 +35,9 @@ pub enum RestoreError {
 
 /// A head, then the large tables row by row, then an end.
 #[derive(Serialize, Deserialize)]
-enum Item {
+enum Item<'a> {
     Head(Box<Head>),
-    Inode(Ino, Inode),
+    Inode(Ino, Cow<'a, Inode>),
     Forward(Ino, ShardId),
     Readers(Ino, Readers),
     Split(Ino, Arc<Split>),
@@ -79,22 +81,27 @@ impl Snapshot {
         !sessions.has_ended(pack.session) && sessions.get(pack.session).is_none_or(|of| of.saved < pack.batch)
     }
 
-    /// The state in pieces of about a megabyte. The caller frames and checksums them.
+    /// The state in pieces. The caller frames and checksums them.
     pub fn chunks(&self) -> impl Iterator<Item = Vec<u8>> {
         let mut items = self.items();
         std::iter::from_fn(move || {
-            let chunk: Vec<Item> = items.by_ref().take(ITEMS_PER_CHUNK).collect();
-            (!chunk.is_empty()).then(|| encode(&chunk))
+            let mut chunk = Vec::with_capacity(2 * CHUNK_BYTES);
+            items.find(|item| {
+                encode_into(item, &mut chunk);
+                chunk.len() >= CHUNK_BYTES
+            });
+            (!chunk.is_empty()).then_some(chunk)
         })
     }
 
     pub fn from_chunks(chunks: impl Iterator<Item = Vec<u8>>) -> Result<Snapshot, RestoreError> {
         let mut restored: Option<State> = None;
         for chunk in chunks {
-            for item in decode::<Vec<Item>>(&chunk)? {
-                match (item, &mut restored) {
+            let mut rest = &chunk[..];
+            while !rest.is_empty() {
+                match (decode_next(&mut rest)?, &mut restored) {
                     (Item::Head(head), None) => restored = Some(head.into_state()),
-                    (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode),
+                    (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
                     (Item::Forward(dir, home), Some(state)) => state.tree.set_forward(dir, Some(home)),
                     (Item::Readers(ino, readers), Some(state)) => {
                         *state.rights.readers.get_or_default(ino.0) = readers
@@ -124,10 +131,10 @@ impl Snapshot {
         })
     }
 
-    fn items(&self) -> impl Iterator<Item = Item> {
+    fn items(&self) -> impl Iterator<Item = Item<'_>> {
         let State { tree, rights, .. } = &self.0;
         std::iter::once(Item::Head(Box::new(Head::of(self.0.clone()))))
-            .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, inode.clone())))
+            .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))
             .chain(rights.readers.iter().map(|(ino, readers)| Item::Readers(Ino(ino), readers.clone())))
             .chain(rights.splits.iter().map(|(dir, split)| Item::Split(Ino(dir), Arc::clone(split))))

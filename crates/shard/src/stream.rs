@@ -49,8 +49,8 @@ impl State {
         let pack = PackId { shard: self.tree.shard(), session: id, batch: batch.seq };
         let (mut changes, mut last_dir) = (0, session.last_dir);
         self.totals.records += records.len() as u64;
-        let verdict = records.into_iter().try_for_each(|record| {
-            let dir = changed_dir(&record);
+        let verdict = records.iter().try_for_each(|record| {
+            let dir = changed_dir(record);
             self.on_record(record, pack)?;
             (changes, last_dir) = (changes + u64::from(dir.is_some()), dir.unwrap_or(last_dir));
             Ok::<_, Overstep>(())
@@ -71,28 +71,28 @@ impl State {
         }
     }
 
-    fn on_record(&mut self, record: Record, pack: PackId) -> Result<(), Overstep> {
+    fn on_record(&mut self, record: &Record, pack: PackId) -> Result<(), Overstep> {
         let id = pack.session;
-        match record {
-            Record::Create { place, target, time, settings, edits, link } => {
-                self.require_name(id, &place)?;
+        match *record {
+            Record::Create { ref place, target, time, ref settings, ref edits, ref link } => {
+                self.require_name(id, place)?;
                 if !self.sessions.get_mut(id).is_some_and(|session| session.ranges.spend(target.ino)) {
                     return Err(Overstep::NotItsNumber(target.ino));
                 }
-                self.tree.create(&place, target, time, &settings, &edits, &link, pack)?;
+                self.tree.create(place, target, time, settings, edits, link, pack)?;
             }
-            Record::Update { ino, settings, edits } => {
+            Record::Update { ino, ref settings, ref edits } => {
                 self.require_whole(id, ino)?;
-                self.tree.update(ino, &settings, &edits, pack)?;
+                self.tree.update(ino, settings, edits, pack)?;
             }
-            Record::Change(change) => {
-                self.authorise(id, &change, Reach::Local)?;
-                self.note_local_change(&change);
-                self.perform(id, &change, Reach::Local);
+            Record::Change(ref change) => {
+                self.authorise(id, change, Reach::Local)?;
+                self.note_local_change(change);
+                self.perform(id, change, Reach::Local);
             }
             Record::Downgrade { ino } => self.enforce(id, ino, &Span::Whole, Demand::Share),
-            Record::Release { ino, span } => {
-                self.release(id, ino, &span);
+            Record::Release { ino, ref span } => {
+                self.release(id, ino, span);
                 self.note_release(ino);
                 self.check_fragments(id)?;
             }
@@ -113,9 +113,9 @@ impl State {
                 self.relock(id, ino, owner, (first, last), None);
                 self.check_fragments(id)?;
             }
-            Record::Prepare { txn, change } => self.prepare(id, txn, change)?,
-            Record::Decide { number, change, participants } => {
-                self.decide(id, number, change.as_ref(), &participants)?;
+            Record::Prepare { txn, ref change } => self.prepare(id, txn, change.clone())?,
+            Record::Decide { number, ref change, ref participants } => {
+                self.decide(id, number, change.as_ref(), participants)?;
             }
             Record::Finish { txn, committed } => self.finish(txn, committed, Some(id)),
         }
