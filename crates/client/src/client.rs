@@ -31,8 +31,8 @@ pub struct Client {
     pub(crate) cached_at_most: usize,
     /// Those of `nodes` that have no name left.
     pub(crate) orphans: FxHashSet<Ino>,
-    /// Those of `nodes` that may have rights on names.
-    pub(crate) split_dirs: FxHashSet<Ino>,
+    /// Those of `nodes` that may have rights on names, and when to look for idle ones next.
+    pub(crate) split_dirs: FxHashMap<Ino, Instant>,
     /// Where some directories that moved have gone. Only a hint: their origins know too.
     pub(crate) homes: FxHashMap<Ino, ShardId>,
     pub(crate) habits: Habits,
@@ -68,7 +68,7 @@ impl Client {
             nodes: Nodes::default(),
             cached_at_most: 0,
             orphans: FxHashSet::default(),
-            split_dirs: FxHashSet::default(),
+            split_dirs: FxHashMap::default(),
             homes: FxHashMap::default(),
             habits: Habits::default(),
             read_ahead: ReadAhead::default(),

@@ -20,8 +20,8 @@ const MEMORY: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Habits {
     dirs: FxHashMap<Ino, Habit>,
-    /// Ranges that were granted in some directory.
-    proven: VecDeque<NameRange>,
+    /// Ranges that were granted in some directory, and when a name was last made in each, anywhere.
+    proven: VecDeque<(NameRange, Instant)>,
     /// Those of every directory. A prefix that others use in one, such as `tmp.`, they use in all.
     rivals: Rivals,
 }
@@ -69,7 +69,13 @@ impl Habits {
         let fits = |range: &&NameRange| {
             range.contains(&place.name) && is_free(range) && !self.rivals.contest(range, now)
         };
-        let widest_proven = self.proven.iter().filter(fits).min_by_key(|range| range.start.len()).cloned();
+        let widest_proven = self
+            .proven
+            .iter()
+            .map(|(range, _)| range)
+            .filter(fits)
+            .min_by_key(|range| range.start.len())
+            .cloned();
         let learnt = || habit.prefix_of(&place.name).filter(is_free);
         Some(widest_proven.or_else(learnt).unwrap_or_else(|| NameRange::only(&place.name)))
     }
@@ -78,7 +84,7 @@ impl Habits {
         if let Some(habit) = self.dirs.get_mut(&dir) {
             remember(&mut habit.rivals.0, (name.clone(), now));
             remember(&mut self.rivals.0, (name.clone(), now));
-            self.proven.retain(|range| !range.contains(name));
+            self.proven.retain(|(range, _)| !range.contains(name));
         }
     }
 
@@ -90,9 +96,16 @@ impl Habits {
             if !habit.names.contains(&place.name) {
                 remember(&mut habit.names, place.name.clone());
             }
-        } else if !range.start.is_empty() && !self.proven.contains(range) {
-            remember(&mut self.proven, range.clone());
+        } else if let Some((_, used_at)) = self.proven.iter_mut().find(|(proven, _)| proven == range) {
+            *used_at = now;
+        } else if !range.start.is_empty() {
+            remember(&mut self.proven, (range.clone(), now));
         }
+    }
+
+    /// When a name with this prefix was last made, in any directory.
+    pub(crate) fn last_use(&self, prefix: &NameRange) -> Option<Instant> {
+        self.proven.iter().find(|(proven, _)| proven == prefix).map(|&(_, used_at)| used_at)
     }
 
     /// Whether `dir` has lately been a shared parent of directories, as that of a farm's jobs is.

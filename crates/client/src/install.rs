@@ -71,7 +71,7 @@ impl Client {
                         dir.learn(&entries);
                     }
                     dir.add_part(range, mode, now);
-                    self.split_dirs.insert(ino);
+                    self.split_dirs.entry(ino).or_insert(now);
                 }
                 Span::Whole if is_complete => {}
                 Span::Whole if dir.parts.is_empty() => dir.entries = entries,

@@ -12,7 +12,9 @@ use crate::dir::Part;
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// A right on names goes back after this long unused.
 const PART_IDLE: Duration = Duration::from_secs(2);
-/// The same for an inode without a name, which the front cache should have forgotten by then.
+/// A prefix that is still in use in other directories stays this long. Nobody else wants it.
+const PREFIX_IDLE: Duration = Duration::from_secs(20);
+/// An inode without a name goes back after this long, when the front cache should have forgotten it.
 const ORPHAN_IDLE: Duration = Duration::from_secs(10);
 /// With more parts than this in one directory, the older half goes back at once.
 const MANY_PARTS: usize = 32;
@@ -26,7 +28,13 @@ impl Client {
         if now >= self.upkeep_at {
             self.upkeep_at = now + UPKEEP_INTERVAL;
             self.habits.forget_unused(now);
-            for dir in self.split_dirs.iter().copied().collect::<Vec<_>>() {
+            let is_due = |(&dir, due): (&Ino, &mut Instant)| {
+                (*due <= now).then(|| {
+                    *due = now + PART_IDLE / 2;
+                    dir
+                })
+            };
+            for dir in self.split_dirs.iter_mut().filter_map(is_due).collect::<Vec<_>>() {
                 self.release_idle_parts(dir);
             }
             let is_stale =
@@ -57,15 +65,23 @@ impl Client {
         let now = self.now.instant;
         let node = &self.nodes[&ino];
         let (shard, parts) = (node.home, node.dir().map_or(&[][..], |dir| &dir.parts));
-        let is_idle = |part: &Part| now.since(part.used_at) >= PART_IDLE && part.exposed_until <= now;
+        let is_in_use = |part: &Part| {
+            let elsewhere =
+                || self.habits.last_use(&part.range).filter(|_| now.since(part.used_at) < PREFIX_IDLE);
+            part.exposed_until > now
+                || now.since(part.used_at) < PART_IDLE
+                || elsewhere().is_some_and(|at| now.since(at) < PART_IDLE)
+        };
+        let idle: Vec<bool> = parts.iter().map(|part| !is_in_use(part)).collect();
         if parts.is_empty() {
             self.split_dirs.remove(&ino);
-        } else if node.whole.is_none() && parts.iter().all(is_idle) {
+        } else if node.whole.is_none() && !idle.contains(&false) {
             if self.may_release(ino) {
                 self.release(ino);
             }
         } else if !self.in_txn.contains(&ino) {
-            self.release_parts(ino, is_idle);
+            let mut idle = idle.into_iter();
+            self.release_parts(ino, |_| idle.next() == Some(true));
         }
         self.freeze_if_full(shard);
     }
