@@ -14,6 +14,8 @@ use crate::{Client, Event, Now};
 /// A lease is renewed this many times in its length.
 const RENEWALS_PER_LEASE: u32 = 5;
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
+/// An answer that takes this long marks the client as failing, until one comes sooner.
+const LATE: Duration = Duration::from_millis(1800);
 /// A stream has paused after a sync, or after this long without a batch that lingered.
 const FLOW_GAP: Duration = Duration::from_secs(2);
 
@@ -26,6 +28,8 @@ pub(crate) struct Session {
     /// When the latest renewal was sent, and the latest one that was answered.
     renewed_at: Instant,
     confirmed_at: Instant,
+    /// Whether that answer was [`LATE`].
+    is_late: bool,
     /// Until when a batch may follow the last without asking whether the shard is serving.
     pub(crate) flowing_until: Instant,
     pub(crate) stream: Stream,
@@ -47,6 +51,7 @@ impl Session {
             renewal_interval: MIN_RENEWAL_INTERVAL,
             renewed_at: Instant::default(),
             confirmed_at: Instant::default(),
+            is_late: false,
             flowing_until: Instant::default(),
             stream: Stream::default(),
             numbers: Numbers::default(),
@@ -62,7 +67,14 @@ impl Session {
         }
     }
 
-    fn extend_lease(&mut self, sent: Instant, lease: Duration) {
+    fn extend_lease(&mut self, sent: Instant, lease: Duration, now: Instant) {
+        let was_late = std::mem::replace(&mut self.is_late, now.since(sent) >= LATE);
+        if let Phase::Attached { renew_at, .. } = &mut self.link.phase
+            && (was_late || self.is_late)
+        {
+            // It takes one prompt answer to be believed again, and another to get a lease.
+            *renew_at = now;
+        }
         self.lease_until = self.lease_until.max(sent + lease);
         self.confirmed_at = self.confirmed_at.max(sent);
         self.renewal_interval = (lease / RENEWALS_PER_LEASE).max(MIN_RENEWAL_INTERVAL);
@@ -212,11 +224,13 @@ impl Client {
             return;
         }
         session.renewed_at = now;
+        let late = session.is_late;
         let draining = session.stream.has_unsaved_answer() || self.is_handing_over(shard);
-        self.send(shard, Request::Renew { sent: now, draining });
+        self.send(shard, Request::Renew { sent: now, draining, late });
     }
 
     pub(crate) fn hear(&mut self, server: ServerId, shard: ShardId, reply: Reply) {
+        let now = self.now.instant;
         let session = self.session_mut(shard);
         match reply {
             Reply::Ended { session: id, saved } if session.id == Some(id) => {
@@ -228,7 +242,7 @@ impl Client {
             {
                 session.id = Some(id);
                 probe::witness(|| Witness::Joined { shard, session: id });
-                session.extend_lease(sent, lease);
+                session.extend_lease(sent, lease, now);
                 session.link.attach(server, sent + session.renewal_interval);
                 return self.resume(shard, saved);
             }
@@ -244,9 +258,9 @@ impl Client {
         }
         match (reply, session.link.phase) {
             (Reply::Renewed { sent, lease }, Phase::Attached { .. }) => {
-                session.extend_lease(sent, lease);
+                session.extend_lease(sent, lease, now);
                 session.link.relax();
-                self.tend_open_batch(shard);
+                self.tend(shard);
             }
             (Reply::Saved { through, credit }, Phase::Attached { .. }) => {
                 session.stream.credit = credit;

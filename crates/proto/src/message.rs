@@ -32,9 +32,11 @@ pub enum Request {
         label: String,
     },
     /// `draining` says that the client is working on every recall it has heard of, but is held up.
+    /// `late` says that the last answer took seconds to reach it.
     Renew {
         sent: Instant,
         draining: bool,
+        late: bool,
     },
     Batch(Batch),
     /// Outside the stream, since it may have to wait. Forgotten at the next `Hello`; safe to repeat.

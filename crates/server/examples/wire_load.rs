@@ -34,7 +34,8 @@ struct Args {
     seconds: u32,
 }
 
-const RENEW: Request = Request::Renew { sent: deputy_proto::Instant(u64::MAX >> 20), draining: false };
+const RENEW: Request =
+    Request::Renew { sent: deputy_proto::Instant(u64::MAX >> 20), draining: false, late: false };
 
 fn main() -> Result<()> {
     let args = Args::parse();

@@ -49,6 +49,7 @@ struct Renewal {
     conn: ConnId,
     sent: Instant,
     draining: bool,
+    late: bool,
 }
 
 /// An entry that commits proves that this replica still led when it was proposed. So renewals are not
@@ -94,10 +95,14 @@ impl Leader {
             .map(|watch| (watch.conn.is_some(), watch.lease.silent_for(self.clock.now())))
     }
 
-    fn advance_clock(&mut self, now: Instant) -> Instant {
-        // While the intake is full, a live client's renewal may be lying unread in a socket.
+    fn is_prompt(&self, now: Instant) -> bool {
         let is_stalled = self.in_flight.front().is_some_and(|oldest| now.since(oldest.at) > STALL);
-        self.clock.advance(now, !is_stalled && !self.intake.is_full());
+        // While the intake is full, a live client's renewal may be lying unread in a socket.
+        !is_stalled && !self.intake.is_full()
+    }
+
+    fn advance_clock(&mut self, now: Instant) -> Instant {
+        self.clock.advance(now, self.is_prompt(now));
         self.clock.now()
     }
 
@@ -113,8 +118,8 @@ impl Leader {
             (_, None) => return Some(Reply::NotLeader { leader: None }),
             (Request::Batch(batch), Some(session)) => Command::Batch { session, batch },
             (Request::Ask { id, want }, Some(session)) => Command::Ask { session, id, want },
-            (Request::Renew { sent, draining }, Some(session)) => {
-                self.renewals.insert(session, Renewal { conn, sent, draining });
+            (Request::Renew { sent, draining, late }, Some(session)) => {
+                self.renewals.insert(session, Renewal { conn, sent, draining, late });
                 return None;
             }
         };
@@ -186,17 +191,21 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
+        let is_prompt = self.is_prompt(now);
         let now = self.advance_clock(now);
         for notice in notices {
             self.on_notice(now, notice, out);
         }
-        for (session, renewal) in
-            self.in_flight.pop_front().into_iter().flat_map(|proposal| proposal.renewals)
-        {
-            let Renewal { conn, sent, draining } = renewal;
+        let Some(proposal) = self.in_flight.pop_front() else { return };
+        for (session, Renewal { conn, sent, draining, late }) in proposal.renewals {
             if let Some(watch) = self.watches.get_mut(&session).filter(|watch| watch.conn == Some(conn)) {
-                let lease =
-                    watch.lease.renew(now, state.arbiter.recalled_since(session), draining, &self.config);
+                // A client whose packets are seconds late has failed, though it answers each recall in time:
+                // whoever needed it twice would wait twice. Its lease runs out, unless the delay is ours.
+                let lease = if late && is_prompt {
+                    watch.lease.greet(now)
+                } else {
+                    watch.lease.renew(now, state.arbiter.recalled_since(session), draining, &self.config)
+                };
                 out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
                 // A client that has gone quiet must not keep credit from a time when it had few rivals.
                 if watch.credit / 2 >= self.intake.credit(session, self.watches.len())

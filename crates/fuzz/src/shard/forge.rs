@@ -31,7 +31,9 @@ impl Forge<'_, '_> {
         Ok(match self.pick(24)? {
             0..=13 => Request::Batch(self.batch()?),
             14..=20 => Request::Ask { id: AskId(self.number()?), want: self.want()? },
-            21 => Request::Renew { sent: Instant(self.number()?), draining: self.flag()? },
+            21 => {
+                Request::Renew { sent: Instant(self.number()?), draining: self.flag()?, late: self.flag()? }
+            }
             22 => {
                 let resume = self.flag()?.then_some(self.session()?);
                 Request::Hello { sent: Instant(self.number()?), resume, label: "x".repeat(self.pick(300)?) }

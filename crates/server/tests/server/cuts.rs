@@ -63,7 +63,12 @@ fn both_ends_give_up_and_the_session_goes_on(to_server: bool, to_client: bool) {
     cuts.to_server.store(to_server, Relaxed);
     cuts.to_client.store(to_client, Relaxed);
     eventually("the client gives up, though it keeps sending", || {
-        dialer.send(ClientKey(0), FIRST, ROOT_SHARD, &Request::Renew { sent: Instant(0), draining: false });
+        dialer.send(
+            ClientKey(0),
+            FIRST,
+            ROOT_SHARD,
+            &Request::Renew { sent: Instant(0), draining: false, late: false },
+        );
         dialer.turn(None).unwrap();
         std::iter::from_fn(|| dialer.poll_event())
             .find(|event| matches!(event, DialEvent::Disconnected { .. }))

@@ -11,7 +11,7 @@ use deputy_proto::{Batch, Ino, Instant, MAX_REQUEST_BYTES, Refusal, Request, Seq
 use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster, eventually};
 use crate::wire::{Wire, Writer};
 
-const RENEW: Request = Request::Renew { sent: Instant(0), draining: false };
+const RENEW: Request = Request::Renew { sent: Instant(0), draining: false, late: false };
 
 fn framed(payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_le_bytes(), payload].concat()

@@ -1,4 +1,4 @@
-//! Sessions that fall silent while nobody needs them.
+//! Sessions that fall silent, or behind, while nobody needs them.
 
 use crate::rig::{Rig, SECOND};
 
@@ -23,4 +23,13 @@ fn the_end_of_a_holder_that_has_sent_no_change_is_an_eviction() {
     let holder = rig.join();
     rig.take_root(holder);
     assert_eq!(after_a_silence(rig), (0, 1));
+}
+
+#[test]
+fn a_client_whose_answers_come_late_gets_no_lease_unless_the_shard_is_to_blame() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    rig.wait(6 * SECOND, &[]);
+    assert!(rig.renew_late(client, SECOND / 100).is_zero());
+    assert!(rig.renew_late(client, 2 * SECOND) > 4 * SECOND);
 }

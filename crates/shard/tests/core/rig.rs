@@ -116,9 +116,22 @@ impl Rig {
             self.shard.tick(self.now);
             self.commit();
             for &client in busy {
-                self.send(client, Request::Renew { sent: self.now, draining: true });
+                self.send(client, Request::Renew { sent: self.now, draining: true, late: false });
             }
         }
+    }
+
+    /// The lease that a client gets if it says that its answers come late, and the commit takes `delay`.
+    pub(crate) fn renew_late(&mut self, client: usize, delay: Duration) -> Duration {
+        let renewal = Request::Renew { sent: self.now, draining: false, late: true };
+        self.shard.on_request(self.now, ConnId(client as u64), Principal(client as u128), renewal);
+        let entry = self.shard.propose(self.now).unwrap();
+        self.now += delay;
+        self.shard.apply(self.now, &entry).unwrap();
+        let Some(Output::Reply { reply: Reply::Renewed { lease, .. }, .. }) = self.shard.poll_output() else {
+            panic!("no answer")
+        };
+        lease
     }
 
     pub(crate) fn commit(&mut self) {
