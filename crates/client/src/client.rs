@@ -198,6 +198,7 @@ impl Client {
         let mut index = 0;
         while index < self.waiting.len() {
             let mut op = self.waiting.remove(index);
+            self.note_stuck(&op);
             let was_in_txn = matches!(op.cx.stage, Stage::InTxn(_));
             let result = match self.attempt(&mut op) {
                 Ok(done) => Some(Ok(done)),

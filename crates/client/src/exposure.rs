@@ -8,6 +8,7 @@ use deputy_proto::{Ino, Instant, Kind, Mode, Place};
 
 use crate::lookup::SPLIT_TIMES_LAG;
 use crate::node::Node;
+use crate::op::Op;
 use crate::{Client, Event, Now, PurgeId, Stat};
 
 /// The front cache starts counting a little after the core does, and in coarse steps.
@@ -33,22 +34,35 @@ impl Client {
         if self.purges.is_empty() { self.hand_over() } else { self.wake_at(now.instant + PURGE_BATCHING) }
     }
 
-    fn ttl(&self, node: &Node) -> Duration {
+    /// A call that is stuck in a directory blocks purges there. Its program's next call will probably be stuck too.
+    pub(crate) fn note_stuck(&mut self, op: &Op) {
+        let now = self.now.instant;
+        for dir in op.stuck_in(now) {
+            if let Some(dir) = self.nodes.get_mut(&dir).and_then(|node| node.dir_mut()) {
+                dir.undisturbed_since = now;
+            }
+        }
+    }
+
+    fn ttl(&self, ino: Ino, node: &Node) -> Duration {
         let Some(longest) = self.config.front_cache.filter(|_| !node.is_chilled) else {
             return Duration::ZERO;
         };
         let now = self.now.instant;
         // A purge of names can block, and then a handover waits for them to expire. The longer a directory
         // has been left alone, the less likely that is.
-        let earned =
-            node.dir().map_or(longest, |dir| (now.since(dir.undisturbed_since) / 2).max(MIN_DIR_TTL));
+        let earned = match node.dir() {
+            None => longest,
+            Some(_) if self.waiting.iter().any(|op| op.stuck_in(now).any(|dir| dir == ino)) => Duration::ZERO,
+            Some(dir) => (now.since(dir.undisturbed_since) / 2).max(MIN_DIR_TTL),
+        };
         longest.min(earned).min(self.session(node.home).lease_until.since(now + MARGIN))
     }
 
     /// The attributes of a held node, for the caller to pass on.
     pub(crate) fn expose_attr(&mut self, ino: Ino) -> Stat {
         let (now, node) = (self.now.instant, &self.nodes[&ino]);
-        let mut stat = Stat { ino, attr: node.attr, ttl: self.ttl(node), version: node.version };
+        let mut stat = Stat { ino, attr: node.attr, ttl: self.ttl(ino, node), version: node.version };
         if let (None, Some(dir)) = (node.whole, node.dir()) {
             stat.ttl = stat.ttl.min((dir.refreshed_at + SPLIT_TIMES_LAG).since(now));
         }
@@ -64,7 +78,7 @@ impl Client {
         if self.config.front_cache.is_none() {
             return Duration::ZERO;
         }
-        let ttl = self.ttl(&self.nodes[&place.dir]);
+        let ttl = self.ttl(place.dir, &self.nodes[&place.dir]);
         let until = self.now.instant + ttl + MARGIN;
         let node = self.node_mut(place.dir);
         let is_whole = node.whole.is_some();

@@ -13,6 +13,9 @@ use crate::{Call, CallId, Caller, Client, Done, FsError};
 const MIN_HOLD: Duration = Duration::from_millis(250);
 const MAX_HOLD: Duration = Duration::from_secs(2);
 
+/// A wait for a right that lasts this long is for other clients, and not only for the network.
+const STUCK: Duration = Duration::from_millis(100);
+
 /// Why an attempt did not finish.
 pub(crate) enum Stop {
     Failed(FsError),
@@ -101,6 +104,23 @@ impl Op {
     pub(crate) fn hold_on(&self, ino: Ino, now: Instant) -> Duration {
         let holds = self.cx.claims.contains(&ino) && Some(ino) < self.cx.lacks;
         if holds { (MIN_HOLD + now.since(self.cx.began)).min(MAX_HOLD) } else { Duration::ZERO }
+    }
+
+    /// If it is stuck in a queue, the directories that a kernel has locked for it meanwhile.
+    pub(crate) fn stuck_in(&self, now: Instant) -> impl Iterator<Item = Ino> + use<> {
+        let dirs = match &self.call {
+            _ if self.cx.lacks.is_none() || now.since(self.cx.began) < STUCK => [None, None],
+            Call::Lookup { place }
+            | Call::Make { place, .. }
+            | Call::Create { place, .. }
+            | Call::Link { place, .. }
+            | Call::Unlink { place }
+            | Call::Rmdir { place } => [Some(place.dir), None],
+            Call::Rename { from, to, .. } => [Some(from.dir), Some(to.dir)],
+            Call::List { dir: ino } | Call::SetAttr { ino, .. } => [Some(*ino), None],
+            _ => [None, None],
+        };
+        dirs.into_iter().flatten()
     }
 
     /// Its numbers in that shard's stream mean nothing from now on.

@@ -162,6 +162,27 @@ fn a_holder_that_dies_while_draining_is_waited_out_and_the_reader_gets_no_error(
 }
 
 #[test]
+fn a_holder_whose_packets_are_seconds_late_is_not_waited_for_again_and_again() {
+    let (mut world, a, b) = cluster();
+    const DIRS: [&str; 5] = ["p", "q", "r", "s", "t"];
+    for dir in DIRS {
+        must(&mut world, a, async move |fs| fs.mkdir(dir).await.and(fs.syncfs().await));
+        // Its own maker goes on writing each, so none is handed over along with another.
+        world.spawn(a, async move |fs| {
+            while fs.chmod(dir, 0o755).await.is_ok() {
+                fs.sleep(millis(50)).await;
+            }
+        });
+    }
+    world.run_for(secs(1));
+    world.set_lag(a, millis(1100));
+    world.run_for(secs(20));
+    let began = world.now();
+    DIRS.into_iter().for_each(|dir| must(&mut world, b, async move |fs| fs.chmod(dir, 0o700).await));
+    assert!(world.now() - began < secs(7), "the reader took {:?}", world.now() - began);
+}
+
+#[test]
 fn a_holder_that_has_long_been_deaf_is_evicted_as_soon_as_it_is_needed() {
     let (mut world, a, b) = cluster();
     world.drop_replies(a, Some(|_| true));
@@ -169,4 +190,23 @@ fn a_holder_that_has_long_been_deaf_is_evicted_as_soon_as_it_is_needed() {
     let began = world.now();
     assert_eq!(ls(&mut world, b, "d"), ["old"]);
     assert!(world.now() - began < secs(1));
+}
+
+/// The kernel could not be purged of them, and each mount in a queue would add its timeouts to the wait.
+#[test]
+fn no_answer_may_be_cached_in_a_directory_where_a_call_is_stuck() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.front_cache = Some(secs(1)));
+    must(&mut world, b, async |fs| fs.chmod("d/old", 0o600).await);
+    must(&mut world, a, async |fs| fs.chmod("d", 0o755).await);
+    world.run_for(secs(3));
+    let ttl = |world: &mut World| world.run(a, async |fs| fs.stat("d").await.unwrap().ttl);
+    assert_eq!(ttl(&mut world), secs(1));
+
+    world.pause(b);
+    let unlink = world.spawn(a, async |fs| fs.unlink("d/old").await);
+    world.run_for(secs(2));
+    assert_eq!(ttl(&mut world), secs(0));
+    world.resume(b);
+    world.join(unlink).unwrap();
+    assert!(ttl(&mut world) < millis(100));
 }
