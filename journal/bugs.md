@@ -206,3 +206,28 @@ Found by running the whole suite over and over on busy eight-core machines.
   Test: `an_old_eviction_fails_the_fsync_of_a_new_directory_only_until_a_syncfs`.
 - A server seemed to grow by 8 MB under create-and-delete. Over 160 rounds its resident memory wandered between 39 and 80 MB. Without
   huge pages and the allocator's delay in freeing, it was 6 to 11 MB throughout. The test now runs its servers that way, under the same limit.
+
+## A name stayed in the kernel after a rename that waited to be saved
+
+Found by `deputy check`, four times in 18 minutes on mounts with `--sync`. The new name was listed for purging when the rename was answered.
+But if the right was recalled while the answer waited, the purge found nothing to do, and then the kernel gave the new name the old one's
+timeout. The name is now listed when the rename begins. Three tests with one rival passed on the faulty build, since it asked too late; with
+three rivals a queue forms, and 7 rounds of 10 failed. Test: `a_rename_that_waits_to_be_saved_leaves_no_stale_name`.
+
+## A reader waited for one slow mount twice
+
+Found by `deputy check`, once in 580 faults: a lookup took 9.1 s. A mount that heard everything 2.7 s late answered each recall in time, and so
+was granted the next right too. A client whose last answer took 1.8 s now says so, and gets no further lease until one comes sooner, unless
+the shard is slow itself. The price: nobody can work over a link that slow.
+Test: `a_holder_whose_packets_are_seconds_late_is_not_waited_for_again_and_again` (8.2 s before, 1.8 s after).
+
+## After an eviction, a queue drained at 1.25 s a step
+
+This was the second that we could not explain. Each mount had a `mkdir` waiting in the queue, which held the directory's lock in its kernel, so its
+purges blocked and each handover waited out a whole timeout. Nothing is now cached in a directory where a call has been stuck for 100 ms, and
+timeouts there grow back from nothing. Test: `no_answer_may_be_cached_in_a_directory_where_a_call_is_stuck`.
+
+## Not fixed: disks that all take 2 s to sync
+
+Seen while writing a script for the simulator. Elections then time out one after another, and the shard serves nobody until a disk speeds up.
+Nothing is lost.

@@ -194,6 +194,32 @@ fn a_rename_that_waits_through_a_purge_leaves_no_stale_name() {
 }
 
 #[test]
+fn a_rename_that_waits_to_be_saved_leaves_no_stale_name() {
+    let cluster = TestCluster::up("--mounts 4 --sync --rtt-us 20000");
+    let here = cluster.mount(0);
+    bash(&here, "mkdir {private,shared}{0..9}; touch private{0..9}/new");
+    // Names are cached in full only in directories that have been calm for a while.
+    thread::sleep(Duration::from_secs(3));
+    for round in 0..10 {
+        let target = |k| cluster.mount(k).join(format!("shared{round}/target"));
+        let (from, to) = (here.join(format!("private{round}/new")), target(0));
+        let rename = thread::spawn(move || {
+            thread::sleep(Duration::from_millis(300));
+            fs::rename(from, to).unwrap();
+        });
+        // With a queue for the name, it is recalled between the rename and its answer.
+        let fight = |path: PathBuf| {
+            while !rename.is_finished() {
+                let _ = (fs::File::create_new(&path), fs::remove_file(&path));
+            }
+        };
+        thread::scope(|scope| [1, 2, 3].map(target).map(|path| drop(scope.spawn(move || fight(path)))));
+        rename.join().unwrap();
+        assert_eq!(target(0).exists(), target(1).exists(), "round {round}");
+    }
+}
+
+#[test]
 fn a_call_that_waits_through_an_outage_can_be_killed_but_ignores_other_signals() {
     let cluster = TestCluster::up("--mounts 2");
     let [_, there] = shared_directory(&cluster);

@@ -113,8 +113,22 @@ impl Ledger {
         self.nodes.retire(node);
     }
 
-    pub(crate) fn rename_begun(&mut self, from: &Spot, to: &Spot) {
+    /// The kernel will move the old name's timeout to the new one, perhaps after the right has gone back. With
+    /// the new name on its list, a purge waits for the directory's lock, and so for the rename.
+    pub(crate) fn rename_begun(&mut self, from: &Spot, to: &Spot, now: Instant) {
         self.moves.renames += u32::from(from.dir != to.dir);
+        self.list_name(to.clone(), now);
+    }
+
+    /// Returns the name's directory.
+    fn list_name(&mut self, spot: Spot, now: Instant) -> Ino {
+        let (dir, until) = (self.nodes.ino(spot.dir), now + FRONT_CACHE);
+        self.nodes.tell(spot.dir, until);
+        let names = self.names.entry(dir).or_default();
+        // A create follows a lookup of the same name.
+        names.pop_if(|(last, _)| *last == spot.name);
+        names.push((spot.name, until));
+        dir
     }
 
     pub(crate) fn rename_ended(&mut self, from: &Spot, to: &Spot) {
@@ -239,13 +253,7 @@ impl Answer<'_> {
     }
 
     fn believed(&mut self, spot: Spot) {
-        let (dir, until) = (self.ledger.nodes.ino(spot.dir), self.now + FRONT_CACHE);
-        self.handout.dir = Some(dir);
-        self.ledger.nodes.tell(spot.dir, until);
-        let names = self.ledger.names.entry(dir).or_default();
-        // A create follows a lookup of the same name.
-        names.pop_if(|(last, _)| *last == spot.name);
-        names.push((spot.name, until));
+        self.handout.dir = Some(self.ledger.list_name(spot, self.now));
     }
 
     /// Whether this mount has renamed a directory into or out of `dir` since the call began.

@@ -47,9 +47,6 @@ pub(crate) struct Cache {
     ledger: Mutex<Ledger>,
     /// The ledger has a purge for a worker.
     work: Condvar,
-    /// Held while a rename is put to the core and, if it is answered at once, noted. A purge lets that
-    /// finish first: a rename's answer brings a timeout along whether we like it or not.
-    pub(crate) renaming: Mutex<()>,
     /// Purges begun. Changes only under the ledger's lock.
     purges: AtomicU64,
     notifier: OnceLock<Notifier>,

@@ -92,7 +92,7 @@ impl Cache {
             {
                 tracing::warn!(%error, "cannot start a thread; handovers may be slow");
             }
-            MutexGuard::unlocked(&mut ledger, || drop(self.renaming.lock()));
+
             let mut cached = ledger.take(ino, now());
             MutexGuard::unlocked(&mut ledger, || {
                 if let Err(error) = self.expire(ino, &mut cached) {

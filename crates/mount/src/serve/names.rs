@@ -8,7 +8,7 @@ use fuser::{Errno, Generation, INodeNo, RenameFlags, ReplyEmpty, ReplyEntry};
 
 use super::translate::{BLOCK_BYTES, NO_INODE, file_attr};
 use super::{Mount, Origin, failure};
-use crate::cache::{Answer, Progress, Spot, own_node};
+use crate::cache::{Answer, Progress, Spot, now, own_node};
 use crate::kernel::SpareEntry;
 
 /// Inode numbers are never reused.
@@ -86,7 +86,7 @@ impl Mount {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return reply.error(Errno::EINVAL);
         }
-        let _renaming = self.cache.renaming.lock();
+
         let places = (self.place(&from), self.place(&to));
         let ledger = self.cache.ledger();
         let (source, target) = (ledger.slot(&from), ledger.rename_target(origin.ticket.task, &to));
@@ -103,7 +103,7 @@ impl Mount {
             self.cache.call_ended(origin.ticket, None, progress, false);
             return reply.error(errno);
         }
-        self.cache.ledger().rename_begun(&from, &to);
+        self.cache.ledger().rename_begun(&from, &to, now());
         let call = Call::Rename { from: places.0, to: places.1, replace: flags.is_empty() };
         self.call(origin.about(from.dir), call, move |outcome| {
             let mut ledger = self.cache.ledger();
