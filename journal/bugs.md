@@ -231,3 +231,8 @@ timeouts there grow back from nothing. Test: `no_answer_may_be_cached_in_a_direc
 
 Seen while writing a script for the simulator. Elections then time out one after another, and the shard serves nobody until a disk speeds up.
 Nothing is lost.
+
+## Requests outlived a store's power cut by 13 s
+
+Found by `deputy check` on separate machines, in 4 of 6 cuts of the store. It was back after 2.5 s, but what was in flight hung for 15.3 s, until
+TCP's first keepalive drew a reset; meanwhile readers waited or got `EBUSY`. Probes now go every second. Only a real power cut tests this.

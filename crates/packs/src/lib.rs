@@ -8,6 +8,7 @@ mod cache;
 mod collector;
 mod fetch;
 pub mod format;
+mod http;
 mod listing;
 mod packs;
 mod parts;

@@ -15,27 +15,25 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_cluster::{Cluster, StoreKeys};
 use deputy_proto::{PackId, ShardId};
 use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
-use object_store::{ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::format::Seal;
+use crate::http::{Connector, REQUEST_TIMEOUT};
 
 const MARKER: &str = "deputy-store";
 /// They compute checksums and TLS. Waiting for files is done on other threads.
 const MAX_WORKER_THREADS: usize = 4;
 const MAX_FILE_THREADS: usize = 128;
-/// After this, a request to an S3 service is given up and made anew.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The store cannot be used just now, or not at all with these settings.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -141,7 +139,7 @@ fn s3(
         .with_region(region)
         .with_bucket_name(bucket)
         .with_allow_http(true)
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), format!("{REQUEST_TIMEOUT:?}"))
+        .with_http_connector(Connector)
         .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() });
     if let Some(endpoint) = endpoint {
         builder = builder.with_endpoint(endpoint);
