@@ -214,6 +214,9 @@ But if the right was recalled while the answer waited, the purge found nothing t
 timeout. The name is now listed when the rename begins. Three tests with one rival passed on the faulty build, since it asked too late; with
 three rivals a queue forms, and 7 rounds of 10 failed. Test: `a_rename_that_waits_to_be_saved_leaves_no_stale_name`.
 
+Reading that fix showed a gap: the name fell off the list after 1.25 s, though the rename could wait longer while another thread renewed the old
+name's timeout. It now stays until the rename ends. Test: `a_purge_meets_the_new_name_of_a_rename_however_long_that_has_waited`.
+
 ## A reader waited for one slow mount twice
 
 Found by `deputy check`, once in 580 faults: a lookup took 9.1 s. A mount that heard everything 2.7 s late answered each recall in time, and so

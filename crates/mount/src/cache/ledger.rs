@@ -21,6 +21,8 @@ pub(crate) struct Ledger {
     inodes: FxHashMap<Ino, Inode>,
     /// By directory: present and absent names, and until when each may be believed.
     names: FxHashMap<Ino, Vec<(Name, Instant)>>,
+    /// The new names of the renames that are under way, one for each waiting thread.
+    arriving: Vec<Spot>,
     /// Each thread's latest answer. It waits for each, so it has filed all earlier ones.
     handouts: FxHashMap<Task, Handout>,
     /// Directories that may hold a stale name until then.
@@ -114,25 +116,19 @@ impl Ledger {
     }
 
     /// The kernel will move the old name's timeout to the new one, perhaps after the right has gone back. With
-    /// the new name on its list, a purge waits for the directory's lock, and so for the rename.
+    /// the new name on its list, a purge waits for the directory's lock, and so for the rename. It stays listed
+    /// however long that takes, since another thread may renew the old name's timeout meanwhile.
     pub(crate) fn rename_begun(&mut self, from: &Spot, to: &Spot, now: Instant) {
         self.moves.renames += u32::from(from.dir != to.dir);
-        self.list_name(to.clone(), now);
-    }
-
-    /// Returns the name's directory.
-    fn list_name(&mut self, spot: Spot, now: Instant) -> Ino {
-        let (dir, until) = (self.nodes.ino(spot.dir), now + FRONT_CACHE);
-        self.nodes.tell(spot.dir, until);
-        let names = self.names.entry(dir).or_default();
-        // A create follows a lookup of the same name.
-        names.pop_if(|(last, _)| *last == spot.name);
-        names.push((spot.name, until));
-        dir
+        self.nodes.tell(to.dir, now + FRONT_CACHE);
+        self.arriving.push(to.clone());
     }
 
     pub(crate) fn rename_ended(&mut self, from: &Spot, to: &Spot) {
         self.moves.renames -= u32::from(from.dir != to.dir);
+        if let Some(index) = self.arriving.iter().position(|spot| spot == to) {
+            self.arriving.swap_remove(index);
+        }
     }
 
     /// A request has come through `handle`, so its `open` has finished.
@@ -178,7 +174,9 @@ impl Ledger {
         let recipients: Vec<Task> =
             self.handouts.iter().filter(|(_, handout)| concerns(handout)).map(|(&task, _)| task).collect();
         let names = self.names.remove(&ino).unwrap_or_default().into_iter();
-        let names = names.filter(|&(_, until)| until > now).map(|(name, _)| name).collect();
+        let arriving = self.arriving.iter().filter(|spot| self.nodes.ino(spot.dir) == ino);
+        let names = names.filter(|&(_, until)| until > now).map(|(name, _)| name);
+        let names = names.chain(arriving.map(|spot| spot.name.clone())).collect();
         let mut cached =
             Cached { recipients, nodes: self.nodes.told(ino), names, attributes: false, pages: None };
         let Some(inode) = self.inodes.get_mut(&ino) else { return cached };
@@ -253,7 +251,13 @@ impl Answer<'_> {
     }
 
     fn believed(&mut self, spot: Spot) {
-        self.handout.dir = Some(self.ledger.list_name(spot, self.now));
+        let (dir, until) = (self.ledger.nodes.ino(spot.dir), self.now + FRONT_CACHE);
+        self.ledger.nodes.tell(spot.dir, until);
+        let names = self.ledger.names.entry(dir).or_default();
+        // A create follows a lookup of the same name.
+        names.pop_if(|(last, _)| *last == spot.name);
+        names.push((spot.name, until));
+        self.handout.dir = Some(dir);
     }
 
     /// Whether this mount has renamed a directory into or out of `dir` since the call began.
@@ -333,5 +337,25 @@ impl Answer<'_> {
 
     fn shorten(&self, ttl: Duration) -> Duration {
         self.age.map_or(Duration::ZERO, |age| ttl.min(FRONT_CACHE).saturating_sub(age + SLACK))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_purge_meets_the_new_name_of_a_rename_however_long_that_has_waited() {
+        let spot = |dir| Spot { dir: INodeNo(dir), name: Name::new(b"f").unwrap() };
+        let (from, to, began) = (spot(7), spot(8), Instant::default());
+        let later = began + 10 * FRONT_CACHE;
+        let mut ledger = Ledger::default();
+
+        ledger.rename_begun(&from, &to, began);
+        assert_eq!(ledger.take(Ino(7), later).names, []);
+        assert_eq!(ledger.take(Ino(8), later).names, [Name::new(b"f").unwrap()]);
+
+        ledger.rename_ended(&from, &to);
+        assert_eq!(ledger.take(Ino(8), later).names, []);
     }
 }
