@@ -209,13 +209,16 @@ fn another_mounts_changes_advance_the_times_that_make_compares() {
     let cluster = TestCluster::up("--mounts 2");
     let [here, there] = shared_directory(&cluster);
     let writer = File::create(there.join("f")).unwrap();
-    let times = || [here.join("f"), here.clone()].map(|path| fs::metadata(path).unwrap().modified().unwrap());
+    // Not the file's own directory: a mount that uses names in a shared one may see its times a second late.
+    fs::create_dir(there.join("d")).unwrap();
+    let times =
+        || [here.join("f"), here.join("d")].map(|path| fs::metadata(path).unwrap().modified().unwrap());
     for round in 0..20 {
         let before = times();
         // Longer than a tick of the coarsest clock that a time may come from.
         thread::sleep(Duration::from_millis(11));
         writer.write_all_at(b"x", 0).unwrap();
-        fs::create_dir(there.join(round.to_string())).unwrap();
+        fs::create_dir(there.join(format!("d/{round}"))).unwrap();
         let after = times();
         assert!(after[0] > before[0] && after[1] > before[1], "round {round}: {before:?}, then {after:?}");
     }
