@@ -239,3 +239,10 @@ Nothing is lost.
 
 Found by `deputy check` on separate machines, in 4 of 6 cuts of the store. It was back after 2.5 s, but what was in flight hung for 15.3 s, until
 TCP's first keepalive drew a reset; meanwhile readers waited or got `EBUSY`. Probes now go every second. Only a real power cut tests this.
+
+## A refused `open` emptied a running program
+
+Found by pjdfstest's `open::etxtbsy`, which failed in 2 of about 50 runs. With `FUSE_ATOMIC_O_TRUNC`, the kernel has the mount truncate
+first and asks only afterwards whether the file is being run. So `open(O_RDONLY | O_TRUNC)` gave `ETXTBSY`, and had emptied the file all
+the same; pjdfstest noticed only when the program died of that before the kernel asked. The mount no longer takes that option, which costs
+one more request for an `O_TRUNC` on a file that exists. Test: `a_running_program_is_not_truncated_by_an_open_that_is_refused`.

@@ -87,7 +87,6 @@ pub enum Call {
     /// [`Done::Opened`].
     Open {
         ino: Ino,
-        truncate: bool,
     },
     /// Never waits. [`Done::OpenedDir`].
     OpenDir {

@@ -191,8 +191,8 @@ impl Client {
             Call::Unlink { ref place } => self.remove(cx, place, false),
             Call::Rmdir { ref place } => self.remove(cx, place, true),
             Call::Rename { ref from, ref to, replace } => self.rename(cx, from, to, replace),
-            Call::Open { ino, truncate } => {
-                self.open(cx, ino, truncate).map(|(stat, handle)| Done::Opened { stat, handle })
+            Call::Open { ino } => {
+                self.open(cx, ino, false).map(|(stat, handle)| Done::Opened { stat, handle })
             }
             Call::OpenDir { dir } => Ok(Done::OpenedDir(self.handles.open_dir(dir))),
             Call::Read { handle, offset, len } => self.read(cx, handle, offset, len),
@@ -219,7 +219,6 @@ fn is_change(call: &Call) -> bool {
             | Call::Unlink { .. }
             | Call::Rmdir { .. }
             | Call::Rename { .. }
-            | Call::Open { truncate: true, .. }
             | Call::Write { .. }
             | Call::Allocate { .. }
     )

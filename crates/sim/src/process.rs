@@ -123,7 +123,7 @@ impl Fs {
     }
 
     pub async fn open(&self, ino: Ino) -> FsResult<Handle> {
-        expect!(self.call(Call::Open { ino, truncate: false }).await?, Done::Opened { handle, .. } => handle)
+        expect!(self.call(Call::Open { ino }).await?, Done::Opened { handle, .. } => handle)
     }
 
     pub async fn open_dir(&self, dir: Ino) -> FsResult<Handle> {

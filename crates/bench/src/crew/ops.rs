@@ -158,7 +158,7 @@ impl Session {
 
     /// Opens a file, reads it to its end and closes it.
     pub(crate) async fn expect_contents(&self, ino: Ino, contents: &[u8]) -> Result<(), Fault> {
-        let handle = match self.call(Call::Open { ino, truncate: false }).await {
+        let handle = match self.call(Call::Open { ino }).await {
             Ok(Done::Opened { handle, .. }) => handle,
             other => return Err(unexpected(format_args!("open {ino}"), other)),
         };

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{
@@ -110,6 +110,19 @@ fn what_is_unsupported_is_refused_and_the_rest_works() {
     let odd = cluster.mount(0).join(std::ffi::OsStr::from_bytes(&odd));
     fs::rename(&b, &odd).unwrap();
     assert!(fs::read_dir(cluster.mount(0)).unwrap().any(|entry| entry.unwrap().path() == odd));
+}
+
+#[test]
+fn a_running_program_is_not_truncated_by_an_open_that_is_refused() {
+    let cluster = TestCluster::up("");
+    let program = cluster.mount(0).join("cat");
+    // By another process, so that no child of this one can inherit a descriptor that writes to it.
+    bash(&cluster.mount(0), "cp /bin/cat .");
+    let mut running = Command::new(&program).stdin(Stdio::piped()).spawn().unwrap();
+    let refusal = open(&program, OFlags::RDONLY | OFlags::TRUNC, Mode::empty()).err();
+    assert!(fs::read(&program).unwrap() == fs::read("/bin/cat").unwrap(), "the program was changed");
+    assert_eq!(refusal, Some(Errno::TXTBSY));
+    assert!(running.wait().unwrap().success());
 }
 
 #[test]

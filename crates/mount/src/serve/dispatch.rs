@@ -23,11 +23,11 @@ use super::locks::{LAST_BYTE, Wanted};
 use super::translate::spot;
 use super::{Mount, failure};
 
-/// Without these, answers would be wrong.
+/// Without these, answers would be wrong. So they would with `FUSE_ATOMIC_O_TRUNC`: the kernel would have us
+/// truncate a file first, and only then see that it is a running program.
 const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_AUTO_INVAL_DATA)
-    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 const WELCOME: InitFlags = InitFlags::FUSE_HAS_SYNCFS
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
@@ -219,13 +219,13 @@ impl Filesystem for Adapter {
         mode: Mode,
         _umask: Mode,
         flags: OpenFlags,
-        drop_privileges: bool,
+        _drop_privileges: bool,
         _: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
         let spot = or_refuse!(spot(dir, name), reply);
-        self.0.create(self.0.origin(request), spot, mode.bits(), Opening { flags, drop_privileges }, reply);
+        self.0.create(self.0.origin(request), spot, mode.bits(), Opening { flags }, reply);
     }
 
     fn open(
@@ -233,10 +233,10 @@ impl Filesystem for Adapter {
         request: &Request,
         ino: INodeNo,
         flags: OpenFlags,
-        drop_privileges: bool,
+        _drop_privileges: bool,
         reply: ReplyOpen,
     ) {
-        self.0.open(self.0.origin(request), Ino(ino.0), Opening { flags, drop_privileges }, reply);
+        self.0.open(self.0.origin(request), Ino(ino.0), Opening { flags }, reply);
     }
 
     fn read(

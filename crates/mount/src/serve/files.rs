@@ -22,7 +22,6 @@ use crate::cache::{Answer, Spot};
 #[derive(Clone, Copy)]
 pub(super) struct Opening {
     pub(super) flags: OpenFlags,
-    pub(super) drop_privileges: bool,
 }
 
 impl Opening {
@@ -52,15 +51,10 @@ fn can_read(flags: OpenFlags) -> bool {
 
 impl Mount {
     pub(super) fn open(&'static self, origin: Origin, ino: Ino, opening: Opening, reply: ReplyOpen) {
-        self.drop_privileges(origin, ino, opening.drop_privileges, move |dropped| {
-            if let Err(errno) = dropped {
-                return reply.error(errno);
-            }
-            self.call(origin, Call::Open { ino, truncate: opening.has(libc::O_TRUNC) }, move |outcome| {
-                let Ok(Done::Opened { stat, handle }) = outcome else { return reply.error(failure(outcome)) };
-                self.cache.answer(origin.ticket, |answer| {
-                    reply.opened(FileHandle(handle.0), opening.admit(answer, &stat, handle));
-                });
+        self.call(origin, Call::Open { ino }, move |outcome| {
+            let Ok(Done::Opened { stat, handle }) = outcome else { return reply.error(failure(outcome)) };
+            self.cache.answer(origin.ticket, |answer| {
+                reply.opened(FileHandle(handle.0), opening.admit(answer, &stat, handle));
             });
         });
     }

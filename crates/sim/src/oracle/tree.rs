@@ -40,7 +40,7 @@ impl Op {
             | Call::SetAttr { ino, .. }
             | Call::ReadLink { ino }
             | Call::Link { ino, .. }
-            | Call::Open { ino, .. }
+            | Call::Open { ino }
             | Call::List { dir: ino }
             | Call::OpenDir { dir: ino } => Some(ino),
             _ => self.open,
@@ -226,7 +226,6 @@ impl Tree {
             Call::Create { place, truncate, .. } => {
                 self.entry(place).is_none_or(|old| *truncate && !is_empty(old.ino))
             }
-            Call::Open { ino, truncate } => *truncate && !is_empty(*ino),
             Call::Rename { from, to, .. } => self.entry(from) != self.entry(to),
             Call::Allocate { .. } => {
                 let (mut after, ino) = (self.clone(), op.inos()[0]);
@@ -263,7 +262,6 @@ impl Tree {
                 let old = self.entry(place).ok_or("it truncated a file that was not there")?;
                 self.subject(old.ino, &mut print).edit(Vec::clear);
             }
-            (Call::Open { ino, truncate: true }, None) => self.subject(*ino, &mut print).edit(Vec::clear),
             (Call::Link { ino, place }, None) => {
                 self.node(*ino).nlink += 1;
                 self.enter(place, Target { ino: *ino, kind: self.0[ino].kind }, &mut print);

@@ -118,7 +118,7 @@ impl Worker {
             30..35 => {
                 Call::Rename { from: place, to: self.any_place(memory, names), replace: !self.one_in(5) }
             }
-            35 => Call::Open { ino: self.pick(&memory.files)?, truncate: self.one_in(4) },
+            35 => Call::Open { ino: self.pick(&memory.files)? },
             36 => Call::OpenDir { dir: place.dir },
             37 | 38 => Call::Fsync { handle: self.pick(&memory.open_dirs)? },
             _ if self.one_in(4) => Call::StatFs,
