@@ -22,7 +22,6 @@ use deputy_proto::{PackId, ShardId};
 use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::local::LocalFileSystem;
-use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
@@ -76,12 +75,6 @@ impl Store {
                 Store::new(name, Box::new(backend), Path::default(), &id, None)
             }
         }
-    }
-
-    /// A store for tests, ready for use, that lasts as long as its clones.
-    pub fn in_memory() -> Store {
-        let store = Store::new("in memory", Box::new(InMemory::new()), Path::default(), "test", None);
-        store.and_then(|store| store.create().map(|()| store)).expect("memory is always there")
     }
 
     fn new(

@@ -57,7 +57,6 @@ impl Entries {
         let index = self.leaf_for(name);
         let is_last_leaf = index + 1 == self.branches.len();
         let Branch { head, leaf } = &mut self.branches[index];
-
         let slot = leaf.search(name).inspect(|&slot| leaf.remove(slot)).unwrap_or_else(|slot| {
             self.len += 1;
             slot
