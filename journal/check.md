@@ -30,7 +30,7 @@ are now left out when more than 64 calls are under way on one register. Leaving 
 
 - **Wrong guess:** one queue of delayed packets for each sender. A 6 s delay to one mount then held up another's 17 ms, which got
   it evicted with no excuse in the log. Packets now leave in order of when they are due.
-- **Wrong guess:** that each recording process may tie the monotonic clock to the wall clock by itself. This machine steps its wall clock
+- **Wrong guess:** that each recording process may tie the monotonic clock to the wall clock by itself. A virtual machine stepped its wall clock
   (500 µs every 125 ms when measured), so a listing seemed to show a file 0.2 ms before its creation. A mount's processes now share one offset.
 
 ## Planted bugs

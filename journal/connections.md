@@ -1,7 +1,7 @@
 # Connections: what a message costs
 
 The farm is 4,000 clients with a connection to each of three servers. We hoped for 500,000 small messages a second
-each way on a few cores. That is not to be had over TCP on this machine, and the reason is not in our code.
+each way on a few cores. That is not to be had over TCP on the machine that we measured, and the reason is not in our code.
 
 All figures are from a 32-core virtual machine that was busy with other work (load 10 to 100), so they are good for
 proportions only. `cargo run --release -p deputy-server --example wire_load` makes them: paced renewals that go to a

@@ -22,7 +22,7 @@ the same instant pay that once.
   in that time bypasses the page cache.
 - **`open` drops pages at its own pace.** A second opener that is told to keep them could read old ones, so they count as stale
   until the first opener is heard from again.
-- **A rename moves a name's timeout.** The core carries the exposure over, and the ledger notes the new name when the rename ends.
+- **A rename moves a name's timeout.** The core carries the exposure over, and the ledger lists the new name from the moment that the rename begins.
 - **A name is useless without its directory's attributes**, which can be expired without blocking. If we were paused between choosing
   a timeout and sending it, the attributes are expired at once, and getattrs of the directory wait until the name has run out.
 
