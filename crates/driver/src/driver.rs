@@ -4,8 +4,7 @@
 //! it. A call that the core answers by itself makes no system call, and wakes the driver's thread only
 //! if it left something to send or brought the core's deadline forward.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -20,8 +19,6 @@ use crate::mailbox::Mailbox;
 use crate::now;
 
 const CLIENT: ClientKey = ClientKey(0);
-/// Ids from here up are for [`Driver::call_and_wait`].
-const FIRST_OWN_ID: u64 = 1 << 63;
 const UNPOISONED: &str = "the client core does not panic";
 
 type Callback = Box<dyn FnOnce(Outcome) + Send>;
@@ -32,7 +29,6 @@ pub struct Driver(Arc<Owner>);
 
 struct Owner {
     shared: Arc<Shared>,
-    next_id: AtomicU64,
 }
 
 struct Shared {
@@ -73,13 +69,12 @@ impl Driver {
             said_goodbye: Condvar::new(),
             waker: dialer.waker(),
         });
-        let owner = Owner { shared: shared.clone(), next_id: AtomicU64::new(FIRST_OWN_ID) };
+        let owner = Owner { shared: shared.clone() };
         thread::Builder::new().name("driver".into()).spawn(move || shared.run(dialer, &mailbox, notices))?;
         Ok(Driver(Arc::new(owner)))
     }
 
     /// `done` runs with no lock held: here if the call is answered at once, else on the driver's thread.
-    /// `id` must be below 2^63.
     pub fn call(&self, id: CallId, caller: Caller, call: Call, done: impl FnOnce(Outcome) + Send + 'static) {
         let answered = self.with_state(|state, now| match state.agent.call(now, id, caller, call) {
             Some(outcome) => Some((done, outcome)),
@@ -92,14 +87,6 @@ impl Driver {
         if let Some((done, outcome)) = answered {
             done(outcome);
         }
-    }
-
-    /// Not for the driver's own thread, which would wait for itself.
-    pub fn call_and_wait(&self, caller: Caller, call: Call) -> Outcome {
-        let id = CallId(self.0.next_id.fetch_add(1, Ordering::Relaxed));
-        let (sender, receiver) = mpsc::sync_channel(1);
-        self.call(id, caller, call, move |outcome| drop(sender.send(outcome)));
-        receiver.recv().unwrap_or(Err(FsError::Interrupted))
     }
 
     /// Ends a waiting call with [`FsError::Interrupted`], if it has had no effect yet.
