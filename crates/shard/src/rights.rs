@@ -29,6 +29,11 @@ pub(crate) struct Rights {
     pub(crate) splits: CowMap<Arc<Split>>,
 }
 
+/// The range that one session was last found to write. It saves a search among thousands for each record of a
+/// batch, and must be dropped at any record that could give a right up.
+#[derive(Default)]
+pub(crate) struct Proven(Option<(Ino, NameRange)>);
+
 /// A right as the arbiter weighs it: on a whole inode, or on one name.
 #[derive(Clone, Debug)]
 pub(crate) struct Claim {
@@ -67,9 +72,17 @@ impl State {
         self.rights.readers.get(ino.0).is_some_and(|readers| readers.binary_search(&session).is_ok())
     }
 
-    pub(crate) fn writes_name(&self, session: SessionId, place: &Place) -> bool {
-        self.writes_whole(session, place.dir)
-            || self.split(place.dir).is_some_and(|split| split.writer_of(&place.name) == Some(session))
+    pub(crate) fn writes_name(&self, session: SessionId, place: &Place, proven: &mut Proven) -> bool {
+        let is_proven =
+            proven.0.as_ref().is_some_and(|(dir, range)| *dir == place.dir && range.contains(&place.name));
+        if is_proven || self.writes_whole(session, place.dir) {
+            return true;
+        }
+        let found = self.split(place.dir).and_then(|split| split.written_range(&place.name));
+        proven.0 = found
+            .filter(|&(_, _, holder)| holder == session)
+            .map(|(start, end, _)| (place.dir, NameRange { start: start.clone(), end: end.clone() }));
+        proven.0.is_some()
     }
 
     /// The live sessions whose rights keep `asker` from having `claim`.

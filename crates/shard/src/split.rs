@@ -55,8 +55,13 @@ impl Split {
     }
 
     pub(crate) fn writer_of(&self, name: &Name) -> Option<SessionId> {
-        let (_, (end, session)) = self.writers.range::<Name, _>(..=name).next_back()?;
-        (name < end).then_some(*session)
+        self.written_range(name).map(|(_, _, session)| session)
+    }
+
+    /// The start, end and holder of the range that `name` is written under.
+    pub(crate) fn written_range(&self, name: &Name) -> Option<(&Name, &Name, SessionId)> {
+        let (start, (end, session)) = self.writers.range::<Name, _>(..=name).next_back()?;
+        (name < end).then_some((start, end, *session))
     }
 
     pub(crate) fn readers_of(&self, name: &Name) -> impl Iterator<Item = SessionId> {

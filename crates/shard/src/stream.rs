@@ -7,7 +7,7 @@ use deputy_proto::{Batch, Change, Demand, Ino, PackId, Place, Record, Refusal, R
 use crate::EvictionReason;
 use crate::locks::MAX_LOCKS;
 use crate::output::{Notice, Notices};
-use crate::rights::MAX_PARTS;
+use crate::rights::{MAX_PARTS, Proven};
 use crate::state::State;
 
 /// A record that a correct client would not have sent.
@@ -49,9 +49,10 @@ impl State {
         let pack = PackId { shard: self.tree.shard(), session: id, batch: batch.seq };
         let (mut changes, mut last_dir) = (0, session.last_dir);
         self.totals.records += records.len() as u64;
+        let mut proven = Proven::default();
         let verdict = records.iter().try_for_each(|record| {
             let dir = changed_dir(record);
-            self.on_record(record, pack)?;
+            self.on_record(record, pack, &mut proven)?;
             (changes, last_dir) = (changes + u64::from(dir.is_some()), dir.unwrap_or(last_dir));
             Ok::<_, Overstep>(())
         });
@@ -71,11 +72,14 @@ impl State {
         }
     }
 
-    fn on_record(&mut self, record: &Record, pack: PackId) -> Result<(), Overstep> {
+    fn on_record(&mut self, record: &Record, pack: PackId, proven: &mut Proven) -> Result<(), Overstep> {
         let id = pack.session;
+        if !matches!(record, Record::Create { .. } | Record::Update { .. } | Record::Change(_)) {
+            *proven = Proven::default();
+        }
         match *record {
             Record::Create { ref place, target, time, ref settings, ref edits, ref link } => {
-                self.require_name(id, place)?;
+                self.require_name(id, place, proven)?;
                 if !self.sessions.get_mut(id).is_some_and(|session| session.ranges.spend(target.ino)) {
                     return Err(Overstep::NotItsNumber(target.ino));
                 }
@@ -86,7 +90,7 @@ impl State {
                 self.tree.update(ino, settings, edits, pack)?;
             }
             Record::Change(ref change) => {
-                self.authorise(id, change, Reach::Local)?;
+                self.authorise(id, change, Reach::Local, proven)?;
                 self.note_local_change(change);
                 self.perform(id, change, Reach::Local);
             }
@@ -123,10 +127,16 @@ impl State {
     }
 
     /// Checks this shard's part of `change` against the session's rights and against the tree.
-    pub(crate) fn authorise(&self, id: SessionId, change: &Change, reach: Reach) -> Result<(), Overstep> {
+    pub(crate) fn authorise(
+        &self,
+        id: SessionId,
+        change: &Change,
+        reach: Reach,
+        proven: &mut Proven,
+    ) -> Result<(), Overstep> {
         for effect in reach.effects(change) {
             match effect {
-                Effect::Entry { place, .. } => self.require_name(id, place)?,
+                Effect::Entry { place, .. } => self.require_name(id, place, proven)?,
                 Effect::Relocated { dir, home, .. } if home == self.tree.shard() => {
                     self.check_peer(dir.origin())?
                 }
@@ -155,8 +165,8 @@ impl State {
         if self.writes_whole(id, ino) { Ok(()) } else { Err(Overstep::NoRight(ino)) }
     }
 
-    fn require_name(&self, id: SessionId, place: &Place) -> Result<(), Overstep> {
-        if self.writes_name(id, place) { Ok(()) } else { Err(Overstep::NoRight(place.dir)) }
+    fn require_name(&self, id: SessionId, place: &Place, proven: &mut Proven) -> Result<(), Overstep> {
+        if self.writes_name(id, place, proven) { Ok(()) } else { Err(Overstep::NoRight(place.dir)) }
     }
 
     fn check_fragments(&self, id: SessionId) -> Result<(), Overstep> {

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::output::{Notice, Notices, Output};
 use crate::prepared::{Prepared, PreparedTable};
+use crate::rights::Proven;
 use crate::state::State;
 use crate::stream::Overstep;
 
@@ -118,7 +119,7 @@ impl State {
     pub(crate) fn abandon_txns(&mut self, session: SessionId) {
         for txn in self.txns.prepared.of_session(session).collect::<Vec<_>>() {
             let Some(prepared) = self.txns.prepared.remove(txn) else { continue };
-            if self.authorise(session, &prepared.change, prepared.reach).is_ok() {
+            if self.authorise(session, &prepared.change, prepared.reach, &mut Proven::default()).is_ok() {
                 self.txns.prepared.insert(txn, prepared);
                 self.txns.in_doubt.insert(txn);
             }
@@ -128,7 +129,7 @@ impl State {
     pub(crate) fn prepare(&mut self, session: SessionId, txn: TxnId, change: Change) -> Result<(), Overstep> {
         self.check_peer(txn.coordinator)?;
         let reach = self.reach_of(&change);
-        self.authorise(session, &change, reach)?;
+        self.authorise(session, &change, reach, &mut Proven::default())?;
         let is_at_limit = self.txns.prepared.of_session(session).count() >= MAX_PREPARED;
         if is_at_limit || self.txns.prepared.get(txn).is_some() {
             return Err(Overstep::Transaction);
@@ -150,7 +151,7 @@ impl State {
         participants.iter().try_for_each(|&participant| self.check_peer(participant))?;
         if let Some(change) = change {
             let reach = self.reach_of(change);
-            self.authorise(session, change, reach)?;
+            self.authorise(session, change, reach, &mut Proven::default())?;
             self.note_spanning_change(change);
             self.perform(session, change, reach);
         }
@@ -180,7 +181,7 @@ impl State {
         // session that has ended may be cleared away by now, and were checked as it did.
         let is_sound = || match was_in_doubt {
             true => self.tree.check(&change, reach, |dir| self.txns.is_relocating(dir)).is_ok(),
-            false => self.authorise(session, &change, reach).is_ok(),
+            false => self.authorise(session, &change, reach, &mut Proven::default()).is_ok(),
         };
         if committed && is_sound() {
             self.note_spanning_change(&change);

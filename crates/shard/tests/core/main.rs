@@ -5,4 +5,5 @@ mod limits;
 mod locks;
 mod overrides;
 mod rig;
+mod rights;
 mod settings;
