@@ -246,3 +246,9 @@ Found by pjdfstest's `open::etxtbsy`, which failed in 2 of about 50 runs. With `
 first and asks only afterwards whether the file is being run. So `open(O_RDONLY | O_TRUNC)` gave `ETXTBSY`, and had emptied the file all
 the same; pjdfstest noticed only when the program died of that before the kernel asked. The mount no longer takes that option, which costs
 one more request for an `O_TRUNC` on a file that exists. Test: `a_running_program_is_not_truncated_by_an_open_that_is_refused`.
+
+## The recall benchmark spoiled its own first round
+
+Its test failed in 14 of 56 runs on busy machines, with no election. The round began while the record that ends a directory's move was still
+unsent. Held back, that drew a recall from the other shard, which let every batch out. A round now begins with nothing unsaved.
+With `--unflushed 200`, 44 of 160 runs had a spoiled round before, and none of 160 after.

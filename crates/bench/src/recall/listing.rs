@@ -91,6 +91,10 @@ async fn hold(
     // The first entry may move the directory to another shard, which saves what came before.
     churn.change(session).await?;
     session.sync().await?;
+    // A sync does not wait for the record that ends that move. Held back, it would draw a recall of its own.
+    while session.counters().unsaved_records > 0 {
+        session.sleep_until(session.recently() + Duration::from_millis(1)).await;
+    }
     session.hold_until_recalled();
     let recalls = session.counters().recalls;
     while churn.created <= unflushed {
