@@ -50,37 +50,48 @@ lets a hole through; a reordered replay also undoes saved changes, mixes up cont
 
 ## What it found
 
-The causes and fixes are in [bugs.md](bugs.md).
+The causes and fixes are in [bugs.md](bugs.md) and [moved-directories.md](moved-directories.md).
 
 | Finding | How often | State |
 |---|---|---|
 | A listing of several writers showed a state that never existed | 3 in 63,000 listings | fixed |
 | A removed name could still be opened after the mount's own rename | once | fixed |
+| The same with `--sync`, after a rename that waited to be saved | 7 times in 35 minutes | fixed |
 | A read gave EOF after another mount's write had returned | 1 in 2.5 million calls; first seen on separate machines | fixed |
 | `EBUSY` for a holder that was dead | about once in 100 faults | fixed |
 | Two silent mounts cost two recall timeouts in turn | about once in 100 faults | fixed |
-| A reader waited 7.3 s after three mounts died in the middle of `mkdir` | once in 300 faults | fixed, but for 1 s that is unexplained |
-| `ESTALE` on a directory that another mount had moved | 1 in 60,000 calls, then 4 in 1.1 million | **open**, partly documented |
-| `ELOOP` on looking up a directory that another mount had moved into its former child | 1 in 2.9 million calls | **open** |
-| `EINVAL` on moving a directory into its former child (by hand; the judge has no rule) | always | documented |
+| A reader waited 7 to 9 s: for a deaf mount that renewed, for a slow one twice, for kernel caches after an eviction | each once in 300 to 1,200 faults | fixed |
+| `ESTALE` or `ELOOP` on a directory that another mount had moved | about 15 times an hour | fixed |
+| Requests outlived a store's power cut by 13 s | 4 cuts in 6; only on separate machines | fixed |
+| `EBUSY` behind a mount that heard everything 4.5 s late | once in 1,236 faults, at d198eb6 | fixed with the slow mount above, by reasoning; no test of its own |
+| `EINVAL` on moving a directory into its former child | always | documented |
 
-## Rules that were loosened
+## Rules that were changed
 
-Three rules failed, and then SEMANTICS.md was changed rather than the system. The judge followed it, so it is weaker than at first:
-`EBUSY` behind a live mount's change across shards; 2 s more for a holder that can still send; and `ESTALE` on a moved directory while
-the reader's mount renames again and again. A second reader found the first and last wider than the text. They were narrowed, and every
-verdict counts their uses. The first is still wider, because which inodes a change holds can't be seen from outside.
+Each change was read by someone who had not made it.
+
+- **Loosened, with SEMANTICS.md,** where the system was not changed: `EBUSY` behind a live mount's change across shards, and 2 s more for a
+  holder that can still send. The first is wider than the text, because which inodes a change holds can't be seen from outside, so every
+  verdict counts its uses. A third, for `ESTALE` on a moved directory, went with the bug.
+- **Wrong, and replaced.** A mount may see its own write while that is still under way: the kernel caches the bytes before the mount hears
+  of them. A lost write may fail the `fsync` of a directory that is newer than the loss. Reading a growing log to its end was timed as one call.
+- **Tightened.** Times and the targets of symbolic links are now judged, and `EINVAL` needs a reason.
 
 ## Runs
 
-All on one 32-core machine that was shared and overloaded (load 70 to 120), with 8 mounts, in the `dev` profile: optimised, with assertions.
-These were stopped for a fix, so they had no final read-back and no `fsck`. Each is given as its own judge saw it.
+    deputy check DIR --seconds 3600 --seed N --keep-going
 
-| Commit | Seed | Minutes | Faults | Calls | Changes shown lost | Violations |
-|---|---|---|---|---|---|---|
-| 14a6b56 | 11 | 15 | 325 | 1,866,267 | 305 | 8 errors, 4 waits; first rules, and the faulty delay queue |
-| 14a6b56 | 42 | 32 | 655 | 2,549,407 | 489 | 1 stale read, 14 errors, 6 waits; likewise |
-| 3af6f21 | 43 | 25 | 542 | 2,879,517 | 381 | 1 `ELOOP`; by the narrowed rules, at least 3 `ESTALE` too |
-| 2c17515 | 11 | 9 | 217 | 1,096,107 | 54 | 3 `ESTALE` |
+With 3 servers, 4 shards and 8 mounts; "large" is `--servers 5 --shards 8`. Each of these had an eight-core virtual machine to itself.
+Those under an hour were stopped for a newer commit, without the final read-back and `fsck`.
 
-**There has been no clean run of an hour.**
+| Commit | Seed | Minutes | Faults | Violations |
+|---|---|---|---|---|
+| d198eb6 | 101 | 60 | 1,236 | 21 errors, 6 waits, and 1 false alarm about a mount's own write |
+| d198eb6 | 102 | 15 | 325 | 4 errors |
+| d198eb6 | 103, large, 1 mount with `--sync` | 15 | 316 | 1 stale name, 1 error |
+| d198eb6 | 103, large, 3 with `--sync` | 20 | 409 | 6 stale names, 7 errors |
+| d198eb6 | 104, large | 8 | 177 | 1 error |
+| c3c1d79 | 102; 103, large, 1 with `--sync` | 7 each | 171; 164 | none |
+| ac41735 | 101; 103, large, 3 with `--sync` | 23 each | 484; 475 | none |
+
+Four earlier runs of 9 to 32 minutes, on an overloaded machine, all failed (14a6b56 to 2c17515; 1,739 faults).
