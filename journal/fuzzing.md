@@ -18,6 +18,9 @@ The total flatters: nearly all of it is the four cheap targets. All three bugs (
 with the fewest inputs, and all three were in what `raft-engine` leaves outside its checksums. Random damage found two. The third took
 reading the engine and then flipping a bit in every byte. That target deserves hours, and logs of several files.
 
+Later, on d198eb6 with the fixes of a6b8a62 and 3a3d92b, three targets ran for 40 minutes on each of three machines, from fresh corpora.
+None failed: `checkpoint` 235,402,448 inputs, `shard` 3,232,356 and `log` 1,559,590. The wire and checkpoint formats have changed since.
+
 ## Could the shard target fail?
 
 We switched off the tree's checks, one kind at a time. The corpus of the first version, which had run over 300,000 inputs, noticed only
