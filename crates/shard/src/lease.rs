@@ -67,6 +67,8 @@ pub(crate) struct Lease {
     promised_until: Instant,
     heard_at: Instant,
     draining_at: Option<Instant>,
+    /// When its latest renewal was sent, by its clock, and heard, by ours.
+    last_renewal: Option<(Instant, Instant)>,
     wanted_until: Instant,
     standing: Standing,
 }
@@ -86,6 +88,7 @@ impl Lease {
             promised_until,
             heard_at: now,
             draining_at: None,
+            last_renewal: None,
             wanted_until: Instant::default(),
             standing: Standing::Good,
         }
@@ -96,6 +99,14 @@ impl Lease {
     pub(crate) fn greet(&mut self, now: Instant) -> Duration {
         self.heard_at = now;
         if self.standing == Standing::Good { self.promised_until.since(now) * 9 / 10 } else { Duration::ZERO }
+    }
+
+    /// Notes a renewal, and says whether it was much longer on its way than the last. TCP holds back what a client
+    /// sends once it hears nothing, so what such a renewal says may be from before the client failed.
+    pub(crate) fn is_stale(&mut self, sent: Instant, now: Instant, config: &Config) -> bool {
+        self.last_renewal.replace((sent, now)).is_some_and(|(last_sent, last_heard)| {
+            now.since(last_heard) > sent.since(last_sent) + config.recall_timeout / 4
+        })
     }
 
     /// Returns the lease to tell the client. It never runs past the deadline of a recall, if one has been

@@ -122,7 +122,11 @@ impl<M: Machine> Replica<M> {
         for (offset, len) in requests {
             self.send(from, Body::Fetch { checkpoint, offset, len });
         }
-        if self.has_reached(checkpoint) || self.leader() != Some(from) || !self.takes_part() {
+        // Missing a few heartbeats is no reason to start over. A leader that has gone stops repeating its offer.
+        if self.has_reached(checkpoint)
+            || self.leader().is_some_and(|leader| leader != from)
+            || !self.takes_part()
+        {
             self.abandon_fetch();
         } else if is_whole && let Some(fetch) = &mut self.fetch {
             fetch.is_installing = true;

@@ -1,5 +1,7 @@
 //! Sessions that fall silent, or behind, while nobody needs them.
 
+use deputy_proto::{Ino, Instant, Need, Outcome, Reply, Request};
+
 use crate::rig::{Rig, SECOND};
 
 /// How many sessions are left once the reconnect window has passed, and how many evictions were counted.
@@ -32,4 +34,17 @@ fn a_client_whose_answers_come_late_gets_no_lease_unless_the_shard_is_to_blame()
     rig.wait(6 * SECOND, &[]);
     assert!(rig.renew_late(client, SECOND / 100).is_zero());
     assert!(rig.renew_late(client, 2 * SECOND) > 4 * SECOND);
+}
+
+#[test]
+fn a_renewal_that_lay_seconds_in_the_network_does_not_count_as_draining() {
+    let mut rig = Rig::new();
+    let [holder, reader] = [rig.join(), rig.join()];
+    rig.take_root(holder);
+    rig.send(holder, Request::Renew { sent: Instant(0), draining: false, late: false });
+    rig.ask(reader, Ino::ROOT, Need::List);
+    rig.wait(4 * SECOND + SECOND / 2, &[]);
+    rig.send(holder, Request::Renew { sent: Instant(0) + SECOND, draining: true, late: false });
+    rig.wait(SECOND, &[]);
+    assert!(matches!(rig.replies(reader), [Reply::Answer { outcome: Outcome::Granted(_), .. }]));
 }
