@@ -54,7 +54,11 @@ impl Client {
         let earned = match node.dir() {
             None => longest,
             Some(_) if self.waiting.iter().any(|op| op.stuck_in(now).any(|dir| dir == ino)) => Duration::ZERO,
-            Some(dir) => (now.since(dir.undisturbed_since) / 2).max(MIN_DIR_TTL),
+            Some(dir) => {
+                let earned = (now.since(dir.undisturbed_since) / 2).max(MIN_DIR_TTL);
+                // Any change here must first ask, and may block a purge. That can add to the wait for an eviction.
+                if node.holds(Mode::Write) { earned } else { earned.min(longest * 3 / 5) }
+            }
         };
         longest.min(earned).min(self.session(node.home).lease_until.since(now + MARGIN))
     }

@@ -200,10 +200,10 @@ impl Leader {
         for (session, Renewal { conn, sent, draining, late }) in proposal.renewals {
             if let Some(watch) = self.watches.get_mut(&session).filter(|watch| watch.conn == Some(conn)) {
                 let is_stale = watch.lease.is_stale(sent, now, &self.config);
-                let draining = draining && !(is_stale && is_prompt);
+
                 // A client whose packets are seconds late has failed, though it answers each recall in time:
                 // whoever needed it twice would wait twice. Its lease runs out, unless the delay is ours.
-                let lease = if late && is_prompt {
+                let lease = if (late || is_stale) && is_prompt {
                     watch.lease.greet(now)
                 } else {
                     watch.lease.renew(now, state.arbiter.recalled_since(session), draining, &self.config)

@@ -138,6 +138,13 @@ impl Ledger {
         }
     }
 
+    /// The kernel copied the bytes into its pages before it told us, and does not take them out again.
+    pub(crate) fn write_failed(&mut self, ino: Ino) {
+        if let Some(inode) = self.inodes.get_mut(&ino).filter(|inode| inode.pages != Pages::None) {
+            inode.pages = Pages::Stale;
+        }
+    }
+
     /// Undoes [`Answer::reader`].
     pub(crate) fn reader_closed(&mut self, ino: Ino, handle: Handle) {
         if let Some(inode) = self.inodes.get_mut(&ino) {

@@ -112,7 +112,10 @@ impl Mount {
         let position = if has(libc::O_APPEND) { Position::End } else { Position::At(offset) };
         let finish = move |outcome: Result<(), Errno>| match outcome {
             Ok(()) => reply.written(len),
-            Err(errno) => reply.error(errno),
+            Err(errno) => {
+                self.cache.ledger().write_failed(ino);
+                reply.error(errno);
+            }
         };
         self.drop_privileges(
             origin,
