@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread;
+use std::time::Duration;
 
 use deputy_local::Node;
 use rustix::io::Errno;
@@ -207,6 +208,27 @@ fn a_store_that_is_away_for_longer_than_any_timeout_fails_only_those_who_need_th
     });
     new.check_in(&cluster.mount(1).join("job"));
     (0..3).for_each(|k| assert_eq!(cluster.metric(Node::Mount(k), "deputy_mount_evictions_total"), 0.0));
+}
+
+#[test]
+fn a_write_that_is_refused_does_not_stay_in_the_kernels_pages() {
+    let cluster = TestCluster::up("--mounts 2 --recall-timeout 3s");
+    let [ours, theirs] = [0, 1].map(|k| cluster.mount(k).join("file"));
+    fs::write(&theirs, "old bytes").unwrap();
+    fs::write(cluster.mount(1).join("other"), "").unwrap();
+    syncfs(&cluster.mount(1)).unwrap();
+    // Pages are cached only once the writer has been idle for long enough to share the file.
+    thread::sleep(Duration::from_secs(2));
+    let file = fs::File::options().read(true).write(true).open(&ours).unwrap();
+    assert_eq!(fs::read(&ours).unwrap(), b"old bytes");
+
+    let cover = Cover::new(store(&cluster), "ro");
+    fs::write(cluster.mount(1).join("other"), "held up").unwrap();
+    eventually("the other mount has met the outage", || retries(&cluster, 1) > 0.0);
+    assert_eq!(rustix::io::pwrite(&file, b"new", 0), Err(Errno::BUSY));
+    drop(cover);
+    assert_eq!(std::io::read_to_string(&file).unwrap(), "old bytes");
+    assert_eq!(fs::read(&ours).unwrap(), b"old bytes");
 }
 
 #[test]
