@@ -252,3 +252,25 @@ one more request for an `O_TRUNC` on a file that exists. Test: `a_running_progra
 Its test failed in 14 of 56 runs on busy machines, with no election. The round began while the record that ends a directory's move was still
 unsent. Held back, that drew a recall from the other shard, which let every batch out. A round now begins with nothing unsaved.
 With `--unflushed 200`, 44 of 160 runs had a spoiled round before, and none of 160 after.
+
+## A renewal that TCP had held back was believed
+
+Found by `deputy check`, once in 1,236 faults, as `EBUSY` behind a mount that heard 4.5 s late. **We first took it for cured** by the rule on late
+clients above, and it came back. What fits the record: with its acknowledgements late, TCP held back the mount's next renewal. That said "draining",
+and arrived half a second before the deadline. A mount whose *own* packets were 4.7 s late bought five more seconds in the same way. A renewal that took
+1.25 s longer on its way than the last now earns nothing. Test: `a_renewal_that_lay_seconds_in_the_network_does_not_count_as_draining`.
+
+## A refused write could be read back
+
+Found by `deputy check`, once in three hours. An overwrite failed with `EBUSY`, but the kernel had already copied it into its cached pages, and that
+mount went on reading it. A failed write now marks the pages stale. Test: `a_write_that_is_refused_does_not_stay_in_the_kernels_pages`.
+
+## One blocked purge still followed an eviction
+
+Found by `deputy check`: 6.4 s for a listing. All mounts woke at the eviction and made a directory in one that all had cached, so each blocked its own
+purge for 1.35 s. Where a change must ask first, the kernel now keeps answers for half a second, and the block lasts 0.85 s. It has no test of its own.
+
+## A checkpoint was never fetched over a lossy link
+
+Seen at full size, at 4% loss: a follower started over whenever it missed a second of heartbeats. It now does so only for a different leader, or
+when the offers stop. The fix has not been tried on such a link.

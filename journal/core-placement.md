@@ -65,3 +65,9 @@ and 3.7 s against 4.1 and 3.9. The figures in the sections above are from before
 most of that speed back (writing 2.8 and 2.1 s, reading 2.2 and 2.4).
 A pool of buffers might give both, and is untried. The tables of inodes double at about 229,000, so the
 limit is not promised beyond that.
+
+## Following works on Linux 7.3, and only half on 6.18
+
+On quiet 32-core machines at 7dfabc2, the job took 1.1 times the floor on 7.3, and 2.9 times on 6.18. Sampling both threads every 3 ms on 6.18 showed why.
+The serving thread was at idle priority nearly throughout, but the scheduler moved the caller off its core all the same, and they were together in about a
+quarter of the samples. We have not found which rule differs. Binding the caller too would work, but its children would inherit that, so we don't.

@@ -1,4 +1,8 @@
-# The farm's first round of speed work
+# The farm's speed
+
+Three rounds, oldest first. [PERFORMANCE.md](../docs/PERFORMANCE.md) has the final figures.
+
+# First, fewer messages
 
 All runs: `deputy up DIR --shards 8 --mounts 0 --rtt-us 500`, three replicas, fsync and TLS on, on one otherwise idle 32-core
 virtual machine that also makes the load. Each figure is **one run**. None had a wrong answer or an error, and in each the
@@ -11,7 +15,7 @@ servers counted exactly the changes that syncs had confirmed. Runs of 12 s scatt
 | the same, 12 s, `--scratch-percent 0` | 2,810,000 | 352 / 885 / 991 | 3.8, 5.8 | 69 |
 | 12 s, four settings, on a host that withheld a fifth of the CPU | 992,000 to 1,334,000 | 95-166 / 203-385 / 307-512 | 5.9-9.0, 9.0-12.8 | 79-81 |
 
-The second run began at 1.3 to 1.9 million a second and held 2.1 to 2.4 in its last half minute. Five minutes have not been run.
+The second run began at 1.3 to 1.9 million a second and held 2.1 to 2.4 in its last half minute.
 
 **Problem.** At a few hundred changes a second for each session, half the time of the clients and of the servers was in the kernel.
 Each change in a scratch directory became a batch of its own, and each shard's renewal a packet of its own.
@@ -80,6 +84,33 @@ That is 4 to 17% for the clients and 1 to 13% for the servers, at under 170,000 
 - Fat LTO with one codegen unit: stopped when the last step alone had taken over three minutes of CPU. Its speed is unknown.
 - Sizing the buffer for messages to a peer in advance (it is in the second pair above): those threads' share stayed at 6%.
 
-**Open: zeroing pages** is 10 to 16% of both profiles. The allocator already asks for huge pages, and returns idle ones after a second. It seems that a thread
-with short-lived buffers then has 2 MB zeroed for a few kilobytes: half the time of the threads that send to peers goes there. With `MIMALLOC_PURGE_DELAY=-1` the load
-generator's share was 4.8% in one run, but a delay of 10 s gave no lower cost in another, and the first round saw no gain either. It needs a quiet machine.
+# Then memory, on a quiet machine
+
+`scripts/bench-case farm --sessions 4000`, 25 to 35 s. Two runs of one binary differed by up to a tenth, so only the larger steps are sure.
+
+| | saved/s | CPU per change, µs: load, servers | questions per change |
+|---|---|---|---|
+| after the second round | 2,163,000; 2,164,000 | 4.8 to 5.0, 7.5 to 7.7 | 0.025 |
+| the allocator never returns memory | 2,450,000 | 4.5, 6.6 | 0.025 |
+| it waits 30 s; a leaf is one allocation; checkpoints are encoded in place | 2,526,000 | 4.3, 6.4 | 0.024 |
+| a prefix stays in a directory while it is in use in others | 2,962,000; 2,904,000 | 3.7, 5.5 | 0.021 |
+
+- **Zeroing pages** was the largest step. The first round had tried it, and missed it in the noise of a busy machine. The price is that a server's
+  resident memory falls half a minute after its use does. Mounts do the opposite ([core-placement.md](core-placement.md)).
+- **Checkpoints** went from 8.3% of the machine to 3.7%. They had cloned each inode into a list before encoding it.
+- **Leaves.** Annotating the search put 16% of it on one miss and 30% on a second that depended on the first. One allocation removes one of them, and
+  yet the search's share did not move (6.1%). It is kept for the memory that it saves; we expected more.
+- **Prefixes.** A question costs far more than its messages: the session stops, and finds its directories cold when it goes on. The price is that a
+  scratch directory may take 20 s, not 2, to be delegated whole again, if the job that used it still runs.
+- **One search of the ranges for a batch,** not for each record, took `bench shared` on one shard from 560,000 and 580,000 to 674,000 and 709,000.
+
+**Tried, and not kept.** Neither was a trade-off, so neither is in the history.
+- Cutting a learnt prefix before a rising number (`job7-` for `job7-10`): 0.0208 questions a change against 0.0206. Names of the previous job already teach the shorter one.
+- One checkpoint syncing at a time on each disk. With 200,000-file trees, checkpoints reach a gigabyte, and the rate halves for 10 to 20 s while they are
+  written. It still did (2.34 million over 60 s, with a dip to 1.0). In the dips the disk took 3 to 5 ms for a write, not 0.5, at a *lower* throughput.
+  Compressing checkpoints is the next thing to try.
+
+**Why not five million.** The machine is 10% idle. The load takes 36%, the 24 replicas' threads 31%, servers' sockets 10%, logs and checkpoints 8%.
+No function has over 7%. With its disks in memory the cluster reached 3.17 million, and with two replicas in place of three, 3.5. Sixteen sessions with no
+scratch directories cost 5.5 µs a change in all, against 9.4: the rest is cold caches, and the one create in 80 whose random name must ask first. Five million allows
+6.4 µs. Two designs could get there, and neither is built: a third replica that logs but does not apply, and followers that take the leader's word for its checks.
