@@ -171,13 +171,14 @@ struct Sweep {
 
 impl Sweep {
     /// With uncertain clocks, a mount can repeat a cached read hundreds of times before the first counts as
-    /// over. Repeats say next to nothing, so they are left out when room runs short.
+    /// over. Repeats say next to nothing, so they are left out when room runs short. Reads during one change
+    /// of their own mount all start with it; whatever explains the first of those explains its repeats.
     fn is_crowded_with(&self, call: &Pending) -> bool {
         let is_repeat = |other: &Pending| {
             other.access.is_read()
                 && other.worker == call.worker
                 && other.access.found == call.access.found
-                && other.end < call.start
+                && (other.end < call.start || (other.start == call.start && other.end <= call.end))
         };
         call.access.is_read()
             && self.live.count_ones() > Bits::BITS / 2

@@ -380,6 +380,18 @@ fn only_its_own_mount_may_see_a_write_early_and_only_while_it_is_under_way() {
 }
 
 #[test]
+fn a_burst_of_reads_during_a_change_of_their_own_mount_is_still_judged() {
+    let burst = || {
+        let mut script = Script::new().event(A, create(0, 10), None, 1000);
+        script.now_ms -= 900;
+        (0..200).fold(script, |script, _| script.ok(A, list(&[])))
+    };
+    let afterwards = |script: Script| Script { now_ms: 3000, ..script }.syncs(A);
+    assert_eq!(afterwards(burst()).sees(B, 0, 10).broken(), HELD);
+    assert_eq!(afterwards(burst()).misses(B, 0).broken(), [SavedLoudOrFresh]);
+}
+
+#[test]
 fn a_time_that_was_set_is_seen() {
     let stat = |time| Call::Stat { file: FILE, cells: Some(0), mode: 0, links: 1, time };
     let touched = || created().ok(A, Call::Touch { file: FILE, time: 7 }).syncs(A);
