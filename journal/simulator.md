@@ -52,52 +52,52 @@ shard's queue defeats any order of names. So names are not held at all now: a re
 ## 210,000 seeds
 
 `cargo run -p deputy-sim -- --first 0 --count 210000`, split over three eight-core virtual machines. Use that profile: it has assertions and
-overflow checks, and goes on after a failure. **No seed failed**, on d198eb6 or on 7dfabc2. A run takes 3.4 core-hours.
-The paths that have a probe, rarest first, on 7dfabc2:
+overflow checks, and goes on after a failure. **No seed failed**, on d198eb6, 7dfabc2 or 1367715. A run takes about 3.3 core-hours.
+The paths that have a probe, rarest first, on 1367715:
 
 | Path | Seeds | Times |
 |---|--:|--:|
-| a change named a directory that was still leaving | 94 | 549 |
-| restarted a lookup | 343 | 463 |
-| dropped a repeated batch | 556 | 5,151 |
-| replica: a vote refused for a log that the voter had lost | 785 | 1,696 |
-| sim: a call took over a second with no fault | 1,316 | 4,990 |
-| committed a transaction in doubt | 1,368 | 4,429 |
-| replica: a swamped follower refused entries | 1,467 | 44,538 |
-| lost a directory while relocating it | 2,396 | 2,706 |
-| replica: the log does not continue the checkpoint | 3,205 | 6,302 |
-| refused a waiter behind a draining holder | 3,847 | 33,796 |
-| waited for a transaction in doubt | 5,730 | 69,939 |
-| aborted one in doubt | 8,929 | 30,921 |
-| aborted a transaction | 11,975 | 14,758 |
-| took a whole directory for a rename | 14,012 | 879,528 |
-| lost unsaved changes | 26,163 | 34,745 |
-| replica: installed a fetched checkpoint | 38,151 | 87,614 |
-| sim: eviction with loss | 39,272 | 54,181 |
-| replica: a follower was sent entries from the disk | 48,248 | 608,533 |
-| replayed a stream | 67,416 | 148,811 |
-| sim: eviction, nothing lost | 70,279 | 190,099 |
-| replica: a leader handed over | 79,518 | 145,777 |
-| replica: retired from a shard | 83,827 | 313,578 |
-| repeated a recall after a reconnect | 84,341 | 935,654 |
-| evicted a session | 84,576 | 908,675 |
-| held a recall for a transaction | 90,240 | 8,947,992 |
-| stopped several writers for a listing | 107,711 | 4,986,441 |
-| held a recall for a waiting call | 128,785 | 12,763,075 |
-| gave up on a silent server | 131,363 | 4,726,289 |
-| ignored a grant that crossed a release | 140,770 | 1,022,661 |
-| began a transaction | 152,236 | 6,184,421 |
-| shrank the cache | 165,917 | 5,671,319 |
-| split a directory for a walker | 169,232 | 5,677,816 |
-| sim: pack collected | 191,250 | 27,868,225 |
-| answered with a glimpse | 200,130 | 56,258,230 |
-| held a question behind its own release | 202,073 | 38,661,393 |
+| a change named a directory that was still leaving | 86 | 519 |
+| restarted a lookup | 331 | 449 |
+| dropped a repeated batch | 564 | 5,049 |
+| replica: a vote refused for a log that the voter had lost | 765 | 1,669 |
+| sim: a call took over a second with no fault | 1,151 | 4,353 |
+| committed a transaction in doubt | 1,413 | 4,563 |
+| replica: a swamped follower refused entries | 1,530 | 45,069 |
+| lost a directory while relocating it | 2,430 | 2,739 |
+| replica: the log does not continue the checkpoint | 3,207 | 6,321 |
+| refused a waiter behind a draining holder | 3,756 | 33,098 |
+| waited for a transaction in doubt | 5,802 | 70,095 |
+| aborted one in doubt | 8,930 | 30,995 |
+| aborted a transaction | 12,018 | 14,841 |
+| took a whole directory for a rename | 14,046 | 891,117 |
+| lost unsaved changes | 26,244 | 34,860 |
+| replica: installed a fetched checkpoint | 38,148 | 87,816 |
+| sim: eviction with loss | 39,322 | 54,338 |
+| replica: a follower was sent entries from the disk | 48,219 | 608,858 |
+| replayed a stream | 67,392 | 148,686 |
+| sim: eviction, nothing lost | 70,635 | 191,185 |
+| replica: a leader handed over | 79,534 | 145,919 |
+| replica: retired from a shard | 83,827 | 313,558 |
+| repeated a recall after a reconnect | 84,119 | 929,046 |
+| evicted a session | 84,887 | 914,176 |
+| held a recall for a transaction | 90,255 | 8,947,074 |
+| stopped several writers for a listing | 107,719 | 4,979,707 |
+| held a recall for a waiting call | 128,793 | 12,763,271 |
+| gave up on a silent server | 131,363 | 4,725,122 |
+| ignored a grant that crossed a release | 140,920 | 1,024,161 |
+| began a transaction | 152,241 | 6,183,873 |
+| shrank the cache | 165,925 | 5,654,905 |
+| split a directory for a walker | 169,193 | 5,675,039 |
+| sim: pack collected | 191,246 | 27,870,623 |
+| answered with a glimpse | 200,138 | 56,207,489 |
+| held a question behind its own release | 202,091 | 38,791,586 |
 
 Two were never reached, and have scripts instead: `a_client_that_cannot_learn_a_transactions_fate_says_so_and_then_sees_it`, and
 `a_leader_replaces_a_checkpoint_that_has_rotted`.
 
-That is weaker evidence than it sounds. While the seeds found nothing in d198eb6, `deputy check` found two ways for a reader to wait too long
-in that same commit, and reading found a shard that never went back to its preferred leader (bugs.md).
+That is weaker evidence than it sounds. The seeds found nothing in the first two commits. In those, `deputy check` found readers that waited
+too long or got `EBUSY`, and reading found a shard that never went back to its preferred leader (bugs.md).
 
 ## What it does not reach
 
