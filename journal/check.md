@@ -16,7 +16,7 @@ No library was usable, because of the ghosts. The search is per name and per cel
 (7 s of CPU) and 8.7 MB of records. That run was on tmpfs, as a test for false alarms, and had none.
 
 With clocks uncertain by 50 ms, the first search gave up: a mount repeats a cached read hundreds of times in that span. Repeats
-are now left out when more than 64 calls are under way on one register. Leaving out a read can't cause a false alarm.
+are now left out when more than 64 calls are under way on one register; so are those during one long change of their own mount. Leaving out a read can't cause a false alarm.
 
 ## Injecting faults
 
@@ -60,10 +60,11 @@ The causes and fixes are in [bugs.md](bugs.md) and [moved-directories.md](moved-
 | A read gave EOF after another mount's write had returned | 1 in 2.5 million calls; first seen on separate machines | fixed |
 | `EBUSY` for a holder that was dead | about once in 100 faults | fixed |
 | Two silent mounts cost two recall timeouts in turn | about once in 100 faults | fixed |
-| A reader waited 7 to 9 s: for a deaf mount that renewed, for a slow one twice, for kernel caches after an eviction | each once in 300 to 1,200 faults | fixed |
+| A reader waited 7 to 11 s: for a deaf mount that renewed, for a slow one twice, for kernel caches after an eviction | each once in 300 to 2,700 faults | fixed |
 | `ESTALE` or `ELOOP` on a directory that another mount had moved | about 15 times an hour | fixed |
 | Requests outlived a store's power cut by 13 s | 4 cuts in 6; only on separate machines | fixed |
-| `EBUSY` behind a mount that heard everything 4.5 s late | once in 1,236 faults, at d198eb6 | fixed with the slow mount above, by reasoning; no test of its own |
+| `EBUSY` behind a mount that heard everything 4.5 s late | twice in about 5,000 faults | fixed; we first took it, wrongly, for fixed already |
+| A write that was refused with `EBUSY` could still be read on its own mount | once in 2,700 faults | fixed |
 | `EINVAL` on moving a directory into its former child | always | documented |
 
 ## Rules that were changed
@@ -93,5 +94,8 @@ Those under an hour were stopped for a newer commit, without the final read-back
 | d198eb6 | 104, large | 8 | 177 | 1 error |
 | c3c1d79 | 102; 103, large, 1 with `--sync` | 7 each | 171; 164 | none |
 | ac41735 | 101; 103, large, 3 with `--sync` | 23 each | 484; 475 | none |
+| 7dfabc2 | 101 | 42 | 897 | 1 refused write that could be read, 1 wait |
+| 7dfabc2 | 102 | 42 | 887 | 5 `EBUSY` at one moment, 1 wait |
+| 7dfabc2 | 103, large, 1 with `--sync` | 42 | 885 | none; the judge gave up on one name, and passed the same record once mended |
 
 Four earlier runs of 9 to 32 minutes, on an overloaded machine, all failed (14a6b56 to 2c17515; 1,739 faults).

@@ -85,3 +85,10 @@ mount, and then on one machine:
 1. A request that was with the store when its power failed waited 15 s, for the first TCP keepalive, though the store was back
    after 2.5 s. No test on one machine could have shown that: a process that is killed closes its connections.
 2. The checker's own fault: it read a growing log until no more came, and timed all those calls as one.
+
+**Commit 7a7ea3d passed:** 816,609 calls, no violation, and nothing from `fsck`.
+
+**Commit 7dfabc2 is inconclusive.** None of its 698,134 answers was wrong, and `fsck` found nothing. But calls hung for 195 s, and
+the judge reported 17 waits. By the servers' logs one split never ended for server 0: through three restarts of every server it reached
+its own side and nobody on the other, either way, and its shards served 0.2 s after it got through. We blame the test's network, without
+proof from the network itself. With that cut in the log of faults there is no violation.
