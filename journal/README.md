@@ -7,6 +7,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Bugs that the checks found](bugs.md)
 - [The black-box checker](check.md), [the simulator](simulator.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
 - [What the benchmarks count](load-generator.md)
+- [The farm at full size](full-size.md): 4,000 processes on 200 machines, and 40,000 on paper
 
 **The protocol**
 - [One way to change the tree](one-way-to-change-the-tree.md): the server never executes a request
