@@ -55,7 +55,7 @@ With both of its fsync settings on, **Garage 2.5.0 loses objects that it has con
 | SQLite, `+S` | 659 | 0 | 0 | 15 |
 | LMDB, `+S` | 656 | 0 | 0 | 22 |
 
-The tests, the advice to operators and all but the first run below use LMDB with `+S`.
+[OPERATIONS.md](../docs/OPERATIONS.md) now asks for `+S`. The tests, and all but the first run below, use it with LMDB; the job above had SQLite without it.
 
 ## The promises under power cuts and partitions
 
@@ -92,3 +92,8 @@ mount, and then on one machine:
 the judge reported 17 waits. By the servers' logs one split never ended for server 0: through three restarts of every server it reached
 its own side and nobody on the other, either way, and its shards served 0.2 s after it got through. We blame the test's network, without
 proof from the network itself. With that cut in the log of faults there is no violation.
+
+**Commit 1367715 passed,** under the same faults, with `U` = 24 ms. Of 1,015,129 calls, 286,230 were changes; 178 of those were shown lost
+with their sessions, all loudly. No reader waited over 5.2 s for other mounts. `fsck` read 9,843 inodes, 3,644 packs and 24 replicas, and found nothing.
+
+The store was the bottleneck in these runs: a put often took 0.3 s or more, and a mount made about 150 calls a second of the 900 that it may.
