@@ -35,18 +35,18 @@ are now left out when more than 64 calls are under way on one register; so are t
 
 ## Planted bugs
 
-`make planted-bugs` at 3af6f21, seed 1, on a busy machine. A run is judged every 30 s, so 33 s is the least.
+`make planted-bugs` at 1367715, seed 1, on four cores. A run is judged every 30 s, so that is the least.
 
 | Bug | Caught after | As |
 |---|---|---|
-| AnswerBeforeSync | 93 s | Saved: a file is missing after its `fsync` |
-| ReorderReplay | 123 s | Prefix: a hole in one process's changes |
-| SkipRecall | 49 s | Fresh |
-| SwallowError | first glance | Prefix in that run; Loud, after 33 s, in another |
-| ReuseRange | 64 s | Unique |
+| AnswerBeforeSync | 94 s | Saved, Loud or Fresh: a change is missing after its sync succeeded |
+| ReorderReplay | 153 s | Prefix |
+| SkipRecall | 32 s | Fresh or Loud: a change is missing that no sync reported lost |
+| SwallowError | 33 s | Saved, Loud or Fresh |
+| ReuseRange | 34 s | Unique |
 
-The script first demanded one promise for each bug, and so failed twice on a bug that had been caught under another name. A swallowed error
-lets a hole through; a reordered replay also undoes saved changes, mixes up contents and gets its mount evicted. It now accepts those.
+From outside, a change that was lost looks like one that a stale cache hides, so two headings name several promises. A bug may also
+break another promise first. The script once accepted that; it now runs on until the bug's own promise is named.
 
 ## What it found
 
