@@ -99,3 +99,16 @@ Those under an hour were stopped for a newer commit, without the final read-back
 | 7dfabc2 | 103, large, 1 with `--sync` | 42 | 885 | none; the judge gave up on one name, and passed the same record once mended |
 
 Four earlier runs of 9 to 32 minutes, on an overloaded machine, all failed (14a6b56 to 2c17515; 1,739 faults).
+
+### The final code
+
+Commit 1367715, with the same seeds, for `--seconds 2430`. Each run ended with a power cut on everything, the read-back and `fsck`, and passed.
+
+| Seed | Minutes | Faults | Calls | Changes shown lost, all loudly | `EBUSY` excused by a change across shards | Longest wait of a reader | Violations |
+|---|---|---|---|---|---|---|---|
+| 101 | 40 | 856 | 7,263,642 | 536 | 12 | 5.0 s | none |
+| 102 | 40 | 865 | 6,552,355 | 603 | 5 | 5.0 s | none |
+| 103, large, 1 with `--sync` | 40 | 858 | 7,827,039 | 472 | 0 | 5.0 s | none |
+
+A seed fixes the faults but not how they meet the load, and each bug of 7dfabc2 showed once in about 2,700 faults. So these 2,579 faults
+are weak evidence that the last fixes work, and none that no bug as rare is left.
