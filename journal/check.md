@@ -102,13 +102,18 @@ Four earlier runs of 9 to 32 minutes, on an overloaded machine, all failed (14a6
 
 ### The final code
 
-Commit 1367715, with the same seeds, for `--seconds 2430`. Each run ended with a power cut on everything, the read-back and `fsck`, and passed.
+Commit 1367715, with the same seeds. The two hours shared one 32-core machine, at times with `make test`; the others had eight cores each.
+Each run ended with a power cut on everything, the read-back and `fsck`, and passed.
 
 | Seed | Minutes | Faults | Calls | Changes shown lost, all loudly | `EBUSY` excused by a change across shards | Longest wait of a reader | Violations |
 |---|---|---|---|---|---|---|---|
+| 101 | **60** | 1,235 | 10,192,279 | 1,022 | 1 | 5.0 s | none |
+| 102, large, 1 with `--sync` | **60** | 1,264 | 10,268,052 | 824 | 1 | 5.1 s | none |
 | 101 | 40 | 856 | 7,263,642 | 536 | 12 | 5.0 s | none |
 | 102 | 40 | 865 | 6,552,355 | 603 | 5 | 5.0 s | none |
 | 103, large, 1 with `--sync` | 40 | 858 | 7,827,039 | 472 | 0 | 5.0 s | none |
 
-A seed fixes the faults but not how they meet the load, and each bug of 7dfabc2 showed once in about 2,700 faults. So these 2,579 faults
-are weak evidence that the last fixes work, and none that no bug as rare is left.
+A seed fixes the faults but not how they meet the load, and each bug of 7dfabc2 showed once in about 2,700 faults. So these 5,078 faults
+are modest evidence that the last fixes work, and do not show that no bug as rare is left.
+
+`make demo` and `make test` (454 tests) passed from a fresh clone. Since 1367715 only tests, documents, an example and two lines of the judge have changed.
