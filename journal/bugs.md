@@ -262,7 +262,7 @@ and arrived half a second before the deadline. A mount whose *own* packets were 
 
 ## A refused write could be read back
 
-Found by `deputy check`, once in three hours. An overwrite failed with `EBUSY`, but the kernel had already copied it into its cached pages, and that
+Found by `deputy check`, once in 2,669 faults. An overwrite failed with `EBUSY`, but the kernel had already copied it into its cached pages, and that
 mount went on reading it. A failed write now marks the pages stale. Test: `a_write_that_is_refused_does_not_stay_in_the_kernels_pages`.
 
 ## One blocked purge still followed an eviction

@@ -103,6 +103,7 @@ That is 4 to 17% for the clients and 1 to 13% for the servers, at under 170,000 
 - **Prefixes.** A question costs far more than its messages: the session stops, and finds its directories cold when it goes on. The price is that a
   scratch directory may take 20 s, not 2, to be delegated whole again, if the job that used it still runs.
 - **One search of the ranges for a batch,** not for each record, took `bench shared` on one shard from 560,000 and 580,000 to 674,000 and 709,000.
+  On eight shards it had **missed** before this round: 488,000, and the worst-off neighbour kept 0.46. One run midway gave 565,000, more than the final 529,000.
 
 **Tried, and not kept.** Neither was a trade-off, so neither is in the history.
 - Cutting a learnt prefix before a rising number (`job7-` for `job7-10`): 0.0208 questions a change against 0.0206. Names of the previous job already teach the shorter one.
@@ -111,6 +112,6 @@ That is 4 to 17% for the clients and 1 to 13% for the servers, at under 170,000 
   Compressing checkpoints is the next thing to try.
 
 **Why not five million.** The machine is 10% idle. The load takes 36%, the 24 replicas' threads 31%, servers' sockets 10%, logs and checkpoints 8%.
-No function has over 7%. With its disks in memory the cluster reached 3.17 million, and with two replicas in place of three, 3.5. Sixteen sessions with no
-scratch directories cost 5.5 µs a change in all, against 9.4: the rest is cold caches, and the one create in 80 whose random name must ask first. Five million allows
+No function has over 7%. With its disks in memory the cluster reached 3.17 million, and after one of three servers was killed, about 3.5. Before this round, sixteen sessions with no
+scratch directories cost 5.5 µs a change in all, against 12.6 for the farm (9.4 after it). We put the difference down to cold caches, and the one create in 80 whose random name must ask first. Five million allows
 6.4 µs. Two designs could get there, and neither is built: a third replica that logs but does not apply, and followers that take the leader's word for its checks.
