@@ -12,6 +12,7 @@ mod faults;
 mod judge;
 mod load;
 mod record;
+mod report;
 mod rig;
 mod trial;
 

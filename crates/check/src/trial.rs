@@ -16,6 +16,7 @@ use crate::faults::{Injector, Storms};
 use crate::judge::{History, Verdict, judge};
 use crate::load::{Cues, Plan, ROUND, start_actor};
 use crate::record::{Actor, Clock, Role, SECOND, Time, Worker, write_faults};
+use crate::report::Report;
 use crate::rig::{Rig, Size};
 
 /// How often the last few rounds are judged while the run goes on.
@@ -47,6 +48,7 @@ pub(crate) struct TrialArgs {
 
 struct Trial {
     dir: PathBuf,
+    report: Report,
     plan: Plan,
     clock: Clock,
     rig: Rig,
@@ -63,7 +65,15 @@ pub(crate) fn run(args: &TrialArgs) -> anyhow::Result<()> {
         rustix::process::geteuid().is_root(),
         "only root can make the mounts, disks and networks of a check"
     );
-    let mut trial = Trial::new(args)?;
+    let dir = new_directory(args.dir.as_deref().context("no directory was given")?)?;
+    let report = Report::create(&dir)?;
+    report.keep_panics();
+    report.keep(std::env::args().collect::<Vec<_>>().join(" "));
+    run_in(dir, &report, args).inspect_err(|error| report.keep(format_args!("{error:#}")))
+}
+
+fn run_in(dir: PathBuf, report: &Report, args: &TrialArgs) -> anyhow::Result<()> {
+    let mut trial = Trial::new(dir, report.clone(), args)?;
     if let Err(error) = trial.conduct(Storms::new(args.seed, args.size)) {
         trial.failures.push(format!("{error:#}"));
     }
@@ -76,27 +86,32 @@ pub(crate) fn run(args: &TrialArgs) -> anyhow::Result<()> {
     write_faults(&dir.join("faults.jsonl"), &injector.log)?;
     let verdict =
         History::read(&[dir.join("records")], 0, 0).map(|history| judge(&history, Some(&injector.log)));
-    verdict.iter().for_each(|verdict| println!("\n{verdict}"));
-    failures.iter().for_each(|failure| println!("FAILED: {failure}"));
+    verdict.iter().for_each(|verdict| report.say(format_args!("\n{verdict}")));
+    failures.iter().for_each(|failure| report.say(format_args!("FAILED: {failure}")));
     if !failures.is_empty() || verdict?.violations() > 0 {
-        bail!("the check failed with seed {}; logs, records and disks are in {}", args.seed, dir.display());
+        bail!(
+            "the check failed with seed {}; its report, logs and disks are in {}",
+            args.seed,
+            dir.display()
+        );
     }
     remains
         .iter()
         .try_for_each(|path| if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) })?;
-    println!("Every promise held. Logs and records are in {}", dir.display());
+    report.say(format_args!("Every promise held. Logs and records are in {}", dir.display()));
     Ok(())
 }
 
 impl Trial {
-    fn new(args: &TrialArgs) -> anyhow::Result<Trial> {
+    fn new(dir: PathBuf, report: Report, args: &TrialArgs) -> anyhow::Result<Trial> {
         let is_interrupted = Arc::new(AtomicBool::new(false));
         for signal in [SIGHUP, SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, is_interrupted.clone())?;
         }
-        let dir = new_directory(args.dir.as_deref().context("no directory was given")?)?;
         let Size { servers, shards, mounts, .. } = args.size;
-        println!("Starting {servers} servers, {shards} shards and {mounts} mounts in {}", dir.display());
+        let place = dir.display();
+        report
+            .say(format_args!("Starting {servers} servers, {shards} shards and {mounts} mounts in {place}"));
         let rig = Rig::start(&dir, args.size)?;
         fs::create_dir(dir.join("records"))?;
 
@@ -114,26 +129,26 @@ impl Trial {
             clock_offset: clock.offset,
         };
         let (actors, failures) = Default::default();
-        Ok(Trial { dir, plan, clock, rig, injector, actors, keep_going, is_interrupted, failures })
+        Ok(Trial { dir, report, plan, clock, rig, injector, actors, keep_going, is_interrupted, failures })
     }
 
     fn conduct(&mut self, storms: Storms) -> anyhow::Result<()> {
         self.prepare()?;
         self.start_actors(&[Role::Builder, Role::Sharer, Role::Visitor])?;
         self.weather(storms)?;
-        println!("Healing everything");
+        self.report.say("Healing everything");
         self.injector.heal_everything(&mut self.rig)?;
         self.wait_for_actors()?;
         self.rig.wait_until_serving()?;
 
-        println!("Cutting all power, then reading everything back");
+        self.report.say("Cutting all power, then reading everything back");
         self.injector.restart_everything(&mut self.rig)?;
         self.rig.wait_until_serving()?;
         self.start_actors(&[Role::Auditor])?;
         self.wait_for_actors()?;
-        let (is_sound, report) = self.rig.operator.fsck()?;
-        ensure!(is_sound, "fsck:\n{report}");
-        println!("{report}");
+        let (is_sound, findings) = self.rig.operator.fsck()?;
+        ensure!(is_sound, "fsck:\n{findings}");
+        self.report.say(findings);
         Ok(())
     }
 
@@ -167,7 +182,7 @@ impl Trial {
             }
             self.injector.advance(&mut self.rig)?;
             if let Some(finished) = glance.take_if(|glance| glance.is_finished()) {
-                self.report(&finished.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)?;
+                self.tell_of(&finished.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)?;
             }
             if glance.is_none() && self.clock.now() >= next_glance {
                 glance = Some(self.glance(next_glance)?);
@@ -187,12 +202,17 @@ impl Trial {
         }))
     }
 
-    fn report(&mut self, verdict: &Verdict) -> anyhow::Result<()> {
+    fn tell_of(&mut self, verdict: &Verdict) -> anyhow::Result<()> {
         let seconds = (self.clock.now() - self.plan.start()) / SECOND;
         let (faults, calls, violations) = (self.injector.log.len(), verdict.calls(), verdict.violations());
-        println!("{seconds:>5} s: {faults} faults so far; {violations} violations in the last {calls} calls");
-        if violations > 0 && self.keep_going {
-            println!("{verdict}");
+        self.report.say(format_args!(
+            "{seconds:>5} s: {faults} faults so far; {violations} violations in the last {calls} calls"
+        ));
+        match (violations, self.keep_going) {
+            (0, _) => {}
+            (_, true) => self.report.say(verdict),
+            // The final verdict will be printed, but it may stop short of these if a process hangs.
+            (_, false) => self.report.keep(verdict),
         }
         ensure!(violations == 0 || self.keep_going, "stopped at the first violation");
         Ok(())
@@ -208,7 +228,7 @@ impl Trial {
             format!("{node} ended by itself at {} with {status}:\n    {last_words}", self.clock.now());
         self.injector.restart_crashed(&mut self.rig, node)?;
         ensure!(self.keep_going, failure);
-        println!("{failure}");
+        self.report.say(&failure);
         self.failures.push(failure);
         sleep(Duration::from_secs(1));
         Ok(())

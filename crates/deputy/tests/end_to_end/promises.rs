@@ -11,3 +11,13 @@ fn the_promises_hold_through_a_minute_of_faults() {
         panic!("the check failed; its logs and records are kept in {}", dir.keep().display());
     }
 }
+
+#[test]
+fn a_failed_check_keeps_its_report() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut check = Command::new(env!("CARGO_BIN_EXE_deputy"));
+    let output = check.arg("check").arg(dir.path()).env("PATH", "/nowhere").output().unwrap();
+    assert!(!output.status.success());
+    let report = std::fs::read_to_string(dir.path().join("run-1/report.txt")).unwrap();
+    assert!(report.contains("Starting 3 servers") && report.contains("cannot run"), "{report}");
+}
