@@ -34,12 +34,21 @@ pub(crate) struct Session {
     pub(crate) last_dir: Ino,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+struct Tombstone {
+    /// Lower for a session that ended sooner.
+    order: u64,
+    session: Session,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Sessions {
     /// Boxed, so that the map itself stays in the processor's cache.
     live: BTreeMap<SessionId, Box<Session>>,
     /// Kept so that a client which comes back learns exactly what it lost.
-    tombstones: BTreeMap<SessionId, Session>,
+    tombstones: BTreeMap<SessionId, Tombstone>,
+    /// The tombstones by their `order`.
+    burials: BTreeMap<u64, SessionId>,
     opened_by: BTreeMap<Principal, u32>,
     newest: SessionId,
 }
@@ -81,14 +90,20 @@ impl Sessions {
             Some(opened) if *opened > 1 => *opened -= 1,
             _ => drop(self.opened_by.remove(&session.owner)),
         }
-        if self.tombstones.len() >= MAX_TOMBSTONES {
-            self.tombstones.pop_first();
+        if self.tombstones.len() >= MAX_TOMBSTONES
+            && let Some((_, oldest)) = self.burials.pop_first()
+        {
+            self.tombstones.remove(&oldest);
         }
-        Some(self.tombstones.entry(id).or_insert(*session))
+        let order = self.burials.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.burials.insert(order, id);
+        Some(&self.tombstones.entry(id).or_insert(Tombstone { order, session: *session }).session)
     }
 
     pub(crate) fn forget(&mut self, id: SessionId) -> Option<Session> {
-        self.tombstones.remove(&id)
+        let Tombstone { order, session } = self.tombstones.remove(&id)?;
+        self.burials.remove(&order);
+        Some(session)
     }
 
     pub(crate) fn is_live(&self, id: SessionId) -> bool {
@@ -114,10 +129,34 @@ impl Sessions {
     }
 
     pub(crate) fn live_or_ended(&self, id: SessionId) -> Option<&Session> {
-        self.get(id).or_else(|| self.tombstones.get(&id))
+        self.get(id).or_else(|| Some(&self.tombstones.get(&id)?.session))
     }
 
     pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = (SessionId, &Session)> {
         self.live.iter().map(|(&id, session)| (id, &**session))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tombstone_that_is_dropped_is_of_the_session_that_ended_first() {
+        let mut sessions = Sessions::default();
+        let veteran = sessions.open(Principal(0), String::new()).unwrap();
+        let come_and_go = |sessions: &mut Sessions| {
+            let id = sessions.open(Principal(0), String::new()).unwrap();
+            sessions.end(id);
+            id
+        };
+        let passers_by: Vec<_> = (0..MAX_TOMBSTONES).map(|_| come_and_go(&mut sessions)).collect();
+        sessions.forget(passers_by[1]);
+        sessions.end(veteran);
+        come_and_go(&mut sessions);
+        come_and_go(&mut sessions);
+        let is_remembered = |id| sessions.live_or_ended(id).is_some();
+        assert!(is_remembered(veteran));
+        assert_eq!([0, 2, 3].map(|nth| is_remembered(passers_by[nth])), [false, false, true]);
     }
 }
