@@ -205,7 +205,7 @@ impl Client {
         }
         let ino = match about {
             About::Right(ino, _) | About::Lock(ino, _) => ino,
-            About::Numbers | About::Usage => Ino::default(),
+            About::Numbers | About::Usage => Ino::first_of(shard),
         };
         let answer = match outcome {
             Outcome::Granted(grants) => {

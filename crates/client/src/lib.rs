@@ -31,6 +31,7 @@ mod recall;
 mod record;
 mod release;
 mod session;
+mod space;
 mod stream;
 mod sync;
 mod txn;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe;
-use deputy_proto::{Ino, Kind, Mode, Need, Outcome, Place, ShardId, Target, Usage, Want};
+use deputy_proto::{Ino, Kind, Mode, Need, Place, Target};
 
 use crate::node::Body;
 use crate::op::{Context, Step, Stop};
@@ -98,24 +98,5 @@ impl Client {
             Body::Symlink(link) => Ok(Done::Link(bytes::Bytes::clone(link))),
             _ => Err(FsError::Invalid.into()),
         }
-    }
-
-    /// Asks one shard after another.
-    pub(crate) fn stat_fs(&mut self, cx: &mut Context) -> Step<Done> {
-        let next = ShardId(cx.answers.len() as u16);
-        if next.0 < self.config.shards {
-            self.need_link(next)?;
-            if !self.asks.values().any(|ask| ask.is_from(cx.id)) {
-                self.ask(next, Some(cx.id), Want::Usage);
-            }
-            return Err(Stop::Waiting);
-        }
-        let add = |sum: Usage, (_, answer): &(Ino, Outcome)| match answer {
-            Outcome::Usage(Usage { inodes, bytes }) => {
-                Usage { inodes: sum.inodes.saturating_add(*inodes), bytes: sum.bytes.saturating_add(*bytes) }
-            }
-            _ => sum,
-        };
-        Ok(Done::Usage(cx.answers.iter().fold(Usage::default(), add)))
     }
 }

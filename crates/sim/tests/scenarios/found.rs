@@ -333,3 +333,24 @@ fn the_old_parent_of_a_directory_that_has_left_makes_no_cycle() {
         has_left
     });
 }
+
+#[test]
+fn statfs_counts_each_shard_once_though_a_session_ends_meanwhile() {
+    let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+    let count = async |fs: Fs| match fs.call(Call::StatFs).await {
+        Ok(deputy_client::Done::Usage(usage)) => usage.inodes,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(world.run(a, count), 3);
+    assert_eq!(world.run(b, count), 3);
+    // Shard 0 has answered and shard 1 has not, when the session with shard 0 ends.
+    let slow = world.leader(ShardId(1)).unwrap();
+    assert_ne!(Some(slow), world.leader(ShardId(0)));
+    world.evict(b, ShardId(0));
+    for _ in 0..8 {
+        world.set_lag(slow, millis(400));
+        let counting = world.spawn(b, count);
+        assert_eq!(world.join(counting), 3);
+    }
+    assert_eq!(evictions(&mut world), 1);
+}
