@@ -1,8 +1,10 @@
 //! An inode as a replica keeps it. There are hundreds of millions, so every byte here counts.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use deputy_proto::{
-    Attr, Body, Edit, Entries, Extent, Extents, Ino, Kind, PackId, Seq, SessionId, ShardId, Span,
+    Attr, Body, Edit, Entries, Extent, Extents, Ino, Kind, PackId, Seq, SessionId, ShardId, Span, Target,
 };
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
@@ -49,6 +51,15 @@ enum Contents {
     Large(Arc<Extents>),
     Dir(Arc<Dir>),
     Symlink(Arc<Bytes>),
+}
+
+impl Dir {
+    pub(crate) fn set_entry(&mut self, name: &[u8], target: Option<Target>) {
+        match target {
+            Some(target) => self.entries.insert(name, target),
+            None => drop(self.entries.remove(name)),
+        }
+    }
 }
 
 impl Inode {
@@ -105,24 +116,41 @@ impl Inode {
         extents
     }
 
-    /// Applies `edits` to a file, then cuts off whatever lies past its size.
-    pub(crate) fn edit(&mut self, edits: &[Edit], pack: PackId) {
+    /// Applies `edits` to a file, then cuts off whatever lies past its size. `before` sees each step coming.
+    pub(crate) fn edit(
+        &mut self,
+        edits: &[Edit],
+        pack: PackId,
+        mut before: impl FnMut(&Extents, Range<u64>),
+    ) {
         if edits.is_empty() && matches!(self.contents, Contents::None) {
             return;
         }
+        let cut = Edit::Clear { start: self.attr.size, end: u64::MAX };
+        self.change_extents(|extents| {
+            for edit in edits.iter().chain([&cut]) {
+                match *edit {
+                    Edit::Clear { start, end } if start >= end => {}
+                    Edit::Clear { start, end } => {
+                        before(extents, start..end);
+                        extents.clear(start..end);
+                    }
+                    Edit::Put { offset, len, pack_offset } => {
+                        let extent = Extent { offset, len, pack, pack_offset };
+                        before(extents, offset..extent.end());
+                        extents.put(extent);
+                    }
+                }
+            }
+        });
+    }
+
+    pub(crate) fn change_extents(&mut self, change: impl FnOnce(&mut Extents)) {
         let mut extents = match &mut self.contents {
             Contents::Large(extents) => std::mem::take(Arc::make_mut(extents)),
             _ => self.copy_extents(),
         };
-        for edit in edits {
-            match *edit {
-                Edit::Clear { start, end } => extents.clear(start..end),
-                Edit::Put { offset, len, pack_offset } => {
-                    extents.put(Extent { offset, len, pack, pack_offset })
-                }
-            }
-        }
-        extents.clear(self.attr.size..u64::MAX);
+        change(&mut extents);
         self.contents = match [0, 1].map(|nth| extents.iter().nth(nth)) {
             [None, _] => Contents::None,
             [Some(Extent { offset: 0, len, pack: PackId { shard, session, batch }, pack_offset }), None] => {

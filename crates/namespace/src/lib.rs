@@ -9,6 +9,7 @@ mod effect;
 mod inode;
 mod table;
 mod tree;
+mod undo;
 
 pub use cow_map::CowMap;
 pub use effect::{Effect, Reach, effects};

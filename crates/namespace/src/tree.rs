@@ -7,6 +7,7 @@ use deputy_proto::{
 };
 
 use crate::table::Table;
+use crate::undo::{Undo, UndoLog};
 use crate::{CowMap, Custody, Effect, Inode, Reach};
 
 /// How far up a move is checked for a cycle. The client checks all the way, across shards.
@@ -40,12 +41,21 @@ pub struct Namespace {
     /// Where directories that were born here have gone.
     forwards: CowMap<ShardId>,
     usage: Usage,
+    undo: UndoLog,
+    usage_at_savepoint: Usage,
 }
 
 impl Namespace {
     /// A namespace without even a root, to restore a checkpoint into.
     pub fn empty(shard: ShardId) -> Namespace {
-        Namespace { shard, inodes: Table::default(), forwards: CowMap::default(), usage: Usage::default() }
+        Namespace {
+            shard,
+            inodes: Table::default(),
+            forwards: CowMap::default(),
+            usage: Usage::default(),
+            undo: UndoLog::default(),
+            usage_at_savepoint: Usage::default(),
+        }
     }
 
     /// The namespace of a new shard.
@@ -80,22 +90,63 @@ impl Namespace {
     }
 
     pub fn custody_mut(&mut self, ino: Ino) -> Option<&mut Custody> {
-        self.inodes.get_mut(ino).map(|inode| &mut inode.custody)
+        let inode = self.inodes.get_mut(ino)?;
+        self.undo.push(|| Undo::Header(ino, inode.attr, inode.custody));
+        Some(&mut inode.custody)
+    }
+
+    /// From here to [`commit`](Namespace::commit), every change can be [rolled back](Namespace::roll_back).
+    pub fn savepoint(&mut self) {
+        self.undo.open();
+        self.usage_at_savepoint = self.usage;
+    }
+
+    pub fn commit(&mut self) {
+        self.undo.discard();
+    }
+
+    pub fn roll_back(&mut self) {
+        self.undo.unwind().for_each(|step| self.restore(step).expect("later steps have been undone"));
+        self.usage = self.usage_at_savepoint;
+    }
+
+    fn restore(&mut self, step: Undo) -> Option<()> {
+        match step {
+            Undo::Inode(ino, Some(inode)) => drop(self.inodes.insert(ino, inode)),
+            Undo::Inode(ino, None) => drop(self.inodes.remove(ino)),
+            Undo::Header(ino, attr, custody) => {
+                let inode = self.inodes.get_mut(ino)?;
+                (inode.attr, inode.custody) = (attr, custody);
+            }
+            Undo::Entry(place, target, attr) => {
+                let inode = self.inodes.get_mut(place.dir)?;
+                inode.attr = attr;
+                inode.dir_mut()?.set_entry(&place.name, target);
+            }
+            Undo::Parent(dir, parent) => self.inodes.get_mut(dir)?.dir_mut()?.parent = parent,
+            Undo::Extents(ino, range, old) => self.inodes.get_mut(ino)?.change_extents(|extents| {
+                extents.clear(range);
+                old.into_iter().for_each(|extent| extents.put(extent));
+            }),
+            Undo::Forward(dir, home) => self.set_forward(dir, home),
+        }
+        Some(())
     }
 
     /// Puts an inode in as it is, with no check.
     pub fn insert(&mut self, ino: Ino, inode: Inode) {
         self.usage.inodes += 1;
         self.usage.bytes = self.usage.bytes.wrapping_add(file_bytes(&inode.attr));
-        if let Some(old) = self.inodes.insert(ino, inode) {
-            self.uncount(&old);
-        }
+        let old = self.inodes.insert(ino, inode);
+        old.iter().for_each(|old| self.uncount(old));
+        self.undo.push(|| Undo::Inode(ino, old));
     }
 
     /// Takes an inode out, with no check. Losing its last name does not do this: it may still be open.
     pub fn remove(&mut self, ino: Ino) {
         if let Some(old) = self.inodes.remove(ino) {
             self.uncount(&old);
+            self.undo.push(|| Undo::Inode(ino, Some(old)));
         }
     }
 
@@ -113,6 +164,7 @@ impl Namespace {
     }
 
     pub fn set_forward(&mut self, dir: Ino, home: Option<ShardId>) {
+        self.undo.push(|| Undo::Forward(dir, self.forwards.get(dir.0).copied()));
         match home {
             Some(home) => *self.forwards.get_or_default(dir.0) = home,
             None => drop(self.forwards.remove(dir.0)),
@@ -140,7 +192,7 @@ impl Namespace {
         let custody = Custody { writer: pack.session, shown: false };
         let mut inode = Inode::new(Attr::new(target.kind, settings), custody, place.dir, link);
         if target.kind == Kind::File {
-            inode.edit(edits, pack);
+            inode.edit(edits, pack, |_, _| ());
         }
         self.insert(target.ino, inode);
         self.apply_effect(&entry, pack.session);
@@ -159,9 +211,12 @@ impl Namespace {
         check_contents(Target { ino, kind: old.kind }, settings, edits)?;
         require(old.kind == Kind::File || old.size == settings.size, Breach::WrongKind(ino))?;
 
+        self.undo.push(|| Undo::Header(ino, old, inode.custody));
         inode.attr.set(settings);
         if old.kind == Kind::File {
-            inode.edit(edits, pack);
+            inode.edit(edits, pack, |extents, range| {
+                self.undo.push(|| Undo::Extents(ino, range.clone(), extents.overlapping(range).collect()));
+            });
             self.usage.bytes = self.usage.bytes.wrapping_sub(old.size).wrapping_add(settings.size);
         }
         Ok(())
@@ -247,14 +302,15 @@ impl Namespace {
             }
             return;
         }
-        let Some(inode) = self.inodes.get_mut(effect.subject()) else { return };
+        let ino = effect.subject();
+        let Some(inode) = self.inodes.get_mut(ino) else { return };
+        self.undo.push(|| match *effect {
+            Effect::Entry { place, was, .. } => Undo::Entry(place.clone(), was, inode.attr),
+            _ => Undo::Header(ino, inode.attr, inode.custody),
+        });
         match *effect {
             Effect::Entry { place, was, now, time } => {
-                let entries = &mut inode.dir_mut().expect("checked to be a directory").entries;
-                match now {
-                    Some(target) => entries.insert(&place.name, target),
-                    None => drop(entries.remove(&place.name)),
-                }
+                inode.dir_mut().expect("checked to be a directory").set_entry(&place.name, now);
                 was.inspect(|old| inode.attr.entry_removed(old.kind, time));
                 now.inspect(|new| inode.attr.entry_added(new.kind, time));
             }
@@ -263,6 +319,7 @@ impl Namespace {
             Effect::Renamed { to, time, .. } => {
                 inode.attr.ctime = time;
                 if let Some(dir) = inode.dir_mut() {
+                    self.undo.push(|| Undo::Parent(ino, dir.parent));
                     dir.parent = to;
                 }
             }

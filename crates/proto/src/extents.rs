@@ -54,11 +54,13 @@ impl Extents {
 
     /// The parts of extents that fall in `range`, in order.
     pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = Extent> {
-        let (start, end) = (range.start, range.end);
+        self.overlapping(range.clone()).filter_map(move |extent| extent.clipped(&range))
+    }
+
+    /// The same extents, whole.
+    pub fn overlapping(&self, range: Range<u64>) -> impl Iterator<Item = Extent> {
         let leaves = self.leaves[self.leaves_touching(&range)].iter();
-        leaves
-            .flat_map(move |leaf| &leaf[touching(leaf, &(start..end))])
-            .filter_map(move |extent| extent.clipped(&range))
+        leaves.flat_map(move |leaf| &leaf[touching(leaf, &range)]).copied()
     }
 
     /// Lays `extent` over whatever was there.

@@ -20,6 +20,7 @@ mod output;
 mod policy;
 mod prepared;
 mod rights;
+mod savepoint;
 mod session;
 mod shard;
 mod snapshot;

@@ -30,6 +30,11 @@ impl Orphans {
         self.due.len()
     }
 
+    /// Forgets all but the first `len`.
+    pub(crate) fn truncate(&mut self, len: usize) {
+        self.due.truncate(len);
+    }
+
     pub(crate) fn any_due(&self, now: Instant) -> bool {
         self.due.front().is_some_and(|&(due, _)| due <= now)
     }

@@ -1,4 +1,4 @@
-//! Applying a session's stream: each batch exactly once and in order, each record only under a right.
+//! Applying a session's stream: each batch exactly once, whole and in order, each record only under a right.
 
 use deputy_namespace::{Breach, Effect, Reach};
 use deputy_proto::probe::{self, Witness};
@@ -48,28 +48,23 @@ impl State {
 
         let pack = PackId { shard: self.tree.shard(), session: id, batch: batch.seq };
         let (mut changes, mut last_dir) = (0, session.last_dir);
-        self.totals.records += records.len() as u64;
-        let mut proven = Proven::default();
-        let verdict = records.iter().try_for_each(|record| {
+        let (savepoint, mut proven) = (self.savepoint(id), Proven::default());
+        for (index, record) in records.iter().enumerate() {
+            if let Err(overstep) = self.on_record(record, pack, &mut proven) {
+                out.push(|| Notice::Reply(id, Reply::Refused(Refusal::Overstepped(overstep.to_string()))));
+                let reason = EvictionReason::Overstepped(overstep.to_string());
+                return self.roll_back(savepoint, &records[..index], |state| state.evict(id, reason, out));
+            }
             let dir = changed_dir(record);
-            self.on_record(record, pack, &mut proven)?;
             (changes, last_dir) = (changes + u64::from(dir.is_some()), dir.unwrap_or(last_dir));
-            Ok::<_, Overstep>(())
-        });
+        }
+        self.tree.commit();
+        self.totals.records += records.len() as u64;
         self.totals.changes += changes;
         let session = self.sessions.get_mut(id).expect("no record ends a session");
-        (session.changes, session.last_dir) = (session.changes + changes, last_dir);
-        match verdict {
-            Ok(()) => {
-                session.saved = batch.seq;
-                probe::witness(|| Witness::Applied { batch: pack });
-                out.push(|| Notice::Saved { session: id, through: batch.seq });
-            }
-            Err(overstep) => {
-                out.push(|| Notice::Reply(id, Reply::Refused(Refusal::Overstepped(overstep.to_string()))));
-                self.evict(id, EvictionReason::Overstepped(overstep.to_string()), out);
-            }
-        }
+        (session.saved, session.changes, session.last_dir) = (batch.seq, session.changes + changes, last_dir);
+        probe::witness(|| Witness::Applied { batch: pack });
+        out.push(|| Notice::Saved { session: id, through: batch.seq });
     }
 
     fn on_record(&mut self, record: &Record, pack: PackId, proven: &mut Proven) -> Result<(), Overstep> {

@@ -84,6 +84,24 @@ impl Txns {
         }
     }
 
+    pub(crate) fn withdraw_decision(&mut self, to: ShardId, txn: TxnId) {
+        self.withdraw(to, Note::Decided { txn, committed: true });
+        self.withdraw(to, Note::Decided { txn, committed: false });
+    }
+
+    pub(crate) fn forget_session(&mut self, session: SessionId) {
+        for txn in self.prepared.of_session(session).collect::<Vec<_>>() {
+            self.prepared.remove(txn);
+        }
+    }
+
+    pub(crate) fn put_in_doubt(&mut self, txns: Vec<(TxnId, Prepared)>) {
+        for (txn, prepared) in txns {
+            self.prepared.insert(txn, prepared);
+            self.in_doubt.insert(txn);
+        }
+    }
+
     fn outbox_len(&self) -> usize {
         self.outbox.values().map(BTreeSet::len).sum()
     }
@@ -117,13 +135,19 @@ impl State {
 
     /// Puts in doubt what a session that is ending has prepared, and still has the rights for.
     pub(crate) fn abandon_txns(&mut self, session: SessionId) {
-        for txn in self.txns.prepared.of_session(session).collect::<Vec<_>>() {
-            let Some(prepared) = self.txns.prepared.remove(txn) else { continue };
-            if self.authorise(session, &prepared.change, prepared.reach, &mut Proven::default()).is_ok() {
-                self.txns.prepared.insert(txn, prepared);
-                self.txns.in_doubt.insert(txn);
-            }
-        }
+        let sound = self.sound_txns(session);
+        self.txns.forget_session(session);
+        self.txns.put_in_doubt(sound);
+    }
+
+    /// What a session has prepared, and still has the rights for.
+    pub(crate) fn sound_txns(&self, session: SessionId) -> Vec<(TxnId, Prepared)> {
+        let sound = |txn| {
+            let prepared = self.txns.prepared.get(txn)?;
+            self.authorise(session, &prepared.change, prepared.reach, &mut Proven::default()).ok()?;
+            Some((txn, prepared.clone()))
+        };
+        self.txns.prepared.of_session(session).filter_map(sound).collect()
     }
 
     pub(crate) fn prepare(&mut self, session: SessionId, txn: TxnId, change: Change) -> Result<(), Overstep> {
@@ -195,11 +219,7 @@ impl State {
                 self.finish(txn, committed, None);
                 Note::Finished { txn }
             }
-            Note::Finished { txn } => {
-                self.txns.withdraw(from, Note::Decided { txn, committed: true });
-                self.txns.withdraw(from, Note::Decided { txn, committed: false });
-                return;
-            }
+            Note::Finished { txn } => return self.txns.withdraw_decision(from, txn),
             Note::InDoubt { txn } if txn.coordinator == self.tree.shard() => {
                 let is_decided = |committed| self.txns.is_posted(from, Note::Decided { txn, committed });
                 if self.sessions.is_live(txn.session) && !is_decided(true) && !is_decided(false) {

@@ -1,5 +1,6 @@
 //! One shard core, spoken to directly: what no correct client says, and what no simulated cluster does.
 
+mod batches;
 mod expiry;
 mod limits;
 mod locks;

@@ -1,5 +1,6 @@
 //! A leader whose proposals commit at once, and clients that say whatever a test likes.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
@@ -13,6 +14,16 @@ const TICK: Duration = Duration::from_millis(50);
 
 pub(crate) fn config(recall_timeout: Duration) -> Config {
     Config { id: ShardId(0), shards: 2, recall_timeout, reconnect_window: 45 * SECOND }
+}
+
+pub(crate) fn place(dir: Ino, name: &str) -> Place {
+    Place { dir, name: Name::new(name.as_bytes()).unwrap() }
+}
+
+pub(crate) fn create(place: Place, target: Target) -> Record {
+    let time = Timestamp::default();
+    let settings = Settings { perm: 0, uid: 0, gid: 0, size: 0, atime: time, mtime: time, ctime: time };
+    Record::Create { place, target, time, settings, edits: Edits::new(), link: Default::default() }
 }
 
 pub(crate) struct Rig {
@@ -90,23 +101,19 @@ impl Rig {
         self.send(client, Request::Batch(batch))
     }
 
+    pub(crate) fn numbers(&mut self, client: usize) -> Range<Ino> {
+        match self.send(client, Request::Ask { id: AskId(0), want: Want::Numbers { ranges: 1 } }) {
+            Some(Reply::Answer { outcome: Outcome::Numbers(numbers), .. }) => numbers,
+            other => panic!("{other:?}"),
+        }
+    }
+
     /// Makes and saves a file in the root, which the client must hold.
     pub(crate) fn create(&mut self, client: usize, name: &str) -> Ino {
-        let numbers = self.send(client, Request::Ask { id: AskId(0), want: Want::Numbers { ranges: 1 } });
-        let Some(Reply::Answer { outcome: Outcome::Numbers(numbers), .. }) = numbers else {
-            panic!("{numbers:?}")
-        };
-        let time = Timestamp::default();
-        let record = Record::Create {
-            place: Place { dir: Ino::ROOT, name: Name::new(name.as_bytes()).unwrap() },
-            target: Target { ino: numbers.start, kind: Kind::File },
-            time,
-            settings: Settings { perm: 0, uid: 0, gid: 0, size: 0, atime: time, mtime: time, ctime: time },
-            edits: Edits::new(),
-            link: Default::default(),
-        };
+        let ino = self.numbers(client).start;
+        let record = create(place(Ino::ROOT, name), Target { ino, kind: Kind::File });
         assert!(matches!(self.stream(client, vec![record]), Some(Reply::Saved { .. })));
-        numbers.start
+        ino
     }
 
     /// Lets time pass. The `busy` clients keep saying that they are about to answer their recalls.
