@@ -13,6 +13,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [One way to change the tree](one-way-to-change-the-tree.md): the server never executes a request
 - [Questions go through the log](questions-through-the-log.md)
 - [A reader marks the writer's stream](read-recall.md)
+- [The times of a shared directory](directory-times.md)
 - [Spreading directories over shards](spreading-over-shards.md)
 - [The farm's speed](farm-speed.md)
 

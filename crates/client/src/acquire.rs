@@ -216,8 +216,8 @@ impl Client {
             }
             Outcome::Moved(home) => return self.note_home(ino, home),
             Outcome::Numbers(range) => return self.session_mut(shard).numbers.add(range),
-            Outcome::Glimpse(glimpse) => {
-                self.refresh(shard, ino, &glimpse.attr);
+            Outcome::Glimpse(glimpse) if glimpse.is_changing => {
+                self.note_changing(ino);
                 Outcome::Glimpse(glimpse)
             }
             other => other,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use deputy_proto::{AskId, Ino, Instant, PackId, Reply, ServerId, ShardId};
+use deputy_proto::{AskId, Ino, Instant, PackId, Reply, ServerId, ShardId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::acquire::Ask;
@@ -22,6 +22,8 @@ pub struct Client {
     pub(crate) config: Config,
     /// The time of the input being handled.
     pub(crate) now: Now,
+    /// The latest time that has been shown for a directory that may be changing.
+    pub(crate) present: Timestamp,
     /// One for each shard.
     pub(crate) sessions: Vec<Session>,
 
@@ -65,6 +67,7 @@ impl Client {
             sessions: (0..config.shards).map(|shard| Session::new(ShardId(shard), &config.servers)).collect(),
             config,
             now: Now::default(),
+            present: Timestamp::default(),
             nodes: Nodes::default(),
             cached_at_most: 0,
             orphans: FxHashSet::default(),

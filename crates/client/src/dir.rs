@@ -7,8 +7,8 @@ pub(crate) struct Dir {
     pub(crate) entries: Entries,
     /// Disjoint and sorted. Empty under a right to write the whole.
     pub(crate) parts: Vec<Part>,
-    /// When the attributes last came from the shard. Others change them while this client holds only parts.
-    pub(crate) refreshed_at: Instant,
+    /// Until then it counts as being changed, if it is held only in part, and the shard is not asked for its times.
+    pub(crate) changing_until: Instant,
     /// Since when this client has had it without a recall. Zero if it made it.
     pub(crate) undisturbed_since: Instant,
     pub(crate) was_listed: bool,
@@ -28,7 +28,7 @@ impl Dir {
         Dir {
             entries: Entries::default(),
             parts: Vec::new(),
-            refreshed_at: undisturbed_since,
+            changing_until: Instant::default(),
             undisturbed_since,
             was_listed: false,
         }

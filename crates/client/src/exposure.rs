@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use deputy_proto::{Ino, Instant, Kind, Mode, Place};
 
-use crate::lookup::SPLIT_TIMES_LAG;
 use crate::node::Node;
 use crate::op::Op;
 use crate::{Client, Event, Now, PurgeId, Stat};
@@ -63,13 +62,10 @@ impl Client {
         longest.min(earned).min(self.session(node.home).lease_until.since(now + MARGIN))
     }
 
-    /// The attributes of a held node, for the caller to pass on.
+    /// The attributes of a node that is held whole, for the caller to pass on.
     pub(crate) fn expose_attr(&mut self, ino: Ino) -> Stat {
         let (now, node) = (self.now.instant, &self.nodes[&ino]);
-        let mut stat = Stat { ino, attr: node.attr, ttl: self.ttl(ino, node), version: node.version };
-        if let (None, Some(dir)) = (node.whole, node.dir()) {
-            stat.ttl = stat.ttl.min((dir.refreshed_at + SPLIT_TIMES_LAG).since(now));
-        }
+        let stat = Stat { ino, attr: node.attr, ttl: self.ttl(ino, node), version: node.version };
         if !stat.ttl.is_zero() {
             let node = self.node_mut(ino);
             node.exposed_until = node.exposed_until.max(now + stat.ttl + MARGIN);

@@ -26,6 +26,7 @@ impl Client {
             self.take_grant(shard, first);
             self.shed_parts(ino);
             if writes {
+                self.note_changing(ino);
                 self.top_up_numbers(shard);
             }
         } else {
@@ -92,8 +93,8 @@ impl Client {
     }
 
     /// Brings the times and link count of a directory that is held only in part up to date.
-    pub(crate) fn refresh(&mut self, shard: ShardId, ino: Ino, fresh: &Attr) {
-        let (now, saved) = (self.now.instant, self.session(shard).stream.saved);
+    fn refresh(&mut self, shard: ShardId, ino: Ino, fresh: &Attr) {
+        let saved = self.session(shard).stream.saved;
         let Some(node) = self.nodes.get_mut(&ino).filter(|node| node.home == shard && node.whole.is_none())
         else {
             return;
@@ -105,6 +106,5 @@ impl Client {
             node.attr.ctime = node.attr.ctime.max(fresh.ctime);
             node.attr.mtime = node.attr.ctime;
         }
-        node.dir_mut().expect("only directories are held in part").refreshed_at = now;
     }
 }

@@ -10,6 +10,7 @@ mod client;
 mod config;
 mod contents;
 mod dir;
+mod dir_times;
 mod error;
 mod event;
 mod exposure;

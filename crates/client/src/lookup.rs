@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use deputy_proto::probe;
-use deputy_proto::{Ino, Kind, Mode, Need, Place, Target};
+use deputy_proto::{Glimpse, Ino, Kind, Mode, Need, Place, Target};
 
 use crate::node::Body;
 use crate::op::{Context, Step, Stop};
 use crate::{Client, Done, Found, FsError, Stat};
 
-/// How far the times of a directory that is held in part may lag.
-pub(crate) const SPLIT_TIMES_LAG: Duration = Duration::from_secs(1);
 /// How often a lookup starts over because the inode that it found has gone in the meantime.
 const MAX_RESTARTS: u32 = 16;
 
@@ -53,16 +51,18 @@ impl Client {
     }
 
     pub(crate) fn stat(&mut self, cx: &mut Context, ino: Ino) -> Step<Stat> {
-        let now = self.now.instant;
-        let is_current = self.usable(ino)?.is_some_and(|node| {
-            node.whole.is_some()
-                || node.dir().is_some_and(|dir| now.since(dir.refreshed_at) < SPLIT_TIMES_LAG)
-        });
-        match cx.glimpse(ino).map(|glimpse| glimpse.attr) {
-            _ if is_current => Ok(self.expose_attr(ino)),
-            Some(attr) => Ok(Stat { ino, attr, ttl: Duration::ZERO, version: self.fresh_number() }),
-            None => Err(self.request(cx, ino, Need::Stat)),
+        let (now, node) = (self.now.instant, self.usable(ino)?);
+        if node.as_ref().is_some_and(|node| node.whole.is_some()) {
+            return Ok(self.expose_attr(ino));
         }
+        // Any right on a directory fixes all of its attributes but the times and the link count.
+        let changing = node.filter(|node| node.dir().is_some_and(|dir| now < dir.changing_until));
+        let attr = match (cx.glimpse(ino), changing.map(|node| node.attr)) {
+            (Some(glimpse), _) if !glimpse.is_changing => glimpse.attr,
+            (Some(&Glimpse { attr, .. }), _) | (None, Some(attr)) => self.at_present(attr),
+            (None, None) => return Err(self.request(cx, ino, Need::Stat)),
+        };
+        Ok(Stat { ino, attr, ttl: Duration::ZERO, version: self.fresh_number() })
     }
 
     pub(crate) fn list(&mut self, cx: &mut Context, ino: Ino) -> Step<Done> {

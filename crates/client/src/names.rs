@@ -82,7 +82,7 @@ impl Client {
 
     /// `place` must be held and free.
     fn give_birth(&mut self, cx: &mut Context, place: &Place, perm: u16, inode: &NewInode) -> Step<Found> {
-        let (now, time) = (self.now.instant, self.now.wall);
+        let (now, born, time) = (self.now.instant, self.now.wall, self.stamp(&[place.dir]));
         let (kind, size, body, link) = match inode {
             NewInode::File => (Kind::File, 0, Body::File(Contents::default()), Bytes::new()),
             NewInode::Dir => (Kind::Dir, 0, Body::Dir(Box::new(Dir::new(Instant::default()))), Bytes::new()),
@@ -106,7 +106,7 @@ impl Client {
         let inherits = above.perm & SET_GID != 0;
         let perm = perm & 0o7777 | if inherits && kind == Kind::Dir { SET_GID } else { 0 };
         let (uid, gid) = (cx.caller.uid, if inherits { above.gid } else { cx.caller.gid });
-        let settings = Settings { perm, uid, gid, size, atime: time, mtime: time, ctime: time };
+        let settings = Settings { perm, uid, gid, size, atime: born, mtime: born, ctime: born };
         let record =
             Record::Create { place: place.clone(), target, time, settings, edits: Edits::new(), link };
         let (seq, slot) = self.push(shard, record);
@@ -140,7 +140,7 @@ impl Client {
         if self.need_name(cx, place)?.is_some() {
             return Err(FsError::Exists.into());
         }
-        let time = self.now.wall;
+        let time = self.stamp(&[place.dir]);
         let node = self.need_whole(cx, ino, Mode::Write)?;
         let (target, mut attr, version) = (node.target(ino), node.attr, node.version);
         match attr.nlink {
@@ -159,7 +159,7 @@ impl Client {
         let removed = self.need_removable(cx, place.dir, target, is_dir)?;
         let done = self.change(
             cx,
-            Change::Unlink { place: place.clone(), removed, time: self.now.wall },
+            Change::Unlink { place: place.clone(), removed, time: self.stamp(&[place.dir]) },
             Done::Unit,
         );
         self.read_ahead.on_removed(done.is_ok());
@@ -202,8 +202,8 @@ impl Client {
                 self.need_saved(shard, self.session(shard).stream.last_dir_move)?;
             }
         }
-        let change =
-            Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time: self.now.wall };
+        let time = self.stamp(&[from.dir, to.dir]);
+        let change = Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time };
         self.change(cx, change, Done::Unit)
     }
 

@@ -158,6 +158,9 @@ pub enum Outcome {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Glimpse {
     pub attr: Attr,
+    /// It is a directory in which names are held for writing. Those writers were not all asked, so its times
+    /// and link count may be out of date.
+    pub is_changing: bool,
     /// A directory's parent.
     pub parent: Ino,
     /// All entries for a listing; the one, if it exists, for a lookup.

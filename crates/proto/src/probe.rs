@@ -14,6 +14,8 @@ pub enum Bug {
     ReorderReplay,
     /// Fresh: a shard answers a reader without recalling the writer.
     SkipRecall,
+    /// Fresh: a client shows the times that it last heard of for a directory that others are changing.
+    StaleDirTimes,
     /// Loud: an evicted client forgets what it lost.
     SwallowError,
     /// Unique: a shard hands out again the numbers of a client that it evicted.
@@ -21,8 +23,14 @@ pub enum Bug {
 }
 
 impl Bug {
-    pub const ALL: [Bug; 5] =
-        [Bug::AnswerBeforeSync, Bug::ReorderReplay, Bug::SkipRecall, Bug::SwallowError, Bug::ReuseRange];
+    pub const ALL: &[Bug] = &[
+        Bug::AnswerBeforeSync,
+        Bug::ReorderReplay,
+        Bug::SkipRecall,
+        Bug::StaleDirTimes,
+        Bug::SwallowError,
+        Bug::ReuseRange,
+    ];
 }
 
 /// A core's word on when something took effect. It tells the simulator which order of events to check.
@@ -69,7 +77,7 @@ mod hooks {
 
     fn from_environment() -> Option<Bug> {
         let name = std::env::var("DEPUTY_PLANTED_BUG").ok()?;
-        Bug::ALL.into_iter().find(|bug| format!("{bug:?}") == name)
+        Bug::ALL.iter().copied().find(|bug| format!("{bug:?}") == name)
     }
 
     /// Whether `bug` is on: for this thread by [`plant`], or else by `DEPUTY_PLANTED_BUG=<variant>`.

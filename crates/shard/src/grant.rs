@@ -112,10 +112,12 @@ impl State {
         let child = named.and_then(|target| {
             let child = self.tree.get(target.ino)?;
             let is_current = self.writer(child).is_none_or(|writer| waiter.has_mark_of(writer));
-            (is_current && !self.txns.involves(target.ino)).then_some(child.attr)
+            (is_current && !self.txns.involves(target.ino) && !self.has_name_writers(target.ino))
+                .then_some(child.attr)
         });
+        let parent = inode.dir().map_or(ino, |dir| dir.parent);
         let glimpse =
-            Glimpse { attr: inode.attr, parent: inode.dir().map_or(ino, |dir| dir.parent), entries, child };
+            Glimpse { attr: inode.attr, is_changing: self.has_name_writers(ino), parent, entries, child };
         for shown in [ino].into_iter().chain(named.map(|target| target.ino)) {
             if let Some(custody) = self.tree.custody_mut(shown) {
                 custody.shown = true;

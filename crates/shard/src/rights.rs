@@ -64,6 +64,10 @@ impl State {
         self.rights.readers.get(ino.0).into_iter().flatten().copied().filter(|&id| self.sessions.is_live(id))
     }
 
+    pub(crate) fn has_name_writers(&self, dir: Ino) -> bool {
+        self.split(dir).is_some_and(|split| split.holders(Mode::Write).any(|id| self.sessions.is_live(id)))
+    }
+
     pub(crate) fn writes_whole(&self, session: SessionId, ino: Ino) -> bool {
         self.tree.get(ino).is_some_and(|inode| inode.custody.writer == session)
     }

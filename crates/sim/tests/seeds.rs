@@ -41,6 +41,11 @@ fn a_skipped_recall_is_caught() {
 }
 
 #[test]
+fn stale_times_of_a_shared_directory_are_caught() {
+    assert_caught(Bug::StaleDirTimes, Promise::Fresh);
+}
+
+#[test]
 fn a_swallowed_error_is_caught() {
     assert_caught(Bug::SwallowError, Promise::Loud);
 }

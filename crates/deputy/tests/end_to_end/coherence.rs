@@ -4,14 +4,15 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use deputy_local::Node;
 use rustix::mm::{self, MapFlags, MsyncFlags, ProtFlags};
 
-use crate::harness::{TestCluster, bash, list};
+use crate::harness::{TestCluster, bash, eventually, list, succeed};
 use crate::posix::open_cluster;
 
 /// One new directory, as each of two mounts sees it.
@@ -209,19 +210,59 @@ fn another_mounts_changes_advance_the_times_that_make_compares() {
     let cluster = TestCluster::up("--mounts 2");
     let [here, there] = shared_directory(&cluster);
     let writer = File::create(there.join("f")).unwrap();
-    // Not the file's own directory: a mount that uses names in a shared one may see its times a second late.
-    fs::create_dir(there.join("d")).unwrap();
-    let times =
-        || [here.join("f"), here.join("d")].map(|path| fs::metadata(path).unwrap().modified().unwrap());
+    let times = || [here.join("f"), here.clone()].map(|path| fs::metadata(path).unwrap().modified().unwrap());
     for round in 0..20 {
         let before = times();
         // Longer than a tick of the coarsest clock that a time may come from.
         thread::sleep(Duration::from_millis(11));
         writer.write_all_at(b"x", 0).unwrap();
-        fs::create_dir(there.join(format!("d/{round}"))).unwrap();
+        fs::create_dir(there.join(round.to_string())).unwrap();
         let after = times();
         assert!(after[0] > before[0] && after[1] > before[1], "round {round}: {before:?}, then {after:?}");
     }
+}
+
+/// Python lists a directory again only if its mtime has changed.
+#[test]
+fn python_imports_each_module_as_soon_as_another_mount_has_written_it() {
+    const SCRIPT: &str = "
+import importlib.util, sys
+here, there = sys.argv[1:]
+sys.path.insert(0, here)
+for n in range(80):
+    open(f'{here}/own{n}.txt', 'w').close()
+    importlib.util.find_spec('absent')
+    with open(f'{there}/module{n}.py', 'w') as module:
+        module.write(f'value = {n}')
+    assert importlib.import_module(f'module{n}').value == n
+";
+    let cluster = TestCluster::up("--mounts 2");
+    succeed(Command::new("python3").args(["-B", "-c", SCRIPT]).args(shared_directory(&cluster)));
+}
+
+#[test]
+fn a_shared_directory_shows_its_true_times_once_they_are_set_or_it_is_quiet() {
+    let cluster = TestCluster::up("--mounts 2");
+    let dirs = shared_directory(&cluster);
+    let share = |names: std::ops::Range<usize>| {
+        names.for_each(|n| fs::create_dir(dirs[n % 2].join(n.to_string())).unwrap());
+    };
+    let stat = |dir: &PathBuf| fs::metadata(dir).map(|it| (it.modified().unwrap(), it.nlink())).unwrap();
+
+    share(0..10);
+    let long_ago = UNIX_EPOCH + Duration::from_secs(1_000_000_000);
+    File::open(&dirs[0]).unwrap().set_modified(long_ago).unwrap();
+    for dir in dirs.iter().chain(&dirs) {
+        assert!(dir.join("0").is_dir());
+        assert_eq!(stat(dir), (long_ago, 12));
+    }
+
+    share(10..20);
+    let last_change = SystemTime::now();
+    eventually("both mounts show the time of the last change", || {
+        let [here, there] = dirs.each_ref().map(stat);
+        here == there && here.0 <= last_change && here.1 == 22
+    });
 }
 
 #[test]

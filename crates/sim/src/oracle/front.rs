@@ -20,11 +20,15 @@ pub(crate) enum Fact {
 }
 
 impl Fact {
-    pub(crate) fn holds(&self, tree: &Tree, lags: impl Fn(Ino) -> bool) -> bool {
+    pub(crate) fn holds(&self, tree: &Tree) -> bool {
         match self {
             Fact::Entry(place, target) => tree.entry(place) == *target,
-            Fact::Attr(ino, attr) => tree.get(*ino).is_some_and(|node| node.has(attr, lags(*ino))),
+            Fact::Attr(ino, attr) => tree.get(*ino).is_some_and(|node| node.has(attr)),
         }
+    }
+
+    fn has_times_of(&self, dirs: &[Ino]) -> bool {
+        matches!(self, Fact::Attr(ino, _) if dirs.contains(ino))
     }
 }
 
@@ -80,7 +84,7 @@ impl Front {
                 }
             }
         }
-        self.items.retain(|item| item.fact.holds(after, |_| false));
+        self.items.retain(|item| item.fact.holds(after) && !item.fact.has_times_of(&change.print.dirs));
         if let Some(ino) = change.print.subject
             && let Some((version, data)) = self.pages.remove(&ino)
             && let (Some(old), Some(new)) = (before.get(ino), after.get(ino))
@@ -90,10 +94,10 @@ impl Front {
         }
     }
 
-    /// The tree has changed behind the cache's back.
-    pub(crate) fn check(&mut self, now: Time, tree: &Tree, lags: impl Fn(Ino) -> bool) {
+    /// The tree has changed behind the cache's back, and with it the entries of `dirs`.
+    pub(crate) fn check(&mut self, now: Time, tree: &Tree, dirs: &[Ino]) {
         self.items.retain(|item| item.expires > now);
-        if let Some(stale) = self.items.iter().find(|item| !item.fact.holds(tree, &lags)) {
+        if let Some(stale) = self.items.iter().find(|it| !it.fact.holds(tree) || it.fact.has_times_of(dirs)) {
             broken!(Fresh, "a front cache may still answer {stale:?}");
         }
     }

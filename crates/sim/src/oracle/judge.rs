@@ -6,6 +6,7 @@ use deputy_client::{Call, CallId, Done, FsError, Handle};
 use deputy_proto::{Ino, Kind, Lock, probe};
 
 use super::answers::{fits_change, fits_failure, fits_success, stat_in, target_of};
+use super::dir_times::shows_the_present;
 use super::front::Fact;
 use super::health::RECALL_TIMEOUT;
 use super::losses::covers;
@@ -49,7 +50,7 @@ impl Oracle {
             Err(error) => return self.judge_failure(now, &pending, *error),
         };
         self.judge_success(&pending, done);
-        self.judge_attributes(&pending, done);
+        self.judge_attributes(now, clock, &pending, done);
         self.fill_front(now, clock, &pending, done);
         if let Done::Found(found) | Done::Created { found, .. } = done {
             self.account(pending.client).found.insert(found.stat.ino, pending.began);
@@ -108,11 +109,19 @@ impl Oracle {
         }
     }
 
-    fn judge_attributes(&mut self, pending: &Pending, done: &Done) {
+    fn judge_attributes(&mut self, now: Time, clock: &Clock, pending: &Pending, done: &Done) {
         let Some(stat) = stat_in(done) else { return };
         let nodes: Vec<_> =
             self.history.since(pending.moment).filter_map(|tree| tree.get(stat.ino)).collect();
-        if !nodes.iter().any(|node| node.has(&stat.attr, self.may_lag(stat.ino, pending.began))) {
+        let is_shared = self.accounts.len() > 1;
+        let fits = match stat.attr.kind {
+            Kind::Dir if is_shared && shows_the_present(stat, clock.wall(now)) => {
+                self.dir_times.fits_present(pending.client, stat, &nodes)
+            }
+            Kind::Dir => self.dir_times.fits(stat, &nodes),
+            _ => nodes.iter().any(|node| node.has(&stat.attr)),
+        };
+        if !fits {
             let Pending { client, op, .. } = pending;
             broken!(Fresh, "{client:?} {op:?} answered {stat:?}, but {}", self.describe(&[stat.ino]));
         }
@@ -205,7 +214,7 @@ impl Oracle {
         let attr = stat_in(done).map(|stat| (Fact::Attr(stat.ino, stat.attr), stat.ttl));
         for (fact, ttl) in entry.into_iter().chain(attr).filter(|(_, ttl)| *ttl > Duration::ZERO) {
             let account = self.accounts.entry(pending.client).or_default();
-            if fact.holds(self.history.current(), |ino| self.stirred.contains_key(&ino)) {
+            if fact.holds(self.history.current()) {
                 account.front.keep(fact, clock.time_of(clock.instant(now) + ttl));
             } else if account.last_change < pending.stamp {
                 // The kernel sees to it that an answer does not overwrite a later change of its own.

@@ -5,6 +5,7 @@
 //! an eviction takes back a suffix of one stream, which must then be reported and never be seen.
 
 mod answers;
+mod dir_times;
 mod front;
 mod health;
 mod history;
@@ -14,7 +15,6 @@ mod losses;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Handle};
 use deputy_proto::probe::{self, Witness};
@@ -28,6 +28,7 @@ pub(crate) use tree::Tree;
 use crate::network::ClientId;
 use crate::process::Signal;
 use crate::time::{Time, secs};
+use dir_times::DirTimes;
 use front::Front;
 use health::Health;
 use history::{Change, History, Moment, Stamp};
@@ -58,9 +59,6 @@ macro_rules! broken {
     };
 }
 pub(crate) use broken;
-
-/// What the simulator takes "about a second" to mean, with batches that may linger for as long again.
-const MAX_LAG: Duration = secs(4);
 
 struct Pending {
     client: ClientId,
@@ -110,8 +108,7 @@ pub(crate) struct Oracle {
     /// Calls whose callers were killed. Each may still be recorded, once.
     abandoned: BTreeMap<CallId, Pending>,
     accounts: BTreeMap<ClientId, Account>,
-    /// When each directory's entries last changed.
-    stirred: BTreeMap<Ino, Time>,
+    dir_times: DirTimes,
     /// Who last removed a name of each inode.
     removers: BTreeMap<Ino, ClientId>,
     locks: Locks,
@@ -120,7 +117,7 @@ pub(crate) struct Oracle {
 
 impl Oracle {
     pub(crate) fn new(shards: u16) -> Oracle {
-        let (stamp, calls, abandoned, accounts, stirred, removers, locks, health) = Default::default();
+        let (stamp, calls, abandoned, accounts, dir_times, removers, locks, health) = Default::default();
         Oracle {
             shards,
             stamp,
@@ -128,7 +125,7 @@ impl Oracle {
             calls,
             abandoned,
             accounts,
-            stirred,
+            dir_times,
             removers,
             locks,
             health,
@@ -268,26 +265,19 @@ impl Oracle {
         let change =
             self.history.record(Change { client, call, op, made, wall, batch, print, guard, returned });
         pending.recorded = Some((batch, change.print.subject));
-        self.stirred.extend(change.print.dirs.iter().map(|&dir| (dir, now)));
         let unnamed = change.op.places().last().and_then(|place| before.entry(place));
         self.removers.extend(unnamed.filter(|_| !change.print.dirs.is_empty()).map(|old| (old.ino, client)));
         let account = self.accounts.entry(client).or_default();
         account.losses.check_no_hole(&change);
         account.last_change = self.stamp;
         account.front.follow(&before, self.history.current(), &change);
-        self.check_fronts(now);
+        self.check_fronts(now, &change.print.dirs);
     }
 
-    fn check_fronts(&mut self, now: Time) {
+    fn check_fronts(&mut self, now: Time, changed_dirs: &[Ino]) {
         for account in self.accounts.values_mut() {
-            account.front.check(now, self.history.current(), |ino| self.stirred.contains_key(&ino));
+            account.front.check(now, self.history.current(), changed_dirs);
         }
-    }
-
-    /// Whether the times and link count of `dir` may be out of date for a call that `began` then.
-    fn may_lag(&self, dir: Ino, began: Time) -> bool {
-        let is_recent = |&stirred: &Time| began < stirred + MAX_LAG || !self.health.is_calm(stirred);
-        self.accounts.len() > 1 && self.stirred.get(&dir).is_some_and(is_recent)
     }
 
     fn end_session(&mut self, now: Time, shard: ShardId, session: SessionId, evicted: bool) {
@@ -325,6 +315,6 @@ impl Oracle {
             }
         }
         account.losses.lose(stamp, lost);
-        self.check_fronts(now);
+        self.check_fronts(now, &[]);
     }
 }

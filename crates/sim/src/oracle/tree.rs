@@ -77,13 +77,19 @@ impl Node {
         Node { kind, perm, uid, gid, nlink, atime: time, mtime: time, data, device: 0, parent, home, entries }
     }
 
-    /// Whether `attr` describes this. With `lagging`, what a directory's entries decide may be old.
-    pub(crate) fn has(&self, attr: &Attr, lagging: bool) -> bool {
-        let counted = self.nlink == attr.nlink && self.mtime.is_none_or(|mtime| mtime == attr.mtime);
+    /// Whether `attr` describes this.
+    pub(crate) fn has(&self, attr: &Attr) -> bool {
+        self.nlink == attr.nlink
+            && self.mtime.is_none_or(|mtime| mtime == attr.mtime)
+            && self.has_settings(attr)
+    }
+
+    /// The same, but for what a change of a directory's entries alters.
+    pub(crate) fn has_settings(&self, attr: &Attr) -> bool {
         (self.kind, self.perm, self.uid, self.gid) == (attr.kind, attr.perm, attr.uid, attr.gid)
             && attr.size == self.data.len() as u64 + self.device
             && self.atime.is_none_or(|atime| atime == attr.atime)
-            && (counted || lagging && (self.nlink == 0) == (attr.nlink == 0))
+            && (self.nlink == 0) == (attr.nlink == 0)
     }
 
     /// Whether this is a file that `caller` may surely read and write.

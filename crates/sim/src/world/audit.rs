@@ -102,7 +102,7 @@ impl World {
                 Body::Symlink(target) => node.data == target,
                 Body::Special => node.kind != Kind::File,
             };
-            if !has_contents || !node.has(&inode.attr, false) {
+            if !has_contents || !node.has(&inode.attr) {
                 broken!(Saved, "inode {ino} should be {node}, and is {inode:?}");
             }
         }
