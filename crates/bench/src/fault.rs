@@ -21,7 +21,9 @@ impl Fault {
     pub(crate) fn of(what: impl Display, error: FsError) -> Fault {
         let text = format!("{what}: {error}");
         match error {
-            FsError::Lost | FsError::Busy | FsError::Exhausted | FsError::Unreadable => Fault::Failed(text),
+            FsError::Lost | FsError::Busy | FsError::Exhausted | FsError::NoSpace | FsError::Unreadable => {
+                Fault::Failed(text)
+            }
             _ => Fault::Wrong(text),
         }
     }

@@ -26,7 +26,7 @@ enum About {
     Numbers,
     /// With the lock, unless it is only tested for.
     Lock(Ino, Option<Lock>),
-    Usage,
+    Space,
 }
 
 impl Ask {
@@ -183,7 +183,7 @@ impl Client {
             Want::Right { ino, need, .. } => About::Right(*ino, need.clone()),
             Want::Numbers { .. } => About::Numbers,
             Want::Lock { ino, lock, test } => About::Lock(*ino, (!test).then_some(*lock)),
-            Want::Usage => About::Usage,
+            Want::Space => About::Space,
         };
         let id = AskId(self.fresh_number());
         self.counters.asks += 1;
@@ -205,7 +205,7 @@ impl Client {
         }
         let ino = match about {
             About::Right(ino, _) | About::Lock(ino, _) => ino,
-            About::Numbers | About::Usage => Ino::first_of(shard),
+            About::Numbers | About::Space => Ino::first_of(shard),
         };
         let answer = match outcome {
             Outcome::Granted(grants) => {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_proto::{Attr, Entries, Ino, Kind, Lock, LockOwner, PackId, Place, Timestamp, Usage};
+use deputy_proto::{Attr, Entries, Ino, Kind, Lock, LockOwner, PackId, Place, Space, Timestamp};
 
 /// The caller's own number for a call. No two calls in progress may share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -139,7 +139,7 @@ pub enum Call {
         first: u64,
         last: u64,
     },
-    /// [`Done::Usage`], summed over all shards.
+    /// [`Done::Space`], summed over all shards.
     StatFs,
 }
 
@@ -214,7 +214,7 @@ pub enum Done {
     /// Consecutive pieces, short only at the end of the file.
     Data(Vec<Piece>),
     Conflict(Option<Lock>),
-    Usage(Usage),
+    Space(Space),
 }
 
 /// A name's inode. The name may be believed to point there for `ttl`.

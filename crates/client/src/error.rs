@@ -41,6 +41,9 @@ pub enum FsError {
     /// `EINTR`
     #[error("interrupted")]
     Interrupted,
+    /// `ENOSPC`
+    #[error("the servers are full")]
+    NoSpace,
     /// `ENOLCK` for a lock, else `ENOSPC`
     #[error("the session has reached a limit")]
     Exhausted,

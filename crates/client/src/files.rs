@@ -11,9 +11,18 @@ use crate::{Allocation, Client, Done, FsError, Handle, Position, SetAttr, SetTim
 const MAX_WRITE_BYTES: usize = 64 << 20;
 
 impl Client {
-    /// Makes sure that `ino` can be modified now.
-    fn need_writable(&mut self, cx: &mut Context, ino: Ino) -> Step<&mut Node> {
-        let home = self.need_whole(cx, ino, Mode::Write)?.home;
+    /// Makes sure that `ino` can be modified now. `grows` says whether that could add to its extents.
+    fn need_writable(
+        &mut self,
+        cx: &mut Context,
+        ino: Ino,
+        grows: impl FnOnce(&Node) -> bool,
+    ) -> Step<&mut Node> {
+        let node = self.need_whole(cx, ino, Mode::Write)?;
+        let home = node.home;
+        if grows(node) {
+            self.need_space(home)?;
+        }
         self.need_room(home)?;
         Ok(self.node_mut(ino))
     }
@@ -27,7 +36,8 @@ impl Client {
     ) -> Step<Done> {
         handle.map(|handle| self.handles.inode(handle)).transpose()?;
         let time = self.now.wall;
-        let node = self.need_writable(cx, ino)?;
+        // A shard cannot tell a file that was cut and then extended from one with a hole punched in it.
+        let node = self.need_writable(cx, ino, |node| set.size > Some(node.attr.size))?;
         if let Some(size) = set.size {
             resize(node, size)?;
             node.attr.mtime = time;
@@ -73,7 +83,7 @@ impl Client {
             return Ok(Done::Unit);
         }
         self.need_room_for_bytes()?;
-        let node = self.need_writable(cx, ino)?;
+        let node = self.need_writable(cx, ino, |_| true)?;
         let offset = if let Position::At(offset) = position { offset } else { node.attr.size };
         let end = end_of(offset, data.len() as u64)?;
         node.contents_mut().ok_or(FsError::IsDir)?.write(offset, data.clone());
@@ -91,7 +101,7 @@ impl Client {
         how: Allocation,
     ) -> Step<Done> {
         let (ino, time, end) = (self.handles.inode(handle)?, self.now.wall, end_of(offset, len)?);
-        let node = self.need_writable(cx, ino)?;
+        let node = self.need_writable(cx, ino, |_| true)?;
         let contents = node.contents_mut().ok_or(FsError::IsDir)?;
         if how.zero {
             contents.clear(offset..end);

@@ -36,7 +36,9 @@ impl Client {
             // Once it is made there is no starting over, so its future home must be within reach first.
             let shard = self.home_of(place.dir);
             self.need_number(shard)?;
-            self.need_link(self.spread_home(self.session(shard).numbers.peek()))?;
+            let home = self.spread_home(self.session(shard).numbers.peek());
+            self.need_link(home)?;
+            self.has_space(home)?;
             self.need_room_for_txn()?;
         }
         let found = self.give_birth(cx, place, perm, inode)?;
@@ -96,7 +98,9 @@ impl Client {
         };
         let parent = self.node_mut(place.dir);
         let (shard, above) = (parent.home, parent.attr);
-        if is_newly_handed_over(parent) {
+        let should_spread = is_newly_handed_over(parent);
+        self.need_space(shard)?;
+        if should_spread {
             self.spread(cx, place.dir, None)?;
         }
         self.need_room(shard)?;
@@ -244,6 +248,9 @@ impl Client {
     /// Makes a change for which every right is held, and ends the call with `done`.
     fn change(&mut self, cx: &mut Context, change: Change, done: Done) -> Step<Done> {
         let shards = self.shards_of(&change);
+        if change.grows() {
+            shards.iter().try_for_each(|&shard| self.need_space(shard))?;
+        }
         shards.iter().try_for_each(|&shard| self.need_room(shard))?;
         let &[shard] = &shards[..] else {
             self.need_room_for_txn()?;

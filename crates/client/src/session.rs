@@ -262,8 +262,8 @@ impl Client {
                 session.link.relax();
                 self.tend(shard);
             }
-            (Reply::Saved { through, credit }, Phase::Attached { .. }) => {
-                session.stream.credit = credit;
+            (Reply::Saved { through, credit, window }, Phase::Attached { .. }) => {
+                (session.stream.credit, session.stream.window) = (credit, Some(window));
                 self.note_saved(shard, through);
             }
             (Reply::Answer { id, saved, outcome }, Phase::Attached { .. }) => {
@@ -278,6 +278,8 @@ impl Client {
 
     fn resume(&mut self, shard: ShardId, saved: Seq) {
         self.note_saved(shard, saved);
+        // The old window was counted from the old watermark. A new one follows every welcome.
+        self.session_mut(shard).stream.window = None;
         if self.is_closing {
             self.say_goodbye(shard);
         } else {

@@ -1,17 +1,37 @@
-//! How much the shards hold.
+//! How much the shards hold, and whether they have room for more.
 
-use deputy_proto::{Outcome, Usage, Want};
+use deputy_proto::{Outcome, ShardId, Space, Want};
 
 use crate::op::{Context, Step, Stop};
-use crate::{Client, Done};
+use crate::{Client, Done, FsError};
 
 impl Client {
+    /// Makes sure that the shard's window allows adding to its tree.
+    pub(crate) fn need_space(&mut self, shard: ShardId) -> Step<()> {
+        let stream = &self.session(shard).stream;
+        match stream.window {
+            Some(0) => return Err(FsError::NoSpace.into()),
+            Some(window) if stream.unsaved_wire_bytes() < window as usize => return Ok(()),
+            Some(_) => self.freeze(shard),
+            None => {}
+        }
+        Err(Stop::Waiting)
+    }
+
+    /// Waits as [`need_space`](Client::need_space) does, but takes no for an answer.
+    pub(crate) fn has_space(&mut self, shard: ShardId) -> Step<bool> {
+        match self.need_space(shard) {
+            Err(Stop::Failed(_)) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
     /// Asks all shards at once.
     pub(crate) fn stat_fs(&mut self, cx: &mut Context) -> Step<Done> {
-        let mut answers: Vec<Option<Usage>> = vec![None; self.config.shards.into()];
+        let mut answers: Vec<Option<Space>> = vec![None; self.config.shards.into()];
         for (about, answer) in &cx.answers {
-            if let Outcome::Usage(usage) = answer {
-                answers[usize::from(about.origin().0)] = Some(*usage);
+            if let Outcome::Space(space) = answer {
+                answers[usize::from(about.origin().0)] = Some(*space);
             }
         }
         let mut is_due: Vec<bool> = answers.iter().map(Option::is_none).collect();
@@ -20,13 +40,13 @@ impl Client {
         }
         for shard in self.shards().filter(|shard| is_due[usize::from(shard.0)]) {
             if self.need_link(shard).is_ok() {
-                self.ask(shard, Some(cx.id), Want::Usage);
+                self.ask(shard, Some(cx.id), Want::Space);
             }
         }
-        let add = |sum: Usage, usage: Option<Usage>| {
-            let Usage { inodes, bytes } = usage?;
-            Some(Usage { inodes: sum.inodes.saturating_add(inodes), bytes: sum.bytes.saturating_add(bytes) })
-        };
-        answers.into_iter().try_fold(Usage::default(), add).map(Done::Usage).ok_or(Stop::Waiting)
+        let answers: Vec<Space> = answers.into_iter().collect::<Option<_>>().ok_or(Stop::Waiting)?;
+        // Directories spread evenly, so the shard with least room is the first to run out.
+        let least = answers.iter().map(|space| space.room_bytes).min().unwrap_or(0);
+        let used = answers.iter().map(|space| space.used).sum();
+        Ok(Done::Space(Space { used, room_bytes: least.saturating_mul(answers.len() as u64) }))
     }
 }

@@ -17,10 +17,13 @@ pub(crate) struct Stream {
     /// How many of `frozen` have been sent since the last welcome.
     sent: usize,
     frozen_records: usize,
+    frozen_wire_bytes: usize,
     /// Bytes of packs that are not durable yet.
     uploading_bytes: usize,
     /// The backlog, in records, that the shard allows.
     pub(crate) credit: u32,
+    /// The backlog, in bytes, up to which it may add to the tree. `None` until the shard has said.
+    pub(crate) window: Option<u32>,
 
     /// The last batch with something that a program did.
     pub(crate) last_work: Seq,
@@ -63,6 +66,7 @@ pub(crate) struct Summary {
 struct Frozen {
     records: Bytes,
     count: usize,
+    wire_bytes: usize,
     /// The size of its pack and when the upload began, until the pack is durable.
     uploading: Option<(usize, Instant)>,
     summary: Summary,
@@ -82,6 +86,10 @@ impl Stream {
 
     pub(crate) fn unsaved_records(&self) -> usize {
         self.frozen_records + self.open.len()
+    }
+
+    pub(crate) fn unsaved_wire_bytes(&self) -> usize {
+        self.frozen_wire_bytes + self.open.wire_bytes
     }
 
     pub(crate) fn unshipped_bytes(&self) -> usize {
@@ -104,7 +112,14 @@ impl Stream {
         let uploading = (pack_len > 0).then_some((pack_len as usize, now));
         self.uploading_bytes += pack_len as usize;
         self.frozen_records += records.len();
-        self.frozen.push_back(Frozen { records: encoded.into(), count: records.len(), uploading, summary });
+        self.frozen_wire_bytes += wire_bytes;
+        self.frozen.push_back(Frozen {
+            records: encoded.into(),
+            count: records.len(),
+            wire_bytes,
+            uploading,
+            summary,
+        });
         pack_parts
     }
 
@@ -140,6 +155,7 @@ impl Stream {
         while let Some(batch) = self.frozen.pop_front_if(|_| self.saved < through) {
             (self.saved, self.sent) = (self.saved.next(), self.sent.saturating_sub(1));
             self.frozen_records -= batch.count;
+            self.frozen_wire_bytes -= batch.wire_bytes;
             changes += batch.summary.changes;
         }
         changes

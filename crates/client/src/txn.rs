@@ -78,14 +78,17 @@ impl Client {
         ShardId((hasher.finish() % u64::from(self.config.shards)) as u16)
     }
 
-    /// Moves an empty directory that is held whole to the shard that its number hashes to, unless it is there.
-    /// Then the call ends with `done`, or runs again.
+    /// Moves an empty directory that is held whole to the shard that its number hashes to, unless it is there
+    /// or that shard is full. Then the call ends with `done`, or runs again.
     pub(crate) fn spread(&mut self, cx: &mut Context, dir: Ino, done: Option<Done>) -> Step<()> {
         let home = self.spread_home(dir);
         if dir == Ino::ROOT || home == dir.origin() || self.home_of(dir) != dir.origin() {
             return Ok(());
         }
         self.need_link(home)?;
+        if !self.has_space(home)? {
+            return Ok(());
+        }
         self.need_room_for_txn()?;
         self.top_up_numbers(home);
         self.write_out(dir);

@@ -18,6 +18,16 @@ pub struct Inode {
 
 const _: () = assert!(size_of::<Inode>() == 80);
 
+/// The memory that each thing takes, with its share of the gaps in pages and leaves.
+const INODE_BYTES: u64 = 96;
+const DIR_BYTES: u64 = 256;
+const ALLOCATION_BYTES: u64 = 96;
+const EXTENT_BYTES: u64 = 56;
+
+pub(crate) fn entry_bytes(name: &[u8]) -> u64 {
+    (name.len() as u64 + 12) * 3 / 2
+}
+
 /// The shard's notes on an inode. They are kept here because nearly every inode has a writer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Custody {
@@ -79,6 +89,19 @@ impl Inode {
 
     pub fn dir_mut(&mut self) -> Option<&mut Dir> {
         if let Contents::Dir(dir) = &mut self.contents { Some(Arc::make_mut(dir)) } else { None }
+    }
+
+    /// About the memory that it takes, a directory's entries included.
+    pub(crate) fn tree_bytes(&self) -> u64 {
+        INODE_BYTES
+            + match &self.contents {
+                Contents::None | Contents::Small { .. } => 0,
+                Contents::Large(extents) => ALLOCATION_BYTES + EXTENT_BYTES * extents.count() as u64,
+                Contents::Dir(dir) => {
+                    DIR_BYTES + dir.entries.iter().map(|(name, _)| entry_bytes(name)).sum::<u64>()
+                }
+                Contents::Symlink(link) => ALLOCATION_BYTES + link.len() as u64,
+            }
     }
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {

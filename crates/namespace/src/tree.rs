@@ -6,6 +6,7 @@ use deputy_proto::{
     ShardId, Target, Timestamp, Usage,
 };
 
+use crate::inode::entry_bytes;
 use crate::table::Table;
 use crate::undo::{Undo, UndoLog};
 use crate::{CowMap, Custody, Effect, Inode, Reach};
@@ -136,6 +137,7 @@ impl Namespace {
     /// Puts an inode in as it is, with no check.
     pub fn insert(&mut self, ino: Ino, inode: Inode) {
         self.usage.inodes += 1;
+        self.usage.tree_bytes += inode.tree_bytes();
         self.usage.bytes = self.usage.bytes.wrapping_add(file_bytes(&inode.attr));
         let old = self.inodes.insert(ino, inode);
         old.iter().for_each(|old| self.uncount(old));
@@ -152,6 +154,7 @@ impl Namespace {
 
     fn uncount(&mut self, inode: &Inode) {
         self.usage.inodes -= 1;
+        self.usage.tree_bytes -= inode.tree_bytes();
         self.usage.bytes = self.usage.bytes.wrapping_sub(file_bytes(&inode.attr));
     }
 
@@ -214,9 +217,11 @@ impl Namespace {
         self.undo.push(|| Undo::Header(ino, old, inode.custody));
         inode.attr.set(settings);
         if old.kind == Kind::File {
+            self.usage.tree_bytes -= inode.tree_bytes();
             inode.edit(edits, pack, |extents, range| {
                 self.undo.push(|| Undo::Extents(ino, range.clone(), extents.overlapping(range).collect()));
             });
+            self.usage.tree_bytes += inode.tree_bytes();
             self.usage.bytes = self.usage.bytes.wrapping_sub(old.size).wrapping_add(settings.size);
         }
         Ok(())
@@ -311,6 +316,8 @@ impl Namespace {
         match *effect {
             Effect::Entry { place, was, now, time } => {
                 inode.dir_mut().expect("checked to be a directory").set_entry(&place.name, now);
+                let bytes = |target: Option<Target>| target.map_or(0, |_| entry_bytes(&place.name));
+                self.usage.tree_bytes = self.usage.tree_bytes + bytes(now) - bytes(was);
                 was.inspect(|old| inode.attr.entry_removed(old.kind, time));
                 now.inspect(|new| inode.attr.entry_added(new.kind, time));
             }

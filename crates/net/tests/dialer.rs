@@ -37,7 +37,7 @@ fn admit(link: &mut BlockingLink) -> Result<(), LinkError> {
 fn confirm(link: &mut BlockingLink) -> Result<(), LinkError> {
     let ToServer { shard, request } = link.receive(MAX_REQUEST_BYTES, PATIENCE)?;
     let Request::Batch(Batch { seq, records }) = request else { panic!("{request:?}") };
-    link.send(&ToClient::Reply(shard, Reply::Saved { through: seq, credit: records.len() as u32 }))
+    link.send(&ToClient::Reply(shard, Reply::Saved { through: seq, credit: records.len() as u32, window: 0 }))
 }
 
 fn confirm_all(mut link: BlockingLink) -> Result<(), LinkError> {
@@ -77,7 +77,7 @@ fn next_saved(dialer: &mut Dialer) -> (ClientKey, u64, usize) {
             client,
             server: SERVER,
             shard: SHARD,
-            reply: Reply::Saved { through, credit },
+            reply: Reply::Saved { through, credit, .. },
         } => (client, through.0, credit as usize),
         other => panic!("{other:?}"),
     }

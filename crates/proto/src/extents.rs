@@ -52,6 +52,10 @@ impl Extents {
         self.leaves.iter().flatten().copied()
     }
 
+    pub fn count(&self) -> usize {
+        self.leaves.iter().map(Vec::len).sum()
+    }
+
     /// The parts of extents that fall in `range`, in order.
     pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = Extent> {
         self.overlapping(range.clone()).filter_map(move |extent| extent.clipped(&range))

@@ -26,7 +26,7 @@ pub use ids::{AskId, Ino, PackId, Principal, RecallId, Seq, ServerId, SessionId,
 pub use lock::{Lock, LockFamily, LockOwner};
 pub use message::{
     Batch, Glimpse, MAX_ASKS, MAX_LABEL_BYTES, MAX_PREPARED, MAX_REACH, Note, Outcome, RANGE_SIZE, Refusal,
-    Reply, Request, Usage, Want,
+    Reply, Request, Space, Usage, Want,
 };
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal, Settings};

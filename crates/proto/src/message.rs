@@ -1,5 +1,6 @@
 //! What clients and shards say to each other. Each direction of a connection keeps its order.
 
+use std::iter::Sum;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -92,7 +93,7 @@ pub enum Want {
         lock: Lock,
         test: bool,
     },
-    Usage,
+    Space,
 }
 
 /// From a shard to a client.
@@ -111,9 +112,11 @@ pub enum Reply {
         lease: Duration,
     },
     /// Batches up to `through` are saved. The client should keep at most `credit` records unsaved.
+    /// It may add to the tree only while they take fewer than `window` bytes. At zero, the servers are full.
     Saved {
         through: Seq,
         credit: u32,
+        window: u32,
     },
     /// `outcome` reflects this session's batches up to `saved`, and none after.
     Answer {
@@ -151,7 +154,7 @@ pub enum Outcome {
     Numbers(Range<Ino>),
     /// The lock in the way, if any.
     Conflict(Option<Lock>),
-    Usage(Usage),
+    Space(Space),
 }
 
 /// An inode as it was at some moment after it was asked for. It answers that call and may not be cached.
@@ -175,6 +178,25 @@ pub struct Usage {
     pub inodes: u64,
     /// The sum of the sizes of files.
     pub bytes: u64,
+    /// About the memory that inodes, names and extents take on each replica.
+    pub tree_bytes: u64,
+}
+
+impl Sum for Usage {
+    fn sum<I: Iterator<Item = Usage>>(all: I) -> Usage {
+        all.fold(Usage::default(), |sum, each| Usage {
+            inodes: sum.inodes.saturating_add(each.inodes),
+            bytes: sum.bytes.saturating_add(each.bytes),
+            tree_bytes: sum.tree_bytes.saturating_add(each.tree_bytes),
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    pub used: Usage,
+    /// By how much [`Usage::tree_bytes`] may still grow.
+    pub room_bytes: u64,
 }
 
 /// Why a server ended a connection.

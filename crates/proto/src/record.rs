@@ -78,6 +78,24 @@ pub enum Record {
     },
 }
 
+impl Record {
+    /// Whether this could make the tree take more memory.
+    pub fn grows(&self) -> bool {
+        match self {
+            Record::Create { .. } => true,
+            Record::Update { settings, edits, .. } => edits.iter().any(|edit| match *edit {
+                Edit::Put { .. } => true,
+                // A hole in the middle cuts an extent in two.
+                Edit::Clear { end, .. } => end < settings.size,
+            }),
+            Record::Change(change)
+            | Record::Prepare { change, .. }
+            | Record::Decide { change: Some(change), .. } => change.grows(),
+            _ => false,
+        }
+    }
+}
+
 /// A change that involves inodes which already exist, and so may span shards.
 ///
 /// It states every fact that it relies on. Each shard involved gets the same `Change`, and checks and
@@ -108,6 +126,19 @@ pub enum Change {
         parent: Ino,
         attr: Attr,
     },
+}
+
+impl Change {
+    /// Whether this could make the tree take more memory.
+    pub fn grows(&self) -> bool {
+        match self {
+            Change::Link { .. } | Change::Relocate { .. } => true,
+            Change::Rename { from, to, replaced, .. } => {
+                replaced.is_none() && to.name.len() > from.name.len()
+            }
+            Change::Unlink { .. } => false,
+        }
+    }
 }
 
 /// A name in a directory.

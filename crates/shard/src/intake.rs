@@ -20,8 +20,8 @@ const EXPRESS_BYTES: usize = 1024;
 const LANE_BYTES: usize = 256 << 10;
 
 /// Unsaved records allowed to all clients together: about a fifth of a second's work.
-const TOTAL_CREDIT: usize = 1 << 18;
-const MAX_CREDIT: usize = 1 << 16;
+pub(crate) const TOTAL_CREDIT: usize = 1 << 18;
+pub(crate) const MAX_CREDIT: usize = 1 << 16;
 /// Half of this makes a batch of bulk, whatever its records are.
 const STARTING_CREDIT: usize = 256;
 /// How long sending bulk makes a session count as one of the crowd.

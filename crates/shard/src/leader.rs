@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use deputy_proto::{
-    Instant, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_REACH, Need, Note, Principal, Refusal, Reply, Request,
-    ServerId, SessionId, ShardId, Want, encode,
+    Instant, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_REACH, Need, Note, Outcome, Principal, Refusal, Reply,
+    Request, ServerId, SessionId, ShardId, Space, Want, encode,
 };
 use rustc_hash::FxHashMap;
 
@@ -14,6 +14,7 @@ use crate::intake::Intake;
 use crate::lease::{Lease, LeaseClock};
 use crate::numbers::MAX_OPEN_GRANTS;
 use crate::output::Notice;
+use crate::space::{Allowance, Headroom};
 use crate::state::{CHORE_INTERVAL, State};
 use crate::{AuditId, Config, ConnId, Mark, Output};
 
@@ -27,6 +28,7 @@ pub(crate) struct Leader {
     config: Config,
     clock: LeaseClock,
     intake: Intake,
+    headroom: Headroom,
     /// Renewals not yet proposed; only a session's latest matters.
     renewals: BTreeMap<SessionId, Renewal>,
     in_flight: VecDeque<Proposal>,
@@ -43,6 +45,7 @@ struct Watch {
     lease: Lease,
     /// The credit that the client was last told.
     credit: u32,
+    allowance: Allowance,
 }
 
 struct Renewal {
@@ -60,15 +63,21 @@ struct Proposal {
 }
 
 impl Leader {
-    pub(crate) fn new(now: Instant, era: u64, config: Config, state: &State) -> Leader {
+    pub(crate) fn new(now: Instant, era: u64, config: Config, headroom: Headroom, state: &State) -> Leader {
         let promised_until = state.promises.last_until(state.time).max(state.time + config.recall_timeout);
-        let watch = || Watch { conn: None, lease: Lease::new(state.time, promised_until), credit: 0 };
+        let watch = || Watch {
+            conn: None,
+            lease: Lease::new(state.time, promised_until),
+            credit: 0,
+            allowance: Allowance::inherited(headroom),
+        };
         let mut intake = Intake::default();
         intake.push(Command::Lead { era, recall_timeout: config.recall_timeout });
         Leader {
             config,
             clock: LeaseClock::starting_at(state.time, now),
             intake,
+            headroom,
             renewals: BTreeMap::new(),
             in_flight: VecDeque::new(),
             chores_are_due: false,
@@ -116,7 +125,13 @@ impl Leader {
             (Request::Hello { sent, resume, label }, _) => Command::Hello { conn, who, sent, resume, label },
             (Request::Goodbye { session, unused }, _) => Command::Goodbye { conn, who, session, unused },
             (_, None) => return Some(Reply::NotLeader { leader: None }),
-            (Request::Batch(batch), Some(session)) => Command::Batch { session, batch },
+            (Request::Batch(batch), Some(session)) => {
+                if !self.watches.get_mut(&session)?.allowance.admit(&batch, self.headroom) {
+                    self.on_disconnect(conn);
+                    return Some(Reply::Refused(Refusal::Limit("the servers are full".into())));
+                }
+                Command::Batch { session, batch }
+            }
             (Request::Ask { id, want }, Some(session)) => Command::Ask { session, id, want },
             (Request::Renew { sent, draining, late }, Some(session)) => {
                 self.renewals.insert(session, Renewal { conn, sent, draining, late });
@@ -125,6 +140,15 @@ impl Leader {
         };
         self.intake.push(command);
         None
+    }
+
+    /// Tells every client at once if that closes or opens its window.
+    pub(crate) fn set_headroom(&mut self, headroom: Headroom, state: &State, out: &mut VecDeque<Output>) {
+        if std::mem::replace(&mut self.headroom, headroom).is_exhausted() != headroom.is_exhausted() {
+            for (session, of) in state.sessions.iter() {
+                self.on_notice(self.clock.now(), Notice::Saved { session, through: of.saved }, out);
+            }
+        }
     }
 
     pub(crate) fn on_note(&mut self, from: ShardId, note: Note) {
@@ -225,8 +249,16 @@ impl Leader {
             Notice::Direct(output) => out.push_back(output),
             Notice::Saved { session, through } => {
                 let credit = self.intake.credit(session, self.watches.len());
-                self.watches.entry(session).and_modify(|watch| watch.credit = credit);
-                self.send(session, Reply::Saved { through, credit }, out);
+                let window = self.headroom.window(credit);
+                if let Some(watch) = self.watches.get_mut(&session) {
+                    watch.credit = credit;
+                    watch.allowance.extend(through, window);
+                }
+                self.send(session, Reply::Saved { through, credit, window }, out);
+            }
+            Notice::Usage { session, id, saved, used } => {
+                let outcome = Outcome::Space(Space { used, room_bytes: self.headroom.room_bytes });
+                self.send(session, Reply::Answer { id, saved, outcome }, out);
             }
             Notice::Attached { conn, session, sent, saved } => {
                 // A connection carries one session of this shard, and a session uses one connection.
@@ -235,6 +267,7 @@ impl Leader {
                     conn: None,
                     lease: Lease::new(now, now + self.config.recall_timeout),
                     credit: 0,
+                    allowance: Allowance::default(),
                 };
                 let watch = self.watches.entry(session).or_insert_with(fresh);
                 if let Some(old) = watch.conn.replace(conn) {
@@ -257,8 +290,13 @@ impl Leader {
     }
 
     fn send(&mut self, session: SessionId, reply: Reply, out: &mut VecDeque<Output>) {
-        let Some(conn) = self.watches.get(&session).and_then(|watch| watch.conn) else { return };
-        if matches!(reply, Reply::Refused(_)) {
+        let Some(watch) = self.watches.get_mut(&session) else { return };
+        let is_refusal = matches!(reply, Reply::Refused(_));
+        if is_refusal {
+            watch.allowance.void_charges();
+        }
+        let Some(conn) = watch.conn else { return };
+        if is_refusal {
             self.on_disconnect(conn);
         }
         out.push_back(Output::Reply { conn, reply });

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use deputy_proto::{Instant, Note, Reply, Seq, SessionId, ShardId};
+use deputy_proto::{AskId, Instant, Note, Reply, Seq, SessionId, ShardId, Usage};
 use serde::{Deserialize, Serialize};
 
 /// A client's connection. A server process never uses the same number twice.
@@ -56,6 +56,13 @@ pub(crate) enum Notice {
     Saved {
         session: SessionId,
         through: Seq,
+    },
+    /// The answer to a question about space, which only the leader can complete.
+    Usage {
+        session: SessionId,
+        id: AskId,
+        saved: Seq,
+        used: Usage,
     },
     Ended(SessionId),
     /// Another shard is waiting for this session to decide a transaction.

@@ -12,7 +12,7 @@ use crate::command::Entry;
 use crate::leader::Leader;
 use crate::output::Notices;
 use crate::state::State;
-use crate::{Config, ConnId, Output, Snapshot};
+use crate::{Config, ConnId, Headroom, Output, Snapshot};
 
 /// Feed it requests, notes, ticks and committed entries. After each round of input, call
 /// [`propose`](Shard::propose) and [`poll_output`](Shard::poll_output) until they return `None`.
@@ -22,6 +22,7 @@ pub struct Shard {
     pub(crate) leader: Option<Leader>,
     /// Where to send clients while this replica does not lead.
     hint: Option<ServerId>,
+    headroom: Headroom,
     outputs: VecDeque<Output>,
     pub(crate) audits: Audits,
 }
@@ -37,6 +38,7 @@ impl Shard {
             state: snapshot.0,
             leader: None,
             hint: None,
+            headroom: Headroom::UNLIMITED,
             outputs: VecDeque::new(),
             audits: Audits::default(),
         }
@@ -57,7 +59,7 @@ impl Shard {
     /// `era` must have risen if committed entries may have been given up since the last leader.
     pub fn lead(&mut self, now: Instant, era: u64) {
         self.follow(None);
-        self.leader = Some(Leader::new(now, era, self.config, &self.state));
+        self.leader = Some(Leader::new(now, era, self.config, self.headroom, &self.state));
     }
 
     pub fn follow(&mut self, leader: Option<ServerId>) {
@@ -84,6 +86,14 @@ impl Shard {
     pub fn on_disconnect(&mut self, conn: ConnId) {
         if let Some(leader) = &mut self.leader {
             leader.on_disconnect(conn);
+        }
+    }
+
+    /// Call often, on every replica: a new leader goes by what it last heard.
+    pub fn set_headroom(&mut self, headroom: Headroom) {
+        self.headroom = headroom;
+        if let Some(leader) = &mut self.leader {
+            leader.set_headroom(headroom, &self.state, &mut self.outputs);
         }
     }
 

@@ -173,7 +173,10 @@ impl State {
                 self.pool.grant(&mut session.ranges, ranges).map_or(Outcome::Exhausted, Outcome::Numbers)
             }
             Want::Lock { ino, lock, test } => self.try_lock(asker, ino, lock, test, out),
-            Want::Usage => Outcome::Usage(self.tree.usage()),
+            Want::Space => {
+                let (saved, used) = (session.saved, self.tree.usage());
+                return out.push(|| Notice::Usage { session: asker, id, saved, used });
+            }
         };
         self.answer(asker, id, outcome, out);
     }

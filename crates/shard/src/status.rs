@@ -13,6 +13,8 @@ pub struct Status {
     pub inodes: u64,
     /// The sum of the sizes of files.
     pub bytes: u64,
+    /// About the memory that inodes, names and extents take.
+    pub tree_bytes: u64,
     /// Creates, mkdirs, symlinks, links, renames, unlinks and rmdirs applied.
     pub changes: u64,
     pub records: u64,
@@ -59,6 +61,7 @@ impl Shard {
         Status {
             inodes: state.tree.usage().inodes,
             bytes: state.tree.usage().bytes,
+            tree_bytes: state.tree.usage().tree_bytes,
             changes: state.totals.changes,
             records: state.totals.records,
             asks: state.totals.asks,

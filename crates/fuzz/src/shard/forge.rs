@@ -60,7 +60,7 @@ impl Forge<'_, '_> {
         let need = match self.pick(12)? {
             0 => {
                 return Ok(if self.flag()? {
-                    Want::Usage
+                    Want::Space
                 } else {
                     Want::Numbers { ranges: self.number()? as u32 }
                 });

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use deputy_client::{Call, Done, Handle, SetAttr, Stat};
-use deputy_proto::{Ino, Kind};
+use deputy_proto::{Ino, Kind, Space};
 use fuser::{Errno, INodeNo, ReplyAttr, ReplyStatfs};
 
 use super::translate::{file_attr, set_time};
@@ -18,9 +18,12 @@ const GROUP_EXECUTE: u16 = 0o010;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
-/// An object store has no size that it could tell us, so a pebibyte is always free.
-const FREE_BLOCKS: u64 = (1 << 50) / STATFS_BLOCK_BYTES as u64;
-const FREE_INODES: u64 = 1 << 40;
+/// What a typical file adds to the servers' tree.
+const TREE_BYTES_PER_FILE: u64 = 135;
+/// For servers that have not yet said how much room they have.
+const MAX_FREE_INODES: u64 = 1 << 36;
+/// An object store has no size that it could tell us. What is shown as free is this much for each free inode.
+const BLOCKS_PER_FREE_INODE: u64 = (1 << 20) / STATFS_BLOCK_BYTES as u64;
 
 impl Mount {
     /// The kernel gives a handle only when it asks for its own sake, before a read or a seek.
@@ -143,11 +146,15 @@ impl Mount {
 
     pub(super) fn statfs(&'static self, origin: Origin, reply: ReplyStatfs) {
         self.call(origin, Call::StatFs, |outcome| {
-            let Ok(Done::Usage(usage)) = outcome else { return reply.error(failure(outcome)) };
-            let blocks = usage.bytes.div_ceil(STATFS_BLOCK_BYTES.into()) + FREE_BLOCKS;
-            let inodes = usage.inodes.saturating_add(FREE_INODES);
+            let Ok(Done::Space(Space { used, room_bytes })) = outcome else {
+                return reply.error(failure(outcome));
+            };
+            let free_inodes = room_bytes.div_ceil(TREE_BYTES_PER_FILE).min(MAX_FREE_INODES);
+            let free_blocks = free_inodes * BLOCKS_PER_FREE_INODE;
+            let used_blocks = used.bytes.saturating_add(used.tree_bytes).div_ceil(STATFS_BLOCK_BYTES.into());
+            let (blocks, inodes) = (used_blocks + free_blocks, used.inodes.saturating_add(free_inodes));
             let (block, name) = (STATFS_BLOCK_BYTES, deputy_proto::MAX_NAME_BYTES as u32);
-            reply.statfs(blocks, FREE_BLOCKS, FREE_BLOCKS, inodes, FREE_INODES, block, name, block);
+            reply.statfs(blocks, free_blocks, free_blocks, inodes, free_inodes, block, name, block);
         });
     }
 }

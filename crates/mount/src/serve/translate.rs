@@ -48,7 +48,7 @@ pub(super) fn errno(error: FsError, is_lock: bool) -> Errno {
         FsError::Locked => Errno::EAGAIN,
         FsError::Interrupted => Errno::EINTR,
         FsError::Exhausted if is_lock => Errno::ENOLCK,
-        FsError::Exhausted => Errno::ENOSPC,
+        FsError::Exhausted | FsError::NoSpace => Errno::ENOSPC,
         FsError::Busy => Errno::EBUSY,
         FsError::Lost | FsError::Unreadable => Errno::EIO,
     }

@@ -8,3 +8,4 @@ mod overrides;
 mod rig;
 mod rights;
 mod settings;
+mod space;

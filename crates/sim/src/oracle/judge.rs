@@ -98,7 +98,7 @@ impl Oracle {
             (Call::TestLock { .. }, Done::Conflict(None))
             | (Call::Flush { .. } | Call::Unlock { .. }, Done::Unit)
             | (Call::OpenDir { .. }, Done::OpenedDir(_))
-            | (Call::StatFs, Done::Usage(_)) => true,
+            | (Call::StatFs, Done::Space(_)) => true,
             _ => match pending.recorded {
                 Some((_, subject)) => fits_change(op, subject, done),
                 None => self.history.since(pending.moment).any(|tree| fits_success(tree, op, done)),
@@ -182,6 +182,7 @@ impl Oracle {
             }
             _ if pending.recorded.is_some() => false,
             (FsError::Interrupted, _) => pending.signal.is_some(),
+            (FsError::NoSpace, _) => self.has_been_full,
             (FsError::Busy, _) => !self.health.is_calm(pending.began),
             (FsError::Locked, Call::Lock { lock, wait: false, .. }) => self.may_be_locked(pending, lock),
             _ => self.history.since(pending.moment).any(|tree| fits_failure(tree, op, error, is_pinned)),

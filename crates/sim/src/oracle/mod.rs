@@ -113,6 +113,8 @@ pub(crate) struct Oracle {
     removers: BTreeMap<Ino, ClientId>,
     locks: Locks,
     pub health: Health,
+    /// Only a script makes the servers run out of room, and it knows which calls must fail then.
+    pub has_been_full: bool,
 }
 
 impl Oracle {
@@ -129,6 +131,7 @@ impl Oracle {
             removers,
             locks,
             health,
+            has_been_full: false,
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deputy_proto::{Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe};
 use deputy_replica::{Action, Job, LogWrite, MemoryDisk, PeerMessage, Replica, Role, initial_placement};
-use deputy_shard::{ConnId, EvictionReason, Output, Shard};
+use deputy_shard::{ConnId, EvictionReason, Headroom, Output, Shard};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -181,6 +181,20 @@ impl World {
         trace!(self, "FAULT evict {client:?} from {shard:?}");
         self.hosted(leader, shard).replica.machine_mut().evict(session);
         self.oracle.health.note_outage(self.now());
+    }
+
+    /// Tells every replica that is running how much room there is.
+    pub fn set_headroom(&mut self, headroom: Headroom) {
+        trace!(self, "FAULT {headroom:?}");
+        self.oracle.has_been_full |= headroom.room_bytes == 0;
+        for server in self.servers() {
+            for shard in self.shards() {
+                if self.replica(server, shard).is_some() {
+                    self.hosted(server, shard).replica.machine_mut().set_headroom(headroom);
+                    self.wake(server, shard);
+                }
+            }
+        }
     }
 
     /// The server that was elected last, if it still thinks that it leads.

@@ -338,7 +338,7 @@ fn the_old_parent_of_a_directory_that_has_left_makes_no_cycle() {
 fn statfs_counts_each_shard_once_though_a_session_ends_meanwhile() {
     let (mut world, a, b) = cluster_with(sharded(2), |_| ());
     let count = async |fs: Fs| match fs.call(Call::StatFs).await {
-        Ok(deputy_client::Done::Usage(usage)) => usage.inodes,
+        Ok(deputy_client::Done::Space(space)) => space.used.inodes,
         other => panic!("{other:?}"),
     };
     assert_eq!(world.run(a, count), 3);

@@ -11,6 +11,7 @@ mod ordering;
 mod outages;
 mod recall;
 mod replay;
+mod space;
 
 use std::time::Duration;
 

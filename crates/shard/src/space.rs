@@ -1,0 +1,94 @@
+//! Keeping the tree within what its servers can hold.
+//!
+//! Clients answer creates by themselves, so they have to be stopped ahead of time. With its credit each gets a
+//! *window*: it may add to the tree only while it has fewer bytes than that unsaved. The windows together fit into
+//! a reserve that the servers keep. Once there is no other room, every window is closed, and the shard still takes
+//! whatever they allowed, but no more.
+
+use deputy_proto::{Batch, MAX_NAME_BYTES, MAX_PREPARED, Record, Seq, encode};
+
+use crate::intake::{MAX_CREDIT, TOTAL_CREDIT};
+
+/// With a window of this much for each record of credit, it is nearly always the credit that runs out first.
+const AMPLE_RECORD_BYTES: u64 = 512;
+/// How many times the sum of the windows goes into the reserve.
+const RESERVE_FACTOR: u64 = 2;
+/// What may follow a full window: the last call's record, and the decisions of transactions that have begun.
+const SLACK_BYTES: usize = MAX_PREPARED * (2 * MAX_NAME_BYTES + 128);
+
+/// By how much a shard's tree may grow, on the replica that has least room. It is no part of the replicated state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Headroom {
+    /// At zero, calls that add to the tree fail.
+    pub room_bytes: u64,
+    /// Kept beyond that, for the calls that clients have answered by then.
+    pub reserve_bytes: u64,
+}
+
+impl Headroom {
+    pub const UNLIMITED: Headroom = Headroom { room_bytes: u64::MAX, reserve_bytes: u64::MAX };
+
+    pub(crate) fn is_exhausted(&self) -> bool {
+        self.room_bytes == 0
+    }
+
+    pub(crate) fn window(&self, credit: u32) -> u32 {
+        if self.is_exhausted() { 0 } else { credit.max(1) * self.record_bytes() }
+    }
+
+    fn record_bytes(&self) -> u32 {
+        (self.reserve_bytes / RESERVE_FACTOR / TOTAL_CREDIT as u64).clamp(1, AMPLE_RECORD_BYTES) as u32
+    }
+}
+
+/// The most that a correct client could still send under the windows that it has been given.
+#[derive(Default)]
+pub(crate) struct Allowance {
+    bytes: usize,
+    /// Batches up to here have been charged for, and may come again.
+    charged: Seq,
+}
+
+impl Allowance {
+    /// For a session whose windows came from an earlier leader.
+    pub(crate) fn inherited(headroom: Headroom) -> Allowance {
+        let mut allowance = Allowance::default();
+        allowance.extend(Seq(0), MAX_CREDIT as u32 * headroom.record_bytes());
+        allowance
+    }
+
+    /// The client is told that batches up to `saved` are, and its `window`.
+    pub(crate) fn extend(&mut self, saved: Seq, window: u32) {
+        self.charged = self.charged.max(saved);
+        if window > 0 {
+            self.bytes = self.bytes.max(window as usize + SLACK_BYTES);
+        }
+    }
+
+    /// A batch has been refused, so others may yet be sent under the numbers that were charged for.
+    pub(crate) fn void_charges(&mut self) {
+        self.charged = Seq(0);
+    }
+
+    /// Whether `batch` may go into the log.
+    pub(crate) fn admit(&mut self, batch: &Batch, headroom: Headroom) -> bool {
+        if batch.seq <= self.charged {
+            return true;
+        }
+        let bytes = if headroom.is_exhausted() { growing_bytes(batch) } else { batch.records.len() };
+        if headroom.is_exhausted() && bytes > self.bytes {
+            return false;
+        }
+        self.bytes = self.bytes.saturating_sub(bytes);
+        if batch.seq == self.charged.next() {
+            self.charged = batch.seq;
+        }
+        true
+    }
+}
+
+/// Of a batch that does not decode, more than any allowance.
+fn growing_bytes(batch: &Batch) -> usize {
+    let Ok(records) = batch.decode() else { return usize::MAX };
+    records.into_iter().filter(Record::grows).map(|record| encode(&record).len()).sum()
+}

@@ -1,0 +1,127 @@
+//! A shard whose servers have no more room.
+
+use deputy_proto::{
+    Change, Edit, Ino, Kind, Record, Refusal, Removal, Reply, Settings, Target, Timestamp, encode,
+};
+use deputy_shard::{Headroom, Snapshot};
+
+use crate::rig::{Rig, create, place};
+
+const RESERVE_BYTES: u64 = 8 << 20;
+const SOME: Headroom = Headroom { room_bytes: 1, reserve_bytes: RESERVE_BYTES };
+const NONE: Headroom = Headroom { room_bytes: 0, ..SOME };
+
+fn link(target: Target, name: &str) -> Record {
+    Record::Change(Change::Link { place: place(Ino::ROOT, name), target, time: Timestamp(0) })
+}
+
+fn unlink(target: Target, name: &str) -> Record {
+    let removed = Removal { target, retained: false };
+    Record::Change(Change::Unlink { place: place(Ino::ROOT, name), removed, time: Timestamp(0) })
+}
+
+fn update(ino: Ino, size: u64, edits: &[Edit]) -> Record {
+    let time = Timestamp(0);
+    let settings = Settings { perm: 0, uid: 0, gid: 0, size, atime: time, mtime: time, ctime: time };
+    Record::Update { ino, settings, edits: edits.into() }
+}
+
+/// A client that holds the root, and a file in it.
+fn holder() -> (Rig, usize, Target) {
+    let mut rig = Rig::new();
+    rig.shard.set_headroom(SOME);
+    let client = rig.join();
+    rig.take_root(client);
+    let ino = rig.create(client, "file");
+    (rig, client, Target { ino, kind: Kind::File })
+}
+
+fn is_taken(rig: &mut Rig, client: usize, records: Vec<Record>) -> bool {
+    match rig.stream(client, records) {
+        Some(Reply::Saved { .. }) => return true,
+        Some(Reply::Refused(Refusal::Limit(_))) => rig.greet(client),
+        other => panic!("{other:?}"),
+    }
+    false
+}
+
+fn last_window(rig: &mut Rig, client: usize) -> u32 {
+    rig.commit();
+    let Some(&Reply::Saved { window, .. }) = rig.replies(client).last() else { panic!("it was not told") };
+    window
+}
+
+#[test]
+fn an_idle_client_is_told_when_room_runs_out_and_when_there_is_some_again() {
+    let (mut rig, client, _) = holder();
+    assert!(last_window(&mut rig, client) > 0);
+    rig.shard.set_headroom(NONE);
+    assert_eq!(last_window(&mut rig, client), 0);
+    rig.shard.set_headroom(SOME);
+    assert!(last_window(&mut rig, client) > 0);
+}
+
+#[test]
+fn a_client_that_ignores_a_closed_window_gets_what_it_was_promised_and_little_more() {
+    for has_new_leader in [false, true] {
+        let (mut rig, client, file) = holder();
+        let window = last_window(&mut rig, client) as usize;
+        rig.shard.set_headroom(NONE);
+        if has_new_leader {
+            rig.shard.lead(Default::default(), 0);
+            rig.greet(client);
+        }
+        let links = |batch| Vec::from_iter((0..100).map(|nth| link(file, &format!("{batch}-{nth}"))));
+        let taken = (0..10_000).map(links).take_while(|batch| is_taken(&mut rig, client, batch.clone()));
+        assert!(taken.map(|batch| encode(&batch).len()).sum::<usize>() >= window);
+        assert!(rig.shard.namespace().usage().tree_bytes < RESERVE_BYTES);
+
+        assert!(is_taken(&mut rig, client, vec![unlink(file, "0-0"), update(file.ino, 0, &[])]));
+        assert_eq!(rig.shard.status().evictions, 0);
+    }
+}
+
+#[test]
+fn a_session_that_never_had_a_window_can_add_nothing() {
+    let (mut rig, first, file) = holder();
+    rig.stream(first, vec![update(file.ino, 9, &[Edit::Put { offset: 0, len: 9, pack_offset: 0 }])]);
+    rig.leave(first);
+    rig.shard.set_headroom(NONE);
+    let client = rig.join();
+    rig.take_root(client);
+    rig.ask(client, file.ino, deputy_proto::Need::Whole(deputy_proto::Mode::Write));
+    let new = Target { ino: rig.numbers(client).start, kind: Kind::Dir };
+    let rename = |to| {
+        let (from, to) = (place(Ino::ROOT, "file"), place(Ino::ROOT, to));
+        Record::Change(Change::Rename { from, to, target: file, replaced: None, time: Timestamp(0) })
+    };
+    for record in [
+        create(place(Ino::ROOT, "new"), new),
+        link(file, "link"),
+        rename("longer"),
+        update(file.ino, 9, &[Edit::Put { offset: 3, len: 1, pack_offset: 0 }]),
+        update(file.ino, 9, &[Edit::Clear { start: 3, end: 4 }]),
+    ] {
+        assert!(!is_taken(&mut rig, client, vec![record.clone()]), "{record:?}");
+    }
+    let truncate = update(file.ino, 3, &[Edit::Clear { start: 3, end: 9 }]);
+    assert!(is_taken(&mut rig, client, vec![truncate, rename("same"), unlink(file, "same")]));
+}
+
+#[test]
+fn the_size_of_the_tree_follows_names_and_extents_and_survives_a_checkpoint() {
+    let (mut rig, client, file) = holder();
+    let size = |rig: &Rig| {
+        let restored = Snapshot::from_chunks(rig.shard.snapshot().chunks()).unwrap();
+        assert_eq!(restored.namespace().usage(), rig.shard.namespace().usage());
+        restored.namespace().usage().tree_bytes
+    };
+    let (at_first, name) = (size(&rig), "x".repeat(200));
+    rig.stream(client, vec![link(file, &name)]);
+    assert!(size(&rig) > at_first + 200);
+    let edits = Vec::from_iter((0..1000).map(|at| Edit::Put { offset: 2 * at, len: 1, pack_offset: 0 }));
+    rig.stream(client, vec![update(file.ino, 2000, &edits)]);
+    assert!(size(&rig) > at_first + 1000 * size_of::<deputy_proto::Extent>() as u64);
+    rig.stream(client, vec![unlink(file, &name), update(file.ino, 0, &[])]);
+    assert_eq!(size(&rig), at_first);
+}
