@@ -9,6 +9,7 @@ tests:
       - { series: 'deputy_shard_is_leader{shard="0", instance="c"}', values: 0x30 }
       - { series: 'deputy_shard_is_waiting{shard="0", instance="c"}', values: 0x9 1x20 }
       - { series: 'deputy_shard_evictions_total{shard="0", instance="b"}', values: 3x19 4x10 }
+      - { series: 'deputy_mount_lost_records{instance="m"}', values: 0x19 7x10 }
       - { series: 'deputy_mount_unsaved_records{instance="m"}', values: 50x30 }
       - { series: 'deputy_mount_store_retries_total{instance="m"}', values: 2x9 3+10x20 }
       - { series: 'deputy_mount_damaged_reads_total{instance="m"}', values: 0x19 1x10 }
@@ -21,5 +22,6 @@ tests:
           - { labels: '{alertname="DeputyServerDown"}', value: 1 }
           - { labels: '{alertname="DeputyReplicaWaiting"}', value: 1 }
           - { labels: '{alertname="DeputySessionsEvicted"}', value: 1 }
+          - { labels: '{alertname="DeputyMountHasLostWork"}', value: 1 }
           - { labels: '{alertname="DeputyMountCannotSave"}', value: 1 }
           - { labels: '{alertname="DeputyDamagedContents"}', value: 1 }

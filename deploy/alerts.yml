@@ -27,7 +27,14 @@ groups:
         expr: max by (shard) (increase(deputy_shard_evictions_total[10m])) > 0
         labels: { severity: ticket }
         annotations:
-          summary: Shard {{ $labels.shard }} has evicted a client. That client's log names what was lost.
+          summary: Shard {{ $labels.shard }} has evicted a client. `deputy loss` on that client says what it lost.
+
+      - alert: DeputyMountHasLostWork
+        expr: deputy_mount_lost_records > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has lost work, and fails every syncfs. Run `deputy loss MOUNTPOINT` there."
 
       - alert: DeputyMountCannotSave
         expr: deputy_mount_unsaved_records > 0 and increase(deputy_mount_store_retries_total[2m]) > 0

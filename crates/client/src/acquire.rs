@@ -103,9 +103,6 @@ impl Client {
         if !place.name.is_entry() {
             return Err(FsError::Invalid.into());
         }
-        if self.losses.refuses(place.dir) {
-            return Err(FsError::Lost.into());
-        }
         claim(cx, place.dir);
         match self.cached_entry(place, Mode::Write)? {
             Some(entry) => Ok(entry),

@@ -8,6 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use deputy_proto::{Attr, Entries, Ino, Kind, Lock, LockOwner, PackId, Place, Space, Timestamp};
 
+use crate::{LossId, Losses};
+
 /// The caller's own number for a call. No two calls in progress may share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
@@ -16,15 +18,10 @@ pub struct CallId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Handle(pub u64);
 
-/// A job among the several that share a client; on a mount, a process session. Each hears of its losses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Author(pub u32);
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Caller {
     pub uid: u32,
     pub gid: u32,
-    pub author: Author,
 }
 
 /// Each call names the variant of [`Done`] that it ends with; the rest end with [`Done::Unit`].
@@ -120,6 +117,12 @@ pub enum Call {
     },
     /// `syncfs`.
     SyncAll,
+    /// Never waits. [`Done::Losses`].
+    ShowLoss,
+    /// Lets syncs succeed again. Never waits. Fails, and accepts nothing, if there is a loss later than `seen`.
+    AcceptLoss {
+        seen: LossId,
+    },
 
     /// With `wait`, goes on until the lock is taken or the call is interrupted.
     Lock {
@@ -215,6 +218,7 @@ pub enum Done {
     Data(Vec<Piece>),
     Conflict(Option<Lock>),
     Space(Space),
+    Losses(Losses),
 }
 
 /// A name's inode. The name may be believed to point there for `ttl`.

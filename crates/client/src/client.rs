@@ -6,9 +6,10 @@ use deputy_proto::{AskId, Ino, Instant, PackId, Reply, ServerId, ShardId, Timest
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::acquire::Ask;
+use crate::damage::Damage;
 use crate::habit::Habits;
 use crate::handles::Handles;
-use crate::loss::Losses;
+use crate::lineage::Lineage;
 use crate::node::Node;
 use crate::nodes::Nodes;
 use crate::op::{Op, Stage, Stop};
@@ -41,7 +42,8 @@ pub struct Client {
     pub(crate) read_ahead: ReadAhead,
 
     pub(crate) handles: Handles,
-    pub(crate) losses: Losses,
+    pub(crate) lineage: Lineage,
+    pub(crate) damage: Damage,
     /// Calls that have stopped, oldest first. There are as many as the caller has in progress.
     pub(crate) waiting: Vec<Op>,
     pub(crate) asks: BTreeMap<AskId, Ask>,
@@ -76,7 +78,8 @@ impl Client {
             habits: Habits::default(),
             read_ahead: ReadAhead::default(),
             handles: Handles::default(),
-            losses: Losses::default(),
+            lineage: Lineage::default(),
+            damage: Damage::default(),
             waiting: Vec::new(),
             asks: BTreeMap::new(),
             handovers: Vec::new(),
@@ -189,6 +192,7 @@ impl Client {
         Counters {
             unsaved_records: streams().map(|stream| stream.unsaved_records() as u64).sum(),
             unsaved_bytes: streams().map(|stream| stream.unshipped_bytes() as u64).sum(),
+            lost_records: self.damage.losses().records,
             cached_items: self.nodes.len() as u64,
             waiting_calls: self.waiting.len() as u64,
             ..self.counters

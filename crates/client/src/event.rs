@@ -46,6 +46,8 @@ pub struct Counters {
     /// Records that were unsaved when the latest recall arrived.
     pub unsaved_at_last_recall: u64,
     pub evictions: u64,
+    /// Lost, and not yet accepted or removed.
+    pub lost_records: u64,
     pub unsaved_records: u64,
     pub unsaved_bytes: u64,
     pub cached_items: u64,

@@ -59,7 +59,7 @@ impl Client {
         } else {
             require_file(self.need_whole(cx, ino, Mode::Read)?)?;
         }
-        Ok((self.expose_attr(ino), self.handles.open_file(ino)))
+        Ok((self.expose_attr(ino), self.handles.open_file(ino, self.parent_of(ino))))
     }
 
     pub(crate) fn read(&mut self, cx: &mut Context, handle: Handle, offset: u64, len: u32) -> Step<Done> {

@@ -16,7 +16,9 @@ pub(crate) struct Handles {
 pub(crate) struct Descriptor {
     pub(crate) ino: Ino,
     pub(crate) is_dir: bool,
-    /// It was open when changes to its inode were lost. For a file that is final; a directory reports it once.
+    /// The directory that it was opened in, if that is known.
+    pub(crate) opened_in: Option<Ino>,
+    /// It is a file's, and was open when the file lost changes or locks. That is final.
     pub(crate) has_lost: bool,
 }
 
@@ -30,13 +32,13 @@ pub(crate) struct OpenFile {
 }
 
 impl Handles {
-    pub(crate) fn open_file(&mut self, ino: Ino) -> Handle {
+    pub(crate) fn open_file(&mut self, ino: Ino, opened_in: Option<Ino>) -> Handle {
         self.files.entry(ino).or_default().descriptors += 1;
-        self.add(Descriptor { ino, is_dir: false, has_lost: false })
+        self.add(Descriptor { ino, is_dir: false, opened_in, has_lost: false })
     }
 
     pub(crate) fn open_dir(&mut self, ino: Ino) -> Handle {
-        self.add(Descriptor { ino, is_dir: true, has_lost: false })
+        self.add(Descriptor { ino, is_dir: true, opened_in: None, has_lost: false })
     }
 
     fn add(&mut self, descriptor: Descriptor) -> Handle {
@@ -49,7 +51,7 @@ impl Handles {
     pub(crate) fn inode(&self, handle: Handle) -> Result<Ino, FsError> {
         match self.descriptors.get(&handle) {
             None => Err(FsError::BadHandle),
-            Some(Descriptor { is_dir: false, has_lost: true, .. }) => Err(FsError::Lost),
+            Some(Descriptor { has_lost: true, .. }) => Err(FsError::Lost),
             Some(descriptor) => Ok(descriptor.ino),
         }
     }

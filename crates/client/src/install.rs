@@ -99,6 +99,9 @@ impl Client {
         else {
             return;
         };
+        if fresh.ctime > node.attr.ctime && !self.in_txn.contains(&ino) {
+            self.lineage.note_shared(ino);
+        }
         // The shard has yet to merge this client's own latest changes into what it sent.
         if node.dirty <= saved {
             node.attr = *fresh;

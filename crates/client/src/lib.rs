@@ -9,6 +9,7 @@ mod call;
 mod client;
 mod config;
 mod contents;
+mod damage;
 mod dir;
 mod dir_times;
 mod error;
@@ -18,6 +19,7 @@ mod files;
 mod habit;
 mod handles;
 mod install;
+mod lineage;
 mod link;
 mod locks;
 mod lookup;
@@ -39,10 +41,10 @@ mod txn;
 mod upkeep;
 
 pub use call::{
-    Allocation, Author, Call, CallId, Caller, Done, Found, Handle, NewInode, Piece, Position, SetAttr,
-    SetTime, Stat,
+    Allocation, Call, CallId, Caller, Done, Found, Handle, NewInode, Piece, Position, SetAttr, SetTime, Stat,
 };
 pub use client::Client;
 pub use config::{Config, Now};
+pub use damage::{Loss, LossId, Losses};
 pub use error::FsError;
 pub use event::{Counters, Event, PurgeId};

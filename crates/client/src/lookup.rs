@@ -28,6 +28,7 @@ impl Client {
             let ttl = if cached.is_some() { self.expose_name(place, None) } else { Duration::ZERO };
             return Ok(Done::Absent { ttl });
         };
+        self.note_place(place, Target { ino, kind });
         self.read_ahead.on_found(place.dir, ino);
         let stat = match child.filter(|_| !self.nodes.contains_key(&ino)) {
             Some(attr) => Stat { ino, attr, ttl: Duration::ZERO, version: self.fresh_number() },

@@ -1,163 +1,74 @@
-//! What happens when a session ends against this client's will, and who still has to be told.
+//! What happens when a session ends against this client's will: what was lost, and what that damages.
 
 use deputy_namespace::{Effect, effects};
-use deputy_proto::probe::{self, Bug};
+use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{Ino, Place, Record, Seq, ShardId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
+use crate::damage::Mark;
+use crate::lineage::printable;
 use crate::link::Link;
 use crate::session::Session;
 use crate::stream::Stream;
-use crate::{Author, Client, Event};
+use crate::{Client, Event, Loss};
 
 /// How many lost paths an eviction names.
-const PATHS_NAMED: usize = 20;
-/// With more inodes than this still to report on, they are forgotten in favour of failing every `fsync` once.
-const MAX_LOSSES: usize = 1 << 20;
-
-#[derive(Default)]
-pub(crate) struct Losses {
-    /// Who has yet to hear from an `fsync` on each inode.
-    inodes: FxHashMap<Ino, Audience>,
-    /// Directories that lost entries, and take no more changes until somebody has been told.
-    refusing: FxHashSet<Ino>,
-    /// Who has yet to hear from a `syncfs`.
-    overall: Audience,
-    /// Who lost something in a directory that cannot be named. Until they hear from a `syncfs`, each
-    /// directory tells them once.
-    unplaced: Audience,
-    told_unplaced: FxHashSet<(Ino, Author)>,
-    has_overflowed: bool,
-}
-
-/// The next caller, whoever that is, and each author of what was lost.
-#[derive(Default)]
-struct Audience {
-    anyone: bool,
-    authors: Vec<Author>,
-}
-
-impl Audience {
-    fn add(&mut self, authors: &[Author]) {
-        self.anyone = true;
-        self.authors.extend(authors);
-        self.authors.sort_unstable();
-        self.authors.dedup();
-    }
-
-    fn includes(&self, author: Author) -> bool {
-        self.anyone || self.authors.contains(&author)
-    }
-
-    /// Whether `author` is to be told. Each is told once.
-    fn tell(&mut self, author: Author) -> bool {
-        let is_included = self.includes(author);
-        self.anyone = false;
-        self.authors.retain(|&other| other != author);
-        is_included
-    }
-}
-
-impl Losses {
-    pub(crate) fn refuses(&self, dir: Ino) -> bool {
-        !self.refusing.is_empty() && self.refusing.contains(&dir)
-    }
-
-    /// Whether this `fsync` must fail.
-    pub(crate) fn report(&mut self, ino: Ino, is_dir: bool, author: Author) -> bool {
-        self.refusing.remove(&ino);
-        let is_owed = self.inodes.get_mut(&ino).is_some_and(|audience| audience.tell(author));
-        if self.inodes.get(&ino).is_some_and(|audience| audience.authors.is_empty()) {
-            self.inodes.remove(&ino);
-        }
-        let may_be_owed = (is_dir || self.has_overflowed) && self.unplaced.includes(author);
-        is_owed | (may_be_owed && self.told_unplaced.insert((ino, author)))
-    }
-
-    /// Whether this `syncfs` must fail.
-    pub(crate) fn report_all(&mut self, author: Author) -> bool {
-        self.refusing.clear();
-        self.unplaced.tell(author);
-        if self.unplaced.authors.is_empty() {
-            (self.told_unplaced, self.has_overflowed) = (FxHashSet::default(), false);
-        }
-        self.overall.tell(author)
-    }
-
-    fn add(&mut self, lost: &Lost) {
-        if self.inodes.len() > MAX_LOSSES {
-            self.inodes.drain().for_each(|(_, audience)| self.unplaced.add(&audience.authors));
-            self.has_overflowed = true;
-        }
-        for (&ino, authors) in &lost.inodes {
-            self.inodes.entry(ino).or_default().add(authors);
-        }
-        self.refusing.extend(lost.places.iter().map(|place| place.dir));
-        self.overall.add(&lost.authors);
-        if lost.has_unplaced {
-            self.unplaced.add(&lost.authors);
-            self.told_unplaced.clear();
-        }
-    }
-}
+const PATHS_NAMED: usize = 50;
 
 /// What the unsaved end of one stream held.
 #[derive(Default)]
 struct Lost {
-    /// Each inode that an `fsync` must report on, and who was at work in the batches that touched it.
-    inodes: FxHashMap<Ino, Vec<Author>>,
+    /// The names that were changed.
     places: Vec<Place>,
+    /// The inodes that those names pointed to, or were to.
+    named: Vec<Ino>,
+    /// Those of them that were new.
+    born: FxHashSet<Ino>,
+    /// The inodes whose attributes or contents were changed.
     updated: Vec<Ino>,
-    authors: Vec<Author>,
-    has_unplaced: bool,
+    /// The directories of the files among those; `None` for a file whose directories are not known.
+    parents: Vec<Option<Ino>>,
+    /// The directories among the updated inodes.
+    dirs: Vec<Ino>,
     records: u64,
 }
 
 impl Lost {
     fn from(stream: Stream) -> Lost {
-        let mut lost = Lost { updated: stream.open.modified.clone(), ..Lost::default() };
-        let mut unrecorded = Some(stream.open.modified.clone());
-        let mut batches = stream.into_unsaved().peekable();
-        while let Some((records, summary)) = batches.next() {
-            let mut touched: Vec<Ino> = summary.parents.iter().flatten().copied().collect();
-            touched.extend(unrecorded.take_if(|_| batches.peek().is_none()).into_iter().flatten());
-            records.iter().for_each(|record| lost.add_record(record, &mut touched));
-            for ino in touched {
-                let authors = lost.inodes.entry(ino).or_default();
-                summary
-                    .authors
-                    .iter()
-                    .for_each(|author| authors.extend((!authors.contains(author)).then_some(author)));
+        let mut lost = Lost::default();
+        if stream.last_work > stream.saved {
+            let unrecorded = stream.open.modified.clone();
+            for (records, summary) in stream.into_unsaved() {
+                records.iter().for_each(|record| lost.add_record(record));
+                lost.parents.extend(summary.parents);
+                lost.dirs.extend(summary.dirs);
             }
-            lost.has_unplaced |= summary.parents.contains(&None);
-            lost.authors.extend(summary.authors);
+            lost.updated.extend(unrecorded);
+            lost.records = lost.records.max(lost.updated.len() as u64);
         }
-        lost.records = lost.records.max(lost.updated.len() as u64);
         lost
     }
 
     /// A transaction is not among the losses: its caller is still waiting, or it is safe elsewhere.
-    fn add_record(&mut self, record: &Record, touched: &mut Vec<Ino>) {
+    fn add_record(&mut self, record: &Record) {
         match record {
             Record::Create { place, target, .. } => {
-                touched.extend([place.dir, target.ino]);
                 self.places.push(place.clone());
+                self.named.push(target.ino);
+                self.born.insert(target.ino);
             }
-            Record::Update { ino, .. } => {
-                touched.push(*ino);
-                self.updated.push(*ino);
-            }
-            Record::Change(change) => {
-                for effect in effects(change) {
-                    touched.push(effect.subject());
-                    if let Effect::Entry { place, .. } = effect {
-                        self.places.push(place.clone());
-                    }
-                }
-            }
+            Record::Update { ino, .. } => self.updated.push(*ino),
+            Record::Change(change) => effects(change).for_each(|effect| match effect {
+                Effect::Entry { place, .. } => self.places.push(place.clone()),
+                _ => self.named.push(effect.subject()),
+            }),
             _ => return,
         }
         self.records += 1;
+    }
+
+    fn inodes(&self) -> impl Iterator<Item = Ino> {
+        self.named.iter().chain(&self.updated).copied()
     }
 }
 
@@ -172,32 +83,38 @@ impl Client {
 
     /// Stops using a session. If the shard has not ended it, its lease runs out there in due course.
     pub(crate) fn start_over(&mut self, shard: ShardId, saved: Option<Seq>) {
+        probe::witness(|| Witness::Left { shard });
         saved.into_iter().for_each(|saved| self.note_saved(shard, saved));
         let session = self.session_mut(shard);
         let mut link = std::mem::replace(&mut session.link, Link::new(Default::default()));
         link.reset();
-        let lost = Lost::from(std::mem::replace(session, Session::over(link)).stream);
-        if !self.is_closing || !lost.authors.is_empty() {
-            let paths = self.name_losses(&lost);
+        let stream = std::mem::replace(session, Session::over(link)).stream;
+        let was_waiting_for_store = stream.oldest_upload().is_some();
+        let lost = Lost::from(stream);
+        let (records, paths) = (lost.records, self.name_losses(&lost));
+        if !self.is_closing || records > 0 {
             self.counters.evictions += 1;
-            self.events.push_back(Event::Evicted { shard, lost_records: lost.records, paths });
+            self.events.push_back(Event::Evicted { shard, lost_records: records, paths: paths.clone() });
         }
 
-        let mut unlocked = FxHashSet::default();
+        let mut failed: FxHashSet<Ino> = lost.inodes().collect();
         for (&ino, file) in self.handles.files.iter_mut().filter(|(ino, _)| ino.origin() == shard) {
             file.is_pinned = false;
             if file.lockers.drain(..).any(|(_, is_held)| is_held) {
-                unlocked.insert(ino);
+                failed.insert(ino);
             }
         }
         if !probe::planted(Bug::SwallowError) {
             for descriptor in self.handles.iter_mut() {
-                descriptor.has_lost |=
-                    lost.inodes.contains_key(&descriptor.ino) || unlocked.contains(&descriptor.ino);
+                descriptor.has_lost |= !descriptor.is_dir && failed.contains(&descriptor.ino);
             }
-            if !lost.authors.is_empty() {
+            if records > 0 {
                 probe::reached("lost unsaved changes");
-                self.losses.add(&lost);
+                let (at, is_certain) = (self.now.wall, saved.is_some());
+                self.mark_damage(
+                    &lost,
+                    Loss { shard, at, records, paths, is_certain, was_waiting_for_store },
+                );
             }
         }
 
@@ -209,26 +126,53 @@ impl Client {
         self.waiting.iter_mut().for_each(|op| op.on_session_end(shard, saved));
     }
 
-    fn name_losses(&self, lost: &Lost) -> Vec<String> {
-        let places = lost.places.iter().map(|place| format!("{}/{}", self.path_of(place.dir), place.name));
-        let mut paths: Vec<String> =
-            places.chain(lost.updated.iter().map(|&ino| self.path_of(ino))).take(PATHS_NAMED).collect();
-        paths.dedup();
-        paths
+    fn mark_damage(&mut self, lost: &Lost, loss: Loss) {
+        let mut remains: FxHashSet<Ino> = lost.updated.iter().copied().collect();
+        lost.inodes().for_each(|ino| self.damage.mark(ino, Mark::Damaged));
+        for place in &lost.places {
+            if self.lineage.is_shared(place.dir) {
+                self.damage.mark_name(place);
+            }
+            remains.insert(place.dir);
+        }
+        if lost.parents.contains(&None) {
+            self.damage.mark_everything(Mark::Damaged);
+        }
+        let parents = || lost.parents.iter().flatten().copied();
+        remains.extend(parents().filter(|&dir| !self.lineage.is_shared(dir)));
+
+        let mut traced = FxHashSet::from_iter([Ino::ROOT]);
+        for dir in lost.places.iter().map(|place| place.dir).chain(parents()) {
+            self.mark_dir(dir, Mark::Damaged);
+            self.mark_above(dir, &mut traced);
+        }
+        lost.dirs.iter().for_each(|&dir| self.mark_above(dir, &mut traced));
+        self.mark_dir(Ino::ROOT, Mark::Above);
+        // Where a lost change has put a directory, it is not.
+        lost.named.iter().for_each(|&ino| self.lineage.forget(ino));
+        self.damage.add(loss, remains.difference(&lost.born).copied());
     }
 
-    /// As much of an inode's path as the cache knows.
-    fn path_of(&self, mut ino: Ino) -> String {
-        let mut path = String::new();
-        while ino != Ino::ROOT && path.len() < deputy_proto::MAX_LINK_BYTES {
-            let parent = self.nodes.get(&ino).and_then(|node| node.parent);
-            let entries = parent.and_then(|parent| self.nodes.get(&parent)?.dir()).map(|dir| &dir.entries);
-            let name = entries.and_then(|entries| entries.iter().find(|(_, target)| target.ino == ino));
-            let (Some(parent), Some((name, _))) = (parent, name) else {
-                return format!("<inode {ino}>{path}");
+    fn mark_dir(&mut self, dir: Ino, mark: Mark) {
+        self.damage.mark(dir, if self.lineage.is_shared(dir) { Mark::Shared } else { mark });
+    }
+
+    fn mark_above(&mut self, mut dir: Ino, traced: &mut FxHashSet<Ino>) {
+        while traced.insert(dir) {
+            let Some(parent) = self.parent_of(dir) else {
+                probe::reached("lost work whose ancestors are not known");
+                return self.damage.mark_everything(Mark::Above);
             };
-            (path, ino) = (format!("/{}{path}", name.escape_ascii()), parent);
+            self.mark_dir(parent, Mark::Above);
+            dir = parent;
         }
-        path
+    }
+
+    fn name_losses(&self, lost: &Lost) -> Vec<String> {
+        let (mut places, mut inodes) = (FxHashSet::default(), lost.born.clone());
+        let named = lost.places.iter().filter(|place| places.insert((place.dir, &place.name)));
+        let named = named.map(|place| format!("{}/{}", self.path_of(place.dir), printable(&place.name)));
+        let updated = lost.updated.iter().filter(|&&ino| inodes.insert(ino)).map(|&ino| self.path_of(ino));
+        named.chain(updated).take(PATHS_NAMED).collect()
     }
 }

@@ -28,6 +28,7 @@ impl Client {
         perm: u16,
         inode: &NewInode,
     ) -> Step<Done> {
+        self.damage.admit_entry(place, matches!(inode, NewInode::Dir))?;
         if self.need_name(cx, place)?.is_some() {
             return Err(FsError::Exists.into());
         }
@@ -59,9 +60,13 @@ impl Client {
         exclusive: bool,
         truncate: bool,
     ) -> Step<Done> {
+        self.damage.admit_entry(place, false)?;
         let Some(existing) = self.need_name(cx, place)? else {
             let found = self.give_birth(cx, place, perm, &NewInode::File)?;
-            return Ok(Done::Created { found, handle: self.handles.open_file(found.stat.ino) });
+            return Ok(Done::Created {
+                found,
+                handle: self.handles.open_file(found.stat.ino, Some(place.dir)),
+            });
         };
         // Another client made it after the caller looked, so nobody has checked the caller's permission or
         // followed a symlink. Unless the case is plain, the caller must look again.
@@ -126,6 +131,7 @@ impl Client {
         parent.attr.entry_added(kind, time);
         parent.dir_mut().expect("names are in directories").entries.insert(&place.name, target);
         self.learn_habit(place);
+        self.note_place(place, target);
         self.freeze_if_full(shard);
         Ok(Found { stat: self.expose_attr(target.ino), ttl: self.expose_name(place, Some(kind)) })
     }
@@ -141,6 +147,8 @@ impl Client {
     }
 
     pub(crate) fn link(&mut self, cx: &mut Context, ino: Ino, place: &Place) -> Step<Done> {
+        self.damage.admit_entry(place, false)?;
+        self.damage.admit_source(ino, None)?;
         if self.need_name(cx, place)?.is_some() {
             return Err(FsError::Exists.into());
         }
@@ -182,12 +190,14 @@ impl Client {
     }
 
     pub(crate) fn rename(&mut self, cx: &mut Context, from: &Place, to: &Place, replace: bool) -> Step<Done> {
+        self.damage.admit_entry(to, false)?;
         let (source, existing) = if (from.dir, &from.name) <= (to.dir, &to.name) {
             self.need_names(cx, from, to)?
         } else {
             self.need_names(cx, to, from).map(|(existing, source)| (source, existing))?
         };
         let target = source.ok_or(FsError::NotFound)?;
+        self.damage.admit_source(target.ino, Some(from))?;
         match existing {
             Some(_) if !replace => return Err(FsError::Exists.into()),
             Some(same) if same.ino == target.ino => return Ok(Done::Unit),
@@ -280,7 +290,8 @@ impl Client {
                 None
             }
             Change::Unlink { removed, .. } => Some(removed.target.ino),
-            Change::Rename { from, to, replaced, .. } => {
+            Change::Rename { from, to, target, replaced, .. } => {
+                self.note_place(to, *target);
                 self.carry_exposure(from, to);
                 replaced.map(|removed| removed.target.ino)
             }

@@ -201,6 +201,8 @@ impl Client {
             Call::Flush { handle } => self.flush(handle),
             Call::Fsync { handle } => self.sync(cx, Some(handle)),
             Call::SyncAll => self.sync(cx, None),
+            Call::ShowLoss => Ok(Done::Losses(self.damage.losses().clone())),
+            Call::AcceptLoss { seen } => Ok(self.damage.accept(seen).map(|()| Done::Unit)?),
             Call::Lock { handle, lock, wait } => self.lock(cx, handle, lock, wait),
             Call::TestLock { handle, lock } => self.try_lock(cx, handle, lock, true).map(Done::Conflict),
             Call::Unlock { handle, owner, first, last } => self.unlock(handle, owner, first, last),

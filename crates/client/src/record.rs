@@ -111,15 +111,11 @@ impl Client {
 
     /// Notes that the open batch holds the work of a call, and the inode that it `made`, if any.
     pub(crate) fn credit_work(&mut self, shard: ShardId, cx: &Context, made: Option<Ino>, is_change: bool) {
-        let author = cx.caller.author;
         self.witness(shard, cx.id, made);
         self.counters.changes += u64::from(is_change);
         let stream = &mut self.session_mut(shard).stream;
         (stream.last_work, stream.idle_answers) = (stream.open_seq(), 0);
         stream.open.summary.changes += u64::from(is_change);
-        if !stream.open.summary.authors.contains(&author) {
-            stream.open.summary.authors.push(author);
-        }
     }
 
     /// Notes that a node's attributes or contents have changed, with `written` new bytes.
@@ -134,9 +130,11 @@ impl Client {
         if !was_modified {
             stream.open.modified.push(ino);
         }
-        let parent = node.parent.filter(|_| node.is_dir() || node.attr.nlink <= 1);
-        if stream.open.summary.parents.last() != Some(&parent) {
-            stream.open.summary.parents.push(parent);
+        let (summary, parent) = (&mut stream.open.summary, node.parent.filter(|_| node.attr.nlink <= 1));
+        if node.is_dir() {
+            summary.dirs.extend((!was_modified).then_some(ino));
+        } else if summary.parents.last() != Some(&parent) {
+            summary.parents.push(parent);
         }
         // A write can add one edit, and cut an earlier one in two.
         self.grow(shard, 2 * EDIT_BYTES + if was_modified { 0 } else { RECORD_BYTES });

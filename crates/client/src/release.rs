@@ -82,6 +82,7 @@ impl Client {
         if self.nodes.get(&ino).is_none_or(|node| node.attr.nlink > 0) {
             return;
         }
+        self.damage.on_removed(ino);
         if self.config.front_cache.is_some() || self.handles.is_open(ino) {
             self.orphans.insert(ino);
         } else {

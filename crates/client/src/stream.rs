@@ -4,9 +4,6 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use deputy_proto::{Batch, Ino, Instant, NameRange, Record, Seq, Span, encode_into};
-use smallvec::SmallVec;
-
-use crate::Author;
 
 #[derive(Default)]
 pub(crate) struct Stream {
@@ -56,9 +53,10 @@ pub(crate) struct Open {
 #[derive(Default)]
 pub(crate) struct Summary {
     pub(crate) changes: u64,
-    pub(crate) authors: SmallVec<[Author; 2]>,
     /// The directories of the files that it modifies; `None` for a file whose directories are not known.
     pub(crate) parents: Vec<Option<Ino>>,
+    /// The directories whose own attributes it changes.
+    pub(crate) dirs: Vec<Ino>,
     pub(crate) released: Vec<Ino>,
     pub(crate) released_names: Vec<(Ino, NameRange)>,
 }

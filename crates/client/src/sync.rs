@@ -3,6 +3,7 @@
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Seq, ShardId};
 
+use crate::handles::Descriptor;
 use crate::op::{Context, Stage, Step, Stop};
 use crate::{Client, Done, FsError, Handle};
 
@@ -14,6 +15,8 @@ pub(crate) struct Saving {
     awaited: Vec<(ShardId, Seq)>,
     /// Whether any of that has been lost since.
     has_lost: bool,
+    /// Whether it has met damage that fails it. Accepting that meanwhile does not take the error away.
+    is_damaged: bool,
     purpose: Purpose,
 }
 
@@ -52,24 +55,22 @@ impl Client {
     fn save(&mut self, cx: &mut Context, purpose: Purpose) -> Step<Done> {
         self.sessions.iter_mut().for_each(|session| session.flowing_until = Default::default());
         let awaited = self.shards().map(|shard| (shard, self.session(shard).stream.last_work)).collect();
-        self.resume_saving(cx, Box::new(Saving { awaited, has_lost: false, purpose }))
+        self.resume_saving(cx, Box::new(Saving { awaited, has_lost: false, is_damaged: false, purpose }))
     }
 
     pub(crate) fn resume_saving(&mut self, cx: &mut Context, mut saving: Box<Saving>) -> Step<Done> {
+        saving.is_damaged |= self.meets_damage(&saving.purpose);
         saving.awaited.retain(|&(shard, seq)| self.need_saved(shard, seq).is_err());
         if !saving.awaited.is_empty() && !probe::planted(Bug::AnswerBeforeSync) {
             cx.stage = Stage::Saving(saving);
             return Err(Stop::Waiting);
         }
-        let author = cx.caller.author;
+        if saving.is_damaged {
+            return Err(self.damage.report().into());
+        }
         let (has_lost, done) = match saving.purpose {
-            Purpose::SyncAll => (self.losses.report_all(author) | saving.has_lost, Done::Unit),
-            Purpose::Fsync(handle) => {
-                let descriptor = self.handles.get_mut(handle)?;
-                let has_lost = descriptor.has_lost;
-                descriptor.has_lost &= !descriptor.is_dir;
-                (self.losses.report(descriptor.ino, descriptor.is_dir, author) | has_lost, Done::Unit)
-            }
+            Purpose::SyncAll => (saving.has_lost, Done::Unit),
+            Purpose::Fsync(handle) => (self.handles.get_mut(handle)?.has_lost, Done::Unit),
             Purpose::Answer(Done::Created { handle, .. } | Done::Opened { handle, .. })
                 if saving.has_lost =>
             {
@@ -79,6 +80,19 @@ impl Client {
             Purpose::Answer(done) => (saving.has_lost, done),
         };
         if has_lost { Err(FsError::Lost.into()) } else { Ok(done) }
+    }
+
+    fn meets_damage(&mut self, purpose: &Purpose) -> bool {
+        match *purpose {
+            Purpose::SyncAll => self.damage.exists(),
+            Purpose::Fsync(handle) => {
+                let Ok(&mut Descriptor { ino, is_dir, opened_in, .. }) = self.handles.get_mut(handle) else {
+                    return false;
+                };
+                self.damage.fails_fsync(ino, is_dir, self.parent_of(ino).or(opened_in))
+            }
+            Purpose::Answer(_) => false,
+        }
     }
 
     pub(crate) fn flush(&mut self, handle: Handle) -> Step<Done> {

@@ -64,6 +64,13 @@ enum Command {
     ///
     /// umount and SIGTERM save what is pending first. If that fails, the log says so and the exit status is 1.
     Mount(deputy_mount::Args),
+    /// Show what a mount has lost; accept that, and go on
+    ///
+    /// While a mount has lost work, every syncfs on it fails, as does fsync on what was damaged, and damaged
+    /// directories take no new entries. This command needs no server.
+    ///
+    /// The exit status is 0 only if nothing is lost, or all that is shown has now been accepted.
+    Loss(deputy_mount::loss::Args),
     /// Say whether the cluster is healthy, and if not, why and what to do
     ///
     /// The exit status is 0 only if it is healthy.
@@ -112,6 +119,7 @@ impl Command {
                 memory::stay_lean();
                 deputy_mount::run(args)
             }
+            Command::Loss(args) => deputy_mount::loss::run(args),
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),
             Command::Fsck(args) => fsck::run(args),

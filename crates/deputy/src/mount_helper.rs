@@ -45,7 +45,7 @@ pub(crate) struct Cli {
     /// The cluster's description
     cluster: PathBuf,
     mountpoint: PathBuf,
-    /// Any option of `deputy mount` without its dashes, such as sync or label=NAME, and logfile=FILE
+    /// Any option of `deputy mount` without its dashes, such as sync or subdir=PATH, and logfile=FILE
     #[arg(short, value_name = "OPTIONS", value_delimiter = ',')]
     options: Vec<String>,
     /// Do everything but mount

@@ -1,7 +1,7 @@
 //! The life of a mount's process: start, serve until unmounted or told to stop, save, exit.
 
 use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{io, thread};
@@ -19,8 +19,11 @@ use tracing::{error, info, warn};
 
 use crate::cache::{Cache, FRONT_CACHE};
 use crate::kernel::{Connection, Device, Restrictions, Transport, choose_transport, clear_dead_mount};
-use crate::metrics;
 use crate::serve::{Adapter, Mount};
+use crate::view::View;
+use crate::{control, metrics};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,6 +31,9 @@ pub struct Args {
     mountpoint: PathBuf,
     #[command(flatten)]
     cluster: ClusterOption,
+    /// Show only this directory of the file system, which must exist
+    #[arg(long, value_name = "PATH")]
+    subdir: Option<PathBuf>,
     /// This client's key and certificate [default: credentials/client.pem beside the cluster's file]
     #[arg(long, value_name = "FILE")]
     credentials: Option<PathBuf>,
@@ -58,7 +64,8 @@ pub struct Args {
 
 /// Serves in the foreground. Fails if anything that programs wrote could not be saved.
 pub fn run(args: Args) -> Result<()> {
-    let path = std::path::absolute(&args.mountpoint)?;
+    let view = View::new(&args.mountpoint, args.subdir.as_deref())?;
+    let path = view.mountpoint();
     let cluster = args.cluster.load()?;
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     let (transport, synchronous, caveat) = plan(&args);
@@ -71,9 +78,10 @@ pub fn run(args: Args) -> Result<()> {
         front_cache: Some(FRONT_CACHE),
         ..Config::new(cluster.shards, cluster.server_ids(), shorten(label))
     };
-    let mount = start(&args, &cluster, config)?;
-    let (connection, session) = Connection::open(transport, args.restrictions, Adapter(mount))?;
+    let mount = start(&args, &cluster, config, view.clone())?;
+    let (mut connection, session) = Connection::open(transport, args.restrictions, Adapter(mount))?;
     mount.connect(Device::new(session.as_fd().try_clone_to_owned()?));
+    control::serve(connection.device(), mount.driver.clone(), view.clone())?;
     mount.cache.start_purging(session.notifier(), &mount.driver)?;
     if !args.no_follow
         && let Err(error) = mount.placement.start(session.as_fd().try_clone_to_owned()?)
@@ -88,8 +96,11 @@ pub fn run(args: Args) -> Result<()> {
         signals.forever().next();
         stop.send(Ok(()))
     })?;
-    clear_dead_mount(&path)?;
-    let attachment = connection.attach(&path)?;
+    if let Some(subdir) = view.subdir() {
+        narrow(&mut connection, subdir, &stopped).inspect_err(|_| drop(mount.leave()))?;
+    }
+    clear_dead_mount(path)?;
+    let attachment = connection.attach(path)?;
     info!(path = %path.display(), ?transport, synchronous, "mounted");
     let news: Vec<_> =
         caveat.as_deref().map(NotifyState::Status).into_iter().chain([NotifyState::Ready]).collect();
@@ -103,6 +114,25 @@ pub fn run(args: Args) -> Result<()> {
     saved.map_err(|loss| anyhow!("{}: {loss}", path.display()))?;
     served.context("the kernel's connection failed")?;
     detached.inspect(|()| info!(path = %path.display(), "unmounted; everything is saved"))
+}
+
+/// Waits for the servers, unless the mount is stopped first.
+fn narrow(
+    connection: &mut Connection,
+    subdir: &Path,
+    stopped: &mpsc::Receiver<io::Result<()>>,
+) -> Result<()> {
+    info!(subdir = %subdir.display(), "asking the servers for the directory to mount");
+    let finder = thread::Builder::new().name("finder".into()).spawn(connection.finder(subdir.to_owned())?)?;
+    while !finder.is_finished() {
+        ensure!(
+            stopped.recv_timeout(POLL_INTERVAL).is_err(),
+            "stopped before {} was found",
+            subdir.display()
+        );
+    }
+    connection.narrow(finder.join().expect("it does not panic")?);
+    Ok(())
 }
 
 /// How to mount, whether every change must then be saved before it is answered, and what the user should know.
@@ -121,7 +151,7 @@ fn plan(args: &Args) -> (Transport, bool, Option<String>) {
 }
 
 /// Talks to no server yet.
-fn start(args: &Args, cluster: &Cluster, config: Config) -> Result<&'static Mount> {
+fn start(args: &Args, cluster: &Cluster, config: Config, view: View) -> Result<&'static Mount> {
     let path = args.credentials.clone().unwrap_or(cluster.client_credentials());
     let credentials = Credentials::load(&path)?;
     let role = credentials.role();
@@ -131,7 +161,7 @@ fn start(args: &Args, cluster: &Cluster, config: Config) -> Result<&'static Moun
     let packs = Packs::new(Store::open(cluster)?, (args.cache_mib as usize) << 20);
 
     let cache: &'static Cache = Box::leak(Box::default());
-    let driver = Driver::start(config, dialer, packs.clone(), move |notice| heed(cache, notice))?;
+    let driver = Driver::start(config, dialer, packs.clone(), move |notice| heed(cache, &view, notice))?;
     let mount: &'static Mount = Box::leak(Box::new(Mount::new(driver, cache, args.save_timeout)));
     if let Some(address) = &args.metrics {
         deputy_net::serve_metrics(address.as_str(), metrics::page(mount, packs))
@@ -140,14 +170,20 @@ fn start(args: &Args, cluster: &Cluster, config: Config) -> Result<&'static Moun
     Ok(mount)
 }
 
-fn heed(cache: &Cache, notice: Notice) {
+fn heed(cache: &Cache, view: &View, notice: Notice) {
     match notice {
         Notice::Purge { id, ino } => cache.purge(id, ino),
         Notice::Evicted { shard, lost_records, paths } => {
             cache.ledger().evicted();
             match lost_records {
                 0 => warn!(%shard, "evicted; no change was lost"),
-                _ => error!(%shard, lost_records, ?paths, "evicted; unsaved changes are lost"),
+                _ => error!(
+                    %shard,
+                    lost_records,
+                    paths = ?Vec::from_iter(paths.iter().map(|path| view.local_path(path))),
+                    "evicted; unsaved changes are lost, and syncs fail until that is accepted: see `deputy loss {}`",
+                    view.mountpoint().display()
+                ),
             }
         }
         Notice::Refused { server, refusal } => error!(%server, %refusal, "a server refused this mount"),

@@ -6,13 +6,18 @@
 //! - [`serve`] turns each request into calls on the core. No thread waits for a call.
 //! - [`cache`] knows what the kernel may still believe, and makes it forget before a right goes back.
 //! - [`placement`] keeps the serving thread on its caller's core, which makes a job several times faster.
+//!
+//! Commands such as `deputy loss` reach a running mount through [`control`].
 
 mod cache;
 mod command;
+mod control;
 mod kernel;
+pub mod loss;
 mod metrics;
 mod placement;
 mod serve;
 mod task;
+mod view;
 
 pub use command::{Args, run};

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use deputy_client::Author;
 use procfs::process::Process;
 
 /// A thread's id. The kernel gives 0 for one outside our process namespace.
@@ -24,14 +23,6 @@ const HARMLESS: [i32; 8] = [
 impl Task {
     pub(crate) fn is_visible(self) -> bool {
         self.0 != 0
-    }
-
-    /// Its process session. Asked each time, since a process may start a new one at any moment.
-    #[allow(unsafe_code)]
-    pub(crate) fn author(self) -> Author {
-        // SAFETY: no memory is passed. rustix's wrapper can't return the 0 that kernel threads have.
-        let session = if self.is_visible() { unsafe { libc::getsid(self.0.cast_signed()) } } else { 0 };
-        Author(session.try_into().unwrap_or(0))
     }
 
     /// Whether a signal waits for it that will end it.

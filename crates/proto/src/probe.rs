@@ -18,6 +18,8 @@ pub enum Bug {
     StaleDirTimes,
     /// Loud: an evicted client forgets what it lost.
     SwallowError,
+    /// Loud: the first call that fails for a loss uses it up.
+    ReportLossOnce,
     /// Unique: a shard hands out again the numbers of a client that it evicted.
     ReuseRange,
 }
@@ -29,6 +31,7 @@ impl Bug {
         Bug::SkipRecall,
         Bug::StaleDirTimes,
         Bug::SwallowError,
+        Bug::ReportLossOnce,
         Bug::ReuseRange,
     ];
 }
@@ -38,6 +41,8 @@ impl Bug {
 pub enum Witness {
     /// A client has a new session.
     Joined { shard: ShardId, session: SessionId },
+    /// A client has stopped using its session.
+    Left { shard: ShardId },
     /// The change that a call asked for stands or falls with `batch`. `made` is its new inode, if any.
     Recorded { call: u64, made: Option<Ino>, batch: PackId },
     /// A replica has applied a batch.

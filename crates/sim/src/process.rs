@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{Call, Caller, Done, FsError, Handle, NewInode, Piece, Position, SetAttr, Stat};
+use deputy_client::{Call, Caller, Done, FsError, Handle, Losses, NewInode, Piece, Position, SetAttr, Stat};
 use deputy_proto::{Ino, Name, Place, Target};
 
 pub type FsResult<T> = Result<T, FsError>;
@@ -152,6 +152,15 @@ impl Fs {
 
     pub async fn syncfs(&self) -> FsResult<()> {
         self.call(Call::SyncAll).await.map(drop)
+    }
+
+    pub async fn losses(&self) -> FsResult<Losses> {
+        expect!(self.call(Call::ShowLoss).await?, Done::Losses(losses) => losses)
+    }
+
+    /// `deputy loss --accept`
+    pub async fn accept_loss(&self) -> FsResult<()> {
+        self.call(Call::AcceptLoss { seen: self.losses().await?.latest }).await.map(drop)
     }
 
     /// Finds the directory that holds the last name in `path`.

@@ -9,7 +9,6 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use deputy_client::Author;
 use deputy_proto::probe;
 use fastrand::Rng;
 
@@ -49,7 +48,7 @@ impl Crew {
     fn start(&mut self, world: &mut World, client: ClientId, budgets: Range<u32>, rest: Duration) {
         let (rng, budget, stop) = (self.rng.fork(), self.rng.u32(budgets), Rc::clone(&self.stop));
         let workload = self.workloads[self.rng.usize(..self.workloads.len())];
-        world.spawn_as(client, Author(self.rng.u32(..3)), async move |fs| {
+        world.spawn_as(client, self.rng.u32(..3), async move |fs| {
             Worker { fs, rng, client: client.0, budget, rest, stop }.run(workload).await;
         });
     }

@@ -51,6 +51,11 @@ fn a_swallowed_error_is_caught() {
 }
 
 #[test]
+fn a_loss_that_is_reported_only_once_is_caught() {
+    assert_caught(Bug::ReportLossOnce, Promise::Loud);
+}
+
+#[test]
 fn a_reused_range_is_caught() {
     assert_caught(Bug::ReuseRange, Promise::Unique);
 }

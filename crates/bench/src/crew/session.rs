@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Counters};
+use deputy_client::{Call, CallId, Caller, Counters, Done};
 use deputy_driver::Outcome;
 use deputy_net::ClientKey;
 use deputy_proto::Instant;
@@ -90,6 +90,12 @@ impl Session {
         let began = self.now();
         let outcome = self.call(Call::SyncAll).await;
         let ended = self.now();
+        // A session runs one job at a time, and that job is about to be told.
+        if outcome.is_err()
+            && let Ok(Done::Losses(losses)) = self.call(Call::ShowLoss).await
+        {
+            let _ = self.call(Call::AcceptLoss { seen: losses.latest }).await;
+        }
         let floor = &mut *self.floor();
         floor.tally.second(ended.since(floor.start)).syncs.record(ended.since(began));
         let seat = floor.seat(self.client);

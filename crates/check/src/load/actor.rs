@@ -8,6 +8,7 @@ use anyhow::Context;
 use rustix::fs::{Mode, OFlags};
 
 use super::calls::{Answer, Calls, Open, Trouble};
+use super::consent::Consent;
 use super::cue::{Cue, Prompter};
 use super::recorder::{Plan, ROUND};
 use crate::record::{Actor, CELLS, Kind, MILLISECOND, Name, Role, SECOND, Time};
@@ -27,6 +28,7 @@ pub(super) struct Acting {
     base: Open,
     base_path: PathBuf,
     prompter: Option<Prompter>,
+    consent: Consent,
     held: Vec<Open>,
     serial: u32,
     /// When the calls that have been counted so far are due.
@@ -34,12 +36,30 @@ pub(super) struct Acting {
 }
 
 impl Acting {
-    pub(super) fn new(actor: Actor, plan: Plan, base_path: PathBuf, calls: Calls) -> anyhow::Result<Acting> {
+    pub(super) fn new(
+        actor: Actor,
+        plan: Plan,
+        base_path: PathBuf,
+        calls: Calls,
+        consent: Consent,
+    ) -> anyhow::Result<Acting> {
         let base = open_base(&base_path).with_context(|| format!("cannot open {}", base_path.display()))?;
         let prompter = plan.cues.as_deref().map(|name| Prompter::connect(name, actor.worker)).transpose()?;
         let rng = fastrand::Rng::with_seed(plan.seed ^ u64::from(actor.number()) << 40);
         let due = (plan.start(), 0);
-        Ok(Acting { actor, plan, calls, rng, base, base_path, prompter, held: Vec::new(), serial: 0, due })
+        Ok(Acting {
+            actor,
+            plan,
+            calls,
+            rng,
+            base,
+            base_path,
+            prompter,
+            consent,
+            held: Vec::new(),
+            serial: 0,
+            due,
+        })
     }
 
     pub(super) fn run(mut self) -> anyhow::Result<()> {
@@ -53,7 +73,7 @@ impl Acting {
                     Role::Visitor => self.audit_or_visit(&mut audited),
                     _ => self.job(),
                 };
-                if outcome.is_err() {
+                if outcome.is_err() || self.consent.is_wanted() {
                     self.recover();
                 }
                 self.pace();
@@ -174,6 +194,7 @@ impl Acting {
     /// Syncs until that succeeds, on a new mount if need be. The judge then knows which changes are in doubt.
     pub(super) fn recover(&mut self) {
         while self.calls.can_record() && self.syncfs().is_err() {
+            self.give_consent(!self.calls.mount_died);
             sleep(Duration::from_millis(20));
             while self.calls.mount_died {
                 self.held.clear();
@@ -188,6 +209,11 @@ impl Acting {
         for file in std::mem::take(&mut self.held) {
             let _ = self.calls.close(file);
         }
+        self.give_consent(false);
+    }
+
+    fn give_consent(&mut self, has_failed: bool) {
+        self.consent.give(has_failed).expect("the records' directory takes files");
     }
 }
 

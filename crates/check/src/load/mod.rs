@@ -14,6 +14,7 @@
 mod actor;
 mod arena;
 mod calls;
+mod consent;
 mod contents;
 mod cue;
 mod job;

@@ -11,6 +11,7 @@ use rustix::process::{self, Signal};
 
 use super::actor::Acting;
 use super::calls::Calls;
+use super::consent::Consent;
 use crate::record::{Actor, Clock, Role, SECOND, Time, Worker, Writer};
 
 pub(crate) const ROUND: i64 = 15 * SECOND;
@@ -123,10 +124,11 @@ pub(crate) fn start_actor(actor: Actor, plan: &Plan, dir: &Path, out: &Path) -> 
 
 fn act(actor: Actor, plan: Plan, dir: &Path, out: &Path) -> anyhow::Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
-    // Losses are reported once to each process session, so actors must not share one.
+    // Each actor is a job of its own.
     process::setsid().context("cannot start a process session")?;
     let writer = Writer::create(&actor.record_in(out), actor)?;
     let base = plan.base(dir);
     let calls = Calls::new(writer, actor.number(), Clock { offset: plan.clock_offset });
-    Acting::new(actor, plan, base, calls)?.run()
+    let consent = Consent::join(&out.join(format!("consent-{}", actor.worker.0)), dir)?;
+    Acting::new(actor, plan, base, calls, consent)?.run()
 }

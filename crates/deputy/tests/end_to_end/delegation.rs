@@ -7,7 +7,7 @@ use std::time::Duration;
 use deputy_local::Node;
 use rustix::io::Errno;
 
-use crate::harness::{TestCluster, bash, eventually, fsync, list, syncfs};
+use crate::harness::{TestCluster, accept_loss, bash, eventually, fsync, list, syncfs};
 use crate::tree::Tree;
 
 #[test]
@@ -47,6 +47,7 @@ fn lose_a_create(bring_servers_back: fn(&TestCluster)) {
     assert_eq!(list(&ours), ["saved"]);
     eventually("the log names what was lost", || cluster.log(Node::Mount(0)).contains("job/lost"));
 
+    accept_loss(&cluster.mount(0));
     fs::write(ours.join("later"), "later").unwrap();
     syncfs(&ours).unwrap();
     assert_eq!(list(&theirs), ["later", "saved"]);
@@ -97,6 +98,7 @@ fn a_create_that_reached_paused_servers_is_either_saved_quietly_or_lost_loudly()
         let is_saved = seen == ["file"];
         assert_eq!((fsync(&ours).is_ok(), syncfs(&ours).is_ok()), (is_saved, is_saved), "{name}");
         assert_eq!((list(&ours), list(&theirs)), (seen.clone(), seen));
+        accept_loss(&cluster.mount(0));
     }
     assert_eq!(cluster.status()["shards"][0]["evictions"], 3);
 }

@@ -219,6 +219,18 @@ pub(crate) fn syncfs(path: &Path) -> io::Result<()> {
     Ok(rustix::fs::syncfs(File::open(path)?)?)
 }
 
+/// `deputy loss MOUNTPOINT`
+pub(crate) fn loss(mount: &Path) -> Command {
+    let mut command = Command::new(DEPUTY);
+    command.arg("loss").arg(mount);
+    command
+}
+
+#[track_caller]
+pub(crate) fn accept_loss(mount: &Path) -> String {
+    succeed(loss(mount).arg("--accept"))
+}
+
 pub(crate) fn fsync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }

@@ -1,16 +1,17 @@
 //! A FUSE file system that is made out of sight, and put in place only once it is ready.
 
+use std::fmt;
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use fuser::{Filesystem, Session, SessionACL};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statfs, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statfs, statx};
 use rustix::io::Errno;
 use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, UnmountFlags, fsconfig_create,
-    fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount, unmount,
+    FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, fsconfig_create,
+    fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount, open_tree, unmount,
 };
 
 use super::guardian::Guardian;
@@ -100,6 +101,33 @@ impl Connection {
         self.mount.as_fd()
     }
 
+    pub(crate) fn device(&self) -> DeviceNumber {
+        self.id
+    }
+
+    /// Returns a function that finds `subdir`, and makes a mount of it for [`narrow`](Self::narrow). It waits
+    /// for the servers. The kernel confines programs to such a mount as it does to any bind mount.
+    pub(crate) fn finder(&self, subdir: PathBuf) -> Result<impl FnOnce() -> Result<Subtree> + use<>> {
+        let root = self.mount.try_clone()?;
+        Ok(move || {
+            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+            let dir = match openat2(root, &subdir, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS) {
+                Err(Errno::LOOP) => bail!("--subdir {}: the path may not contain symlinks", subdir.display()),
+                dir => dir.with_context(|| format!("--subdir {}", subdir.display()))?,
+            };
+            let flags = OpenTreeFlags::OPEN_TREE_CLONE
+                | OpenTreeFlags::OPEN_TREE_CLOEXEC
+                | OpenTreeFlags::AT_EMPTY_PATH;
+            Ok(Subtree(
+                open_tree(dir, "", flags).context("cannot mount a subdirectory, which takes Linux 6.15")?,
+            ))
+        })
+    }
+
+    pub(crate) fn narrow(&mut self, subtree: Subtree) {
+        self.mount = subtree.0;
+    }
+
     pub(crate) fn attach(self, path: &Path) -> Result<Attachment> {
         let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS;
         move_mount(&self.mount, "", CWD, path, flags)
@@ -107,6 +135,9 @@ impl Connection {
         Ok(Attachment { _guardian: self.guardian, path: path.to_owned(), id: self.id })
     }
 }
+
+/// A mount of one directory of a connection.
+pub(crate) struct Subtree(OwnedFd);
 
 /// A connection that programs can see.
 pub(crate) struct Attachment {
@@ -118,7 +149,7 @@ pub(crate) struct Attachment {
 impl Attachment {
     /// Unmounts, unless somebody has. Programs that still use the mount get errors.
     pub(crate) fn detach(self) -> Result<()> {
-        if DeviceNumber::of(CWD, &self.path).ok() != Some(self.id) {
+        if DeviceNumber::at(&self.path).ok() != Some(self.id) {
             return Ok(());
         }
         match unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH) {
@@ -139,9 +170,19 @@ pub(crate) fn clear_dead_mount(path: &Path) -> Result<()> {
 
 /// In the kernel's own encoding, by which it also names connections.
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct DeviceNumber(u32);
+pub(crate) struct DeviceNumber(u32);
+
+impl fmt::Display for DeviceNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.0 >> 20, self.0 & 0xf_ffff)
+    }
+}
 
 impl DeviceNumber {
+    pub(crate) fn at(path: &Path) -> Result<DeviceNumber, Errno> {
+        DeviceNumber::of(CWD, path)
+    }
+
     /// Asks no daemon.
     fn of(dir: BorrowedFd<'_>, path: &Path) -> Result<DeviceNumber, Errno> {
         let stat = statx(dir, path, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;

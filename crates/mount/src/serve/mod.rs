@@ -16,7 +16,7 @@ use std::sync::OnceLock;
 use std::thread;
 use std::time::Duration;
 
-use deputy_client::{Author, Call, CallId, Caller, Done, FsError};
+use deputy_client::{Call, CallId, Caller, Done, FsError};
 use deputy_driver::Driver;
 use deputy_proto::Place;
 use fuser::{Errno, INodeNo, ReplyEmpty, Request};
@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::dispatch::Adapter;
-pub(crate) use self::translate::NO_INODE;
+pub(crate) use self::translate::{NO_INODE, system_time};
 use crate::cache::{Cache, Progress, Spot, Ticket};
 use crate::kernel::Device;
 use crate::placement::Placement;
@@ -106,12 +106,6 @@ impl Mount {
 
     fn call(&'static self, origin: Origin, call: Call, then: impl FnOnce(Outcome) + Send + 'static) {
         let Origin { id, uid, gid, ticket, node } = origin;
-        let author = match call {
-            Call::Lookup { .. } | Call::GetAttr { .. } | Call::Read { .. } | Call::Unlock { .. } => {
-                Author::default()
-            }
-            _ => ticket.task.author(),
-        };
         let ends_at_any_signal = matches!(call, Call::Lock { wait: true, .. });
         let (is_lock, is_flush) = (matches!(call, Call::Lock { .. }), matches!(call, Call::Flush { .. }));
         let (progress, is_change) = (progress(&call), changes_directory(&call));
@@ -122,7 +116,7 @@ impl Mount {
         }
         calls.insert(id, Pending { ticket, ends_at_any_signal });
         drop(calls);
-        self.driver.call(id, Caller { uid, gid, author }, call, move |outcome| {
+        self.driver.call(id, Caller { uid, gid }, call, move |outcome| {
             self.calls.lock().remove(&id);
             let progress = if matches!(outcome, Err(FsError::Stale)) { Progress::Stale } else { progress };
             self.cache.call_ended(ticket, node, progress, is_change);

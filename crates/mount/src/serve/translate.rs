@@ -100,7 +100,7 @@ pub(super) fn set_time(time: TimeOrNow) -> SetTime {
     }))
 }
 
-fn system_time(time: Timestamp) -> SystemTime {
+pub(crate) fn system_time(time: Timestamp) -> SystemTime {
     let distance = Duration::from_nanos(time.0.unsigned_abs());
     if time.0 < 0 { UNIX_EPOCH - distance } else { UNIX_EPOCH + distance }
 }

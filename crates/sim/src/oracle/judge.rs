@@ -93,6 +93,10 @@ impl Oracle {
         }
         let fits = match (&op.call, done) {
             (Call::SyncAll | Call::Fsync { .. }, Done::Unit) => return self.judge_sync(pending),
+            (Call::ShowLoss, Done::Losses(shown)) => {
+                return self.account(*client).losses.show(shown);
+            }
+            (&Call::AcceptLoss { seen }, Done::Unit) => return self.account(*client).losses.accept(seen),
             (Call::Lock { lock, .. }, Done::Unit) => return self.judge_lock(pending, lock),
             (Call::TestLock { lock, .. }, Done::Conflict(Some(_))) => self.may_be_locked(pending, lock),
             (Call::TestLock { .. }, Done::Conflict(None))
@@ -142,7 +146,7 @@ impl Oracle {
             broken!(Saved, "{op:?} succeeded before any shard had applied {change:?}");
         }
         if let Some(account) = self.accounts.get(client) {
-            account.losses.check_success(op, *stamp, self.descriptor(pending).map(|open| open.opened));
+            account.losses.check_success(op, *stamp, self.history.current());
         }
     }
 
@@ -194,9 +198,8 @@ impl Oracle {
                 "{client:?} {op:?} failed with {error:?}, but was recorded in {recorded:?}, and {state}"
             );
         }
-        if error == FsError::Lost && matches!(op.call, Call::SyncAll | Call::Fsync { .. }) {
-            let stamp = self.stamp;
-            self.account(*client).losses.report(stamp, op);
+        if error == FsError::Lost {
+            self.account(*client).losses.report();
         }
     }
 

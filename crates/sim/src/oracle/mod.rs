@@ -33,7 +33,7 @@ use front::Front;
 use health::Health;
 use history::{Change, History, Moment, Stamp};
 use locks::Locks;
-use losses::Losses;
+use losses::{Losses, Traffic};
 use tree::Op;
 
 /// The five promises, and what else the documents guarantee. A violation's message starts with one.
@@ -111,6 +111,7 @@ pub(crate) struct Oracle {
     dir_times: DirTimes,
     /// Who last removed a name of each inode.
     removers: BTreeMap<Ino, ClientId>,
+    traffic: Traffic,
     locks: Locks,
     pub health: Health,
     /// Only a script makes the servers run out of room, and it knows which calls must fail then.
@@ -119,7 +120,8 @@ pub(crate) struct Oracle {
 
 impl Oracle {
     pub(crate) fn new(shards: u16) -> Oracle {
-        let (stamp, calls, abandoned, accounts, dir_times, removers, locks, health) = Default::default();
+        let (stamp, calls, abandoned, accounts, dir_times, removers, traffic, locks, health) =
+            Default::default();
         Oracle {
             shards,
             stamp,
@@ -129,6 +131,7 @@ impl Oracle {
             accounts,
             dir_times,
             removers,
+            traffic,
             locks,
             health,
             has_been_full: false,
@@ -228,6 +231,7 @@ impl Oracle {
         match witness {
             Witness::Recorded { call, made, batch } => self.record(now, CallId(call), made, batch, wall),
             Witness::Joined { shard, session } => drop(self.account(client).sessions.insert(shard, session)),
+            Witness::Left { shard } => self.account(client).losses.learn(shard),
             other => unreachable!("only shards say {other:?}"),
         }
     }
@@ -271,7 +275,8 @@ impl Oracle {
         let unnamed = change.op.places().last().and_then(|place| before.entry(place));
         self.removers.extend(unnamed.filter(|_| !change.print.dirs.is_empty()).map(|old| (old.ino, client)));
         let account = self.accounts.entry(client).or_default();
-        account.losses.check_no_hole(&change);
+        account.losses.on_change(&change, &before, self.history.current());
+        self.traffic.note(&change, &before);
         account.last_change = self.stamp;
         account.front.follow(&before, self.history.current(), &change);
         self.check_fronts(now, &change.print.dirs);
@@ -284,6 +289,7 @@ impl Oracle {
     }
 
     fn end_session(&mut self, now: Time, shard: ShardId, session: SessionId, evicted: bool) {
+        let before = self.history.current().clone();
         let Some(lost) = self.history.end(shard, session) else { return };
         let stamp = self.next_stamp();
         let owner = self.accounts.iter_mut().find(|(_, it)| it.sessions.get(&shard) == Some(&session));
@@ -317,7 +323,7 @@ impl Oracle {
                 calls.entry(change.call).and_modify(|pending| pending.recorded = None);
             }
         }
-        account.losses.lose(stamp, lost);
+        account.losses.lose(shard, lost, &before, &self.traffic);
         self.check_fronts(now, &[]);
     }
 }

@@ -64,7 +64,7 @@ pub(crate) struct Node {
     pub device: u64,
     pub parent: Ino,
     /// The directory in which a file was made, for as long as its one name stays there.
-    home: Option<Ino>,
+    pub home: Option<Ino>,
     pub entries: RedBlackTreeMap<Name, Target>,
 }
 

@@ -44,8 +44,12 @@ impl Worker {
                 self.fs.call(Call::Rename { from: temp, to: name, replace: true }).await?;
             }
         }
-        self.fs.syncfs().await?;
-        if self.one_in(3) { Ok(()) } else { self.remove_tree(top, dirs[0]).await }
+        // A job that has failed cleans up.
+        if self.fs.syncfs().await.is_ok() && self.one_in(3) {
+            Ok(())
+        } else {
+            self.remove_tree(top, dirs[0]).await
+        }
     }
 
     pub(super) async fn write_prefix(&mut self) -> FsResult<()> {

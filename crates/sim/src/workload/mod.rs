@@ -138,10 +138,13 @@ impl Worker {
         self.dir(place(Ino::ROOT, name)).await
     }
 
-    /// A directory that lost changes takes no more until the loss has been reported.
+    /// Now and then, looks at a loss and accepts it, after a while in which there may be another.
     async fn recover<T>(&mut self, result: FsResult<T>) -> FsResult<T> {
-        if matches!(result, Err(FsError::Lost)) && self.one_in(3) {
-            self.fs.syncfs().await?;
+        if matches!(result, Err(FsError::Lost)) && self.one_in(4) {
+            let _ = self.fs.syncfs().await;
+            let seen = self.fs.losses().await?.latest;
+            self.goes_on().await;
+            self.fs.call(Call::AcceptLoss { seen }).await?;
         }
         result
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use deputy_client::{Author, Call, CallId, Caller, Client, Config, Counters, Done, Now, Piece};
+use deputy_client::{Call, CallId, Caller, Client, Config, Counters, Done, Now, Piece};
 use deputy_proto::{Ino, MAX_REQUEST_BYTES, Reply, ServerId, ShardId, decode, encode, probe};
 
 use super::{ClientEvent, Event, World, trace};
@@ -80,24 +80,24 @@ impl World {
         self.clients[client.0].as_ref().expect("the client is alive").core.counters()
     }
 
-    /// Starts a program in the client's first process session.
+    /// Starts a program as the client's first user.
     pub fn spawn<T: 'static>(
         &mut self,
         client: ClientId,
         program: impl AsyncFnOnce(Fs) -> T + 'static,
     ) -> Task<T> {
-        self.spawn_as(client, Author(0), program)
+        self.spawn_as(client, 0, program)
     }
 
     pub fn spawn_as<T: 'static>(
         &mut self,
         client: ClientId,
-        author: Author,
+        user: u32,
         program: impl AsyncFnOnce(Fs) -> T + 'static,
     ) -> Task<T> {
         let task = Task(Rc::default());
         let result = Rc::clone(&task.0);
-        let caller = Caller { uid: 1000 + author.0, gid: 100 + client.0 as u32, author };
+        let caller = Caller { uid: 1000 + user, gid: 100 + client.0 as u32 };
         let processes = &mut self.machine(client).processes;
         processes
             .push(Some(Process::new(caller, async move |fs| drop(result.replace(Some(program(fs).await))))));
@@ -119,9 +119,10 @@ impl World {
 
     /// Saves what `client` has done, and ends its sessions. Its programs must have ended.
     pub fn unmount(&mut self, client: ClientId) {
-        // The first may have a loss to report.
-        if let Err(error) = self.run(client, async |fs| fs.syncfs().await.or(fs.syncfs().await)) {
-            broken!(Loud, "{client:?} reported a loss more than once: {error:?}");
+        if let Err(error) =
+            self.run(client, async |fs| fs.syncfs().await.or(fs.accept_loss().await).and(fs.syncfs().await))
+        {
+            broken!(Loud, "{client:?} reported a loss that had been accepted: {error:?}");
         }
         self.drive(client, |core, now| core.shut_down(now));
         let has_left =
@@ -224,7 +225,7 @@ impl World {
     ) {
         self.last_call.0 += 1;
         let id = self.last_call;
-        trace!(self, "{client:?} {id:?} {:?} {call:?}", caller.author);
+        trace!(self, "{client:?} {id:?} {call:?}");
         self.oracle.begin(self.now(), client, id, caller, &call);
         self.machine(client).callers.insert(id, process);
         if let Some((patience, signal)) = signal {

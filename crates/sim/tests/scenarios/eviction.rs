@@ -1,6 +1,5 @@
 //! Traps 31 to 35: who is evicted, and how they hear of it.
 
-use deputy_client::Author;
 use deputy_sim::millis;
 
 use super::*;
@@ -19,13 +18,15 @@ fn trap_31_a_loss_is_reported_by_the_file_its_directory_and_syncfs() {
         assert_eq!((fs.fsync(kept).await, fs.fsync(kept).await, fs.close(kept).await), (LOST, LOST, LOST));
         let reopened = fs.open(fs.stat("d/old").await?.ino).await?;
         assert_eq!(fs.fsync(reopened).await, LOST);
-        assert_eq!((fs.fsync_dir("d").await, fs.fsync_dir("d").await), (LOST, Ok(())));
+        assert_eq!((fs.fsync_dir("d").await, fs.fsync_dir("d").await), (LOST, LOST));
         fs.close(reopened).await
     });
-    // Another job's syncfs does not use up the report that is owed to the one that lost something.
-    let bystander = world.spawn_as(a, Author(7), async |fs| (fs.syncfs().await, fs.syncfs().await));
-    assert_eq!(world.join(bystander), (LOST, Ok(())));
-    assert_eq!((syncfs(&mut world, a), syncfs(&mut world, a)), (LOST, Ok(())));
+    let bystander = world.spawn_as(a, 7, async |fs| (fs.syncfs().await, fs.syncfs().await));
+    assert_eq!(world.join(bystander), (LOST, LOST));
+    assert_eq!(syncfs(&mut world, a), LOST);
+    must(&mut world, a, async |fs| {
+        fs.accept_loss().await.and(fs.fsync_dir("d").await).and(fs.syncfs().await)
+    });
     world.audit();
 }
 
@@ -96,7 +97,6 @@ fn trap_35_a_stalled_server_evicts_nobody_when_it_resumes() {
     }
 }
 
-/// The oracle can't tell whether a client knew a file's directory, and lets a `syncfs` speak for it.
 #[test]
 fn a_directory_that_is_known_reports_a_lost_write_even_after_a_syncfs_has() {
     let (mut world, a, b) = cluster();
@@ -108,6 +108,6 @@ fn a_directory_that_is_known_reports_a_lost_write_even_after_a_syncfs_has() {
     assert_eq!(must(&mut world, b, async |fs| fs.cat("d/old").await), "old");
     readmit(&mut world, a);
     assert_eq!(syncfs(&mut world, a), LOST);
-    assert_eq!(world.run(a, async |fs| (fs.fsync_dir("d").await, fs.fsync_dir("d").await)), (LOST, Ok(())));
+    assert_eq!(world.run(a, async |fs| (fs.fsync_dir("d").await, fs.fsync_dir("d").await)), (LOST, LOST));
     world.audit();
 }

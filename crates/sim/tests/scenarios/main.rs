@@ -6,6 +6,7 @@ mod dir_times;
 mod eviction;
 mod found;
 mod limits;
+mod loss;
 mod numbers;
 mod ordering;
 mod outages;

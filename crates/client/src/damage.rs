@@ -1,0 +1,209 @@
+//! What lost work has damaged, and what this client refuses until that is dealt with.
+//!
+//! A client can't tell its jobs apart, so no error is ever used up: the damage stays until it is accepted, or
+//! has been reported and removed. Where there is doubt, more counts as damaged.
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Ino, Name, Place, ShardId, Timestamp};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::FsError;
+
+/// With more marks and names than this, they are dropped, and everything counts as damaged.
+const MAX_MARKS: usize = 1 << 20;
+/// Further losses are only counted.
+const MAX_DESCRIBED: usize = 64;
+
+/// Numbers a client's losses, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LossId(pub u64);
+
+/// What the end of one session cost.
+#[derive(Clone, Debug)]
+pub struct Loss {
+    pub shard: ShardId,
+    /// When the client learnt of it.
+    pub at: Timestamp,
+    pub records: u64,
+    /// Some of what was changed, from the root.
+    pub paths: Vec<String>,
+    /// False if the shard could not say how much it had saved.
+    pub is_certain: bool,
+    pub was_waiting_for_store: bool,
+}
+
+/// The losses that have not been dealt with.
+#[derive(Clone, Debug, Default)]
+pub struct Losses {
+    /// What to name in [`Call::AcceptLoss`](crate::Call::AcceptLoss).
+    pub latest: LossId,
+    pub count: u64,
+    pub records: u64,
+    /// The first few.
+    pub described: Vec<Loss>,
+}
+
+/// Any mark fails `fsync` on the inode, and keeps it from getting a new name. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Mark {
+    /// A directory with damage in or below it, which other clients write too. Only its lost names are refused.
+    Shared,
+    /// A directory with damage below it. A job's last file may be meant for it, so it takes no new
+    /// file, and `fsync` fails on those that it has. Its directories may be other jobs', and are left alone.
+    Above,
+    /// It lost changes. A directory takes no new entries.
+    Damaged,
+}
+
+#[derive(Default)]
+pub(crate) struct Damage {
+    losses: Losses,
+    marks: FxHashMap<Ino, Mark>,
+    /// The mark that every inode has, because some damage could not be placed.
+    everywhere: Option<Mark>,
+    /// The lost names in shared directories.
+    names: FxHashSet<(Ino, Name)>,
+    /// What has yet to be removed for the damage to end by itself.
+    remains: FxHashSet<Ino>,
+    /// Whether a call has failed for it since the latest loss.
+    is_reported: bool,
+}
+
+impl Damage {
+    pub(crate) fn losses(&self) -> &Losses {
+        &self.losses
+    }
+
+    pub(crate) fn exists(&self) -> bool {
+        self.losses.count > 0
+    }
+
+    /// To follow the marks that `loss` has caused. `remains` must be removed before it can end by itself.
+    pub(crate) fn add(&mut self, loss: Loss, remains: impl Iterator<Item = Ino>) {
+        let losses = &mut self.losses;
+        losses.latest.0 += 1;
+        losses.count += 1;
+        losses.records += loss.records;
+        losses.described.extend((losses.described.len() < MAX_DESCRIBED).then_some(loss));
+        self.remains.extend(remains);
+        self.is_reported = false;
+        if self.marks.len() + self.names.len() > MAX_MARKS {
+            (self.marks, self.names, self.remains) = Default::default();
+            self.mark_everything(Mark::Damaged);
+        }
+    }
+
+    pub(crate) fn mark(&mut self, ino: Ino, mark: Mark) {
+        let known = self.marks.entry(ino).or_insert(mark);
+        *known = mark.max(*known);
+    }
+
+    pub(crate) fn mark_name(&mut self, place: &Place) {
+        self.names.insert((place.dir, place.name.clone()));
+    }
+
+    pub(crate) fn mark_everything(&mut self, mark: Mark) {
+        self.everywhere = self.everywhere.max(Some(mark));
+    }
+
+    fn mark_of(&self, ino: Ino) -> Option<Mark> {
+        self.marks.get(&ino).copied().max(self.everywhere)
+    }
+
+    /// Whether an `fsync` must fail on `ino`, which is in `dir` if that is known.
+    pub(crate) fn fails_fsync(&self, ino: Ino, is_dir: bool, dir: Option<Ino>) -> bool {
+        self.exists() && (self.mark_of(ino).is_some() || dir.is_none_or(|dir| self.taints(dir, is_dir)))
+    }
+
+    /// Whether the damage extends to a file, or a directory, for being in `dir`.
+    fn taints(&self, dir: Ino, is_dir: bool) -> bool {
+        self.mark_of(dir) >= Some(if is_dir { Mark::Damaged } else { Mark::Above })
+    }
+
+    /// Whether something may be put at `place`.
+    pub(crate) fn admit_entry(&mut self, place: &Place, is_new_dir: bool) -> Result<(), FsError> {
+        self.refuse_if(|damage| damage.taints(place.dir, is_new_dir) || damage.has_name(place))
+    }
+
+    /// Whether `ino`, which is at `from` if that is known, may get a new name. That is how work is published.
+    pub(crate) fn admit_source(&mut self, ino: Ino, from: Option<&Place>) -> Result<(), FsError> {
+        self.refuse_if(|damage| {
+            let is_damaged =
+                |at: &Place| damage.mark_of(at.dir) == Some(Mark::Damaged) || damage.has_name(at);
+            damage.mark_of(ino).is_some() || from.is_some_and(is_damaged)
+        })
+    }
+
+    fn has_name(&self, place: &Place) -> bool {
+        self.names.contains(&(place.dir, place.name.clone()))
+    }
+
+    fn refuse_if(&mut self, is_refused: impl FnOnce(&Damage) -> bool) -> Result<(), FsError> {
+        if self.exists() && is_refused(self) { Err(self.report()) } else { Ok(()) }
+    }
+
+    /// The error for a call that the damage fails.
+    pub(crate) fn report(&mut self) -> FsError {
+        self.is_reported = true;
+        if probe::planted(Bug::ReportLossOnce) {
+            self.clear();
+        }
+        self.clear_if_removed();
+        FsError::Lost
+    }
+
+    /// This client has removed the last name of `ino`.
+    pub(crate) fn on_removed(&mut self, ino: Ino) {
+        if self.exists() && self.remains.remove(&ino) {
+            self.clear_if_removed();
+        }
+    }
+
+    fn clear_if_removed(&mut self) {
+        let is_all_known = self.everywhere < Some(Mark::Damaged);
+        if self.exists() && self.is_reported && self.remains.is_empty() && is_all_known {
+            probe::reached("ended a loss by removing the damage");
+            self.clear();
+        }
+    }
+
+    /// Fails, and accepts nothing, if there is a loss that came after `seen`.
+    pub(crate) fn accept(&mut self, seen: LossId) -> Result<(), FsError> {
+        if self.exists() && seen != self.losses.latest {
+            return Err(FsError::Lost);
+        }
+        self.clear();
+        Ok(())
+    }
+
+    fn clear(&mut self) {
+        *self = Damage {
+            losses: Losses { latest: self.losses.latest, ..Losses::default() },
+            ..Damage::default()
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn endless_losses_take_bounded_memory_and_none_is_forgotten() {
+        let (mut damage, each) = (Damage::default(), MAX_MARKS as u64 / 50);
+        for round in 0..100 {
+            let inodes = || (round * each..(round + 1) * each).map(Ino);
+            inodes().for_each(|ino| damage.mark(ino, Mark::Damaged));
+            let (shard, at, paths) = Default::default();
+            let loss =
+                Loss { shard, at, records: each, paths, is_certain: true, was_waiting_for_store: false };
+            damage.add(loss, inodes());
+            assert!(damage.marks.len().max(damage.remains.len()) <= MAX_MARKS);
+        }
+        assert_eq!((damage.losses.described.len(), damage.losses.records), (MAX_DESCRIBED, 100 * each));
+
+        damage.report();
+        (0..100 * each).for_each(|ino| damage.on_removed(Ino(ino)));
+        assert!(damage.fails_fsync(Ino(7), false, Some(Ino(8))));
+    }
+}

@@ -1,0 +1,106 @@
+//! A loss stays until it is dealt with, whoever has been told of it.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::{fs, io};
+
+use deputy_local::Node;
+use rustix::io::Errno;
+
+use crate::harness::{
+    DEPUTY, TestCluster, accept_loss, bash, eventually, fail, fsync, list, loss, succeed, syncfs,
+};
+
+/// Runs `script` in mount `k` while the store is away, and has that mount evicted before the store is back.
+pub(crate) fn lose(cluster: &TestCluster, k: u32, script: &str) {
+    let (store, away) = (cluster.layout.root().join("store"), cluster.layout.root().join("store.away"));
+    fs::rename(&store, &away).unwrap();
+    bash(&cluster.mount(k), script);
+    succeed(&mut cluster.command(&format!("evict --label mount-{k}")));
+    eventually("the mount has heard", || cluster.log(Node::Mount(k)).contains("unsaved changes are lost"));
+    fs::rename(&away, &store).unwrap();
+}
+
+fn cluster_with(script: &str) -> TestCluster {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    bash(&cluster.mount(0), &format!("{script}; sync -f ."));
+    cluster
+}
+
+#[track_caller]
+pub(crate) fn assert_lost<T>(result: io::Result<T>) {
+    assert_eq!(result.err().as_ref().and_then(Errno::from_io_error), Some(Errno::IO));
+}
+
+#[test]
+fn one_job_does_not_use_up_the_error_of_another() {
+    let cluster = cluster_with("mkdir a b c; echo saved >c/f");
+    let mount = cluster.mount(0);
+    lose(&cluster, 0, "echo a >a/f; echo b >b/f");
+    bash(&mount, "for dir in a b b c; do if sync -f $dir || setsid -w sync -f $dir; then exit 1; fi; done");
+    assert!(list(&cluster.mount(1).join("b")).is_empty());
+    for dir in ["a", "b", "a", "."] {
+        assert_lost(fsync(&mount.join(dir)));
+    }
+    bash(&mount, "echo innocent >c/g; sync c/f c/g c");
+
+    assert!(cluster.metric(Node::Mount(0), "deputy_mount_lost_records") >= 2.0);
+    assert!(cluster.log(Node::Mount(0)).contains(&format!("deputy loss {}", mount.display())));
+    assert_eq!(succeed(&mut loss(&cluster.mount(1))), "Nothing is lost.\n");
+    accept_loss(&mount);
+    bash(&mount, "echo again >b/f; sync b/f b; sync -f a");
+    assert_eq!(cluster.metric(Node::Mount(0), "deputy_mount_lost_records"), 0.0);
+}
+
+#[test]
+fn a_job_that_lost_a_part_cannot_say_that_it_is_done() {
+    let cluster = cluster_with("mkdir -p p q/sub jobs");
+    let mount = cluster.mount(0);
+    lose(&cluster, 0, "echo 1 >p/part1; echo 1 >q/sub/x; mkdir jobs/r; echo 1 >jobs/r/part1");
+    assert_lost(syncfs(&mount));
+    for dir in ["p", "q", "jobs/r"] {
+        let script = format!("mkdir -p {dir} && echo >{dir}/DONE && sync {dir}/DONE");
+        assert!(fail(Command::new("sh").args(["-c", &script]).current_dir(&mount)).contains("Input/output"));
+    }
+    assert_lost(fs::rename(mount.join("p"), mount.join("published")));
+    assert_eq!(bash(&cluster.mount(1), "find . -name DONE"), "");
+}
+
+#[test]
+fn a_loss_ends_when_it_is_reported_and_all_its_damage_is_removed() {
+    let cluster = cluster_with("mkdir -p a/sub b; echo old >a/old");
+    let mount = cluster.mount(0);
+    lose(&cluster, 0, "echo new >>a/old; mkdir a/sub/new; echo 1 >a/sub/new/f; echo 1 >b/f");
+    assert_lost(syncfs(&mount));
+    bash(&mount, "rm -r a");
+    assert_lost(syncfs(&mount));
+    bash(&mount, "rm -r b; mkdir a; echo 1 >a/f; sync -f .");
+    succeed(&mut loss(&mount));
+}
+
+#[test]
+fn the_command_needs_no_server_and_only_root_may_accept() {
+    let cluster = cluster_with("mkdir a");
+    let mount = cluster.mount(0);
+    lose(&cluster, 0, "echo a >a/f");
+    cluster.kill(&cluster.servers());
+    // Until nothing that the kernel has cached can answer for the servers.
+    std::thread::sleep(cluster.description().recall_timeout);
+
+    let lost = mount.join("a/f").display().to_string();
+    let said = fail(&mut loss(&mount));
+    assert!([&lost, "shard 0 evicted", "--accept"].iter().all(|words| said.contains(words)), "{said}");
+    let json = loss(&mount).arg("--json").output().unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&json.stdout).unwrap();
+    assert_eq!((json.status.code(), &report["losses"][0]["paths"][0]), (Some(1), &lost.clone().into()));
+
+    let copy = cluster.scratch().join("deputy");
+    fs::copy(DEPUTY, &copy).unwrap();
+    bash(cluster.layout.root(), "chmod 755 . scratch");
+    let said = fail(Command::new(copy).args(["loss", "--accept"]).arg(&mount).uid(65534).gid(65534));
+    assert!(said.contains("only root") && said.contains("has lost") && !said.contains(&lost), "{said}");
+
+    assert!(accept_loss(&mount).contains(&lost));
+    succeed(&mut loss(&mount));
+    assert!(fail(&mut loss(&cluster.scratch())).contains("not on a running Deputy mount"));
+}

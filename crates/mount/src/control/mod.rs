@@ -1,0 +1,79 @@
+//! How commands reach a running mount: one JSON request and one reply, on a Unix socket named for its device.
+//!
+//! An ioctl would need a descriptor, and the kernel opens none before it has fresh attributes, which wait for
+//! the servers. This works while they are down.
+
+mod server;
+
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::server::serve;
+use crate::kernel::DeviceNumber;
+
+const SOCKETS: &str = "/run/deputy-mounts";
+/// A mount that is running answers at once.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered with a [`LossReport`].
+    ShowLoss,
+    /// `seen` is a report's `latest`.
+    AcceptLoss { seen: u64 },
+}
+
+/// What a mount has lost, and nobody has dealt with.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LossReport {
+    /// The number of the mount's latest loss, dealt with or not.
+    pub(crate) latest: u64,
+    pub(crate) evictions: u64,
+    pub(crate) changes: u64,
+    /// The first few of those evictions.
+    pub(crate) losses: Vec<Loss>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Loss {
+    /// When the mount learnt of it, as in RFC 3339.
+    pub(crate) time: String,
+    pub(crate) shard: u16,
+    pub(crate) why: String,
+    pub(crate) changes: u64,
+    /// Some of what was changed. Only root and the mount's owner are told.
+    pub(crate) paths: Vec<String>,
+}
+
+/// Asks the mount that `path` is on.
+pub(crate) fn ask<T: DeserializeOwned>(path: &Path, request: &Request) -> Result<T> {
+    let device = DeviceNumber::at(path).with_context(|| path.display().to_string())?;
+    let socket = socket_of(device);
+    let mut stream = match UnixStream::connect(&socket) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused) => {
+            bail!(
+                "{} is not on a running Deputy mount: nothing listens at {}",
+                path.display(),
+                socket.display()
+            )
+        }
+        stream => stream.with_context(|| socket.display().to_string())?,
+    };
+    stream.set_read_timeout(Some(PATIENCE))?;
+    stream.write_all(&serde_json::to_vec(request)?)?;
+    let mut reply = Vec::new();
+    stream.read_to_end(&mut reply).context("the mount does not answer; is its process paused?")?;
+    let reply: Result<T, String> =
+        serde_json::from_slice(&reply).context("cannot read the mount's answer")?;
+    reply.map_err(|refusal| anyhow!(refusal))
+}
+
+fn socket_of(device: DeviceNumber) -> PathBuf {
+    Path::new(SOCKETS).join(device.to_string())
+}

@@ -1,0 +1,67 @@
+//! `deputy loss`: what a mount has lost, and accepting it.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+
+use crate::control::{self, LossReport, Request};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the file system is mounted
+    mountpoint: PathBuf,
+    /// Let syncs succeed again, without what is shown as lost; for root and the mount's owner
+    #[arg(long)]
+    accept: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// Fails while there is a loss that has not been accepted.
+pub fn run(args: Args) -> Result<()> {
+    let report: LossReport = control::ask(&args.mountpoint, &Request::ShowLoss)?;
+    let mut out = io::stdout().lock();
+    if args.json {
+        writeln!(out, "{}", serde_json::to_string(&report)?)?;
+    } else {
+        print(&report, &mut out)?;
+    }
+    if report.evictions == 0 {
+        return Ok(());
+    }
+    if !args.accept {
+        bail!(
+            "syncs on this mount fail until you stop the jobs that lost work, and run `deputy loss {} --accept`",
+            args.mountpoint.display()
+        );
+    }
+    control::ask::<()>(&args.mountpoint, &Request::AcceptLoss { seen: report.latest })?;
+    if !args.json {
+        writeln!(out, "Accepted. Syncs succeed again, and speak for none of this.")?;
+    }
+    Ok(())
+}
+
+fn print(report: &LossReport, out: &mut impl Write) -> io::Result<()> {
+    if report.evictions == 0 {
+        return writeln!(out, "Nothing is lost.");
+    }
+    let (changes, evictions) =
+        (counted(report.changes, "unsaved change"), counted(report.evictions, "eviction"));
+    writeln!(out, "This mount has lost {changes}, in {evictions}.")?;
+    for loss in &report.losses {
+        let among = if loss.paths.is_empty() { "" } else { ", among them:" };
+        writeln!(out, "{}: {}. It lost {}{among}", loss.time, loss.why, counted(loss.changes, "change"))?;
+        loss.paths.iter().try_for_each(|path| writeln!(out, "    {path}"))?;
+    }
+    match report.evictions.saturating_sub(report.losses.len() as u64) {
+        0 => Ok(()),
+        more => writeln!(out, "The mount's log has the other {more}."),
+    }
+}
+
+fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}

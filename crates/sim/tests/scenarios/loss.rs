@@ -1,0 +1,113 @@
+//! What a loss damages, and what ends it.
+
+use deputy_client::Call;
+
+use super::*;
+
+async fn put_and_fsync(fs: &Fs, path: &str) -> FsResult<()> {
+    let file = fs.create(fs.locate(path).await?, false).await?;
+    fs.append(file, "done").await.and(fs.fsync(file).await).and(fs.close(file).await)
+}
+
+/// Has `holder` evicted with `work` unsaved, and lets it find that out without a sync.
+fn lose_unawares(
+    world: &mut World,
+    clients: (ClientId, ClientId),
+    work: impl AsyncFnOnce(Fs) -> FsResult<()> + 'static,
+) {
+    lose(world, clients, work);
+    ls(world, clients.0, "d");
+}
+
+#[test]
+fn damage_deep_in_a_tree_can_be_neither_marked_done_nor_published() {
+    let (mut world, a, b) = cluster();
+    must(&mut world, a, async |fs| {
+        fs.mkdir("d/sub").await.and(fs.mkdir("other").await)?;
+        fs.put("d/sub/kept", "kept").await.and(fs.syncfs().await)
+    });
+    lose_unawares(&mut world, (a, b), async |fs| fs.put("d/sub/x", "x").await);
+    must(&mut world, a, async |fs| {
+        for path in ["d/sub/DONE", "d/DONE", "d/old"] {
+            assert_eq!(put_and_fsync(&fs, path).await, LOST, "{path}");
+        }
+        let old = fs.open(fs.stat("d/old").await?.ino).await?;
+        assert_eq!((fs.fsync(old).await, fs.fsync_dir("d").await), (LOST, LOST));
+        for from in ["d", "d/sub", "d/sub/kept"] {
+            assert_eq!(fs.rename(from, "other/published").await, LOST, "{from}");
+        }
+        assert_eq!(fs.link("d/old", "d/DONE").await, LOST);
+        fs.close(old).await.and(put_and_fsync(&fs, "other/innocent").await)?;
+        fs.mkdir("next").await.and(put_and_fsync(&fs, "next/innocent").await)
+    });
+    world.audit();
+}
+
+#[test]
+fn a_lost_directory_that_is_merely_absent_ends_nothing() {
+    let (mut world, a, b) = cluster();
+    lose_unawares(&mut world, (a, b), async |fs| fs.mkdir("d/p").await.and(fs.put("d/p/part", "1").await));
+    must(&mut world, a, async |fs| {
+        assert_eq!(
+            (fs.syncfs().await, fs.mkdir("d/p").await.map(drop), fs.syncfs().await),
+            (LOST, LOST, LOST)
+        );
+        fs.accept_loss().await.and(fs.mkdir("d/p").await).and(fs.syncfs().await)
+    });
+    world.audit();
+}
+
+#[test]
+fn removing_the_damage_ends_a_loss_only_once_it_has_been_reported() {
+    let (mut world, a, b) = cluster();
+    lose_unawares(&mut world, (a, b), async |fs| fs.put("d/part", "1").await);
+    must(&mut world, a, async |fs| fs.unlink("d/old").await.and(fs.rmdir("d").await));
+    assert_eq!((syncfs(&mut world, a), syncfs(&mut world, a)), (LOST, Ok(())));
+    world.audit();
+}
+
+#[test]
+fn where_others_write_too_only_the_lost_names_are_refused() {
+    let (mut world, a, b) = cluster();
+    for (client, name) in [(b, "d/1"), (a, "d/2"), (b, "d/3"), (a, "d/4"), (b, "d/5"), (a, "d/mine")] {
+        must(&mut world, client, async move |fs| fs.touch(name).await.and(fs.syncfs().await));
+    }
+    lose_unawares(&mut world, (a, b), async |fs| fs.unlink("d/mine").await);
+    must(&mut world, a, async |fs| {
+        assert_eq!(fs.rename("d/4", "d/mine").await, LOST);
+        assert_eq!((fs.fsync_dir("d").await, fs.syncfs().await), (LOST, LOST));
+        put_and_fsync(&fs, "d/innocent").await
+    });
+    world.audit();
+}
+
+#[test]
+fn one_who_watches_for_a_name_does_not_make_a_directory_shared() {
+    let (mut world, a, b) = cluster();
+    for number in 0..5 {
+        assert_eq!(world.run(b, async |fs| fs.stat("d/DONE").await.map(drop)), Err(FsError::NotFound));
+        must(&mut world, a, async move |fs| fs.touch(&format!("d/{number}")).await.and(fs.syncfs().await));
+    }
+    lose_unawares(&mut world, (a, b), async |fs| fs.unlink("d/4").await);
+    assert_eq!(world.run(a, async |fs| put_and_fsync(&fs, "d/DONE").await), LOST);
+    world.audit();
+}
+
+#[test]
+fn accepting_takes_no_loss_that_came_after_what_was_shown() {
+    let (mut world, a, b) = cluster();
+    must(&mut world, a, async |fs| fs.mkdir("e").await.and(fs.syncfs().await));
+    lose_unawares(&mut world, (a, b), async |fs| fs.put("d/first", "1").await);
+    let shown = must(&mut world, a, async |fs| fs.touch("e/f").await.and(fs.losses().await));
+    assert_eq!(shown.described[0].paths, ["/d/first"]);
+    world.isolate(a);
+    assert_eq!(ls(&mut world, b, "e"), [""; 0]);
+    readmit(&mut world, a);
+    assert_eq!(syncfs(&mut world, a), LOST);
+    assert_eq!(
+        world.run(a, async move |fs| fs.call(Call::AcceptLoss { seen: shown.latest }).await.map(drop)),
+        LOST
+    );
+    assert_eq!(syncfs(&mut world, a), LOST);
+    world.audit();
+}
