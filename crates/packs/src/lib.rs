@@ -4,12 +4,13 @@
 //! Both reach the directory or bucket through a [`Store`].
 
 mod blocks;
+mod bucket;
 mod cache;
 mod collector;
+mod directory;
 mod fetch;
 pub mod format;
 mod http;
-mod listing;
 mod packs;
 mod parts;
 mod retry;

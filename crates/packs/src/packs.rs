@@ -12,7 +12,6 @@ use deputy_proto::PackId;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, try_join_all};
 use lru::LruCache;
-use object_store::PutPayload;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -172,7 +171,7 @@ impl Inner {
         // Each chunk has its own allocation, so that the cache can let go of one at a time.
         let stored: Vec<Bytes> =
             ids.clone().map(|id| layout.seal(seal, id.blocks(), &mut contents).into()).collect();
-        let object: PutPayload = [layout.header(seal).into()].into_iter().chain(stored.clone()).collect();
+        let object: Vec<Bytes> = [layout.header(seal).into()].into_iter().chain(stored.clone()).collect();
         for failures in 0.. {
             let Err(error) = self.objects.put(pack, object.clone()).await else { break };
             self.state.lock().counters.retries += 1;

@@ -12,6 +12,7 @@ use futures_util::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::format::{self, SLOT_BYTES};
+use crate::store::{Listing, pack_name};
 use crate::{BlockSet, Store, StoreError};
 
 /// A rewrite must save at least this, and half the object.
@@ -80,9 +81,7 @@ impl Sweeper {
     /// whatever it changes meanwhile; without one, nothing is done.
     pub fn sweep<C: Census>(&mut self, census: impl FnOnce() -> Option<C>) -> Result<Round, StoreError> {
         let (runtime, objects, started) = (self.store.runtime(), &self.store.objects, Instant::now());
-        runtime.block_on(objects.probe())?;
-        let listed = runtime.block_on(objects.list(self.shard))?;
-        let mut leftovers = objects.list_leftovers(self.shard)?;
+        let Listing { packs: listed, mut leftovers } = runtime.block_on(objects.list(self.shard))?;
         let stored_bytes = listed.iter().map(|(_, bytes)| bytes).sum();
         let mut round = Round { packs: listed.len() as u64, stored_bytes, ..Round::default() };
         let Some(census) = (listed.len() + leftovers.len() > 0).then(census).flatten() else {
@@ -96,9 +95,9 @@ impl Sweeper {
         // A live pack's leftover stays: its name would be reused, and a rewrite that was only paused
         // would then move another's half-written file into place.
         leftovers.retain(|leftover| settled.get(&leftover.pack).is_some_and(|pack| pack.live.is_empty()));
-        leftovers.iter().try_for_each(|leftover| objects.delete_leftover(leftover))?;
         let dead: Vec<_> = settled.extract_if(|_, pack| pack.live.is_empty()).collect();
-        runtime.block_on(objects.delete(&dead.iter().map(|(id, _)| *id).collect::<Vec<_>>()))?;
+        let names = leftovers.into_iter().map(|it| it.name).chain(dead.iter().map(|(id, _)| pack_name(*id)));
+        runtime.block_on(objects.delete(self.shard, names.collect()))?;
         round.deleted = dead.len() as u64;
         round.freed_bytes = dead.iter().map(|(_, pack)| pack.stored_bytes).sum();
 
@@ -120,7 +119,7 @@ impl Sweeper {
                 Err(damage) => return Ok((id, Err(damage))),
             };
             let saved_bytes = old.bytes.len().saturating_sub(new.len()) as u64;
-            objects.put(id, new.into()).await.map(|()| (id, Ok(saved_bytes)))
+            objects.put(id, vec![new.into()]).await.map(|()| (id, Ok(saved_bytes)))
         };
         let in_time = ripe.into_iter().take_while(|_| started.elapsed() < REWRITING_TIME);
         let rewrites = stream::iter(in_time).map(rewrite).buffer_unordered(CONCURRENT_REWRITES);

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use deputy_local::Node;
 use rustix::io::Errno;
+use rustix::mount::{MountFlags, UnmountFlags};
 
-use crate::harness::{TestCluster, eventually, fail, succeed, syncfs};
+use crate::harness::{Cover, TestCluster, eventually, fail, fsync, succeed, syncfs, under_load};
 use crate::tree::{Tree, contents};
 
 const KIB: usize = 1 << 10;
@@ -46,23 +47,6 @@ fn enter_job(cluster: &TestCluster) -> (File, PathBuf) {
     let dir = File::open(cluster.mount(0).join("job")).unwrap();
     let path = format!("/proc/{}/fd/{}", std::process::id(), dir.as_raw_fd());
     (dir, path.into())
-}
-
-/// A tmpfs over a directory, until it is dropped.
-struct Cover(PathBuf);
-
-impl Cover {
-    fn new(dir: PathBuf, options: &str) -> Cover {
-        fs::create_dir_all(&dir).unwrap();
-        succeed(Command::new("mount").args(["-t", "tmpfs", "-o", options, "none"]).arg(&dir));
-        Cover(dir)
-    }
-}
-
-impl Drop for Cover {
-    fn drop(&mut self) {
-        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
-    }
 }
 
 #[track_caller]
@@ -265,4 +249,26 @@ fn a_tree_of_small_files_is_read_a_megabyte_at_a_time() {
         packs(&cluster).iter().map(|pack| pack.metadata().unwrap().len().div_ceil(MIB as u64)).sum();
     let fetches = cluster.metric(Node::Mount(1), "deputy_mount_blocking_fetches_total");
     assert!(fetches <= chunks as f64, "{fetches} fetches for {chunks} chunks");
+}
+
+/// It used to be looked for before and after each write, which could go to what covered it in between.
+#[test]
+fn a_store_that_is_mounted_over_again_and_again_loses_nothing() {
+    const FILES: u64 = 100;
+    let cluster = TestCluster::up("--mounts 2");
+    let flicker = |_| {
+        rustix::mount::mount("none", store(&cluster), "tmpfs", MountFlags::empty(), None).unwrap();
+        thread::sleep(Duration::from_micros(20));
+        rustix::mount::unmount(store(&cluster), UnmountFlags::DETACH).unwrap();
+        thread::sleep(Duration::from_micros(300));
+    };
+    let path = |mount, n: u64| cluster.mount(mount).join(n.to_string());
+    under_load(1, flicker, || {
+        for n in 0..FILES {
+            fs::write(path(0, n), contents(64 * KIB, n)).and_then(|()| fsync(&path(0, n))).unwrap();
+        }
+        (0..FILES).for_each(|n| check(&path(1, n), 64 * KIB, n));
+    });
+    assert!(retries(&cluster, 0) > 0.0, "no write met the cover");
+    succeed(&mut cluster.command("fsck"));
 }

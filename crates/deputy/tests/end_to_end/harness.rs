@@ -181,6 +181,23 @@ impl Drop for TestCluster {
     }
 }
 
+/// A tmpfs over a directory, until it is dropped.
+pub(crate) struct Cover(PathBuf);
+
+impl Cover {
+    pub(crate) fn new(dir: PathBuf, options: &str) -> Cover {
+        fs::create_dir_all(&dir).unwrap();
+        succeed(Command::new("mount").args(["-t", "tmpfs", "-o", options, "none"]).arg(&dir));
+        Cover(dir)
+    }
+}
+
+impl Drop for Cover {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
 /// Where tests share a process, those with clusters run one at a time. A child of one test closes its copies of
 /// another's descriptors as it starts, and would wait for that test's paused mount.
 fn take_turn() {

@@ -1,0 +1,167 @@
+//! A store in a directory. Everything here blocks.
+//!
+//! The directory may be moved, unmounted or mounted over at any moment, and then its path leads somewhere else.
+//! So each operation follows the path once, checks the marker in what it finds, and works through that descriptor.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use deputy_proto::{PackId, ShardId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
+use rustix::io::Errno;
+
+use crate::store::{Listing, MARKER, MARKER_TEXT, Slice, missing_marker, pack_name, pack_named};
+
+const READ_DIR: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
+
+pub(crate) struct Directory {
+    /// The cluster's own part of the store.
+    path: PathBuf,
+    /// Shards whose directories this process knows to be durable.
+    synced: Mutex<FxHashSet<ShardId>>,
+}
+
+/// The temporary file of a write, `<pack>#<number>`. That write may or may not still be going on.
+pub(crate) struct Leftover {
+    pub(crate) pack: PackId,
+    pub(crate) name: String,
+}
+
+impl Directory {
+    pub(crate) fn new(path: PathBuf) -> Directory {
+        Directory { path, synced: Mutex::default() }
+    }
+
+    pub(crate) fn create(&self) -> io::Result<()> {
+        let missing = self.path.ancestors().take_while(|dir| !dir.exists()).count();
+        fs::create_dir_all(&self.path)?;
+        self.path.ancestors().take(missing + 1).try_for_each(|dir| File::open(dir)?.sync_all())?;
+        publish(&File::open(&self.path)?, MARKER, &[MARKER_TEXT.into()])
+    }
+
+    /// Fails unless the store is there.
+    pub(crate) fn open(&self) -> io::Result<File> {
+        let root = openat(CWD, &self.path, READ_DIR, Mode::empty())
+            .and_then(|root| statat(&root, MARKER, AtFlags::empty()).and(Ok(root)));
+        let root = unless_missing(root)?.map(File::from);
+        root.ok_or_else(|| {
+            io::Error::other(missing_marker(self.path.file_name().unwrap_or_default().display()))
+        })
+    }
+
+    /// `None` if nothing has been written to that shard yet.
+    fn open_shard(&self, root: &File, shard: ShardId) -> io::Result<Option<File>> {
+        let dir = unless_missing(openat(root, shard.to_string(), READ_DIR, Mode::empty()))?.map(File::from);
+        match &dir {
+            Some(dir) if dir.metadata()?.dev() != root.metadata()?.dev() => {
+                Err(io::Error::other(format!("another file system is mounted on the packs of shard {shard}")))
+            }
+            _ => Ok(dir),
+        }
+    }
+
+    /// On success the pack is durable.
+    pub(crate) fn put(&self, pack: PackId, parts: &[Bytes]) -> io::Result<()> {
+        let root = self.open()?;
+        let is_new = match mkdirat(&root, pack.shard.to_string(), Mode::from_raw_mode(0o777)) {
+            Err(Errno::EXIST) => false,
+            made => made.map(|()| true)?,
+        };
+        // Whoever else made it may not have synced that yet.
+        if is_new || !self.synced.lock().contains(&pack.shard) {
+            root.sync_all()?;
+            self.synced.lock().insert(pack.shard);
+        }
+        publish(&self.open_shard(&root, pack.shard)?.ok_or(Errno::NOENT)?, &pack_name(pack), parts)?;
+        // A copy that has taken the store's place meanwhile may lack the pack.
+        let identity = |dir: File| dir.metadata().map(|dir| (dir.dev(), dir.ino()));
+        let is_in_place = identity(self.open()?)? == identity(root)?;
+        if is_in_place { Ok(()) } else { Err(io::Error::other("it was replaced during a write")) }
+    }
+
+    pub(crate) fn get(&self, pack: PackId, range: Range<u64>) -> io::Result<Option<Slice>> {
+        let Some(dir) = self.open_shard(&self.open()?, pack.shard)? else { return Ok(None) };
+        let file = unless_missing(openat(dir, pack_name(pack), OFlags::CLOEXEC, Mode::empty()))?;
+        let Some(file) = file.map(File::from) else { return Ok(None) };
+        let stat = file.metadata()?;
+        let mut bytes = vec![0; range.end.min(stat.len()).saturating_sub(range.start) as usize];
+        file.read_exact_at(&mut bytes, range.start)?;
+        let tag = format!("{}-{}.{}-{}", stat.ino(), stat.mtime(), stat.mtime_nsec(), stat.len());
+        Ok(Some(Slice { bytes: bytes.into(), object_bytes: stat.len(), tag: Some(tag) }))
+    }
+
+    pub(crate) fn list(&self, shard: ShardId) -> io::Result<Listing> {
+        let mut listing = Listing::default();
+        let Some(dir) = self.open_shard(&self.open()?, shard)? else { return Ok(listing) };
+        for name in names(&dir)? {
+            if let Some(pack) = pack_named(shard, &name) {
+                let stat = unless_missing(statat(&dir, &name, AtFlags::empty()))?;
+                let file = stat.filter(|stat| FileType::from_raw_mode(stat.st_mode).is_file());
+                listing.packs.extend(file.map(|stat| (pack, stat.st_size as u64)));
+            } else if let Some(pack) = name.split_once('#').and_then(|(name, _)| pack_named(shard, name)) {
+                listing.leftovers.push(Leftover { pack, name });
+            }
+        }
+        Ok(listing)
+    }
+
+    /// With or without a marker.
+    pub(crate) fn has_packs(&self) -> io::Result<bool> {
+        let Some(root) = unless_missing(openat(CWD, &self.path, READ_DIR, Mode::empty()))?.map(File::from)
+        else {
+            return Ok(false);
+        };
+        for shard in names(&root)?.iter().filter_map(|name| name.parse().ok()).map(ShardId) {
+            let Some(dir) = self.open_shard(&root, shard)? else { continue };
+            if names(&dir)?.iter().any(|name| pack_named(shard, name).is_some()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// One file that cannot be deleted does not keep those after it.
+    pub(crate) fn delete(&self, shard: ShardId, names: &[String]) -> io::Result<()> {
+        let Some(dir) = self.open_shard(&self.open()?, shard)? else { return Ok(()) };
+        let delete = |name| unless_missing(unlinkat(&dir, name, AtFlags::empty())).err();
+        names.iter().filter_map(delete).reduce(|first, _| first).map_or(Ok(()), Err)
+    }
+}
+
+/// Puts a whole, durable file in the place of `name`.
+fn publish(dir: &File, name: &str, parts: &[Bytes]) -> io::Result<()> {
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    let mut number = 1;
+    let (mut file, temporary) = loop {
+        let temporary = format!("{name}#{number}");
+        match openat(dir, &temporary, flags, Mode::from_raw_mode(0o666)) {
+            Err(Errno::EXIST) => number += 1,
+            file => break (File::from(file?), temporary),
+        }
+    };
+    if let Err(error) = parts.iter().try_for_each(|part| file.write_all(part)).and_then(|()| file.sync_all())
+    {
+        // Failing that, the collector finds it.
+        _ = unlinkat(dir, &temporary, AtFlags::empty());
+        return Err(error);
+    }
+    renameat(dir, &temporary, dir, name)?;
+    dir.sync_all()
+}
+
+fn names(dir: &File) -> io::Result<Vec<String>> {
+    Dir::read_from(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+fn unless_missing<T>(result: rustix::io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(Errno::NOENT) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
