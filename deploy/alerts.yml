@@ -23,6 +23,20 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} on {{ $labels.instance }} takes no part. `deputy status` says why.
 
+      - alert: DeputyServerFull
+        expr: deputy_server_room_bytes == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is short of memory or disk, so creates and writes fail. Remove files."
+
+      - alert: DeputyServerFillingUp
+        expr: deputy_server_room_bytes < deputy_server_tree_bytes / 4
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} holds four fifths of what its memory and disk allow."
+
       - alert: DeputySessionsEvicted
         expr: max by (shard) (increase(deputy_shard_evictions_total[10m])) > 0
         labels: { severity: ticket }

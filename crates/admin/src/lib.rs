@@ -11,4 +11,4 @@ mod status;
 pub use audit::{Audit, Examination, Findings, ReplicaReport, ServerReport};
 pub use call::{Call, Declined, Holder, MAX_ANSWER_BYTES, MAX_CALL_BYTES, Query};
 pub use client::{Admin, AdminError};
-pub use status::{ServerStatus, ShardStatus, Survey};
+pub use status::{Resource, Room, ServerStatus, ShardStatus, Survey};

@@ -19,6 +19,8 @@ pub struct ServerStatus {
     /// User and system time of all threads.
     pub cpu: Duration,
     pub resident_bytes: u64,
+    /// `None` in the server's first moment.
+    pub room: Option<Room>,
     /// Clients' connections, and the bytes of requests and replies that wait in them.
     pub connections: u64,
     pub buffered_bytes: u64,
@@ -31,6 +33,33 @@ pub struct ServerStatus {
     pub roster: Roster,
     /// Indexed by shard.
     pub shards: Vec<ShardStatus>,
+}
+
+/// By how much the trees of a server's shards may grow before creates and writes fail.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Room {
+    /// About the memory that they take now.
+    pub tree_bytes: u64,
+    pub memory: Resource,
+    pub disk: Resource,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Resource {
+    /// How much of it the server may use in all.
+    pub limit_bytes: u64,
+    /// What that leaves for [`Room::tree_bytes`] to grow by.
+    pub room_bytes: u64,
+}
+
+impl Room {
+    pub fn bytes(&self) -> u64 {
+        self.memory.room_bytes.min(self.disk.room_bytes)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes() == 0
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 //!
 //! This is also what `deputy status --json` prints, so the names of its fields are an interface.
 
-use deputy_admin::{ServerStatus, Survey};
+use deputy_admin::{Room, ServerStatus, Survey};
 use deputy_cluster::{Cluster, ClusterId};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Role, Waiting};
@@ -45,6 +45,7 @@ pub(crate) struct Process {
     pub(crate) uptime_seconds: u64,
     pub(crate) cpu_seconds: f64,
     pub(crate) resident_bytes: u64,
+    pub(crate) room: Option<Room>,
     pub(crate) connections: u64,
 }
 
@@ -91,6 +92,9 @@ impl Health {
                 let advice = "Start it or restore its network. If it is gone for good: deputy replace-server";
                 health.report(format!("no answer from {error}"), None, advice);
             }
+            if let Some(room) = answer.as_ref().ok().and_then(|server| server.room) {
+                health.assess_room(id, room);
+            }
         }
         for shard in cluster.shard_ids() {
             health.assess_shard(shard, survey);
@@ -109,6 +113,18 @@ impl Health {
 
     pub(crate) fn replicas(&self) -> impl Iterator<Item = &ReplicaHealth> {
         self.shards.iter().flat_map(|shard| &shard.replicas)
+    }
+
+    fn assess_room(&mut self, server: ServerId, room: Room) {
+        for (name, resource, advice) in [
+            ("memory", room.memory, "Remove files, or give it more memory (--memory-bytes)"),
+            ("disk", room.disk, "Remove files, or free some space on that disk (--disk-bytes)"),
+        ] {
+            if resource.room_bytes == 0 {
+                let what = format!("server {server} is short of {name}, so creates and writes fail");
+                self.report(what, None, advice);
+            }
+        }
     }
 
     fn assess_shard(&mut self, id: ShardId, survey: &Survey) {
@@ -169,6 +185,7 @@ impl Process {
             uptime_seconds: server.uptime.as_secs(),
             cpu_seconds: server.cpu.as_secs_f64(),
             resident_bytes: server.resident_bytes,
+            room: server.room,
             connections: server.connections,
         }
     }

@@ -113,7 +113,7 @@ impl Command {
             Command::Issue(args) => issue::run(args),
             Command::Server(args) => {
                 memory::stay_warm();
-                deputy_server::command::run(args)
+                deputy_server::command::run(args, memory::release_free_pages)
             }
             Command::Mount(args) => {
                 memory::stay_lean();

@@ -1,8 +1,8 @@
-//! How soon free memory goes back to the kernel. Call one of these before starting threads.
+//! How soon free memory goes back to the kernel. Choose before starting threads.
 
 use std::ffi::c_long;
 
-use libmimalloc_sys::{mi_option_set_default, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 
 /// How many milliseconds the allocator keeps free pages. Its bindings have no name for this option.
 const PURGE_DELAY: mi_option_t = 15;
@@ -20,6 +20,13 @@ pub(crate) fn stay_lean() {
 /// For a server or a load generator. What it frees it soon needs again, and the kernel would zero it each time.
 pub(crate) fn stay_warm() {
     keep_free_pages(30_000);
+}
+
+/// Gives back at once what is being kept, by any thread.
+#[allow(unsafe_code)]
+pub(crate) fn release_free_pages() {
+    // SAFETY: it takes no pointer, and any thread may call it at any time.
+    unsafe { mi_collect(true) };
 }
 
 #[allow(unsafe_code)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use deputy_admin::Admin;
+use deputy_admin::{Admin, Room};
 use deputy_cluster::{Cluster, ClusterOption};
 use tabwriter::TabWriter;
 
@@ -74,17 +74,18 @@ fn print(health: &Health, out: &mut impl Write) -> io::Result<()> {
     }
 
     let mut table = TabWriter::new(out);
-    writeln!(table, "\nSERVER\tADDRESS\tUP FOR\tLEADS\tCLIENTS\tMEMORY\tVERSION")?;
+    writeln!(table, "\nSERVER\tADDRESS\tUP FOR\tLEADS\tCLIENTS\tMEMORY\tFULL\tVERSION")?;
     for server in &health.servers {
         write!(table, "{}\t{}\t", server.id, server.address)?;
         let Some(process) = &server.process else {
-            writeln!(table, "down\t-\t-\t-\t-")?;
+            writeln!(table, "down\t-\t-\t-\t-\t-")?;
             continue;
         };
         let uptime = humantime::format_duration(Duration::from_secs(process.uptime_seconds));
         let leads = health.shards.iter().filter(|shard| shard.leader == Some(server.id)).count();
         let memory = ByteSize(process.resident_bytes);
-        writeln!(table, "{uptime}\t{leads}\t{}\t{memory}\t{}", process.connections, process.version)?;
+        let full = process.room.map_or("-".to_owned(), |room| format!("{}%", percent_full(room)));
+        writeln!(table, "{uptime}\t{leads}\t{}\t{memory}\t{full}\t{}", process.connections, process.version)?;
     }
 
     writeln!(
@@ -106,6 +107,11 @@ fn print(health: &Health, out: &mut impl Write) -> io::Result<()> {
         writeln!(table, "{}", shard.replicas.iter().map(describe).collect::<Vec<_>>().join(" "))?;
     }
     table.flush()
+}
+
+/// 100 only when there is no room at all.
+fn percent_full(room: Room) -> u64 {
+    if room.is_full() { 100 } else { 100 * room.tree_bytes / room.tree_bytes.saturating_add(room.bytes()) }
 }
 
 fn describe(replica: &ReplicaHealth) -> String {

@@ -30,7 +30,7 @@ mod storage;
 mod survey;
 
 pub use config::{Config, Limits};
-pub use disk::{DiskError, Identity, format};
+pub use disk::{DiskError, Identity, disk_usage, format};
 pub use entry::Position;
 pub use host::{Handle, Host, Sink};
 pub use machine::Machine;

@@ -42,12 +42,20 @@ pub struct Args {
     #[arg(long, value_name = "BYTES", env = "DEPUTY_BUFFER_BYTES")]
     #[arg(value_parser = clap::value_parser!(u64).range(16 << 20..))]
     buffer_bytes: Option<u64>,
+    /// The memory that it may use; creates fail before that is reached [default: its share of RAM, or of its cgroup's limit]
+    #[arg(long, value_name = "BYTES", env = "DEPUTY_MEMORY_BYTES")]
+    #[arg(value_parser = clap::value_parser!(u64).range(64 << 20..))]
+    memory_bytes: Option<u64>,
+    /// The same for logs and checkpoints [default: what they take, and its share of the disk's free space]
+    #[arg(long, value_name = "BYTES", env = "DEPUTY_DISK_BYTES")]
+    #[arg(value_parser = clap::value_parser!(u64).range(300 << 20..))]
+    disk_bytes: Option<u64>,
     /// Checkpoint a shard no sooner than its log has grown by this much
     #[arg(long, value_name = "BYTES", env = "DEPUTY_CHECKPOINT_BYTES")]
     checkpoint_bytes: Option<u64>,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args, release_free_memory: fn()) -> anyhow::Result<()> {
     let mut signals = Signals::new(STOP_SIGNALS)?;
     // Starting and stopping wait for the disk. Whoever asks twice need not.
     let was_asked = Arc::new(AtomicBool::new(false));
@@ -68,6 +76,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args.buffer_bytes.map_or(settings.max_buffered_bytes, |bytes| bytes as usize);
     settings.limits.checkpoint_after_bytes =
         args.checkpoint_bytes.unwrap_or(settings.limits.checkpoint_after_bytes);
+    (settings.memory_bytes, settings.disk_bytes) = (args.memory_bytes, args.disk_bytes);
+    settings.release_free_memory = release_free_memory;
     if args.form {
         Server::form(&cluster, &settings)?;
     }

@@ -12,6 +12,7 @@
 
 mod admin;
 mod audit;
+mod capacity;
 mod collection;
 pub mod command;
 mod counters;

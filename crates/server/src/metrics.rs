@@ -4,7 +4,7 @@
 
 use std::fmt;
 
-use deputy_admin::{ServerStatus, ShardStatus};
+use deputy_admin::{Room, ServerStatus, ShardStatus};
 use deputy_replica::Role;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
@@ -34,6 +34,16 @@ const OF_SERVER: &[Metric<ServerStatus>] = &[
     (Counter, "deputy_server_peer_sent_bytes", "Sent to other servers", |s| s.peer_traffic.sent_bytes),
     (Counter, "deputy_server_peer_received_bytes", "Received from other servers", |s| s.peer_traffic.received_bytes),
     (Counter, "deputy_server_peer_dropped_messages", "Not sent to a server that was away", |s| s.dropped_peer_messages),
+];
+
+#[rustfmt::skip]
+const OF_ROOM: &[Metric<Room>] = &[
+    (Gauge, "deputy_server_tree_bytes", "About the memory that its shards' inodes, names and extents take", |r| r.tree_bytes),
+    (Gauge, "deputy_server_room_bytes", "By how much they may grow; at zero, creates and writes fail", Room::bytes),
+    (Gauge, "deputy_server_memory_room_bytes", "The same, if only memory counted", |r| r.memory.room_bytes),
+    (Gauge, "deputy_server_disk_room_bytes", "The same, if only the disk counted", |r| r.disk.room_bytes),
+    (Gauge, "deputy_server_memory_limit_bytes", "The memory that it may use", |r| r.memory.limit_bytes),
+    (Gauge, "deputy_server_disk_limit_bytes", "The disk that it may use", |r| r.disk.limit_bytes),
 ];
 
 #[rustfmt::skip]
@@ -91,6 +101,7 @@ impl Collector for Reading {
         out.encode_descriptor("process_cpu_seconds", "User and system time", None, MetricType::Counter)?
             .encode_counter::<NoLabelSet, _, u64>(&server.cpu.as_secs_f64(), None)?;
         encode_table(&mut out, OF_SERVER, [(None, server)].into_iter())?;
+        encode_table(&mut out, OF_ROOM, server.room.iter().map(|room| (None, room)))?;
         let replicas = server.shards.iter().enumerate().map(|(shard, status)| (Some(shard), status));
         encode_table(&mut out, OF_REPLICA, replicas.clone())?;
         // A replica that is loading has no figures yet. Zeros would look like a counter's reset.

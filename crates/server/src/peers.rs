@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tracing::{debug, error};
 
 use self::lane::Lane;
+use crate::capacity;
 use crate::counters::Counters;
 use crate::guests::Guest;
 use crate::shared::Shared;
@@ -28,6 +29,7 @@ pub(crate) enum PeerFrame {
     Replica(ShardId, PeerMessage),
     Note { from: ShardId, to: ShardId, note: Note },
     Roster(Roster),
+    Capacity(capacity::Report),
 }
 
 impl PeerFrame {
@@ -39,7 +41,7 @@ impl PeerFrame {
         size_of::<PeerFrame>()
             + match self {
                 PeerFrame::Replica(_, message) => message.approximate_bytes(),
-                PeerFrame::Note { .. } | PeerFrame::Roster(_) => 0,
+                PeerFrame::Note { .. } | PeerFrame::Roster(_) | PeerFrame::Capacity(_) => 0,
             }
     }
 }
@@ -129,6 +131,7 @@ fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
                 shard.offer(ShardInput::Note { from, note });
             }
         }
+        PeerFrame::Capacity(report) => shared.capacity.on_report(peer, report),
         PeerFrame::Roster(roster) => {
             if let Err(error) = shared.adopt(roster) {
                 error!("{error:#}");

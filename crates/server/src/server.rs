@@ -17,6 +17,7 @@ use deputy_shard::Shard;
 use rustix::process::{Resource, getrlimit};
 use tracing::{info, warn};
 
+use crate::capacity::{self, Capacity};
 use crate::collection::ReplicaSource;
 use crate::counters::Counters;
 use crate::front::{Budget, Front, MAX_CONNECTIONS, MAX_WORKERS, Worker};
@@ -64,7 +65,8 @@ impl Server {
     }
 
     /// Returns once it listens. Its shards may still be loading.
-    pub fn start(cluster: &Cluster, settings: Settings) -> anyhow::Result<Server> {
+    pub fn start(cluster: &Cluster, mut settings: Settings) -> anyhow::Result<Server> {
+        capacity::fit_logs(&mut settings, cluster.shards);
         let id = settings.id;
         let description = cluster.server(id).with_context(|| format!("the cluster has no server {id}"))?;
         let credentials = load_credentials(cluster, id)?;
@@ -98,6 +100,8 @@ impl Server {
         peers.connect(&membership.peer_addresses(), &roster);
 
         let (max_callers, max_connections) = share_out_files(settings.max_connections);
+        let capacity = Capacity::new(&settings.data, shards.len())
+            .with_context(|| format!("cannot measure {}", settings.data.display()))?;
         let shared = Arc::new(Shared {
             id,
             started: Instant::now(),
@@ -106,6 +110,7 @@ impl Server {
             store,
             front,
             budget: Budget::new(max_connections, settings.max_buffered_bytes),
+            capacity,
             peers,
             guests: Guests::default(),
             membership,
@@ -126,6 +131,9 @@ impl Server {
             let lobby = Lobby::new(listener.try_clone()?, max_callers.div_ceil(lobbies), shared.clone())?;
             server.spawn(format!("lobby-{index}"), || lobby.run())?;
         }
+        let (measurer, data) = (shared.clone(), settings.data.clone());
+        server.spawn("measure".to_owned(), move || capacity::measure(&measurer, &data))?;
+        server.spawn("capacity".to_owned(), move || capacity::watch(&shared, &settings))?;
         info!(server = id.0, address, shards = cluster.shards, max_connections, "listening");
         Ok(server)
     }

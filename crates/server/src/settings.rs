@@ -17,6 +17,11 @@ pub struct Settings {
     pub max_connections: usize,
     /// Bytes of requests and replies that may wait in clients' connections, in all.
     pub max_buffered_bytes: usize,
+    /// The memory and the disk that it may use. By default, its share of what the machine has.
+    pub memory_bytes: Option<u64>,
+    pub disk_bytes: Option<u64>,
+    /// Makes the program's allocator give its free pages back to the kernel.
+    pub release_free_memory: fn(),
     pub limits: Limits,
 }
 
@@ -30,6 +35,9 @@ impl Settings {
             max_connections: 65_536,
             // Twice the largest listing.
             max_buffered_bytes: 2 << 30,
+            memory_bytes: None,
+            disk_bytes: None,
+            release_free_memory: || (),
             limits: Limits::default(),
         }
     }

@@ -10,6 +10,7 @@ use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Handle;
 use deputy_shard::Shard;
 
+use crate::capacity::Capacity;
 use crate::counters::Counters;
 use crate::front::{Budget, Front};
 use crate::guests::Guests;
@@ -25,6 +26,7 @@ pub(crate) struct Shared {
     pub(crate) store: Store,
     pub(crate) front: Arc<Front>,
     pub(crate) budget: Arc<Budget>,
+    pub(crate) capacity: Capacity,
     pub(crate) peers: Arc<Peers>,
     pub(crate) guests: Guests,
     pub(crate) membership: Membership,

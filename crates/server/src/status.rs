@@ -1,6 +1,5 @@
 //! Gathering a server's status.
 
-use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -8,6 +7,7 @@ use std::time::{Duration, Instant};
 use deputy_admin::{ServerStatus, ShardStatus};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::capacity::resident_bytes;
 use crate::shared::Shared;
 
 /// A shard that takes longer is reported without its own figures: status matters most when something is stuck.
@@ -34,6 +34,7 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
         uptime: shared.started.elapsed(),
         cpu: clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
         resident_bytes: resident_bytes().unwrap_or_default(),
+        room: shared.capacity.room(),
         connections: shared.budget.connections() as u64,
         buffered_bytes: shared.budget.bytes() as u64,
         refusals: counters.refusals.load(Relaxed),
@@ -42,9 +43,4 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
         dropped_peer_messages: counters.dropped_peer_messages.load(Relaxed),
         roster: shared.membership.roster(),
     }
-}
-
-fn resident_bytes() -> Option<u64> {
-    let pages: u64 = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size() as u64)
 }

@@ -6,6 +6,7 @@
 //! whatever they allowed, but no more.
 
 use deputy_proto::{Batch, MAX_NAME_BYTES, MAX_PREPARED, Record, Seq, encode};
+use serde::{Deserialize, Serialize};
 
 use crate::intake::{MAX_CREDIT, TOTAL_CREDIT};
 
@@ -17,7 +18,7 @@ const RESERVE_FACTOR: u64 = 2;
 const SLACK_BYTES: usize = MAX_PREPARED * (2 * MAX_NAME_BYTES + 128);
 
 /// By how much a shard's tree may grow, on the replica that has least room. It is no part of the replicated state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Headroom {
     /// At zero, calls that add to the tree fail.
     pub room_bytes: u64,
@@ -27,6 +28,13 @@ pub struct Headroom {
 
 impl Headroom {
     pub const UNLIMITED: Headroom = Headroom { room_bytes: u64::MAX, reserve_bytes: u64::MAX };
+
+    pub fn least(self, other: Headroom) -> Headroom {
+        Headroom {
+            room_bytes: self.room_bytes.min(other.room_bytes),
+            reserve_bytes: self.reserve_bytes.min(other.reserve_bytes),
+        }
+    }
 
     pub(crate) fn is_exhausted(&self) -> bool {
         self.room_bytes == 0

@@ -20,6 +20,7 @@ mod recovery;
 mod s3;
 mod servers;
 mod shards;
+mod space;
 mod subdir;
 mod tools;
 mod tree;

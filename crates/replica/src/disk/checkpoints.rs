@@ -14,7 +14,7 @@ use crate::checkpoint::{self, Checkpoint, Header};
 use crate::entry::Position;
 use crate::machine::Machine;
 
-const DIR: &str = "checkpoints";
+pub(super) const DIR: &str = "checkpoints";
 /// A long file is synced this often. One large sync at its end would hold up the log's for as long as it took.
 const SYNC_BYTES: u64 = 4 << 20;
 /// A checkpoint gives up before it takes the space that the log needs to go on.

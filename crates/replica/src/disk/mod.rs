@@ -21,6 +21,7 @@ mod placed;
 #[path = "../../tests/common/tmpfs.rs"]
 mod tmpfs;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use deputy_proto::{ServerId, ShardId};
@@ -33,6 +34,13 @@ pub(crate) use self::patient::FULL_DISK_PAUSE;
 use crate::machine::Machine;
 use crate::placement::initial_placement;
 use crate::storage::{Finished, Job, LogWrite, Outcome, Stored, Task};
+
+/// The bytes that logs and checkpoints take on the disk in `dir`, as far as they can be read.
+pub fn disk_usage(dir: &Path) -> u64 {
+    let dirs = [log::DIR, checkpoints::DIR].map(|name| std::fs::read_dir(dir.join(name)));
+    let files = dirs.into_iter().flatten().flatten().flatten();
+    files.flat_map(|file| file.metadata()).map(|file| 512 * file.blocks()).sum()
+}
 
 /// Makes `dir` the disk of a founder of a new cluster, unless it has been used before.
 ///

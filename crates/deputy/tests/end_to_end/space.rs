@@ -1,0 +1,141 @@
+//! Runaway jobs on servers with little memory or disk.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::thread;
+
+use deputy_local::Node;
+use rustix::fs::statvfs;
+use rustix::io::Errno;
+
+use crate::harness::{Cover, TestCluster, bash, eventually, fail, list, succeed, syncfs};
+use crate::tree::{Tree, contents};
+
+/// It leads neither of the two shards.
+const SMALL: u32 = 2;
+const OPTIONS: &str = "--mounts 3 --shards 2 --no-start";
+/// Several times what the small server can hold.
+const TOO_MANY: usize = 150_000;
+
+#[track_caller]
+fn assert_no_space<T: std::fmt::Debug>(outcome: io::Result<T>) {
+    assert_eq!(Errno::from_io_error(&outcome.unwrap_err()), Some(Errno::NOSPC));
+}
+
+/// Makes the largest inodes that there are, which don't compress. Returns how many it took to fail.
+fn run_away(dir: &Path, from: usize) -> usize {
+    let target: String = contents(4000, 1).iter().map(|byte| char::from(b'0' + byte % 64)).collect();
+    let make = |n: usize| {
+        let (head, tail) = target.split_at(n % target.len());
+        symlink(format!("{tail}{head}"), dir.join(n.to_string())).err().map(|error| (n, error))
+    };
+    let (made, error) = (from..TOO_MANY).find_map(make).expect("it was never stopped");
+    assert_no_space(Err::<(), _>(error));
+    made
+}
+
+fn is_full(mount: &Path) -> bool {
+    let space = statvfs(mount).unwrap();
+    assert_eq!(space.f_bavail == 0, space.f_ffree == 0);
+    space.f_ffree == 0
+}
+
+/// Two jobs fill the cluster. Nothing is lost, what takes no room works, and removing their files ends it.
+fn fill_and_empty(cluster: &TestCluster, resource: &str) {
+    let [a, b, bystander] = [0, 1, 2].map(|k| cluster.mount(k));
+    let saved = Tree::new("saved", 100);
+    saved.unpack_in(&bystander);
+    bash(&bystander, "mkdir a b idle; echo words >idle/file; sync -f .");
+    let mut open = File::options().append(true).open(bystander.join("idle/file")).unwrap();
+    assert!(!is_full(&a));
+
+    let (jobs, mut made) = ([a.join("a"), b.join("b")], [0, 0]);
+    // The end of a checkpoint may bring back some memory.
+    eventually("the cluster stays full", || {
+        made = thread::scope(|scope| {
+            let jobs = [0, 1].map(|k| (&jobs[k], made[k]));
+            jobs.map(|(dir, from)| scope.spawn(move || run_away(dir, from))).map(|job| job.join().unwrap())
+        });
+        jobs.iter().for_each(|job| syncfs(job).unwrap());
+        let room = &cluster.status()["servers"][SMALL as usize]["room"];
+        let [tree, limit] =
+            [&room["tree_bytes"], &room["memory"]["limit_bytes"]].map(|it| it.as_f64().unwrap());
+        room["disk"]["room_bytes"] == 0 || tree > 0.59 * limit
+    });
+    assert_eq!(["a", "b"].map(|job| list(&bystander.join(job)).len()), made);
+    assert!(made[0] + made[1] > 5000, "{made:?}");
+
+    eventually("df shows it", || is_full(&bystander));
+    let status = fail(&mut cluster.command("status"));
+    assert!(status.contains(&format!("server {SMALL} is short of {resource}")), "{status}");
+    assert_eq!(status.matches("is short of").count(), 1, "{status}");
+    assert_eq!(cluster.metric(Node::Server(SMALL), "deputy_server_room_bytes"), 0.0);
+    let idle = bystander.join("idle");
+    assert_no_space(File::create(idle.join("new")));
+    assert_no_space(fs::create_dir(idle.join("new")));
+    assert_no_space(fs::hard_link(idle.join("file"), idle.join("new")));
+    assert_no_space(open.write(b"more"));
+    bash(&idle, "chmod 600 file; truncate -s 4 file; mv file kept; sync -f .");
+    saved.check_in(&a);
+
+    bash(&a, "rm -r a b; sync -f .");
+    eventually("there is room again", || File::create(idle.join("new")).is_ok());
+    eventually("most of it is back", || statvfs(&a).unwrap().f_ffree > 50_000);
+    open.write_all(b"!").and_then(|()| open.sync_all()).unwrap();
+    assert_eq!(fs::read(b.join("idle/kept")).unwrap(), b"word!");
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+    assert!(cluster.status()["shards"].as_array().unwrap().iter().all(|shard| shard["evictions"] == 0));
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn a_follower_that_is_short_of_memory_stops_creates_and_stays_within_its_limit() {
+    const LIMIT_KIB: u64 = 600 << 10;
+    let cluster = TestCluster::up(OPTIONS);
+    let file = cluster.layout.environment_file(Node::Server(SMALL));
+    fs::create_dir_all(file.parent().unwrap()).unwrap();
+    fs::write(file, format!("DEPUTY_MEMORY_BYTES={}\n", LIMIT_KIB << 10)).unwrap();
+    cluster.revive();
+
+    fill_and_empty(&cluster, "memory");
+    let script = format!("awk '/VmHWM/ {{print $2}}' /proc/$(<run/server-{SMALL}.pid)/status");
+    let peak_kib: u64 = bash(cluster.layout.root(), &script).trim().parse().unwrap();
+    assert!(peak_kib < LIMIT_KIB, "{peak_kib}");
+}
+
+fn with_a_small_disk() -> (TestCluster, Cover) {
+    let cluster = TestCluster::up(OPTIONS);
+    let (disk, blank) = (cluster.layout.disk(SMALL), cluster.scratch().join("disk"));
+    fs::rename(&disk, &blank).unwrap();
+    let small = Cover::new(disk.clone(), "size=512m");
+    bash(&blank, &format!("cp -a . {}", disk.display()));
+    cluster.revive();
+    (cluster, small)
+}
+
+#[test]
+fn a_follower_that_is_short_of_disk_stops_creates_and_can_still_write_checkpoints() {
+    let (cluster, small) = with_a_small_disk();
+    fill_and_empty(&cluster, "disk");
+    let log = cluster.log(Node::Server(SMALL));
+    assert!(log.contains("checkpoint") && !log.contains("disk is full") && !log.contains("cannot"), "{log}");
+    drop(small);
+}
+
+#[test]
+fn a_disk_that_something_else_fills_stops_creates_until_that_is_removed() {
+    let (cluster, small) = with_a_small_disk();
+    let (mount, filler) = (cluster.mount(0), cluster.layout.disk(SMALL).join("filler"));
+    bash(&mount, "touch old; sync -f .");
+    assert_no_space(io::copy(&mut io::repeat(1), &mut File::create(&filler).unwrap()));
+    eventually("df shows it", || is_full(&mount));
+    assert_no_space(File::create(mount.join("new")));
+    bash(&mount, "rm old; sync -f .");
+
+    fs::remove_file(filler).unwrap();
+    eventually("there is room again", || File::create(mount.join("new")).is_ok());
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+    drop(small);
+}

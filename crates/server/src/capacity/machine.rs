@@ -1,0 +1,135 @@
+//! What the machine has, and this server's share of it.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+
+/// Where each version of cgroups keeps its hierarchy for memory, how `/proc` names that, and the file with the limit.
+const CGROUPS: [(&str, &str, &str); 2] =
+    [("/sys/fs/cgroup", "", "memory.max"), ("/sys/fs/cgroup/memory", "memory", "memory.limit_in_bytes")];
+
+/// Equal for two servers that draw on the same RAM, cgroup or file system.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct PoolId(u64);
+
+impl PoolId {
+    /// `key` need only be unique on this machine.
+    fn new(key: impl Hash) -> PoolId {
+        let mut hasher = DefaultHasher::new();
+        (fs::read("/proc/sys/kernel/random/boot_id").ok(), key).hash(&mut hasher);
+        PoolId(hasher.finish())
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Pool {
+    id: PoolId,
+    bytes: u64,
+}
+
+impl Pool {
+    fn share(&self, others: &[Pools]) -> u64 {
+        self.bytes / (1 + others.iter().filter(|other| other.0.contains(&Some(self.id))).count() as u64)
+    }
+}
+
+/// All that one server draws on.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Pools([Option<PoolId>; 3]);
+
+impl Pools {
+    pub(super) fn of(memory: &Memory, disk: &Disk) -> Pools {
+        Pools([Some(memory.ram.id), memory.cgroup.map(|cgroup| cgroup.id), Some(disk.free.id)])
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Memory {
+    ram: Pool,
+    /// The tightest of those that this process is in.
+    cgroup: Option<Pool>,
+}
+
+impl Memory {
+    pub(super) fn measure() -> Memory {
+        let machine = rustix::system::sysinfo();
+        let ram = Pool { id: PoolId::new("ram"), bytes: machine.totalram * u64::from(machine.mem_unit) };
+        let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+        let limit = |&(root, name, file)| cgroup_limit(Path::new(root), &memberships, name, file);
+        Memory { ram, cgroup: CGROUPS.iter().find_map(limit) }
+    }
+
+    pub(super) fn share(&self, others: &[Pools]) -> u64 {
+        self.ram.share(others).min(self.cgroup.map_or(u64::MAX, |cgroup| cgroup.share(others)))
+    }
+}
+
+fn cgroup_limit(root: &Path, memberships: &str, controller: &str, file: &str) -> Option<Pool> {
+    let own = memberships.lines().find_map(|line| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        controllers.split(',').any(|name| name == controller).then_some(Path::new(path))
+    })?;
+    let limit = |cgroup: &Path| {
+        let path = root.join(cgroup).join(file);
+        let bytes = fs::read_to_string(&path).ok()?.trim().parse().ok()?;
+        Some(Pool { id: PoolId::new(("cgroup", fs::metadata(path.parent()?).ok()?.ino())), bytes })
+    };
+    own.ancestors().filter_map(limit).min_by_key(|pool| pool.bytes)
+}
+
+pub(crate) fn resident_bytes() -> Option<u64> {
+    let pages: u64 = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Disk {
+    free: Pool,
+    /// What this server's logs and checkpoints take now.
+    own_bytes: u64,
+}
+
+impl Disk {
+    pub(super) fn measure(data: &Path) -> io::Result<Disk> {
+        let (stats, id) = (rustix::fs::statvfs(data)?, PoolId::new(("disk", fs::metadata(data)?.dev())));
+        let free = Pool { id, bytes: stats.f_bavail.saturating_mul(stats.f_frsize) };
+        Ok(Disk { free, own_bytes: deputy_replica::disk_usage(data) })
+    }
+
+    pub(super) fn free_bytes(&self) -> u64 {
+        self.free.bytes
+    }
+
+    pub(super) fn share(&self, others: &[Pools]) -> u64 {
+        self.own_bytes.saturating_add(self.free.share(others))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tightest_cgroup_above_counts_and_is_divided_among_the_servers_in_it() {
+        let root = tempfile::tempdir().unwrap();
+        for (cgroup, limit) in
+            [("", "9000"), ("a", "3000"), ("a/one", "max"), ("a/two", "5000"), ("b", "700")]
+        {
+            fs::create_dir_all(root.path().join(cgroup)).unwrap();
+            fs::write(root.path().join(cgroup).join("memory.max"), format!("{limit}\n")).unwrap();
+        }
+        let disk = Disk::measure(root.path()).unwrap();
+        let [one, two, apart] = ["a/one", "a/two", "b"].map(|cgroup| Memory {
+            ram: Pool { id: PoolId::new("ram"), bytes: 6000 },
+            cgroup: cgroup_limit(root.path(), &format!("1:cpu:/x\n0::/{cgroup}\n"), "", "memory.max"),
+        });
+        let pools = |memory| Pools::of(memory, &disk);
+        assert_eq!(one.share(&[]), 3000);
+        assert_eq!(one.share(&[pools(&two), pools(&apart)]), 1500);
+        assert_eq!(apart.share(&[pools(&one), pools(&two)]), 700);
+        assert_eq!(one.share(&[pools(&apart); 5]), 1000);
+    }
+}

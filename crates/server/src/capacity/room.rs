@@ -1,0 +1,117 @@
+//! From a server's limits and the sizes of its shards to the room that is left.
+//!
+//! It goes by what the trees need, not by what is in use at the moment: freed memory stays resident, and logs and
+//! checkpoints shrink only at the next checkpoint. So room comes back as soon as files are removed.
+
+use deputy_admin::{Resource, Room};
+use deputy_shard::Headroom;
+
+/// The part of memory that trees may take. The rest is for the reserve, for what is copied while a checkpoint is
+/// written, and for rights, logs and buffers.
+const TREE_PERCENT: u64 = 60;
+/// With this much resident nothing more is added, whatever it is that takes the memory.
+const RESIDENT_PERCENT: u64 = 90;
+/// The part of either limit that is kept for calls that have been answered already.
+const RESERVE_PERCENT: u64 = 10;
+
+/// The disk's bytes for each of a tree's: two checkpoints, and a log that is half as large again as one.
+const DISK_PERCENT_OF_TREE: u64 = 350;
+const LOG_PERCENT: u64 = 150;
+/// No checkpoint is written with less than this free.
+const MIN_FREE_DISK_BYTES: u64 = 64 << 20;
+/// That, and the dead files that the log engine keeps.
+const DISK_OVERHEAD_BYTES: u64 = MIN_FREE_DISK_BYTES + (160 << 20);
+/// The logs of small shards get one of this many parts of the disk.
+const LOG_PARTS: u64 = 16;
+const MIN_LOG_BYTES: u64 = 1 << 20;
+
+pub(super) struct Needs {
+    /// Those that this server keeps.
+    pub(super) shards: Vec<ShardSize>,
+    pub(super) resident_bytes: u64,
+    pub(super) checkpoint_after_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct ShardSize {
+    /// A checkpoint is smaller than this.
+    pub(super) tree_bytes: u64,
+    pub(super) checkpoint_bytes: u64,
+}
+
+impl Needs {
+    pub(super) fn room(&self, memory_limit: u64, disk_limit: u64, free_disk_bytes: u64) -> Room {
+        let tree_bytes = self.shards.iter().map(|shard| shard.tree_bytes).sum();
+        let for_trees = percent(memory_limit, TREE_PERCENT).saturating_sub(tree_bytes);
+        let in_memory = percent(memory_limit, RESIDENT_PERCENT).saturating_sub(self.resident_bytes);
+        let on_disk = match free_disk_bytes {
+            ..MIN_FREE_DISK_BYTES => 0,
+            _ => percent(disk_limit, 100 - RESERVE_PERCENT).saturating_sub(self.disk_bytes()),
+        };
+        Room {
+            tree_bytes,
+            memory: Resource { limit_bytes: memory_limit, room_bytes: for_trees.min(in_memory) },
+            disk: Resource { limit_bytes: disk_limit, room_bytes: tree_that_fits(on_disk) },
+        }
+    }
+
+    /// The most that the disk would hold if no tree grew, and all were checkpointed at the worst moment.
+    fn disk_bytes(&self) -> u64 {
+        let peak = |shard: &ShardSize| {
+            let last = shard.checkpoint_bytes.max(shard.tree_bytes);
+            last + shard.tree_bytes + percent(last.max(self.checkpoint_after_bytes), LOG_PERCENT)
+        };
+        self.shards.iter().map(peak).fold(DISK_OVERHEAD_BYTES, u64::saturating_add)
+    }
+
+    /// Each shard's part of `room`.
+    pub(super) fn headroom(&self, room: Room) -> Headroom {
+        let shards = self.shards.len().max(1) as u64;
+        let limit = room.memory.limit_bytes.min(tree_that_fits(room.disk.limit_bytes));
+        Headroom {
+            room_bytes: room.bytes().div_ceil(shards),
+            reserve_bytes: percent(limit, RESERVE_PERCENT) / shards,
+        }
+    }
+}
+
+/// `wanted`, or less if the logs of that many `shards` would take much of a disk with `disk_limit`.
+pub(super) fn checkpoint_threshold(wanted: u64, disk_limit: u64, shards: u16) -> u64 {
+    wanted.min(MIN_LOG_BYTES.max(disk_limit / LOG_PARTS / u64::from(shards)))
+}
+
+fn tree_that_fits(disk_bytes: u64) -> u64 {
+    disk_bytes / DISK_PERCENT_OF_TREE * 100
+}
+
+fn percent(bytes: u64, percent: u64) -> u64 {
+    (bytes / 100).saturating_mul(percent)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    fn needs(tree_bytes: u64, checkpoint_bytes: u64, resident_bytes: u64) -> Needs {
+        let shards = vec![ShardSize { tree_bytes, checkpoint_bytes }; 2];
+        Needs { shards, resident_bytes, checkpoint_after_bytes: 64 << 20 }
+    }
+
+    #[test]
+    fn memory_is_full_of_trees_or_of_anything_else() {
+        let is_full = |needs: Needs| needs.room(10 * GIB, u64::MAX, u64::MAX).is_full();
+        assert!(!is_full(needs(2 * GIB, 0, 8 * GIB)));
+        assert!(is_full(needs(3 * GIB, 0, 7 * GIB)));
+        assert!(is_full(needs(0, 0, 9 * GIB)));
+    }
+
+    #[test]
+    fn a_disk_keeps_room_for_checkpoints_and_has_some_again_before_the_next_one() {
+        let is_full = |needs: Needs, free| needs.room(u64::MAX, 7 * GIB, free).is_full();
+        assert!(is_full(needs(GIB, 0, 0), 7 * GIB));
+        assert!(!is_full(needs(GIB / 4, GIB, 0), 5 * GIB));
+        assert!(is_full(needs(0, 0, 0), 1 << 20));
+    }
+}
