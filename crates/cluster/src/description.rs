@@ -93,7 +93,7 @@ impl Cluster {
             shards: 1,
             replicas: servers.len().min(3) as u16,
             recall_timeout: Duration::from_secs(5),
-            reconnect_window: Duration::from_secs(45),
+            reconnect_window: Duration::from_secs(3600),
             added_round_trip: Duration::ZERO,
             credentials: "credentials".into(),
             store: Store::Directory { path: "store".into() },

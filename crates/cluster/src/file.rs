@@ -126,7 +126,7 @@ mod tests {
             ("id = 2", "id = 1", "two servers have the id 1"),
             ("host2:7400", "host1:7400", "host1:7400 is used twice"),
             ("host2:7400", "host2", "`host2` is not an address"),
-            ("\"45s\"", "\"2s\"", "reconnect_window must be"),
+            ("\"1h\"", "\"2s\"", "reconnect_window must be"),
         ] {
             fs::write(&path, good.replace(from, to)).unwrap();
             let message = Cluster::load(&path).unwrap_err().to_string();

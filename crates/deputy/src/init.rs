@@ -50,7 +50,7 @@ pub(crate) struct Settings {
     /// How long a silent client keeps a right that another needs [default: 5s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     recall_timeout: Option<Duration>,
-    /// How long a silent client keeps its session if nobody needs its rights [default: 45s]
+    /// How long a silent client keeps its session if nobody needs its rights [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     reconnect_window: Option<Duration>,
 }

@@ -176,7 +176,8 @@ impl Leader {
         self.intake.tick(now);
         for (&session, watch) in &mut self.watches {
             let is_recalled = || state.arbiter.recalled_since(session).is_some();
-            if let Some(reason) = watch.lease.expire(now, is_recalled, &self.config) {
+            let is_dispensable = || state.sessions.is_dispensable(session);
+            if let Some(reason) = watch.lease.expire(now, is_recalled, is_dispensable, &self.config) {
                 self.intake.push(Command::Evict { session, reason });
             } else if watch.lease.is_draining(now, &self.config)
                 && state

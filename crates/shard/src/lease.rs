@@ -17,6 +17,8 @@ use crate::{Config, EvictionReason};
 const MAX_STEP: Duration = Duration::from_millis(200);
 /// How long another shard's request for a decision counts as somebody needing the session.
 const WANTED_FOR: Duration = Duration::from_secs(2);
+/// The most silence allowed to a session that has nothing to lose, or whose place may be needed.
+const SHORT_WINDOW: Duration = Duration::from_secs(45);
 
 /// Time during which the shard was able to serve. It never runs fast, so promises in it are safe; and it
 /// stands still through an outage, so that no outage evicts a live client.
@@ -150,6 +152,7 @@ impl Lease {
         &mut self,
         now: Instant,
         is_recalled: impl FnOnce() -> bool,
+        is_dispensable: impl FnOnce() -> bool,
         config: &Config,
     ) -> Option<EvictionReason> {
         let reason = match self.standing {
@@ -158,6 +161,9 @@ impl Lease {
             Standing::Doomed => EvictionReason::Operator,
             Standing::Good if now < self.wanted_until || is_recalled() => EvictionReason::Unresponsive,
             Standing::Good if self.silent_for(now) >= config.reconnect_window => EvictionReason::Silent,
+            Standing::Good if self.silent_for(now) >= SHORT_WINDOW && is_dispensable() => {
+                EvictionReason::Silent
+            }
             Standing::Good => return None,
         };
         self.standing = Standing::Evicting;

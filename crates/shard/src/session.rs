@@ -106,6 +106,15 @@ impl Sessions {
         Some(session)
     }
 
+    /// Whether it was never used, as when a greeting timed out, or sessions are half way to a limit.
+    pub(crate) fn is_dispensable(&self, id: SessionId) -> bool {
+        self.get(id).is_some_and(|session| {
+            !session.has_asked
+                || self.live.len() > MAX_SESSIONS / 2
+                || self.opened_by.get(&session.owner).is_some_and(|&opened| opened > MAX_SESSIONS_EACH / 2)
+        })
+    }
+
     pub(crate) fn is_live(&self, id: SessionId) -> bool {
         self.live.contains_key(&id)
     }

@@ -1,8 +1,9 @@
 //! Sessions that fall silent, or behind, while nobody needs them.
 
-use deputy_proto::{Ino, Instant, Need, Outcome, Reply, Request};
+use deputy_proto::{AskId, Ino, Instant, Need, Outcome, Reply, Request, Want};
+use deputy_shard::Config;
 
-use crate::rig::{Rig, SECOND};
+use crate::rig::{Rig, SECOND, config};
 
 /// How many sessions are left once the reconnect window has passed, and how many evictions were counted.
 fn after_a_silence(mut rig: Rig) -> (u64, u64) {
@@ -25,6 +26,37 @@ fn the_end_of_a_holder_that_has_sent_no_change_is_an_eviction() {
     let holder = rig.join();
     rig.take_root(holder);
     assert_eq!(after_a_silence(rig), (0, 1));
+}
+
+fn with_an_hours_window() -> Rig {
+    let mut rig = Rig::new();
+    rig.restart(Config { reconnect_window: 3600 * SECOND, ..config(5 * SECOND) });
+    rig
+}
+
+#[test]
+fn only_a_session_that_has_been_used_gets_the_whole_window() {
+    let mut rig = with_an_hours_window();
+    let [holder, _unused] = [rig.join(), rig.join()];
+    rig.take_root(holder);
+    for (wait, left) in [(60, 1), (3500, 1), (60, 0)] {
+        rig.wait(wait * SECOND, &[]);
+        assert_eq!(rig.shard.status().sessions, left);
+    }
+}
+
+#[test]
+fn the_sessions_of_dead_mounts_do_not_use_up_their_certificates_allowance() {
+    let mut rig = with_an_hours_window();
+    rig.shares_a_certificate = true;
+    for _ in 0..3 {
+        for _ in 0..6000 {
+            let client = rig.join();
+            rig.send(client, Request::Ask { id: AskId(1), want: Want::Numbers { ranges: 1 } });
+        }
+        rig.wait(60 * SECOND, &[]);
+    }
+    assert_eq!(rig.shard.status().sessions, 6000);
 }
 
 #[test]

@@ -33,6 +33,7 @@ pub(crate) struct Rig {
     pub(crate) notes: usize,
     now: Instant,
     clients: Vec<Client>,
+    pub(crate) shares_a_certificate: bool,
 }
 
 #[derive(Default)]
@@ -45,7 +46,14 @@ struct Client {
 impl Rig {
     pub(crate) fn new() -> Rig {
         let shard = Shard::new(config(5 * SECOND));
-        let mut rig = Rig { shard, log: Vec::new(), notes: 0, now: Instant::default(), clients: Vec::new() };
+        let mut rig = Rig {
+            shard,
+            log: Vec::new(),
+            notes: 0,
+            now: Instant::default(),
+            clients: Vec::new(),
+            shares_a_certificate: false,
+        };
         rig.shard.lead(rig.now, 0);
         rig
     }
@@ -72,7 +80,8 @@ impl Rig {
     /// Returns the first reply, if there is one at once.
     pub(crate) fn send(&mut self, client: usize, request: Request) -> Option<Reply> {
         self.clients[client].replies.clear();
-        self.shard.on_request(self.now, ConnId(client as u64), Principal(client as u128), request);
+        let who = Principal(if self.shares_a_certificate { 0 } else { client as u128 });
+        self.shard.on_request(self.now, ConnId(client as u64), who, request);
         self.commit();
         self.replies(client).first().cloned()
     }

@@ -16,6 +16,18 @@ fn a_dead_holder_costs_a_reader_one_recall_timeout() {
 }
 
 #[test]
+fn a_client_in_nobodys_way_loses_nothing_in_most_of_an_hour() {
+    let (mut world, a, _) =
+        cluster_with(Settings { reconnect_window: secs(3600), ..Settings::default() }, |_| ());
+    must(&mut world, a, async |fs| fs.put("d/f", "unsaved").await);
+    world.pause(a);
+    world.run_for(secs(3500));
+    world.resume(a);
+    assert_eq!(syncfs(&mut world, a), Ok(()));
+    world.audit();
+}
+
+#[test]
 fn a_client_that_is_back_within_the_reconnect_window_loses_nothing() {
     for (absence, outcome) in [(secs(43), Ok(())), (secs(47), LOST)] {
         let (mut world, a, _) = cluster();
