@@ -16,8 +16,8 @@ pub(crate) struct Handles {
 pub(crate) struct Descriptor {
     pub(crate) ino: Ino,
     pub(crate) is_dir: bool,
-    /// The directory that it was opened in, if that is known.
-    pub(crate) opened_in: Option<Ino>,
+    /// The directory in which a file was last seen, for when the cache no longer knows.
+    pub(crate) last_dir: Option<Ino>,
     /// It is a file's, and was open when the file lost changes or locks. That is final.
     pub(crate) has_lost: bool,
 }
@@ -32,13 +32,13 @@ pub(crate) struct OpenFile {
 }
 
 impl Handles {
-    pub(crate) fn open_file(&mut self, ino: Ino, opened_in: Option<Ino>) -> Handle {
+    pub(crate) fn open_file(&mut self, ino: Ino, last_dir: Option<Ino>) -> Handle {
         self.files.entry(ino).or_default().descriptors += 1;
-        self.add(Descriptor { ino, is_dir: false, opened_in, has_lost: false })
+        self.add(Descriptor { ino, is_dir: false, last_dir, has_lost: false })
     }
 
     pub(crate) fn open_dir(&mut self, ino: Ino) -> Handle {
-        self.add(Descriptor { ino, is_dir: true, opened_in: None, has_lost: false })
+        self.add(Descriptor { ino, is_dir: true, last_dir: None, has_lost: false })
     }
 
     fn add(&mut self, descriptor: Descriptor) -> Handle {

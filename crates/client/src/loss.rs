@@ -106,6 +106,8 @@ impl Client {
         }
         if !probe::planted(Bug::SwallowError) {
             for descriptor in self.handles.iter_mut() {
+                let cached = self.nodes.get(&descriptor.ino).and_then(|node| node.parent);
+                descriptor.last_dir = cached.or(descriptor.last_dir);
                 descriptor.has_lost |= !descriptor.is_dir && failed.contains(&descriptor.ino);
             }
             if records > 0 {

@@ -86,10 +86,10 @@ impl Client {
         match *purpose {
             Purpose::SyncAll => self.damage.exists(),
             Purpose::Fsync(handle) => {
-                let Ok(&mut Descriptor { ino, is_dir, opened_in, .. }) = self.handles.get_mut(handle) else {
+                let Ok(&mut Descriptor { ino, is_dir, last_dir, .. }) = self.handles.get_mut(handle) else {
                     return false;
                 };
-                self.damage.fails_fsync(ino, is_dir, self.parent_of(ino).or(opened_in))
+                self.damage.fails_fsync(ino, is_dir, self.parent_of(ino).or(last_dir))
             }
             Purpose::Answer(_) => false,
         }

@@ -111,3 +111,39 @@ fn accepting_takes_no_loss_that_came_after_what_was_shown() {
     assert_eq!(syncfs(&mut world, a), LOST);
     world.audit();
 }
+
+#[test]
+fn a_file_that_was_moved_while_open_shares_the_fate_of_its_new_directory() {
+    let (mut world, a, b) = cluster();
+    let status = must(&mut world, a, async |fs| {
+        fs.mkdir("e").await?;
+        let status = fs.create(fs.locate("e/status").await?, true).await?;
+        fs.rename("e/status", "d/status").await.and(fs.syncfs().await).and(Ok(status))
+    });
+    lose_unawares(&mut world, (a, b), async |fs| fs.put("d/part", "1").await);
+    assert_eq!(
+        world.run(a, async move |fs| fs.append(status, "done").await.and(fs.fsync(status).await)),
+        LOST
+    );
+}
+
+#[test]
+fn damage_is_traced_upwards_after_more_directories_than_are_remembered() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.cache_items = 100);
+    let deep = must(&mut world, a, async |fs| fs.mkdir("d/x").await.and(fs.mkdir("d/x/deep").await));
+    let held = must(&mut world, a, async move |fs| {
+        fs.mkdir("other").await?;
+        for number in 0..17_000 {
+            let name = format!("other/{number}");
+            fs.mkdir(&name).await.and(fs.rmdir(&name).await)?;
+        }
+        fs.create(deputy_sim::place(deep, "f"), true).await
+    });
+    assert_eq!(syncfs(&mut world, a), Ok(()));
+    must(&mut world, a, async move |fs| fs.append(held, "1").await);
+    world.isolate(a);
+    assert_eq!(must(&mut world, b, async |fs| fs.cat("d/x/deep/f").await), "");
+    readmit(&mut world, a);
+    assert_eq!(syncfs(&mut world, a), LOST);
+    assert_eq!(world.run(a, async |fs| put_and_fsync(&fs, "d/DONE").await), LOST);
+}
