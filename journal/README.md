@@ -35,6 +35,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 **The kernel**
 - [Getting syncfs to the mount](syncfs.md)
 - [Letting the kernel cache](kernel-caches.md)
+- [Shared mappings and running programs](open-modes.md)
 - [Directories that another mount has moved](moved-directories.md)
 - [Where the serving thread runs](core-placement.md)
 

@@ -19,7 +19,7 @@ the same instant pay that once.
 - **A purge is such an invalidation too**, which we overlooked until a read gave EOF (see bugs.md). We can't know what is in flight, so
   we make the loss harmless: a file is invalidated only if the kernel trusts its attributes, for then it has the true size. That needs
   every answer with a timeout to be filed, so a file's attributes get none for 250 ms after an invalidation. A descriptor opened
-  in that time bypasses the page cache.
+  in that time used to bypass the page cache, which [now makes it refuse mappings](open-modes.md).
 - **`open` drops pages at its own pace.** A second opener that is told to keep them could read old ones, so they count as stale
   until the first opener is heard from again.
 - **A rename moves a name's timeout.** The core carries the exposure over, and the ledger lists the new name from the moment that the rename begins.

@@ -148,7 +148,7 @@ impl Client {
         let name = match &need {
             Need::Lookup { name, .. } | Need::Change { name, .. } => Some(name.clone()),
             Need::Anchor => Some(Name::default()),
-            Need::Stat | Need::List | Need::Whole(_) => None,
+            Need::Stat | Need::List | Need::Whole(_) | Need::Open(_) => None,
         };
         let span = name.as_ref().map_or(Span::Whole, |name| Span::Names(NameRange::only(name)));
         cx.lacks = Some(ino);
@@ -216,6 +216,10 @@ impl Client {
             Outcome::Glimpse(glimpse) if glimpse.is_changing => {
                 self.note_changing(ino);
                 Outcome::Glimpse(glimpse)
+            }
+            Outcome::OpenElsewhere(mode) => {
+                self.nodes.get_mut(&ino).into_iter().for_each(|node| node.open_elsewhere = mode);
+                Outcome::OpenElsewhere(mode)
             }
             other => other,
         };

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_proto::{Attr, Entries, Ino, Kind, Lock, LockOwner, PackId, Place, Space, Timestamp};
+use deputy_proto::{Attr, Entries, Ino, Kind, Lock, LockOwner, OpenMode, PackId, Place, Space, Timestamp};
 
 use crate::{LossId, Losses};
 
@@ -62,6 +62,7 @@ pub enum Call {
         perm: u16,
         exclusive: bool,
         truncate: bool,
+        mode: OpenMode,
     },
     /// [`Done::Found`].
     Link {
@@ -84,6 +85,7 @@ pub enum Call {
     /// [`Done::Opened`].
     Open {
         ino: Ino,
+        mode: OpenMode,
     },
     /// Never waits. [`Done::OpenedDir`].
     OpenDir {
@@ -94,6 +96,8 @@ pub enum Call {
         handle: Handle,
         offset: u64,
         len: u32,
+        /// The bytes fill pages that may be mapped.
+        fills_pages: bool,
     },
     /// Writes all of `data`, which may be at most a few megabytes.
     Write {
@@ -179,6 +183,8 @@ pub enum Position {
     At(u64),
     /// The end of the file, as every client sees it.
     End,
+    /// Whole pages of a shared mapping, of which the program may have stored into only a part.
+    Mapped(u64),
 }
 
 /// What `fallocate` does to a range. No space is reserved in the object store.
@@ -208,10 +214,14 @@ pub enum Done {
     Created {
         found: Found,
         handle: Handle,
+        /// As in [`Done::Opened`].
+        mode: OpenMode,
     },
     Opened {
         stat: Stat,
         handle: Handle,
+        /// What was asked for, less the mappings if they would conflict with another client's.
+        mode: OpenMode,
     },
     OpenedDir(Handle),
     /// Consecutive pieces, short only at the end of the file.

@@ -36,6 +36,10 @@ impl Contents {
         Contents { extents, unshipped: None }
     }
 
+    pub(crate) fn into_extents(self) -> Extents {
+        self.extents
+    }
+
     pub(crate) fn write(&mut self, offset: u64, data: Bytes) {
         let range = offset..offset + data.len() as u64;
         self.extents.clear(range.clone());

@@ -38,6 +38,14 @@ pub enum FsError {
     /// `EAGAIN`
     #[error("the lock is held by another")]
     Locked,
+    /// `ETXTBSY`
+    #[error("another client is running the file, or has it open for writing")]
+    TextBusy,
+    /// `EIO`: nothing was written.
+    #[error(
+        "another client has written to the mapped page since it was read, or may have mapped the file too"
+    )]
+    StalePage,
     /// `EINTR`
     #[error("interrupted")]
     Interrupted,

@@ -1,7 +1,8 @@
 //! The calls on one inode's attributes and contents.
 
 use bytes::Bytes;
-use deputy_proto::{Ino, Kind, MAX_FILE_BYTES, Mode};
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Ino, Kind, MAX_FILE_BYTES, Mode, OpenMode};
 
 use crate::node::Node;
 use crate::op::{Context, Step};
@@ -36,6 +37,9 @@ impl Client {
     ) -> Step<Done> {
         handle.map(|handle| self.handles.inode(handle)).transpose()?;
         let time = self.now.wall;
+        if set.size.is_some() {
+            self.need_mode(cx, ino, OpenMode::WRITE)?;
+        }
         // A shard cannot tell a file that was cut and then extended from one with a hole punched in it.
         let node = self.need_writable(cx, ino, |node| set.size > Some(node.attr.size))?;
         if let Some(size) = set.size {
@@ -53,17 +57,35 @@ impl Client {
         Ok(Done::Stat(self.expose_attr(ino)))
     }
 
-    pub(crate) fn open(&mut self, cx: &mut Context, ino: Ino, truncate: bool) -> Step<(Stat, Handle)> {
+    pub(crate) fn open(
+        &mut self,
+        cx: &mut Context,
+        ino: Ino,
+        mode: OpenMode,
+        truncate: bool,
+    ) -> Step<(Stat, Handle, OpenMode)> {
+        let mode = self.need_mode(cx, ino, mode)?;
+        require_file(self.node_mut(ino))?;
         if truncate {
             self.set_attr(cx, ino, None, &SetAttr { size: Some(0), ..SetAttr::default() })?;
-        } else {
-            require_file(self.need_whole(cx, ino, Mode::Read)?)?;
         }
-        Ok((self.expose_attr(ino), self.handles.open_file(ino, self.parent_of(ino))))
+        Ok((self.expose_attr(ino), self.handles.open_file(ino, self.parent_of(ino), mode), mode))
     }
 
-    pub(crate) fn read(&mut self, cx: &mut Context, handle: Handle, offset: u64, len: u32) -> Step<Done> {
-        let node = self.need_whole(cx, self.handles.inode(handle)?, Mode::Read)?;
+    pub(crate) fn read(
+        &mut self,
+        cx: &mut Context,
+        handle: Handle,
+        offset: u64,
+        len: u32,
+        fills_pages: bool,
+    ) -> Step<Done> {
+        let ino = self.handles.inode(handle)?;
+        self.need_whole(cx, ino, Mode::Read)?;
+        if let Some(mapped) = self.handles.mapped(ino).filter(|_| fills_pages) {
+            mapped.refreshed(offset..offset.saturating_add(len.into()));
+        }
+        let node = self.node_mut(ino);
         let end = offset.saturating_add(u64::from(len)).min(node.attr.size);
         Ok(Done::Data(node.contents_mut().ok_or(FsError::IsDir)?.read(offset.min(end)..end)))
     }
@@ -83,9 +105,21 @@ impl Client {
             return Ok(Done::Unit);
         }
         self.need_room_for_bytes()?;
-        let node = self.need_writable(cx, ino, |_| true)?;
-        let offset = if let Position::At(offset) = position { offset } else { node.attr.size };
+        // The descriptor's own mode has lapsed if this client was evicted.
+        let is_mapped = matches!(position, Position::Mapped(_));
+        let mode = self.need_mode(cx, ino, if is_mapped { OpenMode::MAP_WRITE } else { OpenMode::WRITE })?;
+        let size = self.need_writable(cx, ino, |_| true)?.attr.size;
+        let offset =
+            if let Position::At(offset) | Position::Mapped(offset) = position { offset } else { size };
         let end = end_of(offset, data.len() as u64)?;
+        let mapped = self.handles.mapped(ino);
+        let is_stale = mapped.as_ref().is_none_or(|mapped| mapped.is_stale(&(offset..end)));
+        if is_mapped && (mode.maps.is_none() || is_stale && !probe::planted(Bug::WriteBackStalePage)) {
+            probe::reached("refused to write a mapped page back");
+            return Err(FsError::StalePage.into());
+        }
+        mapped.into_iter().for_each(|mapped| mapped.refreshed(offset..end));
+        let node = self.node_mut(ino);
         node.contents_mut().ok_or(FsError::IsDir)?.write(offset, data.clone());
         (node.attr.size, node.attr.mtime, node.attr.ctime) = (node.attr.size.max(end), time, time);
         self.modified(ino, cx, data.len());
@@ -101,6 +135,7 @@ impl Client {
         how: Allocation,
     ) -> Step<Done> {
         let (ino, time, end) = (self.handles.inode(handle)?, self.now.wall, end_of(offset, len)?);
+        self.need_mode(cx, ino, OpenMode::WRITE)?;
         let node = self.need_writable(cx, ino, |_| true)?;
         let contents = node.contents_mut().ok_or(FsError::IsDir)?;
         if how.zero {

@@ -1,8 +1,10 @@
 //! Open files and directories.
 
-use deputy_proto::{Ino, LockOwner, Record};
+use deputy_proto::{Ino, LockOwner, Mode, OpenMode, Record};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
+use crate::mapped::Mapped;
 use crate::{Client, FsError, Handle, Now};
 
 #[derive(Default)]
@@ -24,17 +26,41 @@ pub(crate) struct Descriptor {
 
 #[derive(Default)]
 pub(crate) struct OpenFile {
-    descriptors: u32,
-    /// Whether the shard keeps the file for this session even if it holds no right on it.
-    pub(crate) is_pinned: bool,
+    modes: SmallVec<[(Handle, OpenMode); 1]>,
+    /// What the shard has been told. With a pin, it keeps the file for this session even if that holds no right on it.
+    pin: Option<OpenMode>,
+    /// Present once a descriptor has allowed stores through a mapping.
+    mapped: Option<Box<Mapped>>,
     /// Everyone who may hold a lock on it, and whether they are known to.
     pub(crate) lockers: Vec<(LockOwner, bool)>,
 }
 
+impl OpenFile {
+    /// Of all its descriptors together.
+    pub(crate) fn mode(&self) -> OpenMode {
+        self.modes.iter().fold(OpenMode::READ, |all, &(_, mode)| all.union(mode))
+    }
+
+    /// The pin has gone, and others may since have opened the file in any mode.
+    pub(crate) fn on_session_end(&mut self) {
+        self.pin = None;
+        self.modes.iter_mut().for_each(|(_, mode)| *mode = OpenMode::READ);
+    }
+}
+
 impl Handles {
-    pub(crate) fn open_file(&mut self, ino: Ino, last_dir: Option<Ino>) -> Handle {
-        self.files.entry(ino).or_default().descriptors += 1;
-        self.add(Descriptor { ino, is_dir: false, last_dir, has_lost: false })
+    pub(crate) fn open_file(&mut self, ino: Ino, last_dir: Option<Ino>, mode: OpenMode) -> Handle {
+        let handle = self.add(Descriptor { ino, is_dir: false, last_dir, has_lost: false });
+        let file = self.files.entry(ino).or_default();
+        file.modes.push((handle, mode));
+        if mode.maps == Some(Mode::Write) {
+            file.mapped.get_or_insert_default();
+        }
+        handle
+    }
+
+    pub(crate) fn mapped(&mut self, ino: Ino) -> Option<&mut Mapped> {
+        self.files.get_mut(&ino)?.mapped.as_deref_mut()
     }
 
     pub(crate) fn open_dir(&mut self, ino: Ino) -> Handle {
@@ -70,19 +96,32 @@ impl Handles {
 }
 
 impl Client {
+    /// Tells the shard how a held file is open, if it is. Call before giving up the right that kept others out.
+    pub(crate) fn pin(&mut self, ino: Ino) {
+        self.handles.files.get(&ino).map(OpenFile::mode).into_iter().for_each(|mode| self.set_pin(ino, mode));
+    }
+
+    fn set_pin(&mut self, ino: Ino, mode: OpenMode) {
+        if self.handles.files.get_mut(&ino).is_some_and(|file| file.pin.replace(mode) != Some(mode)) {
+            self.push(ino.origin(), Record::Pin { ino, mode });
+        }
+    }
+
     pub fn close(&mut self, now: Now, handle: Handle) {
         self.now = now;
         let Some(Descriptor { ino, is_dir: false, .. }) = self.handles.descriptors.remove(&handle) else {
             return;
         };
         let file = self.handles.files.get_mut(&ino).expect("every open file has an entry");
-        file.descriptors -= 1;
-        if file.descriptors > 0 {
-            return;
+        file.modes.retain(|(open, _)| *open != handle);
+        if !file.modes.is_empty() {
+            let narrower = file.pin.map(|pin| pin.intersection(file.mode()));
+            narrower.into_iter().for_each(|mode| self.set_pin(ino, mode));
+            return self.freeze_if_full(ino.origin());
         }
-        let OpenFile { is_pinned, lockers, .. } = self.handles.files.remove(&ino).expect("just seen");
+        let OpenFile { pin, lockers, .. } = self.handles.files.remove(&ino).expect("just seen");
         lockers.into_iter().for_each(|(owner, _)| self.record_unlock(ino, owner, 0, u64::MAX));
-        if is_pinned {
+        if pin.is_some() {
             self.push(ino.origin(), Record::Unpin { ino });
             self.freeze_if_full(ino.origin());
         }

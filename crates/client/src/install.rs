@@ -39,12 +39,15 @@ impl Client {
     }
 
     fn take_grant(&mut self, shard: ShardId, grant: Grant) {
-        let Grant { ino, mode, span, attr, body } = grant;
+        let Grant { ino, mode, span, attr, body, open_elsewhere } = grant;
         let (now, version) = (self.now.instant, self.fresh_number());
         self.refresh(shard, ino, &attr);
         let mut granted_entries = None;
         let (body, parent) = match body {
-            proto::Body::File(extents) => (Body::File(Contents::new(extents)), None),
+            proto::Body::File(extents) => {
+                self.handles.mapped(ino).into_iter().for_each(|mapped| mapped.regained(&extents, attr.size));
+                (Body::File(Contents::new(extents)), None)
+            }
             proto::Body::Dir { parent, entries } => {
                 granted_entries = Some(entries);
                 (Body::Dir(Box::new(Dir::new(now))), Some(parent))
@@ -59,6 +62,7 @@ impl Client {
         if node.home != shard || node.holds(Mode::Write) {
             return;
         }
+        node.open_elsewhere = open_elsewhere;
         self.cached_at_most += 1 + granted_entries.as_ref().map_or(0, |entries| entries.len());
         if attr.nlink == 0 {
             self.orphans.insert(ino);

@@ -99,7 +99,7 @@ impl Client {
 
         let mut failed: FxHashSet<Ino> = lost.inodes().collect();
         for (&ino, file) in self.handles.files.iter_mut().filter(|(ino, _)| ino.origin() == shard) {
-            file.is_pinned = false;
+            file.on_session_end();
             if file.lockers.drain(..).any(|(_, is_held)| is_held) {
                 failed.insert(ino);
             }

@@ -5,7 +5,8 @@
 use bytes::Bytes;
 use deputy_proto::probe;
 use deputy_proto::{
-    Attr, Change, Edits, Ino, Instant, Kind, MAX_LINK_BYTES, Mode, Place, Record, Removal, Settings, Target,
+    Attr, Change, Edits, Ino, Instant, Kind, MAX_LINK_BYTES, Mode, OpenMode, Place, Record, Removal,
+    Settings, Target,
 };
 
 use crate::contents::Contents;
@@ -59,13 +60,15 @@ impl Client {
         perm: u16,
         exclusive: bool,
         truncate: bool,
+        mode: OpenMode,
     ) -> Step<Done> {
         self.damage.admit_entry(place, false)?;
         let Some(existing) = self.need_name(cx, place)? else {
             let found = self.give_birth(cx, place, perm, &NewInode::File)?;
             return Ok(Done::Created {
                 found,
-                handle: self.handles.open_file(found.stat.ino, Some(place.dir)),
+                handle: self.handles.open_file(found.stat.ino, Some(place.dir), mode),
+                mode,
             });
         };
         // Another client made it after the caller looked, so nobody has checked the caller's permission or
@@ -77,10 +80,11 @@ impl Client {
                 if may_read_and_write(cx.caller, &self.need_whole(cx, existing.ino, Mode::Read)?.attr) =>
             {
                 self.node_mut(existing.ino).parent = Some(place.dir);
-                let (stat, handle) = self.open(cx, existing.ino, truncate)?;
+                let (stat, handle, mode) = self.open(cx, existing.ino, mode, truncate)?;
                 Ok(Done::Created {
                     found: Found { stat, ttl: self.expose_name(place, Some(Kind::File)) },
                     handle,
+                    mode,
                 })
             }
             _ => Err(FsError::Stale.into()),

@@ -1,7 +1,7 @@
 //! An inode in the cache, and the rights that keep it true.
 
 use bytes::Bytes;
-use deputy_proto::{Attr, Ino, Instant, Kind, Mode, Seq, ShardId, Target};
+use deputy_proto::{Attr, Ino, Instant, Kind, Mode, OpenMode, Seq, ShardId, Target};
 
 use crate::contents::Contents;
 use crate::dir::Dir;
@@ -16,6 +16,8 @@ pub(crate) struct Node {
     /// takes a right on the inode, so this cannot go stale.
     pub(crate) parent: Option<Ino>,
     pub(crate) version: u64,
+    /// The most that other clients may have it open in, as far as that matters under this right.
+    pub(crate) open_elsewhere: OpenMode,
 
     pub(crate) used_at: Instant,
     /// Zero until this client changes it.
@@ -53,6 +55,7 @@ impl Node {
             whole: None,
             parent: None,
             version,
+            open_elsewhere: OpenMode::READ,
             used_at: now,
             changed_at: Instant::default(),
             exposed_until: Instant::default(),

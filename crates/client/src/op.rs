@@ -184,18 +184,20 @@ impl Client {
             Call::ReadLink { ino } => self.read_link(cx, ino),
             Call::List { dir } => self.list(cx, dir),
             Call::Make { ref place, perm, ref inode } => self.make(cx, place, perm, inode),
-            Call::Create { ref place, perm, exclusive, truncate } => {
-                self.create(cx, place, perm, exclusive, truncate)
+            Call::Create { ref place, perm, exclusive, truncate, mode } => {
+                self.create(cx, place, perm, exclusive, truncate, mode)
             }
             Call::Link { ino, ref place } => self.link(cx, ino, place),
             Call::Unlink { ref place } => self.remove(cx, place, false),
             Call::Rmdir { ref place } => self.remove(cx, place, true),
             Call::Rename { ref from, ref to, replace } => self.rename(cx, from, to, replace),
-            Call::Open { ino } => {
-                self.open(cx, ino, false).map(|(stat, handle)| Done::Opened { stat, handle })
-            }
+            Call::Open { ino, mode } => self
+                .open(cx, ino, mode, false)
+                .map(|(stat, handle, mode)| Done::Opened { stat, handle, mode }),
             Call::OpenDir { dir } => Ok(Done::OpenedDir(self.handles.open_dir(dir))),
-            Call::Read { handle, offset, len } => self.read(cx, handle, offset, len),
+            Call::Read { handle, offset, len, fills_pages } => {
+                self.read(cx, handle, offset, len, fills_pages)
+            }
             Call::Write { handle, position, ref data } => self.write(cx, handle, position, data),
             Call::Allocate { handle, offset, len, how } => self.allocate(cx, handle, offset, len, how),
             Call::Flush { handle } => self.flush(handle),

@@ -3,6 +3,7 @@
 use deputy_proto::{Change, Ino, Mode, Record, Removal, ShardId, Span};
 
 use crate::dir::Part;
+use crate::node::Body;
 use crate::{Client, Now};
 
 impl Client {
@@ -14,6 +15,9 @@ impl Client {
 
     pub(crate) fn downgrade(&mut self, ino: Ino) {
         self.write_out(ino);
+        if self.handles.files.get(&ino).is_some_and(|file| file.mode().writes) {
+            self.pin(ino);
+        }
         let node = self.node_mut(ino);
         (node.whole, node.was_downgraded, node.slot) = (Some(Mode::Read), true, None);
         let shard = node.home;
@@ -27,10 +31,7 @@ impl Client {
         // One by one first, which spares the shard a search through everybody's parts.
         self.release_parts(ino, |_| true);
         let shard = self.node_mut(ino).home;
-        if self.handles.files.get_mut(&ino).is_some_and(|file| !std::mem::replace(&mut file.is_pinned, true))
-        {
-            self.push(shard, Record::Pin { ino });
-        }
+        self.pin(ino);
         self.record_release(shard, ino, Span::Whole);
         self.discard(ino);
     }
@@ -72,6 +73,9 @@ impl Client {
         }
         if node.is_dir() {
             self.split_dirs.remove(&ino);
+        }
+        if let (Some(mapped), Body::File(contents)) = (self.handles.mapped(ino), node.body) {
+            mapped.released(contents.into_extents(), node.attr.size);
         }
         self.orphans.remove(&ino);
         self.purges.remove(&ino);

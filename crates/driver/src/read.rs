@@ -16,6 +16,7 @@ pub(crate) struct Read {
     handle: Handle,
     offset: u64,
     len: u32,
+    fills_pages: bool,
     /// The piece that the last plan failed on.
     missing: Option<Piece>,
     /// `None` while the core is planning.
@@ -33,12 +34,12 @@ pub(crate) enum Progress {
 impl Read {
     /// `None` if `call` is not a read.
     pub(crate) fn of(caller: Caller, call: &Call) -> Option<Read> {
-        let &Call::Read { handle, offset, len } = call else { return None };
-        Some(Read { caller, handle, offset, len, missing: None, fetching: None })
+        let &Call::Read { handle, offset, len, fills_pages } = call else { return None };
+        Some(Read { caller, handle, offset, len, fills_pages, missing: None, fetching: None })
     }
 
     pub(crate) fn call(&self) -> Call {
-        Call::Read { handle: self.handle, offset: self.offset, len: self.len }
+        Call::Read { handle: self.handle, offset: self.offset, len: self.len, fills_pages: self.fills_pages }
     }
 
     pub(crate) fn is_fetching(&self) -> bool {
@@ -97,7 +98,8 @@ mod tests {
     use super::*;
 
     fn read() -> Read {
-        Read::of(Caller::default(), &Call::Read { handle: Handle(1), offset: 0, len: 9 }).unwrap()
+        Read::of(Caller::default(), &Call::Read { handle: Handle(1), offset: 0, len: 9, fills_pages: false })
+            .unwrap()
     }
 
     fn packed(batch: u64) -> Piece {

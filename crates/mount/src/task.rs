@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use procfs::process::Process;
+use rustix::thread::CapabilitySet;
 
 /// A thread's id. The kernel gives 0 for one outside our process namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +34,13 @@ impl Task {
         };
         let harmless = HARMLESS.iter().fold(0, |set, signal| set | 1 << (signal - 1));
         (status.sigpnd | status.shdpnd) & !(status.sigblk | status.sigign | status.sigcgt | harmless) != 0
+    }
+
+    /// Whether `gid` is among its supplementary groups, or it is root with `CAP_FSETID`.
+    pub(crate) fn may_keep_setgid(self, uid: u32, gid: u32) -> bool {
+        let Some(status) = self.process().and_then(|process| process.status().ok()) else { return uid == 0 };
+        // Anybody can have the capability in a user namespace of their own.
+        status.groups.contains(&gid) || uid == 0 && status.capeff & CapabilitySet::FSETID.bits() != 0
     }
 
     /// An exiting thread gives up its memory before it closes its files.

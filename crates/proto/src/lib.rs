@@ -11,6 +11,7 @@ mod leaf;
 mod lock;
 mod message;
 mod name;
+mod open_mode;
 pub mod probe;
 mod record;
 mod right;
@@ -29,6 +30,7 @@ pub use message::{
     Reply, Request, Space, Usage, Want,
 };
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
+pub use open_mode::OpenMode;
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal, Settings};
 pub use right::{Body, Demand, Grant, Mode, Need, Recall, Span};
 pub use time::{Instant, Timestamp};

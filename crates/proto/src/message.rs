@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AskId, Attr, DecodeError, Entries, Grant, Ino, Instant, Lock, Need, Recall, Record, Seq, ServerId,
-    SessionId, ShardId, TxnId,
+    AskId, Attr, DecodeError, Entries, Grant, Ino, Instant, Lock, Need, OpenMode, Recall, Record, Seq,
+    ServerId, SessionId, ShardId, TxnId,
 };
 
 /// Inode numbers are granted in multiples of this.
@@ -143,6 +143,8 @@ pub enum Outcome {
     /// The right that was asked for, then any that were fetched ahead.
     Granted(Vec<Grant>),
     Glimpse(Glimpse),
+    /// The pins of all other sessions.
+    OpenElsewhere(OpenMode),
     /// The directory lives on that shard now.
     Moved(ShardId),
     /// There is no such inode, and never will be again.

@@ -16,6 +16,10 @@ pub enum Bug {
     SkipRecall,
     /// Fresh: a client shows the times that it last heard of for a directory that others are changing.
     StaleDirTimes,
+    /// Fresh: a client takes no notice of how others have a file open.
+    IgnoreOpenModes,
+    /// Fresh: a client writes a mapped page back over what another has written since it was read.
+    WriteBackStalePage,
     /// Loud: an evicted client forgets what it lost.
     SwallowError,
     /// Loud: the first call that fails for a loss uses it up.
@@ -30,6 +34,8 @@ impl Bug {
         Bug::ReorderReplay,
         Bug::SkipRecall,
         Bug::StaleDirTimes,
+        Bug::IgnoreOpenModes,
+        Bug::WriteBackStalePage,
         Bug::SwallowError,
         Bug::ReportLossOnce,
         Bug::ReuseRange,

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Attr, Ino, LockOwner, Name, RecallId, ShardId, Span, Target, Timestamp, TxnId};
+use crate::{Attr, Ino, LockOwner, Name, OpenMode, RecallId, ShardId, Span, Target, Timestamp, TxnId};
 
 /// The longest target that a symlink may have.
 pub const MAX_LINK_BYTES: usize = 4095;
@@ -44,9 +44,11 @@ pub enum Record {
     Answer {
         recall: RecallId,
     },
-    /// Keeps `ino`, which is open here, alive after its rights are released.
+    /// Keeps `ino`, which is open here, alive after its rights are released, and has others respect `mode`.
+    /// It replaces an earlier pin. To add to one takes a right on the file.
     Pin {
         ino: Ino,
+        mode: OpenMode,
     },
     Unpin {
         ino: Ino,

@@ -14,7 +14,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attr, Entries, Extents, Ino, Name, NameRange, RecallId};
+use crate::{Attr, Entries, Extents, Ino, Name, NameRange, OpenMode, RecallId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mode {
@@ -43,7 +43,7 @@ impl Span {
 /// What a client is trying to do. The shard chooses the right that suits.
 ///
 /// The first three may be answered with a [`Glimpse`](crate::Glimpse), which leaves a busy writer
-/// its right. The rest always end in a grant.
+/// its right. The rest, but for the last, always end in a grant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Need {
     /// See the attributes.
@@ -59,6 +59,9 @@ pub enum Need {
     Whole(Mode),
     /// Make, replace or remove one entry. The client could use all of `range`, which contains `name`.
     Change { name: Name, range: NameRange },
+    /// Learn whether those whose pins conflict with this mode still have the file open.
+    /// The answer is [`Outcome::OpenElsewhere`](crate::Outcome::OpenElsewhere).
+    Open(OpenMode),
 }
 
 /// A right, with the state that it covers.
@@ -69,6 +72,8 @@ pub struct Grant {
     pub span: Span,
     pub attr: Attr,
     pub body: Body,
+    /// The pins of all other sessions. While this right lasts, they gain no mode that conflicts with one it allows.
+    pub open_elsewhere: OpenMode,
 }
 
 /// What an inode holds besides its attributes.

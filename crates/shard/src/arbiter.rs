@@ -177,7 +177,7 @@ impl Waiter {
         seniority: Duration,
         now: Instant,
     ) -> Waiter {
-        let is_passing = matches!(need, Need::Stat | Need::List | Need::Lookup { .. });
+        let is_passing = matches!(need, Need::Stat | Need::List | Need::Lookup { .. } | Need::Open(_));
         let stage = if is_passing { Stage::Passing } else { Stage::Firm { ousted: false } };
         let rank = Instant(now.0.saturating_sub(seniority.min(MAX_SENIORITY).as_nanos() as u64));
         Waiter { session, id, need, also, reach, since: now, rank, stage }
@@ -235,6 +235,18 @@ impl State {
             return None;
         }
         let claim = self.choose(waiter.session, ino, inode, &waiter.need, crowded);
+        if let Need::Open(mode) = waiter.need {
+            // A holder may have closed the file, and not yet saved that.
+            let is_in_way = |(holder, pinned)| {
+                (holder != waiter.session && mode.conflicts_with(pinned)).then_some(holder)
+            };
+            let holders: BTreeSet<_> = self.orphans.pins.on(ino).filter_map(is_in_way).collect();
+            if holders.is_empty() || matches!(waiter.stage, Stage::Marking(_)) {
+                return Some(Outcome::OpenElsewhere(self.orphans.pins.elsewhere(ino, waiter.session)));
+            }
+            waiter.stage = Stage::Marking(self.recall(ino, waiter, &claim, holders, Demand::Mark, out));
+            return None;
+        }
         let is_behind = ahead.blocks(&claim);
         if is_behind && matches!(waiter.stage, Stage::Firm { .. }) {
             ahead.add(claim);

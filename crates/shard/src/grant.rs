@@ -40,7 +40,8 @@ impl State {
             state.give(session, ino, mode, &span);
             if out.are_wanted() {
                 let inode = state.tree.get(ino).expect("just given");
-                grants.push(Grant { ino, mode, attr: inode.attr, body: inode.body(&span), span });
+                let (attr, open_elsewhere) = (inode.attr, state.orphans.pins.elsewhere(ino, session));
+                grants.push(Grant { ino, mode, attr, body: inode.body(&span), span, open_elsewhere });
             }
         };
         give(self, ino, claim.mode, span);

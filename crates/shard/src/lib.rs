@@ -17,6 +17,7 @@ mod locks;
 mod numbers;
 mod orphans;
 mod output;
+mod pins;
 mod policy;
 mod prepared;
 mod rights;

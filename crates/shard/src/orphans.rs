@@ -4,13 +4,14 @@
 //! its maker has seen it: `open` is a lookup and then an open, and a rename that slips in between must
 //! not make it fail.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_namespace::Custody;
-use deputy_proto::{Ino, Instant, Mode, Note, Removal, SessionId};
+use deputy_proto::{Ino, Instant, Mode, Note, Removal};
 use serde::{Deserialize, Serialize};
 
+use crate::pins::Pins;
 use crate::state::State;
 
 const LINGER: Duration = Duration::from_secs(10);
@@ -21,8 +22,7 @@ const REAP_AT_ONCE: usize = 4096;
 pub(crate) struct Orphans {
     /// When to look at each next, soonest first.
     due: VecDeque<(Instant, Ino)>,
-    /// Files that are open in a session which may hold no right on them.
-    pub(crate) pins: BTreeSet<(Ino, SessionId)>,
+    pub(crate) pins: Pins,
 }
 
 impl Orphans {
@@ -79,7 +79,7 @@ impl State {
             || self
                 .split(ino)
                 .is_some_and(|split| split.holders(Mode::Read).any(|id| self.sessions.is_live(id)))
-            || self.orphans.pins.range((ino, SessionId(0))..=(ino, SessionId(u32::MAX))).next().is_some();
+            || self.orphans.pins.on(ino).next().is_some();
         if !is_used {
             self.tree.remove(ino);
             self.forget_rights(ino);

@@ -39,7 +39,7 @@ impl State {
             Claim { mode, name: (is_dir && is_shared).then(|| name.clone()) }
         };
         match need {
-            Need::Stat | Need::List => Claim::whole(Mode::Read),
+            Need::Stat | Need::List | Need::Open(_) => Claim::whole(Mode::Read),
             Need::Whole(mode) => Claim::whole(*mode),
             // No entry has the empty name, so this right is in nobody's way but a whole writer's.
             Need::Anchor => Claim { mode: Mode::Read, name: is_dir.then(Name::default) },

@@ -222,7 +222,7 @@ impl State {
         if session.locks > 0 {
             self.locks.drop_session(id);
         }
-        self.orphans.pins.retain(|&(_, holder)| holder != id);
+        self.orphans.pins.drop_session(id);
         self.abandon_txns(id);
         self.arbiter.drop_recalls_to(id);
         self.arbiter.drop_waiters_of(id);

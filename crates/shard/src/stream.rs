@@ -100,14 +100,15 @@ impl State {
                     self.enforce(id, recall.ino, &recall.span, recall.demand);
                 }
             }
-            Record::Pin { ino } => {
-                if !self.writes_whole(id, ino) && !self.reads_whole(id, ino) {
+            Record::Pin { ino, mode } => {
+                let has_right = self.writes_whole(id, ino) || self.reads_whole(id, ino);
+                if !has_right && !self.orphans.pins.covers(ino, id, mode) {
                     return Err(Overstep::NoRight(ino));
                 }
-                self.tree.custody_mut(ino).expect("it has a holder").shown = true;
-                self.orphans.pins.insert((ino, id));
+                self.tree.custody_mut(ino).ok_or(Overstep::NoRight(ino))?.shown = true;
+                self.orphans.pins.set(ino, id, mode);
             }
-            Record::Unpin { ino } => drop(self.orphans.pins.remove(&(ino, id))),
+            Record::Unpin { ino } => self.orphans.pins.remove(ino, id),
             Record::Unlock { ino, owner, first, last } => {
                 self.relock(id, ino, owner, (first, last), None);
                 self.check_fragments(id)?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{Call, Caller, Done, FsError, Handle, Losses, NewInode, Piece, Position, SetAttr, Stat};
-use deputy_proto::{Ino, Name, Place, Target};
+use deputy_proto::{Ino, Name, OpenMode, Place, Target};
 
 pub type FsResult<T> = Result<T, FsError>;
 
@@ -118,12 +118,17 @@ impl Fs {
 
     /// Opens a file, which need not exist.
     pub async fn create(&self, place: Place, exclusive: bool) -> FsResult<Handle> {
-        let call = Call::Create { place, perm: 0o666, exclusive, truncate: false };
+        let call = Call::Create { place, perm: 0o666, exclusive, truncate: false, mode: OpenMode::WRITE };
         expect!(self.call(call).await?, Done::Created { handle, .. } => handle)
     }
 
     pub async fn open(&self, ino: Ino) -> FsResult<Handle> {
-        expect!(self.call(Call::Open { ino }).await?, Done::Opened { handle, .. } => handle)
+        self.open_in(OpenMode::READ, ino).await.map(|(handle, _)| handle)
+    }
+
+    /// Also returns the mode that was allowed.
+    pub async fn open_in(&self, mode: OpenMode, ino: Ino) -> FsResult<(Handle, OpenMode)> {
+        expect!(self.call(Call::Open { ino, mode }).await?, Done::Opened { handle, mode, .. } => (handle, mode))
     }
 
     pub async fn open_dir(&self, dir: Ino) -> FsResult<Handle> {
@@ -137,8 +142,7 @@ impl Fs {
     }
 
     pub async fn read(&self, handle: Handle) -> FsResult<Bytes> {
-        let pieces =
-            expect!(self.call(Call::Read { handle, offset: 0, len: 1 << 20 }).await?, Done::Data(it) => it)?;
+        let pieces = expect!(self.call(Call::Read { handle, offset: 0, len: 1 << 20, fills_pages: false }).await?, Done::Data(it) => it)?;
         expect!(&pieces[..], [Piece::Bytes(bytes)] => bytes.clone())
     }
 

@@ -46,6 +46,16 @@ fn stale_times_of_a_shared_directory_are_caught() {
 }
 
 #[test]
+fn open_modes_that_conflict_are_caught() {
+    assert_caught(Bug::IgnoreOpenModes, Promise::Fresh);
+}
+
+#[test]
+fn the_write_back_of_a_stale_page_is_caught() {
+    assert_caught(Bug::WriteBackStalePage, Promise::Fresh);
+}
+
+#[test]
 fn a_swallowed_error_is_caught() {
     assert_caught(Bug::SwallowError, Promise::Loud);
 }

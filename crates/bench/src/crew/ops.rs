@@ -6,7 +6,7 @@ use std::io::Write;
 use bytes::Bytes;
 use deputy_client::{Call, Done, FsError, Handle, NewInode, Piece, Position, SetAttr, SetTime, Stat};
 use deputy_driver::Outcome;
-use deputy_proto::{Entries, Ino, Kind, MAX_NAME_BYTES, Name, Place, Timestamp};
+use deputy_proto::{Entries, Ino, Kind, MAX_NAME_BYTES, Name, OpenMode, Place, Timestamp};
 
 use super::Session;
 use crate::fault::{Fault, require};
@@ -158,7 +158,7 @@ impl Session {
 
     /// Opens a file, reads it to its end and closes it.
     pub(crate) async fn expect_contents(&self, ino: Ino, contents: &[u8]) -> Result<(), Fault> {
-        let handle = match self.call(Call::Open { ino }).await {
+        let handle = match self.call(Call::Open { ino, mode: OpenMode::READ }).await {
             Ok(Done::Opened { handle, .. }) => handle,
             other => return Err(unexpected(format_args!("open {ino}"), other)),
         };
@@ -204,9 +204,15 @@ impl Session {
         contents: &Bytes,
         set: Option<SetAttr>,
     ) -> Result<Ino, Fault> {
-        let call = Call::Create { place: place(dir, name), perm: 0o600, exclusive: true, truncate: false };
+        let call = Call::Create {
+            place: place(dir, name),
+            perm: 0o600,
+            exclusive: true,
+            truncate: false,
+            mode: OpenMode::WRITE,
+        };
         let (ino, handle) = match self.call(call).await {
-            Ok(Done::Created { found, handle }) => (self.made(found.stat.ino), handle),
+            Ok(Done::Created { found, handle, .. }) => (self.made(found.stat.ino), handle),
             other => return Err(unexpected(format_args!("create {dir}/{name}"), other)),
         };
         let written = self.fill(ino, handle, contents, set).await;
@@ -235,7 +241,8 @@ impl Session {
     async fn compare(&self, ino: Ino, handle: Handle, contents: &[u8]) -> Result<(), Fault> {
         let mut offset = 0;
         loop {
-            let call = Call::Read { handle, offset: offset as u64, len: CHUNK_BYTES as u32 };
+            let call =
+                Call::Read { handle, offset: offset as u64, len: CHUNK_BYTES as u32, fills_pages: false };
             let pieces = match self.call(call).await {
                 Ok(Done::Data(pieces)) => pieces,
                 other => return Err(unexpected(format_args!("read {ino}"), other)),

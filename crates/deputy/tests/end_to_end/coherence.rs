@@ -10,7 +10,6 @@ use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use deputy_local::Node;
-use rustix::mm::{self, MapFlags, MsyncFlags, ProtFlags};
 
 use crate::harness::{TestCluster, bash, eventually, list, succeed};
 use crate::posix::open_cluster;
@@ -263,38 +262,6 @@ fn a_shared_directory_shows_its_true_times_once_they_are_set_or_it_is_quiet() {
         let [here, there] = dirs.each_ref().map(stat);
         here == there && here.0 <= last_change && here.1 == 22
     });
-}
-
-#[test]
-#[expect(unsafe_code, reason = "a mapping that another mount changes has no safe form")]
-fn stores_through_a_mapping_reach_another_mounts_mapping() {
-    let cluster = TestCluster::up("--mounts 2");
-    let [here, there] = shared_directory(&cluster);
-    fs::write(there.join("f"), [0]).unwrap();
-    let [reader, writer] =
-        [here, there].map(|dir| File::options().read(true).write(true).open(dir.join("f")).unwrap());
-    // SAFETY: each pointer is to the first byte of a live mapping of a file that has that byte.
-    unsafe {
-        let map =
-            |file, access| mm::mmap(std::ptr::null_mut(), 1, access, MapFlags::SHARED, file, 0).unwrap();
-        let seen = map(&reader, ProtFlags::READ);
-        let mut stored = map(&writer, ProtFlags::WRITE);
-        for round in 1..=90 {
-            stored.cast::<u8>().write_volatile(round);
-            match round % 3 {
-                0 => mm::msync(stored, 1, MsyncFlags::SYNC).unwrap(),
-                1 => writer.sync_all().unwrap(),
-                _ => {
-                    mm::munmap(stored, 1).unwrap();
-                    stored = map(&writer, ProtFlags::WRITE);
-                }
-            }
-            let mut byte = [0];
-            reader.read_exact_at(&mut byte, 0).unwrap();
-            assert_eq!((byte[0], seen.cast::<u8>().read_volatile()), (round, round));
-        }
-        [seen, stored].into_iter().for_each(|mapping| mm::munmap(mapping, 1).unwrap());
-    }
 }
 
 #[test]

@@ -205,6 +205,8 @@ fn a_write_that_is_refused_does_not_stay_in_the_kernels_pages() {
     thread::sleep(Duration::from_secs(2));
     let file = fs::File::options().read(true).write(true).open(&ours).unwrap();
     assert_eq!(fs::read(&ours).unwrap(), b"old bytes");
+    // Opening took the right to write. This takes it away again.
+    assert_eq!(fs::read(&theirs).unwrap(), b"old bytes");
 
     let cover = Cover::new(store(&cluster), "ro");
     fs::write(cluster.mount(1).join("other"), "held up").unwrap();

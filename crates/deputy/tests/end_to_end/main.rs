@@ -13,6 +13,7 @@ mod locks;
 mod loss;
 mod monitoring;
 mod moves;
+mod open_files;
 mod operator;
 mod posix;
 mod promises;

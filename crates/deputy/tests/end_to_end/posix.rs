@@ -144,3 +144,23 @@ fn a_file_that_a_user_changes_loses_its_privileges() {
         assert_eq!(bash(&cluster.mount(0), "stat -c %a f"), "777\n", "{change}");
     }
 }
+
+#[test]
+fn setgid_without_execute_survives_only_a_change_by_root_or_a_member_of_the_group() {
+    let cluster = open_cluster("");
+    let users = [
+        ("--reuid 1 --regid 1 --clear-groups", "666\n"),
+        ("--reuid 1 --regid 7 --clear-groups", "2666\n"),
+        ("--reuid 1 --regid 1 --groups 5,7", "2666\n"),
+        ("--reuid 0 --regid 1 --clear-groups", "2666\n"),
+    ];
+    for change in ["echo x >>f", ": >f", "echo x 1<>f", "truncate -s 1 f", "fallocate -l 9999 f", "chown 1 f"]
+    {
+        for (user, mode) in users {
+            let script = format!(
+                "echo text >f; chown 1:7 f; chmod 2666 f; setpriv {user} sh -c '{change}'; stat -c %a f"
+            );
+            assert_eq!(bash(&cluster.mount(0), &script), mode, "{change} by {user}");
+        }
+    }
+}

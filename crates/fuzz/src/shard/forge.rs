@@ -5,8 +5,8 @@ use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use deputy_proto::{
     AskId, Attr, Batch, Change, Edit, Edits, Ino, Instant, Kind, Lock, LockFamily, LockOwner, Mode, Name,
-    NameRange, Need, Note, Place, RecallId, Record, Removal, Request, Seq, SessionId, Settings, ShardId,
-    Span, Target, Timestamp, TxnId, Want, encode,
+    NameRange, Need, Note, OpenMode, Place, RecallId, Record, Removal, Request, Seq, SessionId, Settings,
+    ShardId, Span, Target, Timestamp, TxnId, Want, encode,
 };
 
 use super::arena::{Arena, Seat};
@@ -73,6 +73,7 @@ impl Forge<'_, '_> {
             }
             2 => Need::Stat,
             3 => Need::List,
+            4 if self.flag()? => Need::Open(self.open_mode()?),
             4 => Need::Anchor,
             5 | 6 => Need::Lookup { name: self.name()?, creating: self.flag()?.then_some(self.range()?) },
             7 | 8 => Need::Change { name: self.name()?, range: self.range()? },
@@ -124,7 +125,7 @@ impl Forge<'_, '_> {
                 Record::Release { ino: self.ino()?, span }
             }
             16 | 17 => Record::Answer { recall: RecallId(self.seat().recalls.pop().map_or(1, |id| id.0)) },
-            18 => Record::Pin { ino: self.ino()? },
+            18 => Record::Pin { ino: self.ino()?, mode: self.open_mode()? },
             19 => Record::Unpin { ino: self.ino()? },
             20 => Record::Unlock {
                 ino: self.ino()?,
@@ -265,6 +266,14 @@ impl Forge<'_, '_> {
         let kinds =
             [Kind::Dir, Kind::File, Kind::Dir, Kind::File, Kind::Symlink, Kind::Fifo, Kind::CharDevice];
         self.choices.choose(&kinds).copied()
+    }
+
+    fn open_mode(&mut self) -> Result<OpenMode> {
+        Ok(OpenMode {
+            writes: self.flag()?,
+            executes: self.flag()?,
+            maps: self.flag()?.then_some(self.mode()?),
+        })
     }
 
     fn mode(&mut self) -> Result<Mode> {

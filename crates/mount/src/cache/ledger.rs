@@ -321,7 +321,7 @@ impl Answer<'_> {
     }
 
     /// Whether the kernel may have begun this call before we last expired the attributes of `ino`.
-    pub(crate) fn is_unsettled(&self, ino: Ino) -> bool {
+    fn is_unsettled(&self, ino: Ino) -> bool {
         let age = self.age.unwrap_or_default();
         self.ledger.unsettled.get(&ino).is_some_and(|&until| until > self.now || self.now.since(until) < age)
     }

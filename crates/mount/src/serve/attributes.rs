@@ -134,10 +134,12 @@ impl Mount {
         if !wanted {
             return then(Ok(None));
         }
-        self.call(origin, Call::GetAttr { ino }, |outcome| {
+        self.call(origin, Call::GetAttr { ino }, move |outcome| {
             let Ok(Done::Stat(Stat { attr, .. })) = outcome else { return then(Err(failure(outcome))) };
-            // Without the group's execute bit, setgid gives no privilege.
-            let privileges = if attr.perm & GROUP_EXECUTE == 0 { SETUID } else { SETUID | SETGID };
+            // Without the group's execute bit, Linux leaves setgid to those who could set it again.
+            let keeps_setgid = attr.perm & (SETGID | GROUP_EXECUTE) == SETGID
+                && (origin.gid == attr.gid || origin.ticket.task.may_keep_setgid(origin.uid, attr.gid));
+            let privileges = if keeps_setgid { SETUID } else { SETUID | SETGID };
             then(Ok(
                 (attr.kind != Kind::Dir && attr.perm & privileges != 0).then_some(attr.perm & !privileges)
             ));

@@ -29,10 +29,10 @@ const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+/// Not `FUSE_DIRECT_IO_ALLOW_MMAP`: bypassing the page cache is our only way to refuse a shared mapping.
 const WELCOME: InitFlags = InitFlags::FUSE_HAS_SYNCFS
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
-    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     // A handle for NFS would need a lookup by number.
     .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
 
@@ -247,11 +247,13 @@ impl Filesystem for Adapter {
         offset: u64,
         len: u32,
         _: OpenFlags,
-        _: Option<fuser::LockOwner>,
+        owner: Option<fuser::LockOwner>,
         reply: ReplyData,
     ) {
         self.0.cache.ledger().heard_from(Ino(ino.0), Handle(file.0));
-        self.0.read(self.0.origin(request), Handle(file.0), offset, len, reply);
+        // Only a read that bypasses the page cache is any one process's.
+        let call = Call::Read { handle: Handle(file.0), offset, len, fills_pages: owner.is_none() };
+        self.0.read(self.0.origin(request), call, reply);
     }
 
     fn write(

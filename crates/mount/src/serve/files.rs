@@ -1,13 +1,13 @@
 //! Opening, reading and writing files.
 //!
 //! Every write reaches the core before it returns: the kernel's writeback cache would hide data from a
-//! recall. Reads use the page cache where a right makes that safe and worthwhile.
+//! recall. Reads use the page cache, unless the descriptor must not be mapped.
 
 use std::io::IoSlice;
 
 use bytes::Bytes;
 use deputy_client::{Allocation, Call, Done, Found, Handle, Piece, Position, Stat};
-use deputy_proto::Ino;
+use deputy_proto::{Ino, OpenMode};
 use fuser::{
     Errno, FallocateFlags, FileHandle, FopenFlags, OpenAccMode, OpenFlags, ReplyCreate, ReplyData,
     ReplyEmpty, ReplyOpen, ReplyWrite, WriteFlags,
@@ -17,6 +17,9 @@ use super::names::GENERATION;
 use super::translate::file_attr;
 use super::{Mount, Origin, failure};
 use crate::cache::{Answer, Spot};
+
+/// The kernel's `__FMODE_EXEC`, which it leaves among the flags.
+const FOR_EXEC: i32 = 0x20;
 
 /// How a program asked for a file to be opened.
 #[derive(Clone, Copy)]
@@ -29,18 +32,23 @@ impl Opening {
         self.flags.0 & flag != 0
     }
 
-    /// Notes the new descriptor, and chooses how the kernel is to treat it.
-    fn admit(self, answer: &mut Answer<'_>, stat: &Stat, handle: Handle) -> FopenFlags {
-        if !can_read(self.flags) {
+    fn mode(self) -> OpenMode {
+        match self.flags.acc_mode() {
+            OpenAccMode::O_RDONLY if self.has(FOR_EXEC) => OpenMode::EXECUTE,
+            OpenAccMode::O_RDONLY => OpenMode::MAP_READ,
+            // An append must come whole, and only the core knows where it lands.
+            OpenAccMode::O_RDWR if !self.has(libc::O_APPEND) => OpenMode::MAP_WRITE,
             // Through the page cache, a write would be split at the first page that it only partly fills.
-            return FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE;
+            _ => OpenMode::WRITE,
         }
+    }
+
+    /// Notes the new descriptor, which the core has opened in `mode`, and chooses how the kernel is to treat it.
+    fn admit(self, answer: &mut Answer<'_>, stat: &Stat, handle: Handle, mode: OpenMode) -> FopenFlags {
         let mut flags = FopenFlags::empty();
-        flags.set(FopenFlags::FOPEN_KEEP_CACHE, answer.reader(stat, handle));
-        // An append must come whole, and only the core knows where it lands. And pages of a file that
-        // another mount is writing would be dropped before each read.
-        let is_contended = stat.ttl.is_zero() || answer.is_unsettled(stat.ino);
-        flags.set(FopenFlags::FOPEN_DIRECT_IO, self.has(libc::O_APPEND) || is_contended);
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, !can_read(self.flags) || answer.reader(stat, handle));
+        // The kernel refuses shared mappings of a descriptor that bypasses its cache.
+        flags.set(FopenFlags::FOPEN_DIRECT_IO, mode.maps.is_none() && !mode.executes);
         flags
     }
 }
@@ -51,10 +59,12 @@ fn can_read(flags: OpenFlags) -> bool {
 
 impl Mount {
     pub(super) fn open(&'static self, origin: Origin, ino: Ino, opening: Opening, reply: ReplyOpen) {
-        self.call(origin, Call::Open { ino }, move |outcome| {
-            let Ok(Done::Opened { stat, handle }) = outcome else { return reply.error(failure(outcome)) };
+        self.call(origin, Call::Open { ino, mode: opening.mode() }, move |outcome| {
+            let Ok(Done::Opened { stat, handle, mode }) = outcome else {
+                return reply.error(failure(outcome));
+            };
             self.cache.answer(origin.ticket, |answer| {
-                reply.opened(FileHandle(handle.0), opening.admit(answer, &stat, handle));
+                reply.opened(FileHandle(handle.0), opening.admit(answer, &stat, handle, mode));
             });
         });
     }
@@ -69,13 +79,13 @@ impl Mount {
         reply: ReplyCreate,
     ) {
         let (exclusive, truncate) = (opening.has(libc::O_EXCL), opening.has(libc::O_TRUNC));
-        let call = Call::Create { place: self.place(&spot), perm, exclusive, truncate };
+        let call = Call::Create { place: self.place(&spot), perm, exclusive, truncate, mode: opening.mode() };
         self.call(origin.about(spot.dir), call, move |outcome| {
-            let Ok(Done::Created { found: Found { stat, ttl }, handle }) = outcome else {
+            let Ok(Done::Created { found: Found { stat, ttl }, handle, mode }) = outcome else {
                 return reply.error(failure(outcome));
             };
             self.cache.answer(origin.ticket, |answer| {
-                let flags = opening.admit(answer, &stat, handle);
+                let flags = opening.admit(answer, &stat, handle, mode);
                 let ((_, attr_ttl), name_ttl) = (answer.reference(&spot, &stat), answer.name(spot, ttl));
                 let handle = FileHandle(handle.0);
                 reply.created_with_ttls(&attr_ttl, &name_ttl, &file_attr(&stat), GENERATION, handle, flags);
@@ -90,15 +100,8 @@ impl Mount {
         self.driver.close(handle);
     }
 
-    pub(super) fn read(
-        &'static self,
-        origin: Origin,
-        handle: Handle,
-        offset: u64,
-        len: u32,
-        reply: ReplyData,
-    ) {
-        self.call(origin, Call::Read { handle, offset, len }, |outcome| {
+    pub(super) fn read(&'static self, origin: Origin, call: Call, reply: ReplyData) {
+        self.call(origin, call, |outcome| {
             let Ok(Done::Data(pieces)) = outcome else { return reply.error(failure(outcome)) };
             send_pieces(&pieces, reply);
         });
@@ -109,10 +112,18 @@ impl Mount {
         let len = data.len() as u32;
         let is_mapped_page = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         let has = move |flag| flags.0 & flag != 0 && !is_mapped_page;
-        let position = if has(libc::O_APPEND) { Position::End } else { Position::At(offset) };
+        let position = match is_mapped_page {
+            true => Position::Mapped(offset),
+            false if has(libc::O_APPEND) => Position::End,
+            false => Position::At(offset),
+        };
         let finish = move |outcome: Result<(), Errno>| match outcome {
             Ok(()) => reply.written(len),
             Err(errno) => {
+                if is_mapped_page {
+                    // The program may never call msync.
+                    tracing::error!(%ino, offset, len, ?errno, "stores through a mapping are lost");
+                }
                 self.cache.ledger().write_failed(ino);
                 reply.error(errno);
             }

@@ -50,7 +50,8 @@ pub(super) fn errno(error: FsError, is_lock: bool) -> Errno {
         FsError::Exhausted if is_lock => Errno::ENOLCK,
         FsError::Exhausted | FsError::NoSpace => Errno::ENOSPC,
         FsError::Busy => Errno::EBUSY,
-        FsError::Lost | FsError::Unreadable => Errno::EIO,
+        FsError::TextBusy => Errno::ETXTBSY,
+        FsError::Lost | FsError::StalePage | FsError::Unreadable => Errno::EIO,
     }
 }
 

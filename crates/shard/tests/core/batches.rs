@@ -34,7 +34,8 @@ fn unlink(place: Place, target: Target, retained: bool) -> Change {
 }
 
 fn overstep(rig: &mut Rig, client: usize, records: &[Record]) {
-    let reply = rig.stream(client, [records, &[Record::Pin { ino: Ino(u64::MAX) }]].concat());
+    let reply = rig
+        .stream(client, [records, &[Record::Pin { ino: Ino(u64::MAX), mode: Default::default() }]].concat());
     assert!(matches!(reply, Some(Reply::Refused(Refusal::Overstepped(_)))), "{reply:?}");
 }
 

@@ -5,6 +5,7 @@ mod expiry;
 mod limits;
 mod locks;
 mod overrides;
+mod pins;
 mod rig;
 mod rights;
 mod settings;

@@ -46,7 +46,7 @@ pub(crate) fn fits_success(tree: &Tree, op: &Op, done: &Done) -> bool {
         | (Call::Create { place, .. }, Done::Created { found, .. }) => {
             tree.entry(place) == Some(target_of(&found.stat))
         }
-        (Call::GetAttr { ino }, Done::Stat(stat)) | (Call::Open { ino }, Done::Opened { stat, .. }) => {
+        (Call::GetAttr { ino }, Done::Stat(stat)) | (Call::Open { ino, .. }, Done::Opened { stat, .. }) => {
             stat.ino == *ino
         }
         (Call::ReadLink { .. }, Done::Link(target)) => node.data == target,

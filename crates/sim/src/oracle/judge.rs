@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Done, FsError, Handle};
-use deputy_proto::{Ino, Kind, Lock, probe};
+use deputy_client::{Call, CallId, Done, Found, FsError, Handle, Piece, Position};
+use deputy_proto::{Ino, Kind, Lock, OpenMode, probe};
 
 use super::answers::{fits_change, fits_failure, fits_success, stat_in, target_of};
 use super::dir_times::shows_the_present;
 use super::front::Fact;
 use super::health::RECALL_TIMEOUT;
 use super::losses::covers;
+use super::open_modes::mode_of;
 use super::{Descriptor, Oracle, Pending, broken};
 use crate::process::{FsResult, Signal};
 use crate::time::{Clock, Time, millis, secs};
@@ -52,6 +53,7 @@ impl Oracle {
         self.judge_success(&pending, done);
         self.judge_attributes(now, clock, &pending, done);
         self.fill_front(now, clock, &pending, done);
+        self.judge_open_mode(&pending, done);
         if let Done::Found(found) | Done::Created { found, .. } = done {
             self.account(pending.client).found.insert(found.stat.ino, pending.began);
         }
@@ -59,8 +61,8 @@ impl Oracle {
             change.returned = Some(stamp);
         }
         let (handle, ino) = match (done, &pending.op.call) {
-            (Done::Created { found, handle }, _) => (*handle, found.stat.ino),
-            (Done::Opened { stat, handle }, _) => (*handle, stat.ino),
+            (Done::Created { found, handle, .. }, _) => (*handle, found.stat.ino),
+            (Done::Opened { stat, handle, .. }, _) => (*handle, stat.ino),
             (Done::OpenedDir(handle), Call::OpenDir { dir }) => (*handle, *dir),
             _ => return,
         };
@@ -139,6 +141,43 @@ impl Oracle {
         }
     }
 
+    fn judge_open_mode(&mut self, pending: &Pending, done: &Done) {
+        let Pending { client, op, stamp, .. } = pending;
+        match (&op.call, done) {
+            (&Call::Read { offset, len, fills_pages: true, .. }, Done::Data(pieces)) => {
+                let [Piece::Bytes(bytes)] = &pieces[..] else { unreachable!("the pieces have been joined") };
+                self.open_modes.fill(*client, op.inos()[0], offset, len as usize, bytes);
+            }
+            (
+                &(Call::Open { mode: asked, .. } | Call::Create { mode: asked, .. }),
+                &(Done::Opened { stat, handle, mode }
+                | Done::Created { found: Found { stat, .. }, handle, mode }),
+            ) => {
+                let is_cut_down =
+                    mode == OpenMode { maps: None, ..asked } && self.has_had_rival(pending, stat.ino);
+                if mode != asked && !is_cut_down {
+                    broken!(Fair, "{client:?} {op:?} was allowed only {mode:?}");
+                }
+                let evicted = self.account(*client).evicted.get(&stat.ino.origin()).copied();
+                self.open_modes.open(*client, stat.ino, handle, mode, evicted.filter(|at| at > stamp));
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether another client had `ino` open in a conflicting mode during the call, or may have been opening it so.
+    fn has_had_rival(&self, pending: &Pending, ino: Ino) -> bool {
+        let mode = mode_of(&pending.op.call);
+        // A synchronous client opens a file some time before it says so.
+        let is_opening = |other: &Pending| {
+            let Call::Create { place, mode: theirs, .. } = &other.op.call else { return false };
+            let mut found = self.history.since(other.moment).filter_map(|tree| tree.entry(place));
+            other.client != pending.client && theirs.conflicts_with(mode) && found.any(|it| it.ino == ino)
+        };
+        self.open_modes.has_had_rival(pending.client, ino, mode, pending.stamp)
+            || self.calls.values().chain(self.abandoned.values()).any(is_opening)
+    }
+
     fn judge_sync(&self, pending: &Pending) {
         let Pending { client, op, stamp, .. } = pending;
         let mut earlier = self.history.unsaved.iter().filter(|it| it.returned.is_some_and(|at| at < *stamp));
@@ -168,7 +207,8 @@ impl Oracle {
 
     fn judge_failure(&mut self, now: Time, pending: &Pending, error: FsError) {
         let Pending { client, op, .. } = pending;
-        let account = &*self.accounts.entry(*client).or_default();
+        self.account(*client);
+        let account = &self.accounts[client];
         let is_pinned = |ino| {
             let pins = |open: &Descriptor| open.ino == ino && open.opened < pending.stamp && !open.unpinned;
             // Nor may another client's removal come between a lookup and the open that follows it.
@@ -185,6 +225,15 @@ impl Oracle {
                 account.evicted.values().any(|&evicted| has_cause || evicted > pending.stamp)
             }
             _ if pending.recorded.is_some() => false,
+            (FsError::TextBusy, Call::Create { place, .. }) => {
+                let mut found = self.history.since(pending.moment).filter_map(|tree| tree.entry(place));
+                found.any(|target| self.has_had_rival(pending, target.ino))
+            }
+            (FsError::TextBusy, _) => self.has_had_rival(pending, op.inos()[0]),
+            (FsError::StalePage, Call::Write { position: Position::Mapped(_), .. }) => {
+                self.has_had_rival(pending, op.inos()[0])
+                    || self.open_modes.may_be_stale(*client, op.inos()[0])
+            }
             (FsError::Interrupted, _) => pending.signal.is_some(),
             (FsError::NoSpace, _) => self.has_been_full,
             (FsError::Busy, _) => !self.health.is_calm(pending.began),

@@ -12,6 +12,7 @@ mod history;
 mod judge;
 mod locks;
 mod losses;
+mod open_modes;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ use health::Health;
 use history::{Change, History, Moment, Stamp};
 use locks::Locks;
 use losses::{Losses, Traffic};
+use open_modes::OpenModes;
 use tree::Op;
 
 /// The five promises, and what else the documents guarantee. A violation's message starts with one.
@@ -113,6 +115,7 @@ pub(crate) struct Oracle {
     removers: BTreeMap<Ino, ClientId>,
     traffic: Traffic,
     locks: Locks,
+    open_modes: OpenModes,
     pub health: Health,
     /// Only a script makes the servers run out of room, and it knows which calls must fail then.
     pub has_been_full: bool,
@@ -133,6 +136,7 @@ impl Oracle {
             removers,
             traffic,
             locks,
+            open_modes: OpenModes::default(),
             health,
             has_been_full: false,
         }
@@ -183,7 +187,10 @@ impl Oracle {
     }
 
     pub(crate) fn close(&mut self, client: ClientId, handle: Handle) {
-        self.account(client).descriptors.remove(&handle);
+        let (stamp, descriptors) = (self.next_stamp(), &mut self.account(client).descriptors);
+        let Some(Descriptor { ino, .. }) = descriptors.remove(&handle) else { return };
+        let was_last = descriptors.values().all(|open| open.ino != ino);
+        self.open_modes.close(stamp, client, ino, handle, was_last);
     }
 
     /// Whether a descriptor or a call in progress refers to `ino`.
@@ -272,6 +279,7 @@ impl Oracle {
         let change =
             self.history.record(Change { client, call, op, made, wall, batch, print, guard, returned });
         pending.recorded = Some((batch, change.print.subject));
+        self.open_modes.record(&before, &change);
         let unnamed = change.op.places().last().and_then(|place| before.entry(place));
         self.removers.extend(unnamed.filter(|_| !change.print.dirs.is_empty()).map(|old| (old.ino, client)));
         let account = self.accounts.entry(client).or_default();
@@ -311,6 +319,7 @@ impl Oracle {
         } else if let Some(change) = lost.first() {
             broken!(Saved, "a goodbye dropped {change:?}");
         }
+        self.open_modes.end_session(stamp, client, shard, &lost);
         let mut doomed = self.locks.end(client, shard);
         let of_the_file = |change: &&Change| change.made.is_some() || change.print.dirs.is_empty();
         doomed.extend(lost.iter().filter(of_the_file).filter_map(|change| change.print.subject));

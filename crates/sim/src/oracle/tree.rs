@@ -40,7 +40,7 @@ impl Op {
             | Call::SetAttr { ino, .. }
             | Call::ReadLink { ino }
             | Call::Link { ino, .. }
-            | Call::Open { ino }
+            | Call::Open { ino, .. }
             | Call::List { dir: ino }
             | Call::OpenDir { dir: ino } => Some(ino),
             _ => self.open,
@@ -282,8 +282,11 @@ impl Tree {
             (Call::SetAttr { ino, set, .. }, None) => set_attr(self.subject(*ino, &mut print), set, time),
             (Call::Write { position, data, .. }, None) => {
                 let node = self.subject(op.inos()[0], &mut print);
-                let start =
-                    if let Position::At(offset) = position { *offset as usize } else { node.data.len() };
+                let start = if let Position::At(offset) | Position::Mapped(offset) = position {
+                    *offset as usize
+                } else {
+                    node.data.len()
+                };
                 node.edit(|bytes| {
                     bytes.resize(bytes.len().max(start + data.len()), 0);
                     bytes[start..][..data.len()].copy_from_slice(data);

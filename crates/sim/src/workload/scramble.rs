@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use deputy_client::{Allocation, Call, Done, FsError, Handle, NewInode, Position, SetAttr, SetTime, Stat};
-use deputy_proto::{Ino, Kind, Lock, LockFamily, LockOwner, Mode, Place, Timestamp};
+use deputy_proto::{Ino, Kind, Lock, LockFamily, LockOwner, Mode, OpenMode, Place, Timestamp};
 
 use super::Worker;
 use crate::process::{FsResult, place};
@@ -65,8 +65,8 @@ impl Worker {
             if self.one_in(20) { self.call_impatiently(call).await? } else { self.fs.call(call).await? };
         match done {
             Done::Found(found) => self.remember(memory, found.stat),
-            Done::Created { found: deputy_client::Found { stat, .. }, handle }
-            | Done::Opened { stat, handle } => {
+            Done::Created { found: deputy_client::Found { stat, .. }, handle, .. }
+            | Done::Opened { stat, handle, .. } => {
                 self.remember(memory, stat);
                 memory.open.push((handle, stat.ino));
             }
@@ -97,7 +97,7 @@ impl Worker {
         let place = self.any_place(memory, names);
         let ino = self.pick(&[&memory.dirs[..], &memory.files, &memory.others].concat())?;
         let perm = self.rng.u16(..0o1000) | if self.one_in(4) { 0 } else { 0o666 };
-        Some(match self.rng.u8(..40) {
+        Some(match self.rng.u8(..43) {
             0..6 => Call::Lookup { place },
             6..8 => Call::GetAttr { ino },
             8..10 => Call::SetAttr { ino, handle: None, set: self.any_settings() },
@@ -109,7 +109,13 @@ impl Worker {
                 Call::Make { place, perm, inode: NewInode::Special { kind: Kind::CharDevice, device: 259 } }
             }
             18 => Call::Make { place, perm: 0o777, inode: NewInode::Symlink(self.data().slice(..1)) },
-            19..23 => Call::Create { place, perm, exclusive: self.one_in(2), truncate: self.one_in(3) },
+            19..23 => Call::Create {
+                place,
+                perm,
+                exclusive: self.one_in(2),
+                truncate: self.one_in(3),
+                mode: self.any_open_mode(),
+            },
             23..25 => {
                 Call::Link { ino: self.pick(&memory.files).filter(|_| !self.one_in(4)).unwrap_or(ino), place }
             }
@@ -118,7 +124,7 @@ impl Worker {
             30..35 => {
                 Call::Rename { from: place, to: self.any_place(memory, names), replace: !self.one_in(5) }
             }
-            35 => Call::Open { ino: self.pick(&memory.files)? },
+            35 | 40..43 => Call::Open { ino: self.pick(&memory.files)?, mode: self.any_open_mode() },
             36 => Call::OpenDir { dir: place.dir },
             37 | 38 => Call::Fsync { handle: self.pick(&memory.open_dirs)? },
             _ if self.one_in(4) => Call::StatFs,
@@ -128,8 +134,9 @@ impl Worker {
 
     fn call_on_open_file(&mut self, handle: Handle, ino: Ino) -> Call {
         let (offset, len) = (self.rng.u64(..40), self.rng.u32(1..60));
-        match self.rng.u8(..16) {
-            0..4 => Call::Read { handle, offset, len },
+        match self.rng.u8(..19) {
+            0..4 => Call::Read { handle, offset, len, fills_pages: !self.one_in(3) },
+            16..19 => Call::Write { handle, position: Position::Mapped(offset), data: self.data() },
             4..7 => Call::Write { handle, position: Position::At(offset), data: self.data() },
             7..9 => Call::Write { handle, position: Position::End, data: self.data() },
             9 => {
@@ -141,6 +148,16 @@ impl Worker {
             13 => Call::TestLock { handle, lock: self.any_lock(0) },
             14 => Call::Flush { handle },
             _ => Call::Fsync { handle },
+        }
+    }
+
+    fn any_open_mode(&mut self) -> OpenMode {
+        match self.rng.u8(..8) {
+            0 => OpenMode::READ,
+            1 | 2 => OpenMode::WRITE,
+            3 => OpenMode::EXECUTE,
+            4 => OpenMode::MAP_READ,
+            _ => OpenMode::MAP_WRITE,
         }
     }
 

@@ -184,7 +184,13 @@ fn a_listing_lacks_none_of_the_listers_changes_while_showing_a_later_one() {
 fn the_directory_of_a_file_that_a_create_truncated_reports_its_loss() {
     let (mut world, b, a) = cluster();
     let old = must(&mut world, a, async |fs| fs.locate("d/old").await);
-    let truncate = Call::Create { place: old, perm: 0o666, exclusive: false, truncate: true };
+    let truncate = Call::Create {
+        place: old,
+        perm: 0o666,
+        exclusive: false,
+        truncate: true,
+        mode: deputy_proto::OpenMode::WRITE,
+    };
     must(&mut world, a, async |fs| fs.call(truncate).await);
     world.isolate(a);
     assert_eq!(must(&mut world, b, async |fs| fs.cat("d/old").await), "old");

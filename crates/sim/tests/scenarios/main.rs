@@ -8,6 +8,7 @@ mod found;
 mod limits;
 mod loss;
 mod numbers;
+mod open_modes;
 mod ordering;
 mod outages;
 mod recall;

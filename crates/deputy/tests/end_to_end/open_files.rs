@@ -1,0 +1,254 @@
+//! What one mount may do with a file that another has mapped or is running.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+
+use deputy_local::Node;
+use rustix::io::Errno;
+use rustix::mm::{self, MapFlags, MsyncFlags, ProtFlags};
+
+use crate::coherence::{assert_no_eviction, shared_directory};
+use crate::harness::{TestCluster, bash, eventually, fail, succeed, syncfs};
+
+const PAGE: usize = 4096;
+
+/// A shared mapping of a file's first two pages.
+struct Mapping(*mut u8);
+
+#[expect(unsafe_code, reason = "a mapping that others change has no safe form")]
+impl Mapping {
+    fn new(file: &File, access: ProtFlags) -> Result<Mapping, Errno> {
+        // SAFETY: the kernel chooses the address.
+        unsafe { mm::mmap(std::ptr::null_mut(), 2 * PAGE, access, MapFlags::SHARED, file, 0) }
+            .map(|start| Mapping(start.cast()))
+    }
+
+    fn load(&self, offset: usize) -> u8 {
+        assert!(offset < 2 * PAGE);
+        // SAFETY: within the mapping.
+        unsafe { self.0.add(offset).read_volatile() }
+    }
+
+    fn store(&self, offset: usize, byte: u8) {
+        assert!(offset < 2 * PAGE);
+        // SAFETY: within the mapping.
+        unsafe { self.0.add(offset).write_volatile(byte) }
+    }
+
+    fn sync(&self) -> Result<(), Errno> {
+        // SAFETY: exactly the mapping.
+        unsafe { mm::msync(self.0.cast(), 2 * PAGE, MsyncFlags::SYNC) }
+    }
+}
+
+#[expect(unsafe_code, reason = "as above")]
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: exactly the mapping, of which no reference was given out.
+        unsafe { mm::munmap(self.0.cast(), 2 * PAGE) }.unwrap();
+    }
+}
+
+fn open_both_ways(path: &Path) -> File {
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+/// One file of two pages, as each of two mounts sees it.
+fn shared_file(cluster: &TestCluster) -> [std::path::PathBuf; 2] {
+    let paths = shared_directory(cluster).map(|dir| dir.join("f"));
+    fs::write(&paths[0], [0; 2 * PAGE]).unwrap();
+    paths
+}
+
+/// The kernel tells a mount of a file's last close in the background, but ahead of later requests.
+fn await_closes(cluster: &TestCluster, mount: u32) {
+    syncfs(&cluster.mount(mount)).unwrap();
+}
+
+#[test]
+fn a_file_that_one_mount_can_store_into_is_mapped_by_no_other() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_file(&cluster);
+    let map = |file: &File, access| Mapping::new(file, access).map(drop);
+
+    let first = open_both_ways(&here);
+    assert_eq!(map(&open_both_ways(&there), ProtFlags::WRITE), Err(Errno::NODEV));
+    assert_eq!(map(&File::open(&there).unwrap(), ProtFlags::READ), Err(Errno::NODEV));
+    assert_eq!(map(&open_both_ways(&here), ProtFlags::WRITE), Ok(()));
+    drop(first);
+    await_closes(&cluster, 0);
+
+    let readers = [&here, &there].map(|path| File::open(path).unwrap());
+    assert_eq!(readers.each_ref().map(|file| map(file, ProtFlags::READ)), [Ok(()); 2]);
+    assert_eq!(map(&open_both_ways(&there), ProtFlags::WRITE), Err(Errno::NODEV));
+    drop(readers);
+    await_closes(&cluster, 0);
+    assert_eq!(map(&open_both_ways(&there), ProtFlags::WRITE), Ok(()));
+}
+
+#[test]
+fn stores_through_a_mapping_reach_another_mounts_reads() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_file(&cluster);
+    let (writer, reader) = (open_both_ways(&here), open_both_ways(&there));
+    let mut mapping = Mapping::new(&writer, ProtFlags::WRITE).unwrap();
+    for round in 1..=90 {
+        mapping.store(0, round);
+        match round % 3 {
+            0 => mapping.sync().unwrap(),
+            1 => writer.sync_all().unwrap(),
+            _ => mapping = Mapping::new(&writer, ProtFlags::WRITE).unwrap(),
+        }
+        let mut byte = [0];
+        reader.read_exact_at(&mut byte, 0).unwrap();
+        assert_eq!(byte, [round]);
+    }
+}
+
+#[test]
+fn a_stale_mapped_page_does_not_undo_another_mounts_write() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_file(&cluster);
+    let file = open_both_ways(&here);
+    let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
+    let writer = File::options().write(true).open(&there).unwrap();
+    for round in 1..=20 {
+        mapping.store(0, round);
+        writer.write_all_at(&[round], 100).unwrap();
+        mapping.store(1, round);
+        let synced = mapping.sync();
+        let bytes = fs::read(&there).unwrap();
+        assert_eq!(bytes[100], round);
+        assert!(synced == Err(Errno::IO) || synced.is_ok() && bytes[..2] == [round; 2], "{synced:?}");
+
+        // A read brings the mapping up to date. And a write to one page is no harm to another.
+        file.read_exact_at(&mut [0], 0).unwrap();
+        assert_eq!(mapping.load(100), round);
+        writer.write_all_at(&[round], PAGE as u64).unwrap();
+        mapping.store(2, round);
+        mapping.sync().unwrap();
+        let bytes = fs::read(&there).unwrap();
+        assert_eq!([bytes[2], bytes[100], bytes[PAGE]], [round; 3]);
+    }
+}
+
+#[test]
+fn an_evicted_mounts_stores_fail_once_another_has_mapped_the_file() {
+    let cluster = TestCluster::up("--mounts 2 --recall-timeout 2s");
+    let [here, there] = shared_file(&cluster);
+    let file = open_both_ways(&here);
+    let evicted = Mapping::new(&file, ProtFlags::WRITE).unwrap();
+    evicted.store(0, 1);
+    evicted.sync().unwrap();
+
+    cluster.pause(&[Node::Mount(0)]);
+    let successor = Mapping::new(&open_both_ways(&there), ProtFlags::WRITE).unwrap();
+    cluster.resume(&[Node::Mount(0)]);
+    eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
+    evicted.store(1, 2);
+    assert_eq!(evicted.sync(), Err(Errno::IO));
+    successor.store(2, 3);
+    successor.sync().unwrap();
+    assert_eq!(fs::read(&there).unwrap()[..3], [1, 0, 3]);
+}
+
+/// A `sqlite3` that keeps its database open.
+struct Connection(Child);
+
+impl Connection {
+    fn open(database: &Path) -> Connection {
+        let mut sqlite = Command::new("sqlite3");
+        Connection(
+            sqlite.arg("-bail").arg(database).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap(),
+        )
+    }
+
+    /// Runs statements that print one line between them.
+    fn ask(&mut self, sql: &str) -> String {
+        writeln!(self.0.stdin.as_ref().unwrap(), "{sql}").unwrap();
+        BufReader::new(self.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap()
+    }
+
+    fn close(mut self) {
+        assert!(self.0.wait().unwrap().success());
+    }
+}
+
+fn sqlite(database: &Path, sql: &str) -> Command {
+    let mut command = Command::new("sqlite3");
+    command.args(["-bail", "-cmd", ".timeout 170000"]).arg(database).arg(sql);
+    command
+}
+
+const CHECK: &str = "pragma integrity_check; select count(*) from t;";
+
+#[test]
+fn sqlite_with_a_write_ahead_log_serves_one_mount_at_a_time_and_loses_no_commit() {
+    let cluster = TestCluster::up("--mounts 2");
+    let databases = shared_directory(&cluster).map(|dir| dir.join("db"));
+    succeed(&mut sqlite(&databases[0], "pragma journal_mode = wal; create table t(x);"));
+    for (turn, mount) in [0, 1, 0].into_iter().enumerate() {
+        let (here, there) = (&databases[mount], &databases[1 - mount]);
+        let mut connection = Connection::open(here);
+        for round in 0..5 {
+            let count = connection.ask("insert into t values (1); select count(*) from t;");
+            assert_eq!(count, (10 * turn + 2 * round + 1).to_string());
+            let refusal = sqlite(there, "insert into t values (2);").output().unwrap();
+            assert!(String::from_utf8_lossy(&refusal.stderr).contains("disk I/O error"), "{refusal:?}");
+            succeed(&mut sqlite(here, "insert into t values (3);"));
+        }
+        connection.close();
+        await_closes(&cluster, mount as u32);
+    }
+    assert_eq!(succeed(&mut sqlite(&databases[1], CHECK)), "ok\n30\n");
+}
+
+#[test]
+fn sqlite_with_a_rollback_journal_serves_two_mounts_at_once() {
+    let cluster = TestCluster::up("--mounts 2");
+    let databases = shared_directory(&cluster).map(|dir| dir.join("db"));
+    succeed(&mut sqlite(&databases[0], "create table t(x);"));
+    let inserts = "insert into t values (randomblob(3000));".repeat(50);
+    thread::scope(|scope| {
+        for database in databases.iter().chain(&databases) {
+            scope.spawn(|| succeed(&mut sqlite(database, &inserts)));
+        }
+    });
+    for database in &databases {
+        assert_eq!(succeed(&mut sqlite(database, CHECK)), "ok\n200\n");
+    }
+    assert_no_eviction(&cluster, &[0, 1]);
+}
+
+#[test]
+fn a_program_that_another_mount_runs_can_be_replaced_but_not_overwritten() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_directory(&cluster);
+    let start = || Command::new(here.join("program")).stdin(Stdio::piped()).spawn();
+    let refuse = |script| {
+        let printed = fail(Command::new("bash").args(["-c", script]).current_dir(&there));
+        assert!(printed.contains("Text file busy"), "{script}: {printed}");
+    };
+
+    bash(&there, "cp /bin/cat program");
+    let mut running = start().unwrap();
+    refuse("cp /bin/true program");
+    refuse("echo x >>program");
+    refuse("python3 -c 'import os; os.truncate(\"program\", 0)'");
+    assert!(running.wait().unwrap().success());
+    await_closes(&cluster, 0);
+    bash(&there, "cmp /bin/cat program; cp /bin/cat program");
+
+    for replacement in ["cp /bin/cat new; mv new program", "rm program; cp /bin/cat program"] {
+        let mut running = start().unwrap();
+        bash(&there, &format!("chmod 711 program; {replacement}"));
+        assert!(running.wait().unwrap().success());
+    }
+
+    let _writer = File::options().write(true).open(there.join("program")).unwrap();
+    assert_eq!(Errno::from_io_error(&start().unwrap_err()), Some(Errno::TXTBSY));
+}

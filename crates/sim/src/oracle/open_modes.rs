@@ -1,0 +1,150 @@
+//! Who has had each file open in what mode, and what their kernels' pages hold of the files that they can map.
+//!
+//! Modes that conflict must never be allowed together, and none may be refused unless another client had the file open
+//! in a conflicting one at some time during the call.
+
+use std::collections::BTreeMap;
+
+use deputy_client::{Call, Handle, Position, SetAttr};
+use deputy_proto::{Ino, Mode, OpenMode, ShardId};
+
+use super::broken;
+use super::history::{Change, Stamp};
+use super::tree::Tree;
+use crate::network::ClientId;
+
+#[derive(Debug)]
+struct Open {
+    client: ClientId,
+    handle: Handle,
+    mode: OpenMode,
+    /// When it was closed, or its session ended.
+    ended: Option<Stamp>,
+}
+
+#[derive(Default)]
+pub(crate) struct OpenModes {
+    files: BTreeMap<Ino, Vec<Open>>,
+    pages: BTreeMap<(ClientId, Ino), Pages>,
+}
+
+/// Of a file that a client has opened for stores.
+#[derive(Default)]
+struct Pages {
+    /// What it has read or written since, by offset.
+    bytes: BTreeMap<usize, u8>,
+    /// Another client has changed the file since, or a change to it has been lost.
+    is_overtaken: bool,
+}
+
+/// The mode that a call asks for, or acts in.
+pub(crate) fn mode_of(call: &Call) -> OpenMode {
+    match *call {
+        Call::Create { mode, truncate: true, .. } => mode.union(OpenMode::WRITE),
+        Call::Open { mode, .. } | Call::Create { mode, .. } => mode,
+        Call::Write { position: Position::Mapped(_), .. } => OpenMode::MAP_WRITE,
+        Call::Write { .. }
+        | Call::Allocate { .. }
+        | Call::SetAttr { set: SetAttr { size: Some(_), .. }, .. } => OpenMode::WRITE,
+        _ => OpenMode::READ,
+    }
+}
+
+impl OpenModes {
+    /// An open by another client that conflicts with `mode`, and had not ended by `since`.
+    fn rival(&self, client: ClientId, ino: Ino, mode: OpenMode, since: Stamp) -> Option<&Open> {
+        self.files.get(&ino).into_iter().flatten().find(|open| {
+            open.client != client && open.mode.conflicts_with(mode) && open.ended.is_none_or(|at| at > since)
+        })
+    }
+
+    pub(crate) fn has_had_rival(&self, client: ClientId, ino: Ino, mode: OpenMode, since: Stamp) -> bool {
+        self.rival(client, ino, mode, since).is_some()
+    }
+
+    fn check_allowed(&self, client: ClientId, ino: Ino, mode: OpenMode) {
+        if let Some(rival) = self.rival(client, ino, mode, Stamp(u64::MAX)) {
+            broken!(Fresh, "{client:?} was allowed {mode:?} on {ino} in spite of {rival:?}");
+        }
+    }
+
+    /// `ended` is set if its session ended while the call was under way.
+    pub(crate) fn open(
+        &mut self,
+        client: ClientId,
+        ino: Ino,
+        handle: Handle,
+        mode: OpenMode,
+        ended: Option<Stamp>,
+    ) {
+        if ended.is_none() {
+            self.check_allowed(client, ino, mode);
+        }
+        self.files.entry(ino).or_default().push(Open { client, handle, mode, ended });
+        if mode.maps == Some(Mode::Write) {
+            self.pages.entry((client, ino)).or_default();
+        }
+    }
+
+    pub(crate) fn close(&mut self, now: Stamp, client: ClientId, ino: Ino, handle: Handle, was_last: bool) {
+        let opens = self.files.get_mut(&ino).into_iter().flatten();
+        for open in opens.filter(|open| (open.client, open.handle) == (client, handle)) {
+            open.ended.get_or_insert(now);
+        }
+        if was_last {
+            self.pages.remove(&(client, ino));
+        }
+    }
+
+    pub(crate) fn end_session(&mut self, now: Stamp, client: ClientId, shard: ShardId, lost: &[Change]) {
+        let opens =
+            self.files.iter_mut().filter(|(ino, _)| ino.origin() == shard).flat_map(|(_, opens)| opens);
+        for open in opens.filter(|open| open.client == client) {
+            open.ended.get_or_insert(now);
+        }
+        for ino in lost.iter().filter_map(|change| change.print.subject) {
+            self.pages
+                .entry((client, ino))
+                .and_modify(|it| *it = Pages { is_overtaken: true, ..Pages::default() });
+        }
+    }
+
+    /// `client` has been given `bytes` for its pages, or has written them, in place of the `len` bytes at `offset`.
+    pub(crate) fn fill(&mut self, client: ClientId, ino: Ino, offset: u64, len: usize, bytes: &[u8]) {
+        if let Some(pages) = self.pages.get_mut(&(client, ino)) {
+            pages.bytes.retain(|&at, _| !(offset as usize..offset as usize + len).contains(&at));
+            pages.bytes.extend((offset as usize..).zip(bytes.iter().copied()));
+        }
+    }
+
+    /// `change` has just been made to the tree `before`.
+    pub(crate) fn record(&mut self, before: &Tree, change: &Change) {
+        let (client, mode) = (change.client, mode_of(&change.op.call));
+        let Some(ino) = change.print.subject.filter(|_| mode.writes) else { return };
+        for (&(other, file), pages) in &mut self.pages {
+            pages.is_overtaken |= other != client && file == ino;
+        }
+        let Call::Write { position, data, .. } = &change.op.call else {
+            self.check_allowed(client, ino, OpenMode::WRITE);
+            self.pages.entry((client, ino)).and_modify(|pages| pages.bytes.clear());
+            return;
+        };
+        self.check_allowed(client, ino, mode);
+        let (start, current) = (change.print.offset as usize, &before.get(ino).expect("it was written").data);
+        let mut cached = self
+            .pages
+            .get(&(client, ino))
+            .into_iter()
+            .flat_map(|it| it.bytes.range(start..start + data.len()));
+        if matches!(position, Position::Mapped(_)) && cached.any(|(&at, byte)| current.get(at) != Some(byte))
+        {
+            broken!(Fresh, "a stale page has undone another client's write: {change:?}");
+        }
+        self.fill(client, ino, change.print.offset, data.len(), data);
+    }
+
+    /// Whether `client` has no mapping of `ino`, or its pages may be behind the file.
+    pub(crate) fn may_be_stale(&self, client: ClientId, ino: Ino) -> bool {
+        self.pages.get(&(client, ino)).is_none_or(|pages| pages.is_overtaken)
+    }
+}

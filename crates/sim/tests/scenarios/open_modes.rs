@@ -1,0 +1,44 @@
+//! Running programs and shared mappings.
+
+use deputy_client::Handle;
+use deputy_proto::OpenMode;
+
+use super::*;
+
+fn open(world: &mut World, client: ClientId, mode: OpenMode) -> FsResult<(Handle, OpenMode)> {
+    world.run(client, async move |fs| fs.open_in(mode, fs.stat("d/old").await?.ino).await)
+}
+
+#[test]
+fn a_file_that_one_client_holds_opens_in_any_mode_without_a_question() {
+    let (mut world, a, _) = cluster();
+    let asks = world.counters(a).asks;
+    for mode in [OpenMode::MAP_WRITE, OpenMode::MAP_READ, OpenMode::EXECUTE, OpenMode::WRITE] {
+        assert_eq!(open(&mut world, a, mode).unwrap().1, mode);
+    }
+    assert_eq!(world.counters(a).asks, asks);
+}
+
+#[test]
+fn a_program_can_be_written_the_moment_that_it_has_ended_though_the_file_is_still_open() {
+    let (mut world, a, b) = cluster();
+    let (running, _) = open(&mut world, a, OpenMode::EXECUTE).unwrap();
+    open(&mut world, a, OpenMode::READ).unwrap();
+    assert_eq!(open(&mut world, b, OpenMode::WRITE), Err(FsError::TextBusy));
+    restart_servers(&mut world);
+    assert_eq!(open(&mut world, b, OpenMode::WRITE), Err(FsError::TextBusy));
+    must(&mut world, a, async move |fs| fs.close(running).await);
+    assert!(open(&mut world, b, OpenMode::WRITE).is_ok());
+    assert_eq!(open(&mut world, a, OpenMode::EXECUTE), Err(FsError::TextBusy));
+}
+
+#[test]
+fn a_dead_clients_mapping_costs_the_next_one_a_wait_and_no_refusal() {
+    let (mut world, a, b) = cluster();
+    open(&mut world, a, OpenMode::MAP_WRITE).unwrap();
+    assert_eq!(open(&mut world, b, OpenMode::MAP_WRITE).unwrap().1, OpenMode::WRITE);
+    world.crash_client(a);
+    let began = world.now();
+    assert_eq!(open(&mut world, b, OpenMode::MAP_WRITE).unwrap().1, OpenMode::MAP_WRITE);
+    assert!(world.now() - began < secs(6));
+}
