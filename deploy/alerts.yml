@@ -14,7 +14,14 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} is down. Until it is back or replaced, restart no other server."
+          summary: "{{ $labels.instance }} is down. Until it is back or replaced, its shards wait whenever another server is down."
+
+      - alert: DeputyServerOutOfReach
+        expr: max(deputy_shard_unreachable_servers) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: Clients cannot reach a server that the other servers can. `deputy status` says which.
 
       - alert: DeputyReplicaWaiting
         expr: deputy_shard_is_waiting == 1

@@ -19,6 +19,9 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 **Replication**
 - [A starting replica asks first](start-up-rule.md)
+- [A dead server loses its vote](dead-voters.md)
+- [A leader that no client reaches](unreachable-leader.md)
+- [Slow disks](slow-disks.md)
 - [The log and the checkpoints](log-and-checkpoints.md)
 - [Elections](elections.md)
 - [How running nodes learn of a new server](learning-of-new-servers.md)

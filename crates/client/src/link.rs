@@ -3,6 +3,7 @@
 //! A client must find a new leader within the recall timeout, however many servers hang. So it soon goes
 //! on from a silent server to the next, but leaves its greeting there: a leader may merely be slow.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use deputy_proto::{Instant, ServerId};
@@ -26,7 +27,16 @@ pub(crate) struct Link {
     /// Greetings are told apart by when they were sent, so no two may share a time.
     last_greeting: Instant,
     /// The latest greeting to each server that has not replied, since the last welcome.
-    unanswered: Vec<(ServerId, Instant)>,
+    unanswered: Vec<Greeting>,
+    /// Since when each server has been greeted in vain, on this connection or earlier ones.
+    silent_since: BTreeMap<ServerId, Instant>,
+}
+
+struct Greeting {
+    server: ServerId,
+    sent: Instant,
+    /// When it was sent, or when the server last said that its answer is delayed.
+    awaited_since: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,6 +65,7 @@ impl Link {
             patience: PATIENCE,
             last_greeting: Instant::default(),
             unanswered: Vec::new(),
+            silent_since: BTreeMap::new(),
         }
     }
 
@@ -69,33 +80,60 @@ impl Link {
     /// Returns the time to put in a greeting, unless the last one to this server may still be answered.
     pub(crate) fn greet(&mut self, now: Instant) -> Option<Instant> {
         self.phase = Phase::Greeting { since: now };
-        match self.unanswered.iter().find(|(server, _)| *server == self.server) {
-            Some(&(_, sent)) if now < sent + self.patience => return None,
+        self.silent_since.entry(self.server).or_insert(now);
+        match self.unanswered.iter().find(|greeting| greeting.server == self.server) {
+            Some(greeting) if now < greeting.awaited_since + self.patience => return None,
             Some(_) => self.lengthen_patience(),
             None => {}
         }
         self.forget_greeting(self.server);
         self.last_greeting = now.max(Instant(self.last_greeting.0 + 1));
-        self.unanswered.push((self.server, self.last_greeting));
+        self.unanswered.push(Greeting { server: self.server, sent: self.last_greeting, awaited_since: now });
         Some(self.last_greeting)
     }
 
     pub(crate) fn awaits_welcome(&self, server: ServerId, sent: Instant) -> bool {
-        self.unanswered.contains(&(server, sent))
+        self.unanswered.iter().any(|greeting| (greeting.server, greeting.sent) == (server, sent))
+    }
+
+    /// Greeting `server` again would void the welcome that it is working on.
+    pub(crate) fn note_delay(&mut self, server: ServerId, now: Instant) {
+        if let Some(greeting) = self.unanswered.iter_mut().find(|greeting| greeting.server == server) {
+            greeting.awaited_since = now;
+        }
+        self.silent_since.remove(&server);
+        if self.is_using(server) {
+            self.heard();
+        }
+    }
+
+    /// `server` has named `leader`. Returns whether that one has been silent for much longer than this one took to
+    /// answer, so that the fault is not the client's own.
+    pub(crate) fn note_redirect(&mut self, server: ServerId, leader: Option<ServerId>, now: Instant) -> bool {
+        self.forget_greeting(server);
+        let Some(round_trip) = self.silent_since.remove(&server).map(|since| now.since(since)) else {
+            return false;
+        };
+        let since = leader.and_then(|leader| self.silent_since.get(&leader));
+        since.is_some_and(|since| now.since(*since) >= TURN / 2 + 2 * round_trip)
     }
 
     pub(crate) fn forget_greeting(&mut self, server: ServerId) {
-        self.unanswered.retain(|(greeted, _)| *greeted != server);
+        self.unanswered.retain(|greeting| greeting.server != server);
     }
 
-    pub(crate) fn attach(&mut self, server: ServerId, renew_at: Instant) {
-        self.unanswered.clear();
+    pub(crate) fn attach(&mut self, server: ServerId, welcome_took: Duration, renew_at: Instant) {
+        if welcome_took < TURN {
+            self.relax();
+        }
+        self.reset();
         (self.server, self.phase, self.attempts) = (server, Phase::Attached { renew_at, expecting: None }, 0);
     }
 
     /// The session is over, and no greeting that named it will be welcomed.
     pub(crate) fn reset(&mut self) {
         self.unanswered.clear();
+        self.silent_since.clear();
         self.phase = Phase::Idle;
     }
 
@@ -111,7 +149,7 @@ impl Link {
         }
     }
 
-    /// A lease was renewed, so this server is keeping up.
+    /// A lease was renewed, or a welcome came at once, so this server is keeping up.
     pub(crate) fn relax(&mut self) {
         self.patience = PATIENCE;
     }

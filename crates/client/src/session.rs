@@ -243,15 +243,27 @@ impl Client {
                 session.id = Some(id);
                 probe::witness(|| Witness::Joined { shard, session: id });
                 session.extend_lease(sent, lease, now);
-                session.link.attach(server, sent + session.renewal_interval);
+                session.link.attach(server, now.since(sent), sent + session.renewal_interval);
                 return self.resume(shard, saved);
             }
             Reply::NotLeader { leader } => {
-                session.link.forget_greeting(server);
-                if session.link.is_using(server) {
+                let is_in_use = session.link.is_using(server);
+                if session.link.note_redirect(server, leader, now) {
+                    self.events.push_back(Event::Send { server, shard, request: Request::Stranded });
+                }
+                if is_in_use {
                     self.redirect(shard, leader);
                 }
                 return;
+            }
+            Reply::Delayed => return session.link.note_delay(server, now),
+            // Neither of these requests goes through `send`, since the leader owes no reply to them.
+            Reply::Try { server } => {
+                return self.events.push_back(Event::Send { server, shard, request: Request::Ping });
+            }
+            Reply::Pong if session.link.is_attached() => {
+                let (leader, request) = (session.link.server, Request::Reached { server });
+                return self.events.push_back(Event::Send { server: leader, shard, request });
             }
             _ if !session.link.is_using(server) => return,
             _ => session.link.heard(),

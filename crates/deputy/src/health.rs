@@ -2,6 +2,8 @@
 //!
 //! This is also what `deputy status --json` prints, so the names of its fields are an interface.
 
+use std::collections::BTreeSet;
+
 use deputy_admin::{Room, ServerStatus, Survey};
 use deputy_cluster::{Cluster, ClusterId};
 use deputy_proto::{ServerId, ShardId};
@@ -161,10 +163,26 @@ impl Health {
                 let what = format!("server {server} leads, but does not hear from server {}", cut_off.server);
                 self.report(what, Some(id), "Check the network between the two");
             }
-            if !leader.replica.membership.is_settled() {
+            let members = &leader.replica.membership;
+            let has_no_vote =
+                |server: &&ServerId| members.is_short_of_voters() && members.placement.contains(server);
+            let without_vote: Vec<_> = members.learners.iter().filter(has_no_vote).collect();
+            for server in &without_vote {
+                let advice = "The others may restart meanwhile, but the shard waits while either is down";
+                self.report(
+                    format!("server {server} has no vote until it is up and has caught up"),
+                    Some(id),
+                    advice,
+                );
+            }
+            if !members.is_settled() && without_vote.is_empty() {
                 let advice = "This ends by itself, once the new servers are up and have caught up";
                 self.report("replicas are moving between servers".to_owned(), Some(id), advice);
             }
+        }
+        for server in known().flat_map(|replica| &replica.out_of_reach).collect::<BTreeSet<_>>() {
+            let advice = "Check the network between them. Another server leads meanwhile, if they reach one";
+            self.report(format!("clients cannot reach server {server}"), Some(id), advice);
         }
         let load = leader.and_then(|(_, leader)| leader.core);
         self.shards.push(ShardHealth { id, leader: leader.map(|(server, _)| server), load, replicas });

@@ -50,6 +50,14 @@ pub enum Request {
         session: SessionId,
         unused: Vec<Range<Ino>>,
     },
+    /// To a server that has named the leader: the leader does not answer this client. No reply comes.
+    Stranded,
+    /// To the server that [`Reply::Try`] named. Any replica answers, and needs no session.
+    Ping,
+    /// To the leader: `server` has answered a ping.
+    Reached {
+        server: ServerId,
+    },
 }
 
 /// Records that apply together.
@@ -136,6 +144,13 @@ pub enum Reply {
     },
     /// The connection is closed after this. The session is not harmed.
     Refused(Refusal),
+    /// The leader would hand over to `server`, if its clients can reach that. The client pings it.
+    Try {
+        server: ServerId,
+    },
+    Pong,
+    /// This server still leads, but its log is slow. What the client has sent will be answered.
+    Delayed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -26,6 +26,12 @@ pub enum Bug {
     ReportLossOnce,
     /// Unique: a shard hands out again the numbers of a client that it evicted.
     ReuseRange,
+    /// Time: a leader stays although no client reaches it.
+    KeepUnreachableLeader,
+    /// Time: a dead server keeps its vote, so one that restarts waits for it.
+    KeepDeadVoter,
+    /// Saved, and so Fresh: a replica that restarts gives up on a silent voter, though no majority has agreed to that.
+    ForgetSilentVoter,
 }
 
 impl Bug {
@@ -39,6 +45,9 @@ impl Bug {
         Bug::SwallowError,
         Bug::ReportLossOnce,
         Bug::ReuseRange,
+        Bug::KeepUnreachableLeader,
+        Bug::KeepDeadVoter,
+        Bug::ForgetSilentVoter,
     ];
 }
 

@@ -1,6 +1,7 @@
 //! What replication needs of the state that it replicates.
 
 use deputy_proto::{DecodeError, Instant, ServerId};
+use deputy_shard::Reachability;
 
 /// A deterministic state machine with a leader's side that makes up its entries.
 pub trait Machine: Send + Sized + 'static {
@@ -29,6 +30,26 @@ pub trait Machine: Send + Sized + 'static {
     /// The next entry, never empty. The machine limits how far it proposes ahead of what it has applied.
     fn propose(&mut self, now: Instant) -> Option<Vec<u8>>;
     fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), DecodeError>;
+
+    /// Whether to have a majority confirm, without a write to the log, that this replica still leads.
+    /// If so, [`on_confirmed`](Self::on_confirmed) or [`follow`](Self::follow) comes in due course.
+    fn begin_confirmation(&mut self, _now: Instant) -> bool {
+        false
+    }
+    fn on_confirmed(&mut self, _now: Instant) {}
+
+    /// On a follower: how many clients come here because they can't reach the leader.
+    fn stranded_clients(&self) -> usize {
+        0
+    }
+    /// On the leader: whether it should hand over because so many clients are `stranded`.
+    fn is_out_of_reach(&self, _now: Instant, _stranded: usize) -> bool {
+        false
+    }
+    /// On the leader: whether its clients could follow it to `heir`. It finds out while this keeps being called.
+    fn reachability(&mut self, _now: Instant, _heir: ServerId) -> Reachability {
+        Reachability::Reachable
+    }
 
     fn on_input(&mut self, now: Instant, input: Self::Input);
     /// Whether requests should wait.

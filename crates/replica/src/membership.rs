@@ -30,6 +30,11 @@ impl Membership {
             && self.placement.iter().all(|server| self.voters.contains(server))
     }
 
+    /// Whether a voter has been demoted, or has yet to join.
+    pub fn is_short_of_voters(&self) -> bool {
+        self.voters.len() < self.placement.len()
+    }
+
     pub fn contains(&self, server: ServerId) -> bool {
         self.members().any(|member| member == server)
     }
@@ -58,18 +63,25 @@ impl Membership {
         Membership { version: self.version + 1, placement, ..self.clone() }
     }
 
-    /// The step that `leader` can take now. `is_fit` says who is up and has caught up.
+    /// The step that `leader` can take now. `is_fit` says who is up and has caught up, and `is_absent` who has
+    /// long been silent.
     ///
-    /// A voter leaves only after its successor has joined, and only if a fit majority remains.
+    /// An absent voter becomes a learner, so that the others can restart without hearing from it. Any other leaves
+    /// only after its successor has joined. Each step leaves a fit majority.
     /// A leader never removes itself: it hands over, and its successor does that.
     pub(crate) fn next_step(
         &self,
         leader: ServerId,
         is_fit: impl Fn(ServerId) -> bool,
+        is_absent: impl Fn(ServerId) -> bool,
     ) -> Option<Membership> {
         let is_wanted = |server: &ServerId| self.placement.contains(server);
         let mut next = Membership { version: self.version + 1, ..self.clone() };
-        if !self.learners.iter().all(is_wanted) {
+        let absent = self.voters.iter().find(|voter| **voter != leader && is_absent(**voter));
+        if let Some(&absent) = absent.filter(|_| self.voters.len() > 2) {
+            next.voters.retain(|voter| *voter != absent);
+            next.learners.push(absent);
+        } else if !self.learners.iter().all(is_wanted) {
             next.learners.retain(is_wanted);
         } else if self.voters.len() > self.placement.len() {
             let surplus = self.voters.iter().filter(|voter| !is_wanted(voter) && **voter != leader);
@@ -101,7 +113,9 @@ mod tests {
     /// The voters after each step that leader 0 takes from {0, 1, 2}.
     fn walk(placement: &[u32], down: &[u32]) -> Vec<Vec<ServerId>> {
         let start = Membership::founding(ids(&[0, 1, 2])).placed(ids(placement));
-        let step = |members: &Membership| members.next_step(ServerId(0), |server| !down.contains(&server.0));
+        let step = |members: &Membership| {
+            members.next_step(ServerId(0), |server| !down.contains(&server.0), |_| false)
+        };
         std::iter::successors(step(&start), step).map(|members| members.voters).collect()
     }
 

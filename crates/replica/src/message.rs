@@ -49,6 +49,10 @@ pub(crate) enum Body {
     Unreadable {
         checkpoint: Position,
     },
+    /// To the leader: so many clients keep coming to the sender, because they get no answer from the leader.
+    Stranded {
+        clients: usize,
+    },
 }
 
 /// How a replica stands.
@@ -70,6 +74,10 @@ pub(crate) struct Report {
     pub is_current: bool,
     /// It keeps pace in writing and applying.
     pub is_keeping_up: bool,
+    /// The longest that its disk has lately taken over a write to the log.
+    pub sync_ticks: u64,
+    /// It led a moment ago, and clients could not reach it.
+    pub is_out_of_reach: bool,
 }
 
 impl PeerMessage {

@@ -18,6 +18,10 @@ pub(crate) struct Peer {
     pub report: Option<Report>,
     /// The tick at which it last took part in Raft.
     pub heard_at: Option<u64>,
+    /// The tick at which any message last came from it.
+    pub seen_at: u64,
+    /// How many clients it last said were stranded, and at which tick.
+    pub stranded: (usize, u64),
     /// Entries are being read back from the disk for it.
     pub is_reading: bool,
 }

@@ -27,10 +27,14 @@ pub(crate) enum RaftMessage {
         index: u64,
         hint: Position,
     },
+    /// `round` comes back in the reply. It numbers the leader's requests to have its leadership confirmed.
     Heartbeat {
         commit: u64,
+        round: Option<[u8; 8]>,
     },
-    HeartbeatReply,
+    HeartbeatReply {
+        round: Option<[u8; 8]>,
+    },
     Ballot {
         round: Round,
         last: Position,
@@ -76,6 +80,7 @@ impl RaftMessage {
         let commit = Position { term: message.commit_term, index: message.commit };
         let ballot = |round| RaftMessage::Ballot { round, last: position, commit };
         let vote = |is_trial| RaftMessage::Vote { is_trial, is_granted: !message.reject, commit };
+        let round = message.context[..].try_into().ok();
         Some(match message.msg_type {
             MsgAppend => RaftMessage::Append {
                 previous: position,
@@ -87,8 +92,8 @@ impl RaftMessage {
                 hint: Position { term: message.log_term, index: message.reject_hint },
             },
             MsgAppendResponse => RaftMessage::Appended { index: message.index },
-            MsgHeartbeat => RaftMessage::Heartbeat { commit: commit.index },
-            MsgHeartbeatResponse => RaftMessage::HeartbeatReply,
+            MsgHeartbeat => RaftMessage::Heartbeat { commit: commit.index, round },
+            MsgHeartbeatResponse => RaftMessage::HeartbeatReply { round },
             MsgRequestPreVote => ballot(Round::Trial),
             MsgRequestVote if message.context == CAMPAIGN_TRANSFER => ballot(Round::Handover),
             MsgRequestVote => ballot(Round::Election),
@@ -117,12 +122,15 @@ impl RaftMessage {
                 (out.reject, out.index, out.log_term, out.reject_hint) = (true, index, hint.term, hint.index);
                 MsgAppendResponse
             }
-            RaftMessage::Heartbeat { commit } => {
-                out.commit = commit;
+            RaftMessage::Heartbeat { commit, round } => {
+                (out.commit, out.context) = (commit, round.into_iter().flatten().collect());
                 MsgHeartbeat
             }
             RaftMessage::Offer { .. } => MsgHeartbeat,
-            RaftMessage::HeartbeatReply => MsgHeartbeatResponse,
+            RaftMessage::HeartbeatReply { round } => {
+                out.context = round.into_iter().flatten().collect();
+                MsgHeartbeatResponse
+            }
             RaftMessage::Ballot { round, last, commit } => {
                 (out.log_term, out.index) = (last.term, last.index);
                 (out.commit_term, out.commit) = (commit.term, commit.index);

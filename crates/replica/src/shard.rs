@@ -1,7 +1,7 @@
 //! The shard core as a [`Machine`].
 
 use deputy_proto::{DecodeError, Instant, Note, Principal, Request, ServerId, ShardId};
-use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
+use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot};
 
 use crate::machine::Machine;
 
@@ -56,6 +56,26 @@ impl Machine for Shard {
 
     fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), DecodeError> {
         Shard::apply(self, now, entry)
+    }
+
+    fn begin_confirmation(&mut self, now: Instant) -> bool {
+        Shard::begin_confirmation(self, now)
+    }
+
+    fn on_confirmed(&mut self, now: Instant) {
+        Shard::on_confirmed(self, now);
+    }
+
+    fn stranded_clients(&self) -> usize {
+        Shard::stranded_clients(self)
+    }
+
+    fn is_out_of_reach(&self, now: Instant, stranded: usize) -> bool {
+        Shard::is_out_of_reach(self, now, stranded)
+    }
+
+    fn reachability(&mut self, now: Instant, heir: ServerId) -> Reachability {
+        Shard::reachability(self, now, heir)
     }
 
     fn on_input(&mut self, now: Instant, input: ShardInput) {

@@ -24,6 +24,9 @@ pub struct Status {
     pub checkpoint_bytes: u64,
     /// The other members, if this replica leads.
     pub followers: Vec<FollowerStatus>,
+    /// The servers that clients can't reach: this one, if it has just found that out as leader, or those that it
+    /// would otherwise hand over to.
+    pub out_of_reach: Vec<ServerId>,
     pub counters: Counters,
 }
 

@@ -3,7 +3,7 @@
 //! A starting replica can't know that its disk is current. It may have forgotten votes that it cast and entries
 //! that it acknowledged. Either matters only if it was part of a majority, whose other members know of it too.
 //! So the replica stays out of Raft until it has heard from someone in every majority that it could have been
-//! part of. With three voters that means both of the others. Then:
+//! part of. With three voters that means both of the others; with two, the other. Then:
 //!
 //! - it adopts the highest term that it heard of, and counts that term as voted in;
 //! - it takes the end of the best log that it heard of as its *floor*. Until its own synced log reaches the floor,
@@ -27,6 +27,9 @@ pub(crate) struct Survey<'a> {
     /// This replica's own report. Its membership and commit are the latest that anybody has told of.
     pub own: &'a Report,
     pub others: Vec<(ServerId, &'a Report)>,
+    /// Whether to wait for a silent learner of a shard that is short of voters, when no voter vouches for its own
+    /// memory. If every voter's disk is an old copy, that learner may since have been promoted, and hold more.
+    pub awaits_learners: bool,
 }
 
 impl Survey<'_> {
@@ -58,13 +61,22 @@ impl Survey<'_> {
     }
 
     /// The silent voters, unless those that vouch for their own memory already meet every majority.
+    /// A disk that is known to be bad leaves too little to go on, so learners are then awaited without end.
     fn needed_of(&self, members: &Membership) -> Vec<ServerId> {
         let others = || members.voters.iter().copied().filter(|voter| *voter != self.server);
         let current = others().filter_map(|voter| self.report_of(voter)).filter(|report| report.is_current);
         if members.voters.len() - current.count() < members.majority() {
             return Vec::new();
         }
-        others().filter(|voter| self.report_of(*voter).is_none()).collect()
+        let mut disks = others().filter_map(|voter| self.report_of(voter));
+        let has_bad_disk = disks.any(|report| !report.is_intact)
+            || (members.voters.contains(&self.server) && !self.own.is_intact);
+        let is_silent = |server: &ServerId| *server != self.server && self.report_of(*server).is_none();
+        let silent: Vec<_> = others().filter(is_silent).collect();
+        if silent.is_empty() && members.is_short_of_voters() && (self.awaits_learners || has_bad_disk) {
+            return members.learners.iter().copied().filter(is_silent).collect();
+        }
+        silent
     }
 
     pub(crate) fn highest_term(&self) -> u64 {
@@ -97,7 +109,7 @@ mod tests {
 
     fn obstacle(own: &Report, others: &[(u32, &Report)]) -> Option<Waiting> {
         let others = others.iter().map(|(server, report)| (ServerId(*server), *report)).collect();
-        Survey { server: ServerId(0), own, others }.obstacle()
+        Survey { server: ServerId(0), own, others, awaits_learners: false }.obstacle()
     }
 
     fn waits_for(servers: &[u32]) -> Option<Waiting> {

@@ -14,6 +14,7 @@ use crate::intake::Intake;
 use crate::lease::{Lease, LeaseClock};
 use crate::numbers::MAX_OPEN_GRANTS;
 use crate::output::Notice;
+use crate::reach::Audience;
 use crate::space::{Allowance, Headroom};
 use crate::state::{CHORE_INTERVAL, State};
 use crate::{AuditId, Config, ConnId, Mark, Output};
@@ -32,6 +33,9 @@ pub(crate) struct Leader {
     /// Renewals not yet proposed; only a session's latest matters.
     renewals: BTreeMap<SessionId, Renewal>,
     in_flight: VecDeque<Proposal>,
+    /// Renewals that wait for a round of heartbeats instead, because the log is slow.
+    confirming: Option<BTreeMap<SessionId, Renewal>>,
+    pub(crate) audience: Audience,
     /// Whether to propose an entry even with nothing in it, to move the log's time on.
     chores_are_due: bool,
     notes_sent_at: Instant,
@@ -80,6 +84,8 @@ impl Leader {
             headroom,
             renewals: BTreeMap::new(),
             in_flight: VecDeque::new(),
+            confirming: None,
+            audience: Audience::new(now, &config),
             chores_are_due: false,
             notes_sent_at: state.time,
             watches: state.sessions.iter().map(|(id, _)| (id, watch())).collect(),
@@ -104,10 +110,13 @@ impl Leader {
             .map(|watch| (watch.conn.is_some(), watch.lease.silent_for(self.clock.now())))
     }
 
+    fn is_stalled(&self, now: Instant) -> bool {
+        self.in_flight.front().is_some_and(|oldest| now.since(oldest.at) > STALL)
+    }
+
     fn is_prompt(&self, now: Instant) -> bool {
-        let is_stalled = self.in_flight.front().is_some_and(|oldest| now.since(oldest.at) > STALL);
         // While the intake is full, a live client's renewal may be lying unread in a socket.
-        !is_stalled && !self.intake.is_full()
+        !self.is_stalled(now) && !self.intake.is_full()
     }
 
     fn advance_clock(&mut self, now: Instant) -> Instant {
@@ -124,6 +133,7 @@ impl Leader {
         let command = match (request, self.sessions_by_conn.get(&conn).copied()) {
             (Request::Hello { sent, resume, label }, _) => Command::Hello { conn, who, sent, resume, label },
             (Request::Goodbye { session, unused }, _) => Command::Goodbye { conn, who, session, unused },
+            (Request::Stranded | Request::Ping | Request::Reached { .. }, _) => return None,
             (_, None) => return Some(Reply::NotLeader { leader: None }),
             (Request::Batch(batch), Some(session)) => {
                 if !self.watches.get_mut(&session)?.allowance.admit(&batch, self.headroom) {
@@ -172,6 +182,7 @@ impl Leader {
     }
 
     pub(crate) fn tick(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
+        self.audience.tick(now, self.is_prompt(now));
         let now = self.advance_clock(now);
         self.intake.tick(now);
         for (&session, watch) in &mut self.watches {
@@ -221,8 +232,38 @@ impl Leader {
         for notice in notices {
             self.on_notice(now, notice, out);
         }
-        let Some(proposal) = self.in_flight.pop_front() else { return };
-        for (session, Renewal { conn, sent, draining, late }) in proposal.renewals {
+        if let Some(proposal) = self.in_flight.pop_front() {
+            self.answer_renewals(now, proposal.renewals, is_prompt, state, out);
+        }
+    }
+
+    /// A lease that waited for slow disks would be over when it arrived. So it waits for heartbeats, which prove as
+    /// much as an entry does.
+    pub(crate) fn begin_confirmation(&mut self, now: Instant) -> bool {
+        let is_due = self.confirming.is_none() && self.is_stalled(now);
+        if is_due {
+            let proposed = self.in_flight.iter_mut().map(|proposal| &mut proposal.renewals);
+            self.confirming = Some(proposed.chain([&mut self.renewals]).flat_map(std::mem::take).collect());
+        }
+        is_due
+    }
+
+    pub(crate) fn on_confirmed(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
+        self.audience.keep_alive(now, out);
+        let (now, renewals) = (self.advance_clock(now), self.confirming.take().unwrap_or_default());
+        self.answer_renewals(now, renewals, false, state, out);
+    }
+
+    /// This replica is known to have led after it got these.
+    fn answer_renewals(
+        &mut self,
+        now: Instant,
+        renewals: BTreeMap<SessionId, Renewal>,
+        is_prompt: bool,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
+        for (session, Renewal { conn, sent, draining, late }) in renewals {
             if let Some(watch) = self.watches.get_mut(&session).filter(|watch| watch.conn == Some(conn)) {
                 let is_stale = watch.lease.is_stale(sent, now, &self.config);
 

@@ -11,6 +11,7 @@ use crate::audit::{Audits, marks_in};
 use crate::command::Entry;
 use crate::leader::Leader;
 use crate::output::Notices;
+use crate::reach::{Reachability, Stranded};
 use crate::state::State;
 use crate::{Config, ConnId, Headroom, Output, Snapshot};
 
@@ -23,6 +24,7 @@ pub struct Shard {
     /// Where to send clients while this replica does not lead.
     hint: Option<ServerId>,
     headroom: Headroom,
+    stranded: Stranded,
     outputs: VecDeque<Output>,
     pub(crate) audits: Audits,
 }
@@ -39,6 +41,7 @@ impl Shard {
             leader: None,
             hint: None,
             headroom: Headroom::UNLIMITED,
+            stranded: Stranded::default(),
             outputs: VecDeque::new(),
             audits: Audits::default(),
         }
@@ -63,16 +66,21 @@ impl Shard {
     }
 
     pub fn follow(&mut self, leader: Option<ServerId>) {
-        self.hint = leader;
+        (self.hint, self.stranded) = (leader, Stranded::default());
         if let Some(former) = self.leader.take() {
             former.resign(leader, &mut self.outputs);
         }
     }
 
-    pub fn on_request(&mut self, _now: Instant, conn: ConnId, who: Principal, request: Request) {
-        let reply = match &mut self.leader {
-            Some(leader) => leader.on_request(conn, who, request),
-            None => Some(Reply::NotLeader { leader: self.hint }),
+    pub fn on_request(&mut self, now: Instant, conn: ConnId, who: Principal, request: Request) {
+        let reply = match (&mut self.leader, &request) {
+            (_, Request::Ping) => Some(Reply::Pong),
+            (Some(leader), _) => {
+                leader.audience.on_request(now, conn, &request);
+                leader.on_request(conn, who, request)
+            }
+            (None, Request::Stranded) => return self.stranded.note(now, conn),
+            (None, _) => Some(Reply::NotLeader { leader: self.hint }),
         };
         self.outputs.extend(reply.map(|reply| Output::Reply { conn, reply }));
     }
@@ -86,6 +94,7 @@ impl Shard {
     pub fn on_disconnect(&mut self, conn: ConnId) {
         if let Some(leader) = &mut self.leader {
             leader.on_disconnect(conn);
+            leader.audience.on_disconnect(conn);
         }
     }
 
@@ -104,6 +113,7 @@ impl Shard {
 
     /// Call every 50 ms or so.
     pub fn tick(&mut self, now: Instant) {
+        self.stranded.tick(now);
         if let Some(leader) = &mut self.leader {
             leader.tick(now, &self.state, &mut self.outputs);
         }
@@ -125,6 +135,34 @@ impl Shard {
             leader.on_applied(now, notices.into_vec(), &self.state, &mut self.outputs);
         }
         Ok(())
+    }
+
+    /// Whether to have a majority confirm, without a write to the log, that this replica still leads.
+    /// If so, call [`on_confirmed`](Shard::on_confirmed) once it has.
+    pub fn begin_confirmation(&mut self, now: Instant) -> bool {
+        self.leader.as_mut().is_some_and(|leader| leader.begin_confirmation(now))
+    }
+
+    pub fn on_confirmed(&mut self, now: Instant) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_confirmed(now, &self.state, &mut self.outputs);
+        }
+    }
+
+    /// On a follower: how many clients get no answer from the leader that it sends them to.
+    pub fn stranded_clients(&self) -> usize {
+        self.stranded.count()
+    }
+
+    /// On the leader: whether it should hand over because so many clients are `stranded`.
+    pub fn is_out_of_reach(&self, now: Instant, stranded: usize) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.audience.is_outnumbered_by(now, stranded))
+    }
+
+    /// On the leader: whether its clients could follow it to `heir`. It finds out while this keeps being called.
+    pub fn reachability(&mut self, now: Instant, heir: ServerId) -> Reachability {
+        let leader = self.leader.as_mut();
+        leader.map_or(Reachability::Unknown, |leader| leader.audience.reach(now, heir, &mut self.outputs))
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

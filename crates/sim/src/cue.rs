@@ -34,7 +34,11 @@ impl Cue {
             Request::Batch(batch) => {
                 decode::<Vec<Record>>(&batch.records).ok()?.into_iter().find_map(of_record)
             }
-            Request::Renew { .. } | Request::Goodbye { .. } => None,
+            Request::Renew { .. }
+            | Request::Goodbye { .. }
+            | Request::Stranded
+            | Request::Ping
+            | Request::Reached { .. } => None,
         }
     }
 }

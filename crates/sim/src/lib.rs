@@ -20,6 +20,7 @@
 //! ```
 
 mod cue;
+mod drill;
 mod nemesis;
 mod network;
 mod oracle;

@@ -25,6 +25,9 @@ enum Fault {
     Strand,
     CrashServer,
     CutPower,
+    /// Keeps a server down until about when it loses its vote, or beyond.
+    LoseServer,
+    CutServerFromClients,
     CrashAllServers,
     DamageDisk,
     PauseServer,
@@ -34,6 +37,7 @@ enum Fault {
     LagServer,
     ResetServer,
     SlowDisk,
+    SlowAllDisks,
     MoveShard,
     StallStore,
 }
@@ -42,11 +46,12 @@ use Fault::*;
 
 /// Faults of clients appear more than once: only they lose anything.
 #[rustfmt::skip]
-const FAULTS: [Fault; 28] = [
+const FAULTS: [Fault; 31] = [
     CrashClient, PauseClient, PauseClient, CutClient, CutClient, CutClientFromOne, CutClientFromOne,
     LagClient, ResetClient, ResetClient, JumpClock, CrashServer, CutPower, CrashAllServers, DamageDisk,
     PauseServer, PauseAllServers, IsolateServer, CutServers, LagServer, ResetServer, SlowDisk, MoveShard,
-    StallStore, CrashClient, CutClient, CutClientFromOne, EvictClient,
+    StallStore, CrashClient, CutClient, CutClientFromOne, EvictClient, LoseServer, CutServerFromClients,
+    SlowAllDisks,
 ];
 
 /// The most clients that a run sees, crashed ones included.
@@ -131,6 +136,12 @@ impl Nemesis {
                 world.cut_power(server);
                 self.later(world, move |world| world.restart(server));
             }
+            LoseServer => {
+                world.crash(server);
+                let span = millis(self.rng.u64(14_000..18_000));
+                self.remedies.at(world.now() + span, Box::new(move |world| world.restart(server)));
+            }
+            CutServerFromClients => self.cut(world, server.into(), &clients),
             CrashAllServers => servers.iter().for_each(|&server| self.crash(world, server)),
             DamageDisk if world.may_damage_a_disk() => {
                 self.crash(world, server);
@@ -143,10 +154,8 @@ impl Nemesis {
             CutServers => self.cut(world, server.into(), &[other]),
             LagServer => self.lag(world, server.into()),
             ResetServer => world.reset_connections(server),
-            SlowDisk => {
-                world.set_disk_lag(server, millis(self.rng.u64(50..3000)));
-                self.later(world, move |world| world.set_disk_lag(server, Duration::ZERO));
-            }
+            SlowDisk => self.slow_down_disk(world, server),
+            SlowAllDisks => servers.iter().for_each(|&server| self.slow_down_disk(world, server)),
             MoveShard => {
                 let mut placement = servers;
                 self.rng.shuffle(&mut placement);
@@ -184,14 +193,19 @@ impl Nemesis {
         self.later(world, move |world| world.set_lag(node, Duration::ZERO));
     }
 
+    fn slow_down_disk(&mut self, world: &mut World, server: ServerId) {
+        world.set_disk_lag(server, millis(self.rng.u64(50..3000)));
+        self.later(world, move |world| world.set_disk_lag(server, Duration::ZERO));
+    }
+
     fn crash(&mut self, world: &mut World, server: ServerId) {
         world.crash(server);
         self.later(world, move |world| world.restart(server));
     }
 
     /// One way, the other, or both. Connections may or may not outlast it.
-    fn cut(&mut self, world: &mut World, node: Node, servers: &[ServerId]) {
-        let out = servers.iter().map(|&server| (node, Node::from(server))).filter(|(from, to)| from != to);
+    fn cut(&mut self, world: &mut World, node: Node, others: &[impl Into<Node> + Copy]) {
+        let out = others.iter().map(|&other| (node, other.into())).filter(|(from, to)| from != to);
         let back = out.clone().map(|(from, to)| (to, from));
         let pairs: Vec<_> = match self.rng.u8(..4) {
             0 => out.collect(),

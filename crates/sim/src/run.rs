@@ -12,6 +12,7 @@ use std::time::Duration;
 use deputy_proto::probe;
 use fastrand::Rng;
 
+use crate::drill::Drill;
 use crate::nemesis::Nemesis;
 use crate::network::ClientId;
 use crate::settings::{Settings, draw_client};
@@ -64,6 +65,9 @@ pub fn run_seed(seed: u64) -> u64 {
     let clients = if rng.u8(..8) == 0 { rng.u8(1..=12) } else { rng.u8(2..=4) };
     (0..clients).for_each(|_| crew.hire(&mut world));
     Nemesis::new(rng.fork()).harass(&mut world, &mut crew, span);
+    if rng.u8(..4) == 0 {
+        Drill { rng: rng.fork(), world: &mut world, crew: &mut crew }.run();
+    }
     crew.stop.set(true);
     world.audit();
     world.fingerprint()

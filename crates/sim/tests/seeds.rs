@@ -66,6 +66,21 @@ fn a_loss_that_is_reported_only_once_is_caught() {
 }
 
 #[test]
+fn a_leader_that_stays_out_of_reach_is_caught() {
+    assert_caught(Bug::KeepUnreachableLeader, Promise::Progress);
+}
+
+#[test]
+fn a_dead_server_that_keeps_its_vote_is_caught() {
+    assert_caught(Bug::KeepDeadVoter, Promise::Progress);
+}
+
+#[test]
+fn a_forgotten_voter_is_caught() {
+    assert_caught(Bug::ForgetSilentVoter, Promise::Fresh);
+}
+
+#[test]
 fn a_reused_range_is_caught() {
     assert_caught(Bug::ReuseRange, Promise::Unique);
 }

@@ -42,13 +42,18 @@ impl TestCluster {
     /// The same, with more lines of environment for the servers.
     pub(crate) fn up_with_short_logs_and(options: &str, environment: &str) -> TestCluster {
         let cluster = TestCluster::up(&format!("{options} --no-start"));
-        for id in cluster.description().server_ids() {
-            let file = cluster.layout.environment_file(Node::Server(id.0));
-            fs::create_dir_all(file.parent().unwrap()).unwrap();
-            fs::write(file, format!("DEPUTY_CHECKPOINT_BYTES=20000\n{environment}")).unwrap();
-        }
+        cluster.set_environment_of_servers(&format!("DEPUTY_CHECKPOINT_BYTES=20000\n{environment}"));
         cluster.revive();
         cluster
+    }
+
+    /// Takes effect when `up` next starts them.
+    pub(crate) fn set_environment_of_servers(&self, lines: &str) {
+        for id in self.description().server_ids() {
+            let file = self.layout.environment_file(Node::Server(id.0));
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(file, lines).unwrap();
+        }
     }
 
     /// The directory alone.

@@ -19,6 +19,8 @@ const SILENCE_TICKS: usize = 16;
 const RANK_TICKS: usize = 3;
 /// A trial round costs no disk write, so it is repeated soon.
 const RETRY_TICKS: usize = 3;
+/// A candidate whose votes don't come in time waits twice as long for the next, up to so many times over.
+const MAX_DOUBLINGS: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -26,6 +28,8 @@ pub(super) struct Election {
     hastened: Option<(u64, u64)>,
     /// Added to the timeouts, and drawn anew for each election.
     jitter_ticks: usize,
+    /// Elections that this replica has lost by waiting in vain, since it last knew a leader.
+    timed_out: u32,
     /// The last leader known.
     leader: Option<ServerId>,
 }
@@ -58,13 +62,23 @@ impl<M: Machine> Replica<M> {
         let (leader, term) = (self.leader(), self.node.raft.term);
         self.election.leader = leader.or(self.election.leader);
         self.election.hastened.take_if(|(hastened_in, _)| leader.is_some() || *hastened_in != term);
+        if leader.is_some() {
+            self.election.timed_out = 0;
+        }
         if self.is_elected() {
             self.node.tick();
+            return;
+        }
+        // An election can't be over while its votes are still being synced.
+        if leader.is_none() && self.writes.is_vote_unsynced() {
             return;
         }
         self.node.raft.election_elapsed += 1;
         let timeout = match self.node.raft.state {
             StateRole::PreCandidate => RETRY_TICKS,
+            StateRole::Candidate => {
+                (SILENCE_TICKS << self.election.timed_out.min(MAX_DOUBLINGS)) + self.rank_ticks()
+            }
             _ => SILENCE_TICKS + self.rank_ticks(),
         };
         let is_due = self.node.raft.election_elapsed >= timeout + self.election.jitter_ticks
@@ -76,6 +90,7 @@ impl<M: Machine> Replica<M> {
         // With writes outstanding it could not send its ballots anyway.
         if self.may_stand() && self.writes.is_idle() {
             self.election.hastened = None;
+            self.election.timed_out += u32::from(self.node.raft.state == StateRole::Candidate);
             self.election.jitter_ticks = self.rng.usize(..RANK_TICKS);
             self.node.raft.election_elapsed = 0;
             self.node.campaign().expect("a campaign is never refused");

@@ -16,7 +16,9 @@ impl<M: Machine> Replica<M> {
         if from == self.config.server {
             return;
         }
-        let is_known = self.peers.entry(from).or_default().life() == Some(sender);
+        let peer = self.peers.entry(from).or_default();
+        peer.seen_at = self.ticks;
+        let is_known = peer.life() == Some(sender);
         let is_for_us = addressee == Some(self.life);
         match body {
             Body::Report { challenge, report } => {
@@ -39,6 +41,9 @@ impl<M: Machine> Replica<M> {
             Body::Fetch { checkpoint, offset, len } => self.on_fetch(from, checkpoint, offset, len),
             Body::Chunk { checkpoint, offset, bytes } => self.on_chunk(from, checkpoint, offset, bytes),
             Body::Unreadable { checkpoint } => self.checkpoints.distrust(checkpoint),
+            Body::Stranded { clients } => {
+                self.peers.entry(from).or_default().stranded = (clients, self.ticks)
+            }
         }
     }
 
@@ -121,12 +126,12 @@ impl<M: Machine> Replica<M> {
                 positions.all(|position| self.agrees_with(position)) && !self.is_installing()
             }
             RaftMessage::Offer { checkpoint, .. } => self.agrees_with(*checkpoint),
-            RaftMessage::Heartbeat { commit } => *commit <= self.last().index,
+            RaftMessage::Heartbeat { commit, .. } => *commit <= self.last().index,
             RaftMessage::Appended { index } | RaftMessage::Rejected { index, .. } => {
                 term > self.node.raft.term || *index <= self.last().index
             }
             RaftMessage::TakeOver => self.may_stand(),
-            RaftMessage::HeartbeatReply | RaftMessage::Vote { .. } => true,
+            RaftMessage::HeartbeatReply { .. } | RaftMessage::Vote { .. } => true,
         }
     }
 

@@ -145,7 +145,7 @@ impl<M: Machine> Replica<M> {
         self.assign_duty(now);
         self.propose(now);
         self.read_log_for_laggards();
-        self.take_ready();
+        self.take_ready(now);
         !self.committed.is_empty() || self.node.has_ready()
     }
 
@@ -170,8 +170,12 @@ impl<M: Machine> Replica<M> {
         if self.takes_part() {
             self.tick_election();
             self.tick_offers();
-            self.tick_steering();
+            self.tick_steering(now);
             self.tick_checkpoints();
+        }
+        self.tell_of_stranded_clients();
+        if self.is_leading() && self.machine.begin_confirmation(now) {
+            self.node.read_index(self.ticks.to_le_bytes().into());
         }
         self.tick_fetch();
         self.tick_writes();

@@ -38,10 +38,18 @@ impl<M: Machine> Replica<M> {
         Some(PeerMessage { sender: self.life, addressee, body })
     }
 
+    /// Such a voter gets no entries, so the voters that remain must commit its demotion by themselves. Otherwise
+    /// one lost disk could leave the only copy of a committed entry on a server that can no longer be elected.
+    fn is_being_demoted(&self, server: ServerId) -> bool {
+        let mut later = self.log().memberships().filter(|later| later.version > self.members.version);
+        self.members.voters.contains(&server) && later.any(|later| later.learners.contains(&server))
+    }
+
     pub(super) fn translate(&mut self, message: Message) -> Option<(ServerId, PeerMessage)> {
         let (to, term) = (server_id(message.to)?, message.term);
         let message = match message.msg_type {
             MessageType::MsgSnapshot => self.checkpoints.offer(),
+            MessageType::MsgAppend if self.is_being_demoted(to) => return None,
             _ => RaftMessage::from_raft(message)?,
         };
         Some((to, self.address(to, Body::Raft { term, message })?))

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use deputy_proto::{Instant, probe};
+use deputy_proto::Instant;
+use deputy_proto::probe::{self, Bug};
 use raft::StateRole;
 
 use super::{Phase, Replica};
@@ -20,6 +21,10 @@ use crate::survey::Survey;
 const URGENT_PROBE_TICKS: u64 = 2;
 /// How often a leader, a spare or a replica without a leader asks.
 const PROBE_TICKS: u64 = 10;
+/// How often a follower asks, so that it knows who has been absent if it comes to lead.
+const FOLLOWER_PROBE_TICKS: u64 = 40;
+/// How long after its start a replica still waits for a learner: see [`Survey::awaits_learners`].
+const LEARNER_PATIENCE_TICKS: u64 = 60;
 /// An override skips this many terms, so that it cannot reuse one that only a silent replica knows of.
 pub(super) const OVERRIDE_TERM_GAP: u64 = 1_000_000;
 
@@ -40,7 +45,12 @@ impl<M: Machine> Replica<M> {
 
     pub(super) fn survey<'a>(&'a self, own: &'a Report) -> Survey<'a> {
         let others = self.peers.iter().filter_map(|(server, peer)| Some((*server, peer.report.as_ref()?)));
-        Survey { server: self.config.server, own, others: others.collect() }
+        Survey {
+            server: self.config.server,
+            own,
+            others: others.collect(),
+            awaits_learners: self.ticks < LEARNER_PATIENCE_TICKS,
+        }
     }
 
     /// Why a replica that is not current is not, if so.
@@ -69,7 +79,7 @@ impl<M: Machine> Replica<M> {
         let period = match self.phase {
             Phase::Surveying => URGENT_PROBE_TICKS,
             Phase::Diverged => return,
-            _ if self.takes_part() && self.leader().is_some() && !self.is_elected() => return,
+            _ if self.takes_part() && self.leader().is_some() && !self.is_elected() => FOLLOWER_PROBE_TICKS,
             _ => PROBE_TICKS,
         };
         if self.ticks.is_multiple_of(period) {
@@ -77,7 +87,7 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// Probes the members and, unless it leads them, everybody else: they may all have been replaced.
+    /// Probes the members and, unless one of them is known to lead, everybody else: they may all have been replaced.
     ///
     /// A spare takes the others one at a time. In a large cluster nearly every replica is a spare, and all
     /// asking all would cost the number of shards times the square of the number of servers.
@@ -90,7 +100,7 @@ impl<M: Machine> Replica<M> {
             let others: Vec<_> = self.config.servers.iter().filter(|it| !servers.contains(it)).collect();
             let turn = (self.ticks / PROBE_TICKS) as usize % others.len().max(1);
             servers.extend(others.get(turn).copied());
-        } else if !self.is_elected() {
+        } else if !self.takes_part() || self.leader().is_none() {
             servers.extend(&self.config.servers);
         }
         servers.into_iter().for_each(|server| self.probe(server));
@@ -153,7 +163,12 @@ impl<M: Machine> Replica<M> {
         if self.phase == Phase::Surveying {
             let own = self.report();
             let survey = self.survey(&own);
-            if survey.obstacle().is_none() {
+            let gives_up = |waiting: &Waiting| {
+                matches!(waiting, Waiting::Peers { silent } if silent.len() == 1)
+                    && probe::planted(Bug::ForgetSilentVoter)
+                    && !survey.awaits_learners
+            };
+            if survey.obstacle().as_ref().is_none_or(gives_up) {
                 self.join(survey.highest_term(), survey.best_log());
             }
         } else if matches!(self.phase, Phase::CatchingUp { .. }) && self.leader().is_none() {

@@ -27,6 +27,8 @@ impl<M: Machine> Replica<M> {
             is_current: self.phase == Phase::Current,
             is_keeping_up: backlog_bytes <= self.config.limits.backlog_bytes / BACKLOG_PARTS
                 && !self.writes.is_stalled(self.ticks),
+            sync_ticks: self.writes.sync_ticks(self.ticks),
+            is_out_of_reach: self.steering.is_out_of_reach(self.ticks),
         }
     }
 
@@ -73,6 +75,7 @@ impl<M: Machine> Replica<M> {
             checkpoint_index: self.checkpoints.position.index,
             checkpoint_bytes: self.checkpoints.bytes,
             followers,
+            out_of_reach: self.out_of_reach(),
             counters: self.counters,
         }
     }

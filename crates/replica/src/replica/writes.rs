@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use deputy_proto::ServerId;
+use deputy_proto::{Instant, ServerId};
 use raft::eraftpb::{Message, MessageType};
 
 use super::{Action, Replica};
@@ -17,8 +17,10 @@ use crate::storage::{LogWrite, Standing, WriteId};
 
 /// Beyond this many messages behind one write, more are dropped. Raft repeats what matters.
 const MAX_HELD_MESSAGES: usize = 1024;
-/// A write that is outstanding for this long means a stalled disk.
+/// A disk that finishes no write for this long has stalled.
 const STALL_TICKS: u64 = 60;
+/// How long a slow write counts against a disk.
+const SLOW_SYNC_MEMORY_TICKS: u64 = 200;
 /// A commit index that no other write has carried is written out this often.
 const COMMIT_WRITE_TICKS: u64 = 10;
 
@@ -30,12 +32,16 @@ pub(super) struct Writes {
     /// in case an operator can still restore the checkpoint that they continue.
     must_clear: bool,
     outstanding: VecDeque<Outstanding>,
+    /// The tick at which the disk began the oldest of those.
+    began_at: u64,
+    /// The longest that a recent write took once the disk had begun it, and the tick at which it ended.
+    slowest: (u64, u64),
 }
 
 struct Outstanding {
     id: WriteId,
-    started_at: u64,
-    changes_term: bool,
+    /// It records a new term or a vote.
+    changes_vote: bool,
     /// The last of Raft's readies that is complete when this write is.
     ready: Option<u64>,
     held: Vec<(ServerId, PeerMessage)>,
@@ -43,7 +49,14 @@ struct Outstanding {
 
 impl Writes {
     pub(super) fn new(standing: Standing, must_clear: bool) -> Writes {
-        Writes { last_id: WriteId::default(), standing, must_clear, outstanding: VecDeque::new() }
+        Writes {
+            last_id: WriteId::default(),
+            standing,
+            must_clear,
+            outstanding: VecDeque::new(),
+            began_at: 0,
+            slowest: (0, 0),
+        }
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -51,13 +64,27 @@ impl Writes {
     }
 
     pub(super) fn is_stalled(&self, ticks: u64) -> bool {
-        self.outstanding.front().is_some_and(|write| ticks - write.started_at > STALL_TICKS)
+        !self.is_idle() && ticks - self.began_at > STALL_TICKS
+    }
+
+    pub(super) fn sync_ticks(&self, ticks: u64) -> u64 {
+        let (slowest, ended_at) = self.slowest;
+        let recent = if ticks - ended_at < SLOW_SYNC_MEMORY_TICKS { slowest } else { 0 };
+        recent.max(if self.is_idle() { 0 } else { ticks - self.began_at })
+    }
+
+    pub(super) fn is_vote_unsynced(&self) -> bool {
+        self.outstanding.iter().any(|write| write.changes_vote)
     }
 }
 
 impl<M: Machine> Replica<M> {
     /// Every write up to and including `id` is synced.
     pub fn on_logged(&mut self, id: WriteId) {
+        let took = self.ticks - std::mem::replace(&mut self.writes.began_at, self.ticks);
+        if took >= self.writes.sync_ticks(self.ticks) {
+            self.writes.slowest = (took, self.ticks);
+        }
         while let Some(write) = self.writes.outstanding.pop_front_if(|write| write.id <= id) {
             if let Some(number) = write.ready {
                 self.node.on_persist_ready(number);
@@ -67,7 +94,7 @@ impl<M: Machine> Replica<M> {
         self.check_caught_up();
     }
 
-    pub(super) fn take_ready(&mut self) {
+    pub(super) fn take_ready(&mut self, now: Instant) {
         if !self.node.has_ready() {
             return;
         }
@@ -76,6 +103,9 @@ impl<M: Machine> Replica<M> {
         let entries: Vec<_> = ready.take_entries().into_iter().map(Entry::from_raft).collect();
         let (messages, promises) = (ready.take_messages(), ready.take_persisted_messages());
         self.committed.extend(ready.take_committed_entries().into_iter().map(Entry::from_raft));
+        if !ready.read_states().is_empty() {
+            self.machine.on_confirmed(now);
+        }
         let must_sync = ready.must_sync();
         self.node.mut_store().append(entries.clone());
         self.node.advance_append_async(ready);
@@ -88,16 +118,22 @@ impl<M: Machine> Replica<M> {
             Some(write) => write.ready = Some(number),
             None => self.node.on_persist_ready(number),
         }
-        // A sole voter is elected before its term is on disk, and must not use that term until it is.
-        let is_term_unsynced = self.writes.outstanding.iter().any(|write| write.changes_term);
+        // A leader may be elected before its term is on disk, and must not send entries of that term until it is.
+        let is_term_unsynced = self.writes.is_vote_unsynced();
         // A crash must not leave the best log with a half-promoted learner, which can be neither elected nor ignored.
         let is_fragile = self.members.voters.len() < 3 && self.node.raft.has_pending_conf();
+        // Heartbeats and their replies promise nothing. Holding them would let a slow disk depose a healthy leader.
         for message in messages {
-            self.send_raft(message, is_term_unsynced || is_fragile);
+            let must_wait = (is_term_unsynced || is_fragile) && message.msg_type != MessageType::MsgHeartbeat;
+            self.send_raft(message, must_wait);
         }
         for message in promises {
-            // This reply promises nothing. Holding it would let a slow disk depose a healthy leader.
-            let must_wait = message.msg_type != MessageType::MsgHeartbeatResponse;
+            let must_wait = match message.msg_type {
+                MessageType::MsgHeartbeatResponse => false,
+                // The voters sync while the candidate does. Otherwise they would tire of waiting and stand too.
+                MessageType::MsgRequestVote => self.node.raft.raft_log.persisted < self.last().index,
+                _ => true,
+            };
             self.send_raft(message, must_wait);
         }
     }
@@ -126,10 +162,13 @@ impl<M: Machine> Replica<M> {
         write.clear |= writes.must_clear && !write.entries.is_empty();
         writes.must_clear &= !write.clear;
         write.standing = self.standing.clone();
+        if writes.is_idle() {
+            writes.began_at = self.ticks;
+        }
         writes.outstanding.push_back(Outstanding {
             id: write.id,
-            started_at: self.ticks,
-            changes_term: writes.standing.term != self.standing.term,
+            changes_vote: (writes.standing.term, writes.standing.vote)
+                != (self.standing.term, self.standing.vote),
             ready: None,
             held: Vec::new(),
         });

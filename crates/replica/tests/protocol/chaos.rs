@@ -6,7 +6,12 @@ use crate::cluster::{Cluster, ids};
 
 const SERVERS: usize = 5;
 
-fn run(seed: u64) -> Vec<u64> {
+/// The longest time between two faults.
+const QUICK_MS: u64 = 2500;
+/// The same, such that voters are often absent for long enough to be demoted.
+const SLOW_MS: u64 = 25_000;
+
+fn run(seed: u64, longest_ms: u64) -> Vec<u64> {
     let mut cluster = Cluster::seeded(SERVERS, seed);
     let mut old_disks: Vec<_> = cluster.servers.iter().map(|server| server.disk.clone()).collect();
     // No design survives the loss of a second disk before the first is made good.
@@ -43,7 +48,7 @@ fn run(seed: u64) -> Vec<u64> {
             }
             _ => heal(&mut cluster),
         }
-        let millis = [10, 100, 2500][cluster.rng.usize(..3)];
+        let millis = [10, 100, longest_ms][cluster.rng.usize(..3)];
         let millis = cluster.rng.u64(..millis);
         cluster.run_ms(millis);
     }
@@ -78,12 +83,24 @@ fn heal(cluster: &mut Cluster) {
 
 #[test]
 fn nothing_applied_is_ever_lost_and_the_shard_always_recovers() {
-    let seeds: u64 = std::env::var("DEPUTY_REPLICA_SEEDS").map_or(100, |count| count.parse().unwrap());
+    run_seeds(100, QUICK_MS);
+}
+
+#[test]
+fn nor_is_anything_lost_while_voters_are_demoted_and_promoted() {
+    run_seeds(20, SLOW_MS);
+}
+
+fn run_seeds(usual_count: u64, longest_ms: u64) {
+    let seeds: u64 =
+        std::env::var("DEPUTY_REPLICA_SEEDS").map_or(usual_count, |count| count.parse().unwrap());
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let failures_from = |first: usize| {
         let mine = (first as u64..seeds).step_by(threads);
         mine.filter(|&seed| {
-            std::panic::catch_unwind(|| run(seed)).inspect_err(|_| eprintln!("seed {seed}")).is_err()
+            std::panic::catch_unwind(|| run(seed, longest_ms))
+                .inspect_err(|_| eprintln!("seed {seed}"))
+                .is_err()
         })
         .collect::<Vec<_>>()
     };
@@ -96,15 +113,15 @@ fn nothing_applied_is_ever_lost_and_the_shard_always_recovers() {
 
 #[test]
 fn a_learner_with_the_best_log_blocks_no_election() {
-    run(64);
+    run(64, QUICK_MS);
 }
 
 #[test]
 fn a_membership_that_is_being_overwritten_is_not_taken_for_committed() {
-    run(3463);
+    run(3463, QUICK_MS);
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(run(1), run(1));
+    assert_eq!(run(1, QUICK_MS), run(1, QUICK_MS));
 }

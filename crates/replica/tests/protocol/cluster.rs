@@ -23,9 +23,13 @@ pub(crate) struct Server {
     pub is_paused: bool,
     pub is_log_stalled: bool,
     pub are_jobs_stalled: bool,
+    /// How long each sync of its log takes. One covers all the writes that waited when it began.
+    pub sync_time: Duration,
     /// Its history is meant to differ. Until it restarts, it may apply no number later than this one.
     pub given_up_after: Option<u64>,
     writes: VecDeque<LogWrite>,
+    /// When the sync under way ends, and how many writes it covers.
+    sync: Option<(Instant, usize)>,
     jobs: VecDeque<Job<Ledger>>,
     checked: usize,
 }
@@ -66,6 +70,8 @@ impl Cluster {
             is_paused: false,
             is_log_stalled: false,
             are_jobs_stalled: false,
+            sync_time: Duration::ZERO,
+            sync: None,
             given_up_after: None,
             writes: VecDeque::new(),
             jobs: VecDeque::new(),
@@ -101,6 +107,7 @@ impl Cluster {
         let server = &mut self.servers[number];
         (server.replica, server.is_paused, server.given_up_after, server.checked) = (None, false, None, 0);
         server.writes.clear();
+        server.sync = None;
         server.jobs.clear();
     }
 
@@ -215,14 +222,34 @@ impl Cluster {
     }
 
     fn run_disk(&mut self, number: usize) {
-        let Server { disk, replica: Some(replica), writes, jobs, is_log_stalled, are_jobs_stalled, .. } =
-            &mut self.servers[number]
+        let Server {
+            disk,
+            replica: Some(replica),
+            writes,
+            jobs,
+            is_log_stalled,
+            are_jobs_stalled,
+            sync_time,
+            sync,
+            ..
+        } = &mut self.servers[number]
         else {
             return;
         };
-        while !*is_log_stalled && let Some(write) = writes.pop_front_if(|_| self.rng.f64() < 0.8) {
+        let mut synced = sync.take_if(|(end, _)| *end <= self.now).map_or(0, |(_, count)| count);
+        let mut is_synced = || {
+            if sync_time.is_zero() {
+                self.rng.f64() < 0.8
+            } else {
+                synced.checked_sub(1).inspect(|left| synced = *left).is_some()
+            }
+        };
+        while !*is_log_stalled && let Some(write) = writes.pop_front_if(|_| is_synced()) {
             disk.write(&write);
             replica.on_logged(write.id);
+        }
+        if !writes.is_empty() {
+            sync.get_or_insert((self.now + *sync_time, writes.len()));
         }
         while !*are_jobs_stalled && let Some(job) = jobs.pop_front_if(|_| self.rng.f64() < 0.7) {
             replica.on_finished(disk.run(job));

@@ -131,3 +131,24 @@ fn an_idle_shard_goes_back_to_a_leader_that_caught_up_by_a_checkpoint_alone() {
     cluster.until("it leads again", |cluster| cluster.leader() == Some(0));
     assert_eq!(cluster.status(0).counters.checkpoints_fetched, 1);
 }
+
+#[test]
+fn disks_that_take_two_seconds_to_sync_elect_a_leader_and_keep_it() {
+    for (slow, dead) in
+        [0..3, 0..2, 1..3].into_iter().flat_map(|slow| [(slow.clone(), None), (slow, Some(0))])
+    {
+        let mut cluster = Cluster::of(3);
+        slow.for_each(|number| cluster.servers[number].sync_time = Duration::from_secs(2));
+        match dead {
+            Some(number) => cluster.crash(number),
+            None => (0..3).for_each(|number| cluster.start(number)),
+        }
+        let took = cluster.until("it has a leader", |cluster| cluster.leader().is_some());
+        assert!(took < Duration::from_secs(15), "{took:?}");
+        cluster.is_loaded = true;
+        cluster.run_ms(20_000);
+        let term = cluster.status(1).term;
+        cluster.save(100);
+        assert_eq!(cluster.status(1).term, term);
+    }
+}

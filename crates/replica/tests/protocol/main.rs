@@ -1,5 +1,6 @@
 //! The replica core under virtual time: scripted failures, and random ones from seeds.
 
+mod absence;
 mod catching_up;
 mod chaos;
 mod cluster;

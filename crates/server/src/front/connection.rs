@@ -194,6 +194,7 @@ impl Connection {
 fn weight(request: &Request, encoded_bytes: usize) -> usize {
     let growth = match request {
         Request::Hello { .. } | Request::Renew { .. } | Request::Batch(_) => 1,
+        Request::Stranded | Request::Ping | Request::Reached { .. } => 1,
         // Lists of inode numbers, each of which may have been one byte.
         Request::Ask { .. } | Request::Goodbye { .. } => size_of::<u64>(),
     };

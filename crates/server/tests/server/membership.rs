@@ -76,6 +76,13 @@ fn write(
             heard = time::Instant::now();
             match event {
                 DialEvent::Servers(now) => servers = now,
+                DialEvent::Reply { reply: Reply::Try { server: heir }, .. } => {
+                    dialer.send(ClientKey(0), heir, shard, &Request::Ping)
+                }
+                DialEvent::Reply { server: heir, reply: Reply::Pong, .. } => {
+                    dialer.send(ClientKey(0), server, shard, &Request::Reached { server: heir })
+                }
+                DialEvent::Reply { reply: Reply::Delayed, .. } => {}
                 DialEvent::Reply { server: from, .. } | DialEvent::Disconnected { server: from, .. }
                     if from != server => {}
                 DialEvent::Reply { reply: Reply::Welcome { session, saved: Seq(watermark), .. }, .. } => {

@@ -23,7 +23,7 @@ impl World {
         for client in self.clients() {
             self.run(client, async |fs| fs.syncfs().await).ok();
         }
-        self.await_that("every fault was over", |world| world.oracle.health.is_calm(world.now()));
+        self.await_calm();
         if let Err(error) = self.run(reader, async |fs| read_tree(&fs, Ino::ROOT).await) {
             broken!(Progress, "the healed tree could not be read: {error:?}");
         }
@@ -35,6 +35,10 @@ impl World {
         if let Some(violation) = deputy_fsck::check(&snapshots).first() {
             broken!(Tidy, "fsck finds that {violation}");
         }
+    }
+
+    pub(crate) fn await_calm(&mut self) {
+        self.await_that("every fault was over", |world| world.oracle.health.is_calm(world.now()));
     }
 
     fn await_quiet(&mut self) {

@@ -213,7 +213,7 @@ impl World {
         self.servers[server.0 as usize].hosted.get(usize::from(shard.0)).map(|hosted| &hosted.replica)
     }
 
-    pub(super) fn describe_replicas(&self) -> String {
+    pub(crate) fn describe_replicas(&self) -> String {
         let hosted = self.servers.iter().flat_map(|server| &server.hosted);
         hosted.map(|hosted| format!("\n{:?}", hosted.replica.status())).collect()
     }

@@ -1,0 +1,160 @@
+//! A voter that stays away loses its vote, so that the other two may restart without it.
+
+use deputy_proto::ServerId;
+use deputy_replica::{MemoryDisk, Waiting};
+
+use crate::cluster::{Cluster, ids};
+use crate::ledger::Ledger;
+
+/// Kills `dead` under load, and returns the disks as they were then.
+fn half_a_minute_without(cluster: &mut Cluster, dead: usize) -> Vec<MemoryDisk<Ledger>> {
+    cluster.save(50);
+    let disks = cluster.servers.iter().map(|server| server.disk.clone()).collect();
+    cluster.crash(dead);
+    cluster.run_ms(30_000);
+    cluster.save(50);
+    disks
+}
+
+fn await_three_voters(cluster: &mut Cluster) {
+    cluster.until("all three vote", |cluster| {
+        (0..3).all(|number| cluster.status(number).membership.voters.len() == 3)
+    });
+}
+
+fn waits_for(servers: &[usize]) -> Option<Waiting> {
+    Some(Waiting::Peers { silent: ids(servers) })
+}
+
+#[test]
+fn either_survivor_restarts_with_any_disk_and_the_dead_one_rejoins() {
+    for (dead, restarted) in [(0, 1), (0, 2), (2, 0), (2, 1)] {
+        let mut cluster = Cluster::of(3);
+        let old = half_a_minute_without(&mut cluster, dead).remove(restarted);
+        for disk in [cluster.servers[restarted].disk.clone(), old, MemoryDisk::blank()] {
+            cluster.start_with(restarted, disk);
+            cluster.save(50);
+            cluster.settle();
+        }
+        cluster.start(dead);
+        await_three_voters(&mut cluster);
+        cluster.crash(restarted);
+        cluster.save(50);
+    }
+}
+
+#[test]
+fn both_survivors_restart_at_once() {
+    let mut cluster = Cluster::of(3);
+    half_a_minute_without(&mut cluster, 2);
+    (0..2).for_each(|number| cluster.start(number));
+    cluster.save(50);
+    cluster.settle();
+}
+
+#[test]
+fn changes_of_leader_do_not_put_off_the_demotion() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(2);
+    for turn in 1..=10 {
+        cluster.run_ms(3000);
+        cluster.leader().map(|leader| cluster.replica(leader).place(ids(&[turn % 2, 1 - turn % 2, 2])));
+    }
+    cluster.start(1);
+    cluster.save(50);
+}
+
+#[test]
+fn disks_that_remember_three_voters_wait_for_the_only_server_that_knows() {
+    let mut cluster = Cluster::of(3);
+    let old = half_a_minute_without(&mut cluster, 2).remove(1);
+    cluster.servers[0].is_paused = true;
+    cluster.start_with(1, old);
+    cluster.start(2);
+    cluster.run_ms(50_000);
+    assert_eq!((cluster.leader(), cluster.status(1).waiting), (None, waits_for(&[0])));
+    cluster.servers[0].is_paused = false;
+    cluster.settle();
+}
+
+/// Returns disks from when 0 and 1 were the only voters. Since then 2 has rejoined, and more has been saved.
+fn disks_of_a_former_pair(cluster: &mut Cluster) -> [MemoryDisk<Ledger>; 2] {
+    half_a_minute_without(cluster, 2);
+    let disks = [0, 1].map(|number| cluster.servers[number].disk.clone());
+    cluster.start(2);
+    await_three_voters(cluster);
+    disks
+}
+
+#[test]
+fn a_disk_that_remembers_two_voters_waits_for_the_third_that_has_rejoined() {
+    let mut cluster = Cluster::of(3);
+    let [_, old] = disks_of_a_former_pair(&mut cluster);
+    cluster.isolate(0);
+    cluster.save(50);
+    cluster.servers[2].is_paused = true;
+    cluster.start_with(1, old);
+    cluster.cut.clear();
+    cluster.run_ms(50_000);
+    assert_eq!((cluster.leader(), cluster.status(1).waiting), (None, waits_for(&[2])));
+    cluster.servers[2].is_paused = false;
+    cluster.settle();
+}
+
+#[test]
+fn two_disks_that_remember_two_voters_give_the_third_time_to_answer() {
+    let mut cluster = Cluster::of(3);
+    let disks = disks_of_a_former_pair(&mut cluster);
+    cluster.save(50);
+    cluster.settle();
+    cluster.servers[2].is_paused = true;
+    disks.into_iter().enumerate().for_each(|(number, disk)| cluster.start_with(number, disk));
+    cluster.run_ms(2000);
+    cluster.servers[2].is_paused = false;
+    cluster.save(50);
+    cluster.settle();
+}
+
+#[test]
+fn a_blank_disk_and_one_that_nobody_vouches_for_wait_for_the_third() {
+    let mut cluster = Cluster::of(3);
+    let [old, _] = disks_of_a_former_pair(&mut cluster);
+    cluster.save(50);
+    cluster.settle();
+    cluster.servers[2].is_paused = true;
+    cluster.start_with(0, old);
+    cluster.start_with(1, MemoryDisk::blank());
+    cluster.run_ms(50_000);
+    assert_eq!((cluster.leader(), cluster.status(0).waiting), (None, waits_for(&[2])));
+    cluster.servers[2].is_paused = false;
+    cluster.settle();
+}
+
+/// If it did, and the leader then lost its disk, the only copy of that entry would be on a server without a vote.
+#[test]
+fn a_voter_that_comes_back_does_not_help_to_commit_its_own_demotion() {
+    let mut cluster = Cluster::of(3);
+    cluster.isolate(2);
+    let last = cluster.status(0).last_index;
+    cluster.until("the demotion is proposed", |cluster| cluster.status(0).last_index > last);
+    cluster.cut.clear();
+    cluster.isolate(1);
+    cluster.servers[1].is_log_stalled = true;
+    cluster.run_ms(500);
+    cluster.start(1);
+    cluster.start_with(0, MemoryDisk::blank());
+    cluster.servers[1].is_log_stalled = false;
+    cluster.cut.clear();
+    cluster.save(50);
+}
+
+#[test]
+fn a_demoted_server_is_replaced() {
+    let mut cluster = Cluster::of(4);
+    half_a_minute_without(&mut cluster, 2);
+    cluster.replica(0).place(ids(&[0, 1, 3])).unwrap();
+    cluster.until("3 has its place", |cluster| {
+        let members = cluster.status(0).membership;
+        members.is_settled() && !members.contains(ServerId(2))
+    });
+}

@@ -1,0 +1,149 @@
+//! Whether clients can reach the leader. Raft only notices whether servers can.
+//!
+//! A client that gets no answer from the leader greets another server. If that one names the same leader, the client
+//! tells it that it is *stranded*. The leader counts the clients that it serves, and hands over if they are fewer.
+//! Before it hands over for any lesser reason, it has its clients ping the heir.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use deputy_proto::{Instant, Reply, Request, ServerId};
+
+use crate::{Config, ConnId, Output};
+
+/// A stranded client says so more often than this.
+const STRANDED_FOR: Duration = Duration::from_secs(1);
+/// A slow leader strands clients too. It waits this long after being slow, by when those no longer count.
+const SETTLING_TIME: Duration = Duration::from_millis(1400);
+/// A longer gap between two ticks was this server's own stall.
+const MAX_TICK_GAP: Duration = Duration::from_millis(500);
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// How long clients have to reach an heir, and how long it counts that one has.
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// An heir is reachable if at most one client in this many fails to reach it.
+const CLIENTS_PER_FAILURE: usize = 10;
+/// Well within the time after which a client gives up on a silent leader.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
+
+/// Whether a leader's clients can reach another server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reachability {
+    Reachable,
+    /// They have been asked, and may yet answer.
+    Unknown,
+    Unreachable,
+}
+
+/// The clients that have told a follower that the present leader does not answer them, and when each last did.
+#[derive(Default)]
+pub(crate) struct Stranded(BTreeMap<ConnId, Instant>);
+
+impl Stranded {
+    pub(crate) fn note(&mut self, now: Instant, conn: ConnId) {
+        self.0.insert(conn, now);
+    }
+
+    pub(crate) fn tick(&mut self, now: Instant) {
+        self.0.retain(|_, said_at| now.since(*said_at) < STRANDED_FOR);
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// The clients that reach a leader.
+pub(crate) struct Audience {
+    /// A client that is being served speaks at least this often, to renew its lease.
+    max_silence: Duration,
+    /// When each open connection last showed that it works both ways.
+    heard_at: BTreeMap<ConnId, Instant>,
+    /// Since when the shard has answered without delay.
+    prompt_since: Instant,
+    ticked_at: Instant,
+    kept_alive_at: Instant,
+    pings: BTreeMap<ServerId, Pings>,
+}
+
+/// An inquiry into whether clients reach one server.
+struct Pings {
+    began_at: Instant,
+    asked_at: Option<Instant>,
+    reached_at: BTreeMap<ConnId, Instant>,
+}
+
+impl Audience {
+    pub(crate) fn new(now: Instant, config: &Config) -> Audience {
+        Audience {
+            max_silence: config.recall_timeout * 3 / 10,
+            heard_at: BTreeMap::new(),
+            prompt_since: now,
+            ticked_at: now,
+            kept_alive_at: now,
+            pings: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn on_request(&mut self, now: Instant, conn: ConnId, request: &Request) {
+        let heard_at = self.heard_at.entry(conn).or_insert(now);
+        // A client that can speak but not hear goes on greeting.
+        if !matches!(request, Request::Hello { .. }) {
+            *heard_at = now;
+        }
+        if let Request::Reached { server } = request
+            && let Some(pings) = self.pings.get_mut(server)
+        {
+            pings.reached_at.insert(conn, now);
+        }
+    }
+
+    pub(crate) fn on_disconnect(&mut self, conn: ConnId) {
+        self.heard_at.remove(&conn);
+    }
+
+    pub(crate) fn tick(&mut self, now: Instant, is_prompt: bool) {
+        if now.since(std::mem::replace(&mut self.ticked_at, now)) > MAX_TICK_GAP || !is_prompt {
+            self.prompt_since = now;
+        }
+        self.pings.retain(|_, pings| {
+            pings.reached_at.retain(|_, at| now.since(*at) < PING_TIMEOUT);
+            pings.asked_at.is_some_and(|at| now.since(at) < PING_TIMEOUT)
+        });
+    }
+
+    fn served(&self, now: Instant) -> impl Iterator<Item = ConnId> {
+        self.heard_at.iter().filter(move |(_, at)| now.since(**at) < self.max_silence).map(|(conn, _)| *conn)
+    }
+
+    pub(crate) fn is_outnumbered_by(&self, now: Instant, stranded: usize) -> bool {
+        now.since(self.prompt_since) >= SETTLING_TIME && self.served(now).take(stranded).count() < stranded
+    }
+
+    /// Has the clients ping `heir`, for as long as this keeps being called.
+    pub(crate) fn reach(&mut self, now: Instant, heir: ServerId, out: &mut VecDeque<Output>) -> Reachability {
+        let served: Vec<_> = self.served(now).collect();
+        let fresh = || Pings { began_at: now, asked_at: None, reached_at: BTreeMap::new() };
+        let pings = self.pings.entry(heir).or_insert_with(fresh);
+        if pings.asked_at.is_none_or(|at| now.since(at) >= PING_INTERVAL) {
+            pings.asked_at = Some(now);
+            out.extend(served.iter().map(|&conn| Output::Reply { conn, reply: Reply::Try { server: heir } }));
+        }
+        let failures = served.iter().filter(|conn| !pings.reached_at.contains_key(conn)).count();
+        if failures * CLIENTS_PER_FAILURE <= served.len() {
+            pings.began_at = now;
+            Reachability::Reachable
+        } else if now.since(pings.began_at) < PING_TIMEOUT {
+            Reachability::Unknown
+        } else {
+            Reachability::Unreachable
+        }
+    }
+
+    /// Tells clients that this is still the leader, so that they wait for its slow log instead of starting over.
+    pub(crate) fn keep_alive(&mut self, now: Instant, out: &mut VecDeque<Output>) {
+        if now.since(self.kept_alive_at) >= KEEPALIVE_INTERVAL {
+            self.kept_alive_at = now;
+            out.extend(self.heard_at.keys().map(|&conn| Output::Reply { conn, reply: Reply::Delayed }));
+        }
+    }
+}

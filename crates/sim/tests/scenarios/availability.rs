@@ -1,0 +1,168 @@
+//! Failures that leave a shard a working majority, so that it must go on serving without an operator.
+
+use deputy_proto::ServerId;
+use deputy_sim::{Damage, millis};
+
+use super::*;
+
+const SHARD: ShardId = ShardId(0);
+const PREFERRED: ServerId = ServerId(0);
+
+fn cut_both_ways(world: &mut World, client: ClientId, server: ServerId) {
+    world.cut(client, server);
+    world.cut(server, client);
+}
+
+/// Saves a new file, and returns how long that took.
+fn time_to_save(world: &mut World, client: ClientId, name: &str) -> Duration {
+    let (began, name) = (world.now(), name.to_owned());
+    must(world, client, async move |fs| fs.put(&name, "saved").await.and(fs.syncfs().await));
+    world.now() - began
+}
+
+fn assert_keeps_its_leader(world: &mut World, span: Duration) {
+    let leader = world.leader(SHARD);
+    assert!(!world.run_until(span, |world| world.leader(SHARD) != leader), "{leader:?} stopped leading");
+}
+
+#[test]
+fn a_leader_that_no_client_reaches_hands_over_until_they_reach_it_again() {
+    type Cut = fn(&mut World, ClientId);
+    let cuts: [Cut; 3] = [
+        |world, client| cut_both_ways(world, client, PREFERRED),
+        |world, client| world.cut(client, PREFERRED),
+        |world, client| world.cut(PREFERRED, client),
+    ];
+    for (cut, delay) in cuts.into_iter().flat_map(|cut| (0..10).map(move |step| (cut, millis(100) * step))) {
+        let (mut world, a, b) = cluster();
+        must(&mut world, b, async |fs| fs.mkdir("e").await.and(fs.syncfs().await));
+        world.run_for(secs(2) + delay);
+        must(&mut world, a, async |fs| fs.touch("d/unsaved").await);
+
+        [a, b].into_iter().for_each(|client| cut(&mut world, client));
+        let began = world.now();
+        assert_eq!(ls(&mut world, b, "d"), ["old", "unsaved"]);
+        assert!(world.now() - began < secs(3), "{:?}", world.now() - began);
+        assert_keeps_its_leader(&mut world, secs(60));
+        assert_eq!((syncfs(&mut world, a), evictions(&mut world)), (Ok(()), 0));
+
+        world.heal();
+        assert!(world.run_until(secs(10), |world| world.leader(SHARD) == Some(PREFERRED)));
+        world.audit();
+    }
+}
+
+#[test]
+fn the_first_client_of_a_cluster_finds_the_one_server_that_it_reaches() {
+    for (servers, reached) in [(3, 1), (3, 2), (5, 2)] {
+        let mut world = World::new(0, Settings { servers, ..Settings::default() });
+        world.run_for(secs(5));
+        let client = world.add_client();
+        let unreached = world.servers().into_iter().filter(|server| server.0 != reached);
+        unreached.for_each(|server| cut_both_ways(&mut world, client, server));
+        assert!(time_to_save(&mut world, client, "f") < secs(4));
+        assert_keeps_its_leader(&mut world, secs(60));
+        world.audit();
+    }
+}
+
+#[test]
+fn a_server_that_is_no_member_speaks_for_the_clients_that_it_turns_away() {
+    let mut world = World::new(0, Settings { servers: 4, ..Settings::default() });
+    world.run_for(secs(5));
+    world.place(SHARD, [0, 2, 3].map(ServerId).into());
+    world.run_for(secs(10));
+    let client = world.add_client();
+    [0, 2].into_iter().for_each(|server| cut_both_ways(&mut world, client, ServerId(server)));
+    assert!(time_to_save(&mut world, client, "f") < secs(6));
+    assert_keeps_its_leader(&mut world, secs(60));
+    world.audit();
+}
+
+#[test]
+fn a_client_that_has_just_been_through_an_outage_is_as_quick_to_notice() {
+    let (mut world, a, _) = cluster();
+    world.isolate(a);
+    world.run_for(secs(20));
+    readmit(&mut world, a);
+    time_to_save(&mut world, a, "d/f");
+    cut_both_ways(&mut world, a, PREFERRED);
+    assert!(time_to_save(&mut world, a, "d/g") < secs(3));
+    world.audit();
+}
+
+#[test]
+fn a_lone_client_that_is_deaf_or_slow_unseats_nobody() {
+    let (mut world, a, _) = cluster();
+    world.set_lag(a, millis(1100));
+    assert_keeps_its_leader(&mut world, secs(60));
+    world.drop_replies(a, Some(|_| true));
+    assert_keeps_its_leader(&mut world, secs(60));
+    world.audit();
+}
+
+#[test]
+fn clients_that_reach_different_servers_do_not_pull_the_leader_back_and_forth() {
+    let (mut world, a, b) = cluster();
+    ls(&mut world, b, "d");
+    cut_both_ways(&mut world, a, PREFERRED);
+    [1, 2].into_iter().for_each(|server| cut_both_ways(&mut world, b, ServerId(server)));
+    assert_keeps_its_leader(&mut world, secs(60));
+    world.audit();
+}
+
+#[test]
+fn one_client_that_reaches_the_leader_does_not_keep_it_from_the_many_that_do_not() {
+    let (mut world, a, b) = cluster();
+    let near = world.add_client();
+    [b, near].into_iter().for_each(|client| drop(ls(&mut world, client, "d")));
+    [a, b].into_iter().for_each(|client| cut_both_ways(&mut world, client, PREFERRED));
+    assert!(time_to_save(&mut world, a, "d/f") < secs(4));
+    assert_keeps_its_leader(&mut world, secs(60));
+    assert_eq!(evictions(&mut world), 0);
+    world.audit();
+}
+
+#[test]
+fn with_a_server_gone_for_half_a_minute_the_others_may_restart() {
+    let harms = [None, Some(Damage::Wiped), Some(Damage::Restored), Some(Damage::TornLog)];
+    for (dead, harm) in (0..3).flat_map(|dead| harms.map(|harm| (dead, harm))) {
+        let (mut world, a, b) = cluster();
+        let [dead, first, second] = [0, 1, 2].map(|step| ServerId((dead + step) % 3));
+        world.cut_power(dead);
+        world.run_for(secs(30));
+        for (number, restarted) in [vec![first], vec![second], vec![first, second]].into_iter().enumerate() {
+            restarted.iter().for_each(|&server| world.crash(server));
+            if let (Some(harm), &[server]) = (harm, &restarted[..]) {
+                world.damage_disk(server, harm);
+            }
+            restarted.iter().for_each(|&server| world.restart(server));
+            assert!(time_to_save(&mut world, a, &format!("d/{number}")) < secs(8));
+        }
+
+        world.restart(dead);
+        world.run_for(secs(10));
+        world.crash(first);
+        assert_eq!(ls(&mut world, b, "d"), ["0", "1", "2", "old"], "the third server votes again");
+        assert_eq!(evictions(&mut world), 0);
+        world.audit();
+    }
+}
+
+#[test]
+fn disks_that_take_two_seconds_to_sync_elect_a_leader_that_serves() {
+    for (seed, slow) in (0..10).flat_map(|seed| [0..3, 0..2, 1..3].map(|slow| (seed, slow))) {
+        let mut world = World::new(seed, sharded(2));
+        let (a, b) = (world.add_client(), world.add_client());
+        must(&mut world, a, async |fs| fs.mkdir("d").await.and(fs.put("d/unsaved", "kept").await));
+        slow.for_each(|server| world.set_disk_lag(ServerId(server), secs(2)));
+        restart_servers(&mut world);
+        assert!(world.run_until(secs(30), |world| world.leader(SHARD).is_some()), "seed {seed}");
+
+        assert_eq!(must(&mut world, b, async |fs| fs.cat("d/unsaved").await), "kept");
+        time_to_save(&mut world, b, "d/new");
+        assert_eq!(ls(&mut world, a, "d"), ["new", "unsaved"]);
+        assert_eq!((syncfs(&mut world, a), evictions(&mut world)), (Ok(()), 0));
+        world.audit();
+    }
+}
