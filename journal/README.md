@@ -14,6 +14,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Questions go through the log](questions-through-the-log.md)
 - [A reader marks the writer's stream](read-recall.md)
 - [The times of a shared directory](directory-times.md)
+- [A loss stays until it is dealt with](loss.md), mounts of a subdirectory, and the hour's reconnect window
 - [Spreading directories over shards](spreading-over-shards.md)
 - [The farm's speed](farm-speed.md)
 

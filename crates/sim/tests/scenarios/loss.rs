@@ -82,11 +82,12 @@ fn where_others_write_too_only_the_lost_names_are_refused() {
 }
 
 #[test]
-fn one_who_watches_for_a_name_does_not_make_a_directory_shared() {
+fn one_who_changes_nothing_does_not_make_a_directory_shared() {
     let (mut world, a, b) = cluster();
-    for number in 0..5 {
-        assert_eq!(world.run(b, async |fs| fs.stat("d/DONE").await.map(drop)), Err(FsError::NotFound));
-        must(&mut world, a, async move |fs| fs.touch(&format!("d/{number}")).await.and(fs.syncfs().await));
+    for name in ["d/x", "d/y", "d/z", "d/4"] {
+        // This splits the directory.
+        assert_eq!(world.run(b, async |fs| fs.unlink("d/absent").await), Err(FsError::NotFound));
+        must(&mut world, a, async move |fs| fs.touch(name).await.and(fs.syncfs().await));
     }
     lose_unawares(&mut world, (a, b), async |fs| fs.unlink("d/4").await);
     assert_eq!(world.run(a, async |fs| put_and_fsync(&fs, "d/DONE").await), LOST);
