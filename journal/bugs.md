@@ -275,10 +275,15 @@ purge for 1.35 s. Where a change must ask first, the kernel now keeps answers fo
 Seen at full size, at 4% loss: a follower started over whenever it missed a second of heartbeats. It now does so only for a different leader, or
 when the offers stop. The fix has not been tried on such a link.
 
-## Not fixed: two things seen in 16 runs of the suite on 1367715, on busy eight-core machines
+## Not fixed: seen in 16 runs of the suite on 1367715, on busy eight-core machines
 
 - `hostile_clients_cost_bounded_memory_and_nothing_else` failed once: a server had 644 MiB resident, and 614 are allowed. Most of that is pages that
   the allocator keeps. In 24 runs each, the peak was 342 to 595 MiB as shipped, 316 to 525 with free pages kept for 1 s instead of 30, and 123 to 166
   with none kept and no huge pages. The test is unchanged, since that memory is really taken. Reusing the large buffers should cure it; not tried.
-- Once, before it was mounted, a mount logged `ERROR Failed to send FUSE reply`, and then worked. We have not found out why. A test of moved directories
-  took that for its own error, and now reads the log only from the moment of mounting.
+
+## "Failed to send FUSE reply" at start-up
+
+Seen once in 16 runs of the suite, before the mount was up. It came from the throwaway file system on which a mount proves that `syncfs` arrives. The kernel
+reports the close of its root in the background, and the proof ended the connection without waiting, so the answer could come too late and get `ENOENT`.
+Each of four runs of 2,000 proofs showed it, and with answers delayed by 100 ms every proof does. That file system now refuses `opendir` with `ENOSYS`, after
+which the kernel sends neither the open nor the close.

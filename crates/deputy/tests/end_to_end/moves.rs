@@ -65,9 +65,7 @@ fn a_directory_is_found_inside_its_former_child() {
     assert_eq!(ino(&path), ino(through(&a)));
     assert_eq!(ino(path.join("..")), ino(through(&b)));
     assert_eq!(ino(cluster.mount(0).join("b/a")), true_stat.ino());
-    let log = cluster.log(Node::Mount(0));
-    let (_, since_mounted) = log.split_once(" mounted ").unwrap();
-    assert!(!since_mounted.contains("ERROR"));
+    assert!(!cluster.log(Node::Mount(0)).contains("ERROR"));
 }
 
 #[test]

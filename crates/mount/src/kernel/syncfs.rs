@@ -9,8 +9,8 @@ use std::{io, thread};
 
 use anyhow::{Result, bail};
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, ReplyAttr,
-    ReplyEmpty, Request,
+    Errno, FileAttr, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, OpenFlags,
+    ReplyAttr, ReplyEmpty, ReplyOpen, Request,
 };
 use rustix::fs::{Mode, OFlags, openat, syncfs};
 
@@ -51,7 +51,52 @@ impl Filesystem for Witness {
         reply.attr(&Duration::ZERO, &attr);
     }
 
+    /// The kernel then opens directories by itself. Otherwise it would report the close in the background, and our
+    /// answer could come after the connection has ended.
+    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        reply.error(Errno::ENOSYS);
+    }
+
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
         reply.error(TOKEN);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    const DELAY: Duration = Duration::from_millis(100);
+
+    /// fuser logs each request between reading and answering it, so a slow log makes every answer late.
+    struct SlowLog(Mutex<Vec<String>>);
+
+    impl log::Log for SlowLog {
+        fn enabled(&self, _: &log::Metadata<'_>) -> bool {
+            true
+        }
+
+        fn log(&self, record: &log::Record<'_>) {
+            match record.level() {
+                log::Level::Error => self.0.lock().push(record.args().to_string()),
+                _ => thread::sleep(DELAY),
+            }
+        }
+
+        fn flush(&self) {}
+    }
+
+    #[test]
+    fn a_proof_leaves_no_request_to_be_answered_after_its_connection_has_ended() {
+        static ERRORS: SlowLog = SlowLog(Mutex::new(Vec::new()));
+        log::set_logger(&ERRORS).unwrap();
+        log::set_max_level(log::LevelFilter::Debug);
+        for transport in [Transport::Block, Transport::Plain] {
+            let _ = prove(transport);
+        }
+        thread::sleep(5 * DELAY);
+        assert_eq!(*ERRORS.0.lock(), [""; 0]);
     }
 }
