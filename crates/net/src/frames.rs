@@ -6,6 +6,8 @@ use serde::Serialize;
 const HEADER_BYTES: usize = 4;
 /// An empty buffer that has grown past this is freed, since there may be thousands of them.
 const IDLE_CAPACITY_BYTES: usize = 16 << 10;
+/// Room past the end of a large frame, for what is read along with its last bytes.
+const OVERSHOOT_BYTES: usize = 128 << 10;
 
 /// A queue of bytes that is contiguous, and copies what remains only when that is the smaller part.
 #[derive(Default)]
@@ -89,6 +91,14 @@ pub struct Inbox(Buffer);
 impl Inbox {
     pub fn extend(&mut self, bytes: &[u8]) {
         self.0.reclaim();
+        let (len, capacity) = (self.0.bytes.len(), self.0.bytes.capacity());
+        if len + bytes.len() > capacity && capacity > OVERSHOOT_BYTES {
+            // Doubling could take twice what a large frame needs, and only what has arrived is charged for.
+            let frame_end = self.announced().map_or(0, |frame| self.0.start + HEADER_BYTES + frame);
+            let wanted =
+                if frame_end > len { (2 * capacity).min(frame_end + OVERSHOOT_BYTES) } else { 2 * capacity };
+            self.0.bytes.reserve_exact((wanted - len).max(bytes.len()));
+        }
         self.0.bytes.extend_from_slice(bytes);
     }
 
@@ -148,6 +158,16 @@ mod tests {
             assert_eq!(got, messages);
             assert!(inbox.0.bytes.capacity().max(outbox.0.bytes.capacity()) <= IDLE_CAPACITY_BYTES);
         }
+    }
+
+    #[test]
+    fn a_large_frame_takes_little_more_room_than_its_length() {
+        const LEN: usize = 8 << 20;
+        let mut inbox = Inbox::default();
+        let frame = [&(LEN as u32).to_le_bytes(), &vec![1; LEN][..]].concat();
+        frame.chunks(16 << 10).for_each(|chunk| inbox.extend(chunk));
+        assert!(inbox.0.bytes.capacity() < LEN + LEN / 8, "{}", inbox.0.bytes.capacity());
+        assert_eq!(inbox.next_frame(LEN).unwrap().unwrap().len(), LEN);
     }
 
     #[test]

@@ -122,11 +122,10 @@ fn assess(shared: &Shared, settings: &Settings, replicas: &[Status], trimmer: &m
         tree_bytes: tree_bytes.load(Relaxed),
         checkpoint_bytes: replica.checkpoint_bytes,
     };
-    let needs = Needs {
-        shards: kept.map(size).collect(),
-        resident_bytes: trimmer.trim(memory_limit),
-        checkpoint_after_bytes: settings.limits.checkpoint_after_bytes,
-    };
+    let shards: Vec<ShardSize> = kept.map(size).collect();
+    let resident_bytes = trimmer.trim(shards.iter().map(|shard| shard.tree_bytes).sum(), memory_limit);
+    let checkpoint_after_bytes = settings.limits.checkpoint_after_bytes;
+    let needs = Needs { shards, resident_bytes, checkpoint_after_bytes };
     let room = needs.room(memory_limit, disk_limit, disk.free_bytes());
     let was_full = capacity.room.lock().unwrap().replace(room).is_some_and(|old| old.is_full());
     match (was_full, room.is_full()) {

@@ -2,14 +2,14 @@
 //!
 //! The allocator keeps free pages for a while, which spares the kernel zeroing them. That bounds them in time but
 //! not in size: large buffers that come and go leave gaps which the next ones don't fit. So, as a garbage
-//! collector would, we have them released whenever the process has grown by half.
+//! collector would, we have them released whenever the process has grown by more than its trees explain.
 
 use std::time::{Duration, Instant};
 
 use super::resident_bytes;
 
-/// Growth by less than this is never worth it.
-const MIN_GROWTH_BYTES: u64 = 64 << 20;
+/// The process may grow by this much, and by half the size of its trees, from one release to the next.
+const GROWTH_BYTES: u64 = 32 << 20;
 /// How often they are released once the process has four fifths of its limit.
 const TIGHT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -26,10 +26,10 @@ impl Trimmer {
     }
 
     /// Releases free pages if that is due, and returns what is resident.
-    pub(super) fn trim(&mut self, limit_bytes: u64) -> u64 {
+    pub(super) fn trim(&mut self, tree_bytes: u64, limit_bytes: u64) -> u64 {
         let resident = resident_bytes().unwrap_or_default();
         self.low_bytes = self.low_bytes.min(resident);
-        let has_grown = resident - self.low_bytes > MIN_GROWTH_BYTES.max(self.low_bytes / 2);
+        let has_grown = resident - self.low_bytes > GROWTH_BYTES + tree_bytes / 2;
         let is_tight = resident > limit_bytes / 5 * 4 && self.trimmed_at.elapsed() >= TIGHT_INTERVAL;
         if !has_grown && !is_tight {
             return resident;

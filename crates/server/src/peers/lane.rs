@@ -15,6 +15,8 @@ use crate::counters::Counters;
 
 /// Frames are dropped while this much waits. Replicas limit what they have in flight to much less.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
+/// About this much is encoded at a time, so that a backlog is not in memory twice.
+const WRITE_BYTES: usize = 1 << 20;
 const DIAL_PATIENCE: Duration = Duration::from_secs(3);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// A server that answers and says no will say so again.
@@ -133,7 +135,12 @@ impl Queue {
             let frames = state.take_frames();
             drop(state);
 
-            frames.into_iter().for_each(|frame| outbox.push(&frame));
+            for frame in frames {
+                outbox.push(&frame);
+                if outbox.len() >= WRITE_BYTES {
+                    link.send_all(mem::take(&mut outbox))?;
+                }
+            }
             link.send_all(outbox)?;
             link.keep_alive()?;
             self.counters.peer_traffic.add(link.take_traffic());
