@@ -6,7 +6,10 @@ use std::net::TcpStream;
 use std::path::Path;
 
 use deputy_net::{BlockingLink, Link, LinkError, MAX_GREETING_BYTES, Outbox, ToServer, Verdict};
-use deputy_proto::{Batch, Ino, Instant, MAX_REQUEST_BYTES, Refusal, Request, Seq, ShardId, VERSION, encode};
+use deputy_proto::{
+    Batch, Ino, Instant, MAX_REQUEST_BYTES, Outcome, Refusal, Request, Seq, ShardId, Space, VERSION, Want,
+    encode,
+};
 
 use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster, eventually};
 use crate::wire::{Wire, Writer};
@@ -153,4 +156,21 @@ fn mangled_requests_from_a_thousand_connections_do_not_disturb_a_writer() {
     writer.resume(&cluster);
     let status = cluster.status(FIRST);
     assert_eq!((status.shards[0].core.unwrap().changes, status.buffered_bytes), (100, 0));
+}
+
+#[test]
+fn a_client_that_creates_though_a_follower_is_full_is_refused_and_keeps_its_session() {
+    let cluster =
+        TestCluster::start_with(3, 1, |settings| settings.disk_bytes = (settings.id.0 == 2).then_some(0));
+    let mut first = Writer::open(&cluster);
+    eventually("the leader knows", || {
+        matches!(first.wire.ask(Want::Space), Outcome::Space(Space { room_bytes: 0, .. })).then_some(())
+    });
+    first.wire.send(ROOT_SHARD, Request::Goodbye { session: first.session, unused: Vec::new() });
+
+    let mut writer = Writer::open(&cluster);
+    let batch = writer.batch(Ino::ROOT, &["new".to_owned()]);
+    writer.wire.send(ROOT_SHARD, Request::Batch(batch));
+    assert_eq!(writer.wire.refusal(), Refusal::Limit("the servers are full".into()));
+    writer.resume(&cluster);
 }
