@@ -146,8 +146,18 @@ impl Inode {
         pack: PackId,
         mut before: impl FnMut(&Extents, Range<u64>),
     ) {
-        if edits.is_empty() && matches!(self.contents, Contents::None) {
-            return;
+        match (&self.contents, edits) {
+            (Contents::None, []) => return,
+            // Most files are written once, from the start.
+            (Contents::None, &[Edit::Put { offset: 0, len, pack_offset }])
+                if (1..=self.attr.size).contains(&len.into()) =>
+            {
+                before(&Extents::default(), 0..len.into());
+                let PackId { shard, session, batch } = pack;
+                self.contents = Contents::Small { shard, session, batch, pack_offset, len };
+                return;
+            }
+            _ => {}
         }
         let cut = Edit::Clear { start: self.attr.size, end: u64::MAX };
         self.change_extents(|extents| {
