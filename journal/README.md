@@ -16,6 +16,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The times of a shared directory](directory-times.md)
 - [A loss stays until it is dealt with](loss.md), mounts of a subdirectory, and the hour's reconnect window
 - [Spreading directories over shards](spreading-over-shards.md)
+- [Taking back half a batch](whole-batches.md)
 - [The farm's speed](farm-speed.md)
 
 **Replication**
@@ -45,4 +46,5 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 **Operating**
 - [fsck on a cluster that keeps moving](fsck.md)
+- [Running out of memory or disk](running-out-of-room.md)
 - [`deputy up`](local-cluster.md)

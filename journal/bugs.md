@@ -275,11 +275,19 @@ purge for 1.35 s. Where a change must ask first, the kernel now keeps answers fo
 Seen at full size, at 4% loss: a follower started over whenever it missed a second of heartbeats. It now does so only for a different leader, or
 when the offers stop. The fix has not been tried on such a link.
 
-## Not fixed: seen in 16 runs of the suite on 1367715, on busy eight-core machines
+## Found by reading, and confirmed by tests
+
+- [A batch that overstepped](whole-batches.md) left its earlier records applied.
+- With too many tombstones, the one dropped had the lowest id. So a mount that had run longest was the first to be forgotten after its eviction, and had to assume
+  that it had lost everything unconfirmed. Test: `the_tombstone_that_is_dropped_is_of_the_session_that_ended_first`.
+- `statfs` told shards apart by the order of their answers, and the end of a session dropped those so far. It counted shard 1 twice and shard 0 never. It now asks all at
+  once, and labels the answers. Test: `statfs_counts_each_shard_once_though_a_session_ends_meanwhile`.
+
+## Too much memory under attack, once in 16 runs of the suite on 1367715, on busy eight-core machines
 
 - `hostile_clients_cost_bounded_memory_and_nothing_else` failed once: a server had 644 MiB resident, and 614 are allowed. Most of that is pages that
   the allocator keeps. In 24 runs each, the peak was 342 to 595 MiB as shipped, 316 to 525 with free pages kept for 1 s instead of 30, and 123 to 166
-  with none kept and no huge pages. The test is unchanged, since that memory is really taken. Reusing the large buffers should cure it; not tried.
+  with none kept and no huge pages. The test is unchanged, and the memory is [now bounded](bounding-clients.md#where-the-rest-went).
 
 ## "Failed to send FUSE reply" at start-up
 

@@ -12,7 +12,7 @@ has not been measured. The collector rests twenty times as long as it marked, an
 - A pack is compacted when over half of it and at least 64 KiB is dead, *in two rounds running*. In the middle of an `rm -rf`
   many packs are mostly dead, and about to be wholly so.
 - Compaction verifies what it keeps, and leaves a damaged pack alone: the fault may be in that one read.
-- A temporary file goes only with its pack. Going by age looks harmless, but `object_store` reuses the name, and a compactor that was
+- A temporary file goes only with its pack. Going by age looks harmless, but writers reuse the name, and a compactor that was
   merely paused would then rename another's half-written file over a live pack. So a crash in mid-compaction wastes one file until then.
 
 ## One bucket, two lives

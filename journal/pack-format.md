@@ -18,6 +18,11 @@ The block size is also the grain of compaction. 4 KiB is the median source file;
 point, and reads found their packs "gone". So `init` writes a marker, an upload to a directory counts only between two sightings of
 it, and a pack is gone only if it is missed between two. Anything else waits.
 
+Two sightings were not enough. With a tmpfs mounted over the store and taken away a thousand times a second, a write could go to the cover between them, and fsynced
+files were lost. A directory store no longer uses `object_store`: each operation opens the directory once, finds the marker through that descriptor, and
+does the rest through it too. A write then looks once more, in case a copy has taken the store's place. No descriptor is kept between operations, or a
+store that had been moved away would go on taking writes. Test: `a_store_that_is_mounted_over_again_and_again_loses_nothing`.
+
 ## Reading ahead
 
 Packs are fetched and cached a megabyte at a time. Read-ahead follows chunks, on into the session's next batch, and knows nothing of
