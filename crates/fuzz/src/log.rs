@@ -6,7 +6,8 @@ use std::sync::{LazyLock, mpsc};
 
 use arbitrary::{Result, Unstructured};
 use deputy_proto::{DecodeError, Instant, ServerId};
-use deputy_replica::{DiskError, Host, Identity, Limits, Machine, PeerMessage, Sink};
+use deputy_replica::{Limits, Machine, PeerMessage};
+use deputy_replica_host::{DiskError, Host, Identity, Sink};
 
 const IDENTITY: Identity = Identity { cluster: 1, server: ServerId(0), shards: 1 };
 const ENTRIES: u8 = 12;
@@ -14,7 +15,7 @@ const ENTRIES: u8 = 12;
 /// The files of a healthy disk, largest first.
 static DISK: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
     let dir = tempfile::tempdir().unwrap();
-    deputy_replica::format(dir.path(), IDENTITY, &[IDENTITY.server], 1).unwrap();
+    deputy_replica_host::format(dir.path(), IDENTITY, &[IDENTITY.server], 1).unwrap();
     let host = start(dir.path(), ENTRIES).unwrap();
     while applied(&host) < ENTRIES {}
     drop(host);

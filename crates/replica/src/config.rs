@@ -10,7 +10,7 @@ pub struct Config {
     pub server: ServerId,
     /// Every server of the cluster: whom to ask about the shard when the disk doesn't say.
     pub servers: Vec<ServerId>,
-    /// Must differ at every start, because peers tell one life of a replica from the next by it.
+    /// Must differ at every start, because peers tell one incarnation of a replica from the next by it.
     pub seed: u64,
     pub limits: Limits,
 }

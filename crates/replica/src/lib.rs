@@ -1,20 +1,35 @@
-//! Replication: keeps a [`Machine`] alike on several servers, through any crash.
+//! Replication: keeps a state [`Machine`] alike on several servers, through any crash.
 //!
-//! [`Replica`] is the protocol. It wraps TiKV's `raft` and, like the other cores, touches no socket, file,
-//! thread or clock. [`Host`] runs one replica of each shard over a real disk; a simulator runs them over
-//! [`MemoryDisk`]s.
+//! [`Replica`] is the protocol. Like the other cores it touches no socket, file, thread or clock. The crate
+//! `deputy-replica-host` runs one for each shard over a real disk; a simulator runs them over [`MemoryDisk`]s.
 //!
-//! Every server runs a replica of every shard. One that is not a member holds nothing, and only keeps
+//! Every server runs a replica of every shard. One that is not a member is a *spare*: it holds nothing, and only keeps
 //! track of who is. So moving a shard creates and destroys nothing but data.
 //!
-//! Plain Raft trusts a disk to remember. We don't: `survey` has the rule by which a replica starts, and
-//! `peers` keeps what it said in an earlier life from counting in this one.
+//! Plain Raft trusts a disk to remember. We don't, which is why the first two of a replica's parts exist:
+//!
+//! | Part | What it owns |
+//! |---|---|
+//! | `recovery` | Whether the replica may vote and campaign yet, by `start_up_rule` |
+//! | `peers` | Which incarnation of each peer is the present one, and what it has reported |
+//! | `raft_adapter` | Raft itself, and the log in memory. `admission` guards it |
+//! | `writes` | The hard state, unsynced writes, and the messages that wait for them |
+//! | `applier` | The state machine, and how far it has applied the log |
+//! | `election`, `leadership` | When to campaign; when to transfer leadership or change the membership |
+//! | `checkpointing` | When to save a checkpoint and trim the log |
+//! | `catch_up`, `fetch` | The leader's and the follower's end of catching up from the disk |
 
+mod admission;
+mod applier;
+mod catch_up;
 pub mod checkpoint;
+mod checkpointing;
 mod config;
-mod disk;
+mod election;
 mod entry;
-mod host;
+mod fetch;
+mod jobs;
+mod leadership;
 mod log;
 mod machine;
 mod membership;
@@ -22,17 +37,24 @@ mod memory_disk;
 mod message;
 mod peers;
 mod placement;
+mod raft_adapter;
 mod raft_message;
+mod recovery;
 mod replica;
 mod shard;
+mod start_up_rule;
 mod status;
 mod storage;
-mod survey;
+#[cfg(test)]
+mod testing;
+mod writes;
+
+// The tests' state machine is also compiled outside this crate.
+#[cfg(test)]
+extern crate self as deputy_replica;
 
 pub use config::{Config, Limits};
-pub use disk::{DiskError, Identity, disk_usage, format};
-pub use entry::Position;
-pub use host::{Handle, Host, Sink};
+pub use entry::{Entry, Payload, Position};
 pub use machine::Machine;
 pub use membership::Membership;
 pub use memory_disk::MemoryDisk;
@@ -41,4 +63,4 @@ pub use placement::{initial_placement, rebalance};
 pub use replica::{Action, PlaceError, Replica};
 pub use shard::ShardInput;
 pub use status::{Counters, FollowerStatus, Role, Status, Waiting};
-pub use storage::{Finished, Job, LogWrite, Stored, WriteId};
+pub use storage::{Finished, HardState, Job, LogWrite, Stored, WriteId};

@@ -1,11 +1,8 @@
-//! The log as Raft sees it: every entry's term and size, and the payloads of the recent ones.
+//! The log in memory: every entry's term and size, and the payloads of the recent ones.
 //!
 //! An entry is here from the moment that it is handed to the disk. Its payload may go once it is applied.
 
 use std::collections::VecDeque;
-
-use raft::eraftpb::{self, Snapshot};
-use raft::{GetEntriesContext, RaftState, StorageError};
 
 use crate::entry::{Entry, Payload, Position};
 use crate::membership::Membership;
@@ -17,8 +14,6 @@ struct Slot {
 }
 
 pub(crate) struct Log {
-    /// What Raft starts from.
-    initial: RaftState,
     /// The entry before the first.
     base: Position,
     base_end: u64,
@@ -27,23 +22,16 @@ pub(crate) struct Log {
     cached: VecDeque<Entry>,
     /// The memberships among the entries, by index.
     memberships: Vec<(u64, Membership)>,
-    /// Older entries, lent for as long as it takes to send them.
-    pub borrowed: Vec<Entry>,
-    /// The checkpoint that a follower may be offered now.
-    pub offer: Option<Position>,
 }
 
 impl Log {
-    pub(crate) fn new(initial: RaftState, base: Position, entries: Vec<Entry>) -> Log {
+    pub(crate) fn new(base: Position, entries: Vec<Entry>) -> Log {
         let mut log = Log {
-            initial,
             base,
             base_end: 0,
             slots: VecDeque::new(),
             cached: VecDeque::new(),
             memberships: Vec::new(),
-            borrowed: Vec::new(),
-            offer: None,
         };
         log.append(entries);
         log
@@ -53,12 +41,22 @@ impl Log {
         self.base
     }
 
-    fn last(&self) -> u64 {
+    pub(crate) fn last(&self) -> u64 {
         self.base.index + self.slots.len() as u64
     }
 
     pub(crate) fn first_cached(&self) -> u64 {
         self.last() + 1 - self.cached.len() as u64
+    }
+
+    /// The entries from `first` on, if they are in memory.
+    pub(crate) fn cached_from(&self, first: u64) -> Option<impl Iterator<Item = &Entry>> {
+        Some(self.cached.range(first.checked_sub(self.first_cached())? as usize..))
+    }
+
+    /// The term of an entry, or of the base.
+    pub(crate) fn term(&self, index: u64) -> Option<u64> {
+        if index == self.base.index { Some(self.base.term) } else { self.slot(index).map(|slot| slot.term) }
     }
 
     fn slot(&self, index: u64) -> Option<&Slot> {
@@ -78,7 +76,7 @@ impl Log {
     }
 
     /// The last of the entries from `first` on that fit in `bytes`, or `first` if none does.
-    pub(crate) fn reach(&self, first: u64, bytes: u64) -> u64 {
+    pub(crate) fn last_within(&self, first: u64, bytes: u64) -> u64 {
         let end = self.end(first - 1).saturating_add(bytes);
         first.max(self.base.index + self.slots.partition_point(|slot| slot.end <= end) as u64)
     }
@@ -126,62 +124,27 @@ impl Log {
     }
 }
 
-impl raft::Storage for Log {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(self.initial.clone())
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{BASE, entry, members};
+
+    #[test]
+    fn new_entries_replace_the_tail_and_its_memberships() {
+        let change = Entry { payload: Payload::Members(members().into()), ..entry(1, 3) };
+        let mut log = Log::new(BASE, vec![entry(1, 2), change, entry(1, 4)]);
+        assert_eq!((log.membership_at(2), log.membership_at(4)), (None, Some(&members())));
+        log.append(vec![entry(2, 3)]);
+        assert_eq!((log.last(), log.term(3), log.membership_at(3)), (3, Some(2), None));
     }
 
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
-    ) -> raft::Result<Vec<eraftpb::Entry>> {
-        if low <= self.base.index {
-            return Err(StorageError::Compacted.into());
-        }
-        let last = self.reach(low, max_size.into().unwrap_or(u64::MAX)).min(high - 1);
-        let wanted = |entry: &&Entry| entry.position.index <= last;
-        if let Some(skip) = low.checked_sub(self.first_cached()) {
-            return Ok(self
-                .cached
-                .range(skip as usize..)
-                .take_while(wanted)
-                .cloned()
-                .map(Entry::into_raft)
-                .collect());
-        }
-        match self.borrowed.binary_search_by_key(&low, |entry| entry.position.index) {
-            Ok(skip) => {
-                Ok(self.borrowed[skip..].iter().take_while(wanted).cloned().map(Entry::into_raft).collect())
-            }
-            Err(_) => Err(StorageError::LogTemporarilyUnavailable.into()),
-        }
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        match self.slot(index) {
-            Some(slot) => Ok(slot.term),
-            None if index == self.base.index => Ok(self.base.term),
-            None if index < self.base.index => Err(StorageError::Compacted.into()),
-            None => Err(StorageError::Unavailable.into()),
-        }
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.last())
-    }
-
-    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
-        let offer = self.offer.ok_or(StorageError::SnapshotTemporarilyUnavailable)?;
-        let mut snapshot = Snapshot::default();
-        snapshot.mut_metadata().term = offer.term;
-        snapshot.mut_metadata().index = offer.index;
-        Ok(snapshot)
+    #[test]
+    fn evicted_entries_keep_their_terms_and_sizes_until_they_are_trimmed() {
+        let (mut log, size) =
+            (Log::new(BASE, (2..=5).map(|index| entry(1, index)).collect()), entry(1, 2).bytes());
+        log.evict(4, size);
+        assert_eq!((log.first_cached(), log.term(2), log.bytes_after(0)), (4, Some(1), 4 * size));
+        log.trim(entry(1, 3).position);
+        assert_eq!((log.term(2), log.term(3), log.bytes_after(0)), (None, Some(1), 2 * size));
     }
 }

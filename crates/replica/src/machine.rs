@@ -8,9 +8,9 @@ pub trait Machine: Send + Sized + 'static {
     type Config: Clone + Send + 'static;
     /// The state at one moment. Taking one must be quick; writing it out may take long.
     type Snapshot: Send + 'static;
-    /// What a [`Host`](crate::Host) carries in from the network.
+    /// What a host carries in from the network.
     type Input: Send + 'static;
-    /// What a [`Host`](crate::Host) carries out.
+    /// What a host carries out.
     type Output;
 
     fn new(config: Self::Config) -> Self;
@@ -42,12 +42,12 @@ pub trait Machine: Send + Sized + 'static {
     fn stranded_clients(&self) -> usize {
         0
     }
-    /// On the leader: whether it should hand over because so many clients are `stranded`.
+    /// On the leader: whether it should transfer leadership because so many clients are `stranded`.
     fn is_out_of_reach(&self, _now: Instant, _stranded: usize) -> bool {
         false
     }
-    /// On the leader: whether its clients could follow it to `heir`. It finds out while this keeps being called.
-    fn reachability(&mut self, _now: Instant, _heir: ServerId) -> Reachability {
+    /// On the leader: whether its clients could follow it to `successor`. It finds out while this keeps being called.
+    fn reachability(&mut self, _now: Instant, _successor: ServerId) -> Reachability {
         Reachability::Reachable
     }
 

@@ -18,7 +18,7 @@ pub struct Membership {
 }
 
 impl Membership {
-    pub(crate) fn founding(placement: Vec<ServerId>) -> Membership {
+    pub(crate) fn initial(placement: Vec<ServerId>) -> Membership {
         Membership { version: 1, voters: placement.clone(), learners: Vec::new(), placement }
     }
 
@@ -39,7 +39,7 @@ impl Membership {
         self.members().any(|member| member == server)
     }
 
-    pub(crate) fn is_known(&self) -> bool {
+    pub fn is_known(&self) -> bool {
         self.version > 0
     }
 
@@ -63,16 +63,16 @@ impl Membership {
         Membership { version: self.version + 1, placement, ..self.clone() }
     }
 
-    /// The step that `leader` can take now. `is_fit` says who is up and has caught up, and `is_absent` who has
+    /// The step that `leader` can take now. `is_healthy` says who is up and has caught up, and `is_absent` who has
     /// long been silent.
     ///
     /// An absent voter becomes a learner, so that the others can restart without hearing from it. Any other leaves
-    /// only after its successor has joined. Each step leaves a fit majority.
-    /// A leader never removes itself: it hands over, and its successor does that.
+    /// only after its successor has joined. Each step leaves a healthy majority.
+    /// A leader never removes itself: it transfers leadership, and its successor does that.
     pub(crate) fn next_step(
         &self,
         leader: ServerId,
-        is_fit: impl Fn(ServerId) -> bool,
+        is_healthy: impl Fn(ServerId) -> bool,
         is_absent: impl Fn(ServerId) -> bool,
     ) -> Option<Membership> {
         let is_wanted = |server: &ServerId| self.placement.contains(server);
@@ -85,16 +85,16 @@ impl Membership {
             next.learners.retain(is_wanted);
         } else if self.voters.len() > self.placement.len() {
             let surplus = self.voters.iter().filter(|voter| !is_wanted(voter) && **voter != leader);
-            let leaver = surplus.min_by_key(|voter| is_fit(**voter))?;
+            let leaver = surplus.min_by_key(|voter| is_healthy(**voter))?;
             next.voters.retain(|voter| voter != leaver);
-        } else if let Some(&ready) = self.learners.iter().find(|learner| is_fit(**learner)) {
+        } else if let Some(&ready) = self.learners.iter().find(|learner| is_healthy(**learner)) {
             next.learners.retain(|learner| *learner != ready);
             next.voters.push(ready);
         } else {
             next.learners.push(*self.placement.iter().find(|server| !self.contains(**server))?);
         }
-        let fit = next.voters.iter().filter(|voter| **voter == leader || is_fit(**voter)).count();
-        (fit >= next.majority()).then_some(next)
+        let healthy = next.voters.iter().filter(|voter| **voter == leader || is_healthy(**voter)).count();
+        (healthy >= next.majority()).then_some(next)
     }
 }
 
@@ -112,7 +112,7 @@ mod tests {
 
     /// The voters after each step that leader 0 takes from {0, 1, 2}.
     fn walk(placement: &[u32], down: &[u32]) -> Vec<Vec<ServerId>> {
-        let start = Membership::founding(ids(&[0, 1, 2])).placed(ids(placement));
+        let start = Membership::initial(ids(&[0, 1, 2])).placed(ids(placement));
         let step = |members: &Membership| {
             members.next_step(ServerId(0), |server| !down.contains(&server.0), |_| false)
         };

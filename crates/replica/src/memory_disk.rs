@@ -8,7 +8,7 @@ use deputy_proto::ServerId;
 use crate::checkpoint;
 use crate::entry::Entry;
 use crate::machine::Machine;
-use crate::storage::{Finished, Job, LogWrite, Outcome, Standing, Stored, Task};
+use crate::storage::{Finished, HardState, Job, LogWrite, Stored};
 
 pub struct MemoryDisk<M> {
     contents: Contents,
@@ -17,7 +17,7 @@ pub struct MemoryDisk<M> {
 
 #[derive(Clone, Default)]
 struct Contents {
-    standing: Standing,
+    state: HardState,
     entries: Vec<Entry>,
     checkpoint: Bytes,
     incoming: Vec<u8>,
@@ -34,22 +34,22 @@ impl<M: Machine> MemoryDisk<M> {
         MemoryDisk { contents: Contents::default(), machine: PhantomData }
     }
 
-    /// The disk of a founder of a new shard.
+    /// The disk of one of a new shard's first members.
     pub fn formatted(placement: Vec<ServerId>) -> Self {
         let mut disk = Self::blank();
-        disk.write(&LogWrite::founding(placement));
+        disk.write(&LogWrite::bootstrap(placement));
         disk
     }
 
     pub fn load(&self) -> Stored<M> {
-        let Contents { standing, entries, checkpoint, .. } = self.contents.clone();
-        Stored { standing, entries, checkpoint: checkpoint::read(&checkpoint[..]).ok() }
+        let Contents { state, entries, checkpoint, .. } = self.contents.clone();
+        Stored { state, entries, checkpoint: checkpoint::read(&checkpoint[..]).ok() }
     }
 
     /// Carries out a write, sync included.
     pub fn write(&mut self, write: &LogWrite) {
-        let Contents { standing, entries, .. } = &mut self.contents;
-        *standing = write.standing.clone();
+        let Contents { state, entries, .. } = &mut self.contents;
+        *state = write.state.clone();
         if write.clear {
             entries.clear();
         }
@@ -66,46 +66,46 @@ impl<M: Machine> MemoryDisk<M> {
     /// Carries out a job, syncs included.
     pub fn run(&mut self, job: Job<M>) -> Finished<M> {
         let Contents { entries, checkpoint, incoming, .. } = &mut self.contents;
-        Finished(match job.0 {
-            Task::Save { header, snapshot } => {
+        match job {
+            Job::Save { header, snapshot } => {
                 let mut file = Vec::new();
                 let bytes = checkpoint::write::<M>(&mut file, &header, &snapshot).ok();
                 *checkpoint = file.into();
-                Outcome::Saved { position: header.position, bytes }
+                Finished::Saved { position: header.position, bytes }
             }
-            Task::Receive { offset, bytes } => {
+            Job::Receive { offset, bytes } => {
                 let range = offset as usize..offset as usize + bytes.len();
                 incoming.resize(incoming.len().max(range.end), 0);
                 incoming[range].copy_from_slice(&bytes);
-                Outcome::Received { is_written: true }
+                Finished::Received { is_written: true }
             }
-            Task::Install { position, bytes } => {
+            Job::Install { position, bytes } => {
                 let mut file = std::mem::take(incoming);
                 file.truncate(bytes as usize);
                 let read = checkpoint::read(&file[..]).ok().filter(|read| read.header.position == position);
                 if read.is_some() {
                     *checkpoint = file.into();
                 }
-                Outcome::Installed(read)
+                Finished::Installed(read)
             }
-            Task::DiscardIncoming => {
+            Job::DiscardIncoming => {
                 incoming.clear();
-                Outcome::Discarded
+                Finished::Discarded
             }
-            Task::DiscardCheckpoint => {
+            Job::DiscardCheckpoint => {
                 checkpoint.clear();
-                Outcome::Discarded
+                Finished::Discarded
             }
-            Task::ReadChunk { to, checkpoint: position, offset, len } => {
+            Job::ReadChunk { to, checkpoint: position, offset, len } => {
                 let bytes = checkpoint.get(offset as usize..offset as usize + len as usize);
-                Outcome::Chunk { to, checkpoint: position, offset, bytes: bytes.map(Bytes::copy_from_slice) }
+                Finished::Chunk { to, checkpoint: position, offset, bytes: bytes.map(Bytes::copy_from_slice) }
             }
-            Task::ReadLog { to, first, last } => {
+            Job::ReadLog { to, first, last } => {
                 let start = entries.binary_search_by_key(&first, |entry| entry.position.index).ok();
                 let found = start.and_then(|start| entries.get(start..=start + (last - first) as usize));
-                Outcome::Entries { to, first, entries: found.map(<[Entry]>::to_vec) }
+                Finished::Entries { to, first, entries: found.map(<[Entry]>::to_vec) }
             }
-        })
+        }
     }
 
     /// Loses the last `count` entries, though they were synced.

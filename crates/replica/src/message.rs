@@ -6,36 +6,36 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::{Entry, Position};
 use crate::membership::Membership;
-use crate::raft_message::RaftMessage;
+use crate::raft_message::{MAX_NUMBER, RaftMessage};
 
-/// One life of one replica, from a start to the next crash. Random, because no disk is trusted to count.
+/// One run of one replica, from a start to the next crash. Random, because no disk is trusted to count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Life(pub u64);
+pub(crate) struct Incarnation(pub u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage {
-    pub(crate) sender: Life,
-    /// The life that the message is meant for. A probe is for any.
-    pub(crate) addressee: Option<Life>,
+    pub(crate) sender: Incarnation,
+    /// The incarnation that the message is meant for. A request for a report is for any.
+    pub(crate) addressee: Option<Incarnation>,
     pub(crate) body: Body,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// Asks for a report.
-    Probe {
-        challenge: u64,
-    },
-    Report {
-        challenge: u64,
-        report: Box<Report>,
-    },
+    ReportRequest { nonce: u64 },
+    Report { nonce: u64, report: Box<Report> },
+    Replication(Replication),
+}
+
+/// What passes only between replicas that know each other's incarnations.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Replication {
     Raft {
         term: u64,
         message: RaftMessage,
     },
     /// Asks for part of the checkpoint that was offered.
-    Fetch {
+    FetchChunk {
         checkpoint: Position,
         offset: u64,
         len: u32,
@@ -55,7 +55,7 @@ pub(crate) enum Body {
     },
 }
 
-/// How a replica stands.
+/// What a replica tells its peers of itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub term: u64,
@@ -80,20 +80,27 @@ pub(crate) struct Report {
     pub is_out_of_reach: bool,
 }
 
+impl Report {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let members = &self.members;
+        self.term < MAX_NUMBER && members.version < MAX_NUMBER && (!members.is_known() || members.is_valid())
+    }
+}
+
 impl PeerMessage {
     /// Whether this is part of a checkpoint, which had better not delay the log on its way.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.body, Body::Chunk { .. })
+        matches!(self.body, Body::Replication(Replication::Chunk { .. }))
     }
 
     /// Roughly the size of the message, for bounding queues.
     pub fn approximate_bytes(&self) -> usize {
         size_of::<Self>()
             + match &self.body {
-                Body::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
-                    entries.iter().map(Entry::bytes).sum::<u64>() as usize
-                }
-                Body::Chunk { bytes, .. } => bytes.len(),
+                Body::Replication(Replication::Raft {
+                    message: RaftMessage::Append { entries, .. }, ..
+                }) => entries.iter().map(Entry::bytes).sum::<u64>() as usize,
+                Body::Replication(Replication::Chunk { bytes, .. }) => bytes.len(),
                 _ => 0,
             }
     }

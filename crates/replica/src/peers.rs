@@ -1,59 +1,182 @@
-//! Which life of each peer is the present one.
+//! The other replicas of this shard: which incarnation of each is the present one, and what it last reported.
 //!
-//! A peer that restarts may have forgotten what it acknowledged. So nothing that it sent in an earlier life
-//! may be believed once it has asked where things stand, and nothing meant for that life may reach the new one.
-//! Lives have no order, and a message may be arbitrarily late. A life therefore counts as present only after it
-//! has answered a challenge that was first issued after any doubt arose.
+//! A peer that restarts may have forgotten what it acknowledged. So nothing from its earlier incarnation may be
+//! believed once the new one has spoken, and nothing meant for the earlier one may reach the new one.
+//! Incarnations have no order, and a message may be arbitrarily late. One therefore counts as present only after it
+//! has echoed a nonce that was first sent after the last sign of a restart.
 
-use crate::message::{Life, Report};
+use std::collections::{BTreeMap, VecDeque};
 
-#[derive(Default)]
-pub(crate) struct Peer {
-    /// `None` until the peer has answered, and again while in doubt.
-    life: Option<Life>,
-    challenge: u64,
-    /// The tick at which the present challenge was last sent.
-    probed_at: Option<u64>,
-    /// Its latest answer. It dates from our present life, though perhaps not from the peer's.
-    pub report: Option<Report>,
-    /// The tick at which it last took part in Raft.
-    pub heard_at: Option<u64>,
-    /// The tick at which any message last came from it.
-    pub seen_at: u64,
-    /// How many clients it last said were stranded, and at which tick.
-    pub stranded: (usize, u64),
-    /// Entries are being read back from the disk for it.
-    pub is_reading: bool,
+use deputy_proto::ServerId;
+
+use crate::entry::Position;
+use crate::membership::Membership;
+use crate::message::{Body, Incarnation, PeerMessage, Replication, Report};
+
+pub(crate) struct Peers {
+    server: ServerId,
+    incarnation: Incarnation,
+    tick: u64,
+    by_id: BTreeMap<ServerId, Peer>,
+    /// Emptied in every round.
+    outgoing: VecDeque<(ServerId, PeerMessage)>,
 }
 
-impl Peer {
-    pub(crate) fn life(&self) -> Option<Life> {
-        self.life
+#[derive(Default)]
+struct Peer {
+    /// `None` until the peer has reported, and again from when it seems to have restarted.
+    incarnation: Option<Incarnation>,
+    nonce: u64,
+    /// The tick at which that nonce was last sent.
+    asked_at: Option<u64>,
+    /// It dates from our present incarnation, though perhaps not from the peer's.
+    report: Option<Report>,
+    /// The tick at which its present incarnation last took part in Raft.
+    active_at: Option<u64>,
+    /// The tick at which any message last came from it.
+    seen_at: u64,
+}
+
+/// What a message has turned out to be.
+pub(crate) struct Received {
+    /// If so, what the sender has acknowledged must be forgotten.
+    pub may_have_restarted: bool,
+    pub content: Option<Content>,
+}
+
+pub(crate) enum Content {
+    /// To be answered with [`Peers::send_report`].
+    ReportRequest(ReportRequest),
+    /// The sender has reported that these are committed.
+    Report { members: Membership, commit: Position },
+    /// From the sender's present incarnation to ours.
+    Replication(Replication),
+}
+
+pub(crate) struct ReportRequest {
+    from: ServerId,
+    incarnation: Incarnation,
+    nonce: u64,
+}
+
+impl Peers {
+    pub(crate) fn new(server: ServerId, incarnation: Incarnation) -> Peers {
+        Peers { server, incarnation, tick: 0, by_id: BTreeMap::new(), outgoing: VecDeque::new() }
     }
 
-    /// Notes that a life other than the known one has spoken.
-    pub(crate) fn doubt(&mut self) {
-        if self.life.take().is_some() {
-            self.challenge += 1;
-            self.probed_at = None;
-            self.heard_at = None;
+    pub(crate) fn set_tick(&mut self, tick: u64) {
+        self.tick = tick;
+    }
+
+    pub(crate) fn receive(&mut self, from: ServerId, message: PeerMessage) -> Received {
+        let PeerMessage { sender, addressee, body } = message;
+        let peer = self.by_id.entry(from).or_default();
+        peer.seen_at = self.tick;
+        let is_stranger = peer.incarnation != Some(sender);
+        let is_for_us = addressee == Some(self.incarnation);
+        let content = match body {
+            Body::Report { nonce, report } => {
+                let is_fresh = is_for_us && nonce == peer.nonce && report.is_well_formed();
+                let content = is_fresh
+                    .then(|| Content::Report { members: report.members.clone(), commit: report.commit });
+                if is_fresh {
+                    (peer.nonce, peer.incarnation, peer.report) = (nonce + 1, Some(sender), Some(*report));
+                }
+                return Received { may_have_restarted: is_fresh && is_stranger, content };
+            }
+            Body::ReportRequest { nonce } => {
+                Some(Content::ReportRequest(ReportRequest { from, incarnation: sender, nonce }))
+            }
+            Body::Replication(message) => {
+                (is_for_us && !is_stranger).then_some(Content::Replication(message))
+            }
+        };
+        if is_stranger && peer.incarnation.take().is_some() {
+            (peer.nonce, peer.asked_at, peer.active_at) = (peer.nonce + 1, None, None);
+        }
+        // This also tells a sender that has addressed an earlier incarnation of ours that we have restarted.
+        if is_stranger || content.is_none() {
+            self.request_report(from);
+        }
+        Received { may_have_restarted: is_stranger, content }
+    }
+
+    /// Once a tick at most.
+    pub(crate) fn request_report(&mut self, to: ServerId) {
+        if to == self.server {
+            return;
+        }
+        let peer = self.by_id.entry(to).or_default();
+        if peer.asked_at.replace(self.tick) != Some(self.tick) {
+            let body = Body::ReportRequest { nonce: peer.nonce };
+            self.post(to, PeerMessage { sender: self.incarnation, addressee: None, body });
         }
     }
 
-    /// The challenge to send, once a tick at most.
-    pub(crate) fn probe(&mut self, tick: u64) -> Option<u64> {
-        (self.probed_at.replace(tick) != Some(tick)).then_some(self.challenge)
+    pub(crate) fn send_report(&mut self, request: ReportRequest, report: Report) {
+        let body = Body::Report { nonce: request.nonce, report: Box::new(report) };
+        self.post(
+            request.from,
+            PeerMessage { sender: self.incarnation, addressee: Some(request.incarnation), body },
+        );
     }
 
-    /// Takes an answer, unless it is late or repeated.
-    pub(crate) fn accept(&mut self, life: Life, challenge: u64, report: Report) -> bool {
-        let is_fresh = challenge == self.challenge;
-        if is_fresh {
-            self.challenge += 1;
-            self.life = Some(life);
-            self.report = Some(report);
+    pub(crate) fn send(&mut self, to: ServerId, message: Replication) {
+        if let Some(message) = self.address(to, message) {
+            self.post(to, message);
         }
-        is_fresh
+    }
+
+    /// Binds `message` to the present incarnation of `to`. If that is not known, drops it and asks.
+    pub(crate) fn address(&mut self, to: ServerId, message: Replication) -> Option<PeerMessage> {
+        let addressee = self.by_id.get(&to).and_then(|peer| peer.incarnation);
+        if addressee.is_none() {
+            self.request_report(to);
+            return None;
+        }
+        Some(PeerMessage { sender: self.incarnation, addressee, body: Body::Replication(message) })
+    }
+
+    pub(crate) fn post(&mut self, to: ServerId, message: PeerMessage) {
+        self.outgoing.push_back((to, message));
+    }
+
+    pub(crate) fn poll_message(&mut self) -> Option<(ServerId, PeerMessage)> {
+        self.outgoing.pop_front()
+    }
+
+    /// Starts afresh as another incarnation. What has been posted still leaves.
+    pub(crate) fn reincarnate(&mut self, incarnation: Incarnation) {
+        (self.incarnation, self.by_id) = (incarnation, BTreeMap::new());
+    }
+
+    pub(crate) fn report(&self, server: ServerId) -> Option<&Report> {
+        self.by_id.get(&server)?.report.as_ref()
+    }
+
+    pub(crate) fn reports(&self) -> impl Iterator<Item = (ServerId, &Report)> {
+        self.by_id.iter().filter_map(|(server, peer)| Some((*server, peer.report.as_ref()?)))
+    }
+
+    /// The leader of the latest term that anybody has reported one for, unless that is this server.
+    pub(crate) fn reported_leader(&self) -> Option<ServerId> {
+        let latest = self.reports().filter_map(|(_, report)| Some((report.term, report.leader?))).max();
+        latest.map(|(_, leader)| leader).filter(|leader| *leader != self.server)
+    }
+
+    /// Notes that `server` has taken part in Raft.
+    pub(crate) fn note_active(&mut self, server: ServerId) {
+        self.by_id.entry(server).or_default().active_at = Some(self.tick);
+    }
+
+    pub(crate) fn was_active(&self, server: ServerId, within_ticks: u64) -> bool {
+        let active_at = self.by_id.get(&server).and_then(|peer| peer.active_at);
+        active_at.is_some_and(|tick| self.tick - tick <= within_ticks)
+    }
+
+    /// For how many ticks nothing at all has come from `server`.
+    pub(crate) fn silence(&self, server: ServerId) -> u64 {
+        self.tick - self.by_id.get(&server).map_or(0, |peer| peer.seen_at)
     }
 }
 
@@ -61,20 +184,55 @@ impl Peer {
 mod tests {
     use super::*;
 
-    #[test]
-    fn an_earlier_life_cannot_come_back_through_late_answers() {
-        let (old, new) = (Life(1), Life(2));
-        let mut peer = Peer::default();
-        let first = peer.probe(0).unwrap();
-        assert!(peer.accept(old, first, Report::default()));
-        let second = peer.probe(1).unwrap();
+    const OWN: Incarnation = Incarnation(7);
+    const OLD: Incarnation = Incarnation(1);
+    const NEW: Incarnation = Incarnation(2);
+    const PEER: ServerId = ServerId(1);
 
-        peer.doubt();
-        let third = peer.probe(1).unwrap();
-        assert!(!peer.accept(old, second, Report::default()));
-        assert_eq!(peer.life(), None);
-        assert!(peer.accept(new, third, Report::default()));
-        assert!(!peer.accept(old, first, Report::default()));
-        assert_eq!(peer.life(), Some(new));
+    /// Asks for a report at `tick`, and returns the nonce.
+    fn ask(peers: &mut Peers, tick: u64) -> u64 {
+        peers.set_tick(tick);
+        peers.request_report(PEER);
+        match std::iter::from_fn(|| peers.poll_message()).last().unwrap().1.body {
+            Body::ReportRequest { nonce } => nonce,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn is_taken(peers: &mut Peers, sender: Incarnation, addressee: Incarnation, body: Body) -> bool {
+        peers.receive(PEER, PeerMessage { sender, addressee: Some(addressee), body }).content.is_some()
+    }
+
+    fn report(nonce: u64) -> Body {
+        Body::Report { nonce, report: Box::default() }
+    }
+
+    fn traffic() -> Body {
+        Body::Replication(Replication::Stranded { clients: 1 })
+    }
+
+    #[test]
+    fn an_earlier_incarnation_cannot_come_back_through_late_answers() {
+        let peers = &mut Peers::new(ServerId(0), OWN);
+        let first = ask(peers, 0);
+        assert!(is_taken(peers, OLD, OWN, report(first)));
+        let second = ask(peers, 1);
+
+        assert!(!is_taken(peers, NEW, OWN, traffic()));
+        assert!(!is_taken(peers, OLD, OWN, report(second)));
+        assert!(!is_taken(peers, OLD, OWN, traffic()));
+        let third = ask(peers, 2);
+        assert!(is_taken(peers, NEW, OWN, report(third)));
+        assert!(!is_taken(peers, OLD, OWN, report(first)));
+        assert!(is_taken(peers, NEW, OWN, traffic()));
+    }
+
+    #[test]
+    fn nothing_is_taken_that_was_meant_for_an_earlier_incarnation_of_ours() {
+        let peers = &mut Peers::new(ServerId(0), OWN);
+        let nonce = ask(peers, 0);
+        assert!(!is_taken(peers, NEW, OLD, report(nonce)));
+        assert!(is_taken(peers, NEW, OWN, report(nonce)));
+        assert!(!is_taken(peers, NEW, OLD, traffic()));
     }
 }

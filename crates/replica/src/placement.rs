@@ -44,10 +44,10 @@ fn fill(mut placements: Vec<Vec<ServerId>>, servers: &[ServerId], replicas: usiz
             placement.extend(chosen);
             held.entry(placement[placement.len() - 1]).and_modify(|held| *held += 1);
         }
-        // The shards that one server leads have different heirs, so that its death burdens the rest evenly.
+        // The shards that one server leads have different successors, so that its death burdens the rest evenly.
         if is_new && placement.len() > 2 {
-            let heirs = &mut placement[1..];
-            heirs.rotate_left(shard / count % heirs.len());
+            let successors = &mut placement[1..];
+            successors.rotate_left(shard / count % successors.len());
         }
     }
     placements
@@ -83,10 +83,10 @@ fn move_a_lead(placements: &mut [Vec<ServerId>], servers: &[ServerId]) -> bool {
             for (shard, placement) in
                 placements.iter().enumerate().filter(|(_, p)| p.first() == Some(&server))
             {
-                for (seat, &heir) in placement.iter().enumerate() {
-                    if !reached.contains(&heir) {
-                        reached.push(heir);
-                        chains.push_back((heir, [chain.as_slice(), &[(shard, seat)]].concat()));
+                for (seat, &successor) in placement.iter().enumerate() {
+                    if !reached.contains(&successor) {
+                        reached.push(successor);
+                        chains.push_back((successor, [chain.as_slice(), &[(shard, seat)]].concat()));
                     }
                 }
             }
@@ -103,7 +103,7 @@ mod tests {
         range.map(ServerId).collect()
     }
 
-    fn founded(shards: u16, servers: &[ServerId]) -> Vec<Vec<ServerId>> {
+    fn initial(shards: u16, servers: &[ServerId]) -> Vec<Vec<ServerId>> {
         (0..shards).map(|shard| initial_placement(ShardId(shard), servers, 3)).collect()
     }
 
@@ -129,14 +129,14 @@ mod tests {
     fn a_new_cluster_is_even() {
         for count in 1..12 {
             for shards in 1..40 {
-                assert_even(&founded(shards, &servers(0..count)), &servers(0..count), 2);
+                assert_even(&initial(shards, &servers(0..count)), &servers(0..count), 2);
             }
         }
     }
 
     #[test]
-    fn a_dead_leaders_shards_have_different_heirs() {
-        let placements = founded(6, &servers(0..3));
+    fn a_dead_leaders_shards_have_different_successors() {
+        let placements = initial(6, &servers(0..3));
         assert_eq!(placements[0][0], placements[3][0]);
         assert_ne!(placements[0][1], placements[3][1]);
     }
@@ -145,7 +145,7 @@ mod tests {
     fn adding_or_dropping_a_server_leaves_it_even() {
         for count in 2..10 {
             for shards in 1..30 {
-                let before = founded(shards, &servers(0..count));
+                let before = initial(shards, &servers(0..count));
                 for after in [servers(0..count + 1), servers(1..count), servers(1..count + 1)] {
                     let placements = rebalance(&before, &after, 3);
                     assert_even(&placements, &after, 1);
@@ -157,7 +157,7 @@ mod tests {
 
     #[test]
     fn only_the_newcomers_share_moves() {
-        let before = founded(8, &servers(0..3));
+        let before = initial(8, &servers(0..3));
         assert_eq!(moved(&before, &rebalance(&before, &servers(0..4), 3)), 6);
         assert_eq!(moved(&before, &rebalance(&before, &servers(1..4), 3)), 8);
     }

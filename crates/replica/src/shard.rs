@@ -74,8 +74,8 @@ impl Machine for Shard {
         Shard::is_out_of_reach(self, now, stranded)
     }
 
-    fn reachability(&mut self, now: Instant, heir: ServerId) -> Reachability {
-        Shard::reachability(self, now, heir)
+    fn reachability(&mut self, now: Instant, successor: ServerId) -> Reachability {
+        Shard::reachability(self, now, successor)
     }
 
     fn on_input(&mut self, now: Instant, input: ShardInput) {

@@ -1,4 +1,4 @@
-//! How a replica stands, for operators.
+//! A replica's status, for operators.
 
 use std::fmt;
 
@@ -25,7 +25,7 @@ pub struct Status {
     /// The other members, if this replica leads.
     pub followers: Vec<FollowerStatus>,
     /// The servers that clients can't reach: this one, if it has just found that out as leader, or those that it
-    /// would otherwise hand over to.
+    /// would otherwise transfer leadership to.
     pub out_of_reach: Vec<ServerId>,
     pub counters: Counters,
 }
@@ -50,7 +50,7 @@ pub enum Role {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FollowerStatus {
     pub server: ServerId,
-    /// The last index that it has confirmed in its present life.
+    /// The last index that it has confirmed in its present incarnation.
     pub matched_index: u64,
     pub is_answering: bool,
 }
@@ -59,7 +59,7 @@ pub struct FollowerStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     pub elections_won: u64,
-    pub handovers: u64,
+    pub leadership_transfers: u64,
     pub log_writes: u64,
     pub logged_bytes: u64,
     pub checkpoints_saved: u64,

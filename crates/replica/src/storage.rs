@@ -1,11 +1,11 @@
 //! What a replica asks of its disk, and what it gets back.
 //!
-//! A disk holds, for each shard, one checkpoint, the log entries after it, and a [`Standing`].
+//! A disk holds, for each shard, one checkpoint, the log entries after it, and a [`HardState`].
 //! Log writes take effect in order, each whole or not at all. So do jobs, apart from those that only read.
 //! The two orders are independent.
 
 use bytes::Bytes;
-use deputy_proto::ServerId;
+use deputy_proto::{ServerId, probe};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Checkpoint, Header};
@@ -13,9 +13,9 @@ use crate::entry::{Entry, Payload, Position};
 use crate::machine::Machine;
 use crate::membership::Membership;
 
-/// The little that a replica remembers besides its log.
+/// What a replica remembers besides its log: Raft's hard state, and two things that the start-up rule needs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub struct HardState {
     pub term: u64,
     pub vote: Option<ServerId>,
     /// The latest entry known to be committed. After damage, the log may not reach it.
@@ -34,38 +34,68 @@ pub struct WriteId(pub u64);
 #[derive(Clone, Debug, Default)]
 pub struct LogWrite {
     pub id: WriteId,
-    pub(crate) standing: Standing,
+    pub state: HardState,
     /// Discard every entry first.
-    pub(crate) clear: bool,
+    pub clear: bool,
     /// These replace whatever the log has from the first of them on.
-    pub(crate) entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
     /// Discard the entries up to and including this index.
-    pub(crate) trim: Option<u64>,
+    pub trim: Option<u64>,
 }
 
 impl LogWrite {
-    /// The first write of a new shard. It is the same on every founder, and so counts as committed.
-    pub(crate) fn founding(placement: Vec<ServerId>) -> LogWrite {
+    /// The first write of a new shard. It is the same on each of its first members, and so counts as committed.
+    pub fn bootstrap(placement: Vec<ServerId>) -> LogWrite {
         let position = Position { term: 1, index: 1 };
-        let members = Membership::founding(placement);
+        let members = Membership::initial(placement);
         let entries = vec![Entry { position, payload: Payload::Members(Box::new(members.clone())) }];
-        let standing = Standing { term: 1, vote: None, commit: position, members, is_intact: true };
-        LogWrite { standing, entries, ..LogWrite::default() }
+        let state = HardState { term: 1, vote: None, commit: position, members, is_intact: true };
+        LogWrite { state, entries, ..LogWrite::default() }
     }
 }
 
 /// What could be read from a disk. Whatever was damaged is simply missing.
 pub struct Stored<M: Machine> {
-    pub(crate) standing: Standing,
-    pub(crate) checkpoint: Option<Checkpoint<M>>,
+    pub state: HardState,
+    pub checkpoint: Option<Checkpoint<M>>,
     /// Consecutive entries. Those before the checkpoint's own may be left out.
-    pub(crate) entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
 }
 
-/// Slow work for the disk, whose outcome goes to [`Replica::on_finished`](crate::Replica::on_finished).
-pub struct Job<M: Machine>(pub(crate) Task<M>);
+impl<M: Machine> Stored<M> {
+    /// Makes the three parts agree, since a crash or damage may have left them from different times.
+    pub(crate) fn reconciled(self) -> Stored<M> {
+        let Stored { mut state, checkpoint, entries } = self;
+        let header = checkpoint.as_ref().map(|checkpoint| &checkpoint.header);
+        let base = header.map(|header| header.position).unwrap_or_default();
+        let entries = continuation(base, entries);
+        let last = entries.last().map_or(base, |entry| entry.position);
+        state.term = state.term.max(last.term).max(1);
+        state.commit = state.commit.max(base);
+        state.is_intact &= last.index > 0;
+        if let Some(header) = header.filter(|header| header.members.version > state.members.version) {
+            state.members = header.members.clone();
+        }
+        Stored { state, checkpoint, entries }
+    }
+}
 
-pub(crate) enum Task<M: Machine> {
+/// Those of `entries` that continue a checkpoint at `base`. A log with a gap or another history is of no use.
+fn continuation(base: Position, mut entries: Vec<Entry>) -> Vec<Entry> {
+    let covered = entries.partition_point(|entry| entry.position.index <= base.index);
+    let fits = match covered.checked_sub(1) {
+        Some(last_covered) => entries[last_covered].position == base,
+        None => entries.first().is_none_or(|first| first.position.index == base.index + 1),
+    };
+    if !fits {
+        probe::reached("replica: the log does not continue the checkpoint");
+        return Vec::new();
+    }
+    entries.split_off(covered)
+}
+
+/// Slow work for the disk, whose result goes to [`Replica::on_finished`](crate::Replica::on_finished).
+pub enum Job<M: Machine> {
     /// Replace the checkpoint.
     Save {
         header: Header,
@@ -99,16 +129,13 @@ pub(crate) enum Task<M: Machine> {
 
 impl<M: Machine> Job<M> {
     /// Whether the job changes nothing, and so need not wait for those before it.
-    pub(crate) fn only_reads(&self) -> bool {
-        matches!(self.0, Task::ReadChunk { .. } | Task::ReadLog { .. })
+    pub fn only_reads(&self) -> bool {
+        matches!(self, Job::ReadChunk { .. } | Job::ReadLog { .. })
     }
 }
 
-/// The outcome of a [`Job`].
-pub struct Finished<M: Machine>(pub(crate) Outcome<M>);
-
-/// `None` or `false` means that the job failed, and left the checkpoint and the log as they were.
-pub(crate) enum Outcome<M: Machine> {
+/// The result of a [`Job`]. `None` or `false` means that it failed, and left the checkpoint and the log as they were.
+pub enum Finished<M: Machine> {
     Saved { position: Position, bytes: Option<u64> },
     Received { is_written: bool },
     Installed(Option<Checkpoint<M>>),

@@ -4,7 +4,8 @@ use std::sync::mpsc;
 
 use deputy_packs::{Census, Source};
 use deputy_proto::{Extent, PackId};
-use deputy_replica::{Handle, Role};
+use deputy_replica::Role;
+use deputy_replica_host::Handle;
 use deputy_shard::{Shard, Snapshot};
 
 pub(crate) struct ReplicaSource(pub(crate) Handle<Shard>);

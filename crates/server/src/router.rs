@@ -3,7 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use deputy_proto::{Note, ServerId, ShardId};
-use deputy_replica::{Handle, PeerMessage, ShardInput, Sink};
+use deputy_replica::{PeerMessage, ShardInput};
+use deputy_replica_host::{Handle, Sink};
 use deputy_shard::{Output, Shard};
 use tracing::warn;
 

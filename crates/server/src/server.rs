@@ -12,7 +12,7 @@ use deputy_cluster::Cluster;
 use deputy_net::{Credentials, Role, resolve};
 use deputy_packs::{Collector, Store};
 use deputy_proto::{ServerId, ShardId};
-use deputy_replica::{Handle, Host, Identity, Sink};
+use deputy_replica_host::{Handle, Host, Identity, Sink};
 use deputy_shard::Shard;
 use rustix::process::{Resource, getrlimit};
 use tracing::{info, warn};
@@ -56,7 +56,7 @@ impl Server {
             return Ok(());
         }
         let replicas = cluster.replicas.into();
-        Ok(deputy_replica::format(
+        Ok(deputy_replica_host::format(
             &settings.data,
             identity(cluster, settings.id),
             &cluster.server_ids(),

@@ -7,7 +7,7 @@ use std::time::Instant;
 use deputy_net::{Credentials, Roster};
 use deputy_packs::Store;
 use deputy_proto::{ServerId, ShardId};
-use deputy_replica::Handle;
+use deputy_replica_host::Handle;
 use deputy_shard::Shard;
 
 use crate::capacity::Capacity;

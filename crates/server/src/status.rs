@@ -15,7 +15,7 @@ const SHARD_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) fn gather(shared: &Shared) -> ServerStatus {
     let deadline = Instant::now() + SHARD_PATIENCE;
-    let ask = |shard: &deputy_replica::Handle<deputy_shard::Shard>| {
+    let ask = |shard: &deputy_replica_host::Handle<deputy_shard::Shard>| {
         let (answer, answered) = mpsc::channel();
         shard.with(move |replica| drop(answer.send((replica.status(), Some(replica.machine().status())))));
         answered

@@ -3,10 +3,10 @@
 mod absence;
 mod catching_up;
 mod chaos;
+mod checkpoint_format;
 mod cluster;
 mod elections;
 mod garbage;
-#[path = "../common/ledger.rs"]
 mod ledger;
 mod moving;
 mod recovery;

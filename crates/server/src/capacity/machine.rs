@@ -96,7 +96,7 @@ impl Disk {
     pub(super) fn measure(data: &Path) -> io::Result<Disk> {
         let (stats, id) = (rustix::fs::statvfs(data)?, PoolId::new(("disk", fs::metadata(data)?.dev())));
         let free = Pool { id, bytes: stats.f_bavail.saturating_mul(stats.f_frsize) };
-        Ok(Disk { free, own_bytes: deputy_replica::disk_usage(data) })
+        Ok(Disk { free, own_bytes: deputy_replica_host::disk_usage(data) })
     }
 
     pub(super) fn free_bytes(&self) -> u64 {

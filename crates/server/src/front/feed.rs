@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use deputy_replica::{Handle, ShardInput};
+use deputy_replica::ShardInput;
+use deputy_replica_host::Handle;
 use deputy_shard::{ConnId, Shard};
 
 /// The most that is gathered before the shard is told, and so how far each worker can overfill it.

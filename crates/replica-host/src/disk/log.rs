@@ -1,0 +1,219 @@
+//! Every shard's log, in one `raft-engine`. Writers that arrive together share one sync.
+//!
+//! The engine knows a log by a group number, and expects a number not to be used again once its log is
+//! deleted. So a shard moves to a new group whenever its log is cleared.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use deputy_proto::{ShardId, decode, encode};
+use deputy_replica::{Entry, HardState, LogWrite, Payload, Position};
+use parking_lot::RwLock;
+use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
+use raft_proto::eraftpb::{Entry as Record, EntryType};
+
+use super::error::{At, DiskError};
+use super::files;
+use super::log_files::LogFiles;
+
+pub(super) const DIR: &str = "log";
+/// Writes wait while less than this is free, so that a purge usually has room to work, and the server to start.
+pub(super) const RESERVE_BYTES: u64 = 32 << 20;
+const FILE_SIZE: ReadableSize = ReadableSize::mb(32);
+/// Dead files are kept, for reuse, until the log is this large.
+const PURGE_SIZE: ReadableSize = ReadableSize::mb(128);
+const STATE_KEY: &[u8] = b"standing";
+/// A group number is a shard's number, plus this for each time that its log was cleared.
+const GENERATION: u64 = 1 << 16;
+/// A group that no shard uses.
+const SCRATCH_GROUP: u64 = u64::MAX;
+
+/// The engine stores only protobuf messages, and this is the one that it is made for.
+struct RaftEntries;
+
+impl MessageExt for RaftEntries {
+    type Entry = Record;
+
+    fn index(entry: &Record) -> u64 {
+        entry.index
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Log(Arc<Shared>);
+
+struct Shared {
+    path: PathBuf,
+    engine: Engine<LogFiles>,
+    /// The engine can panic if a read meets a purge, so a purge holds this for writing.
+    reading: RwLock<()>,
+    /// The disk's directory, locked.
+    disk: File,
+}
+
+impl Log {
+    pub(super) fn open(disk: &Path, lock: File) -> Result<Log, DiskError> {
+        let path = disk.join(DIR);
+        let engine = match open_engine(&path) {
+            Err(DiskError::Log { error, .. }) if is_damage(&error) => {
+                let aside = path.with_extension("damaged");
+                tracing::error!(%error, aside = %aside.display(), "the log is damaged; it must be fetched from other servers");
+                fs::remove_dir_all(&aside).ok();
+                fs::rename(&path, &aside).at(&aside)?;
+                open_engine(&path)?
+            }
+            outcome => outcome?,
+        };
+        // A process that was killed may have left writes that we can read, but that are not yet on the disk.
+        let mut batch = LogBatch::default();
+        batch.delete(SCRATCH_GROUP, STATE_KEY.to_vec());
+        engine.write(&mut batch, true).at(&path)?;
+        Ok(Log(Arc::new(Shared { path, engine, reading: RwLock::new(()), disk: lock })))
+    }
+
+    fn group(&self, shard: ShardId) -> Option<u64> {
+        let groups = self.0.engine.raft_groups().into_iter();
+        groups.filter(|group| *group != SCRATCH_GROUP && group % GENERATION == u64::from(shard.0)).max()
+    }
+
+    pub(super) fn is_blank(&self, shard: ShardId) -> bool {
+        let state = self.reader(shard).load(u64::MAX).0;
+        !state.members.is_known() && !self.0.path.with_extension("damaged").exists()
+    }
+
+    /// A shard has one writer at a time.
+    pub(crate) fn writer(&self, shard: ShardId) -> LogWriter {
+        LogWriter { log: self.clone(), group: self.group(shard).unwrap_or(shard.0.into()) }
+    }
+
+    pub(crate) fn reader(&self, shard: ShardId) -> LogReader {
+        LogReader { log: self.clone(), shard }
+    }
+
+    /// Frees the files that trimming has emptied, moving the little that idle shards have left in them.
+    pub(crate) fn purge(&self) -> Result<(), DiskError> {
+        let _no_reads = self.0.reading.write();
+        self.0.engine.purge_expired_files().map(drop).at(&self.0.path)
+    }
+}
+
+fn open_engine(path: &Path) -> Result<Engine<LogFiles>, DiskError> {
+    files::create_dir(path)?;
+    let dir = path.to_str().ok_or_else(|| io::Error::other("the path is not UTF-8")).at(path)?;
+    let config = raft_engine::Config {
+        dir: dir.to_owned(),
+        target_file_size: FILE_SIZE,
+        purge_threshold: PURGE_SIZE,
+        batch_compression_threshold: ReadableSize(0),
+        ..raft_engine::Config::default()
+    };
+    Engine::open_with_file_system(config, Arc::new(LogFiles::survey(path).at(path)?)).at(path)
+}
+
+fn is_damage(error: &raft_engine::Error) -> bool {
+    match error {
+        raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_) => true,
+        raft_engine::Error::Io(error) => error.kind() == io::ErrorKind::InvalidData,
+        _ => false,
+    }
+}
+
+pub(crate) struct LogWriter {
+    log: Log,
+    group: u64,
+}
+
+impl LogWriter {
+    /// Whether `writes` can be made without eating into the reserve.
+    pub(crate) fn has_room_for(&self, writes: &[LogWrite]) -> bool {
+        let bytes: u64 = writes.iter().flat_map(|write| &write.entries).map(Entry::bytes).sum();
+        files::has_room(&self.log.0.disk, RESERVE_BYTES + bytes)
+    }
+
+    /// Makes `writes` as one, and syncs them. After an error the writer is of no more use.
+    pub(crate) fn write(&mut self, writes: Vec<LogWrite>) -> Result<(), DiskError> {
+        let Shared { path, engine, .. } = &*self.log.0;
+        let Some(state) = writes.last().map(|write| encode(&write.state)) else { return Ok(()) };
+        let mut batch = LogBatch::default();
+        for write in writes {
+            if write.clear {
+                batch.add_command(self.group, Command::Clean);
+                self.group += GENERATION;
+            }
+            let entries = write.entries.into_iter().map(compress).collect::<io::Result<Vec<_>>>().at(path)?;
+            batch.add_entries::<RaftEntries>(self.group, &entries).at(path)?;
+            if let Some(trim) = write.trim {
+                batch.add_command(self.group, Command::Compact { index: trim + 1 });
+            }
+        }
+        batch.put(self.group, STATE_KEY.to_vec(), state).at(path)?;
+        engine.write(&mut batch, true).map(drop).at(path)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct LogReader {
+    log: Log,
+    shard: ShardId,
+}
+
+impl LogReader {
+    /// The hard state, and the entries from `first` on as far as they can be read.
+    pub(super) fn load(&self, first: u64) -> (HardState, Vec<Entry>) {
+        let Some(group) = self.log.group(self.shard) else { return Default::default() };
+        let engine = &self.log.0.engine;
+        let state = engine.get(group, STATE_KEY).and_then(|bytes| decode(&bytes).ok());
+        let mut state: HardState = state.unwrap_or_default();
+        let mut entries = Vec::new();
+        let first = first.max(engine.first_index(group).unwrap_or(1));
+        for index in first..=engine.last_index(group).unwrap_or(0) {
+            match self.entry(group, index) {
+                Ok(entry) => entries.push(entry),
+                Err(error) => {
+                    tracing::error!(shard = %self.shard, index, %error, "the log is damaged from this entry on");
+                    state.is_intact = false;
+                    break;
+                }
+            }
+        }
+        (state, entries)
+    }
+
+    pub(super) fn read(&self, first: u64, last: u64) -> Result<Vec<Entry>, DiskError> {
+        let group = self.log.group(self.shard).unwrap_or(self.shard.0.into());
+        (first..=last).map(|index| self.entry(group, index)).collect()
+    }
+
+    fn entry(&self, group: u64, index: u64) -> Result<Entry, DiskError> {
+        let Shared { path, engine, reading, .. } = &*self.log.0;
+        let _no_purge = reading.read();
+        let entry = engine.get_entry::<RaftEntries>(group, index).at(path)?;
+        let entry = entry.ok_or_else(|| io::Error::other(format!("entry {index} is gone"))).at(path)?;
+        decompress(entry).at(path)
+    }
+}
+
+/// The engine could compress for us. But it keeps the fact that it did outside every checksum, and with that one
+/// bit flipped it takes the compressed bytes for entries.
+fn compress(Entry { position, payload }: Entry) -> io::Result<Record> {
+    let mut record = Record { term: position.term, index: position.index, ..Record::default() };
+    match payload {
+        Payload::Data(data) => record.data = data,
+        Payload::Members(members) => {
+            (record.entry_type, record.context) = (EntryType::EntryConfChange, encode(&members).into());
+        }
+    }
+    record.data = lz4::block::compress(&record.data, None, true)?.into();
+    Ok(record)
+}
+
+fn decompress(record: Record) -> io::Result<Entry> {
+    let data = lz4::block::decompress(&record.data, None)?;
+    let payload = match record.entry_type {
+        EntryType::EntryNormal => Payload::Data(data.into()),
+        _ => Payload::Members(decode(&record.context).map_err(io::Error::other)?),
+    };
+    Ok(Entry { position: Position { term: record.term, index: record.index }, payload })
+}

@@ -1,0 +1,114 @@
+//! A server's disk.
+//!
+//! ```text
+//! identity              whose disk this is, and the version of its formats
+//! log/                  every shard's log and hard state, in one raft-engine
+//! checkpoints/N         shard N's checkpoint; beside it N.new while it is replaced, N.incoming while fetched
+//! ```
+//!
+//! Damage is reported and then treated as absence: the start-up rule covers both. A failed sync stops the
+//! process, because the kernel may have dropped the data and would not say so twice.
+
+mod checkpoints;
+mod claim;
+mod error;
+mod files;
+mod identity;
+mod log;
+mod log_files;
+mod patient;
+mod placed;
+#[cfg(test)]
+#[path = "../../tests/host/tmpfs.rs"]
+mod tmpfs;
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use deputy_proto::{ServerId, ShardId};
+use deputy_replica::{Finished, Job, LogWrite, Machine, Stored, initial_placement};
+
+pub(crate) use self::checkpoints::Checkpoints;
+pub use self::error::DiskError;
+pub use self::identity::Identity;
+pub(crate) use self::log::{Log, LogReader, LogWriter};
+pub(crate) use self::patient::FULL_DISK_PAUSE;
+
+/// The bytes that logs and checkpoints take on the disk in `dir`, as far as they can be read.
+pub fn disk_usage(dir: &Path) -> u64 {
+    let dirs = [log::DIR, checkpoints::DIR].map(|name| std::fs::read_dir(dir.join(name)));
+    let files = dirs.into_iter().flatten().flatten().flatten();
+    files.flat_map(|file| file.metadata()).map(|file| 512 * file.blocks()).sum()
+}
+
+/// Makes `dir` the disk of one of a new cluster's first servers, unless it has been used before.
+///
+/// Each of them must be given the same `servers` and `replicas`. Formatting a lost disk by mistake does no
+/// harm while another holds the data: it is then merely a very old copy.
+pub fn format(
+    dir: &Path,
+    identity: Identity,
+    servers: &[ServerId],
+    replicas: usize,
+) -> Result<(), DiskError> {
+    let log = open(dir, identity)?;
+    for shard in (0..identity.shards).map(ShardId) {
+        let placement = initial_placement(shard, servers, replicas);
+        let mut writer = log.writer(shard);
+        if placement.contains(&identity.server)
+            && log.is_blank(shard)
+            && !Checkpoints::new(dir, shard).exists()
+        {
+            writer.write(vec![LogWrite::bootstrap(placement)])?;
+        }
+    }
+    Ok(())
+}
+
+/// Opens the disk, or claims a blank one.
+pub(crate) fn open(dir: &Path, identity: Identity) -> Result<Log, DiskError> {
+    let lock = claim::claim(dir, identity)?;
+    checkpoints::prepare(dir)?;
+    Log::open(dir, lock)
+}
+
+pub(crate) fn load<M: Machine>(log: &LogReader, checkpoints: &Checkpoints) -> Stored<M> {
+    let checkpoint = checkpoints.load().unwrap_or_else(|error| {
+        tracing::error!(%error, "the checkpoint is damaged; the shard must be fetched from another server");
+        None
+    });
+    let (state, entries) = log.load(checkpoint.as_ref().map_or(0, |found| found.header.position.index));
+    Stored { state, checkpoint, entries }
+}
+
+pub(crate) fn run<M: Machine>(job: Job<M>, log: &LogReader, checkpoints: &Checkpoints) -> Finished<M> {
+    match job {
+        Job::Save { header, snapshot } => {
+            let bytes = noted(checkpoints.save::<M>(&header, &snapshot));
+            Finished::Saved { position: header.position, bytes }
+        }
+        Job::Receive { offset, bytes } => {
+            Finished::Received { is_written: noted(checkpoints.receive(offset, &bytes)).is_some() }
+        }
+        Job::Install { position, bytes } => Finished::Installed(noted(checkpoints.install(position, bytes))),
+        Job::DiscardIncoming => {
+            noted(checkpoints.discard_incoming());
+            Finished::Discarded
+        }
+        Job::DiscardCheckpoint => {
+            noted(checkpoints.discard());
+            Finished::Discarded
+        }
+        Job::ReadChunk { to, checkpoint, offset, len } => {
+            Finished::Chunk { to, checkpoint, offset, bytes: noted(checkpoints.read_chunk(offset, len)) }
+        }
+        Job::ReadLog { to, first, last } => {
+            Finished::Entries { to, first, entries: noted(log.read(first, last)) }
+        }
+    }
+}
+
+/// The replica makes do when a job fails. The operator should still hear of it.
+fn noted<T>(outcome: Result<T, DiskError>) -> Option<T> {
+    outcome.inspect_err(|error| tracing::warn!(%error, "disk work failed")).ok()
+}

@@ -1,0 +1,74 @@
+//! Starting and stopping the threads of all shards.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc;
+use std::thread::JoinHandle;
+
+use deputy_proto::{ServerId, ShardId};
+use deputy_replica::{Config, Limits, Machine};
+
+use crate::disk::{self, Checkpoints, DiskError, Identity};
+use crate::handle::Handle;
+use crate::inbox::Inbox;
+use crate::runner::Runner;
+use crate::sink::Sink;
+use crate::workers::{self, Workers, spawn};
+
+/// Dropping it stops every replica, and waits for the disk work that is under way.
+pub struct Host<M: Machine> {
+    handles: Vec<Handle<M>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl<M: Machine> Host<M> {
+    /// Opens the disk in `dir`, or makes a blank one. Checkpoints are loaded in the background.
+    pub fn start(
+        dir: &Path,
+        identity: Identity,
+        servers: Vec<ServerId>,
+        limits: Limits,
+        mut machine_config: impl FnMut(ShardId) -> M::Config,
+        mut sink: impl FnMut(ShardId) -> Box<dyn Sink<M>>,
+    ) -> Result<Host<M>, DiskError> {
+        let log = disk::open(dir, identity)?;
+        let (trimmed, trims) = mpsc::sync_channel(1);
+        let purged = log.clone();
+        let threads = vec![spawn("log-purge".to_owned(), move || workers::purge(&purged, &trims))];
+        let mut host = Host { handles: Vec::new(), threads };
+        for shard in (0..identity.shards).map(ShardId) {
+            let inbox = Arc::new(Inbox::new(shard));
+            let checkpoints = Checkpoints::new(dir, shard);
+            let workers =
+                Workers::start(shard, &log, &checkpoints, &inbox, trimmed.clone(), &mut host.threads);
+            let config =
+                Config { shard, server: identity.server, servers: servers.clone(), seed: seed(), limits };
+            let (runner, machine_config) =
+                (Runner::new(inbox.clone(), workers, sink(shard)), machine_config(shard));
+            host.threads.push(spawn(format!("shard-{shard}"), move || runner.run(config, machine_config)));
+            host.handles.push(Handle { inbox });
+        }
+        Ok(host)
+    }
+
+    /// The replicas, by shard.
+    pub fn handles(&self) -> &[Handle<M>] {
+        &self.handles
+    }
+}
+
+impl<M: Machine> Drop for Host<M> {
+    fn drop(&mut self) {
+        self.handles.iter().for_each(|handle| handle.inbox.close());
+        for thread in self.threads.drain(..) {
+            thread.join().expect("a panic in one of these threads ends the process");
+        }
+    }
+}
+
+fn seed() -> u64 {
+    let mut bytes = [0; 8];
+    rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
+        .expect("the kernel has randomness");
+    u64::from_le_bytes(bytes)
+}

@@ -1,0 +1,17 @@
+//! Runs one [`Replica`](deputy_replica::Replica) of every shard over a real disk.
+//!
+//! Each shard has a thread for its core, which never waits for anything but input, and three that wait for the disk
+//! on its behalf: one writes the log, one writes checkpoints, and one reads for followers that are behind.
+
+mod disk;
+mod handle;
+mod host;
+mod inbox;
+mod runner;
+mod sink;
+mod workers;
+
+pub use disk::{DiskError, Identity, disk_usage, format};
+pub use handle::Handle;
+pub use host::Host;
+pub use sink::Sink;

@@ -1,0 +1,139 @@
+//! A shard's thread: moves inputs into its replica, and outputs out.
+
+use std::mem::discriminant;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deputy_proto::Instant;
+use deputy_replica::{Action, Config, Machine, Replica, Status, Stored};
+
+use crate::inbox::{Closure, Delivery, Event, Inbox};
+use crate::sink::Sink;
+use crate::workers::Workers;
+
+/// Closures beyond this many are dropped while the disk loads.
+const MAX_DEFERRED_CLOSURES: usize = 1024;
+
+pub(crate) struct Runner<M: Machine> {
+    inbox: Arc<Inbox<M>>,
+    workers: Workers<M>,
+    sink: Box<dyn Sink<M>>,
+    origin: std::time::Instant,
+}
+
+impl<M: Machine> Runner<M> {
+    pub(crate) fn new(inbox: Arc<Inbox<M>>, workers: Workers<M>, sink: Box<dyn Sink<M>>) -> Runner<M> {
+        Runner { inbox, workers, sink, origin: std::time::Instant::now() }
+    }
+
+    fn now(&self) -> Instant {
+        Instant::default() + self.origin.elapsed()
+    }
+
+    pub(crate) fn run(mut self, config: Config, machine_config: M::Config) {
+        let Some((stored, closures)) = self.await_disk(M::new(machine_config.clone()), config.limits.tick)
+        else {
+            return;
+        };
+        let mut replica = Replica::start(self.now(), config, machine_config, stored);
+        closures.into_iter().for_each(|closure| closure(&mut replica));
+        let mut published = (Instant::default(), false);
+        loop {
+            let has_more = replica.work(self.now());
+            self.dispatch(&mut replica);
+            if published != (replica.deadline(), replica.is_leading()) {
+                published = (replica.deadline(), replica.is_leading());
+                self.publish(replica.status());
+            }
+            let deadline = if has_more { Instant::default() } else { replica.deadline() };
+            let deadline = self.origin + deadline.since(Instant::default());
+            let Some(delivery) = self.inbox.take(!replica.machine().is_full(), deadline) else { return };
+            self.deliver(&mut replica, delivery);
+        }
+    }
+
+    /// Meanwhile an empty machine turns clients away, so that they hold up no connection.
+    fn await_disk(&mut self, mut stand_in: M, patience: Duration) -> Option<(Stored<M>, Vec<Closure<M>>)> {
+        let (mut stored, mut closures) = (None, Vec::new());
+        while stored.is_none() {
+            let Delivery { events, requests, has_made_room } =
+                self.inbox.take(true, std::time::Instant::now() + patience)?;
+            for event in events {
+                match event {
+                    Event::Loaded(loaded) => stored = Some(*loaded),
+                    Event::Closure(closure) if closures.len() < MAX_DEFERRED_CLOSURES => {
+                        closures.push(closure)
+                    }
+                    _ => {}
+                }
+            }
+            self.feed(&mut stand_in, requests, has_made_room);
+            self.drain(&mut stand_in);
+        }
+        Some((stored?, closures))
+    }
+
+    fn deliver(&mut self, replica: &mut Replica<M>, delivery: Delivery<M>) {
+        let now = self.now();
+        for event in delivery.events {
+            match event {
+                Event::Input(input) => replica.machine_mut().on_input(now, input),
+                Event::Message(from, message) => replica.on_message(from, message),
+                Event::PeerLost(server) => replica.on_peer_lost(server),
+                Event::Closure(closure) => closure(replica),
+                Event::Logged(id) => replica.on_logged(id),
+                Event::Finished(finished) => replica.on_finished(*finished),
+                Event::Loaded(_) => unreachable!("a disk is loaded once"),
+            }
+        }
+        self.feed(replica.machine_mut(), delivery.requests, delivery.has_made_room);
+    }
+
+    fn feed(&mut self, machine: &mut M, requests: Vec<Vec<M::Input>>, has_made_room: bool) {
+        let now = self.now();
+        requests.into_iter().flatten().for_each(|input| machine.on_input(now, input));
+        if has_made_room {
+            self.sink.has_room();
+        }
+    }
+
+    fn dispatch(&mut self, replica: &mut Replica<M>) {
+        while let Some(action) = replica.poll_action() {
+            match action {
+                Action::Send { to, message } => self.sink.send(to, message),
+                Action::Log(write) => self.workers.write(write),
+                Action::Job(job) => self.workers.run(job),
+            }
+        }
+        self.drain(replica.machine_mut());
+    }
+
+    fn drain(&mut self, machine: &mut M) {
+        while let Some(output) = machine.poll_output() {
+            self.sink.output(output);
+        }
+        self.sink.flush();
+    }
+
+    fn publish(&self, new: Status) {
+        let old = std::mem::replace(&mut *self.inbox.status.lock(), new.clone());
+        let Status { shard, role, term, leader, membership, .. } = &new;
+        if (old.role, old.leader) != (*role, *leader) {
+            tracing::info!(%shard, %role, term, leader = leader.map(|leader| leader.0), "role changed");
+        }
+        if let Some(waiting) = &new.waiting
+            && old.waiting.as_ref().map(discriminant) != Some(discriminant(waiting))
+        {
+            tracing::info!(%shard, "waiting: {waiting}");
+        }
+        if old.membership != *membership {
+            let numbers =
+                |servers: &[deputy_proto::ServerId]| servers.iter().map(|id| id.0).collect::<Vec<_>>();
+            let (voters, learners) = (numbers(&membership.voters), numbers(&membership.learners));
+            tracing::info!(%shard, ?voters, ?learners, placement = ?numbers(&membership.placement), "members");
+        }
+        if old.checkpoint_index < new.checkpoint_index {
+            tracing::info!(%shard, index = new.checkpoint_index, bytes = new.checkpoint_bytes, "checkpoint");
+        }
+    }
+}

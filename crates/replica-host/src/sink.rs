@@ -1,0 +1,15 @@
+//! The way out of one running replica.
+
+use deputy_proto::ServerId;
+use deputy_replica::{Machine, PeerMessage};
+
+/// Where one shard's outputs go. It is called on the shard's thread, and must not block.
+pub trait Sink<M: Machine>: Send {
+    /// Queues a message for the same shard on another server, or drops it.
+    fn send(&mut self, to: ServerId, message: PeerMessage);
+    fn output(&mut self, output: M::Output);
+    /// A round has ended: whatever was queued should leave now.
+    fn flush(&mut self);
+    /// [`Handle::is_full`](crate::Handle::is_full) was true, and is no longer. A `flush` follows.
+    fn has_room(&mut self);
+}

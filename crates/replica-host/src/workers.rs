@@ -1,0 +1,95 @@
+//! The threads that wait for the disk. Their queues need no bound of their own: the replica limits what it asks for.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::thread::{self, JoinHandle};
+
+use deputy_proto::ShardId;
+use deputy_replica::{Job, LogWrite, Machine};
+
+use crate::disk::{self, Checkpoints, FULL_DISK_PAUSE, Log, LogWriter};
+use crate::inbox::{Event, Inbox};
+
+pub(crate) struct Workers<M: Machine> {
+    log: Sender<LogWrite>,
+    saves: Sender<Job<M>>,
+    reads: Sender<Job<M>>,
+}
+
+impl<M: Machine> Workers<M> {
+    /// The first thing that they do is to load the shard. They end when this is dropped.
+    pub(crate) fn start(
+        shard: ShardId,
+        log: &Log,
+        checkpoints: &Checkpoints,
+        inbox: &Arc<Inbox<M>>,
+        trimmed: SyncSender<()>,
+        threads: &mut Vec<JoinHandle<()>>,
+    ) -> Workers<M> {
+        let mut job_thread = |name: &str, loads_first: bool| {
+            let (sender, jobs) = mpsc::channel();
+            let (log, checkpoints, inbox) = (log.reader(shard), checkpoints.clone(), inbox.clone());
+            threads.push(spawn(format!("{name}-{shard}"), move || {
+                if loads_first {
+                    inbox.answer(Event::Loaded(Box::new(disk::load(&log, &checkpoints))));
+                }
+                for job in jobs.into_iter().take_while(|_| !inbox.is_closed()) {
+                    inbox.answer(Event::Finished(Box::new(disk::run(job, &log, &checkpoints))));
+                }
+            }));
+            sender
+        };
+        let (saves, reads) = (job_thread("checkpoint", false), job_thread("read", true));
+        let (sender, writes) = mpsc::channel();
+        let (writer, inbox) = (log.writer(shard), inbox.clone());
+        threads.push(spawn(format!("log-{shard}"), move || write_log(writer, &writes, &inbox, &trimmed)));
+        Workers { log: sender, saves, reads }
+    }
+
+    // A worker ends early only when the host is stopping, so a failed send needs no handling.
+
+    pub(crate) fn write(&self, write: LogWrite) {
+        self.log.send(write).ok();
+    }
+
+    pub(crate) fn run(&self, job: Job<M>) {
+        if job.only_reads() { &self.reads } else { &self.saves }.send(job).ok();
+    }
+}
+
+fn write_log<M: Machine>(
+    mut writer: LogWriter,
+    queue: &Receiver<LogWrite>,
+    inbox: &Inbox<M>,
+    trimmed: &SyncSender<()>,
+) {
+    while let Ok(first) = queue.recv() {
+        let writes: Vec<_> = std::iter::once(first).chain(queue.try_iter()).collect();
+        while !writer.has_room_for(&writes) {
+            if inbox.is_closed() {
+                return;
+            }
+            thread::sleep(FULL_DISK_PAUSE);
+        }
+        let last = writes[writes.len() - 1].id;
+        let frees_space = writes.iter().any(|write| write.clear || write.trim.is_some());
+        writer.write(writes).unwrap_or_else(|error| error.stop());
+        inbox.answer(Event::Logged(last));
+        if frees_space {
+            trimmed.try_send(()).ok();
+        }
+    }
+}
+
+pub(crate) fn purge(log: &Log, trims: &Receiver<()>) {
+    for () in trims {
+        log.purge().unwrap_or_else(|error| error.stop());
+    }
+}
+
+/// A thread whose panic ends the process, in every build: a server must not limp on with a shard missing.
+pub(crate) fn spawn(name: String, body: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+    let guarded = || catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| std::process::abort());
+    thread::Builder::new().name(name).spawn(guarded).expect("a thread can be started")
+}

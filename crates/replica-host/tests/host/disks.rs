@@ -1,0 +1,195 @@
+//! Real files: restarted, damaged, mistaken and full.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use deputy_replica::{Role, Waiting};
+use deputy_replica_host::{DiskError, Identity};
+
+use crate::hosts::{Hosts, SHARDS, identity};
+use crate::tmpfs::Tmpfs;
+
+fn run(program: &str, args: &[&str], paths: &[&Path]) {
+    assert!(Command::new(program).args(args).args(paths).status().unwrap().success(), "{program} failed");
+}
+
+fn save_everywhere(hosts: &mut Hosts, count: usize) {
+    (0..SHARDS).for_each(|shard| hosts.save(shard, count));
+}
+
+fn log_files(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir.join("log")).unwrap().map(|entry| entry.unwrap().path());
+    let mut logs: Vec<_> = paths.filter(|path| path.extension().is_some_and(|it| it == "raftlog")).collect();
+    logs.sort();
+    logs
+}
+
+fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+fn used_len(bytes: &[u8]) -> usize {
+    bytes.iter().rposition(|byte| *byte != 0).unwrap()
+}
+
+/// Has server 0 come back with `harm` done to its disk, which also gets an old copy of that disk.
+fn heals(harm: impl FnOnce(&Path, &Path)) {
+    let mut hosts = Hosts::new();
+    hosts.form();
+    save_everywhere(&mut hosts, 20);
+    let (dir, old) = (hosts.dir(0), hosts.dir(9));
+    hosts.stop(0);
+    run("cp", &["-a"], &[&dir, &old]);
+    hosts.start(0);
+    save_everywhere(&mut hosts, 600);
+    hosts.until("there is a checkpoint", |hosts| hosts.status(0, 0).checkpoint_index > 0);
+    hosts.settle();
+    hosts.stop(0);
+    harm(&dir, &old);
+    hosts.start(0);
+    save_everywhere(&mut hosts, 20);
+    hosts.settle();
+
+    (0..3).for_each(|number| hosts.stop(number));
+    (0..3).for_each(|number| hosts.start(number));
+    hosts.settle();
+}
+
+#[test]
+fn an_empty_disk_heals() {
+    heals(|dir, _| fs::remove_dir_all(dir).unwrap());
+}
+
+#[test]
+fn an_old_disk_heals() {
+    heals(|dir, old| {
+        fs::remove_dir_all(dir).unwrap();
+        fs::rename(old, dir).unwrap();
+    });
+}
+
+#[test]
+fn a_torn_log_heals() {
+    heals(|dir, _| edit(log_files(dir).last().unwrap(), |bytes| bytes.truncate(used_len(bytes) - 3000)));
+}
+
+#[test]
+fn a_log_with_rot_all_over_heals() {
+    heals(|dir, _| {
+        edit(&log_files(dir)[0], |bytes| {
+            let used = used_len(bytes);
+            bytes[used / 2..used].iter_mut().step_by(5003).for_each(|byte| *byte ^= 0x40);
+        });
+    });
+}
+
+#[test]
+fn a_damaged_checkpoint_heals() {
+    heals(|dir, _| edit(&dir.join("checkpoints/0"), |bytes| *bytes.iter_mut().nth_back(20).unwrap() ^= 1));
+}
+
+#[test]
+fn formatting_a_used_disk_changes_nothing() {
+    let mut hosts = Hosts::new();
+    hosts.form();
+    save_everywhere(&mut hosts, 20);
+    for number in 0..3 {
+        hosts.stop(number);
+        hosts.format(number);
+    }
+    (0..3).for_each(|number| hosts.start(number));
+    hosts.settle();
+}
+
+#[test]
+fn leaders_spread_and_spread_again_after_a_restart() {
+    let are_spread =
+        |hosts: &mut Hosts| (0..SHARDS).all(|shard| hosts.status(shard, shard).role == Role::Leader);
+    let mut hosts = Hosts::new();
+    hosts.form();
+    hosts.until("each server leads a shard", are_spread);
+    // Two replicas can elect a leader while the third has yet to hear from server 1. It would wait for that.
+    hosts.settle();
+    hosts.stop(1);
+    save_everywhere(&mut hosts, 20);
+    hosts.start(1);
+    hosts.until("each server leads a shard again", are_spread);
+}
+
+#[test]
+fn a_disk_that_is_not_ours_is_refused() {
+    let mut hosts = Hosts::new();
+    hosts.start(0);
+    assert!(matches!(hosts.try_start(0, identity(0)), Err(DiskError::InUse(_))));
+    hosts.stop(0);
+    for other in [identity(1), Identity { cluster: 8, ..identity(0) }, Identity { shards: 1, ..identity(0) }]
+    {
+        assert!(matches!(hosts.try_start(0, other), Err(DiskError::Foreign { .. })));
+    }
+    let file = hosts.dir(0).join("identity");
+    fs::write(&file, "format 99.1\n").unwrap();
+    let refusal = hosts.try_start(0, identity(0)).err().unwrap().to_string();
+    assert!(
+        refusal.contains("server-0/identity is in format 99.1, and this program reads format "),
+        "{refusal}"
+    );
+    fs::remove_file(&file).unwrap();
+    assert!(matches!(hosts.try_start(0, identity(0)), Err(DiskError::Unidentified(_))));
+}
+
+#[test]
+fn a_full_disk_waits_while_the_others_go_on() {
+    let mut hosts = Hosts::new();
+    let disk = Tmpfs::mount(hosts.dir(0), "100m");
+    hosts.form();
+
+    save_everywhere(&mut hosts, 20);
+    let filler = disk.0.join("filler");
+    fs::write(&filler, vec![1; 80 << 20]).unwrap();
+    save_everywhere(&mut hosts, 600);
+    hosts.until("it says why it waits", |hosts| hosts.status(0, 0).waiting == Some(Waiting::Disk));
+    fs::remove_file(filler).unwrap();
+    hosts.settle();
+}
+
+/// Stops a server, and returns the last file of its log but one. Just after a purge there is none, so it goes on.
+fn stop_with_a_finished_file(hosts: &mut Hosts, server: usize) -> PathBuf {
+    loop {
+        hosts.stop(server);
+        if let [.., finished, _] = &log_files(&hosts.dir(server))[..] {
+            return finished.clone();
+        }
+        hosts.start(server);
+        hosts.settle();
+        hosts.save(0, 40);
+        hosts.settle();
+    }
+}
+
+#[test]
+fn the_log_takes_bounded_space_and_survives_damage_to_an_early_file() {
+    let mut hosts = Hosts::new();
+    (hosts.padding, hosts.limits.checkpoint_after_bytes) = (1 << 20, 8 << 20);
+    hosts.form();
+    save_everywhere(&mut hosts, 5);
+    hosts.save(0, 500);
+    hosts.settle();
+    let files = log_files(&hosts.dir(0));
+    let bytes: u64 = files.iter().map(|path| path.metadata().unwrap().len()).sum();
+    assert!(bytes < 350 << 20, "500 MiB of entries left {bytes} bytes of log");
+
+    edit(&stop_with_a_finished_file(&mut hosts, 0), |bytes| {
+        *bytes.iter_mut().nth_back(100_000).unwrap() ^= 1
+    });
+    hosts.start(0);
+    assert!(hosts.dir(0).join("log.damaged").exists());
+    hosts.settle();
+
+    edit(&stop_with_a_finished_file(&mut hosts, 1), |bytes| bytes.truncate(1000));
+    hosts.start(1);
+    assert!(hosts.dir(1).join("log.damaged").exists());
+    hosts.settle();
+}

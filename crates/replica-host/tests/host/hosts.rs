@@ -1,0 +1,172 @@
+//! Three hosts in one process.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, RwLock, mpsc};
+use std::time::{Duration, Instant};
+
+use deputy_proto::{ServerId, ShardId, decode, encode};
+use deputy_replica::{Limits, PeerMessage, Role, Status};
+use deputy_replica_host::{DiskError, Handle, Host, Identity, Sink, format};
+use tempfile::TempDir;
+
+use crate::ledger::Ledger;
+
+pub(crate) const SHARDS: usize = 3;
+const SERVERS: [ServerId; 3] = [ServerId(0), ServerId(1), ServerId(2)];
+
+#[derive(Default)]
+struct Wiring {
+    handles: RwLock<[Vec<Handle<Ledger>>; 3]>,
+    confirmed: [Mutex<Vec<u64>>; SHARDS],
+}
+
+struct Wire {
+    from: ServerId,
+    shard: usize,
+    wiring: Arc<Wiring>,
+}
+
+impl Sink<Ledger> for Wire {
+    fn send(&mut self, to: ServerId, message: PeerMessage) {
+        if let Some(handle) = self.wiring.handles.read().unwrap()[to.0 as usize].get(self.shard) {
+            handle.on_message(self.from, decode(&encode(&message)).unwrap());
+        }
+    }
+
+    fn output(&mut self, number: u64) {
+        self.wiring.confirmed[self.shard].lock().unwrap().push(number);
+    }
+
+    fn flush(&mut self) {}
+
+    fn has_room(&mut self) {}
+}
+
+pub(crate) struct Hosts {
+    hosts: [Option<Host<Ledger>>; 3],
+    wiring: Arc<Wiring>,
+    pub padding: usize,
+    pub limits: Limits,
+    serial: u64,
+    root: TempDir,
+}
+
+pub(crate) fn identity(number: usize) -> Identity {
+    Identity { cluster: 7, server: SERVERS[number], shards: SHARDS as u16 }
+}
+
+impl Hosts {
+    /// Nothing is formatted or started yet.
+    pub(crate) fn new() -> Hosts {
+        Hosts {
+            hosts: [None, None, None],
+            wiring: Arc::default(),
+            padding: 100,
+            limits: Limits {
+                checkpoint_after_bytes: 50_000,
+                cached_log_bytes: 2000,
+                chunk_bytes: 500,
+                ..Limits::default()
+            },
+            serial: 0,
+            root: TempDir::new().unwrap(),
+        }
+    }
+
+    pub(crate) fn form(&mut self) {
+        for number in 0..3 {
+            self.format(number);
+            self.start(number);
+        }
+    }
+
+    pub(crate) fn dir(&self, number: usize) -> PathBuf {
+        self.root.path().join(format!("server-{number}"))
+    }
+
+    pub(crate) fn format(&self, number: usize) {
+        format(&self.dir(number), identity(number), &SERVERS, 3).unwrap();
+    }
+
+    pub(crate) fn try_start(&self, dir: usize, identity: Identity) -> Result<Host<Ledger>, DiskError> {
+        let wire = |shard: ShardId| Wire {
+            from: identity.server,
+            shard: shard.0.into(),
+            wiring: self.wiring.clone(),
+        };
+        Host::start(
+            &self.dir(dir),
+            identity,
+            SERVERS.to_vec(),
+            self.limits,
+            |_| self.padding,
+            |shard| Box::new(wire(shard)),
+        )
+    }
+
+    pub(crate) fn start(&mut self, number: usize) {
+        let host = self.try_start(number, identity(number)).unwrap();
+        self.wiring.handles.write().unwrap()[number] = host.handles().to_vec();
+        self.hosts[number] = Some(host);
+    }
+
+    pub(crate) fn stop(&mut self, number: usize) {
+        self.hosts[number] = None;
+    }
+
+    fn handles(&self, shard: usize) -> impl Iterator<Item = &Handle<Ledger>> {
+        self.hosts.iter().flatten().map(move |host| &host.handles()[shard])
+    }
+
+    pub(crate) fn status(&self, number: usize, shard: usize) -> Status {
+        self.hosts[number].as_ref().unwrap().handles()[shard].status()
+    }
+
+    /// Has `shard` confirm at least `count` more numbers.
+    pub(crate) fn save(&mut self, shard: usize, count: usize) {
+        let confirmed = |hosts: &Hosts| hosts.wiring.confirmed[shard].lock().unwrap().len();
+        let goal = confirmed(self) + count;
+        self.until("the numbers are saved", |hosts| {
+            hosts.serial += 8;
+            let numbers = hosts.serial - 8..hosts.serial;
+            hosts.handles(shard).for_each(|handle| handle.submit(numbers.clone(), 0));
+            confirmed(hosts) >= goal
+        });
+    }
+
+    /// Waits until every running replica is well, and holds the same numbers, the confirmed ones among them.
+    pub(crate) fn settle(&mut self) {
+        for shard in 0..SHARDS {
+            self.until("the replicas agree", |hosts| {
+                let (sender, answers) = mpsc::channel();
+                for handle in hosts.handles(shard) {
+                    let sender = sender.clone();
+                    handle.with(move |replica| {
+                        drop(sender.send((replica.status(), replica.machine().numbers.clone())))
+                    });
+                }
+                drop(sender);
+                let confirmed = hosts.wiring.confirmed[shard].lock().unwrap().clone();
+                let answers: Vec<_> = answers.iter().collect();
+                let mut held = answers[0].1.iter();
+                answers.iter().any(|(status, _)| status.role == Role::Leader)
+                    && answers
+                        .iter()
+                        .all(|(status, numbers)| status.waiting.is_none() && *numbers == answers[0].1)
+                    && confirmed.iter().all(|number| held.any(|held| held == number))
+            });
+        }
+    }
+
+    pub(crate) fn until(&mut self, what: &str, mut is_done: impl FnMut(&mut Hosts) -> bool) {
+        let start = Instant::now();
+        while !is_done(self) {
+            if start.elapsed() > Duration::from_secs(180) {
+                let statuses: Vec<_> =
+                    (0..SHARDS).flat_map(|shard| self.handles(shard).map(Handle::status)).collect();
+                panic!("never: {what}\n{statuses:#?}");
+            }
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+}

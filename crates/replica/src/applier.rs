@@ -1,0 +1,159 @@
+//! The state machine's side: telling it who leads, taking its proposals, and applying what is committed.
+//!
+//! The machine is told to lead only when it has applied the whole log. Entries are applied in order, and none is skipped.
+
+use deputy_proto::{Instant, ServerId};
+
+use crate::checkpoint::Header;
+use crate::entry::{Entry, Payload, Position};
+use crate::machine::Machine;
+use crate::membership::Membership;
+use crate::raft_adapter::Raft;
+use crate::recovery::OVERRIDE_TERM_GAP;
+
+pub(crate) struct Applier<M: Machine> {
+    machine: M,
+    config: M::Config,
+    /// What the machine was last told.
+    role: MachineRole,
+    /// The committed entries that follow `applied`. The next round applies them.
+    committed: Vec<Entry>,
+    applied: Position,
+    /// The membership as of `applied`, which is the one that Raft goes by.
+    members: Membership,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MachineRole {
+    Leader { term: u64 },
+    Follower { leader: Option<ServerId> },
+}
+
+impl<M: Machine> Applier<M> {
+    /// Starts from a checkpoint or, without one, from before the first entry.
+    pub(crate) fn new(
+        config: M::Config,
+        checkpoint: Option<(Header, M::Snapshot)>,
+        leader: Option<ServerId>,
+    ) -> Applier<M> {
+        let (mut machine, applied, members) = match checkpoint {
+            Some((header, snapshot)) => {
+                (M::restore(config.clone(), snapshot), header.position, header.members)
+            }
+            None => (M::new(config.clone()), Position::default(), Membership::default()),
+        };
+        machine.follow(leader);
+        Applier {
+            machine,
+            config,
+            role: MachineRole::Follower { leader },
+            committed: Vec::new(),
+            applied,
+            members,
+        }
+    }
+
+    pub(crate) fn start_over(&mut self, checkpoint: Option<(Header, M::Snapshot)>, leader: Option<ServerId>) {
+        *self = Applier::new(self.config.clone(), checkpoint, leader);
+    }
+
+    pub(crate) fn machine(&self) -> &M {
+        &self.machine
+    }
+
+    pub(crate) fn machine_mut(&mut self) -> &mut M {
+        &mut self.machine
+    }
+
+    pub(crate) fn applied(&self) -> Position {
+        self.applied
+    }
+
+    pub(crate) fn members(&self) -> &Membership {
+        &self.members
+    }
+
+    pub(crate) fn checkpoint(&self) -> (Header, M::Snapshot) {
+        (Header { position: self.applied, members: self.members.clone() }, self.machine.snapshot())
+    }
+
+    pub(crate) fn is_leading(&self, raft: &Raft) -> bool {
+        self.role == MachineRole::Leader { term: raft.term() } && raft.is_leader()
+    }
+
+    /// Tells the machine of a change of leader. Returns whether it has just begun to lead.
+    pub(crate) fn update_role(&mut self, now: Instant, leader: Option<ServerId>, raft: &Raft) -> bool {
+        if self.is_leading(raft) {
+            return false;
+        }
+        if self.role != (MachineRole::Follower { leader }) {
+            self.role = MachineRole::Follower { leader };
+            self.machine.follow(leader);
+        }
+        let may_lead = raft.is_leader() && self.applied == raft.last();
+        if may_lead {
+            self.role = MachineRole::Leader { term: raft.term() };
+            self.machine.lead(now, raft.term() / OVERRIDE_TERM_GAP);
+        }
+        may_lead
+    }
+
+    pub(crate) fn propose(&mut self, now: Instant, raft: &mut Raft) {
+        // During a transfer of leadership, proposals wait in the machine, so that none is lost if the transfer fails.
+        if self.is_leading(raft) && !raft.is_transferring_leadership() {
+            while let Some(entry) = self.machine.propose(now) {
+                raft.propose(entry);
+            }
+        }
+    }
+
+    pub(crate) fn on_committed(&mut self, entries: Vec<Entry>) {
+        self.committed.extend(entries);
+    }
+
+    pub(crate) fn has_work(&self) -> bool {
+        !self.committed.is_empty()
+    }
+
+    /// Up to `cached_bytes` of the applied entries stay in memory.
+    pub(crate) fn apply(&mut self, now: Instant, raft: &mut Raft, cached_bytes: u64) {
+        if !self.has_work() {
+            return;
+        }
+        for Entry { position, payload } in std::mem::take(&mut self.committed) {
+            match payload {
+                Payload::Data(data) if data.is_empty() => {}
+                Payload::Data(data) => {
+                    if let Err(error) = self.machine.apply(now, &data) {
+                        panic!("entry {} cannot be applied: {error}", position.index);
+                    }
+                }
+                Payload::Members(members) => {
+                    raft.apply_members(&self.members, &members);
+                    self.members = *members;
+                }
+            }
+            self.applied = position;
+        }
+        raft.on_applied(self.applied.index, cached_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Parts, applier};
+
+    #[test]
+    fn a_new_leaders_machine_leads_only_once_it_has_applied_the_whole_log() {
+        let (Parts { mut raft, .. }, mut applier, now) = (Parts::of_leader(), applier(), Instant(0));
+        assert!(!applier.update_role(now, raft.leader(), &raft));
+        applier.on_committed(raft.ready().unwrap().committed);
+        applier.apply(now, &mut raft, 0);
+        assert!(applier.update_role(now, raft.leader(), &raft));
+        assert!(applier.is_leading(&raft));
+
+        raft.step_down();
+        assert!(!applier.is_leading(&raft));
+    }
+}

@@ -1,0 +1,157 @@
+//! When to take a checkpoint, and when to trim the log behind it.
+//!
+//! A checkpoint is due when the log since the last one has grown as large as that checkpoint. So checkpoints cost
+//! a fixed share of the disk's work however large the state is, and a restart replays about as much as it loads.
+
+use crate::entry::Position;
+use crate::peers::Peers;
+use crate::raft_adapter::{FollowerState, Raft};
+use crate::writes::Writes;
+
+/// For the sake of a follower that is catching up, the log may grow to this many times its usual size.
+const MAX_OVERGROWTH: u64 = 4;
+/// Neither end of a checkpoint's transfer waits for the other once that has been silent this long.
+pub(crate) const PATIENCE_TICKS: u64 = 100;
+/// The pause after a checkpoint that could not be written.
+const RETRY_TICKS: u64 = 100;
+
+pub(crate) struct Checkpoints {
+    /// The checkpoint on disk. The log's base is never past it.
+    position: Position,
+    bytes: u64,
+    /// However small that is, the log may grow to this size.
+    min_log_bytes: u64,
+    /// The next one comes this many percent late, so that replicas don't all write theirs at once.
+    delay_percent: u64,
+    is_saving: bool,
+    /// The checkpoint or the log could not be read back, so both should be replaced without delay.
+    is_unreadable: bool,
+    not_before: u64,
+}
+
+impl Checkpoints {
+    pub(crate) fn new(
+        position: Position,
+        bytes: u64,
+        min_log_bytes: u64,
+        rng: &mut fastrand::Rng,
+    ) -> Checkpoints {
+        let delay_percent = rng.u64(..50);
+        Checkpoints {
+            position,
+            bytes,
+            min_log_bytes,
+            delay_percent,
+            is_saving: false,
+            is_unreadable: false,
+            not_before: 0,
+        }
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.position
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Whether the checkpoint at `position` is the one on disk, and will stay so.
+    pub(crate) fn can_serve(&self, position: Position) -> bool {
+        position == self.position && position.index > 0 && !self.is_saving && !self.is_unreadable
+    }
+
+    pub(crate) fn is_unreadable(&self) -> bool {
+        self.is_unreadable
+    }
+
+    /// The checkpoint at `position`, or the log that follows it, has turned out to be damaged.
+    pub(crate) fn note_unreadable(&mut self, position: Position) {
+        self.is_unreadable |= position == self.position;
+    }
+
+    fn usual_log_bytes(&self) -> u64 {
+        let bytes = self.bytes.max(self.min_log_bytes);
+        bytes.saturating_add(bytes / 100 * self.delay_percent)
+    }
+
+    fn is_overgrown(&self, raft: &Raft) -> bool {
+        raft.log().bytes_after(0) / MAX_OVERGROWTH > self.usual_log_bytes()
+    }
+
+    /// Trims the log up to the checkpoint, unless a follower is still being sent that part.
+    pub(crate) fn trim_if_unneeded(&self, raft: &mut Raft, peers: &Peers, writes: &mut Writes) {
+        let mut lagging = raft.followers().filter(|(_, progress)| progress.matched < self.position.index);
+        let is_needed = lagging.any(|(server, _)| peers.was_active(server, PATIENCE_TICKS));
+        drop(lagging);
+        if !is_needed || self.is_overgrown(raft) {
+            self.trim(raft, writes);
+        }
+    }
+
+    fn trim(&self, raft: &mut Raft, writes: &mut Writes) {
+        if raft.log().base() < self.position {
+            raft.trim(self.position);
+            writes.trim(self.position.index, raft);
+        }
+    }
+
+    /// Whether to save a checkpoint of the entries up to `applied` now. If so, [`on_saved`](Self::on_saved) must follow.
+    pub(crate) fn begin_if_due(&mut self, tick: u64, applied: u64, raft: &Raft) -> bool {
+        let is_due = raft.log().bytes_between(self.position.index, applied) >= self.usual_log_bytes();
+        let is_serving = raft.followers().any(|(_, it)| matches!(it.state, FollowerState::Checkpoint { .. }));
+        let is_wanted = self.is_unreadable || (is_due && (!is_serving || self.is_overgrown(raft)));
+        let begins = is_wanted && !self.is_saving && applied > 0 && tick >= self.not_before;
+        self.is_saving |= begins;
+        begins
+    }
+
+    pub(crate) fn on_saved(
+        &mut self,
+        position: Position,
+        bytes: u64,
+        raft: &mut Raft,
+        writes: &mut Writes,
+        rng: &mut fastrand::Rng,
+    ) {
+        let was_unreadable = self.is_unreadable;
+        *self = Checkpoints::new(position, bytes, self.min_log_bytes, rng);
+        if was_unreadable {
+            self.trim(raft, writes);
+        }
+    }
+
+    pub(crate) fn on_save_failed(&mut self, tick: u64) {
+        (self.is_saving, self.not_before) = (false, tick + RETRY_TICKS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{BASE, raft_with_entries};
+
+    fn checkpoints(bytes: u64) -> Checkpoints {
+        Checkpoints::new(BASE, bytes, 1000, &mut fastrand::Rng::with_seed(0))
+    }
+
+    #[test]
+    fn a_checkpoint_is_due_once_the_applied_log_has_outgrown_the_last() {
+        let raft = raft_with_entries(100);
+        let log_bytes = raft.log().bytes_after(0);
+        assert!(!checkpoints(log_bytes + 1).begin_if_due(0, 101, &raft));
+        assert!(!checkpoints(0).begin_if_due(0, 2, &raft));
+        assert!(checkpoints(log_bytes / 2).begin_if_due(0, 101, &raft));
+    }
+
+    #[test]
+    fn an_unreadable_checkpoint_is_not_served_and_is_replaced_until_that_succeeds() {
+        let (raft, mut checkpoints) = (raft_with_entries(0), checkpoints(10));
+        checkpoints.note_unreadable(BASE);
+        assert!(!checkpoints.can_serve(BASE));
+        assert!(checkpoints.begin_if_due(0, 1, &raft) && !checkpoints.begin_if_due(1, 1, &raft));
+        checkpoints.on_save_failed(1);
+        assert!(!checkpoints.begin_if_due(RETRY_TICKS, 1, &raft));
+        assert!(checkpoints.begin_if_due(RETRY_TICKS + 1, 1, &raft));
+    }
+}

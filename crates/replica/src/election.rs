@@ -1,0 +1,131 @@
+//! When to campaign.
+//!
+//! Timeouts follow from the placement and a seeded generator, so that votes seldom split and a simulation replays.
+//! Every campaign begins with a pre-vote, which disturbs nobody if the others still hear from a leader.
+
+use deputy_proto::ServerId;
+
+use crate::raft_adapter::{Raft, RaftRole};
+use crate::writes::Writes;
+
+/// The election timeout of the preferred successor.
+const TIMEOUT_TICKS: u64 = 16;
+/// Each place further down the placement waits this much longer.
+const RANK_TICKS: u64 = 3;
+/// A pre-vote costs no disk write, so it is repeated soon.
+const PRE_VOTE_RETRY_TICKS: u64 = 3;
+/// A candidate whose votes don't come in time waits twice as long for the next, up to so many times over.
+const MAX_DOUBLINGS: u32 = 4;
+
+pub(crate) struct Election {
+    server: ServerId,
+    /// There is reason to think that a term has no leader: that term, and the tick at which to campaign in it.
+    early: Option<(u64, u64)>,
+    /// Added to the timeouts, and drawn anew for each campaign.
+    jitter_ticks: u64,
+    /// Elections in which this replica's votes have not come in time, since it last knew a leader.
+    timed_out: u32,
+    /// It does not count among the successors.
+    last_leader: Option<ServerId>,
+}
+
+impl Election {
+    pub(crate) fn new(server: ServerId) -> Election {
+        Election { server, early: None, jitter_ticks: 0, timed_out: 0, last_leader: None }
+    }
+
+    /// The link from `server` has closed. If it led, it has most likely died, and waiting would only cost time.
+    pub(crate) fn on_peer_lost(&mut self, tick: u64, server: ServerId, raft: &mut Raft, writes: &Writes) {
+        if !raft.is_leader() && raft.leader() == Some(server) {
+            self.last_leader = Some(server);
+            raft.set_leader(None);
+            self.skip_timeout(tick, raft, writes);
+        }
+    }
+
+    /// Campaigns as soon as this replica's rank allows, unless a leader speaks up first.
+    pub(crate) fn skip_timeout(&mut self, tick: u64, raft: &Raft, writes: &Writes) {
+        self.early = Some((raft.term(), tick + 1 + self.rank_ticks(writes)));
+    }
+
+    fn rank_ticks(&self, writes: &Writes) -> u64 {
+        let placement = writes.state().members.placement.iter();
+        let successors = placement.filter(|server| Some(**server) != self.last_leader);
+        RANK_TICKS * successors.take_while(|server| **server != self.server).count() as u64
+    }
+
+    pub(crate) fn tick(
+        &mut self,
+        tick: u64,
+        may_campaign: bool,
+        raft: &mut Raft,
+        writes: &Writes,
+        rng: &mut fastrand::Rng,
+    ) {
+        let leader = raft.leader();
+        self.last_leader = leader.or(self.last_leader);
+        self.early.take_if(|(term, _)| leader.is_some() || *term != raft.term());
+        if leader.is_some() {
+            self.timed_out = 0;
+        }
+        if raft.is_leader() {
+            return raft.tick_leader();
+        }
+        // An election can't be over while its votes are still being synced.
+        if leader.is_none() && writes.is_vote_unsynced() {
+            return;
+        }
+        let timeout = match raft.role() {
+            RaftRole::PreCandidate => PRE_VOTE_RETRY_TICKS,
+            RaftRole::Candidate => {
+                (TIMEOUT_TICKS << self.timed_out.min(MAX_DOUBLINGS)) + self.rank_ticks(writes)
+            }
+            RaftRole::Follower | RaftRole::Leader => TIMEOUT_TICKS + self.rank_ticks(writes),
+        };
+        let has_timed_out = raft.tick_election_timer() >= timeout + self.jitter_ticks;
+        if !has_timed_out && self.early.is_none_or(|(_, due)| tick < due) {
+            return;
+        }
+        raft.set_leader(None);
+        // Its requests for votes would only wait behind the unsynced writes.
+        if may_campaign && writes.is_idle() {
+            self.early = None;
+            self.timed_out += u32::from(raft.role() == RaftRole::Candidate);
+            self.jitter_ticks = rng.usize(..RANK_TICKS as usize) as u64;
+            raft.campaign();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft_message::RaftMessage;
+    use crate::testing::Parts;
+
+    /// Server 0 has followed `leader`, which then falls silent or closes its link.
+    fn ticks_until_campaign(leader: u32, closes_link: bool, may_campaign: bool) -> Option<u64> {
+        let Parts { mut raft, writes, .. } = Parts::of_follower();
+        let (mut election, mut rng) = (Election::new(ServerId(0)), fastrand::Rng::with_seed(0));
+        raft.step(ServerId(leader), 2, RaftMessage::Heartbeat { commit: 1, round: None });
+        if closes_link {
+            election.on_peer_lost(0, ServerId(1), &mut raft, &writes);
+        }
+        (1..100).find(|&tick| {
+            election.tick(tick, may_campaign, &mut raft, &writes, &mut rng);
+            raft.role() == RaftRole::PreCandidate
+        })
+    }
+
+    #[test]
+    fn a_follower_campaigns_after_its_timeout_if_it_may() {
+        assert_eq!(ticks_until_campaign(1, false, true), Some(TIMEOUT_TICKS));
+        assert_eq!(ticks_until_campaign(1, false, false), None);
+    }
+
+    #[test]
+    fn only_the_leaders_closed_link_skips_the_timeout() {
+        assert_eq!(ticks_until_campaign(1, true, true), Some(1));
+        assert_eq!(ticks_until_campaign(2, true, true), Some(TIMEOUT_TICKS));
+    }
+}

@@ -1,0 +1,149 @@
+//! Fetching the leader's checkpoint, a few chunks at a time.
+//!
+//! Chunks go straight to the disk. The old checkpoint and log stay as they are until the new checkpoint is whole,
+//! checked and synced. If the replica crashes before the log is cleared too, the next start sees that they don't fit.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use deputy_proto::ServerId;
+
+use crate::checkpointing::PATIENCE_TICKS;
+use crate::entry::Position;
+use crate::jobs::Jobs;
+use crate::machine::Machine;
+use crate::message::Replication;
+use crate::peers::Peers;
+use crate::status::Waiting;
+use crate::storage::Job;
+
+/// Chunks that are asked for or being written.
+const WINDOW: usize = 6;
+const RETRY_TICKS: u64 = 20;
+
+/// A checkpoint that a leader has offered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Offer {
+    pub from: ServerId,
+    pub checkpoint: Position,
+    pub bytes: u64,
+}
+
+pub(crate) struct Fetch {
+    offer: Offer,
+    chunk_bytes: u32,
+    /// The tick at which the offer was last repeated.
+    offered_at: u64,
+    /// Everything before this offset has been asked for.
+    next_offset: u64,
+    /// The offsets that have not arrived, and when each was last asked for.
+    missing: BTreeMap<u64, u64>,
+    /// It is all here and is being checked. Meanwhile the log must not change, and the fetch can't be given up.
+    is_installing: bool,
+}
+
+impl Fetch {
+    pub(crate) fn new(tick: u64, offer: Offer, chunk_bytes: u32) -> Fetch {
+        Fetch {
+            offer,
+            chunk_bytes,
+            offered_at: tick,
+            next_offset: 0,
+            missing: BTreeMap::new(),
+            is_installing: false,
+        }
+    }
+
+    pub(crate) fn offer(&self) -> Offer {
+        self.offer
+    }
+
+    pub(crate) fn is_installing(&self) -> bool {
+        self.is_installing
+    }
+
+    pub(crate) fn progress(&self) -> Waiting {
+        let bytes = self.missing.keys().next().copied().unwrap_or(self.next_offset);
+        Waiting::Fetching { from: self.offer.from, bytes, total_bytes: self.offer.bytes }
+    }
+
+    pub(crate) fn on_offer_repeated(&mut self, tick: u64) {
+        self.offered_at = tick;
+    }
+
+    /// Missing a few heartbeats is no reason to start over. A leader that has gone stops repeating its offer.
+    pub(crate) fn has_expired(&self, tick: u64) -> bool {
+        tick - self.offered_at > PATIENCE_TICKS
+    }
+
+    fn len_at(&self, offset: u64) -> u32 {
+        (self.offer.bytes - offset).min(self.chunk_bytes.into()) as u32
+    }
+
+    /// Asks for what is overdue, and for as much more as the window allows.
+    pub(crate) fn request_chunks<M: Machine>(&mut self, tick: u64, peers: &mut Peers, jobs: &Jobs<M>) {
+        let overdue = self.missing.iter().filter(|(_, asked_at)| tick - **asked_at >= RETRY_TICKS);
+        let mut offsets: Vec<u64> = overdue.map(|(offset, _)| *offset).collect();
+        while self.missing.len() + jobs.unfinished() < WINDOW && self.next_offset < self.offer.bytes {
+            offsets.push(self.next_offset);
+            self.missing.insert(self.next_offset, tick);
+            self.next_offset += u64::from(self.len_at(self.next_offset));
+        }
+        for offset in offsets {
+            self.missing.insert(offset, tick);
+            let (checkpoint, len) = (self.offer.checkpoint, self.len_at(offset));
+            peers.send(self.offer.from, Replication::FetchChunk { checkpoint, offset, len });
+        }
+    }
+
+    pub(crate) fn on_chunk<M: Machine>(
+        &mut self,
+        from: ServerId,
+        checkpoint: Position,
+        offset: u64,
+        bytes: Bytes,
+        jobs: &mut Jobs<M>,
+    ) {
+        if (self.offer.from, self.offer.checkpoint) == (from, checkpoint)
+            && self.missing.contains_key(&offset)
+            && bytes.len() == self.len_at(offset) as usize
+        {
+            self.missing.remove(&offset);
+            jobs.start(Job::Receive { offset, bytes });
+        }
+    }
+
+    /// Installs the checkpoint if every chunk is on the disk.
+    pub(crate) fn install_if_whole<M: Machine>(&mut self, jobs: &mut Jobs<M>) {
+        if self.missing.is_empty() && self.next_offset == self.offer.bytes && jobs.unfinished() == 0 {
+            self.is_installing = true;
+            jobs.start(Job::Install { position: self.offer.checkpoint, bytes: self.offer.bytes });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{BASE, Ledger, Parts, sent};
+
+    #[test]
+    fn a_lost_chunk_is_asked_for_again_and_nothing_is_installed_before_all_are_written() {
+        let (Parts { mut peers, .. }, mut jobs) = (Parts::of_follower(), Jobs::<Ledger>::new());
+        let from = ServerId(1);
+        let mut fetch = Fetch::new(0, Offer { from, checkpoint: BASE, bytes: 15 }, 10);
+        fetch.request_chunks(0, &mut peers, &jobs);
+        assert_eq!(sent(&mut peers).len(), 2);
+        fetch.on_chunk(from, BASE, 0, vec![0; 10].into(), &mut jobs);
+        jobs.on_finished();
+
+        fetch.request_chunks(RETRY_TICKS, &mut peers, &jobs);
+        assert!(matches!(sent(&mut peers)[..], [Replication::FetchChunk { offset: 10, len: 5, .. }]));
+        fetch.on_chunk(from, BASE, 10, vec![0; 5].into(), &mut jobs);
+        fetch.install_if_whole(&mut jobs);
+        assert!(!fetch.is_installing());
+        jobs.on_finished();
+        fetch.install_if_whole(&mut jobs);
+        assert!(fetch.is_installing());
+    }
+}

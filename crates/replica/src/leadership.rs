@@ -1,0 +1,243 @@
+//! What a leader decides about its group: when to transfer leadership, and when to change the membership.
+//!
+//! It transfers if its disk has stalled, if clients can't reach it, or if the placement prefers another voter. It
+//! does so only to a voter that is healthy, and makes one change at a time.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Instant, ServerId};
+use deputy_shard::Reachability;
+
+use crate::machine::Machine;
+use crate::membership::Membership;
+use crate::message::Report;
+use crate::peers::Peers;
+use crate::raft_adapter::{FollowerState, Raft};
+use crate::writes::Writes;
+
+/// A new leader serves this long before it transfers or demotes. An urgent transfer that fails is retried as soon.
+const SETTLING_TICKS: u64 = 20;
+/// The pause after any other attempt to transfer.
+const RETRY_TICKS: u64 = 100;
+/// A follower is healthy if it has spoken this recently, and holds what was committed about this long ago.
+const HEALTHY_TICKS: u64 = 4;
+/// A voter from which nothing has come for this long is demoted.
+const ABSENCE_TICKS: u64 = 300;
+/// How long a count of stranded clients holds. It is repeated at each tick.
+const STRANDED_TICKS: u64 = 4;
+/// A leader that clients could not reach is passed over for this long, unless stranded clients turn to it.
+const OUT_OF_REACH_TICKS: u64 = 100;
+/// A leader whose disk has stalled gains nothing from a successor unless that one's is this many times as quick.
+const BETTER_DISK_FACTOR: u64 = 3;
+/// Preference is no reason to transfer to a disk as slow as this.
+const SLOW_SYNC_TICKS: u64 = 20;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Decision {
+    Transfer(ServerId),
+    Propose(Membership),
+}
+
+/// What a leader knows of its group at one tick.
+pub(crate) struct Group<'a> {
+    pub tick: u64,
+    /// The machine leads. It does not while a new leader's first entry waits for a stalled disk.
+    pub is_leading: bool,
+    pub members: &'a Membership,
+    pub raft: &'a Raft,
+    pub peers: &'a Peers,
+    pub writes: &'a Writes,
+}
+
+pub(crate) struct Leadership {
+    server: ServerId,
+    leading_since: u64,
+    next_transfer_at: u64,
+    /// The commit index of up to `HEALTHY_TICKS` ago.
+    recent_commit: u64,
+    /// How many clients each server last said were stranded, and at which tick.
+    stranded: BTreeMap<ServerId, (usize, u64)>,
+    out_of_reach_until: u64,
+    /// The preferred leaders that clients can't reach.
+    unreachable_successors: Vec<ServerId>,
+}
+
+impl Leadership {
+    pub(crate) fn new(server: ServerId) -> Leadership {
+        Leadership {
+            server,
+            leading_since: 0,
+            next_transfer_at: 0,
+            recent_commit: 0,
+            stranded: BTreeMap::new(),
+            out_of_reach_until: 0,
+            unreachable_successors: Vec::new(),
+        }
+    }
+
+    pub(crate) fn begin_leading(&mut self, tick: u64) {
+        (self.leading_since, self.next_transfer_at) = (tick, tick + SETTLING_TICKS);
+        (self.recent_commit, self.out_of_reach_until) = (u64::MAX, 0);
+        self.unreachable_successors.clear();
+    }
+
+    pub(crate) fn on_stranded(&mut self, tick: u64, at: ServerId, clients: usize) {
+        self.stranded.insert(at, (clients, tick));
+    }
+
+    /// Whether clients could not reach this replica when it led, a moment ago.
+    pub(crate) fn is_out_of_reach(&self, tick: u64) -> bool {
+        tick < self.out_of_reach_until
+    }
+
+    pub(crate) fn servers_out_of_reach(&self, tick: u64) -> Vec<ServerId> {
+        let own = self.is_out_of_reach(tick).then_some(self.server);
+        self.unreachable_successors.iter().copied().chain(own).collect()
+    }
+
+    pub(crate) fn tick(
+        &mut self,
+        now: Instant,
+        group: &Group,
+        machine: &mut impl Machine,
+    ) -> Option<Decision> {
+        let &Group { tick, raft, .. } = group;
+        let is_stalled = raft.is_leader() && group.writes.is_stalled();
+        self.unreachable_successors.clear();
+        if !group.is_leading && !is_stalled {
+            return None;
+        }
+        // Stranded clients all turn to the same server first, so a sum would mostly count them twice.
+        let stranded = self.stranded.keys().map(|server| self.stranded_at(tick, *server)).max().unwrap_or(0);
+        let successor = if is_stalled {
+            self.successor_with_a_better_disk(group)
+        } else if machine.is_out_of_reach(now, stranded) && !probe::planted(Bug::KeepUnreachableLeader) {
+            self.out_of_reach_until = tick + OUT_OF_REACH_TICKS;
+            self.successor_within_reach(group)
+        } else {
+            self.preferred_successor(now, group, machine)
+        };
+        let is_free = !raft.is_changing_members() && !raft.is_transferring_leadership();
+        let decision = match successor {
+            Some(successor) if tick >= self.next_transfer_at && (is_free || is_stalled) => {
+                self.next_transfer_at =
+                    tick + if self.is_out_of_reach(tick) { SETTLING_TICKS } else { RETRY_TICKS };
+                Some(Decision::Transfer(successor))
+            }
+            _ if group.is_leading && is_free => self.next_membership(group).map(Decision::Propose),
+            _ => None,
+        };
+        if tick.is_multiple_of(HEALTHY_TICKS) {
+            self.recent_commit = raft.commit_index();
+        }
+        decision
+    }
+
+    fn next_membership(&self, group: &Group) -> Option<Membership> {
+        let may_demote =
+            group.tick - self.leading_since >= SETTLING_TICKS && !probe::planted(Bug::KeepDeadVoter);
+        let is_absent = |server| may_demote && group.peers.silence(server) >= ABSENCE_TICKS;
+        group.members.next_step(self.server, |server| self.is_healthy(server, group), is_absent)
+    }
+
+    fn is_healthy(&self, server: ServerId, &Group { raft, peers, .. }: &Group) -> bool {
+        peers.was_active(server, HEALTHY_TICKS)
+            && raft.follower(server).is_some_and(|it| {
+                // After a checkpoint with nothing behind it, Raft goes on probing until there is a new entry.
+                let is_in_step = it.state == FollowerState::Replicate || it.matched == raft.last().index;
+                is_in_step && it.matched >= self.recent_commit
+            })
+            && peers.report(server).is_some_and(|report| report.is_current && report.is_keeping_up)
+    }
+
+    /// The voters that could take over now, the most preferred first.
+    fn successors<'a>(&self, group: &Group<'a>) -> impl Iterator<Item = (ServerId, &'a Report)> {
+        let voters = group.members.placement.iter().filter(|server| group.members.voters.contains(server));
+        let healthy = voters.copied().filter(|server| self.is_healthy(*server, group));
+        healthy.filter_map(|server| Some((server, group.peers.report(server)?)))
+    }
+
+    fn successor_with_a_better_disk(&self, group: &Group) -> Option<ServerId> {
+        let limit = group.writes.sync_ticks() / BETTER_DISK_FACTOR;
+        self.successors(group).find(|(_, report)| report.sync_ticks <= limit).map(|(server, _)| server)
+    }
+
+    /// Where the stranded clients are or, if that server can't lead, any that has not just failed them too.
+    fn successor_within_reach(&self, group: &Group) -> Option<ServerId> {
+        let stranded_at = |server| self.stranded_at(group.tick, server);
+        let eligible = self
+            .successors(group)
+            .filter(|(server, report)| stranded_at(*server) > 0 || !report.is_out_of_reach);
+        eligible.map(|(server, _)| server).min_by_key(|server| Reverse(stranded_at(*server)))
+    }
+
+    /// A voter that is preferred to this replica, and that the clients have shown that they can reach.
+    fn preferred_successor(
+        &mut self,
+        now: Instant,
+        group: &Group,
+        machine: &mut impl Machine,
+    ) -> Option<ServerId> {
+        let rank = |server| group.members.placement.iter().take_while(|placed| **placed != server).count();
+        let is_preferred =
+            |server, report: &Report| rank(server) < rank(self.server) && report.sync_ticks < SLOW_SYNC_TICKS;
+        let preferred: Vec<_> =
+            self.successors(group).filter(|(server, report)| is_preferred(*server, report)).collect();
+        for (server, report) in preferred {
+            match machine.reachability(now, server) {
+                Reachability::Reachable if !report.is_out_of_reach => return Some(server),
+                Reachability::Unknown if !report.is_out_of_reach => return None,
+                _ => self.unreachable_successors.push(server),
+            }
+        }
+        None
+    }
+
+    fn stranded_at(&self, tick: u64, server: ServerId) -> usize {
+        let recent = self.stranded.get(&server).filter(|(_, said_at)| tick - said_at <= STRANDED_TICKS);
+        recent.map_or(0, |(clients, _)| *clients)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Ledger, Parts, members, receive_report};
+
+    /// The first decision of leader 0, and its tick. Server 1 keeps up, and server 2 is silent.
+    fn first_decision(placement: [u32; 3]) -> (u64, Decision) {
+        let Parts { raft, mut peers, writes } = Parts::of_leader();
+        let members = Membership { placement: placement.map(ServerId).into(), ..members() };
+        let mut leadership = Leadership::new(ServerId(0));
+        leadership.begin_leading(0);
+        let decide = |tick| {
+            peers.set_tick(tick);
+            receive_report(&mut peers, ServerId(1));
+            peers.note_active(ServerId(1));
+            let group = Group {
+                tick,
+                is_leading: true,
+                members: &members,
+                raft: &raft,
+                peers: &peers,
+                writes: &writes,
+            };
+            Some((tick, leadership.tick(Instant(0), &group, &mut Ledger::default())?))
+        };
+        (1..1000).find_map(decide).unwrap()
+    }
+
+    #[test]
+    fn a_leader_that_has_settled_transfers_to_the_best_healthy_voter() {
+        assert_eq!(first_decision([2, 1, 0]), (SETTLING_TICKS, Decision::Transfer(ServerId(1))));
+    }
+
+    #[test]
+    fn a_silent_voter_is_demoted_and_keeps_its_place() {
+        let (voters, learners) = (vec![ServerId(0), ServerId(1)], vec![ServerId(2)]);
+        let demoted = Membership { version: 2, voters, learners, ..members() };
+        assert_eq!(first_decision([0, 1, 2]), (ABSENCE_TICKS, Decision::Propose(demoted)));
+    }
+}

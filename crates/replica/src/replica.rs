@@ -1,0 +1,626 @@
+//! One replica of one shard. It passes events between its parts, each of which owns its state.
+//!
+//! Hand it inputs through the `on_*` methods and its machine. Then call [`Replica::work`] and drain
+//! [`Replica::poll_action`] and the machine's outputs, for as long as `work` returns true. Do so again at
+//! [`Replica::deadline`] at the latest. The same seed and inputs give the same outputs.
+
+use deputy_proto::{Instant, ServerId, probe};
+
+use crate::admission::{Admission, Verdict};
+use crate::applier::Applier;
+use crate::catch_up::{self, LogReads};
+use crate::checkpoint::Checkpoint;
+use crate::checkpointing::Checkpoints;
+use crate::config::Config;
+use crate::election::Election;
+use crate::entry::{Entry, Position};
+use crate::fetch::{Fetch, Offer};
+use crate::jobs::Jobs;
+use crate::leadership::{Decision, Group, Leadership};
+use crate::machine::Machine;
+use crate::membership::Membership;
+use crate::message::{Incarnation, PeerMessage, Replication, Report};
+use crate::peers::{Content, Peers};
+use crate::raft_adapter::{CHECK_QUORUM_TICKS, Raft, RaftRole};
+use crate::raft_message::RaftMessage;
+use crate::recovery::{Phase, Recovery};
+use crate::start_up_rule::Reports;
+use crate::status::{Counters, FollowerStatus, Role, Status, Waiting};
+use crate::storage::{Finished, Job, LogWrite, Stored, WriteId};
+use crate::writes::Writes;
+
+/// A replica keeps up while its unapplied entries take no more than this part of the backlog allowed.
+const BACKLOG_PARTS: u64 = 8;
+
+/// Something for the replica's host to do.
+pub enum Action<M: Machine> {
+    /// Send this to the replica of the same shard on another server, or drop it.
+    Send {
+        to: ServerId,
+        message: PeerMessage,
+    },
+    Log(LogWrite),
+    Job(Job<M>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlaceError {
+    #[error("this server does not lead the shard")]
+    NotLeader,
+    #[error("the shard is in the middle of another change; try again")]
+    Busy,
+    #[error("a placement names at least one server, and none twice")]
+    Invalid,
+}
+
+pub struct Replica<M: Machine> {
+    config: Config,
+    rng: fastrand::Rng,
+    /// Timers count ticks, and a late tick counts once. So a replica's own stall makes no peer look silent.
+    tick: u64,
+    next_tick_at: Instant,
+    counters: Counters,
+
+    raft: Raft,
+    peers: Peers,
+    writes: Writes,
+    jobs: Jobs<M>,
+    applier: Applier<M>,
+    recovery: Recovery,
+    election: Election,
+    leadership: Leadership,
+    checkpoints: Checkpoints,
+    log_reads: LogReads,
+    fetch: Option<Fetch>,
+}
+
+impl<M: Machine> Replica<M> {
+    pub fn start(now: Instant, config: Config, machine_config: M::Config, stored: Stored<M>) -> Replica<M> {
+        let Stored { state, checkpoint, entries } = stored.reconciled();
+        let bytes = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.bytes);
+        let applier = Applier::new(machine_config, checkpoint.map(|it| (it.header, it.snapshot)), None);
+        let mut rng = fastrand::Rng::with_seed(config.seed);
+        let mut replica = Replica {
+            tick: 0,
+            next_tick_at: now,
+            counters: Counters::default(),
+            peers: Peers::new(config.server, Incarnation(rng.u64(..))),
+            writes: Writes::new(state.clone(), entries.is_empty()),
+            raft: Raft::new(&config, &state, applier.applied(), applier.members(), entries),
+            jobs: Jobs::new(),
+            recovery: Recovery::new(config.server),
+            election: Election::new(config.server),
+            leadership: Leadership::new(config.server),
+            checkpoints: Checkpoints::new(
+                applier.applied(),
+                bytes,
+                config.limits.checkpoint_after_bytes,
+                &mut rng,
+            ),
+            log_reads: LogReads::default(),
+            fetch: None,
+            applier,
+            config,
+            rng,
+        };
+        replica.learn_members_from_log();
+        replica.request_reports();
+        replica
+    }
+
+    pub fn machine(&self) -> &M {
+        self.applier.machine()
+    }
+
+    /// For requests and outputs. Leading, ticking, proposing and applying are the replica's business.
+    pub fn machine_mut(&mut self) -> &mut M {
+        self.applier.machine_mut()
+    }
+
+    /// The last entry that the machine has applied.
+    pub fn applied(&self) -> Position {
+        self.applier.applied()
+    }
+
+    /// Whether the machine serves as leader.
+    pub fn is_leading(&self) -> bool {
+        self.applier.is_leading(&self.raft)
+    }
+
+    /// Who leads, as far as this replica knows or has been told.
+    fn leader(&self) -> Option<ServerId> {
+        if self.recovery.has_joined() { self.raft.leader() } else { self.peers.reported_leader() }
+    }
+
+    fn may_campaign(&self) -> bool {
+        self.recovery.phase() == Phase::Current && self.raft.is_voter() && self.fetch.is_none()
+    }
+
+    // Rounds of work
+
+    /// When [`work`](Self::work) is next due if no input comes.
+    pub fn deadline(&self) -> Instant {
+        self.next_tick_at
+    }
+
+    /// Does a bounded amount of work, and says whether more is waiting.
+    ///
+    /// Entries are applied in the round after the one that finds them committed, so that sending and
+    /// writing new entries never waits for applying old ones.
+    pub fn work(&mut self, now: Instant) -> bool {
+        let limits = self.config.limits;
+        self.learn_members_from_log();
+        self.update_machines_role(now);
+        self.applier.apply(now, &mut self.raft, limits.cached_log_bytes);
+        if now >= self.next_tick_at {
+            self.next_tick_at = now + limits.tick;
+            self.tick(now);
+        }
+        self.update_machines_role(now);
+        self.applier.propose(now, &mut self.raft);
+        if !self.checkpoints.is_unreadable() {
+            self.log_reads.start(&self.raft, limits.append_bytes, &mut self.jobs);
+        }
+        if let Some(mut ready) = self.raft.ready() {
+            self.applier.on_committed(std::mem::take(&mut ready.committed));
+            if ready.is_leadership_confirmed {
+                self.machine_mut().on_confirmed(now);
+            }
+            self.writes.on_ready(ready, self.applier.members(), &mut self.raft, &mut self.peers);
+        }
+        self.applier.has_work() || self.raft.has_ready()
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action<M>> {
+        if let Some((to, message)) = self.peers.poll_message() {
+            return Some(Action::Send { to, message });
+        }
+        let Some(write) = self.writes.poll_write() else { return self.jobs.poll().map(Action::Job) };
+        self.counters.log_writes += 1;
+        self.counters.logged_bytes += write.entries.iter().map(Entry::bytes).sum::<u64>();
+        Some(Action::Log(write))
+    }
+
+    fn update_machines_role(&mut self, now: Instant) {
+        if self.applier.update_role(now, self.leader(), &self.raft) {
+            self.counters.elections_won += 1;
+            self.leadership.begin_leading(self.tick);
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        self.tick += 1;
+        self.peers.set_tick(self.tick);
+        self.writes.set_tick(self.tick);
+        self.machine_mut().tick(now);
+        self.tick_recovery(now);
+        if self.recovery.has_joined() {
+            let may_campaign = self.may_campaign();
+            self.election.tick(self.tick, may_campaign, &mut self.raft, &self.writes, &mut self.rng);
+            catch_up::repeat_offers(self.tick, &self.checkpoints, &mut self.raft, &mut self.peers);
+            self.tick_leadership(now);
+            self.tick_checkpoints();
+        }
+        let clients = self.machine().stranded_clients();
+        if let Some(leader) = self.leader().filter(|leader| clients > 0 && *leader != self.config.server) {
+            self.peers.send(leader, Replication::Stranded { clients });
+        }
+        if self.is_leading() && self.machine_mut().begin_confirmation(now) {
+            self.raft.confirm_leadership(self.tick);
+        }
+        if self.fetch.as_ref().is_some_and(|fetch| fetch.has_expired(self.tick)) {
+            self.abandon_fetch();
+        }
+        self.advance_fetch();
+        self.writes.write_state_if_due();
+    }
+
+    fn tick_leadership(&mut self, now: Instant) {
+        let (members, is_leading) = (&self.applier.members().clone(), self.is_leading());
+        let group = Group {
+            tick: self.tick,
+            is_leading,
+            members,
+            raft: &self.raft,
+            peers: &self.peers,
+            writes: &self.writes,
+        };
+        match self.leadership.tick(now, &group, self.applier.machine_mut()) {
+            Some(Decision::Transfer(successor)) => {
+                probe::reached("replica: a leader transferred leadership");
+                self.counters.leadership_transfers += 1;
+                self.raft.transfer_leadership(successor);
+            }
+            Some(Decision::Propose(members)) => self.raft.propose_members(&members),
+            None => {}
+        }
+    }
+
+    fn tick_checkpoints(&mut self) {
+        let (checkpoints, applied) = (&mut self.checkpoints, self.applier.applied().index);
+        checkpoints.trim_if_unneeded(&mut self.raft, &self.peers, &mut self.writes);
+        if self.fetch.is_none() && checkpoints.begin_if_due(self.tick, applied, &self.raft) {
+            let (header, snapshot) = self.applier.checkpoint();
+            self.jobs.start(Job::Save { header, snapshot });
+        }
+        let position = checkpoints.position();
+        self.raft.set_checkpoint(checkpoints.can_serve(position).then_some((position, checkpoints.bytes())));
+    }
+
+    // Input from peers
+
+    pub fn on_message(&mut self, from: ServerId, message: PeerMessage) {
+        if from == self.config.server {
+            return;
+        }
+        let received = self.peers.receive(from, message);
+        if received.may_have_restarted {
+            self.raft.forget_progress(from);
+        }
+        match received.content {
+            Some(Content::ReportRequest(request)) => self.peers.send_report(request, self.report()),
+            Some(Content::Report { members, commit }) => {
+                self.learn_members(&members);
+                self.learn_commit(commit);
+                self.review_recovery();
+            }
+            Some(Content::Replication(message)) if self.recovery.has_joined() => {
+                self.on_replication(from, message)
+            }
+            Some(Content::Replication(_)) | None => {}
+        }
+    }
+
+    /// The link from `server` has closed. If it led, the election need not wait for a timeout.
+    pub fn on_peer_lost(&mut self, server: ServerId) {
+        if self.recovery.has_joined() {
+            self.election.on_peer_lost(self.tick, server, &mut self.raft, &self.writes);
+        }
+    }
+
+    fn on_replication(&mut self, from: ServerId, message: Replication) {
+        match message {
+            Replication::Raft { term, message } => self.on_raft(from, term, message),
+            Replication::FetchChunk { checkpoint, offset, len } => {
+                catch_up::read_chunk(from, checkpoint, offset, len, &self.checkpoints, &mut self.jobs);
+            }
+            Replication::Chunk { checkpoint, offset, bytes } => {
+                if let Some(fetch) = &mut self.fetch {
+                    fetch.on_chunk(from, checkpoint, offset, bytes, &mut self.jobs);
+                }
+            }
+            Replication::Unreadable { checkpoint } => self.checkpoints.note_unreadable(checkpoint),
+            Replication::Stranded { clients } => self.leadership.on_stranded(self.tick, from, clients),
+        }
+    }
+
+    fn on_raft(&mut self, from: ServerId, term: u64, mut message: RaftMessage) {
+        let applied = self.applied().index;
+        // A backlog that nothing is draining can shrink only through more entries.
+        let is_draining = self.raft.commit_index() > applied || !self.writes.is_idle();
+        let admission = Admission {
+            raft: &self.raft,
+            recovery: &self.recovery,
+            may_campaign: self.may_campaign(),
+            is_installing: self.fetch.as_ref().is_some_and(Fetch::is_installing),
+            is_backlogged: is_draining
+                && self.raft.log().bytes_after(applied) > self.config.limits.backlog_bytes,
+        };
+        match admission.check(term, &mut message) {
+            Verdict::Admit => self.peers.note_active(from),
+            Verdict::Drop => return,
+            // It keeps its data for the operator.
+            Verdict::Diverged => {
+                self.recovery.on_diverged();
+                return self.raft.step_down();
+            }
+        }
+        let offer = match message {
+            RaftMessage::OfferCheckpoint { checkpoint, bytes } => Some(Offer { from, checkpoint, bytes }),
+            _ => None,
+        };
+        self.raft.step(from, term, message);
+        if let Some(offer) = offer.filter(|_| self.raft.term() == term && self.leader() == Some(from)) {
+            self.on_offer(offer);
+        }
+    }
+
+    // Input from the disk
+
+    /// Every write up to and including `id` is synced.
+    pub fn on_logged(&mut self, id: WriteId) {
+        self.writes.on_synced(id, &mut self.raft, &mut self.peers);
+        self.check_caught_up();
+    }
+
+    pub fn on_finished(&mut self, finished: Finished<M>) {
+        self.jobs.on_finished();
+        match finished {
+            Finished::Saved { position, bytes: Some(bytes) } => {
+                self.counters.checkpoints_saved += 1;
+                self.checkpoints.on_saved(position, bytes, &mut self.raft, &mut self.writes, &mut self.rng);
+            }
+            Finished::Saved { bytes: None, .. } => self.checkpoints.on_save_failed(self.tick),
+            Finished::Received { is_written: true } => self.advance_fetch(),
+            Finished::Received { is_written: false } => self.abandon_fetch(),
+            Finished::Installed(checkpoint) => self.on_installed(checkpoint),
+            Finished::Discarded => {}
+            Finished::Chunk { to, checkpoint, offset, bytes } => match bytes {
+                _ if !self.checkpoints.can_serve(checkpoint) => {}
+                Some(bytes) => self.peers.send(to, Replication::Chunk { checkpoint, offset, bytes }),
+                None => self.checkpoints.note_unreadable(checkpoint),
+            },
+            Finished::Entries { to, first, entries } => {
+                self.log_reads.on_read(to, first, entries, &mut self.raft, &mut self.checkpoints);
+            }
+        }
+    }
+
+    // Input from the operator
+
+    pub fn set_servers(&mut self, servers: Vec<ServerId>) {
+        self.config.servers = servers;
+    }
+
+    /// Proposes that the shard move to `placement`. Once the status shows it, the move completes by itself.
+    pub fn place(&mut self, placement: Vec<ServerId>) -> Result<(), PlaceError> {
+        let members = self.applier.members().placed(placement);
+        if !self.is_leading() {
+            Err(PlaceError::NotLeader)
+        } else if !members.is_valid() {
+            Err(PlaceError::Invalid)
+        } else if self.raft.is_changing_members() || self.raft.is_transferring_leadership() {
+            Err(PlaceError::Busy)
+        } else {
+            if members.placement != self.applier.members().placement {
+                self.raft.propose_members(&members);
+            }
+            Ok(())
+        }
+    }
+
+    /// The operator's override: go on with the best log among the replicas that have answered. Whatever only
+    /// the others hold is lost, saved or not. Returns whether this replica was waiting in a way that this ends.
+    pub fn proceed_anyway(&mut self) -> bool {
+        let was_waiting = self.waiting().is_some_and(|waiting| waiting.can_be_overridden());
+        if was_waiting {
+            self.writes.lower_commit(self.raft.commit());
+            let reports = Reports::new(self.config.server, self.report(), &self.peers);
+            let term = self.recovery.override_rule(&reports);
+            self.join(term);
+        }
+        was_waiting
+    }
+
+    // Joining and leaving
+
+    fn tick_recovery(&mut self, now: Instant) {
+        self.review_recovery();
+        if self.recovery.phase() == Phase::Spare && self.raft.last().index > 0 && self.jobs.unfinished() == 0
+        {
+            self.discard_data(now);
+        }
+        if self.recovery.is_poll_due(self.tick, self.raft.leader()) {
+            self.request_reports();
+        }
+    }
+
+    fn request_reports(&mut self) {
+        let reports = Reports::new(self.config.server, self.report(), &self.peers);
+        for server in self.recovery.whom_to_poll(self.tick, &reports, &self.config.servers) {
+            self.peers.request_report(server);
+        }
+    }
+
+    fn review_recovery(&mut self) {
+        self.recovery.review_membership(&self.writes.state().members);
+        if matches!(self.recovery.phase(), Phase::AwaitingPeers | Phase::CatchingUp { .. }) {
+            let reports = Reports::new(self.config.server, self.report(), &self.peers);
+            match self.recovery.review_reports(self.tick, &reports) {
+                Some(term) => self.join(term),
+                None => self.check_caught_up(),
+            }
+        }
+    }
+
+    fn join(&mut self, term: u64) {
+        self.raft.rejoin(term);
+        self.check_caught_up();
+        if self.peers.reports().all(|(_, report)| report.leader.is_none()) {
+            self.election.skip_timeout(self.tick, &self.raft, &self.writes);
+        }
+    }
+
+    fn check_caught_up(&mut self) {
+        if matches!(self.recovery.phase(), Phase::CatchingUp { .. })
+            && self.recovery.on_synced(self.raft.last_synced())
+        {
+            self.writes.note_intact();
+        }
+    }
+
+    /// Takes note of a committed membership.
+    fn learn_members(&mut self, members: &Membership) {
+        if members.version > self.writes.state().members.version {
+            self.writes.write_members(members.clone(), &self.raft);
+            if !members.contains(self.config.server) {
+                self.recovery.on_removed();
+                self.raft.step_down();
+            }
+        }
+    }
+
+    /// A membership is known as soon as it is committed, however long a replay takes to reach it.
+    fn learn_members_from_log(&mut self) {
+        let known = self.writes.state().members.version;
+        if let Some(members) = self.raft.committed_members().filter(|members| members.version > known) {
+            self.learn_members(&members.clone());
+        }
+    }
+
+    /// Takes note that `commit` is committed. If no log reaches it, the shard waits rather than go back in time.
+    fn learn_commit(&mut self, commit: Position) {
+        // This may be the only way for the holder of the best log to find out that it has become a voter.
+        let is_following = self.recovery.has_joined() && self.raft.role() == RaftRole::Follower;
+        if is_following && commit.term > 0 && self.raft.holds(commit) {
+            self.raft.commit_to(commit.index);
+        }
+        if self.recovery.heeds_reported_commits() {
+            self.writes.note_commit(commit);
+        }
+    }
+
+    /// Gives up the data of a shard that has moved away. It forgets what it acknowledged, so a new incarnation begins.
+    fn discard_data(&mut self, now: Instant) {
+        probe::reached("replica: discarded a shard that had moved away");
+        let (server, nothing) = (self.config.server, Position::default());
+        self.rng = fastrand::Rng::with_seed(self.rng.u64(..));
+        self.next_tick_at = now;
+        self.peers.reincarnate(Incarnation(self.rng.u64(..)));
+        self.writes.discard_all();
+        self.jobs.start(Job::DiscardCheckpoint);
+        self.applier.start_over(None, None);
+        self.raft = Raft::new(&self.config, self.writes.state(), nothing, self.applier.members(), Vec::new());
+        self.checkpoints =
+            Checkpoints::new(nothing, 0, self.config.limits.checkpoint_after_bytes, &mut self.rng);
+        (self.recovery, self.fetch) = (Recovery::new(server), None);
+        (self.election, self.leadership) = (Election::new(server), Leadership::new(server));
+        self.request_reports();
+        self.recovery.on_removed();
+    }
+
+    // Fetching a checkpoint
+
+    fn has_reached(&self, checkpoint: Position) -> bool {
+        checkpoint.index <= self.raft.commit_index() || self.raft.holds(checkpoint)
+    }
+
+    fn on_offer(&mut self, offer: Offer) {
+        let has_reached = self.has_reached(offer.checkpoint);
+        match &mut self.fetch {
+            Some(fetch) if fetch.is_installing() => return,
+            _ if has_reached => {
+                self.raft.commit_to(offer.checkpoint.index);
+                return self.raft.acknowledge(offer.from, offer.checkpoint.index);
+            }
+            Some(fetch) if fetch.offer() == offer => fetch.on_offer_repeated(self.tick),
+            fetch => *fetch = Some(Fetch::new(self.tick, offer, self.config.limits.chunk_bytes)),
+        }
+        self.advance_fetch();
+    }
+
+    fn advance_fetch(&mut self) {
+        let Some(offer) = self.fetch.as_ref().filter(|fetch| !fetch.is_installing()).map(Fetch::offer) else {
+            return;
+        };
+        let is_wanted = self.recovery.has_joined()
+            && !self.has_reached(offer.checkpoint)
+            && self.leader().is_none_or(|leader| leader == offer.from);
+        let Some(fetch) = &mut self.fetch else { return };
+        fetch.request_chunks(self.tick, &mut self.peers, &self.jobs);
+        if is_wanted { fetch.install_if_whole(&mut self.jobs) } else { self.abandon_fetch() }
+    }
+
+    fn abandon_fetch(&mut self) {
+        if self.fetch.take_if(|fetch| !fetch.is_installing()).is_some() {
+            self.jobs.start(Job::DiscardIncoming);
+        }
+    }
+
+    fn on_installed(&mut self, checkpoint: Option<Checkpoint<M>>) {
+        let offer = self.fetch.take().expect("a fetch lasts until its checkpoint is installed").offer();
+        let Some(Checkpoint { header, snapshot, bytes }) = checkpoint else {
+            probe::reached("replica: a fetched checkpoint was damaged");
+            return self.peers.send(offer.from, Replication::Unreadable { checkpoint: offer.checkpoint });
+        };
+        probe::reached("replica: installed a fetched checkpoint");
+        self.counters.checkpoints_fetched += 1;
+        let (position, members) = (header.position, header.members.clone());
+        let leader = self.leader().filter(|_| self.recovery.has_joined());
+        self.writes.copy_state(&self.raft);
+        self.writes.note_commit(position);
+        self.writes.clear_log();
+        self.raft = Raft::new(&self.config, self.writes.state(), position, &members, Vec::new());
+        self.raft.set_leader(leader);
+        self.checkpoints =
+            Checkpoints::new(position, bytes, self.config.limits.checkpoint_after_bytes, &mut self.rng);
+        self.applier.start_over(Some((header, snapshot)), leader);
+        self.learn_members(&members);
+        if leader == Some(offer.from) {
+            self.raft.acknowledge(offer.from, position.index);
+        }
+    }
+
+    // What it says of itself
+
+    fn report(&self) -> Report {
+        let state = self.writes.state();
+        let backlog_bytes = self.raft.log().bytes_between(self.applied().index, self.raft.commit_index());
+        let later = self.raft.log().memberships().filter(|later| later.version > state.members.version);
+        Report {
+            term: self.raft.term(),
+            last: self.raft.last(),
+            commit: state.commit,
+            members: state.members.clone(),
+            proposed: later.cloned().collect(),
+            leader: self.raft.leader().filter(|_| self.recovery.has_joined()),
+            is_intact: state.is_intact,
+            is_current: self.recovery.phase() == Phase::Current,
+            is_keeping_up: backlog_bytes <= self.config.limits.backlog_bytes / BACKLOG_PARTS
+                && !self.writes.is_stalled(),
+            sync_ticks: self.writes.sync_ticks(),
+            is_out_of_reach: self.leadership.is_out_of_reach(self.tick),
+        }
+    }
+
+    fn waiting(&self) -> Option<Waiting> {
+        if self.writes.is_stalled() {
+            return Some(Waiting::Disk);
+        }
+        let reports = Reports::new(self.config.server, self.report(), &self.peers);
+        let is_leaderless = self.recovery.has_joined() && self.leader().is_none();
+        (self.fetch.as_ref().map(Fetch::progress))
+            .or_else(|| self.recovery.obstacle(self.tick, &reports))
+            .or(is_leaderless.then_some(Waiting::Election))
+    }
+
+    fn role(&self) -> Role {
+        match self.recovery.phase() {
+            Phase::Spare => Role::Spare,
+            Phase::AwaitingPeers | Phase::CatchingUp { .. } | Phase::Diverged => Role::Recovering,
+            Phase::Current if self.is_leading() => Role::Leader,
+            Phase::Current if self.raft.role() != RaftRole::Follower => Role::Candidate,
+            Phase::Current if self.writes.state().members.learners.contains(&self.config.server) => {
+                Role::Learner
+            }
+            Phase::Current => Role::Follower,
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        let followers = self.raft.followers().map(|(server, progress)| FollowerStatus {
+            server,
+            matched_index: progress.matched,
+            is_answering: self.peers.was_active(server, CHECK_QUORUM_TICKS),
+        });
+        let mut followers: Vec<_> = followers.collect();
+        followers.sort_by_key(|follower| follower.server);
+        Status {
+            shard: self.config.shard,
+            role: self.role(),
+            waiting: self.waiting(),
+            leader: self.leader(),
+            term: self.raft.term(),
+            membership: self.writes.state().members.clone(),
+            last_index: self.raft.last().index,
+            commit_index: self.raft.commit_index(),
+            applied_index: self.applied().index,
+            log_bytes: self.raft.log().bytes_after(0),
+            checkpoint_index: self.checkpoints.position().index,
+            checkpoint_bytes: self.checkpoints.bytes(),
+            followers,
+            out_of_reach: self.leadership.servers_out_of_reach(self.tick),
+            counters: self.counters,
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The start-up rule: what a replica must hear before it may take part again.
+//!
+//! A starting replica can't know that its disk is current. It may have forgotten votes that it cast and entries
+//! that it acknowledged. Either matters only if it was part of a majority, whose other members know of it too.
+//! So the replica stays out of Raft until it has heard from someone in every majority that it could have been
+//! part of. With three voters that means both of the others; with two, the other. Then:
+//!
+//! - it adopts the highest term that it heard of, and counts that term as voted in;
+//! - it takes the end of the best log that it heard of as its *floor*. Until its own synced log reaches the floor,
+//!   it does not campaign, and votes only as if it held that log.
+//!
+//! That is at least as strict as it would have been with its memory whole. Raft then does the copying: the leader,
+//! or the holder of the best log once elected, brings it up to the floor. Nothing here needs to be on disk,
+//! because the next start asks again.
+
+use std::collections::BTreeSet;
+
+use deputy_proto::ServerId;
+
+use crate::entry::Position;
+use crate::membership::Membership;
+use crate::message::Report;
+use crate::peers::Peers;
+use crate::status::Waiting;
+
+/// What a replica and its peers have said of themselves.
+pub(crate) struct Reports<'a> {
+    pub server: ServerId,
+    /// This replica's own report. Its membership and commit are the latest that anybody has told of.
+    pub own: Report,
+    pub others: Vec<(ServerId, &'a Report)>,
+}
+
+impl Reports<'_> {
+    pub(crate) fn new(server: ServerId, own: Report, peers: &Peers) -> Reports<'_> {
+        Reports { server, own, others: peers.reports().collect() }
+    }
+
+    fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.others.iter().map(|(_, report)| *report).chain([&self.own])
+    }
+
+    fn report_of(&self, server: ServerId) -> Option<&Report> {
+        self.others.iter().find(|(other, _)| *other == server).map(|(_, report)| *report)
+    }
+
+    /// Every membership that may be in force.
+    pub(crate) fn memberships(&self) -> impl Iterator<Item = &Membership> {
+        let known = &self.own.members;
+        let proposed = self.reports().flat_map(|report| &report.proposed);
+        proposed.filter(|members| members.version > known.version).chain([known])
+    }
+
+    /// Why the replica may not take part yet, if so.
+    ///
+    /// `awaits_learners` says whether to wait for a silent learner of a shard that is short of voters, when no voter is
+    /// current. If every voter's disk is an old copy, that learner may since have been promoted, and hold more.
+    pub(crate) fn obstacle(&self, awaits_learners: bool) -> Option<Waiting> {
+        if !self.own.members.is_known() {
+            return Some(Waiting::Unformed);
+        }
+        let needed: BTreeSet<_> =
+            self.memberships().flat_map(|members| self.needed_of(members, awaits_learners)).collect();
+        if !needed.is_empty() {
+            return Some(Waiting::Peers { silent: needed.into_iter().collect() });
+        }
+        (!self.reports().any(|report| report.is_intact)).then_some(Waiting::Damaged)
+    }
+
+    /// The silent voters, unless those that are current already include someone from every majority.
+    /// A disk that is known to be bad leaves too little to go on, so learners are then awaited without end.
+    fn needed_of(&self, members: &Membership, awaits_learners: bool) -> Vec<ServerId> {
+        let others = || members.voters.iter().copied().filter(|voter| *voter != self.server);
+        let current = others().filter_map(|voter| self.report_of(voter)).filter(|report| report.is_current);
+        if members.voters.len() - current.count() < members.majority() {
+            return Vec::new();
+        }
+        let mut disks = others().filter_map(|voter| self.report_of(voter));
+        let has_bad_disk = disks.any(|report| !report.is_intact)
+            || (members.voters.contains(&self.server) && !self.own.is_intact);
+        let is_silent = |server: &ServerId| *server != self.server && self.report_of(*server).is_none();
+        let silent: Vec<_> = others().filter(is_silent).collect();
+        if silent.is_empty() && members.is_short_of_voters() && (awaits_learners || has_bad_disk) {
+            return members.learners.iter().copied().filter(is_silent).collect();
+        }
+        silent
+    }
+
+    pub(crate) fn highest_term(&self) -> u64 {
+        self.reports().map(|report| report.term).max().unwrap_or_default()
+    }
+
+    /// The end of the best log that matters. A learner's doesn't, and could block every election if it did.
+    /// A proposed voter's does only if it and this replica could have been a majority by themselves.
+    pub(crate) fn best_log(&self) -> Position {
+        let is_witness = |members: &Membership, server| {
+            members.voters.contains(server) && (*members == self.own.members || members.majority() <= 2)
+        };
+        let witnesses =
+            self.others.iter().filter(|(server, _)| self.memberships().any(|it| is_witness(it, server)));
+        witnesses.map(|(_, report)| report.last).fold(self.own.last, Position::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn members(voters: &[u32]) -> Membership {
+        Membership::initial(voters.iter().copied().map(ServerId).collect())
+    }
+
+    fn report(members: &Membership, is_current: bool) -> Report {
+        Report { members: members.clone(), is_intact: true, is_current, ..Report::default() }
+    }
+
+    fn obstacle(own: &Report, others: &[(u32, &Report)]) -> Option<Waiting> {
+        let others = others.iter().map(|(server, report)| (ServerId(*server), *report)).collect();
+        Reports { server: ServerId(0), own: own.clone(), others }.obstacle(false)
+    }
+
+    fn waits_for(servers: &[u32]) -> Option<Waiting> {
+        Some(Waiting::Peers { silent: servers.iter().copied().map(ServerId).collect() })
+    }
+
+    #[test]
+    fn one_of_three_needs_both_others() {
+        let three = members(&[0, 1, 2]);
+        let (starting, current) = (report(&three, false), report(&three, true));
+        assert_eq!(obstacle(&starting, &[(1, &current)]), waits_for(&[2]));
+        assert_eq!(obstacle(&starting, &[(1, &starting), (2, &starting)]), None);
+    }
+
+    #[test]
+    fn a_newcomer_needs_only_a_current_majority() {
+        let three = members(&[1, 2, 3]);
+        let (starting, current) = (report(&three, false), report(&three, true));
+        assert_eq!(obstacle(&starting, &[(1, &current), (2, &current)]), None);
+        assert_eq!(obstacle(&starting, &[(1, &current), (2, &starting)]), waits_for(&[3]));
+    }
+
+    #[test]
+    fn a_voter_that_may_have_been_added_must_be_heard() {
+        let three = members(&[0, 1, 2]);
+        let starting = report(&three, false);
+        let knows_more = Report {
+            proposed: vec![Membership { version: 2, ..members(&[0, 1, 2, 3]) }],
+            ..starting.clone()
+        };
+        assert_eq!(obstacle(&starting, &[(1, &starting), (2, &knows_more)]), waits_for(&[3]));
+    }
+
+    #[test]
+    fn damaged_disks_cannot_vouch_for_each_other() {
+        let damaged = Report { is_intact: false, ..report(&members(&[0, 1]), false) };
+        assert_eq!(obstacle(&damaged, &[(1, &damaged)]), Some(Waiting::Damaged));
+    }
+}
