@@ -166,22 +166,19 @@ impl Writes {
             None => raft.on_persisted(ready.id),
         }
         // A leader may be elected before its term is on disk, and must not send entries of that term until it is.
-        // With under three voters it must also sync a promotion first. Otherwise its crash could leave the best
-        // log with a learner that can be neither elected nor ignored.
-        let must_sync_first =
-            self.is_vote_unsynced() || (members.voters.len() < 3 && raft.is_changing_members());
+        let is_term_unsynced = self.is_vote_unsynced();
         for outgoing in ready.messages {
             match outgoing.message {
-                RaftMessage::Append { .. } if is_being_demoted(outgoing.to, members, raft) => {}
+                RaftMessage::Append { .. } if is_changing_vote(outgoing.to, members, raft) => {}
                 // Holding heartbeats, or their replies, would let a slow disk depose a healthy leader.
                 RaftMessage::Heartbeat { .. } => self.send(outgoing, false, peers),
-                _ => self.send(outgoing, must_sync_first, peers),
+                _ => self.send(outgoing, is_term_unsynced, peers),
             }
         }
         for outgoing in ready.messages_after_sync {
             let must_wait = match outgoing.message {
                 // Left over from before it stepped down.
-                RaftMessage::Append { .. } if is_being_demoted(outgoing.to, members, raft) => continue,
+                RaftMessage::Append { .. } if is_changing_vote(outgoing.to, members, raft) => continue,
                 RaftMessage::HeartbeatReply { .. } => false,
                 // The voters sync while the candidate does. Otherwise they would time out and campaign too.
                 RaftMessage::RequestVote { campaign: Campaign::Election | Campaign::Transfer, .. } => {
@@ -231,11 +228,16 @@ impl Writes {
     }
 }
 
-/// Such a voter gets no entries, so the voters that remain must commit its demotion by themselves. Otherwise
-/// one lost disk could leave the only copy of a committed entry on a server that can no longer be elected.
-fn is_being_demoted(server: ServerId, members: &Membership, raft: &Raft) -> bool {
+/// Whether `server` is being demoted, or promoted to be the second or third voter. It gets no entries until the others
+/// have committed that. Otherwise one lost disk could leave the best log with a server that can't be elected: because
+/// it has just lost its vote, or because it does not know that it has one.
+fn is_changing_vote(server: ServerId, members: &Membership, raft: &Raft) -> bool {
     let mut later = raft.log().memberships().filter(|later| later.version > members.version);
-    members.voters.contains(&server) && later.any(|later| later.learners.contains(&server))
+    if members.voters.contains(&server) {
+        later.any(|later| later.learners.contains(&server))
+    } else {
+        members.voters.len() < 3 && later.any(|later| later.voters.contains(&server))
+    }
 }
 
 #[cfg(test)]

@@ -148,6 +148,27 @@ fn a_voter_that_comes_back_does_not_help_to_commit_its_own_demotion() {
     cluster.save(50);
 }
 
+/// If it did, and the leader then lost its disk, the best log would be on a server that does not know that it may be elected.
+#[test]
+fn a_learner_hears_of_its_promotion_only_once_that_is_committed() {
+    let mut cluster = Cluster::of(3);
+    half_a_minute_without(&mut cluster, 2);
+    cluster.settle();
+    let last = cluster.status(0).last_index;
+    cluster.start(2);
+    cluster.servers[1].is_log_stalled = true;
+    cluster.until("the promotion is proposed", |cluster| cluster.status(0).last_index > last);
+    cluster.run_ms(100);
+    cluster.isolate(1);
+    cluster.servers[1].is_log_stalled = false;
+    cluster.submit(0);
+    cluster.run_ms(100);
+    cluster.start_with(0, MemoryDisk::blank());
+    cluster.run_ms(100);
+    cluster.cut.clear();
+    cluster.save(50);
+}
+
 #[test]
 fn a_demoted_server_is_replaced() {
     let mut cluster = Cluster::of(4);
