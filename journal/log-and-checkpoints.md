@@ -11,7 +11,7 @@ A shard's thread never waits for the disk. Each shard has a writer thread that m
 server meet in `raft-engine`, which gives them one sync. The leader sends entries while it syncs them. A heartbeat's reply does
 not wait for the disk, so a slow disk starts no election; a leader whose own disk has stalled for 3 s hands over.
 
-`cargo run --release -p deputy-replica --example throughput -- DIR 8 4000 4 5` measures replication alone (no sockets, no tree),
+`cargo run --release -p deputy-replica-host --example throughput -- DIR 8 4000 4 5` measures replication alone (no sockets, no tree),
 with entries that are half random bytes. Millions of changes a second:
 
 | Log | Load 15 to 21 | Load 70 to 106 |

@@ -16,16 +16,16 @@ the log, and its leader never sends again what a follower once acknowledged.
 
 **Choice: 3.** It differs from 2 in one thing: with no leader, a replica may vote before it has caught up, but only for a
 candidate that holds everything that it could have forgotten. It answers no client either way. Option 2 was not built, so this
-is an argument from size, not a measurement. The rule is `crates/replica/src/survey.rs`.
+is an argument from size, not a measurement. The rule is `crates/replica/src/start_up_rule.rs`.
 
 "A leader that the others confirm" and "all peers" turned out to be one rule: hear from someone in every majority that
 you could have been part of. For one of three voters that is both others, leader or no leader. **So with one server dead, a
 second that restarts waits**, says for whom, and needs `deputy override` or the dead one's return, unless the dead one has [lost its vote](dead-voters.md) by then. A newcomer needs only a
 current majority, so a dead server can be replaced.
 
-**Lives.** Each start draws a random *life*, and every message names the sender's and the addressee's. A leader that sees a new
-life forgets what the old one acknowledged. A counter would have been simpler, but it would live on the disk that we distrust.
-Lives have no order, so a late message could bring an old one back: a life counts only once it answers a fresh challenge.
+**Incarnations.** Each start draws a random *incarnation*, and every message names the sender's and the addressee's. A leader that sees a new
+incarnation forgets what the old one acknowledged. A counter would have been simpler, but it would live on the disk that we distrust.
+Incarnations have no order, so a late message could bring an old one back: one counts only once it echoes a fresh nonce.
 
 **Beyond what it must survive.** Replicas also tell each other the highest commit that they know of. If no log reaches it
 (two damaged disks at once), the shard waits instead of going back in time. An override skips a million terms, so that a server
@@ -41,9 +41,9 @@ formatted by mistake is just a very old copy, so a `--form` left in a unit file 
 | waiting for the peers | 9 | 6 |
 | the floor | 36 | 3 |
 | the floor, in voting only | 14 | 1 |
-| forgetting the old life's match index | 2 | 5 |
+| forgetting the old incarnation's match index | 2 | 5 |
 | syncing before acknowledging | 15 | 3 |
 | adopting the highest term | 0 | 0, then 1 |
-| dropping mail for an earlier life | 0 | 0, then 1 |
+| dropping mail for an earlier incarnation | 0 | 0, then 1 |
 
 The last two went unnoticed at first, and got a scripted test each.

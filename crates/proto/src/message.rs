@@ -144,7 +144,7 @@ pub enum Reply {
     },
     /// The connection is closed after this. The session is not harmed.
     Refused(Refusal),
-    /// The leader would hand over to `server`, if its clients can reach that. The client pings it.
+    /// The leader would transfer leadership to `server`, if its clients can reach that. The client pings it.
     Try {
         server: ServerId,
     },

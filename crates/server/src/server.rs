@@ -46,7 +46,7 @@ impl Server {
     /// Marks the disk as one of a new cluster's, which needs to hear from no older one. It does nothing to a
     /// disk that is in use.
     pub fn form(cluster: &Cluster, settings: &Settings) -> anyhow::Result<()> {
-        // A second life under the same id would reuse the names of the first one's packs, and collect the rest.
+        // A second cluster under the same id would reuse the names of the first one's packs, and collect the rest.
         let is_blank = fs::read_dir(&settings.data)
             .map_or(true, |dir| dir.flatten().all(|it| it.file_name() == "lost+found"));
         if is_blank && Store::open(cluster)?.has_packs()? {

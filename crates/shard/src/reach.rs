@@ -1,8 +1,8 @@
 //! Whether clients can reach the leader. Raft only notices whether servers can.
 //!
 //! A client that gets no answer from the leader greets another server. If that one names the same leader, the client
-//! tells it that it is *stranded*. The leader counts the clients that it serves, and hands over if they are fewer.
-//! Before it hands over for any lesser reason, it has its clients ping the heir.
+//! tells it that it is *stranded*. The leader counts the clients that it serves, and if they are fewer it transfers
+//! leadership. Before a transfer for any lesser reason, it has its clients ping the successor.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -18,9 +18,9 @@ const SETTLING_TIME: Duration = Duration::from_millis(1400);
 /// A longer gap between two ticks was this server's own stall.
 const MAX_TICK_GAP: Duration = Duration::from_millis(500);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
-/// How long clients have to reach an heir, and how long it counts that one has.
+/// How long clients have to reach a successor, and how long it counts that one has.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// An heir is reachable if at most one client in this many fails to reach it.
+/// A successor is reachable if at most one client in this many fails to reach it.
 const CLIENTS_PER_FAILURE: usize = 10;
 /// Well within the time after which a client gives up on a silent leader.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
@@ -119,14 +119,21 @@ impl Audience {
         now.since(self.prompt_since) >= SETTLING_TIME && self.served(now).take(stranded).count() < stranded
     }
 
-    /// Has the clients ping `heir`, for as long as this keeps being called.
-    pub(crate) fn reach(&mut self, now: Instant, heir: ServerId, out: &mut VecDeque<Output>) -> Reachability {
+    /// Has the clients ping `successor`, for as long as this keeps being called.
+    pub(crate) fn reach(
+        &mut self,
+        now: Instant,
+        successor: ServerId,
+        out: &mut VecDeque<Output>,
+    ) -> Reachability {
         let served: Vec<_> = self.served(now).collect();
         let fresh = || Pings { began_at: now, asked_at: None, reached_at: BTreeMap::new() };
-        let pings = self.pings.entry(heir).or_insert_with(fresh);
+        let pings = self.pings.entry(successor).or_insert_with(fresh);
         if pings.asked_at.is_none_or(|at| now.since(at) >= PING_INTERVAL) {
             pings.asked_at = Some(now);
-            out.extend(served.iter().map(|&conn| Output::Reply { conn, reply: Reply::Try { server: heir } }));
+            out.extend(
+                served.iter().map(|&conn| Output::Reply { conn, reply: Reply::Try { server: successor } }),
+            );
         }
         let failures = served.iter().filter(|conn| !pings.reached_at.contains_key(conn)).count();
         if failures * CLIENTS_PER_FAILURE <= served.len() {

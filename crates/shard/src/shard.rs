@@ -154,15 +154,16 @@ impl Shard {
         self.stranded.count()
     }
 
-    /// On the leader: whether it should hand over because so many clients are `stranded`.
+    /// On the leader: whether it should transfer leadership because so many clients are `stranded`.
     pub fn is_out_of_reach(&self, now: Instant, stranded: usize) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.audience.is_outnumbered_by(now, stranded))
     }
 
-    /// On the leader: whether its clients could follow it to `heir`. It finds out while this keeps being called.
-    pub fn reachability(&mut self, now: Instant, heir: ServerId) -> Reachability {
+    /// On the leader: whether its clients could follow it to `successor`. It finds out while this keeps being called.
+    pub fn reachability(&mut self, now: Instant, successor: ServerId) -> Reachability {
         let leader = self.leader.as_mut();
-        leader.map_or(Reachability::Unknown, |leader| leader.audience.reach(now, heir, &mut self.outputs))
+        leader
+            .map_or(Reachability::Unknown, |leader| leader.audience.reach(now, successor, &mut self.outputs))
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

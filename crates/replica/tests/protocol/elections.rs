@@ -53,7 +53,8 @@ fn a_silent_leader_is_succeeded_and_later_takes_its_place_again() {
     let mut cluster = Cluster::of(3);
     cluster.crash(0);
     assert!(
-        cluster.until("it has an heir", |cluster| cluster.leader().is_some()) < Duration::from_millis(1200)
+        cluster.until("it has a successor", |cluster| cluster.leader().is_some())
+            < Duration::from_millis(1200)
     );
     cluster.is_loaded = true;
     cluster.start(0);
@@ -66,7 +67,8 @@ fn a_closed_link_hastens_the_election() {
     cluster.crash(0);
     (1..3).for_each(|number| cluster.replica(number).on_peer_lost(ServerId(0)));
     assert!(
-        cluster.until("it has an heir", |cluster| cluster.leader().is_some()) < Duration::from_millis(200)
+        cluster.until("it has a successor", |cluster| cluster.leader().is_some())
+            < Duration::from_millis(200)
     );
 }
 
@@ -105,7 +107,7 @@ fn a_leader_that_is_cut_off_steps_down() {
 }
 
 #[test]
-fn a_leader_whose_disk_stalls_hands_over() {
+fn a_leader_whose_disk_stalls_transfers_leadership() {
     let mut cluster = Cluster::of(3);
     cluster.servers[0].is_log_stalled = true;
     cluster.save(1000);
@@ -121,7 +123,7 @@ fn a_leader_whose_disk_stalls_hands_over() {
 fn an_idle_shard_goes_back_to_a_leader_that_caught_up_by_a_checkpoint_alone() {
     let mut cluster = Cluster::of(3);
     cluster.crash(0);
-    cluster.until("it has an heir", |cluster| cluster.leader() == Some(1));
+    cluster.until("it has a successor", |cluster| cluster.leader() == Some(1));
     while cluster.status(1).checkpoint_index < cluster.status(1).last_index {
         cluster.submit(1);
         cluster.run_ms(200);

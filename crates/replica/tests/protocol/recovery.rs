@@ -144,11 +144,11 @@ fn a_replica_that_forgot_an_election_does_not_help_the_deposed_leader() {
 }
 
 #[test]
-fn messages_meant_for_an_earlier_life_are_ignored() {
+fn messages_meant_for_an_earlier_incarnation_are_ignored() {
     let mut cluster = Cluster::of(3);
     cluster.isolate(0);
     (0..16).for_each(|_| cluster.submit(0));
-    cluster.until("it has an heir", |cluster| cluster.leader() == Some(1));
+    cluster.until("it has a successor", |cluster| cluster.leader() == Some(1));
     let with_doomed_entries = cluster.servers[0].disk.clone();
     cluster.submit(1);
     cluster.cut.clear();

@@ -76,11 +76,11 @@ fn write(
             heard = time::Instant::now();
             match event {
                 DialEvent::Servers(now) => servers = now,
-                DialEvent::Reply { reply: Reply::Try { server: heir }, .. } => {
-                    dialer.send(ClientKey(0), heir, shard, &Request::Ping)
+                DialEvent::Reply { reply: Reply::Try { server: successor }, .. } => {
+                    dialer.send(ClientKey(0), successor, shard, &Request::Ping)
                 }
-                DialEvent::Reply { server: heir, reply: Reply::Pong, .. } => {
-                    dialer.send(ClientKey(0), server, shard, &Request::Reached { server: heir })
+                DialEvent::Reply { server: successor, reply: Reply::Pong, .. } => {
+                    dialer.send(ClientKey(0), server, shard, &Request::Reached { server: successor })
                 }
                 DialEvent::Reply { reply: Reply::Delayed, .. } => {}
                 DialEvent::Reply { server: from, .. } | DialEvent::Disconnected { server: from, .. }
