@@ -42,6 +42,14 @@ fn is_full(mount: &Path) -> bool {
     space.f_ffree == 0
 }
 
+/// Each shard's leader hears of a shortage by itself, and `df` shows it from the first. So it is the create
+/// that is waited for, and `df` must agree at once.
+fn await_refusal(dir: &Path) {
+    let probe = dir.join("probe");
+    eventually("creates fail", || File::create(&probe).map(|_| fs::remove_file(&probe).unwrap()).is_err());
+    assert!(is_full(dir));
+}
+
 /// Two jobs fill the cluster. Nothing is lost, what takes no room works, and removing their files ends it.
 fn fill_and_empty(cluster: &TestCluster, resource: &str) {
     let [a, b, bystander] = [0, 1, 2].map(|k| cluster.mount(k));
@@ -61,18 +69,18 @@ fn fill_and_empty(cluster: &TestCluster, resource: &str) {
         jobs.iter().for_each(|job| syncfs(job).unwrap());
         let room = &cluster.status()["servers"][SMALL as usize]["room"];
         let [tree, limit] =
-            [&room["tree_bytes"], &room["memory"]["limit_bytes"]].map(|it| it.as_f64().unwrap());
-        room["disk"]["room_bytes"] == 0 || tree > 0.59 * limit
+            [&room["tree_bytes"], &room["memory"]["limit_bytes"]].map(|it| it.as_u64().unwrap());
+        room["disk"]["room_bytes"] == 0 || tree >= limit / 100 * 60
     });
     assert_eq!(["a", "b"].map(|job| list(&bystander.join(job)).len()), made);
     assert!(made[0] + made[1] > 5000, "{made:?}");
 
-    eventually("df shows it", || is_full(&bystander));
+    let idle = bystander.join("idle");
+    await_refusal(&idle);
     let status = fail(&mut cluster.command("status"));
     assert!(status.contains(&format!("server {SMALL} is short of {resource}")), "{status}");
     assert_eq!(status.matches("is short of").count(), 1, "{status}");
     assert_eq!(cluster.metric(Node::Server(SMALL), "deputy_server_room_bytes"), 0.0);
-    let idle = bystander.join("idle");
     assert_no_space(File::create(idle.join("new")));
     assert_no_space(fs::create_dir(idle.join("new")));
     assert_no_space(fs::hard_link(idle.join("file"), idle.join("new")));
@@ -130,7 +138,7 @@ fn a_disk_that_something_else_fills_stops_creates_until_that_is_removed() {
     let (mount, filler) = (cluster.mount(0), cluster.layout.disk(SMALL).join("filler"));
     bash(&mount, "touch old; sync -f .");
     assert_no_space(io::copy(&mut io::repeat(1), &mut File::create(&filler).unwrap()));
-    eventually("df shows it", || is_full(&mount));
+    await_refusal(&mount);
     assert_no_space(File::create(mount.join("new")));
     bash(&mount, "rm old; sync -f .");
 
