@@ -128,7 +128,9 @@ fn a_follower_that_is_short_of_disk_stops_creates_and_can_still_write_checkpoint
     let (cluster, small) = with_a_small_disk();
     fill_and_empty(&cluster, "disk");
     let log = cluster.log(Node::Server(SMALL));
-    assert!(log.contains("checkpoint") && !log.contains("disk is full") && !log.contains("cannot"), "{log}");
+    assert!(cluster.metric(Node::Server(SMALL), "deputy_shard_checkpoints_saved_total") > 0.0);
+    let is_complaint = |line: &str| line.contains("deputy_replica") && !line.contains(" INFO ");
+    assert!(!log.lines().any(is_complaint), "{log}");
     drop(small);
 }
 
