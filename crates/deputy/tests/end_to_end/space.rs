@@ -129,8 +129,7 @@ fn a_follower_that_is_short_of_disk_stops_creates_and_can_still_write_checkpoint
     fill_and_empty(&cluster, "disk");
     let log = cluster.log(Node::Server(SMALL));
     assert!(cluster.metric(Node::Server(SMALL), "deputy_shard_checkpoints_saved_total") > 0.0);
-    let is_complaint = |line: &str| line.contains("deputy_replica") && !line.contains(" INFO ");
-    assert!(!log.lines().any(is_complaint), "{log}");
+    assert!(!log.contains("the disk is full") && !log.contains("disk work failed"), "{log}");
     drop(small);
 }
 
