@@ -15,6 +15,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A reader marks the writer's stream](read-recall.md)
 - [The times of a shared directory](directory-times.md)
 - [A loss stays until it is dealt with](loss.md), mounts of a subdirectory, and the hour's reconnect window
+- [Waiting and evicting on time, without `EBUSY`](nobody-fails-for-another.md)
 - [Spreading directories over shards](spreading-over-shards.md)
 - [Taking back half a batch](whole-batches.md)
 - [The farm's speed](farm-speed.md)

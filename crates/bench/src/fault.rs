@@ -21,7 +21,7 @@ impl Fault {
     pub(crate) fn of(what: impl Display, error: FsError) -> Fault {
         let text = format!("{what}: {error}");
         match error {
-            FsError::Lost | FsError::Busy | FsError::Exhausted | FsError::NoSpace | FsError::Unreadable => {
+            FsError::Lost | FsError::Exhausted | FsError::NoSpace | FsError::Unreadable => {
                 Fault::Failed(text)
             }
             _ => Fault::Wrong(text),

@@ -1,9 +1,10 @@
 //! Making sure of a right: finding it in the cache, or asking for it.
 
-use deputy_proto::probe;
+use std::time::Duration;
+
 use deputy_proto::{
     AskId, Ino, Lock, MAX_ASKS, Mode, Name, NameRange, Need, Outcome, Place, Request, ShardId, Span, Target,
-    Want,
+    Waited, Want,
 };
 
 use crate::node::Node;
@@ -12,6 +13,10 @@ use crate::{CallId, Client, FsError};
 
 /// The most moved directories whose homes are remembered.
 const MAX_HOMES: usize = 1 << 14;
+/// One system call makes a call here for each name in its path. A question that comes this soon after a wait for a
+/// failed holder may be the same system call's, so it gets only the rest of the recall timeout.
+const WALK_GAP: Duration = Duration::from_millis(250);
+const LONG_WAIT: Duration = Duration::from_secs(1);
 
 /// A question that has not been answered.
 pub(crate) struct Ask {
@@ -105,6 +110,7 @@ impl Client {
         }
         claim(cx, place.dir);
         match self.cached_entry(place, Mode::Write)? {
+            Some(_) if self.is_being_recalled(place.dir, Some(&place.name)) => Err(Stop::Waiting),
             Some(entry) => Ok(entry),
             None => {
                 let range = self.habits.range_for(place, self.now.instant);
@@ -116,7 +122,8 @@ impl Client {
     pub(crate) fn need_whole(&mut self, cx: &mut Context, ino: Ino, mode: Mode) -> Step<&mut Node> {
         claim(cx, ino);
         if self.usable(ino)?.is_some_and(|node| node.holds(mode)) {
-            return Ok(self.node_mut(ino));
+            let must_wait = mode == Mode::Write && self.is_being_recalled(ino, None);
+            return if must_wait { Err(Stop::Waiting) } else { Ok(self.node_mut(ino)) };
         }
         Err(self.request(cx, ino, Need::Whole(mode)))
     }
@@ -153,6 +160,14 @@ impl Client {
         let span = name.as_ref().map_or(Span::Whole, |name| Span::Names(NameRange::only(name)));
         cx.lacks = Some(ino);
         self.need_link(shard)?;
+        let (waited, ended) = self.last_failure_wait;
+        if self.now.instant.since(ended) < WALK_GAP {
+            cx.waited = cx.waited.max(waited);
+        }
+        if cx.waited >= LONG_WAIT {
+            // The shard gives up a silent holder early only while it hears others.
+            self.renew_soon(shard, self.now.instant);
+        }
         if self.asks.len() >= MAX_ASKS || self.asks.values().any(|ask| ask.asks_for(ino, &need)) {
             return Ok(());
         }
@@ -160,17 +175,13 @@ impl Client {
         // it waits for every release in the directory.
         let was_overtaken =
             cx.answers.iter().any(|(about, answer)| *about == ino && matches!(answer, Outcome::Granted(_)));
-        let stream = &self.session(shard).stream;
         let is_glance = need == Need::Stat && self.nodes.contains_key(&ino);
-        if !is_glance
-            && let Some(seq) = stream.unsaved_release(ino, if was_overtaken { &Span::Whole } else { &span })
-        {
-            probe::reached("held a question behind its own release");
-            self.need_saved(shard, seq)?;
+        if !is_glance {
+            self.need_released(shard, ino, if was_overtaken { &Span::Whole } else { &span })?;
         }
         let (also, reach) = self.plan_read_ahead(ino, &need);
         let seniority = self.now.instant.since(cx.began);
-        self.ask(shard, Some(cx.id), Want::Right { ino, need, also, reach, seniority });
+        self.ask(shard, Some(cx.id), Want::Right { ino, need, also, reach, seniority, waited: cx.waited });
         Ok(())
     }
 
@@ -185,6 +196,7 @@ impl Client {
         let id = AskId(self.fresh_number());
         self.counters.asks += 1;
         self.counters.blocking_round_trips += u64::from(call.is_some());
+
         self.asks.insert(id, Ask { shard, call, about });
         self.send(shard, Request::Ask { id, want });
     }
@@ -194,11 +206,17 @@ impl Client {
         self.asks.values_mut().filter(|ask| ask.is_from(call)).for_each(|ask| ask.call = None);
     }
 
-    pub(crate) fn on_answer(&mut self, id: AskId, outcome: Outcome) {
+    pub(crate) fn on_answer(&mut self, id: AskId, waited: Waited, outcome: Outcome) {
         let Some(Ask { shard, call, about }) = self.asks.remove(&id) else { return };
+        if waited.met_failure {
+            self.last_failure_wait = (waited.time, self.now.instant);
+        }
+        if let Some(op) = self.waiting.iter_mut().find(|op| Some(op.id) == call) {
+            op.cx.waited = waited.time;
+        }
         if let (None, About::Lock(ino, Some(lock)), Outcome::Conflict(None)) = (call, &about, &outcome) {
             // Its caller has gone, and will never unlock it.
-            return self.record_unlock(*ino, lock.owner, lock.first, lock.last);
+            return self.record_unlock(*ino, lock.owner, (lock.first, lock.last), None);
         }
         let ino = match about {
             About::Right(ino, _) | About::Lock(ino, _) => ino,
@@ -238,7 +256,7 @@ fn claim(cx: &mut Context, ino: Ino) {
 fn failure(answer: &Outcome) -> Option<FsError> {
     match answer {
         Outcome::Gone => Some(FsError::Stale),
-        Outcome::Busy => Some(FsError::Busy),
+
         Outcome::Exhausted => Some(FsError::Exhausted),
         _ => None,
     }

@@ -1,8 +1,9 @@
 //! The core's state, and the inputs that drive it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use deputy_proto::{AskId, Ino, Instant, PackId, Reply, ServerId, ShardId, Timestamp};
+use deputy_proto::{AskId, Ino, Inquiry, Instant, PackId, Reply, ServerId, ShardId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::acquire::Ask;
@@ -47,7 +48,10 @@ pub struct Client {
     /// Calls that have stopped, oldest first. There are as many as the caller has in progress.
     pub(crate) waiting: Vec<Op>,
     pub(crate) asks: BTreeMap<AskId, Ask>,
+    /// The latest wait for a holder that failed: how long it was, and when it ended.
+    pub(crate) last_failure_wait: (Duration, Instant),
     pub(crate) handovers: Vec<Handover>,
+    pub(crate) inquiries: Vec<(ShardId, Inquiry)>,
     /// Purges under way that cover every answer given so far.
     pub(crate) purges: FxHashMap<Ino, PurgeId>,
     /// Inodes in a transaction. Nothing else may use them or give them up until it ends.
@@ -82,7 +86,9 @@ impl Client {
             damage: Damage::default(),
             waiting: Vec::new(),
             asks: BTreeMap::new(),
+            last_failure_wait: Default::default(),
             handovers: Vec::new(),
+            inquiries: Vec::new(),
             purges: FxHashMap::default(),
             in_txn: Vec::new(),
             serial: 0,

@@ -1,6 +1,6 @@
 //! A cached directory: the entries that are known, and the rights on names that make them so.
 
-use deputy_proto::{Entries, Instant, Mode, NameRange, Span};
+use deputy_proto::{Entries, Instant, Mode, NameRange, Seq, Span};
 
 pub(crate) struct Dir {
     /// All of them under a right on the whole. Otherwise exactly those within `parts`.
@@ -15,10 +15,13 @@ pub(crate) struct Dir {
 }
 
 /// A right on some names.
+#[derive(Clone)]
 pub(crate) struct Part {
     pub(crate) range: NameRange,
     pub(crate) mode: Mode,
     pub(crate) used_at: Instant,
+    /// The last batch that relies on it.
+    pub(crate) dirty: Seq,
     /// Until when the front cache may hold answers about these names.
     pub(crate) exposed_until: Instant,
 }
@@ -68,16 +71,27 @@ impl Dir {
         }
     }
 
+    /// Cuts the part that holds the one name in `single`, so that the name is a part by itself. Returns that.
+    pub(crate) fn isolate(&mut self, single: &NameRange) -> Option<&mut Part> {
+        let index = self.index_of(&single.start)?;
+        let old = self.parts.remove(index);
+        let bounds = [&old.range.start, &single.start, &single.end, &old.range.end];
+        let pieces = bounds.windows(2).filter(|pair| pair[0] < pair[1]);
+        let ranges = pieces.map(|pair| NameRange { start: pair[0].clone(), end: pair[1].clone() });
+        self.parts.splice(index..index, ranges.map(|range| Part { range, ..old.clone() }));
+        self.part_mut(&single.start)
+    }
+
     /// Parts that overlap become one, since releasing either would take the overlap from the other.
     /// A part for reading is one name, so it is never the wider of two.
     pub(crate) fn add_part(&mut self, range: NameRange, mode: Mode, now: Instant) {
-        let mut new = Part { range, mode, used_at: now, exposed_until: Instant::default() };
+        let mut new = Part { range, mode, used_at: now, dirty: Seq(0), exposed_until: Instant::default() };
         let first = self.parts.partition_point(|part| part.range.end <= new.range.start);
         let end = self.parts.partition_point(|part| part.range.start < new.range.end);
         for old in self.parts.drain(first..end) {
             new.range.start = new.range.start.min(old.range.start);
             new.range.end = new.range.end.max(old.range.end);
-            new.mode = new.mode.max(old.mode);
+            (new.mode, new.dirty) = (new.mode.max(old.mode), new.dirty.max(old.dirty));
             new.exposed_until = new.exposed_until.max(old.exposed_until);
         }
         self.parts.insert(first, new);

@@ -55,6 +55,12 @@ impl Client {
     }
 }
 
+/// The time of a directory with this client's unsaved changes, the last made at `own`. It is never the shard's time,
+/// which stands for the directory without them, and will again if they are lost.
+pub(crate) fn with_unsaved_changes(own: Timestamp, saved: Timestamp) -> Timestamp {
+    own.max(Timestamp(saved.0.saturating_add(STEP_NANOS / 2)))
+}
+
 fn after(time: Timestamp) -> Timestamp {
     Timestamp(time.0.saturating_add(STEP_NANOS))
 }

@@ -55,9 +55,6 @@ pub enum FsError {
     /// `ENOLCK` for a lock, else `ENOSPC`
     #[error("the session has reached a limit")]
     Exhausted,
-    /// `EBUSY`: nothing was done.
-    #[error("another client is alive but could not hand over in time")]
-    Busy,
     /// `EIO`
     #[error("unsaved changes were lost when the session was evicted")]
     Lost,

@@ -116,6 +116,15 @@ impl Client {
         }
     }
 
+    /// Lets answers about a node be cached again, now that a recall has been dealt with.
+    pub(crate) fn end_purge(&mut self, ino: Ino) {
+        self.purges.remove(&ino);
+        if let Some(node) = self.nodes.get_mut(&ino).filter(|node| node.is_chilled) {
+            node.is_chilled = false;
+            node.dir_mut().into_iter().for_each(|dir| dir.undisturbed_since = self.now.instant);
+        }
+    }
+
     /// Stops answers about a node from being cached, and has those that are cached dropped.
     pub(crate) fn purge(&mut self, ino: Ino) {
         self.node_mut(ino).is_chilled = true;

@@ -33,6 +33,8 @@ pub(crate) struct OpenFile {
     mapped: Option<Box<Mapped>>,
     /// Everyone who may hold a lock on it, and whether they are known to.
     pub(crate) lockers: Vec<(LockOwner, bool)>,
+    /// How much work the session had done when the first of them asked.
+    pub(crate) work_before_locks: u64,
 }
 
 impl OpenFile {
@@ -103,7 +105,7 @@ impl Client {
 
     fn set_pin(&mut self, ino: Ino, mode: OpenMode) {
         if self.handles.files.get_mut(&ino).is_some_and(|file| file.pin.replace(mode) != Some(mode)) {
-            self.push(ino.origin(), Record::Pin { ino, mode });
+            self.hand_back(ino.origin(), Record::Pin { ino, mode });
         }
     }
 
@@ -119,10 +121,13 @@ impl Client {
             narrower.into_iter().for_each(|mode| self.set_pin(ino, mode));
             return self.freeze_if_full(ino.origin());
         }
-        let OpenFile { pin, lockers, .. } = self.handles.files.remove(&ino).expect("just seen");
-        lockers.into_iter().for_each(|(owner, _)| self.record_unlock(ino, owner, 0, u64::MAX));
+        let OpenFile { pin, lockers, work_before_locks, .. } =
+            self.handles.files.remove(&ino).expect("just seen");
+        lockers
+            .into_iter()
+            .for_each(|(owner, _)| self.record_unlock(ino, owner, (0, u64::MAX), Some(work_before_locks)));
         if pin.is_some() {
-            self.push(ino.origin(), Record::Unpin { ino });
+            self.hand_back(ino.origin(), Record::Unpin { ino });
             self.freeze_if_full(ino.origin());
         }
         if self.config.front_cache.is_none() {

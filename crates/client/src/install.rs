@@ -7,20 +7,27 @@ use rustc_hash::FxHashSet;
 use crate::Client;
 use crate::contents::Contents;
 use crate::dir::Dir;
+use crate::dir_times::with_unsaved_changes;
+use crate::handbacks::Releases;
 use crate::node::{Body, Node};
 
 impl Client {
     /// Returns whether the first grant, the one that was asked for, could be taken.
     ///
-    /// A grant is ignored if it crossed a release in the stream. The shard may then believe that this
+    /// A grant is ignored if it crossed a release, or if it may or may not reflect a transaction.
+    /// The shard may then believe that this
     /// client holds more than it does, which is always safe.
     pub(crate) fn install(&mut self, shard: ShardId, grants: Vec<Grant>) -> bool {
         let mut grants = grants.into_iter();
         let Some(first) = grants.next() else { return false };
         let stream = &self.session(shard).stream;
-        let is_sound = stream.unsaved_release(first.ino, &first.span).is_none();
-        let releasing: FxHashSet<Ino> =
-            if grants.len() > 0 { stream.releasing().collect() } else { FxHashSet::default() };
+        let is_sound = !stream.unsaved_releases().any(|it| it.overlap(first.ino, &first.span))
+            && !self.in_txn.contains(&first.ino);
+        let releasing: FxHashSet<Ino> = if grants.len() > 0 {
+            stream.unsaved_releases().flat_map(Releases::inodes).chain(self.in_txn.iter().copied()).collect()
+        } else {
+            FxHashSet::default()
+        };
         if is_sound {
             let (ino, writes) = (first.ino, first.mode == Mode::Write && first.attr.kind == Kind::Dir);
             self.take_grant(shard, first);
@@ -110,7 +117,7 @@ impl Client {
         if node.dirty <= saved {
             node.attr = *fresh;
         } else {
-            node.attr.ctime = node.attr.ctime.max(fresh.ctime);
+            node.attr.ctime = with_unsaved_changes(node.attr.ctime, fresh.ctime);
             node.attr.mtime = node.attr.ctime;
         }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use deputy_proto::{Ino, Lock, LockOwner, Mode, Outcome, Record, Want};
 
+use crate::handles::OpenFile;
 use crate::op::{Context, Step, Stop};
 use crate::{Client, Done, FsError, Handle};
 
@@ -57,6 +58,9 @@ impl Client {
         if !self.asks.values().any(|ask| ask.is_from(cx.id)) {
             // The question must not overtake an earlier unlock, which would then undo it.
             self.need_saved(shard, self.session(shard).stream.last_unlock)?;
+            if self.session(shard).stream.handbacks.has_unsaved_unlock() {
+                return Err(Stop::Waiting);
+            }
             if !test {
                 if lock.mode == Mode::Read && !self.handles.files[&ino].lockers.is_empty() {
                     // It may replace a lock for writing, and so let others in on what was written under that.
@@ -72,7 +76,12 @@ impl Client {
 
     /// Notes that `owner` may hold a lock on an open file. Returns whether it is known to.
     fn locker(&mut self, ino: Ino, owner: LockOwner) -> &mut bool {
-        let lockers = &mut self.handles.files.get_mut(&ino).expect("the file is open").lockers;
+        let work_done = self.session(ino.origin()).stream.work_done;
+        let OpenFile { lockers, work_before_locks, .. } =
+            self.handles.files.get_mut(&ino).expect("the file is open");
+        if lockers.is_empty() {
+            *work_before_locks = work_done;
+        }
         let index = lockers.iter().position(|&(known, _)| known == owner).unwrap_or_else(|| {
             lockers.push((owner, false));
             lockers.len() - 1
@@ -90,22 +99,35 @@ impl Client {
         let ino = self.handles.get_mut(handle)?.ino;
         // Past the lease the lock may have been lost already, and the descriptors must still hear of that.
         let is_forgettable = self.need_locks(ino).is_ok();
-        let Some(lockers) = self.handles.files.get_mut(&ino).map(|file| &mut file.lockers) else {
+        let Some(&mut OpenFile { ref mut lockers, work_before_locks, .. }) = self.handles.files.get_mut(&ino)
+        else {
             return Ok(Done::Unit);
         };
         if let Some(index) = lockers.iter().position(|&(known, _)| known == owner) {
             if first == 0 && last >= deputy_proto::MAX_FILE_BYTES && is_forgettable {
                 lockers.swap_remove(index);
             }
-            self.record_unlock(ino, owner, first, last);
+            self.record_unlock(ino, owner, (first, last), Some(work_before_locks));
         }
         Ok(Done::Unit)
     }
 
-    pub(crate) fn record_unlock(&mut self, ino: Ino, owner: LockOwner, first: u64, last: u64) {
-        let shard = ino.origin();
-        let (seq, _) = self.push(shard, Record::Unlock { ino, owner, first, last });
-        self.session_mut(shard).stream.last_unlock = seq;
-        self.freeze(shard);
+    /// An unlock follows whatever was done under the lock, which is anything since `work_before` it.
+    pub(crate) fn record_unlock(
+        &mut self,
+        ino: Ino,
+        owner: LockOwner,
+        (first, last): (u64, u64),
+        work_before: Option<u64>,
+    ) {
+        let (shard, record) = (ino.origin(), Record::Unlock { ino, owner, first, last });
+        let stream = &self.session(shard).stream;
+        if work_before == Some(stream.work_done) || stream.is_ready(stream.last_work) {
+            self.hand_back(shard, record);
+            self.send_handback(shard);
+        } else {
+            self.session_mut(shard).stream.last_unlock = self.push(shard, record).0;
+            self.freeze(shard);
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! Each first makes sure of every right that it needs, and only then changes anything.
 
 use bytes::Bytes;
+use deputy_namespace::effects;
 use deputy_proto::probe;
 use deputy_proto::{
     Attr, Change, Edits, Ino, Instant, Kind, MAX_LINK_BYTES, Mode, OpenMode, Place, Record, Removal,
@@ -41,7 +42,7 @@ impl Client {
             let home = self.spread_home(self.session(shard).numbers.peek());
             self.need_link(home)?;
             self.has_space(home)?;
-            self.need_room_for_txn()?;
+            self.need_start_of_txn(cx, &[shard, home], &[])?;
         }
         let found = self.give_birth(cx, place, perm, inode)?;
         if is_top {
@@ -132,6 +133,7 @@ impl Client {
         self.cached_at_most += 2;
         let parent = self.node_mut(place.dir);
         parent.changed_by(seq, None, now);
+        parent.rely_on_name(&place.name, seq);
         parent.attr.entry_added(kind, time);
         parent.dir_mut().expect("names are in directories").entries.insert(&place.name, target);
         self.learn_habit(place);
@@ -267,7 +269,7 @@ impl Client {
         }
         shards.iter().try_for_each(|&shard| self.need_room(shard))?;
         let &[shard] = &shards[..] else {
-            self.need_room_for_txn()?;
+            self.need_start_of_txn(cx, &shards, &Vec::from_iter(effects(&change).map(|it| it.subject())))?;
             return Err(self.begin_txn(cx, change, &shards, Some(done)));
         };
 

@@ -31,7 +31,7 @@ pub(crate) struct Node {
 
     /// The batch that made it, if this client did and has held it since. Otherwise zero.
     pub(crate) born: Seq,
-    /// The last batch that changes it.
+    /// The last batch that relies on any right on it.
     pub(crate) dirty: Seq,
     /// Where in that batch the last record about it is, if that record can still be amended.
     pub(crate) slot: Option<u32>,
@@ -95,6 +95,12 @@ impl Node {
     /// Its share of the cache's limit.
     pub(crate) fn weight(&self) -> usize {
         1 + self.dir().map_or(0, |dir| dir.entries.len())
+    }
+
+    /// Notes that batch `seq` relies on the right to `name`. Returns whether a right on that name is held.
+    pub(crate) fn rely_on_name(&mut self, name: &[u8], seq: Seq) -> bool {
+        let part = self.dir_mut().and_then(|dir| dir.part_mut(name));
+        part.map(|part| part.dirty = seq).is_some() || self.whole.is_some()
     }
 
     /// Notes that the record at `slot` of batch `seq` changes it.

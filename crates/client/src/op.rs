@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Glimpse, Ino, Instant, Outcome, Seq, ShardId};
+use deputy_proto::{Demand, Glimpse, Ino, Instant, Outcome, Seq, ShardId};
 use smallvec::SmallVec;
 
 use crate::sync::Saving;
@@ -59,6 +59,12 @@ pub(crate) struct Context {
     pub(crate) retries: u32,
     pub(crate) retry_at: Instant,
     pub(crate) is_interrupted: bool,
+    /// How much of the recall timeout it has spent on holders.
+    pub(crate) waited: Duration,
+    /// When it closed the batches that its transaction would follow.
+    pub(crate) flushed_at: Option<Instant>,
+    /// How many of its transactions were aborted for a recall, and when the last one was.
+    pub(crate) aborts: (u32, Instant),
 }
 
 pub(crate) enum Stage {
@@ -84,6 +90,9 @@ impl Op {
             retries: 0,
             retry_at: Instant::default(),
             is_interrupted: false,
+            waited: Duration::ZERO,
+            flushed_at: None,
+            aborts: (0, Instant::default()),
         };
         Op { id, call, cx, is_abandoned: false }
     }
@@ -101,9 +110,21 @@ impl Op {
     ///
     /// It does only if the other inode comes later in an order that all clients share, so that calls on different
     /// clients don't wait in a ring; and for longer as it ages, so that long queues don't starve it.
-    pub(crate) fn hold_on(&self, ino: Ino, now: Instant) -> Duration {
+    /// A reader's time is promised, so it is held up least.
+    pub(crate) fn hold_on(&self, ino: Ino, demand: Demand, now: Instant) -> Duration {
+        let longest = match demand {
+            Demand::Mark => Duration::ZERO,
+            Demand::Share => 2 * MIN_HOLD,
+            Demand::Leave => MAX_HOLD,
+        };
         let holds = self.cx.claims.contains(&ino) && Some(ino) < self.cx.lacks;
-        if holds { (MIN_HOLD + now.since(self.cx.began)).min(MAX_HOLD) } else { Duration::ZERO }
+        if holds { (MIN_HOLD + now.since(self.cx.began)).min(longest) } else { Duration::ZERO }
+    }
+
+    /// Its transaction, and for how long that may hold up a recall.
+    pub(crate) fn txn_mut(&mut self) -> Option<(&mut Txn, Duration)> {
+        let hold = self.cx.txn_hold();
+        if let Stage::InTxn(txn) = &mut self.cx.stage { Some((txn, hold)) } else { None }
     }
 
     /// If it is stuck in a queue, the directories that a kernel has locked for it meanwhile.
@@ -136,6 +157,11 @@ impl Op {
 }
 
 impl Context {
+    /// It doubles with each abort, so that a transaction on a slow network gets through in the end.
+    pub(crate) fn txn_hold(&self) -> Duration {
+        (MIN_HOLD * (1 << self.aborts.0.min(8))).min(MAX_HOLD)
+    }
+
     pub(crate) fn glimpse(&self, ino: Ino) -> Option<&Glimpse> {
         self.answers.iter().find_map(|answer| match answer {
             (about, Outcome::Glimpse(glimpse)) if *about == ino => Some(glimpse),

@@ -1,12 +1,14 @@
 //! Answering recalls.
 //!
-//! The client goes on serving under a recalled right until the moment that it gives it up, and it gives it
-//! up in one step: the records and the answer go into the stream behind everything done so far.
+//! The client goes on serving under a recalled right until the moment that it gives it up, and it gives it up in
+//! one step: a handback with the releases and the answer, which follows every batch that relies on the right. If
+//! one of those has to wait for the object store, so do the handback and any further change under that right.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::probe;
-use deputy_proto::{Demand, Ino, Instant, Mode, Recall, Record, ShardId, Span};
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Demand, Ino, Inquiry, Instant, Mode, Name, Progress, Recall, Record, Seq, ShardId, Span};
 
 use crate::Client;
 use crate::node::Node;
@@ -21,8 +23,30 @@ const IDLE_ANSWERS: u32 = 16;
 pub(crate) struct Handover {
     pub(crate) shard: ShardId,
     /// Its `also` holds only what this client has agreed to give.
-    recall: Recall,
-    since: Instant,
+    pub(crate) recall: Recall,
+    pub(crate) since: Instant,
+    /// Set once the work that preceded the recall has been frozen.
+    pub(crate) flushed: Option<Flushed>,
+    /// It is waiting for a batch that is not ready.
+    awaits_upload: bool,
+    /// The batches that are held up have been searched for what they need of the right.
+    pub(crate) is_narrowed: bool,
+}
+
+/// The last batches, as of then, with any work and with work under the recalled right.
+#[derive(Clone, Copy)]
+pub(crate) struct Flushed {
+    any: Seq,
+    pub(crate) relied_on: Seq,
+}
+
+/// What has become of a handover.
+#[derive(PartialEq)]
+pub(crate) enum Readiness {
+    Waiting,
+    Ready,
+    /// The right has been narrowed, and the shard will ask again for what it still needs.
+    Void,
 }
 
 /// What a recall takes from one node.
@@ -35,8 +59,35 @@ enum Cession {
 }
 
 impl Client {
-    pub(crate) fn is_handing_over(&self, shard: ShardId) -> bool {
-        self.handovers.iter().any(|handover| handover.shard == shard)
+    pub(crate) fn progress(&self, shard: ShardId) -> Progress {
+        let stream = &self.session(shard).stream;
+        let mut handovers = self.handovers.iter().filter(|handover| handover.shard == shard).peekable();
+        // An inquiry waits only for a commit that is not ready.
+        let has_inquiry = self.inquiries.iter().any(|(of, _)| *of == shard);
+        let is_answering = has_inquiry || handovers.peek().is_some() || stream.handbacks.has_unsaved_answer();
+        match stream.oldest_upload().filter(|_| has_inquiry || handovers.any(|it| it.awaits_upload)) {
+            Some((bytes, began)) => {
+                Progress::Uploading { age: self.now.instant.since(began), bytes: bytes as u32 }
+            }
+            None if is_answering => Progress::Answering,
+            None => Progress::Done,
+        }
+    }
+
+    /// Whether a change to `ino`, or to `name` in it, would put off a handover that is waiting for an upload.
+    pub(crate) fn is_being_recalled(&self, ino: Ino, name: Option<&Name>) -> bool {
+        let waiting = self.handovers.iter().filter(|handover| handover.awaits_upload).map(|it| &it.recall);
+        waiting.filter(|recall| recall.ino == ino && recall.demand > Demand::Mark).any(|recall| {
+            let node = &self.nodes[&ino];
+            let (Some(name), None, Some(dir)) = (name, node.whole, node.dir()) else { return true };
+            dir.parts_in(&recall.span).any(|part| part.range.contains(name))
+        })
+    }
+
+    pub(crate) fn on_inquiry(&mut self, shard: ShardId, inquiry: Inquiry) {
+        if !self.is_closing && !self.inquiries.contains(&(shard, inquiry)) {
+            self.inquiries.push((shard, inquiry));
+        }
     }
 
     pub(crate) fn on_recall(&mut self, shard: ShardId, mut recall: Recall) {
@@ -55,7 +106,15 @@ impl Client {
                 node.home == shard && self.is_done_writing(node) && !(is_leaving && is_in_use)
             })
         });
-        self.handovers.push(Handover { shard, recall, since: self.now.instant });
+        let since = self.now.instant;
+        self.handovers.push(Handover {
+            shard,
+            recall,
+            since,
+            flushed: None,
+            awaits_upload: false,
+            is_narrowed: false,
+        });
     }
 
     /// How long an inode must lie untouched to count as idle. A reader on a fast network could ask hundreds of
@@ -78,21 +137,58 @@ impl Client {
 
     /// Answers every recall that nothing holds up any more.
     pub(crate) fn hand_over(&mut self) {
-        if self.handovers.is_empty() {
+        if self.handovers.is_empty() && self.inquiries.is_empty() {
             return;
         }
-        let mut handovers = std::mem::take(&mut self.handovers);
         let mut answered = Vec::new();
-        handovers.retain(|handover| {
-            let is_ready = self.prepare_handover(handover);
-            if is_ready {
-                self.complete_handover(handover);
-                answered.push(handover.shard);
+        let mut unexamined = std::mem::take(&mut self.handovers).into_iter().collect::<VecDeque<_>>();
+        while let Some(mut handover) = unexamined.pop_front() {
+            let (shard, ino) = (handover.shard, handover.recall.ino);
+            match self.prepare_handover(&mut handover) {
+                Readiness::Ready => self.complete_handover(&handover),
+                Readiness::Void => {
+                    unexamined.retain(|other| (other.shard, other.recall.ino) != (shard, ino));
+                    self.handovers.retain(|other| (other.shard, other.recall.ino) != (shard, ino));
+                }
+                Readiness::Waiting => {
+                    self.renew_soon(shard, handover.since);
+                    self.handovers.push(handover);
+                    continue;
+                }
             }
-            !is_ready
-        });
-        self.handovers = handovers;
-        answered.into_iter().for_each(|shard| self.freeze(shard));
+            answered.push(shard);
+        }
+        for (shard, inquiry) in std::mem::take(&mut self.inquiries) {
+            if inquiry.txn.is_some_and(|number| self.is_commit_held_up(shard, number)) {
+                self.renew_soon(shard, self.now.instant);
+                self.inquiries.push((shard, inquiry));
+            } else {
+                self.hand_back(shard, Record::Answer { recall: inquiry.id, is_complete: false });
+                answered.push(shard);
+            }
+        }
+        answered.into_iter().for_each(|shard| self.send_handback(shard));
+    }
+
+    /// The last batch that relies on what `handover` asks for, or gives some of that up.
+    pub(crate) fn relied_on(&self, handover: &Handover) -> Seq {
+        let (Recall { ino, span, demand, .. }, stream) =
+            (&handover.recall, &self.session(handover.shard).stream);
+        if probe::planted(Bug::AnswerBehindStore) {
+            return stream.last_work.max(stream.releasing_batch(*ino, span).unwrap_or_default());
+        }
+        let node = self.nodes.get(ino).filter(|node| node.home == handover.shard);
+        let Some(node) = node else { return stream.releasing_batch(*ino, &Span::Whole).unwrap_or_default() };
+        let keeps_whole = node.whole == Some(Mode::Read) && *demand < Demand::Leave;
+        let held = match node.dir() {
+            Some(dir)
+                if keeps_whole || node.whole.is_none() && dir.parts_in(span).count() < dir.parts.len() =>
+            {
+                dir.parts_in(span).map(|part| part.dirty).max().unwrap_or_default()
+            }
+            _ => node.dirty,
+        };
+        held.max(stream.releasing_batch(*ino, span).unwrap_or_default())
     }
 
     fn cession(&self, handover: &Handover, ino: Ino) -> Cession {
@@ -104,7 +200,7 @@ impl Client {
         let mode = if *demand == Demand::Leave { Mode::Read } else { Mode::Write };
         let parts = node.dir().map_or(0, |dir| dir.parts_in(span).filter(|part| part.mode >= mode).count());
         let cession = match (node.whole, demand) {
-            _ if !is_asked_for && (node.whole.is_none() || self.in_txn.contains(&ino)) => Cession::Nothing,
+            _ if !is_asked_for && node.whole.is_none() => Cession::Nothing,
             (Some(_), Demand::Leave) => Cession::Everything,
             (Some(Mode::Write), _) => Cession::Downgrade,
             _ if parts == 0 || !is_asked_for => Cession::Nothing,
@@ -112,28 +208,34 @@ impl Client {
             _ => Cession::Parts(mode),
         };
         // A mark costs the holder nothing: not a right that it is using, nor a purge.
-        let is_claimed = || self.waiting.iter().any(|op| op.cx.claims.contains(&ino));
+        let is_claimed =
+            || self.in_txn.contains(&ino) || self.waiting.iter().any(|op| op.cx.claims.contains(&ino));
         let is_free = self.is_done_writing(node) && exposure_of(node, &cession, span) <= self.now.instant;
+        let is_held_up = || !self.session(handover.shard).stream.is_ready(node.dirty);
         let stays = match demand {
-            Demand::Mark => !is_free || is_claimed(),
-            Demand::Share | Demand::Leave => !is_asked_for && is_claimed(),
+            Demand::Mark => !is_free || is_claimed() || is_held_up(),
+            Demand::Share | Demand::Leave => !is_asked_for && (is_claimed() || is_held_up()),
         };
         if stays { Cession::Nothing } else { cession }
     }
 
     /// Starts whatever must happen before the answer, and says whether all of it has.
-    fn prepare_handover(&mut self, handover: &Handover) -> bool {
-        let (now, recall) = (self.now.instant, &handover.recall);
-        if self.in_txn.contains(&recall.ino) {
+    fn prepare_handover(&mut self, handover: &mut Handover) -> Readiness {
+        let (now, shard) = (self.now.instant, handover.shard);
+        if self.in_txn.contains(&handover.recall.ino) && !self.txn_gives_way(handover) {
             probe::reached("held a recall for a transaction");
-            return false;
+            return Readiness::Waiting;
         }
-        let mut ready_at = now;
-        let holds = self.waiting.iter().map(|op| op.hold_on(recall.ino, handover.since));
-        if let Some(hold) = holds.max().filter(|hold| recall.demand > Demand::Mark && !hold.is_zero()) {
+        let (mut ready_at, recall) = (now, &handover.recall);
+        let holds = self.waiting.iter().map(|op| op.hold_on(recall.ino, recall.demand, handover.since));
+        if let Some(hold) = holds.max().filter(|hold| !hold.is_zero()) {
             probe::reached("held a recall for a waiting call");
             ready_at = ready_at.max(handover.since + hold);
         }
+        if ready_at <= now {
+            self.flush_for(handover);
+        }
+        let recall = &handover.recall;
         for &ino in [&recall.ino].into_iter().chain(&recall.also) {
             let cession = self.cession(handover, ino);
             let Some(node) = self.nodes.get(&ino) else { continue };
@@ -145,8 +247,29 @@ impl Client {
         }
         if ready_at > now {
             self.wake_at(ready_at);
+            return Readiness::Waiting;
         }
-        ready_at <= now
+        handover.awaits_upload = !self.session(shard).stream.is_ready(self.must_follow(handover));
+        if handover.awaits_upload { self.narrow_for(handover) } else { Readiness::Ready }
+    }
+
+    /// Freezes what the answer has to follow.
+    fn flush_for(&mut self, handover: &mut Handover) {
+        let shard = handover.shard;
+        if handover.flushed.is_none() || self.must_follow(handover) == self.session(shard).stream.open_seq() {
+            self.freeze(shard);
+        }
+        let flushed =
+            Flushed { any: self.session(shard).stream.last_work, relied_on: self.relied_on(handover) };
+        handover.flushed.get_or_insert(flushed);
+    }
+
+    /// A mark speaks for what was done before it was asked for. Any other answer speaks for all.
+    pub(crate) fn must_follow(&self, handover: &Handover) -> Seq {
+        match handover.flushed {
+            Some(flushed) if handover.recall.demand == Demand::Mark => flushed.relied_on,
+            _ => self.relied_on(handover),
+        }
     }
 
     fn complete_handover(&mut self, handover: &Handover) {
@@ -156,7 +279,8 @@ impl Client {
         let cessions: Vec<(Ino, Cession)> = inodes.map(|&ino| (ino, self.cession(handover, ino))).collect();
         if !self.nodes.contains_key(&recall.ino) {
             // The shard believes in a right that never arrived, or has not seen it released yet.
-            self.record_release(shard, recall.ino, Span::Whole);
+            let releasing = self.session(shard).stream.releasing_batch(recall.ino, &Span::Whole);
+            self.record_release(shard, recall.ino, Span::Whole, releasing.unwrap_or_default());
         }
         if let (Demand::Leave, Span::Names(range)) = (recall.demand, &recall.span) {
             self.habits.note_rival(recall.ino, &range.start, now);
@@ -171,19 +295,17 @@ impl Client {
                 }),
                 Cession::Everything => self.release(ino),
             }
-            self.purges.remove(&ino);
-            if let Some(node) = self.nodes.get_mut(&ino).filter(|node| node.is_chilled) {
-                node.is_chilled = false;
-                node.dir_mut().into_iter().for_each(|dir| dir.undisturbed_since = now);
-            }
+            self.end_purge(ino);
             self.freeze_if_full(shard);
         }
-        let (seq, _) = self.push(shard, Record::Answer { recall: recall.id });
         let stream = &mut self.session_mut(shard).stream;
-        (stream.last_answer, stream.idle_answers) = (seq, stream.idle_answers.saturating_add(1));
-        if recall.demand > Demand::Mark {
+        stream.idle_answers = stream.idle_answers.saturating_add(1);
+        let is_complete = handover.flushed.is_some_and(|flushed| stream.is_ready(flushed.any));
+        let answer = Record::Answer { recall: recall.id, is_complete };
+        match recall.demand {
+            Demand::Mark => self.hand_back(shard, answer),
             // The answer itself takes away whatever the shard still finds in the way.
-            self.note_release(shard, recall.ino, &recall.span);
+            Demand::Share | Demand::Leave => self.hand_back_right(shard, answer, recall.ino, &recall.span),
         }
     }
 }

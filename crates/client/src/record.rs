@@ -21,7 +21,7 @@ const EDIT_BYTES: usize = 24;
 /// Leaves room for the largest step that can follow a check.
 const MAX_WIRE_BYTES: usize = MAX_REQUEST_BYTES - (1 << 20);
 /// While an upload has taken longer than this, only one batch's bytes may be unshipped.
-const SLOW_UPLOAD: Duration = Duration::from_millis(500);
+pub(crate) const SLOW_UPLOAD: Duration = Duration::from_millis(500);
 
 impl Client {
     fn backlog_limit(&self, shard: ShardId) -> usize {
@@ -44,7 +44,7 @@ impl Client {
         let is_slow = || {
             streams()
                 .filter_map(|stream| stream.oldest_upload())
-                .any(|at| self.now.instant.since(at) > SLOW_UPLOAD)
+                .any(|(_, at)| self.now.instant.since(at) > SLOW_UPLOAD)
         };
         if unshipped < self.config.max_backlog_bytes.max(1)
             && (unshipped <= self.config.batch_bytes || !is_slow())
@@ -77,7 +77,7 @@ impl Client {
         let names = match &record {
             Record::Create { place, link, .. } => place.name.len() + link.len(),
             Record::Change(Change::Unlink { place, .. }) => place.name.len(),
-            Record::Update { .. } | Record::Downgrade { .. } | Record::Answer { .. } => 0,
+            Record::Update { .. } => 0,
             Record::Release { span: deputy_proto::Span::Whole, .. } => 0,
             _ => 2 * (deputy_proto::MAX_NAME_BYTES + 1),
         };
@@ -85,6 +85,19 @@ impl Client {
         let records = &mut self.session_mut(shard).stream.open.records;
         records.push(record);
         (seq, records.len() as u32 - 1)
+    }
+
+    /// Adds a record to the open handback.
+    pub(crate) fn hand_back(&mut self, shard: ShardId, record: Record) {
+        self.grow(shard, 0);
+        self.session_mut(shard).stream.handbacks.push(record);
+    }
+
+    /// Closes the open handback, and sets it on its way.
+    pub(crate) fn send_handback(&mut self, shard: ShardId) {
+        let stream = &mut self.session_mut(shard).stream;
+        stream.handbacks.close(stream.ready_through());
+        self.transmit(shard);
     }
 
     fn grow(&mut self, shard: ShardId, wire_bytes: usize) -> Seq {
@@ -100,21 +113,22 @@ impl Client {
     }
 
     /// Tells the simulator that a call's change stands or falls with the open batch.
-    pub(crate) fn witness(&self, shard: ShardId, call: CallId, made: Option<Ino>) {
+    pub(crate) fn witness(&self, shard: ShardId, call: CallId, made: Option<Ino>, spans_shards: bool) {
         probe::witness(|| {
             let Session { id, stream, .. } = self.session(shard);
             let batch =
                 PackId { shard, session: id.expect("rights come with a session"), batch: stream.open_seq() };
-            Witness::Recorded { call: call.0, made, batch }
+            Witness::Recorded { call: call.0, made, batch, spans_shards }
         });
     }
 
     /// Notes that the open batch holds the work of a call, and the inode that it `made`, if any.
     pub(crate) fn credit_work(&mut self, shard: ShardId, cx: &Context, made: Option<Ino>, is_change: bool) {
-        self.witness(shard, cx.id, made);
+        self.witness(shard, cx.id, made, false);
         self.counters.changes += u64::from(is_change);
         let stream = &mut self.session_mut(shard).stream;
         (stream.last_work, stream.idle_answers) = (stream.open_seq(), 0);
+        stream.work_done += 1;
         stream.open.summary.changes += u64::from(is_change);
     }
 
@@ -151,8 +165,10 @@ impl Client {
             node.changed_by(seq, slot.filter(|_| matches!(effect, Effect::Unlinked { .. })), now);
             match effect {
                 Effect::Entry { place, was, now, time } => {
+                    let is_held = node.rely_on_name(&place.name, seq);
                     let entries = &mut node.dir_mut().expect("names are in directories").entries;
-                    match now {
+                    // A transaction may have outlasted the right.
+                    match now.filter(|_| is_held) {
                         Some(target) => entries.insert(&place.name, target),
                         None => drop(entries.remove(&place.name)),
                     }
@@ -203,14 +219,21 @@ impl Client {
             || open.wire_bytes >= MAX_WIRE_BYTES
         {
             self.freeze(shard);
+        } else if self.session(shard).stream.handbacks.is_full() {
+            self.send_handback(shard);
         }
     }
 
-    /// Closes the open batch, if it has anything, and sets it on its way.
+    /// Closes the open handback and the open batch, if they have anything, and sets them on their way.
     pub(crate) fn freeze(&mut self, shard: ShardId) {
         let now = self.now.instant;
         let session = self.session_mut(shard);
         let (Some(id), Some(_)) = (session.id, session.stream.open.due) else { return };
+        session.stream.handbacks.close(session.stream.ready_through());
+        if session.stream.open.wire_bytes == 0 {
+            session.stream.open.due = None;
+            return self.transmit(shard);
+        }
         let pack = PackId { shard, session: id, batch: session.stream.open_seq() };
         for ino in std::mem::take(&mut session.stream.open.modified) {
             self.write_out(ino);

@@ -1,9 +1,13 @@
 //! Giving rights back. Callers see to it that the front cache no longer depends on them.
+//!
+//! A right goes back in a handback, unless a batch that is not ready yet relies on it. Then it follows that batch.
 
-use deputy_proto::{Change, Ino, Mode, Record, Removal, ShardId, Span};
+use deputy_proto::probe;
+use deputy_proto::{Change, Ino, Mode, Record, Removal, Seq, ShardId, Span};
 
 use crate::dir::Part;
-use crate::node::Body;
+use crate::node::{Body, Node};
+use crate::op::{Step, Stop};
 use crate::{Client, Now};
 
 impl Client {
@@ -13,56 +17,86 @@ impl Client {
         self.drop_orphan(ino);
     }
 
+    /// Every batch that relies on the right must be ready.
     pub(crate) fn downgrade(&mut self, ino: Ino) {
-        self.write_out(ino);
         if self.handles.files.get(&ino).is_some_and(|file| file.mode().writes) {
             self.pin(ino);
         }
         let node = self.node_mut(ino);
         (node.whole, node.was_downgraded, node.slot) = (Some(Mode::Read), true, None);
         let shard = node.home;
-        self.push(shard, Record::Downgrade { ino });
-        self.note_release(shard, ino, &Span::Whole);
+        self.hand_back_right(shard, Record::Downgrade { ino }, ino, &Span::Whole);
     }
 
-    /// Gives up every right on a node, and drops it.
+    /// Gives up every right on a node, and drops it. If it is open, every batch that relies on it must be ready.
     pub(crate) fn release(&mut self, ino: Ino) {
         self.write_out(ino);
         // One by one first, which spares the shard a search through everybody's parts.
         self.release_parts(ino, |_| true);
-        let shard = self.node_mut(ino).home;
+        let &mut Node { home: shard, dirty, .. } = self.node_mut(ino);
         self.pin(ino);
-        self.record_release(shard, ino, Span::Whole);
+        self.record_release(shard, ino, Span::Whole, dirty);
         self.discard(ino);
     }
 
     /// The node must be left with some right, or be released next.
     pub(crate) fn release_parts(&mut self, ino: Ino, mut is_chosen: impl FnMut(&Part) -> bool) {
         let node = self.node_mut(ino);
-        let (shard, is_complete) = (node.home, node.whole.is_some());
+        let (shard, whole) = (node.home, node.whole);
         let Some(dir) = node.dir_mut() else { return };
         let chosen: Vec<Part> = dir.parts.extract_if(.., |part| is_chosen(part)).collect();
-        if !is_complete {
+        if whole.is_none() {
             chosen.iter().for_each(|part| dir.entries.remove_within(&part.range));
         }
         for part in chosen {
-            self.record_release(shard, ino, Span::Names(part.range));
+            // Under a right to write the whole, no batch needs a part.
+            let relied_on = if whole == Some(Mode::Write) { Seq(0) } else { part.dirty };
+            if let Some(seq) = self.record_release(shard, ino, Span::Names(part.range), relied_on) {
+                self.node_mut(ino).dirty = seq;
+            }
             self.freeze_if_full(shard);
         }
     }
 
-    pub(crate) fn record_release(&mut self, shard: ShardId, ino: Ino, span: Span) {
+    /// Releases a right that batches up to `relied_on` need. Returns the batch that this had to go in, if any.
+    pub(crate) fn record_release(
+        &mut self,
+        shard: ShardId,
+        ino: Ino,
+        span: Span,
+        relied_on: Seq,
+    ) -> Option<Seq> {
+        if self.session(shard).stream.is_ready(relied_on) {
+            self.hand_back_right(shard, Record::Release { ino, span: span.clone() }, ino, &span);
+            return None;
+        }
         self.note_release(shard, ino, &span);
-        self.push(shard, Record::Release { ino, span });
+        Some(self.push(shard, Record::Release { ino, span }).0)
+    }
+
+    /// Hands back a record that gives up `span` of `ino`, one way or another.
+    pub(crate) fn hand_back_right(&mut self, shard: ShardId, record: Record, ino: Ino, span: &Span) {
+        self.hand_back(shard, record);
+        self.session_mut(shard).stream.handbacks.open_releases().add(ino, span);
     }
 
     /// Notes that the open batch gives up `span`, one way or another.
     pub(crate) fn note_release(&mut self, shard: ShardId, ino: Ino, span: &Span) {
-        let summary = &mut self.session_mut(shard).stream.open.summary;
-        match span {
-            Span::Whole => summary.released.push(ino),
-            Span::Names(range) => summary.released_names.push((ino, range.clone())),
+        self.session_mut(shard).stream.open.summary.releases.add(ino, span);
+    }
+
+    /// Waits until the shard has every release of `span`, and hurries them along.
+    pub(crate) fn need_released(&mut self, shard: ShardId, ino: Ino, span: &Span) -> Step<()> {
+        let stream = &self.session(shard).stream;
+        if !stream.unsaved_releases().any(|releases| releases.overlap(ino, span)) {
+            return Ok(());
         }
+        probe::reached("held a question behind its own release");
+        match stream.releasing_batch(ino, span) == Some(stream.open_seq()) {
+            true => self.freeze(shard),
+            false => self.send_handback(shard),
+        }
+        Err(Stop::Waiting)
     }
 
     /// Drops a node whose rights are gone.

@@ -14,6 +14,8 @@ use crate::{Client, Event, Now};
 /// A lease is renewed this many times in its length.
 const RENEWALS_PER_LEASE: u32 = 5;
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
+/// While a recall is unanswered, renewals show this often that the client is at work on it.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// An answer that takes this long marks the client as failing, until one comes sooner.
 const LATE: Duration = Duration::from_millis(1800);
 /// A stream has paused after a sync, or after this long without a batch that lingered.
@@ -30,6 +32,7 @@ pub(crate) struct Session {
     confirmed_at: Instant,
     /// Whether that answer was [`LATE`].
     is_late: bool,
+
     /// Until when a batch may follow the last without asking whether the shard is serving.
     pub(crate) flowing_until: Instant,
     pub(crate) stream: Stream,
@@ -52,6 +55,7 @@ impl Session {
             renewed_at: Instant::default(),
             confirmed_at: Instant::default(),
             is_late: false,
+
             flowing_until: Instant::default(),
             stream: Stream::default(),
             numbers: Numbers::default(),
@@ -225,8 +229,22 @@ impl Client {
         }
         session.renewed_at = now;
         let late = session.is_late;
-        let draining = session.stream.has_unsaved_answer() || self.is_handing_over(shard);
-        self.send(shard, Request::Renew { sent: now, draining, late });
+        let progress = self.progress(shard);
+        self.send(shard, Request::Renew { sent: now, progress, late });
+    }
+
+    /// Brings the next renewal forward, for a recall that has been unanswered `since` then.
+    pub(crate) fn renew_soon(&mut self, shard: ShardId, since: Instant) {
+        let (now, session) = (self.now.instant, self.session_mut(shard));
+        // An answer that has taken longer than a lease is waiting out an outage, and nobody needs telling so often.
+        let is_recent = now.since(since) < RENEWALS_PER_LEASE * session.renewal_interval;
+        if let Phase::Attached { renew_at, .. } = &mut session.link.phase
+            && is_recent
+        {
+            *renew_at = (*renew_at).min(now + PROGRESS_INTERVAL);
+            let renew_at = *renew_at;
+            self.wake_at(renew_at);
+        }
     }
 
     pub(crate) fn hear(&mut self, server: ServerId, shard: ShardId, reply: Reply) {
@@ -278,9 +296,14 @@ impl Client {
                 (session.stream.credit, session.stream.window) = (credit, Some(window));
                 self.note_saved(shard, through);
             }
-            (Reply::Answer { id, saved, outcome }, Phase::Attached { .. }) => {
+            (Reply::HandedBack { through }, Phase::Attached { .. }) => {
+                session.stream.handbacks.confirm(through)
+            }
+            (Reply::Fenced, Phase::Attached { .. }) => session.lease_until = now,
+            (Reply::Inquiry(inquiry), Phase::Attached { .. }) => self.on_inquiry(shard, inquiry),
+            (Reply::Answer { id, saved, waited, outcome }, Phase::Attached { .. }) => {
                 self.note_saved(shard, saved);
-                self.on_answer(id, outcome);
+                self.on_answer(id, waited, outcome);
             }
             (Reply::Recall(recall), Phase::Attached { .. }) => self.on_recall(shard, recall),
             // Left over from before the latest greeting.
@@ -312,12 +335,12 @@ impl Client {
         self.counters.saved_changes += self.session_mut(shard).stream.confirm(through);
     }
 
-    /// Sends the frozen batches that have not been sent, as far as their packs are durable.
+    /// Sends the handbacks and the ready batches that have not been sent.
     pub(crate) fn transmit(&mut self, shard: ShardId) {
         while self.session(shard).link.is_attached()
-            && let Some(batch) = self.session_mut(shard).stream.next_to_send()
+            && let Some(request) = self.session_mut(shard).stream.next_to_send()
         {
-            self.send(shard, Request::Batch(batch));
+            self.send(shard, request);
         }
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use deputy_proto::{Batch, Ino, Instant, NameRange, Record, Seq, Span, encode_into};
+use deputy_proto::{Batch, Ino, Instant, Record, Request, Seq, Span, encode_into};
+
+use crate::handbacks::{Handbacks, Releases};
 
 #[derive(Default)]
 pub(crate) struct Stream {
@@ -11,6 +13,7 @@ pub(crate) struct Stream {
     pub(crate) saved: Seq,
     frozen: VecDeque<Frozen>,
     pub(crate) open: Open,
+    pub(crate) handbacks: Handbacks,
     /// How many of `frozen` have been sent since the last welcome.
     sent: usize,
     frozen_records: usize,
@@ -24,7 +27,8 @@ pub(crate) struct Stream {
 
     /// The last batch with something that a program did.
     pub(crate) last_work: Seq,
-    pub(crate) last_answer: Seq,
+    /// How many things programs have done.
+    pub(crate) work_done: u64,
     /// Recalls answered since a program last did anything.
     pub(crate) idle_answers: u32,
     pub(crate) last_dir_move: Seq,
@@ -57,8 +61,7 @@ pub(crate) struct Summary {
     pub(crate) parents: Vec<Option<Ino>>,
     /// The directories whose own attributes it changes.
     pub(crate) dirs: Vec<Ino>,
-    pub(crate) released: Vec<Ino>,
-    pub(crate) released_names: Vec<(Ino, NameRange)>,
+    pub(crate) releases: Releases,
 }
 
 struct Frozen {
@@ -94,12 +97,25 @@ impl Stream {
         self.uploading_bytes + self.open.written_bytes
     }
 
-    pub(crate) fn oldest_upload(&self) -> Option<Instant> {
-        self.frozen.iter().skip(self.sent).find_map(|batch| batch.uploading).map(|(_, since)| since)
+    /// The size of the first pack that is not durable yet, and when its upload began.
+    pub(crate) fn oldest_upload(&self) -> Option<(usize, Instant)> {
+        self.frozen.iter().skip(self.sent).find_map(|batch| batch.uploading)
     }
 
-    pub(crate) fn has_unsaved_answer(&self) -> bool {
-        self.last_answer > self.saved
+    /// The last batch that is *ready*: it is frozen, and neither it nor any before it waits for the object store.
+    pub(crate) fn ready_through(&self) -> Seq {
+        let unsent = self.frozen.iter().skip(self.sent).take_while(|batch| batch.uploading.is_none()).count();
+        Seq(self.saved.0 + (self.sent + unsent) as u64)
+    }
+
+    pub(crate) fn is_ready(&self, seq: Seq) -> bool {
+        seq <= self.saved || seq <= self.ready_through()
+    }
+
+    /// The records of the frozen batches that are not ready.
+    pub(crate) fn held_up_records(&self) -> impl Iterator<Item = Record> {
+        let held_up = self.frozen.iter().skip((self.ready_through().0 - self.saved.0) as usize);
+        held_up.flat_map(|batch| deputy_proto::decode::<Vec<Record>>(&batch.records).expect("encoded here"))
     }
 
     /// Numbers the open batch, whose `modified` must all be in records by now. Returns its pack's bytes.
@@ -129,14 +145,19 @@ impl Stream {
         }
     }
 
-    pub(crate) fn next_to_send(&mut self) -> Option<Batch> {
+    pub(crate) fn next_to_send(&mut self) -> Option<Request> {
+        let last_sent = Seq(self.saved.0 + self.sent as u64);
+        if let Some(handback) = self.handbacks.next_to_send(last_sent) {
+            return Some(Request::Handback(handback));
+        }
         let records = self.frozen.get(self.sent).filter(|batch| batch.uploading.is_none())?.records.clone();
         self.sent += 1;
-        Some(Batch { seq: Seq(self.saved.0 + self.sent as u64), records })
+        Some(Request::Batch(Batch { seq: last_sent.next(), records }))
     }
 
     /// Starts sending from the first unsaved batch again. Returns whether any will be sent twice.
     pub(crate) fn rewind(&mut self) -> bool {
+        self.handbacks.rewind();
         std::mem::take(&mut self.sent) > 0
     }
 
@@ -166,23 +187,15 @@ impl Stream {
         (0..=self.open_seq().0).rev().map(Seq).zip(summaries)
     }
 
-    /// The last unsaved batch that gives up any of `span`. Until the shard has it, whatever the shard says
-    /// about that span may be out of date, and any right that it grants is about to be taken away.
-    pub(crate) fn unsaved_release(&self, ino: Ino, span: &Span) -> Option<Seq> {
-        let overlaps = |(dir, range): &(Ino, NameRange)| {
-            *dir == ino && !matches!(span, Span::Names(names) if !names.overlaps(range))
-        };
-        let releases =
-            |batch: &Summary| batch.released.contains(&ino) || batch.released_names.iter().any(overlaps);
-        self.unsaved().find(|(_, batch)| releases(batch)).map(|(seq, _)| seq)
+    /// The last unsaved batch that gives up any of `span`.
+    pub(crate) fn releasing_batch(&self, ino: Ino, span: &Span) -> Option<Seq> {
+        self.unsaved().find(|(_, batch)| batch.releases.overlap(ino, span)).map(|(seq, _)| seq)
     }
 
-    /// Every inode that has an unsaved release.
-    pub(crate) fn releasing(&self) -> impl Iterator<Item = Ino> {
-        let inodes = |batch: &'_ Summary| -> Vec<Ino> {
-            batch.released.iter().copied().chain(batch.released_names.iter().map(|&(dir, _)| dir)).collect()
-        };
-        self.unsaved().flat_map(move |(_, batch)| inodes(batch))
+    /// What is given up in either lane. Until the shard has saved that, whatever it says about those rights may be
+    /// out of date, and any that it grants is about to be taken away.
+    pub(crate) fn unsaved_releases(&self) -> impl Iterator<Item = &Releases> {
+        self.unsaved().map(|(_, batch)| &batch.releases).chain(self.handbacks.unsaved_releases())
     }
 
     /// Everything unsaved, oldest first.

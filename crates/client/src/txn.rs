@@ -1,16 +1,21 @@
 //! A change that spans shards: two-phase commit, through this client's own streams.
 //!
 //! Each step is a record behind everything that came before it on its shard, so the change cannot commit
-//! without all that it depends on. The inodes involved are neither used nor given up until it is decided.
+//! without all that it depends on. The inodes involved are not used until it is decided.
+//!
+//! One shard's outage must not keep others from what lies on another, so a recall is held up only briefly. Before
+//! the commit, the transaction is then aborted, and its call starts over. After it, the rights go back all the
+//! same, and their shard learns the fate from the coordinator.
 
 use std::hash::{DefaultHasher, Hasher};
 
-use deputy_namespace::effects;
+use deputy_namespace::{Effect, effects};
 use deputy_proto::probe;
-use deputy_proto::{Change, Ino, MAX_PREPARED, Record, Seq, ShardId, Span, TxnId};
+use deputy_proto::{Change, Demand, Ino, MAX_PREPARED, Record, Seq, ShardId, Span, TxnId};
 use smallvec::SmallVec;
 
-use crate::op::{Context, Stage, Step, Stop};
+use crate::op::{Context, Op, Stage, Step, Stop};
+use crate::recall::Handover;
 use crate::{Client, Done, FsError};
 
 pub(crate) struct Txn {
@@ -18,7 +23,10 @@ pub(crate) struct Txn {
     change: Change,
     /// Where each one's `Prepare` is; `None` once that session has ended.
     participants: Vec<(ShardId, Option<Seq>)>,
+    /// The participants that have been told to ask the coordinator.
+    doubters: Vec<ShardId>,
     phase: Phase,
+
     /// How the call ends if this commits. `None` if it has yet to do its own work.
     done: Option<Done>,
     /// The batch in which the call has already done that work, as `mkdir` has before it relocates.
@@ -49,6 +57,10 @@ impl Txn {
         };
     }
 
+    fn involves(&self, ino: Ino) -> bool {
+        effects(&self.change).any(|effect| effect.subject() == ino)
+    }
+
     fn live_participants(&self) -> impl Iterator<Item = ShardId> {
         self.participants.iter().filter(|(_, prepare)| prepare.is_some()).map(|&(shard, _)| shard)
     }
@@ -66,9 +78,97 @@ impl Client {
         shards
     }
 
-    /// Waits while one more transaction might be more than a shard allows. Each has at least one inode.
-    pub(crate) fn need_room_for_txn(&self) -> Step<()> {
-        if self.in_txn.len() < MAX_PREPARED { Ok(()) } else { Err(Stop::Waiting) }
+    /// Waits until a transaction on these `inodes` of these `shards` would tie them up only for a moment.
+    pub(crate) fn need_start_of_txn(
+        &mut self,
+        cx: &mut Context,
+        shards: &[ShardId],
+        inodes: &[Ino],
+    ) -> Step<()> {
+        let flushed_at = *cx.flushed_at.get_or_insert_with(|| {
+            shards.iter().for_each(|&shard| self.freeze(shard));
+            self.now.instant
+        });
+        let is_uploading = |&shard: &ShardId| {
+            self.session(shard).stream.oldest_upload().is_some_and(|(_, began)| began <= flushed_at)
+        };
+        let caused_abort = |it: &Handover| {
+            it.since <= cx.aborts.1 && inodes.contains(&it.recall.ino) && it.recall.demand > Demand::Mark
+        };
+        // Each has at least one inode, so this keeps within what a shard allows.
+        let is_too_many = self.in_txn.len() >= MAX_PREPARED;
+        if is_too_many || shards.iter().any(is_uploading) || self.handovers.iter().any(caused_abort) {
+            return Err(Stop::Waiting);
+        }
+        Ok(())
+    }
+
+    /// Whether the transaction that has the recalled inode lets the handover go on.
+    pub(crate) fn txn_gives_way(&mut self, handover: &Handover) -> bool {
+        let (now, shard, recall) = (self.now.instant, handover.shard, &handover.recall);
+        let mut txns = self.waiting.iter_mut().filter_map(Op::txn_mut);
+        let Some((txn, hold)) = txns.find(|(txn, _)| txn.involves(recall.ino)) else { return false };
+        match txn.phase {
+            // Nothing has happened yet, so there is nothing to mark.
+            Phase::Preparing if recall.demand == Demand::Mark => return true,
+            Phase::Deciding(_) if now >= handover.since + hold => {}
+            // It is about to end, or will have been aborted by then.
+            _ => {
+                self.wake_at(handover.since + hold);
+                return false;
+            }
+        }
+        if shard != txn.id.coordinator && !txn.doubters.contains(&shard) {
+            probe::reached("left a transaction in doubt for a recall");
+            txn.doubters.push(shard);
+            let doubt = Record::Doubt { txn: txn.id };
+            self.hand_back(shard, doubt);
+        }
+        true
+    }
+
+    /// Whether a transaction does more to `dir` than change names in it.
+    pub(crate) fn txn_changes_whole(&mut self, dir: Ino) -> bool {
+        let changes_whole =
+            |effect: Effect<'_>| effect.subject() == dir && !matches!(effect, Effect::Entry { .. });
+        self.waiting
+            .iter_mut()
+            .filter_map(Op::txn_mut)
+            .any(|(txn, _)| effects(&txn.change).any(changes_whole))
+    }
+
+    /// Whether the commit of a transaction that `coordinator` has asked about is waiting for an upload.
+    pub(crate) fn is_commit_held_up(&mut self, coordinator: ShardId, number: u64) -> bool {
+        let ready = self.session(coordinator).stream.ready_through();
+        self.waiting.iter_mut().filter_map(Op::txn_mut).any(|(txn, _)| {
+            txn.id.number == number && matches!(txn.phase, Phase::Deciding(seq) if seq > ready)
+        })
+    }
+
+    /// Whether somebody has waited for `txn` for as long as they should.
+    fn is_in_way(&self, cx: &Context, txn: &Txn) -> bool {
+        let is_overdue = |it: &Handover| {
+            it.recall.demand > Demand::Mark
+                && txn.involves(it.recall.ino)
+                && self.now.instant >= it.since + cx.txn_hold()
+        };
+        self.handovers.iter().any(is_overdue)
+            || self.inquiries.iter().any(|(_, it)| it.txn == Some(txn.id.number))
+    }
+
+    /// Adds a step of `change` to the open batch, which then relies on the rights for it.
+    fn push_step(&mut self, shard: ShardId, change: &Change, step: Record) -> Seq {
+        let (seq, _) = self.push(shard, step);
+        for effect in effects(change) {
+            let Some(node) = self.nodes.get_mut(&effect.subject()).filter(|node| node.home == shard) else {
+                continue;
+            };
+            (node.dirty, node.slot) = (seq, None);
+            if let Effect::Entry { place, .. } = effect {
+                node.rely_on_name(&place.name, seq);
+            }
+        }
+        seq
     }
 
     pub(crate) fn spread_home(&self, dir: Ino) -> ShardId {
@@ -89,7 +189,9 @@ impl Client {
         if !self.has_space(home)? {
             return Ok(());
         }
-        self.need_room_for_txn()?;
+        if done.is_none() {
+            self.need_start_of_txn(cx, &[home, dir.origin()], &[dir])?;
+        }
         self.top_up_numbers(home);
         self.write_out(dir);
         let node = self.node_mut(dir);
@@ -119,8 +221,9 @@ impl Client {
             // Now as well as at the end: a purge of the source that ends meanwhile may have missed the name.
             self.carry_exposure(from, to);
         }
-        let prepare =
-            |&shard| (shard, Some(self.push(shard, Record::Prepare { txn: id, change: change.clone() }).0));
+        let prepare = |&shard| {
+            (shard, Some(self.push_step(shard, &change, Record::Prepare { txn: id, change: change.clone() })))
+        };
         let participants = others.iter().map(prepare).collect();
         shards.iter().for_each(|&shard| self.freeze(shard));
         self.counters.blocking_round_trips += 2;
@@ -129,7 +232,16 @@ impl Client {
             Change::Relocate { dir, .. } if done.is_some() => Some((dir.origin(), self.nodes[&dir].born)),
             _ => None,
         };
-        let txn = Txn { id, change, participants, phase: Phase::Preparing, done, work, has_lost_work: false };
+        let txn = Txn {
+            id,
+            change,
+            participants,
+            doubters: Vec::new(),
+            phase: Phase::Preparing,
+            done,
+            work,
+            has_lost_work: false,
+        };
         cx.stage = Stage::InTxn(Box::new(txn));
         Stop::Waiting
     }
@@ -151,6 +263,9 @@ impl Client {
             return Err(FsError::Lost.into());
         };
         self.conclude(&txn, committed);
+        // So that no later write can join the batch, and keep it and these rights waiting for the object store.
+        txn.live_participants().for_each(|shard| self.freeze(shard));
+        cx.flushed_at = None;
         if txn.has_lost_work {
             probe::reached("lost a directory while relocating it");
             return Err(FsError::Lost.into());
@@ -160,35 +275,45 @@ impl Client {
             self.counters.changes += 1;
             self.counters.saved_changes += 1;
         }
-        Ok(txn.done.filter(|_| committed || is_relocation))
+        match (txn.done, txn.work) {
+            // The directory that it made may have been lost meanwhile, without this client having heard.
+            (Some(done), Some((shard, _))) if !committed && self.need_lease(shard).is_err() => {
+                self.save_then(cx, done).map(Some)
+            }
+            (done, _) => Ok(done.filter(|_| committed || is_relocation)),
+        }
     }
 
     /// `None` while it is undecided; `Some(None)` if it is decided and nobody can say how.
-    fn fate_of(&mut self, cx: &Context, txn: &mut Txn) -> Option<Option<bool>> {
+    fn fate_of(&mut self, cx: &mut Context, txn: &mut Txn) -> Option<Option<bool>> {
         let coordinator = txn.id.coordinator;
-        txn.work.map_or(Ok(()), |(shard, seq)| self.need_saved(shard, seq)).ok()?;
         match txn.phase {
             Phase::Orphaned(fate) => Some(fate),
             Phase::Deciding(seq) => self.need_saved(coordinator, seq).ok().map(|()| Some(true)),
+            Phase::Preparing if txn.live_participants().count() < txn.participants.len() => Some(Some(false)),
             Phase::Preparing => {
-                // Even an abort waits: a participant must not hear it, confirm it, and prepare afterwards.
-                let is_settled = |&(shard, prepare): &(ShardId, Option<Seq>)| {
-                    prepare.is_none_or(|seq| seq <= self.session(shard).stream.saved)
+                let is_prepared = |&(shard, prepare): &(ShardId, Option<Seq>)| {
+                    prepare <= Some(self.session(shard).stream.saved)
                 };
-                if !txn.participants.iter().all(is_settled) || self.need_lease(coordinator).is_err() {
-                    return None;
+                let can_commit =
+                    txn.participants.iter().all(is_prepared) && self.need_lease(coordinator).is_ok();
+                if !can_commit {
+                    let is_in_way = self.is_in_way(cx, txn);
+                    if is_in_way {
+                        probe::reached("aborted a transaction for a recall");
+                        cx.aborts = (cx.aborts.0.saturating_add(1), self.now.instant);
+                    }
+                    return is_in_way.then_some(Some(false));
                 }
-                let commits = txn.live_participants().count() == txn.participants.len();
                 let participants = txn.participants.iter().map(|&(shard, _)| shard).collect();
-                let change = commits.then(|| txn.change.clone());
-                let (seq, _) =
-                    self.push(coordinator, Record::Decide { number: txn.id.number, change, participants });
-                if commits && !matches!(txn.change, Change::Relocate { .. }) {
-                    self.witness(coordinator, cx.id, None);
+                let commit =
+                    Record::Commit { number: txn.id.number, change: txn.change.clone(), participants };
+                txn.phase = Phase::Deciding(self.push_step(coordinator, &txn.change, commit));
+                if !matches!(txn.change, Change::Relocate { .. }) {
+                    self.witness(coordinator, cx.id, None, true);
                 }
                 self.freeze(coordinator);
-                txn.phase = Phase::Deciding(seq);
-                (!commits).then_some(Some(false))
+                None
             }
         }
     }
@@ -196,7 +321,7 @@ impl Client {
     /// Tells the participants, and brings the cache up to date wherever its session has lasted.
     fn conclude(&mut self, txn: &Txn, committed: bool) {
         for shard in txn.live_participants() {
-            let (seq, _) = self.push(shard, Record::Finish { txn: txn.id, committed });
+            let seq = self.push_step(shard, &txn.change, Record::Finish { txn: txn.id, committed });
             if committed {
                 self.mirror(&txn.change, shard, seq, None);
             }

@@ -56,7 +56,9 @@ impl Client {
     }
 
     fn may_release(&self, ino: Ino) -> bool {
-        self.nodes[&ino].exposed_until <= self.now.instant
+        let node = &self.nodes[&ino];
+        node.exposed_until <= self.now.instant
+            && self.session(node.home).stream.is_ready(node.dirty)
             && !self.handles.is_open(ino)
             && self.is_unwanted(ino)
     }
@@ -69,6 +71,7 @@ impl Client {
             let elsewhere =
                 || self.habits.last_use(&part.range).filter(|_| now.since(part.used_at) < PREFIX_IDLE);
             part.exposed_until > now
+                || !self.session(shard).stream.is_ready(part.dirty)
                 || now.since(part.used_at) < PART_IDLE
                 || elsewhere().is_some_and(|at| now.since(at) < PART_IDLE)
         };

@@ -200,7 +200,11 @@ impl Pool {
             match (output, &mut member.muzzle) {
                 (_, Muzzle::Everything) => {}
                 (
-                    Output::Send { server, shard, request: batch @ Request::Batch(_) },
+                    Output::Send {
+                        server,
+                        shard,
+                        request: batch @ (Request::Batch(_) | Request::Handback(_)),
+                    },
                     Muzzle::Batches(held),
                 ) => {
                     held.push((server, shard, batch));

@@ -134,6 +134,12 @@ impl Namespace {
         Some(())
     }
 
+    pub fn raise_ctime(&mut self, ino: Ino, ctime: Timestamp) {
+        if let Some(inode) = self.inodes.get_mut(ino) {
+            inode.attr.ctime = inode.attr.ctime.max(ctime);
+        }
+    }
+
     /// Puts an inode in as it is, with no check.
     pub fn insert(&mut self, ino: Ino, inode: Inode) {
         self.usage.inodes += 1;

@@ -17,6 +17,7 @@ mod retry;
 mod store;
 mod survey;
 mod sweep;
+mod tester;
 
 pub use blocks::BlockSet;
 pub use collector::{Collector, Source};
@@ -24,3 +25,4 @@ pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs, ReadError};
 pub use store::{Store, StoreError};
 pub use survey::{Condition, Depth, Fault};
 pub use sweep::{Census, Round, Sweeper};
+pub use tester::StoreTester;

@@ -26,11 +26,11 @@ pub use extents::{Extent, Extents, MAX_FILE_BYTES};
 pub use ids::{AskId, Ino, PackId, Principal, RecallId, Seq, ServerId, SessionId, ShardId, TxnId};
 pub use lock::{Lock, LockFamily, LockOwner};
 pub use message::{
-    Batch, Glimpse, MAX_ASKS, MAX_LABEL_BYTES, MAX_PREPARED, MAX_REACH, Note, Outcome, RANGE_SIZE, Refusal,
-    Reply, Request, Space, Usage, Want,
+    Batch, Glimpse, Handback, MAX_ASKS, MAX_LABEL_BYTES, MAX_PREPARED, MAX_REACH, Note, Outcome, Progress,
+    RANGE_SIZE, Refusal, Reply, Request, Space, Usage, Waited, Want,
 };
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal, Settings};
-pub use right::{Body, Demand, Grant, Mode, Need, Recall, Span};
+pub use right::{Body, Demand, Grant, Inquiry, Mode, Need, Recall, Span};
 pub use time::{Instant, Timestamp};

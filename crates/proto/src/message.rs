@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AskId, Attr, DecodeError, Entries, Grant, Ino, Instant, Lock, Need, OpenMode, Recall, Record, Seq,
-    ServerId, SessionId, ShardId, TxnId,
+    AskId, Attr, DecodeError, Entries, Grant, Ino, Inquiry, Instant, Lock, Need, OpenMode, Recall, Record,
+    Seq, ServerId, SessionId, ShardId, TxnId,
 };
 
 /// Inode numbers are granted in multiples of this.
@@ -32,14 +32,14 @@ pub enum Request {
         resume: Option<SessionId>,
         label: String,
     },
-    /// `draining` says that the client is working on every recall it has heard of, but is held up.
-    /// `late` says that the last answer took seconds to reach it.
+    /// `late` says that the last answer took seconds to reach the client.
     Renew {
         sent: Instant,
-        draining: bool,
+        progress: Progress,
         late: bool,
     },
     Batch(Batch),
+    Handback(Handback),
     /// Outside the stream, since it may have to wait. Forgotten at the next `Hello`; safe to repeat.
     Ask {
         id: AskId,
@@ -80,6 +80,37 @@ impl Batch {
     }
 }
 
+/// Records that give rights back and answer recalls. They have a lane of their own, numbered apart, so that they
+/// can pass batches which are waiting for the object store. No batch that they pass may rely on those rights.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Handback {
+    /// The last batch that must be applied first.
+    pub after: Seq,
+    pub batch: Batch,
+}
+
+/// How long a call has waited for holders to answer recalls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waited {
+    pub time: Duration,
+    /// Whether a holder was given up during this question.
+    pub met_failure: bool,
+}
+
+/// How far a client has got with the recalls that it has heard of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    /// It owes no answer.
+    #[default]
+    Done,
+    Answering,
+    /// An answer has to follow a batch whose pack has been on its way to the object store for `age`.
+    Uploading {
+        age: Duration,
+        bytes: u32,
+    },
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Want {
     /// A right on `ino`. If nobody minds, also up to `reach` inodes in and below `ino` and `also`.
@@ -90,6 +121,8 @@ pub enum Want {
         reach: u32,
         /// How long the call has already waited, as for other rights. It queues as if it had asked that much sooner.
         seniority: Duration,
+        /// How much of the recall timeout it has used up, as earlier answers have said.
+        waited: Duration,
     },
     /// This many more ranges of inode numbers.
     Numbers {
@@ -126,13 +159,21 @@ pub enum Reply {
         credit: u32,
         window: u32,
     },
+    /// Handbacks up to `through` are saved.
+    HandedBack {
+        through: Seq,
+    },
     /// `outcome` reflects this session's batches up to `saved`, and none after.
     Answer {
         id: AskId,
         saved: Seq,
+        waited: Waited,
         outcome: Outcome,
     },
     Recall(Recall),
+    Inquiry(Inquiry),
+    /// Nothing more will be saved for this session. `Ended` follows once its lease has run out.
+    Fenced,
     /// The session is over. `saved` is its final watermark, unless that was forgotten long ago.
     Ended {
         session: SessionId,
@@ -164,8 +205,7 @@ pub enum Outcome {
     Moved(ShardId),
     /// There is no such inode, and never will be again.
     Gone,
-    /// The holder is alive, but could not give up its right within the recall timeout.
-    Busy,
+
     /// The session has reached a limit on what it may hold.
     Exhausted,
     Numbers(Range<Ino>),
@@ -246,8 +286,8 @@ pub enum Note {
     Decided { txn: TxnId, committed: bool },
     /// The participant has saved the decision.
     Finished { txn: TxnId },
-    /// The participant has lost the client, and needs the decision.
-    InDoubt { txn: TxnId },
+    /// The participant can't learn the decision from the client. A reader can wait for it this much longer.
+    InDoubt { txn: TxnId, patience: Duration },
     /// A directory that had moved away is removed, so its origin can stop forwarding.
     Removed { dir: Ino },
     /// The origin has stopped forwarding.

@@ -128,6 +128,11 @@ impl NameRange {
         NameRange { start: name.clone(), end }
     }
 
+    /// The range that holds every name.
+    pub fn all() -> NameRange {
+        NameRange::sharing_prefix(&Name::default(), 0)
+    }
+
     /// The range of all names that begin with the first `len` bytes of `name`.
     pub fn sharing_prefix(name: &Name, len: usize) -> NameRange {
         let prefix = &name[..len];

@@ -32,6 +32,10 @@ pub enum Bug {
     KeepDeadVoter,
     /// Saved, and so Fresh: a replica that restarts gives up on a silent voter, though no majority has agreed to that.
     ForgetSilentVoter,
+    /// Fresh: each new leader gives a holder a full recall timeout again.
+    RestartRecallTimeout,
+    /// Fresh: a holder answers no recall while any of its writes is waiting for the object store.
+    AnswerBehindStore,
 }
 
 impl Bug {
@@ -48,6 +52,8 @@ impl Bug {
         Bug::KeepUnreachableLeader,
         Bug::KeepDeadVoter,
         Bug::ForgetSilentVoter,
+        Bug::RestartRecallTimeout,
+        Bug::AnswerBehindStore,
     ];
 }
 
@@ -59,9 +65,12 @@ pub enum Witness {
     /// A client has stopped using its session.
     Left { shard: ShardId },
     /// The change that a call asked for stands or falls with `batch`. `made` is its new inode, if any.
-    Recorded { call: u64, made: Option<Ino>, batch: PackId },
+    /// If it `spans_shards`, even its own client sees it only once it is saved.
+    Recorded { call: u64, made: Option<Ino>, batch: PackId, spans_shards: bool },
     /// A replica has applied a batch.
     Applied { batch: PackId },
+    /// A replica has fenced a session: nothing more of it will be applied.
+    Fenced { shard: ShardId, session: SessionId },
     /// A replica has ended a session.
     Ended { shard: ShardId, session: SessionId, evicted: bool },
 }

@@ -40,9 +40,18 @@ pub enum Record {
         ino: Ino,
         span: Span,
     },
-    /// Completes a recall: everything done before it was answered is earlier in the stream.
+    /// Gives up the right on the whole of `dir`. If that was for writing, it becomes one to write
+    /// [every name](crate::NameRange::all), which can then go back a name at a time. Open recalls of `dir` are void.
+    Narrow {
+        dir: Ino,
+        /// The latest that the client may have shown. Others' changes must be stamped later.
+        ctime: Timestamp,
+    },
+    /// Completes a recall. It follows all that was done under the recalled right and, if `is_complete`, all else
+    /// that the client had done when it heard the recall.
     Answer {
         recall: RecallId,
+        is_complete: bool,
     },
     /// Keeps `ino`, which is open here, alive after its rights are released, and has others respect `mode`.
     /// It replaces an earlier pin. To add to one takes a right on the file.
@@ -66,12 +75,16 @@ pub enum Record {
         txn: TxnId,
         change: Change,
     },
-    /// The fate of this session's transaction `number`: `change` if it commits, else `None`.
-    /// Sent only once every participant has saved its `Prepare`, or one of them never will.
-    Decide {
+    /// Commits this session's transaction `number`. Sent only once every participant has saved its `Prepare`. An
+    /// abort needs no record here: the coordinator presumes it.
+    Commit {
         number: u64,
-        change: Option<Change>,
+        change: Change,
         participants: Vec<ShardId>,
+    },
+    /// Tells a participant to learn the fate from the coordinator, since the rights can't be kept any longer.
+    Doubt {
+        txn: TxnId,
     },
     /// Tells a participant the fate, so that later records can build on it without waiting.
     Finish {
@@ -90,10 +103,30 @@ impl Record {
                 // A hole in the middle cuts an extent in two.
                 Edit::Clear { end, .. } => end < settings.size,
             }),
-            Record::Change(change)
-            | Record::Prepare { change, .. }
-            | Record::Decide { change: Some(change), .. } => change.grows(),
+            Record::Change(change) | Record::Prepare { change, .. } | Record::Commit { change, .. } => {
+                change.grows()
+            }
             _ => false,
+        }
+    }
+
+    /// Whether it changes no file, and so may go in a [`Handback`](crate::Handback).
+    pub fn only_gives_back(&self) -> bool {
+        match self {
+            Record::Downgrade { .. }
+            | Record::Release { .. }
+            | Record::Narrow { .. }
+            | Record::Answer { .. }
+            | Record::Pin { .. }
+            | Record::Unpin { .. }
+            | Record::Unlock { .. }
+            | Record::Doubt { .. } => true,
+            Record::Create { .. }
+            | Record::Update { .. }
+            | Record::Change(_)
+            | Record::Prepare { .. }
+            | Record::Commit { .. }
+            | Record::Finish { .. } => false,
         }
     }
 }

@@ -100,7 +100,7 @@ pub enum Demand {
     Leave,
 }
 
-/// The holder replies with [`Record::Answer`](crate::Record::Answer) in its stream.
+/// The holder replies with [`Record::Answer`](crate::Record::Answer), after every batch that relies on the right.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recall {
     pub id: RecallId,
@@ -109,4 +109,12 @@ pub struct Recall {
     pub demand: Demand,
     /// Inodes that the asker is likely to want next. The holder gives up those that it is done with.
     pub also: Vec<Ino>,
+}
+
+/// Asks a session to show that it is alive, since somebody is waiting for it. It is answered like a recall.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inquiry {
+    pub id: RecallId,
+    /// The number of a transaction that this shard coordinates. Unless it commits before the answer, it never will.
+    pub txn: Option<u64>,
 }

@@ -10,6 +10,7 @@ pub enum ShardInput {
     Request { conn: ConnId, who: Principal, request: Request },
     Note { from: ShardId, note: Note },
     Disconnect(ConnId),
+    StoreTested { has_succeeded: bool },
 }
 
 impl Machine for Shard {
@@ -82,6 +83,7 @@ impl Machine for Shard {
         match input {
             ShardInput::Request { conn, who, request } => self.on_request(now, conn, who, request),
             ShardInput::Note { from, note } => self.on_note(now, from, note),
+            ShardInput::StoreTested { has_succeeded } => self.on_store_tested(now, has_succeeded),
             ShardInput::Disconnect(conn) => self.on_disconnect(conn),
         }
     }

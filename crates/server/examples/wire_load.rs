@@ -34,8 +34,11 @@ struct Args {
     seconds: u32,
 }
 
-const RENEW: Request =
-    Request::Renew { sent: deputy_proto::Instant(u64::MAX >> 20), draining: false, late: false };
+const RENEW: Request = Request::Renew {
+    sent: deputy_proto::Instant(u64::MAX >> 20),
+    progress: deputy_proto::Progress::Done,
+    late: false,
+};
 
 fn main() -> Result<()> {
     let args = Args::parse();

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use deputy_packs::StoreTester;
 use deputy_proto::{Note, ServerId, ShardId};
 use deputy_replica::{PeerMessage, ShardInput};
 use deputy_replica_host::{Handle, Sink};
@@ -19,15 +20,22 @@ pub(crate) struct Router {
     front: Arc<Front>,
     peers: Arc<Peers>,
     siblings: Siblings,
+    store: StoreTester,
     replies: Replies,
     frames: Vec<(ServerId, PeerFrame)>,
     notes: Vec<(ShardId, Note)>,
 }
 
 impl Router {
-    pub(crate) fn new(shard: ShardId, front: Arc<Front>, peers: Arc<Peers>, siblings: Siblings) -> Router {
+    pub(crate) fn new(
+        shard: ShardId,
+        front: Arc<Front>,
+        peers: Arc<Peers>,
+        siblings: Siblings,
+        store: StoreTester,
+    ) -> Router {
         let replies = Replies::new(front.clone());
-        Router { shard, front, peers, siblings, replies, frames: Vec::new(), notes: Vec::new() }
+        Router { shard, front, peers, siblings, store, replies, frames: Vec::new(), notes: Vec::new() }
     }
 }
 
@@ -40,6 +48,12 @@ impl Sink<Shard> for Router {
         match output {
             Output::Reply { conn, reply } => self.replies.push(conn, self.shard, reply),
             Output::Note { to, note } => self.notes.push((to, note)),
+            Output::TestStore { bytes } => {
+                let (siblings, index) = (self.siblings.clone(), usize::from(self.shard.0));
+                self.store.test(bytes, move |has_succeeded| {
+                    siblings.wait()[index].submit([ShardInput::StoreTested { has_succeeded }], 0);
+                });
+            }
             Output::Evicted { session, label, reason } => {
                 warn!(shard = self.shard.0, session = session.0, label, %reason, "evicted a session");
             }

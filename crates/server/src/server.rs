@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use deputy_cluster::Cluster;
 use deputy_net::{Credentials, Role, resolve};
-use deputy_packs::{Collector, Store};
+use deputy_packs::{Collector, Store, StoreTester};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica_host::{Handle, Host, Identity, Sink};
 use deputy_shard::Shard;
@@ -92,7 +92,8 @@ impl Server {
             settings.limits,
             |shard| shard_config(cluster, shard),
             |shard| {
-                Box::new(Router::new(shard, front.clone(), peers.clone(), siblings.clone()))
+                let tester = StoreTester::new(store.clone(), shard, id);
+                Box::new(Router::new(shard, front.clone(), peers.clone(), siblings.clone(), tester))
                     as Box<dyn Sink<Shard>>
             },
         )?;

@@ -14,12 +14,14 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    AskId, Demand, Ino, Instant, Kind, Mode, Name, Need, Outcome, Recall, RecallId, Reply, SessionId,
+    AskId, Demand, Ino, Instant, Kind, Mode, Name, Need, Outcome, Recall, RecallId, SessionId, Waited,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::output::{Notice, Notices};
+use crate::lease::least_patience;
+use crate::output::Notices;
 use crate::policy::HOT_SPELL;
+use crate::recalls::Subject;
 use crate::rights::Claim;
 use crate::split::Split;
 use crate::state::State;
@@ -32,18 +34,7 @@ const FEW_RIVALS: usize = 4;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Arbiter {
     queues: BTreeMap<Ino, Vec<Waiter>>,
-    /// Ordered so that each session's oldest comes first.
-    recalls: BTreeMap<(SessionId, RecallId), OpenRecall>,
-    /// Who has a recall open that demands more than a mark. One at a time is enough.
-    pressed: BTreeSet<(Ino, SessionId)>,
-    last_recall: RecallId,
     stirred: BTreeSet<Ino>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct OpenRecall {
-    recall: Recall,
-    since: Instant,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,10 +44,33 @@ pub(crate) struct Waiter {
     pub(crate) need: Need,
     pub(crate) also: Vec<Ino>,
     pub(crate) reach: u32,
-    since: Instant,
-    /// Its place in the queue: when its call began to wait, perhaps for another inode.
-    rank: Instant,
+    wait: Wait,
     stage: Stage,
+}
+
+/// How long a call has been waiting.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Wait {
+    /// Its place in the queue: when the call began, as far as that is believed.
+    rank: Instant,
+    /// The part of it that went on holders' answers to recalls, up to `counted_until`.
+    for_holders: Duration,
+    counted_until: Instant,
+    has_met_failure: bool,
+}
+
+impl Wait {
+    pub(crate) fn new(now: Instant, seniority: Duration, for_holders: Duration) -> Wait {
+        let ago =
+            |span: Duration| Instant(now.0.saturating_sub(span.as_nanos().try_into().unwrap_or(u64::MAX)));
+        Wait {
+            rank: ago(seniority.min(MAX_SENIORITY)),
+            for_holders,
+            counted_until: ago(seniority.saturating_sub(for_holders)),
+
+            has_met_failure: false,
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -94,7 +108,7 @@ impl Ahead {
 impl Arbiter {
     pub(crate) fn enqueue(&mut self, ino: Ino, waiter: Waiter) {
         let queue = self.queues.entry(ino).or_default();
-        queue.insert(queue.partition_point(|other| other.rank <= waiter.rank), waiter);
+        queue.insert(queue.partition_point(|other| other.wait.rank <= waiter.wait.rank), waiter);
         self.stirred.insert(ino);
     }
 
@@ -116,54 +130,47 @@ impl Arbiter {
         self.queues.values().map(Vec::len).sum()
     }
 
-    pub(crate) fn recalls_sent(&self) -> u64 {
-        self.last_recall.0
+    pub(crate) fn has_waiters(&self) -> bool {
+        !self.queues.is_empty()
     }
 
-    pub(crate) fn recalls_open(&self) -> usize {
-        self.recalls.len()
+    fn waiters(&mut self, ino: Ino) -> impl Iterator<Item = &mut Waiter> {
+        self.queues.get_mut(&ino).into_iter().flatten()
     }
 
-    fn awaits_marks(&self, waiter: &Waiter) -> bool {
-        matches!(&waiter.stage, Stage::Marking(marks) if marks.iter().any(|mark| self.recalls.contains_key(mark)))
+    pub(crate) fn awaits_mark(&self, ino: Ino, holder: SessionId, id: RecallId) -> bool {
+        self.queues.get(&ino).into_iter().flatten().any(|waiter| waiter.marks().contains(&(holder, id)))
     }
 
-    fn open_to(&self, session: SessionId) -> impl Iterator<Item = &OpenRecall> {
-        self.recalls.range((session, RecallId(0))..=(session, RecallId(u64::MAX))).map(|(_, open)| open)
+    /// The time so far went on an outage, and says nothing of any holder.
+    pub(crate) fn forgive_waits(&mut self, ino: Ino) {
+        self.waiters(ino).for_each(|waiter| waiter.wait.for_holders = Duration::ZERO);
     }
 
-    pub(crate) fn recalls_to(&self, session: SessionId) -> impl Iterator<Item = &Recall> {
-        self.open_to(session).map(|open| &open.recall)
+    /// A holder of `ino` has been fenced or evicted.
+    pub(crate) fn note_failure(&mut self, ino: Ino) {
+        self.waiters(ino).for_each(|waiter| waiter.wait.has_met_failure = true);
     }
 
-    /// When the oldest recall that `session` has not answered was made.
-    pub(crate) fn recalled_since(&self, session: SessionId) -> Option<Instant> {
-        self.open_to(session).next().map(|open| open.since)
-    }
-
-    pub(crate) fn close(&mut self, session: SessionId, id: RecallId) -> Option<Recall> {
-        let recall = self.recalls.remove(&(session, id))?.recall;
-        if recall.demand > Demand::Mark {
-            self.pressed.remove(&(recall.ino, session));
+    /// That mark has been made, but speaks for `ino` alone.
+    pub(crate) fn discount_mark(&mut self, ino: Ino, holder: SessionId, id: RecallId) {
+        for waiter in self.waiters(ino) {
+            if let Stage::Marking(marks) = &mut waiter.stage {
+                marks.retain(|&mark| mark != (holder, id));
+            }
         }
-        self.stir(recall.ino);
-        Some(recall)
+    }
+
+    /// The marks that `holder` owes on `ino` will not be made, so those who asked for them start again.
+    pub(crate) fn void_marks(&mut self, ino: Ino, holder: SessionId) {
+        self.waiters(ino)
+            .filter(|waiter| waiter.has_mark_of(holder))
+            .for_each(|it| it.stage = Stage::Passing);
     }
 
     pub(crate) fn drop_waiters_of(&mut self, session: SessionId) {
         self.stir_all();
         self.queues.values_mut().for_each(|queue| queue.retain(|waiter| waiter.session != session));
-    }
-
-    pub(crate) fn drop_recalls_to(&mut self, session: SessionId) {
-        for id in self.recalls_to(session).map(|recall| recall.id).collect::<Vec<_>>() {
-            self.close(session, id);
-        }
-    }
-
-    /// Forgets every question and recall. An answer that comes all the same is harmless.
-    pub(crate) fn reset(&mut self) {
-        *self = Arbiter { last_recall: self.last_recall, ..Arbiter::default() };
     }
 }
 
@@ -174,18 +181,20 @@ impl Waiter {
         need: Need,
         also: Vec<Ino>,
         reach: u32,
-        seniority: Duration,
-        now: Instant,
+        wait: Wait,
     ) -> Waiter {
         let is_passing = matches!(need, Need::Stat | Need::List | Need::Lookup { .. } | Need::Open(_));
         let stage = if is_passing { Stage::Passing } else { Stage::Firm { ousted: false } };
-        let rank = Instant(now.0.saturating_sub(seniority.min(MAX_SENIORITY).as_nanos() as u64));
-        Waiter { session, id, need, also, reach, since: now, rank, stage }
+        Waiter { session, id, need, also, reach, wait, stage }
+    }
+
+    fn marks(&self) -> &[(SessionId, RecallId)] {
+        if let Stage::Marking(marks) = &self.stage { marks } else { &[] }
     }
 
     /// Whether all that `writer` had done when this waiter asked is known to be applied.
     pub(crate) fn has_mark_of(&self, writer: SessionId) -> bool {
-        matches!(&self.stage, Stage::Marking(marks) if marks.iter().any(|&(marked, _)| marked == writer))
+        self.marks().iter().any(|&(marked, _)| marked == writer)
     }
 }
 
@@ -198,8 +207,9 @@ impl State {
             let mut writers = queue.iter().filter(|waiter| matches!(waiter.need, Need::Change { .. }));
             let first = writers.next().map(|waiter| waiter.session);
             let crowded = writers.any(|waiter| Some(waiter.session) != first);
-            let is_listing =
-                queue.iter().any(|waiter| waiter.need == Need::List && self.arbiter.awaits_marks(waiter));
+            let is_listing = queue
+                .iter()
+                .any(|waiter| waiter.need == Need::List && self.open_marks(waiter).next().is_some());
             let mut ahead = Ahead { is_listing, ..Ahead::default() };
             queue.retain_mut(|waiter| {
                 let outcome = self.advance(ino, waiter, crowded, &mut ahead, out);
@@ -213,7 +223,12 @@ impl State {
 
     fn dismiss(&mut self, waiter: &Waiter, outcome: Outcome, out: &mut Notices) {
         self.sessions.get_mut(waiter.session).expect("waiters leave with their session").asks -= 1;
-        self.answer(waiter.session, waiter.id, outcome, out);
+        let waited = Waited { time: waiter.wait.for_holders, met_failure: waiter.wait.has_met_failure };
+        self.answer(waiter.session, waiter.id, waited, outcome, out);
+    }
+
+    fn open_marks(&self, waiter: &Waiter) -> impl Iterator<Item = (SessionId, RecallId)> {
+        waiter.marks().iter().copied().filter(|&(holder, id)| self.recalls.is_open(holder, id))
     }
 
     fn advance(
@@ -227,11 +242,12 @@ impl State {
         let Some(inode) = self.tree.get(ino) else {
             return Some(self.tree.forward(ino).map_or(Outcome::Gone, Outcome::Moved));
         };
-        if self.txns.is_in_doubt(ino) {
+        let is_in_doubt = self.txns.is_in_doubt(ino);
+        if is_in_doubt && self.txns.hides(ino, &waiter.need) {
             probe::reached("waited for a transaction in doubt");
             return None;
         }
-        if self.arbiter.awaits_marks(waiter) {
+        if self.open_marks(waiter).next().is_some() {
             return None;
         }
         let claim = self.choose(waiter.session, ino, inode, &waiter.need, crowded);
@@ -247,7 +263,10 @@ impl State {
             waiter.stage = Stage::Marking(self.recall(ino, waiter, &claim, holders, Demand::Mark, out));
             return None;
         }
-        let is_behind = ahead.blocks(&claim);
+
+        // Those ahead may wait for as long as an outage lasts, and lose nothing if a reader goes first meanwhile.
+        let is_behind =
+            ahead.blocks(&claim) && !(claim.only_looks() && self.recalls.is_stalled(ino, self.time));
         if is_behind && matches!(waiter.stage, Stage::Firm { .. }) {
             ahead.add(claim);
             return None;
@@ -255,7 +274,7 @@ impl State {
         // The attributes of a split directory are not worth a word with each of its writers.
         let is_glance =
             waiter.need == Need::Stat && !self.suits_whole(waiter.session, ino, inode, Mode::Read);
-        let writer = self.writer(inode).filter(|&writer| writer != waiter.session);
+        let writer = self.writer(inode).filter(|&id| id != waiter.session && !self.sessions.is_fenced(id));
         let rivals = if is_glance {
             writer.into_iter().collect()
         } else {
@@ -263,7 +282,7 @@ impl State {
         };
         let is_dir = inode.attr.kind == Kind::Dir;
 
-        let is_held_back = is_behind || ahead.is_listing && claim.mode == Mode::Write;
+        let is_held_back = is_behind || is_in_doubt || ahead.is_listing && claim.mode == Mode::Write;
         if rivals.is_empty() && !is_held_back && !is_glance {
             if matches!(waiter.stage, Stage::Firm { ousted: true }) {
                 // Once may be a handover. If anyone wants it back soon, it is a fight.
@@ -291,7 +310,9 @@ impl State {
                 ahead.is_listing |= waiter.need == Need::List;
                 None
             }
-            Stage::Marking(_) if !rivals.is_empty() && self.leads_to_dir(ino, &waiter.need) => {
+            Stage::Marking(_)
+                if !rivals.is_empty() && !is_in_doubt && self.leads_to_dir(ino, &waiter.need) =>
+            {
                 // Whoever looks up a directory will walk through that name again and again.
                 probe::reached("split a directory for a walker");
                 self.heat(ino, self.time + HOT_SPELL);
@@ -302,10 +323,12 @@ impl State {
             Stage::Firm { ousted } => {
                 let writes = claim.mode == Mode::Write;
                 *ousted |= is_dir && writes && (writer.is_some() || self.is_widely_read(waiter.session, ino));
-                let unpressed =
-                    rivals.into_iter().filter(|&rival| !self.arbiter.pressed.contains(&(ino, rival)));
+                let span = claim.span();
+                let unasked = rivals
+                    .into_iter()
+                    .filter(|&rival| !self.recalls.is_redundant(ino, rival, &span, self.time));
                 let demand = if writes { Demand::Leave } else { Demand::Share };
-                self.recall(ino, waiter, &claim, unpressed.collect(), demand, out);
+                self.recall(ino, waiter, &claim, unasked.collect(), demand, out);
                 ahead.add(claim);
                 None
             }
@@ -333,37 +356,43 @@ impl State {
                 self.writes_whole(rival, ino) || (demand == Demand::Leave && self.reads_whole(rival, ino))
             };
             let also = next.iter().copied().filter(is_in_way).collect();
-            let id = self.arbiter.last_recall.next();
-            let recall = Recall { id, ino, span: claim.span(), demand, also };
-            out.push(|| Notice::Reply(rival, Reply::Recall(recall.clone())));
-            self.arbiter.last_recall = id;
-            self.arbiter.recalls.insert((rival, id), OpenRecall { recall, since: self.time });
-            if demand > Demand::Mark {
-                self.arbiter.pressed.insert((ino, rival));
-            }
-            (rival, id)
+            let recall = |id| Subject::Right(Recall { id, ino, span: claim.span(), demand, also });
+            (rival, self.open_recall(rival, out, recall))
         };
         rivals.into_iter().map(recall_from).collect()
     }
 
-    /// Turns away those who have waited out the recall timeout for `holder`, which is alive but held up.
-    pub(crate) fn refuse_overdue(&mut self, holder: SessionId, out: &mut Notices) {
-        let (now, recall_timeout) = (self.time, self.promises.recall_timeout);
-        let is_overdue = |since| now.since(since) >= recall_timeout;
-        let overdue = self.arbiter.open_to(holder).filter(|open| is_overdue(open.since));
-        for ino in overdue.map(|open| open.recall.ino).collect::<BTreeSet<_>>() {
-            let Some(queue) = self.arbiter.queues.get_mut(&ino) else { continue };
-            for waiter in queue.extract_if(.., |waiter| is_overdue(waiter.since)).collect::<Vec<_>>() {
-                probe::reached("refused a waiter behind a draining holder");
-                self.dismiss(&waiter, Outcome::Busy, out);
+    /// Charges each waiter for its time, and passes what it has left on to whatever it is waiting for.
+    pub(crate) fn review_waits(&mut self) {
+        self.arbiter.stir_all();
+        let least = least_patience(self.promises.recall_timeout);
+        let mut queues = std::mem::take(&mut self.arbiter.queues);
+        for (&ino, queue) in &mut queues {
+            for waiter in queue {
+                let awaited = self.awaited_recalls(ino, waiter);
+                let wait = &mut waiter.wait;
+                if let Some(since) = awaited.iter().map(|&(holder, id)| self.recalls.since(holder, id)).min()
+                {
+                    wait.for_holders =
+                        wait.for_holders.saturating_add(self.time.since(since.max(wait.counted_until)));
+                    wait.counted_until = self.time;
+                }
+                let patience = self.patience_after(wait.for_holders);
+                awaited
+                    .into_iter()
+                    .for_each(|(holder, id)| self.recalls.hurry(holder, id, self.time + patience, least));
+                self.txns.hurry(ino, patience);
             }
-            self.arbiter.stir(ino);
         }
-        // Nobody waits for these marks any more. The oldest recall stays, since the lease is reckoned from it.
-        let overdue = self.arbiter.open_to(holder).skip(1).take_while(|open| is_overdue(open.since));
-        let marks = overdue.filter(|open| open.recall.demand == Demand::Mark).map(|open| open.recall.id);
-        for id in marks.collect::<Vec<_>>() {
-            self.arbiter.close(holder, id);
-        }
+        self.arbiter.queues = queues;
+    }
+
+    fn awaited_recalls(&self, ino: Ino, waiter: &Waiter) -> Vec<(SessionId, RecallId)> {
+        let (Stage::Firm { .. }, Some(inode)) = (&waiter.stage, self.tree.get(ino)) else {
+            return self.open_marks(waiter).collect();
+        };
+        let claim = self.choose(waiter.session, ino, inode, &waiter.need, false);
+        let rivals = self.rivals(waiter.session, ino, inode, &claim).into_iter();
+        rivals.flat_map(|rival| self.recalls.revoking(ino, rival).map(move |id| (rival, id))).collect()
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use deputy_proto::{AskId, Batch, Ino, Instant, Note, Principal, SessionId, ShardId, Want};
+use deputy_proto::{AskId, Batch, Handback, Ino, Instant, Note, Principal, SessionId, ShardId, Want};
 use serde::{Deserialize, Serialize};
 
 use crate::{AuditId, ConnId, EvictionReason, Mark};
@@ -33,6 +33,10 @@ pub(crate) enum Command {
         session: SessionId,
         batch: Batch,
     },
+    Handback {
+        session: SessionId,
+        handback: Handback,
+    },
     Ask {
         session: SessionId,
         id: AskId,
@@ -52,8 +56,12 @@ pub(crate) enum Command {
         from: ShardId,
         note: Note,
     },
-    /// The session is past the deadline of a recall, and still says that it is working on it.
-    Overdue {
+    /// The session is silent, and a reader can wait no longer.
+    Fence {
+        session: SessionId,
+    },
+    /// The session's recalls get a full timeout again: it is waiting for the object store, which is down.
+    Extend {
         session: SessionId,
     },
     /// Changes nothing, but every replica passes it at the same state.
@@ -69,7 +77,9 @@ impl Command {
         size_of::<Command>()
             + match self {
                 Command::Hello { label, .. } => label.len(),
-                Command::Batch { batch, .. } => batch.records.len(),
+                Command::Batch { batch, .. } | Command::Handback { handback: Handback { batch, .. }, .. } => {
+                    batch.records.len()
+                }
                 Command::Ask { want: Want::Right { also, .. }, .. } => size_of_val(&also[..]),
                 Command::Goodbye { unused, .. } => size_of_val(&unused[..]),
                 _ => 0,

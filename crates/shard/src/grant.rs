@@ -117,8 +117,13 @@ impl State {
                 .then_some(child.attr)
         });
         let parent = inode.dir().map_or(ino, |dir| dir.parent);
-        let glimpse =
-            Glimpse { attr: inode.attr, is_changing: self.has_name_writers(ino), parent, entries, child };
+        let glimpse = Glimpse {
+            attr: inode.attr,
+            is_changing: self.has_name_writers(ino) || self.txns.is_in_doubt(ino),
+            parent,
+            entries,
+            child,
+        };
         for shown in [ino].into_iter().chain(named.map(|target| target.ino)) {
             if let Some(custody) = self.tree.custody_mut(shown) {
                 custody.shown = true;

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Instant, SessionId};
+use deputy_proto::{Handback, Instant, SessionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::command::Command;
@@ -54,16 +54,26 @@ impl Intake {
 
     pub(crate) fn push(&mut self, command: Command) {
         self.bytes += command.weight();
-        match &command {
-            Command::Batch { session, batch }
-                if batch.records.len() > EXPRESS_BYTES || self.in_bulk.contains_key(session) =>
+        let is_bulk = |session: &SessionId| match &command {
+            Command::Batch { batch, .. } | Command::Handback { handback: Handback { batch, .. }, .. }
+                if batch.records.len() > EXPRESS_BYTES =>
             {
-                *self.in_bulk.entry(*session).or_default() += 1;
-                self.crowd.insert(*session);
+                true
+            }
+            _ => self.has_bulk_from(*session),
+        };
+        match batch_of(&command).filter(is_bulk) {
+            Some(session) => {
+                *self.in_bulk.entry(session).or_default() += 1;
+                self.crowd.insert(session);
                 self.bulk.push_back(command);
             }
-            _ => self.express.push_back(command),
+            None => self.express.push_back(command),
         }
+    }
+
+    pub(crate) fn has_bulk_from(&self, session: SessionId) -> bool {
+        self.in_bulk.contains_key(&session)
     }
 
     /// The commands for one entry.
@@ -105,7 +115,11 @@ impl Intake {
 }
 
 fn batch_of(command: &Command) -> Option<SessionId> {
-    if let Command::Batch { session, .. } = command { Some(*session) } else { None }
+    if let Command::Batch { session, .. } | Command::Handback { session, .. } = command {
+        Some(*session)
+    } else {
+        None
+    }
 }
 
 /// Moves one lane's worth of commands, and returns their weight.

@@ -3,31 +3,46 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Instant, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_REACH, Need, Note, Outcome, Principal, Refusal, Reply,
-    Request, ServerId, SessionId, ShardId, Space, Want, encode,
+    Instant, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_REACH, Need, Note, Outcome, Principal, Progress, Refusal,
+    Reply, Request, ServerId, SessionId, ShardId, Space, Want, encode,
 };
 use rustc_hash::FxHashMap;
 
 use crate::command::{Command, Entry};
+
 use crate::intake::Intake;
-use crate::lease::{Lease, LeaseClock};
+use crate::lease::{Lease, LeaseClock, least_patience};
 use crate::numbers::MAX_OPEN_GRANTS;
 use crate::output::Notice;
 use crate::reach::Audience;
 use crate::space::{Allowance, Headroom};
 use crate::state::{CHORE_INTERVAL, State};
-use crate::{AuditId, Config, ConnId, Mark, Output};
+use crate::store_watch::{SLOW_WRITE, StoreHealth, StoreWatch};
+use crate::{AuditId, Config, ConnId, EvictionReason, Mark, Output};
 
 /// Entries proposed and not yet applied. Behind them commands wait, and so gather into fewer entries.
 const MAX_IN_FLIGHT: usize = 4;
 /// A shard whose oldest proposal has waited this long is not serving.
 const STALL: Duration = Duration::from_millis(300);
 const NOTE_INTERVAL: Duration = Duration::from_millis(200);
+/// How long live clients may take to find a new leader. Until then, their silence is no reason to fence them.
+const REGROUPING: Duration = Duration::from_millis(1500);
+/// The pause before a command about a session is proposed again.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Leader {
     config: Config,
     clock: LeaseClock,
+    leading_since: Instant,
+    /// When any client last renewed. One that is silent while all are may be cut off by our own trouble.
+    reached_at: Instant,
+    store: StoreWatch,
+
+    /// Of all open recalls, as of the last tick.
+    next_deadline: Option<Instant>,
+
     intake: Intake,
     headroom: Headroom,
     /// Renewals not yet proposed; only a session's latest matters.
@@ -50,12 +65,33 @@ struct Watch {
     /// The credit that the client was last told.
     credit: u32,
     allowance: Allowance,
+    /// When it may next be fenced, or have its recalls extended.
+    next_verdict_at: Instant,
+}
+
+impl Watch {
+    fn new(now: Instant, promised_until: Instant, allowance: Allowance) -> Watch {
+        Watch {
+            conn: None,
+            lease: Lease::new(now, promised_until),
+            credit: 0,
+            allowance,
+            next_verdict_at: now,
+        }
+    }
+
+    fn is_ready_for_verdict(&mut self, now: Instant) -> bool {
+        let is_ready = now >= self.next_verdict_at;
+        if is_ready {
+            self.next_verdict_at = now + REPEAT_INTERVAL;
+        }
+        is_ready
+    }
 }
 
 struct Renewal {
     conn: ConnId,
     sent: Instant,
-    draining: bool,
     late: bool,
 }
 
@@ -63,23 +99,32 @@ struct Renewal {
 /// written to the log: they ride beside an entry, and are answered when it applies.
 struct Proposal {
     at: Instant,
+    /// The entry's own time.
+    time: Instant,
     renewals: BTreeMap<SessionId, Renewal>,
 }
 
 impl Leader {
     pub(crate) fn new(now: Instant, era: u64, config: Config, headroom: Headroom, state: &State) -> Leader {
         let promised_until = state.promises.last_until(state.time).max(state.time + config.recall_timeout);
-        let watch = || Watch {
-            conn: None,
-            lease: Lease::new(state.time, promised_until),
-            credit: 0,
-            allowance: Allowance::inherited(headroom),
+        let watch = |id| {
+            let limit = state.lease_limit(id).filter(|_| !probe::planted(Bug::RestartRecallTimeout));
+            let mut watch =
+                Watch::new(state.time, limit.unwrap_or(promised_until), Allowance::inherited(headroom));
+            if state.sessions.is_fenced(id) {
+                watch.lease.doom(EvictionReason::Unresponsive);
+            }
+            watch
         };
         let mut intake = Intake::default();
         intake.push(Command::Lead { era, recall_timeout: config.recall_timeout });
         Leader {
             config,
             clock: LeaseClock::starting_at(state.time, now),
+            leading_since: state.time,
+            reached_at: state.time,
+            store: StoreWatch::default(),
+            next_deadline: None,
             intake,
             headroom,
             renewals: BTreeMap::new(),
@@ -88,7 +133,7 @@ impl Leader {
             audience: Audience::new(now, &config),
             chores_are_due: false,
             notes_sent_at: state.time,
-            watches: state.sessions.iter().map(|(id, _)| (id, watch())).collect(),
+            watches: state.sessions.iter().map(|(id, _)| (id, watch(id))).collect(),
             sessions_by_conn: FxHashMap::default(),
         }
     }
@@ -143,13 +188,33 @@ impl Leader {
                 Command::Batch { session, batch }
             }
             (Request::Ask { id, want }, Some(session)) => Command::Ask { session, id, want },
-            (Request::Renew { sent, draining, late }, Some(session)) => {
-                self.renewals.insert(session, Renewal { conn, sent, draining, late });
+            (Request::Handback(handback), Some(session)) => Command::Handback { session, handback },
+            (Request::Renew { sent, progress, late }, Some(session)) => {
+                self.on_progress(session, progress);
+                self.renewals.insert(session, Renewal { conn, sent, late });
                 return None;
             }
         };
         self.intake.push(command);
         None
+    }
+
+    /// Only a holder that keeps renewing gets more time while the store is down.
+    fn on_progress(&mut self, session: SessionId, progress: Progress) {
+        let now = self.clock.now();
+        let Some(watch) = self.watches.get_mut(&session) else { return };
+        self.reached_at = now;
+        watch.lease.note_progress(now, progress);
+        let is_excused =
+            matches!(progress, Progress::Uploading { .. }) && self.store.health(now) == StoreHealth::Down;
+        if is_excused && watch.is_ready_for_verdict(now) {
+            self.intake.push(Command::Extend { session });
+        }
+    }
+
+    pub(crate) fn on_store_tested(&mut self, now: Instant, has_succeeded: bool) {
+        let now = self.advance_clock(now);
+        self.store.on_tested(now, has_succeeded);
     }
 
     /// Tells every client at once if that closes or opens its window.
@@ -178,34 +243,61 @@ impl Leader {
     }
 
     pub(crate) fn doom(&mut self, session: SessionId) -> bool {
-        self.watches.get_mut(&session).map(|watch| watch.lease.doom()).is_some()
+        self.watches.get_mut(&session).map(|watch| watch.lease.doom(EvictionReason::Operator)).is_some()
     }
 
     pub(crate) fn tick(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
         self.audience.tick(now, self.is_prompt(now));
         let now = self.advance_clock(now);
         self.intake.tick(now);
-        for (&session, watch) in &mut self.watches {
-            let is_recalled = || state.arbiter.recalled_since(session).is_some();
-            let is_dispensable = || state.sessions.is_dispensable(session);
-            if let Some(reason) = watch.lease.expire(now, is_recalled, is_dispensable, &self.config) {
-                self.intake.push(Command::Evict { session, reason });
-            } else if watch.lease.is_draining(now, &self.config)
-                && state
-                    .arbiter
-                    .recalled_since(session)
-                    .is_some_and(|at| now.since(at) >= self.config.recall_timeout)
-            {
-                self.intake.push(Command::Overdue { session });
-            }
-        }
+        self.next_deadline = state.recalls.next_deadline();
+        self.watch_sessions(now, state, out);
         if now.since(self.notes_sent_at) >= NOTE_INTERVAL {
             self.notes_sent_at = now;
             for to in (0..self.config.shards).map(ShardId) {
                 out.extend(state.txns.notes_to(to).map(|note| Output::Note { to, note }));
             }
         }
-        self.chores_are_due = now.since(state.time) >= CHORE_INTERVAL && state.orphans.any_due(now);
+        // While anybody waits, the log's time must keep up, or the next leader would count the same seconds again.
+        let has_chores = state.orphans.any_due(now) || state.recalls.len() > 0 || state.arbiter.has_waiters();
+        self.chores_are_due = now.since(state.time) >= CHORE_INTERVAL && has_chores;
+    }
+
+    /// Evicts or fences those whose time is up.
+    fn watch_sessions(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
+        let timeout = self.config.recall_timeout;
+        for (&session, watch) in &mut self.watches {
+            let deadlines = state.recalls.deadlines(session).filter(|_| !state.sessions.is_fenced(session));
+            if let Some(deadlines) = deadlines {
+                if let Some(Progress::Uploading { age, bytes }) =
+                    watch.lease.progress_within(now, timeout / 4)
+                    && age >= SLOW_WRITE / 2
+                {
+                    out.extend(self.store.begin_test(now).then_some(Output::TestStore { bytes }));
+                    if self.store.health(now) != StoreHealth::Up {
+                        continue;
+                    }
+                }
+                // Its answer may be in our own queue.
+                if self.intake.has_bulk_from(session) && now < deadlines.evict_at + timeout {
+                    continue;
+                }
+            }
+            let is_at_work = || match watch.lease.progress_within(now, least_patience(timeout)) {
+                Some(Progress::Answering) => true,
+                Some(Progress::Uploading { age, .. }) => age < SLOW_WRITE,
+                Some(Progress::Done) | None => false,
+            };
+            let is_overdue = deadlines.is_some_and(|it| it.fence_at <= self.reached_at)
+                && now.since(self.leading_since) >= REGROUPING
+                && !is_at_work();
+            let is_dispensable = || state.sessions.is_dispensable(session);
+            if let Some(reason) = watch.lease.expire(now, deadlines.is_some(), is_dispensable, &self.config) {
+                self.intake.push(Command::Evict { session, reason });
+            } else if is_overdue && watch.is_ready_for_verdict(now) {
+                self.intake.push(Command::Fence { session });
+            }
+        }
     }
 
     pub(crate) fn propose(&mut self, now: Instant) -> Option<Vec<u8>> {
@@ -215,7 +307,7 @@ impl Leader {
         }
         let time = self.advance_clock(now);
         self.chores_are_due = false;
-        self.in_flight.push_back(Proposal { at: now, renewals: std::mem::take(&mut self.renewals) });
+        self.in_flight.push_back(Proposal { at: now, time, renewals: std::mem::take(&mut self.renewals) });
         Some(encode(&Entry { time, commands: self.intake.take() }))
     }
 
@@ -233,7 +325,7 @@ impl Leader {
             self.on_notice(now, notice, out);
         }
         if let Some(proposal) = self.in_flight.pop_front() {
-            self.answer_renewals(now, proposal.renewals, is_prompt, state, out);
+            self.answer_renewals(now, proposal.renewals, is_prompt, None, state, out);
         }
     }
 
@@ -251,7 +343,9 @@ impl Leader {
     pub(crate) fn on_confirmed(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
         self.audience.keep_alive(now, out);
         let (now, renewals) = (self.advance_clock(now), self.confirming.take().unwrap_or_default());
-        self.answer_renewals(now, renewals, false, state, out);
+        // An entry that is not applied yet may open a recall, and these were sent after its time.
+        let limit = self.in_flight.front().map(|oldest| oldest.time + self.config.recall_timeout);
+        self.answer_renewals(now, renewals, false, limit, state, out);
     }
 
     /// This replica is known to have led after it got these.
@@ -260,19 +354,18 @@ impl Leader {
         now: Instant,
         renewals: BTreeMap<SessionId, Renewal>,
         is_prompt: bool,
+        limit: Option<Instant>,
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
-        for (session, Renewal { conn, sent, draining, late }) in renewals {
+        for (session, Renewal { conn, sent, late }) in renewals {
             if let Some(watch) = self.watches.get_mut(&session).filter(|watch| watch.conn == Some(conn)) {
-                let is_stale = watch.lease.is_stale(sent, now, &self.config);
-
                 // A client whose packets are seconds late has failed, though it answers each recall in time:
                 // whoever needed it twice would wait twice. Its lease runs out, unless the delay is ours.
-                let lease = if (late || is_stale) && is_prompt {
-                    watch.lease.greet(now)
-                } else {
-                    watch.lease.renew(now, state.arbiter.recalled_since(session), draining, &self.config)
+                let limit = state.lease_limit(session).into_iter().chain(limit).min();
+                let lease = match late && is_prompt {
+                    true => watch.lease.greet(now),
+                    false => watch.lease.renew(now, limit, self.next_deadline, &self.config),
                 };
                 out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
                 // A client that has gone quiet must not keep credit from a time when it had few rivals.
@@ -300,17 +393,12 @@ impl Leader {
             }
             Notice::Usage { session, id, saved, used } => {
                 let outcome = Outcome::Space(Space { used, room_bytes: self.headroom.room_bytes });
-                self.send(session, Reply::Answer { id, saved, outcome }, out);
+                self.send(session, Reply::Answer { id, saved, waited: Default::default(), outcome }, out);
             }
             Notice::Attached { conn, session, sent, saved } => {
                 // A connection carries one session of this shard, and a session uses one connection.
                 self.on_disconnect(conn);
-                let fresh = || Watch {
-                    conn: None,
-                    lease: Lease::new(now, now + self.config.recall_timeout),
-                    credit: 0,
-                    allowance: Allowance::default(),
-                };
+                let fresh = || Watch::new(now, now + self.config.recall_timeout, Allowance::default());
                 let watch = self.watches.entry(session).or_insert_with(fresh);
                 if let Some(old) = watch.conn.replace(conn) {
                     self.sessions_by_conn.remove(&old);
@@ -320,13 +408,16 @@ impl Leader {
                 self.send(session, Reply::Welcome { sent, session, saved, lease }, out);
                 self.on_notice(now, Notice::Saved { session, through: saved }, out);
             }
+            Notice::Fenced(session) => {
+                self.watches
+                    .entry(session)
+                    .and_modify(|watch| watch.lease.doom(EvictionReason::Unresponsive));
+                self.send(session, Reply::Fenced, out);
+            }
             Notice::Ended(session) => {
                 if let Some(conn) = self.watches.remove(&session).and_then(|watch| watch.conn) {
                     self.sessions_by_conn.remove(&conn);
                 }
-            }
-            Notice::Wanted(session) => {
-                self.watches.get_mut(&session).into_iter().for_each(|watch| watch.lease.want(now));
             }
         }
     }

@@ -3,22 +3,33 @@
 //! The leader keeps one promise to each session: not to evict it before a certain time. A lease is that
 //! promise less a margin, and the client counts it from when it *sent* its request. So a client has
 //! stopped using its rights before anybody else gets them, provided that clocks run within a tenth of the
-//! same speed. A new leader starts by promising a full timeout to everyone, which outlasts any lease that
-//! its predecessors gave.
+//! same speed. A new leader starts by promising a full timeout, which outlasts any lease that its predecessors
+//! gave. A session with an open recall is promised only until that recall's deadline, which no lease has passed.
+//!
+//! While any recall is open, all leases end at its deadline too, or soon after they are asked for. A call that has
+//! waited out one holder then never has a whole lease of another to wait out.
 
 use std::time::Duration;
 
-use deputy_proto::Instant;
+use deputy_proto::{Instant, Progress};
 use serde::{Deserialize, Serialize};
 
 use crate::{Config, EvictionReason};
 
 /// The most that the lease clock moves in one step. A longer gap was the server's own stall.
 const MAX_STEP: Duration = Duration::from_millis(200);
-/// How long another shard's request for a decision counts as somebody needing the session.
-const WANTED_FOR: Duration = Duration::from_secs(2);
 /// The most silence allowed to a session that has nothing to lose, or whose place may be needed.
 const SHORT_WINDOW: Duration = Duration::from_secs(45);
+
+/// The time that a holder gets however long a call has waited for others, and the silence that costs it that.
+pub(crate) fn least_patience(recall_timeout: Duration) -> Duration {
+    recall_timeout / 10
+}
+
+/// The lease that goes with a promise of this length.
+pub(crate) fn lease_within(promise: Duration) -> Duration {
+    promise * 9 / 10
+}
 
 /// Time during which the shard was able to serve. It never runs fast, so promises in it are safe; and it
 /// stands still through an outage, so that no outage evicts a live client.
@@ -67,19 +78,19 @@ impl Promises {
 
 pub(crate) struct Lease {
     promised_until: Instant,
+    /// A silent client is kept until then, unless it has been fenced. It is never before `promised_until`.
+    spared_until: Instant,
     heard_at: Instant,
-    draining_at: Option<Instant>,
-    /// When its latest renewal was sent, by its clock, and heard, by ours.
-    last_renewal: Option<(Instant, Instant)>,
-    wanted_until: Instant,
+    /// What its latest renewal said of its recalls, and when that came.
+    progress: (Progress, Instant),
     standing: Standing,
 }
 
 #[derive(PartialEq)]
 enum Standing {
     Good,
-    /// An operator wants it gone, once its lease has run out.
-    Doomed,
+    /// It gets no more lease, and is evicted when what it has runs out.
+    Doomed(EvictionReason),
     /// Its eviction is on the way to the log.
     Evicting,
 }
@@ -88,10 +99,9 @@ impl Lease {
     pub(crate) fn new(now: Instant, promised_until: Instant) -> Lease {
         Lease {
             promised_until,
+            spared_until: promised_until,
             heard_at: now,
-            draining_at: None,
-            last_renewal: None,
-            wanted_until: Instant::default(),
+            progress: (Progress::Done, now),
             standing: Standing::Good,
         }
     }
@@ -100,50 +110,48 @@ impl Lease {
     /// hear goes on greeting, and must run out of time like any other that is cut off.
     pub(crate) fn greet(&mut self, now: Instant) -> Duration {
         self.heard_at = now;
-        if self.standing == Standing::Good { self.promised_until.since(now) * 9 / 10 } else { Duration::ZERO }
+        if self.standing == Standing::Good {
+            lease_within(self.promised_until.since(now))
+        } else {
+            Duration::ZERO
+        }
     }
 
-    /// Notes a renewal, and says whether it was much longer on its way than the last. TCP holds back what a client
-    /// sends once it hears nothing, so what such a renewal says may be from before the client failed.
-    pub(crate) fn is_stale(&mut self, sent: Instant, now: Instant, config: &Config) -> bool {
-        self.last_renewal.replace((sent, now)).is_some_and(|(last_sent, last_heard)| {
-            now.since(last_heard) > sent.since(last_sent) + config.recall_timeout / 4
-        })
-    }
-
-    /// Returns the lease to tell the client. It never runs past the deadline of a recall, if one has been
-    /// open since `recalled`, unless the client is `draining`.
+    /// Returns the lease to tell the client. It never runs past `limit`, and if possible not past `next_deadline`.
     pub(crate) fn renew(
         &mut self,
         now: Instant,
-        recalled: Option<Instant>,
-        draining: bool,
+        limit: Option<Instant>,
+        next_deadline: Option<Instant>,
         config: &Config,
     ) -> Duration {
         if self.standing == Standing::Good {
-            let from = recalled.filter(|_| !draining).map_or(now, |recalled| recalled.min(now));
-            self.promised_until = self.promised_until.max(from + config.recall_timeout);
-            self.draining_at = draining.then_some(now);
+            let full = now + config.recall_timeout;
+            let longest = limit.map_or(full, |limit| limit.min(full));
+            let shortest = now + least_patience(config.recall_timeout);
+            let end = next_deadline.map_or(longest, |deadline| deadline.max(shortest).min(longest));
+            self.promised_until = self.promised_until.max(end);
+            self.spared_until = self.spared_until.max(longest);
         }
         self.greet(now)
     }
 
-    /// Whether its latest renewal said that it is draining, and the next is not yet missing.
-    pub(crate) fn is_draining(&self, now: Instant, config: &Config) -> bool {
-        self.draining_at.is_some_and(|at| now.since(at) < config.recall_timeout / 4)
+    pub(crate) fn note_progress(&mut self, now: Instant, progress: Progress) {
+        self.progress = (progress, now);
+    }
+
+    /// What the client has said of its recalls within the last `span`.
+    pub(crate) fn progress_within(&self, now: Instant, span: Duration) -> Option<Progress> {
+        Some(self.progress.0).filter(|_| now.since(self.progress.1) < span)
     }
 
     pub(crate) fn silent_for(&self, now: Instant) -> Duration {
         now.since(self.heard_at)
     }
 
-    pub(crate) fn want(&mut self, now: Instant) {
-        self.wanted_until = now + WANTED_FOR;
-    }
-
-    pub(crate) fn doom(&mut self) {
+    pub(crate) fn doom(&mut self, reason: EvictionReason) {
         if self.standing == Standing::Good {
-            self.standing = Standing::Doomed;
+            self.standing = Standing::Doomed(reason);
         }
     }
 
@@ -151,15 +159,16 @@ impl Lease {
     pub(crate) fn expire(
         &mut self,
         now: Instant,
-        is_recalled: impl FnOnce() -> bool,
+        is_needed: bool,
         is_dispensable: impl FnOnce() -> bool,
         config: &Config,
     ) -> Option<EvictionReason> {
         let reason = match self.standing {
             _ if now < self.promised_until => return None,
             Standing::Evicting => return None,
-            Standing::Doomed => EvictionReason::Operator,
-            Standing::Good if now < self.wanted_until || is_recalled() => EvictionReason::Unresponsive,
+            Standing::Doomed(ref reason) => reason.clone(),
+            Standing::Good if now < self.spared_until => return None,
+            Standing::Good if is_needed => EvictionReason::Unresponsive,
             Standing::Good if self.silent_for(now) >= config.reconnect_window => EvictionReason::Silent,
             Standing::Good if self.silent_for(now) >= SHORT_WINDOW && is_dispensable() => {
                 EvictionReason::Silent

@@ -1,15 +1,20 @@
 //! Advisory locks. They have nothing to do with rights, and end with their session.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use deputy_proto::{Ino, Lock, LockOwner, Mode, Outcome, SessionId};
 use serde::{Deserialize, Serialize};
 
-use crate::output::{Notice, Notices};
+use crate::output::Notices;
+use crate::recalls::Subject;
 use crate::state::State;
 
 /// The most locks that a session may ask for. Unlocking the middle of a range may take it to twice that.
 pub(crate) const MAX_LOCKS: usize = 1 << 14;
+
+/// How often the holder of a lock that others want must show that it is alive.
+const INQUIRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Locks(BTreeMap<Ino, Held>);
@@ -49,7 +54,7 @@ impl State {
         let held = self.locks.0.get(&ino).into_iter().flatten();
         if let Some((holder, other)) = held.map(|(&(holder, ..), &other)| (holder, other)).find(is_in_way) {
             // If the holder is dead, its lock must not outlast the recall timeout.
-            out.push(|| Notice::Wanted(holder));
+            self.inquire_after(holder, out);
             // A process id means nothing on another machine.
             return Outcome::Conflict(Some(Lock {
                 pid: if holder == session { other.pid } else { 0 },
@@ -63,6 +68,16 @@ impl State {
             self.relock(session, ino, lock.owner, (lock.first, lock.last), Some(lock));
         }
         Outcome::Conflict(None)
+    }
+
+    fn inquire_after(&mut self, holder: SessionId, out: &mut Notices) {
+        let is_recalled = self.recalls.to(holder).next().is_some();
+        if let Some(session) = self.sessions.get_mut(holder).filter(|_| !is_recalled)
+            && session.inquired_at.is_none_or(|at| self.time.since(at) >= INQUIRY_INTERVAL)
+        {
+            session.inquired_at = Some(self.time);
+            self.open_recall(holder, out, |_| Subject::Life);
+        }
     }
 
     /// Replaces whatever `owner` holds from `first` to `last` with `new`.

@@ -15,6 +15,9 @@ pub enum Output {
     Reply { conn: ConnId, reply: Reply },
     /// For the leader of another shard. It may be dropped: the shard repeats it until it is heard.
     Note { to: ShardId, note: Note },
+    /// Write an object of this size to the object store and delete it, then call
+    /// [`on_store_tested`](crate::Shard::on_store_tested).
+    TestStore { bytes: u32 },
     /// For the operator's log.
     Evicted { session: SessionId, label: String, reason: EvictionReason },
 }
@@ -64,9 +67,8 @@ pub(crate) enum Notice {
         saved: Seq,
         used: Usage,
     },
+    Fenced(SessionId),
     Ended(SessionId),
-    /// Another shard is waiting for this session to decide a transaction.
-    Wanted(SessionId),
 }
 
 /// Collects notices on the leader. On a follower it spares the work of building them.

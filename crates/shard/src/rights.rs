@@ -46,6 +46,11 @@ impl Claim {
         Claim { mode, name: None }
     }
 
+    /// Whether it is for a reader. An anchor, which is a right on the empty name, is for a rename.
+    pub(crate) fn only_looks(&self) -> bool {
+        self.mode == Mode::Read && self.name.as_ref().is_none_or(|name| !name.is_empty())
+    }
+
     pub(crate) fn span(&self) -> Span {
         self.name.as_ref().map_or(Span::Whole, |name| Span::Names(NameRange::only(name)))
     }
@@ -114,7 +119,11 @@ impl State {
                 }
             }
         }
-        rivals.retain(|&rival| rival != asker && self.sessions.is_live(rival));
+        // A fenced session changes nothing more, but may still answer its programs from what it has cached.
+        let counts = |id| {
+            if claim.only_looks() { self.sessions.active(id).is_some() } else { self.sessions.is_live(id) }
+        };
+        rivals.retain(|&rival| rival != asker && counts(rival));
         rivals
     }
 
@@ -142,6 +151,16 @@ impl State {
             self.take_whole(session, ino, Demand::Leave);
         }
         self.take_parts(session, ino, span, Mode::Read);
+    }
+
+    /// Takes away the right on the whole of `dir`. One to write is replaced by one to write every name.
+    pub(crate) fn narrow(&mut self, session: SessionId, dir: Ino) {
+        let writes =
+            self.writes_whole(session, dir) && self.tree.get(dir).is_some_and(|it| it.dir().is_some());
+        self.take_whole(session, dir, Demand::Leave);
+        if writes {
+            self.give(session, dir, Mode::Write, &Span::Names(NameRange::all()));
+        }
     }
 
     /// Takes away whatever kept `demand` on `span` from being met.

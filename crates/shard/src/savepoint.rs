@@ -26,7 +26,7 @@ impl State {
         self.tree.roll_back();
         self.orphans.truncate(to.orphans);
         for record in applied {
-            if let Record::Decide { number, participants, .. } = record {
+            if let Record::Commit { number, participants, .. } = record {
                 let txn = TxnId { coordinator: self.tree.shard(), session: to.session, number: *number };
                 participants.iter().for_each(|&participant| self.txns.withdraw_decision(participant, txn));
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use deputy_proto::{Ino, Principal, Seq, SessionId};
+use deputy_proto::{Ino, Instant, Principal, Seq, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::numbers::Ranges;
@@ -22,6 +22,12 @@ pub(crate) struct Session {
     pub(crate) label: String,
     /// The watermark: every batch up to here is applied, and none after.
     pub(crate) saved: Seq,
+    /// The same for handbacks.
+    pub(crate) handed_back: Seq,
+    /// Once set, nothing more of it is applied, and its rights hold up only writers. No lease of it runs past this.
+    pub(crate) fenced_until: Option<Instant>,
+    /// When it was last asked whether it is alive.
+    pub(crate) inquired_at: Option<Instant>,
     pub(crate) ranges: Ranges,
     /// Until it has, its client holds no right, lock or number here.
     pub(crate) has_asked: bool,
@@ -66,6 +72,9 @@ impl Sessions {
             owner,
             label,
             saved: Seq(0),
+            handed_back: Seq(0),
+            fenced_until: None,
+            inquired_at: None,
             ranges: Ranges::default(),
             has_asked: false,
             asks: 0,
@@ -117,6 +126,15 @@ impl Sessions {
 
     pub(crate) fn is_live(&self, id: SessionId) -> bool {
         self.live.contains_key(&id)
+    }
+
+    pub(crate) fn is_fenced(&self, id: SessionId) -> bool {
+        self.get(id).is_some_and(|session| session.fenced_until.is_some())
+    }
+
+    /// A live session that has not been fenced.
+    pub(crate) fn active(&self, id: SessionId) -> Option<&Session> {
+        self.get(id).filter(|session| session.fenced_until.is_none())
     }
 
     /// Whether `id` was opened and is over. Once true, this stays true.

@@ -91,6 +91,13 @@ impl Shard {
         }
     }
 
+    /// Ends an [`Output::TestStore`].
+    pub fn on_store_tested(&mut self, now: Instant, has_succeeded: bool) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_store_tested(now, has_succeeded);
+        }
+    }
+
     pub fn on_disconnect(&mut self, conn: ConnId) {
         if let Some(leader) = &mut self.leader {
             leader.on_disconnect(conn);

@@ -13,6 +13,7 @@ use crate::lease::Promises;
 use crate::locks::Locks;
 use crate::numbers::Pool;
 use crate::orphans::Orphans;
+use crate::recalls::Recalls;
 use crate::rights::{Readers, Rights};
 use crate::session::Sessions;
 use crate::split::Split;
@@ -54,6 +55,7 @@ struct Head {
     sessions: Sessions,
     pool: Pool,
     arbiter: Arbiter,
+    recalls: Recalls,
     orphans: Orphans,
     locks: Locks,
     txns: Txns,
@@ -154,6 +156,7 @@ impl Head {
             sessions,
             pool,
             arbiter,
+            recalls,
             orphans,
             locks,
             txns,
@@ -169,6 +172,7 @@ impl Head {
             sessions,
             pool,
             arbiter,
+            recalls,
             orphans,
             locks,
             txns,
@@ -186,6 +190,7 @@ impl Head {
             sessions,
             pool,
             arbiter,
+            recalls,
             orphans,
             locks,
             txns,
@@ -202,6 +207,7 @@ impl Head {
             sessions,
             pool,
             arbiter,
+            recalls,
             orphans,
             locks,
             txns,

@@ -8,16 +8,19 @@ use std::time::Duration;
 
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug, Witness};
-use deputy_proto::{AskId, Ino, Instant, MAX_ASKS, Outcome, Principal, Refusal, Reply, Seq, SessionId, Want};
+use deputy_proto::{
+    AskId, Ino, Instant, MAX_ASKS, Outcome, Principal, Refusal, Reply, Seq, SessionId, Waited, Want,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::arbiter::{Arbiter, Waiter};
+use crate::arbiter::{Arbiter, Wait, Waiter};
 use crate::command::{Command, Entry};
 use crate::lease::Promises;
 use crate::locks::Locks;
 use crate::numbers::Pool;
 use crate::orphans::Orphans;
 use crate::output::{Notice, Notices, Output};
+use crate::recalls::Recalls;
 use crate::rights::Rights;
 use crate::session::Sessions;
 use crate::txn::Txns;
@@ -38,6 +41,7 @@ pub(crate) struct State {
     pub(crate) sessions: Sessions,
     pub(crate) pool: Pool,
     pub(crate) arbiter: Arbiter,
+    pub(crate) recalls: Recalls,
     pub(crate) orphans: Orphans,
     pub(crate) locks: Locks,
     pub(crate) txns: Txns,
@@ -66,6 +70,7 @@ impl State {
             sessions: Sessions::default(),
             pool: Pool::new(config.id),
             arbiter: Arbiter::default(),
+            recalls: Recalls::default(),
             orphans: Orphans::default(),
             locks: Locks::default(),
             txns: Txns::default(),
@@ -84,6 +89,7 @@ impl State {
         self.reap_orphans();
         if turn(self.time) != last_turn {
             self.sweep_rights(turn(self.time));
+            self.review_waits();
         }
         self.arbitrate(out);
     }
@@ -93,9 +99,12 @@ impl State {
             Command::Lead { era, recall_timeout } => {
                 self.enter_era(era);
                 self.promises.on_new_leader(self.time, recall_timeout);
-                self.arbiter.reset();
+                self.arbiter = Arbiter::default();
                 for id in self.sessions.iter().map(|(id, _)| id).collect::<Vec<_>>() {
                     self.sessions.get_mut(id).expect("just listed").asks = 0;
+                    if probe::planted(Bug::RestartRecallTimeout) {
+                        self.close_recalls_to(id);
+                    }
                 }
             }
             Command::Hello { conn, who, sent, resume, label } => match self.admit(who, resume, label) {
@@ -103,13 +112,15 @@ impl State {
                 Err(reply) => out.push(|| Notice::Direct(Output::Reply { conn, reply })),
             },
             Command::Batch { session, batch } => self.on_batch(session, &batch, out),
+            Command::Handback { session, handback } => self.on_handback(session, &handback, out),
             Command::Ask { session, id, want } => self.on_ask(session, id, want, out),
             Command::Goodbye { conn, who, session, unused } => {
                 let reply = self.on_goodbye(who, session, &unused, out);
                 out.push(|| Notice::Direct(Output::Reply { conn, reply }));
             }
             Command::Evict { session, reason } => self.evict(session, reason, out),
-            Command::Overdue { session } => self.refuse_overdue(session, out),
+            Command::Fence { session } => self.fence(session, out),
+            Command::Extend { session } => self.extend_recalls(session),
             Command::Note { from, note } => self.on_note(from, note, out),
             Command::Audit { .. } => {}
         }
@@ -151,23 +162,28 @@ impl State {
             self.arbiter.drop_waiters_of(id);
         }
         out.push(|| Notice::Attached { conn, session: id, sent, saved: session.saved });
-        for recall in self.arbiter.recalls_to(id) {
+        if session.fenced_until.is_some() {
+            out.push(|| Notice::Reply(id, Reply::Fenced));
+        }
+        for (recall, _) in self.recalls.to(id) {
             probe::reached("repeated a recall after a reconnect");
-            out.push(|| Notice::Reply(id, Reply::Recall(recall.clone())));
+            out.push(|| Notice::Reply(id, self.recalls.message(id, recall)));
         }
     }
 
     fn on_ask(&mut self, asker: SessionId, id: AskId, want: Want, out: &mut Notices) {
-        let Some(session) = self.sessions.get_mut(asker) else { return };
+        let Some(session) = self.sessions.get_mut(asker).filter(|it| it.fenced_until.is_none()) else {
+            return;
+        };
         session.has_asked = true;
         self.totals.asks += 1;
         let outcome = match want {
             Want::Right { .. } if session.asks >= MAX_ASKS => Outcome::Exhausted,
-            Want::Right { ino, need, also, reach, seniority } => {
+            Want::Right { ino, need, also, reach, seniority, waited } => {
                 session.asks += 1;
-                return self
-                    .arbiter
-                    .enqueue(ino, Waiter::new(asker, id, need, also, reach, seniority, self.time));
+                let waiter =
+                    Waiter::new(asker, id, need, also, reach, Wait::new(self.time, seniority, waited));
+                return self.arbiter.enqueue(ino, waiter);
             }
             Want::Numbers { ranges } => {
                 self.pool.grant(&mut session.ranges, ranges).map_or(Outcome::Exhausted, Outcome::Numbers)
@@ -178,12 +194,19 @@ impl State {
                 return out.push(|| Notice::Usage { session: asker, id, saved, used });
             }
         };
-        self.answer(asker, id, outcome, out);
+        self.answer(asker, id, Waited::default(), outcome, out);
     }
 
-    pub(crate) fn answer(&self, asker: SessionId, id: AskId, outcome: Outcome, out: &mut Notices) {
+    pub(crate) fn answer(
+        &self,
+        asker: SessionId,
+        id: AskId,
+        waited: Waited,
+        outcome: Outcome,
+        out: &mut Notices,
+    ) {
         let saved = || self.sessions.get(asker).expect("only live sessions are answered").saved;
-        out.push(|| Notice::Reply(asker, Reply::Answer { id, saved: saved(), outcome }));
+        out.push(|| Notice::Reply(asker, Reply::Answer { id, saved: saved(), waited, outcome }));
     }
 
     fn on_goodbye(
@@ -224,7 +247,7 @@ impl State {
         }
         self.orphans.pins.drop_session(id);
         self.abandon_txns(id);
-        self.arbiter.drop_recalls_to(id);
+        self.close_recalls_to(id);
         self.arbiter.drop_waiters_of(id);
         out.push(|| Notice::Ended(id));
     }

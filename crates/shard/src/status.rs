@@ -65,11 +65,11 @@ impl Shard {
             changes: state.totals.changes,
             records: state.totals.records,
             asks: state.totals.asks,
-            recalls: state.arbiter.recalls_sent(),
+            recalls: state.recalls.total(),
             evictions: state.totals.evictions,
             sessions: state.sessions.iter().len() as u64,
             waiting: state.arbiter.waiting() as u64,
-            open_recalls: state.arbiter.recalls_open() as u64,
+            open_recalls: state.recalls.len() as u64,
             queued_bytes: self.leader.as_ref().map_or(0, |leader| leader.intake().bytes() as u64),
         }
     }
@@ -84,7 +84,7 @@ impl Shard {
                 saved: session.saved,
                 changes: session.changes,
                 last_dir: session.last_dir,
-                recalled_for: self.state.arbiter.recalled_since(id).map(|since| self.state.time.since(since)),
+                recalled_for: self.state.recalls.first_opened(id).map(|since| self.state.time.since(since)),
                 connected,
                 silent_for,
             }

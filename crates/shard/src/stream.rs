@@ -21,13 +21,15 @@ pub(crate) enum Overstep {
     Transaction,
     #[error("it cut its rights or locks into too many pieces")]
     Fragments,
+    #[error("it put a change in a handback")]
+    WrongLane,
     #[error(transparent)]
     Tree(#[from] Breach),
 }
 
 impl State {
     pub(crate) fn on_batch(&mut self, id: SessionId, batch: &Batch, out: &mut Notices) {
-        let Some(session) = self.sessions.get(id) else { return };
+        let Some(session) = self.sessions.active(id) else { return };
         let expected = session.saved.next();
         if batch.seq < expected {
             return probe::reached("dropped a repeated batch");
@@ -67,7 +69,12 @@ impl State {
         out.push(|| Notice::Saved { session: id, through: batch.seq });
     }
 
-    fn on_record(&mut self, record: &Record, pack: PackId, proven: &mut Proven) -> Result<(), Overstep> {
+    pub(crate) fn on_record(
+        &mut self,
+        record: &Record,
+        pack: PackId,
+        proven: &mut Proven,
+    ) -> Result<(), Overstep> {
         let id = pack.session;
         if !matches!(record, Record::Create { .. } | Record::Update { .. } | Record::Change(_)) {
             *proven = Proven::default();
@@ -95,11 +102,15 @@ impl State {
                 self.note_release(ino);
                 self.check_fragments(id)?;
             }
-            Record::Answer { recall } => {
-                if let Some(recall) = self.arbiter.close(id, recall) {
-                    self.enforce(id, recall.ino, &recall.span, recall.demand);
+            Record::Narrow { dir, ctime } => {
+                if !self.writes_whole(id, dir) && !self.reads_whole(id, dir) {
+                    return Err(Overstep::NoRight(dir));
                 }
+                self.tree.raise_ctime(dir, ctime);
+                self.narrow(id, dir);
+                self.void_recalls(id, dir);
             }
+            Record::Answer { recall, is_complete } => self.on_answer(id, recall, is_complete),
             Record::Pin { ino, mode } => {
                 let has_right = self.writes_whole(id, ino) || self.reads_whole(id, ino);
                 if !has_right && !self.orphans.pins.covers(ino, id, mode) {
@@ -114,9 +125,10 @@ impl State {
                 self.check_fragments(id)?;
             }
             Record::Prepare { txn, ref change } => self.prepare(id, txn, change.clone())?,
-            Record::Decide { number, ref change, ref participants } => {
-                self.decide(id, number, change.as_ref(), participants)?;
+            Record::Commit { number, ref change, ref participants } => {
+                self.commit(id, number, change, participants)?
             }
+            Record::Doubt { txn } => self.doubt(id, txn),
             Record::Finish { txn, committed } => self.finish(txn, committed, Some(id)),
         }
         Ok(())
@@ -176,7 +188,7 @@ impl State {
 fn changed_dir(record: &Record) -> Option<Ino> {
     match record {
         Record::Create { place, .. } => Some(place.dir),
-        Record::Change(change) | Record::Decide { change: Some(change), .. } => match change {
+        Record::Change(change) | Record::Commit { change, .. } => match change {
             Change::Link { place, .. } | Change::Unlink { place, .. } | Change::Rename { to: place, .. } => {
                 Some(place.dir)
             }

@@ -4,19 +4,23 @@
 //! transaction never waits and is never refused. The shards' part is to finish without it:
 //!
 //! - A coordinator keeps each decision in its outbox until every participant has confirmed it.
-//! - A participant whose client is evicted mid-way is *in doubt*. It hides the inodes involved and asks.
-//! - If the client's session with the coordinator has ended and the outbox has no decision, there never
-//!   was one that the participant has yet to hear, and there never will be: the answer is to abort.
+//! - A participant is *in doubt* if its client is evicted mid-way, or gives up the rights. It hides the inodes
+//!   involved and asks the coordinator.
+//! - A coordinator with no decision in its outbox has none that the participant has yet to hear. It inquires of the
+//!   client. Once that has answered without committing, or its session is over, the answer is to abort.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use deputy_namespace::{Effect, Reach};
 use deputy_proto::probe;
-use deputy_proto::{Change, Ino, MAX_PREPARED, Note, Record, SessionId, ShardId, TxnId};
+use deputy_proto::{Change, Ino, MAX_PREPARED, Need, Note, Record, SessionId, ShardId, TxnId};
 use serde::{Deserialize, Serialize};
 
+use crate::lease::least_patience;
 use crate::output::{Notice, Notices, Output};
 use crate::prepared::{Prepared, PreparedTable};
+use crate::recalls::Subject;
 use crate::rights::Proven;
 use crate::state::State;
 use crate::stream::Overstep;
@@ -33,8 +37,8 @@ const NOTES_AT_ONCE: usize = 1 << 15;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Txns {
     prepared: PreparedTable,
-    /// Those of `prepared` whose session has ended.
-    in_doubt: BTreeSet<TxnId>,
+    /// Those of `prepared` whose session no longer stands behind them, and how long a reader can wait for each.
+    in_doubt: BTreeMap<TxnId, Duration>,
     /// Notes to repeat until they are confirmed.
     outbox: BTreeMap<ShardId, BTreeSet<Note>>,
 }
@@ -53,7 +57,27 @@ impl Txns {
     }
 
     pub(crate) fn is_in_doubt(&self, ino: Ino) -> bool {
-        self.prepared.involving(ino).any(|txn| self.in_doubt.contains(&txn))
+        self.prepared.involving(ino).any(|txn| self.in_doubt.contains_key(&txn))
+    }
+
+    /// Whether a transaction in doubt may have changed what `need` asks about `ino`. Of a directory in which it
+    /// only changes names, the other names and the permissions can still be shown.
+    pub(crate) fn hides(&self, ino: Ino, need: &Need) -> bool {
+        let in_doubt = self.prepared.involving(ino).filter(|txn| self.in_doubt.contains_key(txn));
+        let effects =
+            in_doubt.filter_map(|txn| self.prepared.get(txn)).flat_map(|it| it.reach.effects(&it.change));
+        effects.filter(|effect| effect.subject() == ino).any(|effect| match (effect, need) {
+            (Effect::Entry { .. }, Need::Stat) => false,
+            (Effect::Entry { place, .. }, Need::Lookup { name, .. }) => place.name == *name,
+            _ => true,
+        })
+    }
+
+    /// A reader of `ino` has only this much `patience` left.
+    pub(crate) fn hurry(&mut self, ino: Ino, patience: Duration) {
+        for txn in self.prepared.involving(ino) {
+            self.in_doubt.entry(txn).and_modify(|least| *least = patience.min(*least));
+        }
     }
 
     pub(crate) fn is_relocating(&self, ino: Ino) -> bool {
@@ -64,7 +88,7 @@ impl Txns {
     pub(crate) fn has_room_for(&self, records: &[Record]) -> bool {
         let is_barred = |record: &Record| match record {
             Record::Prepare { .. } => self.prepared_count() >= MAX_ALL_PREPARED,
-            Record::Decide { .. } => self.outbox_len() >= MAX_OUTBOX,
+            Record::Commit { .. } => self.outbox_len() >= MAX_OUTBOX,
             _ => false,
         };
         !records.iter().any(is_barred)
@@ -92,13 +116,14 @@ impl Txns {
     pub(crate) fn forget_session(&mut self, session: SessionId) {
         for txn in self.prepared.of_session(session).collect::<Vec<_>>() {
             self.prepared.remove(txn);
+            self.in_doubt.remove(&txn);
         }
     }
 
     pub(crate) fn put_in_doubt(&mut self, txns: Vec<(TxnId, Prepared)>) {
         for (txn, prepared) in txns {
             self.prepared.insert(txn, prepared);
-            self.in_doubt.insert(txn);
+            self.in_doubt.insert(txn, Duration::MAX);
         }
     }
 
@@ -114,7 +139,9 @@ impl Txns {
     /// Those of them to send to `to` next.
     pub(crate) fn notes_to(&self, to: ShardId) -> impl Iterator<Item = Note> {
         let doubts = self.in_doubt.range(TxnId { coordinator: to, session: SessionId(0), number: 0 }..);
-        let doubts = doubts.take_while(move |txn| txn.coordinator == to).map(|&txn| Note::InDoubt { txn });
+        let doubts = doubts
+            .take_while(move |(txn, _)| txn.coordinator == to)
+            .map(|(&txn, &patience)| Note::InDoubt { txn, patience });
         let posted = self.outbox.get(&to).into_iter().flatten().copied();
         posted.take(NOTES_AT_ONCE).chain(doubts.take(NOTES_AT_ONCE))
     }
@@ -133,21 +160,31 @@ impl State {
         })
     }
 
-    /// Puts in doubt what a session that is ending has prepared, and still has the rights for.
+    /// Puts in doubt all that a session which is ending has prepared.
     pub(crate) fn abandon_txns(&mut self, session: SessionId) {
         let sound = self.sound_txns(session);
         self.txns.forget_session(session);
         self.txns.put_in_doubt(sound);
     }
 
-    /// What a session has prepared, and still has the rights for.
+    /// What a session has prepared, and has not spoilt by giving up the rights for it too soon.
     pub(crate) fn sound_txns(&self, session: SessionId) -> Vec<(TxnId, Prepared)> {
-        let sound = |txn| {
-            let prepared = self.txns.prepared.get(txn)?;
-            self.authorise(session, &prepared.change, prepared.reach, &mut Proven::default()).ok()?;
-            Some((txn, prepared.clone()))
-        };
+        let sound = |txn| Some((txn, self.sound_txn(session, txn)?.clone()));
         self.txns.prepared.of_session(session).filter_map(sound).collect()
+    }
+
+    fn sound_txn(&self, session: SessionId, txn: TxnId) -> Option<&Prepared> {
+        self.txns.prepared.get(txn).filter(|it| it.session == session).filter(|it| {
+            self.txns.in_doubt.contains_key(&txn)
+                || self.authorise(session, &it.change, it.reach, &mut Proven::default()).is_ok()
+        })
+    }
+
+    /// The session is about to give up rights that `txn` relies on.
+    pub(crate) fn doubt(&mut self, session: SessionId, txn: TxnId) {
+        if self.sound_txn(session, txn).is_some() {
+            self.txns.in_doubt.entry(txn).or_insert(Duration::MAX);
+        }
     }
 
     pub(crate) fn prepare(&mut self, session: SessionId, txn: TxnId, change: Change) -> Result<(), Overstep> {
@@ -162,28 +199,46 @@ impl State {
         Ok(())
     }
 
-    pub(crate) fn decide(
+    pub(crate) fn commit(
         &mut self,
         session: SessionId,
         number: u64,
-        change: Option<&Change>,
+        change: &Change,
         participants: &[ShardId],
     ) -> Result<(), Overstep> {
         if participants.len() > MAX_PARTICIPANTS {
             return Err(Overstep::Transaction);
         }
         participants.iter().try_for_each(|&participant| self.check_peer(participant))?;
-        if let Some(change) = change {
-            let reach = self.reach_of(change);
-            self.authorise(session, change, reach, &mut Proven::default())?;
-            self.note_spanning_change(change);
-            self.perform(session, change, reach);
-        }
+        let reach = self.reach_of(change);
+        self.authorise(session, change, reach, &mut Proven::default())?;
+        self.note_spanning_change(change);
+        self.perform(session, change, reach);
         let txn = TxnId { coordinator: self.tree.shard(), session, number };
         for &participant in participants {
-            self.txns.post(participant, Note::Decided { txn, committed: change.is_some() });
+            self.txns.post(participant, Note::Decided { txn, committed: true });
         }
         Ok(())
+    }
+
+    /// The session has answered an inquiry about its transaction `number`.
+    pub(crate) fn presume_abort(&mut self, session: SessionId, number: u64, participant: ShardId) {
+        let txn = TxnId { coordinator: self.tree.shard(), session, number };
+        if !self.txns.is_posted(participant, Note::Decided { txn, committed: true }) {
+            self.txns.post(participant, Note::Decided { txn, committed: false });
+        }
+    }
+
+    fn inquire_about(&mut self, txn: TxnId, asker: ShardId, patience: Duration, out: &mut Notices) {
+        let is_about_it = |subject: &Subject| matches!(*subject, Subject::Txn { number, participant } if (number, participant) == (txn.number, asker));
+        let open = self.recalls.to(txn.session).find(|(_, subject)| is_about_it(subject)).map(|(id, _)| id);
+        let id = open.unwrap_or_else(|| {
+            probe::reached("inquired about a transaction");
+            self.open_recall(txn.session, out, |_| Subject::Txn { number: txn.number, participant: asker })
+        });
+        // The participant's clock does not run while it waits for us, so `patience` counts from the inquiry.
+        let until = self.recalls.since(txn.session, id) + patience;
+        self.recalls.hurry(txn.session, id, until, least_patience(self.promises.recall_timeout));
     }
 
     /// Carries out a decision that `by`, or else the coordinator, reports. Usually both do.
@@ -192,7 +247,7 @@ impl State {
             return;
         }
         let Prepared { session, change, reach } = self.txns.prepared.remove(txn).expect("just seen");
-        let was_in_doubt = self.txns.in_doubt.remove(&txn);
+        let was_in_doubt = self.txns.in_doubt.remove(&txn).is_some();
         if was_in_doubt {
             probe::reached(if committed {
                 "committed a transaction in doubt"
@@ -220,10 +275,10 @@ impl State {
                 Note::Finished { txn }
             }
             Note::Finished { txn } => return self.txns.withdraw_decision(from, txn),
-            Note::InDoubt { txn } if txn.coordinator == self.tree.shard() => {
+            Note::InDoubt { txn, patience } if txn.coordinator == self.tree.shard() => {
                 let is_decided = |committed| self.txns.is_posted(from, Note::Decided { txn, committed });
-                if self.sessions.is_live(txn.session) && !is_decided(true) && !is_decided(false) {
-                    return out.push(|| Notice::Wanted(txn.session));
+                if self.sessions.active(txn.session).is_some() && !is_decided(true) && !is_decided(false) {
+                    return self.inquire_about(txn, from, patience, out);
                 }
                 Note::Decided { txn, committed: is_decided(true) }
             }

@@ -25,7 +25,7 @@ impl Cue {
     pub(crate) fn of(request: &Request) -> Option<Cue> {
         let of_record = |record| match record {
             Record::Prepare { .. } => Some(Cue::Prepare),
-            Record::Decide { .. } => Some(Cue::Decide),
+            Record::Commit { .. } => Some(Cue::Decide),
             _ => None,
         };
         match request {
@@ -35,6 +35,7 @@ impl Cue {
                 decode::<Vec<Record>>(&batch.records).ok()?.into_iter().find_map(of_record)
             }
             Request::Renew { .. }
+            | Request::Handback(_)
             | Request::Goodbye { .. }
             | Request::Stranded
             | Request::Ping

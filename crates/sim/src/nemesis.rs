@@ -40,18 +40,23 @@ enum Fault {
     SlowAllDisks,
     MoveShard,
     StallStore,
+    CutClientFromStore,
+    /// Gives a shard a new leader every few seconds, while a client that it has just recalled is dead.
+    RotateLeaders,
+    /// Strands one client, and another just as the first is given up.
+    StrandInTurn,
 }
 
 use Fault::*;
 
 /// Faults of clients appear more than once: only they lose anything.
 #[rustfmt::skip]
-const FAULTS: [Fault; 31] = [
+const FAULTS: [Fault; 35] = [
     CrashClient, PauseClient, PauseClient, CutClient, CutClient, CutClientFromOne, CutClientFromOne,
     LagClient, ResetClient, ResetClient, JumpClock, CrashServer, CutPower, CrashAllServers, DamageDisk,
     PauseServer, PauseAllServers, IsolateServer, CutServers, LagServer, ResetServer, SlowDisk, MoveShard,
     StallStore, CrashClient, CutClient, CutClientFromOne, EvictClient, LoseServer, CutServerFromClients,
-    SlowAllDisks,
+    SlowAllDisks, StallStore, CutClientFromStore, RotateLeaders, StrandInTurn,
 ];
 
 /// The most clients that a run sees, crashed ones included.
@@ -165,6 +170,25 @@ impl Nemesis {
             StallStore => {
                 world.set_store_stalled(true);
                 self.later(world, |world| world.set_store_stalled(false));
+            }
+            CutClientFromStore => {
+                world.set_cut_from_store(client, true);
+                self.later(world, move |world| world.set_cut_from_store(client, false));
+            }
+            RotateLeaders => {
+                world.pause(client);
+                self.remedies.at(world.now() + secs(15), Box::new(move |world| world.resume(client)));
+                for turn in 1..=5 {
+                    self.remedies
+                        .at(world.now() + secs(3) * turn, Box::new(move |world| world.rotate_leader(shard)));
+                }
+            }
+            StrandInTurn => {
+                let next = clients[self.rng.usize(..clients.len())];
+                self.strand(world, client);
+                let at = world.now() + millis(self.rng.u64(3000..5000));
+                self.remedies.at(at, Box::new(move |world| world.isolate(next)));
+                self.remedies.at(at + secs(6), Box::new(move |world| world.reconnect(next)));
             }
         }
         if self.rng.u8(..4) == 0 {

@@ -28,6 +28,8 @@ impl Pack {
 pub(crate) struct Store {
     packs: BTreeMap<PackId, Pack>,
     pub is_stalled: bool,
+    /// The clients that alone can't reach it.
+    pub cut_off: Vec<ClientId>,
 }
 
 impl Store {

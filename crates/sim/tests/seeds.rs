@@ -84,3 +84,13 @@ fn a_forgotten_voter_is_caught() {
 fn a_reused_range_is_caught() {
     assert_caught(Bug::ReuseRange, Promise::Unique);
 }
+
+#[test]
+fn a_recall_timeout_that_restarts_with_each_leader_is_caught() {
+    assert_caught(Bug::RestartRecallTimeout, Promise::Progress);
+}
+
+#[test]
+fn a_saved_file_that_waits_for_the_store_is_caught() {
+    assert_caught(Bug::AnswerBehindStore, Promise::Progress);
+}

@@ -13,7 +13,7 @@ use deputy_local::Node;
 use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags};
 
-use crate::harness::{Cover, TestCluster, eventually, fail, fsync, succeed, syncfs, under_load};
+use crate::harness::{Cover, TestCluster, bash, eventually, fail, fsync, list, succeed, syncfs, under_load};
 use crate::tree::{Tree, contents};
 
 const KIB: usize = 1 << 10;
@@ -167,7 +167,7 @@ fn a_damaged_or_missing_pack_gives_eio_for_its_own_bytes_and_fsck_names_the_file
 }
 
 #[test]
-fn a_store_that_is_away_for_longer_than_any_timeout_fails_only_those_who_need_the_writer() {
+fn a_store_that_is_away_for_longer_than_any_timeout_fails_nobody() {
     let cluster = TestCluster::up("--mounts 3 --recall-timeout 3s --reconnect-window 3s");
     let (old, new) = (Tree::new("old", 1000), Tree::new("new", 3000));
     let (_open, job) = enter_job(&cluster);
@@ -182,11 +182,9 @@ fn a_store_that_is_away_for_longer_than_any_timeout_fails_only_those_who_need_th
             syncfs(&job).unwrap();
         });
         eventually("both have met the outage", || retries(&cluster, 0).min(retries(&cluster, 1)) > 0.0);
-        let intruder =
-            fs::read_dir(cluster.mount(2).join("job/new")).and_then(|mut names| names.next().transpose());
-        assert_eq!(Errno::from_io_error(&intruder.unwrap_err()), Some(Errno::BUSY));
+        let intruder = scope.spawn(|| list(&cluster.mount(2).join("job/new")));
         thread::sleep(3 * cluster.description().reconnect_window);
-        assert!(!reader.is_finished() && !writer.is_finished());
+        assert!(!reader.is_finished() && !writer.is_finished() && !intruder.is_finished());
         assert!(fail(&mut cluster.command("fsck")).contains("could not be completed"));
         drop(cover);
     });
@@ -195,11 +193,32 @@ fn a_store_that_is_away_for_longer_than_any_timeout_fails_only_those_who_need_th
 }
 
 #[test]
+fn what_is_saved_can_be_used_while_the_store_is_away_and_a_write_is_pending() {
+    let cluster = TestCluster::up("--mounts 3");
+    bash(&cluster.mount(0), "mkdir -p d/sub; echo old > d/old; touch d/doomed; ln -s old d/link; sync -f .");
+    let cover = Cover::new(store(&cluster), "ro");
+    bash(&cluster.mount(0), "echo pending > d/new");
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| fs::read_to_string(cluster.mount(2).join("d/new")).unwrap());
+        let seen =
+            bash(&cluster.mount(1), "stat -c %s d/old; readlink d/link; ls -A d/sub; test ! -e d/absent");
+        assert_eq!(seen, "4\nold\n");
+        bash(&cluster.mount(1), "rm d/doomed; touch d/other; chmod 600 d/old; sync -f .");
+        thread::sleep(2 * cluster.description().recall_timeout);
+        assert!(!waiting.is_finished());
+        drop(cover);
+        assert_eq!(waiting.join().unwrap(), "pending\n");
+    });
+    assert_eq!(list(&cluster.mount(0).join("d")), ["link", "new", "old", "other", "sub"]);
+    (0..3).for_each(|k| assert_eq!(cluster.metric(Node::Mount(k), "deputy_mount_evictions_total"), 0.0));
+}
+
+#[test]
 fn a_write_that_is_refused_does_not_stay_in_the_kernels_pages() {
-    let cluster = TestCluster::up("--mounts 2 --recall-timeout 3s");
+    let cluster = TestCluster::up("--mounts 2 --recall-timeout 40s");
     let [ours, theirs] = [0, 1].map(|k| cluster.mount(k).join("file"));
     fs::write(&theirs, "old bytes").unwrap();
-    fs::write(cluster.mount(1).join("other"), "").unwrap();
+
     syncfs(&cluster.mount(1)).unwrap();
     // Pages are cached only once the writer has been idle for long enough to share the file.
     thread::sleep(Duration::from_secs(2));
@@ -208,11 +227,13 @@ fn a_write_that_is_refused_does_not_stay_in_the_kernels_pages() {
     // Opening took the right to write. This takes it away again.
     assert_eq!(fs::read(&theirs).unwrap(), b"old bytes");
 
-    let cover = Cover::new(store(&cluster), "ro");
-    fs::write(cluster.mount(1).join("other"), "held up").unwrap();
-    eventually("the other mount has met the outage", || retries(&cluster, 1) > 0.0);
-    assert_eq!(rustix::io::pwrite(&file, b"new", 0), Err(Errno::BUSY));
-    drop(cover);
+    // The write waits for the other mount, and is refused when its program is killed.
+    cluster.pause(&[Node::Mount(1)]);
+    let mut writer = Command::new("printf").arg("new").stdout(file.try_clone().unwrap()).spawn().unwrap();
+    eventually("the write waits", || cluster.metric(Node::Mount(0), "deputy_mount_waiting_calls") > 0.0);
+    writer.kill().unwrap();
+    writer.wait().unwrap();
+    cluster.resume(&[Node::Mount(1)]);
     assert_eq!(std::io::read_to_string(&file).unwrap(), "old bytes");
     assert_eq!(fs::read(&ours).unwrap(), b"old bytes");
 }

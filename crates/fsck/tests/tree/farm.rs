@@ -66,6 +66,7 @@ impl Farm {
                 also: Vec::new(),
                 reach: 0,
                 seniority: Default::default(),
+                waited: Default::default(),
             },
         );
         farm.a = farm.create(0, place(Ino::ROOT, "a"), Kind::Dir);
@@ -100,7 +101,7 @@ impl Farm {
         let txn = TxnId { coordinator: ShardId(0), session: SessionId(1), number: self.transactions };
         [
             (1, Record::Prepare { txn, change: change.clone() }),
-            (0, Record::Decide { number: txn.number, change: Some(change), participants: vec![ShardId(1)] }),
+            (0, Record::Commit { number: txn.number, change, participants: vec![ShardId(1)] }),
             (1, Record::Finish { txn, committed: true }),
         ]
     }

@@ -37,6 +37,7 @@ pub(crate) struct Arena {
 pub(super) struct Seat {
     pub(super) session: Option<SessionId>,
     pub(super) sent: Seq,
+    pub(super) handed_back: Seq,
     pub(super) numbers: Range<Ino>,
     pub(super) recalls: Vec<RecallId>,
     must_greet: bool,
@@ -98,13 +99,15 @@ impl Arena {
                 also: Vec::new(),
                 reach: 0,
                 seniority: Default::default(),
+                waited: Default::default(),
             };
             self.send(shard, client, Request::Ask { id: AskId(0), want });
         }
         self.commit();
         for other in (0..CLIENTS).filter(|&other| other != client) {
             let recalls = self.seats[shard][other].recalls.drain(..);
-            let answers: Vec<_> = recalls.map(|recall| Record::Answer { recall }).collect();
+            let answers: Vec<_> =
+                recalls.map(|recall| Record::Answer { recall, is_complete: true }).collect();
             if !answers.is_empty() {
                 self.stream(shard, other, &answers);
             }
@@ -170,6 +173,9 @@ impl Arena {
                         Output::Note { to, note } => {
                             self.leaders[usize::from(to.0)].on_note(self.now, ShardId(shard as u16), note);
                         }
+                        Output::TestStore { bytes } => {
+                            self.leaders[shard].on_store_tested(self.now, bytes % 2 == 0)
+                        }
                         Output::Evicted { .. } => {}
                     }
                 }
@@ -192,10 +198,12 @@ impl Arena {
             }
             Reply::Answer { outcome: Outcome::Numbers(numbers), .. } => seat.numbers = numbers.clone(),
             Reply::Recall(recall) => seat.recalls.push(recall.id),
+            Reply::Inquiry(inquiry) => seat.recalls.push(inquiry.id),
+            &Reply::HandedBack { through } => seat.handed_back = seat.handed_back.max(through),
             Reply::Ended { .. } => *seat = Seat { must_greet: true, ..Seat::default() },
             Reply::Refused(_) | Reply::NotLeader { .. } => self.reconnect(shard, client),
             Reply::Answer { .. } | Reply::Renewed { .. } | Reply::Saved { .. } => {}
-            Reply::Try { .. } | Reply::Pong | Reply::Delayed => {}
+            Reply::Fenced | Reply::Try { .. } | Reply::Pong | Reply::Delayed => {}
         }
         self.transcript.frames.push(encode(&ToClient::Reply(ShardId(shard as u16), reply)));
     }

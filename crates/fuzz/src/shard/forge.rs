@@ -4,9 +4,9 @@
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use deputy_proto::{
-    AskId, Attr, Batch, Change, Edit, Edits, Ino, Instant, Kind, Lock, LockFamily, LockOwner, Mode, Name,
-    NameRange, Need, Note, OpenMode, Place, RecallId, Record, Removal, Request, Seq, SessionId, Settings,
-    ShardId, Span, Target, Timestamp, TxnId, Want, encode,
+    AskId, Attr, Batch, Change, Edit, Edits, Handback, Ino, Instant, Kind, Lock, LockFamily, LockOwner, Mode,
+    Name, NameRange, Need, Note, OpenMode, Place, Progress, RecallId, Record, Removal, Request, Seq,
+    SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId, Want, encode,
 };
 
 use super::arena::{Arena, Seat};
@@ -29,10 +29,16 @@ pub(super) struct Forge<'a, 'b> {
 impl Forge<'_, '_> {
     pub(super) fn request(&mut self) -> Result<Request> {
         Ok(match self.pick(24)? {
-            0..=13 => Request::Batch(self.batch()?),
+            0..=11 => Request::Batch(self.batch()?),
+            12 | 13 => Request::Handback(self.handback()?),
             14..=20 => Request::Ask { id: AskId(self.number()?), want: self.want()? },
             21 => {
-                Request::Renew { sent: Instant(self.number()?), draining: self.flag()?, late: self.flag()? }
+                let progress = match self.pick(3)? {
+                    0 => Progress::Done,
+                    1 => Progress::Answering,
+                    _ => Progress::Uploading { age: self.span()?, bytes: self.number()? as u32 },
+                };
+                Request::Renew { sent: Instant(self.number()?), progress, late: self.flag()? }
             }
             22 => {
                 let resume = self.flag()?.then_some(self.session()?);
@@ -50,7 +56,7 @@ impl Forge<'_, '_> {
         Ok(match self.pick(5)? {
             0 => Note::Decided { txn: self.txn()?, committed: self.flag()? },
             1 => Note::Finished { txn: self.txn()? },
-            2 => Note::InDoubt { txn: self.txn()? },
+            2 => Note::InDoubt { txn: self.txn()?, patience: self.span()? },
             3 => Note::Removed { dir: self.ino()? },
             _ => Note::Unforwarded { dir: self.ino()? },
         })
@@ -85,8 +91,27 @@ impl Forge<'_, '_> {
             need,
             also,
             reach: self.number()? as u32,
-            seniority: std::time::Duration::from_millis(self.number()?),
+            seniority: self.span()?,
+            waited: self.span()?,
         })
+    }
+
+    fn span(&mut self) -> Result<std::time::Duration> {
+        self.number().map(std::time::Duration::from_millis)
+    }
+
+    fn handback(&mut self) -> Result<Handback> {
+        let mut records: Vec<_> = (0..self.pick(8)?).map(|_| self.record()).collect::<Result<_>>()?;
+        if !self.is_lying()? {
+            records.retain(Record::only_gives_back);
+        }
+        let Seat { sent, handed_back, .. } = *self.seat();
+        let (after, seq) = if self.is_lying()? {
+            (Seq(self.number()?), Seq(self.number()?))
+        } else {
+            (sent, handed_back.next())
+        };
+        Ok(Handback { after, batch: Batch { seq, records: encode(&records).into() } })
     }
 
     fn batch(&mut self) -> Result<Batch> {
@@ -119,12 +144,16 @@ impl Forge<'_, '_> {
             }
             7 | 8 => Record::Update { ino: self.ino()?, settings: self.settings()?, edits: self.edits()? },
             9..=13 => Record::Change(self.change()?),
+            14 if self.flag()? => Record::Narrow { dir: self.ino()?, ctime: self.time()? },
             14 => Record::Downgrade { ino: self.ino()? },
             15 => {
                 let span = if self.flag()? { Span::Whole } else { Span::Names(self.range()?) };
                 Record::Release { ino: self.ino()?, span }
             }
-            16 | 17 => Record::Answer { recall: RecallId(self.seat().recalls.pop().map_or(1, |id| id.0)) },
+            16 | 17 => Record::Answer {
+                recall: RecallId(self.seat().recalls.pop().map_or(1, |id| id.0)),
+                is_complete: self.flag()?,
+            },
             18 => Record::Pin { ino: self.ino()?, mode: self.open_mode()? },
             19 => Record::Unpin { ino: self.ino()? },
             20 => Record::Unlock {
@@ -134,11 +163,12 @@ impl Forge<'_, '_> {
                 last: self.number()?,
             },
             21 => Record::Prepare { txn: self.txn()?, change: self.change()? },
-            22 => Record::Decide {
+            22 => Record::Commit {
                 number: self.pick(2)? as u64,
-                change: self.flag()?.then_some(self.change()?),
+                change: self.change()?,
                 participants: vec![self.other_shard()?; self.pick(5)?],
             },
+            _ if self.pick(3)? == 0 => Record::Doubt { txn: self.txn()? },
             _ => Record::Finish { txn: self.txn()?, committed: self.flag()? },
         })
     }

@@ -49,7 +49,6 @@ pub(super) fn errno(error: FsError, is_lock: bool) -> Errno {
         FsError::Interrupted => Errno::EINTR,
         FsError::Exhausted if is_lock => Errno::ENOLCK,
         FsError::Exhausted | FsError::NoSpace => Errno::ENOSPC,
-        FsError::Busy => Errno::EBUSY,
         FsError::TextBusy => Errno::ETXTBSY,
         FsError::Lost | FsError::StalePage | FsError::Unreadable => Errno::EIO,
     }

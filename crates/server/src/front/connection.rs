@@ -193,7 +193,7 @@ impl Connection {
 /// At least the memory that `request` takes, now that it has been decoded from so many bytes.
 fn weight(request: &Request, encoded_bytes: usize) -> usize {
     let growth = match request {
-        Request::Hello { .. } | Request::Renew { .. } | Request::Batch(_) => 1,
+        Request::Hello { .. } | Request::Renew { .. } | Request::Batch(_) | Request::Handback(_) => 1,
         Request::Stranded | Request::Ping | Request::Reached { .. } => 1,
         // Lists of inode numbers, each of which may have been one byte.
         Request::Ask { .. } | Request::Goodbye { .. } => size_of::<u64>(),

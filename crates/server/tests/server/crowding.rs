@@ -47,7 +47,10 @@ fn a_full_shard_pushes_back_keeps_order_and_lets_the_other_shard_renew() {
     for seq in 1..=100 {
         let batch = Batch { seq: Seq(seq), ..writer.batch(Ino::ROOT, &[seq.to_string()]) };
         writer.wire.send(ROOT_SHARD, Request::Batch(batch));
-        writer.wire.send(OTHER_SHARD, Request::Renew { sent: Instant(seq), draining: false, late: false });
+        writer.wire.send(
+            OTHER_SHARD,
+            Request::Renew { sent: Instant(seq), progress: deputy_proto::Progress::Done, late: false },
+        );
         writer
             .wire
             .expect(|_, reply| matches!(reply, Reply::Renewed { sent, .. } if sent.0 == seq).then_some(()));
@@ -73,7 +76,10 @@ fn a_client_that_is_held_back_for_long_is_not_taken_for_dead_and_raft_goes_on() 
     let flood = thread::spawn(move || (0..100).for_each(|_| flooder.send(stuck, ballast())));
     // Each renewal takes a round of Raft. Together they outlast the silence that ends a connection.
     for round in 0..100 {
-        wire.send(lively, Request::Renew { sent: Instant(round), draining: false, late: false });
+        wire.send(
+            lively,
+            Request::Renew { sent: Instant(round), progress: deputy_proto::Progress::Done, late: false },
+        );
         wire.expect(|_, reply| matches!(reply, Reply::Renewed { .. }).then_some(()));
         thread::sleep(Duration::from_millis(100));
     }
@@ -115,6 +121,7 @@ fn a_client_that_asks_and_never_reads_is_dropped() {
             also: Vec::new(),
             reach: 0,
             seniority: Default::default(),
+            waited: Default::default(),
         };
         let request = Request::Ask { id: AskId(id), want };
         if writer.wire.0.send(&ToServer { shard: ROOT_SHARD, request }).is_err() {

@@ -14,7 +14,8 @@ use deputy_proto::{
 use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster, eventually};
 use crate::wire::{Wire, Writer};
 
-const RENEW: Request = Request::Renew { sent: Instant(0), draining: false, late: false };
+const RENEW: Request =
+    Request::Renew { sent: Instant(0), progress: deputy_proto::Progress::Done, late: false };
 
 fn framed(payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_le_bytes(), payload].concat()

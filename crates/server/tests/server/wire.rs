@@ -91,6 +91,7 @@ impl Writer {
             also: Vec::new(),
             reach: 0,
             seniority: Default::default(),
+            waited: Default::default(),
         };
         assert!(matches!(wire.ask(right), Outcome::Granted(_)));
         Writer { wire, session, saved, numbers }

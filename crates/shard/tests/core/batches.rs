@@ -62,7 +62,11 @@ fn prepare() -> (Rig, usize, Vec<Record>) {
         write(large.ino, 0, &[]),
         rename(place(root, "a"), place(b.ino, "a"), a, None),
         Record::Change(unlink(place(root, "open"), open, true)),
-        Record::Decide { number: 0, change: None, participants: vec![ShardId(1)] },
+        Record::Commit {
+            number: 0,
+            change: crate::limits::change_elsewhere(),
+            participants: vec![ShardId(1)],
+        },
         Record::Release { ino: root, span: Span::Whole },
     ];
     (rig, client, records)

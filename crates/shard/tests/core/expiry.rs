@@ -73,10 +73,20 @@ fn a_renewal_that_lay_seconds_in_the_network_does_not_count_as_draining() {
     let mut rig = Rig::new();
     let [holder, reader] = [rig.join(), rig.join()];
     rig.take_root(holder);
-    rig.send(holder, Request::Renew { sent: Instant(0), draining: false, late: false });
+    rig.send(
+        holder,
+        Request::Renew { sent: Instant(0), progress: deputy_proto::Progress::Done, late: false },
+    );
     rig.ask(reader, Ino::ROOT, Need::List);
     rig.wait(4 * SECOND + SECOND / 2, &[]);
-    rig.send(holder, Request::Renew { sent: Instant(0) + SECOND, draining: true, late: false });
+    rig.send(
+        holder,
+        Request::Renew {
+            sent: Instant(0) + SECOND,
+            progress: deputy_proto::Progress::Answering,
+            late: false,
+        },
+    );
     rig.wait(SECOND, &[]);
     assert!(matches!(rig.replies(reader), [Reply::Answer { outcome: Outcome::Granted(_), .. }]));
 }

@@ -2,8 +2,8 @@
 
 use deputy_proto::{
     AskId, Change, Edit, Ino, Kind, Lock, LockFamily, LockOwner, MAX_NAME_BYTES, MAX_PREPARED, Mode, Name,
-    NameRange, Need, Place, Record, Refusal, Reply, Request, SessionId, Settings, ShardId, Span, Target,
-    Timestamp, TxnId, Want,
+    NameRange, Need, Place, Record, Refusal, Removal, Reply, Request, SessionId, Settings, ShardId, Span,
+    Target, Timestamp, TxnId, Want,
 };
 use deputy_shard::Snapshot;
 
@@ -46,12 +46,23 @@ fn a_batch_may_cut_a_file_into_any_number_of_extents() {
     assert!(rig.shard.snapshot().extents().map(|extent| extent.offset).eq(0..EXTENTS.into()));
 }
 
+/// A change of which no part is this shard's.
+pub(crate) fn change_elsewhere() -> Change {
+    let elsewhere = Ino::first_of(ShardId(1));
+    Change::Unlink {
+        place: Place { dir: elsewhere, name: Name::new(b"x").unwrap() },
+        removed: Removal { target: Target { ino: elsewhere.next(), kind: Kind::File }, retained: false },
+        time: Timestamp::default(),
+    }
+}
+
 #[test]
 fn decisions_that_nobody_confirms_are_bounded_and_repeated_a_few_at_a_time() {
     const EACH: u64 = 100_000;
     let mut rig = Rig::new();
     let client = rig.join();
-    let decide = |number| Record::Decide { number, change: None, participants: vec![ShardId(1)] };
+    let decide =
+        |number| Record::Commit { number, change: change_elsewhere(), participants: vec![ShardId(1)] };
     let send = |batch| rig.stream(client, (batch * EACH..(batch + 1) * EACH).map(decide).collect());
     assert!((0..20).map(send).any(is_over_a_limit));
     rig.wait(SECOND / 4, &[]);
@@ -66,12 +77,7 @@ fn decisions_that_nobody_confirms_are_bounded_and_repeated_a_few_at_a_time() {
 #[test]
 fn transactions_that_outlive_their_sessions_are_bounded() {
     let mut rig = Rig::new();
-    let elsewhere = Ino::first_of(ShardId(1));
-    let change = Change::Link {
-        place: Place { dir: elsewhere, name: Name::new(b"x").unwrap() },
-        target: Target { ino: elsewhere.next(), kind: Kind::File },
-        time: Timestamp::default(),
-    };
+    let change = change_elsewhere();
     let abandon = |session| {
         let txn = |number| TxnId { coordinator: ShardId(1), session: SessionId(session), number };
         let prepare = |number| Record::Prepare { txn: txn(number), change: change.clone() };
@@ -89,12 +95,13 @@ fn marks_do_not_pile_up_behind_a_holder_that_is_held_up() {
     let (holder, reader) = (rig.join(), rig.join());
     rig.take_root(holder);
     for _ in 0..100 {
+        rig.greet(reader);
         rig.ask(reader, Ino::ROOT, Need::Stat);
         rig.wait(SECOND, &[holder, reader]);
     }
     assert!(rig.shard.status().open_recalls < 10, "{:?}", rig.shard.status());
-    // The first is still owed, and the holder is evicted for it once it stops making excuses.
-    assert!(rig.shard.sessions()[holder].recalled_for > Some(99 * SECOND));
+    // The last is still owed, and the holder is evicted for it once it stops renewing.
+    assert_eq!(rig.shard.status().evictions, 0);
     rig.wait(6 * SECOND, &[reader]);
     assert_eq!(rig.shard.status().evictions, 1);
 }

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    AskId, Batch, Edits, Ino, Instant, Kind, Mode, Name, Need, Outcome, Place, Principal, Record, Reply,
-    Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, Want, encode,
+    AskId, Batch, Edits, Ino, Instant, Kind, Mode, Name, Need, Outcome, Place, Principal, Progress, Record,
+    Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, Want, encode,
 };
 use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
 
@@ -97,7 +97,14 @@ impl Rig {
     }
 
     pub(crate) fn ask(&mut self, client: usize, ino: Ino, need: Need) -> Option<Reply> {
-        let want = Want::Right { ino, need, also: Vec::new(), reach: 0, seniority: Default::default() };
+        let want = Want::Right {
+            ino,
+            need,
+            also: Vec::new(),
+            reach: 0,
+            seniority: Default::default(),
+            waited: Default::default(),
+        };
         self.send(client, Request::Ask { id: AskId(0), want })
     }
 
@@ -125,21 +132,28 @@ impl Rig {
         ino
     }
 
-    /// Lets time pass. The `busy` clients keep saying that they are about to answer their recalls.
+    /// Lets time pass. The `busy` clients keep saying that they wait for the object store, which is down.
     pub(crate) fn wait(&mut self, span: Duration, busy: &[usize]) {
         for _ in 0..span.div_duration_f32(TICK).round() as u32 {
             self.now += TICK;
             self.shard.tick(self.now);
             self.commit();
             for &client in busy {
-                self.send(client, Request::Renew { sent: self.now, draining: true, late: false });
+                self.send(
+                    client,
+                    Request::Renew {
+                        sent: self.now,
+                        progress: Progress::Uploading { age: SECOND, bytes: 1 },
+                        late: false,
+                    },
+                );
             }
         }
     }
 
     /// The lease that a client gets if it says that its answers come late, and the commit takes `delay`.
     pub(crate) fn renew_late(&mut self, client: usize, delay: Duration) -> Duration {
-        let renewal = Request::Renew { sent: self.now, draining: false, late: true };
+        let renewal = Request::Renew { sent: self.now, progress: Progress::Done, late: true };
         self.shard.on_request(self.now, ConnId(client as u64), Principal(client as u128), renewal);
         let entry = self.shard.propose(self.now).unwrap();
         self.now += delay;

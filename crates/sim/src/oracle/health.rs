@@ -11,12 +11,17 @@ use crate::time::{Time, millis, secs};
 pub(crate) const PATROL: Duration = millis(250);
 /// How long after a fault has ended it still excuses waiting: for timeouts, back-off and elections.
 const AFTERMATH: Duration = secs(8);
+/// The same for the store, which takes only another try, and for a handover.
+const SHORT_AFTERMATH: Duration = millis(500);
 pub(crate) const RECALL_TIMEOUT: Duration = secs(5);
 
 #[derive(Default)]
 pub(crate) struct Health {
-    /// When a server, the network between servers, or the store was last in trouble.
+    /// When a server, or the network between servers, was last in trouble.
     outage: Option<Time>,
+    store_outage: Option<Time>,
+    /// When a leader was last asked to hand over.
+    handover: Option<Time>,
     /// When each client was dead, paused, lagging, or cut off from some server.
     spells: BTreeMap<ClientId, Vec<Range<Time>>>,
 }
@@ -24,6 +29,14 @@ pub(crate) struct Health {
 impl Health {
     pub(crate) fn note_outage(&mut self, now: Time) {
         self.outage = Some(now);
+    }
+
+    pub(crate) fn note_store_outage(&mut self, now: Time) {
+        self.store_outage = Some(now);
+    }
+
+    pub(crate) fn note_handover(&mut self, now: Time) {
+        self.handover = Some(now);
     }
 
     /// `client` is in trouble, and may be until the next patrol.
@@ -48,18 +61,33 @@ impl Health {
 
     /// Whether nothing at all has been wrong from `since` on, nor shortly before.
     pub(crate) fn is_calm(&self, since: Time) -> bool {
-        self.outage.is_none_or(|outage| outage + AFTERMATH <= since)
+        self.latest_outage().is_none_or(|outage| outage + AFTERMATH <= since)
             && self.spells_since(since).next().is_none()
     }
 
-    /// When a call that `client` began at `began` must have ended, as things stand.
+    fn latest_outage(&self) -> Option<Time> {
+        self.outage.max(self.store_outage).max(self.handover)
+    }
+
+    fn last_unwell(&self, client: ClientId) -> Option<Time> {
+        self.spells.get(&client).and_then(|spells| spells.last()).map(|spell| spell.end)
+    }
+
+    /// Whether `client` and all that its call needs are well. No other client's state comes into it.
+    pub(crate) fn is_serving(&self, now: Time, client: ClientId, needs_store: impl FnOnce() -> bool) -> bool {
+        let is_over = |trouble: Option<Time>, aftermath| trouble.is_none_or(|at| at + aftermath <= now);
+        is_over(self.outage.max(self.last_unwell(client)), AFTERMATH)
+            && is_over(self.handover, SHORT_AFTERMATH)
+            && (is_over(self.store_outage, SHORT_AFTERMATH) || !needs_store())
+    }
+
+    /// When a change or a sync that `client` began at `began` must have ended, as things stand.
     ///
-    /// Nothing is promised during an outage or to a client in trouble. After that, a call gets one recall
-    /// timeout, and one more for each session of a client in trouble that it may have had to wait out.
-    pub(crate) fn deadline(&self, client: ClientId, began: Time, shards: u16) -> Time {
-        let own = self.spells.get(&client).and_then(|spells| spells.last()).map(|spell| spell.end);
-        let start = own.max(self.outage).map_or(began, |trouble| began.max(trouble + AFTERMATH));
-        let obstacles = self.spells_since(start).count() as u32 * u32::from(shards);
-        start + RECALL_TIMEOUT + (RECALL_TIMEOUT + secs(1)) * obstacles
+    /// Nothing is promised during an outage or to a client in trouble. After that, the call gets one recall
+    /// timeout, and one more for each spell of trouble in which it may have had to wait out a client's lease.
+    pub(crate) fn deadline(&self, client: ClientId, began: Time) -> Time {
+        let trouble = self.last_unwell(client).max(self.latest_outage());
+        let start = trouble.map_or(began, |trouble| began.max(trouble + AFTERMATH));
+        start + RECALL_TIMEOUT + (RECALL_TIMEOUT + secs(1)) * self.spells_since(start).count() as u32
     }
 }

@@ -14,8 +14,10 @@ mod locks;
 mod losses;
 mod open_modes;
 mod tree;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Handle};
 use deputy_proto::probe::{self, Witness};
@@ -28,7 +30,7 @@ pub(crate) use tree::Tree;
 
 use crate::network::ClientId;
 use crate::process::Signal;
-use crate::time::{Time, secs};
+use crate::time::{Time, millis, secs};
 use dir_times::DirTimes;
 use front::Front;
 use health::Health;
@@ -66,6 +68,8 @@ struct Pending {
     client: ClientId,
     op: Op,
     began: Time,
+    /// How much of the recall timeout it has used.
+    waited: Duration,
     stamp: Stamp,
     moment: Moment,
     /// Where it was recorded, and the inode that it changed, unless that has been lost.
@@ -91,6 +95,8 @@ struct Account {
     renewed: BTreeMap<ShardId, Time>,
     /// The sessions that an operator has asked to have evicted.
     banished: Vec<(ShardId, SessionId)>,
+    /// Those that were fenced while a call may have been short of time.
+    hurried: Vec<(ShardId, SessionId)>,
     descriptors: BTreeMap<Handle, Descriptor>,
     /// When the latest call began that led it to each inode by name.
     found: BTreeMap<Ino, Time>,
@@ -103,7 +109,6 @@ struct Account {
 }
 
 pub(crate) struct Oracle {
-    shards: u16,
     stamp: Stamp,
     history: History,
     calls: BTreeMap<CallId, Pending>,
@@ -116,17 +121,19 @@ pub(crate) struct Oracle {
     traffic: Traffic,
     locks: Locks,
     open_modes: OpenModes,
+    /// When a session was last fenced or evicted.
+    last_verdict: Option<Time>,
     pub health: Health,
     /// Only a script makes the servers run out of room, and it knows which calls must fail then.
     pub has_been_full: bool,
 }
 
 impl Oracle {
-    pub(crate) fn new(shards: u16) -> Oracle {
+    pub(crate) fn new() -> Oracle {
         let (stamp, calls, abandoned, accounts, dir_times, removers, traffic, locks, health) =
             Default::default();
         Oracle {
-            shards,
+            last_verdict: None,
             stamp,
             history: History::new(),
             calls,
@@ -177,8 +184,19 @@ impl Oracle {
         }
         let (op, stamp, moment) =
             (Op { caller, call: call.clone(), open }, self.next_stamp(), self.history.moment());
-        self.calls
-            .insert(id, Pending { client, op, began: now, stamp, moment, recorded: None, signal: None });
+        self.calls.insert(
+            id,
+            Pending {
+                client,
+                op,
+                began: now,
+                waited: Duration::ZERO,
+                stamp,
+                moment,
+                recorded: None,
+                signal: None,
+            },
+        );
     }
 
     /// False if the call has already ended.
@@ -224,19 +242,12 @@ impl Oracle {
         self.account(client).renewed.insert(shard, now);
     }
 
-    pub(crate) fn check_waits(&self, now: Time) {
-        for Pending { client, op, began, .. } in self.calls.values() {
-            let waits_for_a_lock = matches!(op.call, Call::Lock { wait: true, .. });
-            if !waits_for_a_lock && now > self.health.deadline(*client, *began, self.shards) {
-                broken!(Progress, "{client:?} has waited since {began:?} for {op:?}");
-            }
-        }
-    }
-
     /// Takes in what a client has done, at the time of day `wall`.
     pub(crate) fn witness_client(&mut self, now: Time, client: ClientId, wall: Timestamp, witness: Witness) {
         match witness {
-            Witness::Recorded { call, made, batch } => self.record(now, CallId(call), made, batch, wall),
+            Witness::Recorded { call, made, batch, spans_shards } => {
+                self.record(now, CallId(call), made, batch, spans_shards, wall)
+            }
             Witness::Joined { shard, session } => drop(self.account(client).sessions.insert(shard, session)),
             Witness::Left { shard } => self.account(client).losses.learn(shard),
             other => unreachable!("only shards say {other:?}"),
@@ -249,6 +260,7 @@ impl Oracle {
         for witness in witnesses {
             match witness {
                 Witness::Applied { batch } => changed.extend(self.history.apply(batch)),
+                Witness::Fenced { shard, session } => self.fence_session(now, shard, session),
                 Witness::Ended { shard, session, evicted } => self.end_session(now, shard, session, evicted),
                 other => unreachable!("only clients say {other:?}"),
             }
@@ -263,7 +275,15 @@ impl Oracle {
         }
     }
 
-    fn record(&mut self, now: Time, call: CallId, made: Option<Ino>, batch: PackId, wall: Timestamp) {
+    fn record(
+        &mut self,
+        now: Time,
+        call: CallId,
+        made: Option<Ino>,
+        batch: PackId,
+        spans_shards: bool,
+        wall: Timestamp,
+    ) {
         let pending = self
             .calls
             .get_mut(&call)
@@ -274,10 +294,20 @@ impl Oracle {
             broken!(Unique, "{op:?} was carried out twice");
         }
         let guard = op.open.and_then(|ino| self.locks.exclusive(client, ino));
-        let before = self.history.current().clone();
+        let (before, seen) = (self.history.current().clone(), self.history.seen_by(client).clone());
         let (print, returned) = Default::default();
-        let change =
-            self.history.record(Change { client, call, op, made, wall, batch, print, guard, returned });
+        let change = self.history.record(Change {
+            client,
+            call,
+            op,
+            made,
+            wall,
+            batch,
+            spans_shards,
+            print,
+            guard,
+            returned,
+        });
         pending.recorded = Some((batch, change.print.subject));
         self.open_modes.record(&before, &change);
         let unnamed = change.op.places().last().and_then(|place| before.entry(place));
@@ -286,30 +316,72 @@ impl Oracle {
         account.losses.on_change(&change, &before, self.history.current());
         self.traffic.note(&change, &before);
         account.last_change = self.stamp;
-        account.front.follow(&before, self.history.current(), &change);
-        self.check_fronts(now, &change.print.dirs);
+        account.front.follow(&seen, self.history.seen_by(client), &change);
+        self.check_fronts(now, if self.history.is_fenced(batch) { &[] } else { &change.print.dirs });
     }
 
     fn check_fronts(&mut self, now: Time, changed_dirs: &[Ino]) {
-        for account in self.accounts.values_mut() {
-            account.front.check(now, self.history.current(), changed_dirs);
+        for (&client, account) in &mut self.accounts {
+            account.front.check(now, self.history.seen_by(client), changed_dirs);
+        }
+    }
+
+    fn fence_session(&mut self, now: Time, shard: ShardId, session: SessionId) {
+        let owner = self.accounts.iter_mut().find(|(_, it)| it.sessions.get(&shard) == Some(&session));
+        let Some((&client, account)) =
+            owner.filter(|(client, _)| self.history.fence(shard, session, **client))
+        else {
+            return;
+        };
+        if self
+            .history
+            .unsaved
+            .iter()
+            .any(|it| it.spans_shards && it.client == client && self.history.is_fenced(it.batch))
+        {
+            // A kernel follows a change when its call returns, and that one's never will.
+            account.front.retain_true(self.history.seen_by(client));
+        }
+        let is_used_up = |call: &Pending| call.client != client && now >= call.began + RECALL_TIMEOUT / 2;
+        if self.last_verdict.replace(now).is_some_and(|last| now < last + RECALL_TIMEOUT)
+            || self.calls.values().any(is_used_up)
+        {
+            probe::reached("sim: fenced for a call that had waited for another");
+            account.hurried.push((shard, session));
+        }
+        self.open_modes.fence(client, shard);
+        self.check_cause(client, shard, session);
+    }
+
+    /// A client loses its session only if it has failed. If a reader has used up its time on another failed
+    /// client, half a second of silence is enough, which may begin a renewal before the trouble.
+    fn check_cause(&self, client: ClientId, shard: ShardId, session: SessionId) {
+        let account = &self.accounts[&client];
+        let enough = if account.hurried.contains(&(shard, session)) { millis(350) } else { secs(2) };
+        // The verdict may have been held up by an outage, during which no lease was renewed either.
+        let renewed = account.renewed.get(&shard).copied().unwrap_or_default();
+        let was_unwell = self.health.unwell_for(client, renewed.saturating_sub(secs(8))) >= enough;
+        if !was_unwell && !account.banished.contains(&(shard, session)) {
+            broken!(Fair, "{client:?} was healthy, and shard {shard} evicted it");
         }
     }
 
     fn end_session(&mut self, now: Time, shard: ShardId, session: SessionId, evicted: bool) {
         let before = self.history.current().clone();
+        let was_fenced = self.history.is_fenced(PackId { shard, session, batch: Default::default() });
         let Some(lost) = self.history.end(shard, session) else { return };
         let stamp = self.next_stamp();
-        let owner = self.accounts.iter_mut().find(|(_, it)| it.sessions.get(&shard) == Some(&session));
+        let owner = self.accounts.iter().find(|(_, it)| it.sessions.get(&shard) == Some(&session));
         // Nobody owns a session whose welcome went astray.
-        let Some((&client, account)) = owner else { return };
+        let Some((&client, _)) = owner else { return };
         if evicted {
-            // The verdict may have been held up by an outage, during which no lease was renewed either.
-            let renewed = account.renewed.get(&shard).copied().unwrap_or_default();
-            let was_unwell = self.health.unwell_for(client, renewed.saturating_sub(secs(8))) >= secs(2);
-            if !was_unwell && !account.banished.contains(&(shard, session)) {
-                broken!(Fair, "{client:?} was healthy, and shard {shard} evicted it");
+            self.last_verdict = Some(now);
+            if !was_fenced {
+                self.check_cause(client, shard, session);
             }
+        }
+        let account = self.accounts.get_mut(&client).expect("just seen");
+        if evicted {
             probe::reached(if lost.is_empty() {
                 "sim: eviction, nothing lost"
             } else {

@@ -143,7 +143,7 @@ impl World {
 
     pub(super) fn on_client_event(&mut self, client: ClientId, event: ClientEvent) {
         if let ClientEvent::Uploaded(pack) = event {
-            if self.store.is_stalled {
+            if self.store.is_stalled || self.store.cut_off.contains(&client) {
                 return self.agenda.after(millis(self.rng.u64(50..400)), Event::Client(client, event));
             }
             self.store.end_upload(pack);

@@ -89,6 +89,14 @@ impl World {
         self.note_troubles();
     }
 
+    /// Stalls the uploads of one client alone.
+    pub fn set_cut_from_store(&mut self, client: ClientId, is_cut: bool) {
+        trace!(self, "FAULT {client:?} cut from the store: {is_cut}");
+        self.store.cut_off.retain(|&other| other != client);
+        self.store.cut_off.extend(is_cut.then_some(client));
+        self.note_troubles();
+    }
+
     pub fn crash_client(&mut self, client: ClientId) {
         trace!(self, "FAULT crash {client:?}");
         self.bury_client(client);
@@ -116,6 +124,7 @@ impl World {
         self.note_troubles();
         self.network.cuts.clear();
         self.network.lags.clear();
+        self.store.cut_off.clear();
         (self.store.is_stalled, self.loses_notes) = (false, false);
         self.clients.iter_mut().flatten().for_each(|machine| machine.deafness = None);
         for node in Vec::from_iter(self.paused.keys().copied()) {
@@ -139,7 +148,8 @@ impl World {
         let dead = self.crashed.iter().copied().filter(|&client| self.oracle.has_session(client));
         let is_deaf =
             |client: &ClientId| self.clients[client.0].as_ref().is_some_and(|it| it.deafness.is_some());
-        let failed = self.clients().into_iter().filter(is_deaf).chain(dead).map(Node::from);
+        let failed = self.clients().into_iter().filter(is_deaf).chain(dead);
+        let failed = failed.chain(self.store.cut_off.iter().copied()).map(Node::from);
         let troubled = self.paused.keys().copied().chain(cut_off).chain(lagging).chain(failed);
         for node in Vec::from_iter(troubled) {
             match node {
@@ -147,7 +157,10 @@ impl World {
                 Node::Server(_) => self.oracle.health.note_outage(now),
             }
         }
-        if self.store.is_stalled || self.loses_notes || self.servers.iter().any(|server| !server.is_well()) {
+        if self.store.is_stalled {
+            self.oracle.health.note_store_outage(now);
+        }
+        if self.loses_notes || self.servers.iter().any(|server| !server.is_well()) {
             self.oracle.health.note_outage(now);
         }
     }

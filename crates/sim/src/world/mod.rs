@@ -61,6 +61,7 @@ enum ReplicaEvent {
     Work,
     Logged,
     Finished,
+    StoreTested,
 }
 
 macro_rules! trace {
@@ -109,7 +110,7 @@ impl World {
             servers: settings.server_ids().iter().map(|_| Server::formatted(&settings, &mut rng)).collect(),
             clients: Vec::new(),
             paused: BTreeMap::new(),
-            oracle: Oracle::new(settings.shards),
+            oracle: Oracle::new(),
             crashed: Vec::new(),
             last_call: CallId(0),
             cue: None,

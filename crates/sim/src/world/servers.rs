@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe};
+use deputy_proto::{
+    Handback, Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe,
+};
 use deputy_replica::{Action, Job, LogWrite, MemoryDisk, PeerMessage, Replica, Role, initial_placement};
 use deputy_shard::{ConnId, EvictionReason, Headroom, Output, Shard};
 use fastrand::Rng;
@@ -13,7 +15,7 @@ use super::{Event, ReplicaEvent, World, trace};
 use crate::network::{ClientId, Node, Packet, PipeId};
 use crate::oracle::{RECALL_TIMEOUT, broken};
 use crate::settings::Settings;
-use crate::time::{Clock, Time};
+use crate::time::{Clock, Time, millis};
 
 const REPLICAS: usize = 3;
 
@@ -83,6 +85,9 @@ impl Server {
 pub(super) fn describe(request: &Request) -> String {
     match request {
         Request::Batch(batch) => format!("batch {} {:?}", batch.seq, decode::<Vec<Record>>(&batch.records)),
+        Request::Handback(Handback { after, batch }) => {
+            format!("handback {} after {after} {:?}", batch.seq, batch.decode())
+        }
         other => format!("{other:?}"),
     }
 }
@@ -169,6 +174,17 @@ impl World {
         trace!(self, "FAULT place {shard:?} {placement:?}");
         if self.hosted(leader, shard).replica.place(placement).is_ok() {
             self.oracle.health.note_outage(self.now());
+            self.wake(leader, shard);
+        }
+    }
+
+    /// Has the next of a shard's members lead it. That is no outage: the shard serves before and after.
+    pub fn rotate_leader(&mut self, shard: ShardId) {
+        let (Some(leader), mut placement) = (self.leader(shard), self.members(shard)) else { return };
+        trace!(self, "FAULT rotate the leader of {shard:?}");
+        placement.rotate_left(1);
+        if self.hosted(leader, shard).replica.place(placement).is_ok() {
+            self.oracle.health.note_handover(self.now());
             self.wake(leader, shard);
         }
     }
@@ -266,7 +282,11 @@ impl World {
     }
 
     pub(super) fn on_replica_event(&mut self, id: ServerId, life: u32, shard: ShardId, event: ReplicaEvent) {
-        let time = self.now();
+        let (time, is_stalled) = (self.now(), self.store.is_stalled);
+        // A store that is down may hang or refuse.
+        if matches!(event, ReplicaEvent::StoreTested) && is_stalled && self.rng.u8(..4) > 0 {
+            return self.agenda.after(millis(400), Event::Replica { server: id, life, shard, event });
+        }
         let server = self.server(id);
         let Some(hosted) = server.hosted.get_mut(usize::from(shard.0)).filter(|_| server.life == life) else {
             return;
@@ -277,6 +297,10 @@ impl World {
                 return self.work(id, shard);
             }
             ReplicaEvent::Work => return,
+            ReplicaEvent::StoreTested => {
+                hosted.replica.machine_mut().on_store_tested(server.clock.instant(time), !is_stalled);
+                false
+            }
             ReplicaEvent::Logged => {
                 let write = hosted.writes.pop_front().expect("one was under way");
                 disk.write(&write);
@@ -372,6 +396,10 @@ impl World {
             }
             Output::Reply { conn, reply } => {
                 self.send(PipeId(conn.0 as usize).reverse(), encode(&(shard, reply)))
+            }
+            Output::TestStore { .. } => {
+                let due = self.now() + self.about(self.settings.upload);
+                self.plan(server, shard, due, ReplicaEvent::StoreTested);
             }
             Output::Note { .. } if self.loses_notes => {}
             Output::Note { to, note } => {

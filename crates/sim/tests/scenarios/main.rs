@@ -15,6 +15,7 @@ mod outages;
 mod recall;
 mod replay;
 mod space;
+mod waits;
 
 use std::time::Duration;
 
@@ -85,8 +86,10 @@ fn readmit(world: &mut World, client: ClientId) {
 
 fn evictions(world: &mut World) -> u64 {
     let shards: Vec<ShardId> = world.shards().collect();
-    world.await_that("every shard had a leader", |world| shards.iter().all(|&id| world.leader(id).is_some()));
+    let are_led = |world: &World| shards.iter().all(|&id| world.leader(id).is_some());
+    world.await_that("every shard had a leader", are_led);
     world.run_for(secs(1));
+    world.await_that("every shard had a leader again", are_led);
     shards.iter().map(|&id| world.shard(id).status().evictions).sum()
 }
 

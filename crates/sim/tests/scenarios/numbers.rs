@@ -88,6 +88,7 @@ fn trap_18_a_create_with_a_number_outside_the_range_is_refused() {
             also: vec![],
             reach: 0,
             seniority: Default::default(),
+            waited: Default::default(),
         },
     });
     send(Request::Ask { id: id.next(), want: Want::Numbers { ranges: 1 } });

@@ -71,15 +71,15 @@ fn trap_10_a_holder_that_drains_50_000_creates_is_not_evicted() {
 }
 
 #[test]
-fn trap_10_a_holder_that_waits_for_the_store_stays_and_the_reader_is_told() {
+fn trap_10_a_holder_that_waits_for_the_store_stays_and_the_reader_waits_too() {
     let (mut world, a, b) = cluster();
     world.set_store_stalled(true);
     must(&mut world, a, async |fs| fs.put("d/f", "stuck").await);
-    let began = world.now();
-    assert_eq!(world.run(b, async |fs| fs.ls("d").await), Err(FsError::Busy));
-    assert!(world.now() - began < secs(6));
+    let listing = world.spawn(b, async |fs| fs.ls("d").await);
     world.run_for(secs(60));
+    assert!(!listing.is_done());
     world.heal();
+    assert_eq!(world.join(listing).unwrap(), ["f", "old"]);
     assert_eq!(must(&mut world, b, async |fs| fs.cat("d/f").await), "stuck");
     assert_eq!(evictions(&mut world), 0);
     world.audit();

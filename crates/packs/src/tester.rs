@@ -1,0 +1,33 @@
+//! Finding out whether the store would take a pack, by writing an object of the same size.
+
+use bytes::Bytes;
+use deputy_proto::{PackId, Seq, ServerId, SessionId, ShardId};
+
+use crate::Store;
+use crate::store::pack_name;
+
+/// Larger than packs normally are. A client's word can't make a server write more.
+const MAX_TEST_BYTES: u32 = 16 << 20;
+
+pub struct StoreTester {
+    store: Store,
+    /// No session has the number 0, so the collector deletes whatever a test leaves behind.
+    name: PackId,
+}
+
+impl StoreTester {
+    pub fn new(store: Store, shard: ShardId, server: ServerId) -> StoreTester {
+        StoreTester { store, name: PackId { shard, session: SessionId(0), batch: Seq(server.0.into()) } }
+    }
+
+    /// Tries once, in the background, and tells `done` whether it worked.
+    pub fn test(&self, bytes: u32, done: impl FnOnce(bool) + Send + 'static) {
+        let (objects, name) = (self.store.objects.clone(), self.name);
+        self.store.runtime().spawn(async move {
+            let filler = Bytes::from(vec![0; bytes.min(MAX_TEST_BYTES) as usize]);
+            let written = objects.in_time(objects.put(name, vec![filler])).await.flatten();
+            done(written.is_ok());
+            let _ = objects.in_time(objects.delete(name.shard, vec![pack_name(name)])).await;
+        });
+    }
+}

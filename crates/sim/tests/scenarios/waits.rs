@@ -1,0 +1,182 @@
+//! Nobody fails for another's trouble, and no reader waits longer than the recall timeout for a failed holder.
+
+use deputy_proto::{Ino, ServerId};
+use deputy_sim::millis;
+
+use super::*;
+
+/// How long a program takes that has to succeed.
+#[track_caller]
+fn time<T: 'static>(
+    world: &mut World,
+    client: ClientId,
+    program: impl AsyncFnOnce(Fs) -> FsResult<T> + 'static,
+) -> Duration {
+    let began = world.now();
+    must(world, client, program);
+    world.now() - began
+}
+
+#[test]
+fn what_is_saved_stays_within_reach_while_the_store_is_away() {
+    for front_cache in [None, Some(secs(1))] {
+        let (mut world, a, b) = cluster_with(Settings::default(), |config| config.front_cache = front_cache);
+        must(&mut world, a, async |fs| {
+            fs.mkdir("d/sub").await?;
+            fs.put("d/sub/deep", "deep").await?;
+            fs.put("d/doomed", "doomed").await?;
+            fs.syncfs().await
+        });
+        world.set_store_stalled(true);
+        must(&mut world, a, async |fs| {
+            fs.put("d/new", "stuck").await.and(touch_many(&fs, "d/n", 5000).await)
+        });
+        let stuck = world.spawn(b, async |fs| fs.cat("d/new").await);
+        world.run_for(secs(1));
+
+        let reading = time(&mut world, b, async |fs| {
+            assert_eq!(fs.cat("d/old").await?, "old");
+            assert_eq!(fs.stat("d/absent").await.err(), Some(FsError::NotFound));
+            assert_eq!(fs.ls("d/sub").await?, ["deep"]);
+            fs.cat("d/sub/deep").await
+        });
+        assert!(reading < millis(200), "{reading:?}");
+        let changing = time(&mut world, b, async |fs| {
+            fs.unlink("d/doomed").await?;
+            fs.touch("d/other").await?;
+            fs.chmod("d/old", 0o600).await?;
+            fs.syncfs().await
+        });
+        assert!(changing < millis(200), "{changing:?}");
+        assert!(
+            time(&mut world, a, async |fs| fs.touch("d/more").await.and(fs.cat("d/old").await)) < millis(200)
+        );
+
+        world.run_for(secs(60));
+        assert!(!stuck.is_done());
+        world.heal();
+        assert_eq!((world.join(stuck).unwrap(), evictions(&mut world)), ("stuck".into(), 0));
+        world.audit();
+    }
+}
+
+#[test]
+fn a_holder_that_alone_cannot_reach_the_store_is_evicted_on_time() {
+    let (mut world, a, b) = cluster();
+    world.set_cut_from_store(a, true);
+    must(&mut world, a, async |fs| fs.put("d/f", "stuck").await);
+    assert!(time(&mut world, b, async |fs| fs.ls("d").await) < millis(5200));
+    assert_eq!((syncfs(&mut world, a), evictions(&mut world)), (LOST, 1));
+    world.audit();
+}
+
+#[test]
+fn new_leaders_do_not_restart_the_recall_timeout() {
+    let (mut world, a, b) = cluster();
+    world.crash_client(a);
+    let (began, listing) = (world.now(), world.spawn(b, async |fs| fs.ls("d").await));
+    while !world.run_until(secs(1), |_| listing.is_done()) {
+        assert!(world.now() - began < secs(6));
+        world.rotate_leader(ShardId(0));
+    }
+    assert_eq!(world.join(listing).unwrap(), ["old"]);
+    world.audit();
+}
+
+#[test]
+fn holders_that_fail_in_turn_share_one_recall_timeout() {
+    let (mut world, a, reader) = cluster();
+    let b = world.add_client();
+    must(&mut world, b, async |fs| {
+        fs.mkdir("d/e").await.and(fs.put("d/e/f", "saved").await).and(fs.syncfs().await)
+    });
+    world.run_for(secs(5));
+    must(&mut world, a, async |fs| fs.chmod("d", 0o700).await);
+    world.isolate(a);
+    let (began, listing) = (world.now(), world.spawn(reader, async |fs| fs.ls("d/e").await));
+    world.run_for(secs(4));
+    world.isolate(b);
+    let dir = world
+        .shard(ShardId(0))
+        .namespace()
+        .iter()
+        .filter(|(_, inode)| inode.dir().is_some())
+        .map(|(ino, _)| ino)
+        .max();
+    let make = move |name| {
+        async move |fs: Fs| {
+            fs.make(deputy_sim::place(dir.unwrap(), name), deputy_client::NewInode::File).await
+        }
+    };
+    must(&mut world, b, make("lost"));
+
+    assert_eq!(world.join(listing).unwrap(), ["f"]);
+    assert!(world.now() - began < millis(5400), "the reader took {:?}", world.now() - began);
+    // A kernel makes readers wait behind a writer, so it must not have a whole lease to wait out either.
+    assert!(time(&mut world, reader, make("rival")) < millis(500));
+    readmit(&mut world, b);
+    assert_eq!(syncfs(&mut world, b), LOST);
+    world.audit();
+}
+
+/// Strikes at every step of a rename from shard 0 to shard 1, with `fault`. Then `check` gets the reader, the
+/// directory that the file is leaving and the one that it goes to. The rename must be whole in the end.
+fn during_a_rename_across_shards(
+    fault: impl Fn(&mut World, ClientId),
+    check: impl Fn(&mut World, ClientId, Ino, Ino),
+) {
+    for moment in every_moment() {
+        let (mut world, a, b) = cluster_with(Settings { servers: 6, ..sharded(2) }, |_| ());
+        world.place(ShardId(1), [3, 4, 5].map(ServerId).into());
+        let remote = remote_dir(&mut world, (a, b));
+        let target = format!("{remote}/moved");
+        let to = must(&mut world, a, async move |fs| fs.stat(&remote).await).ino;
+        let from = must(&mut world, a, async |fs| fs.touch("d/stays").await.and(fs.stat("d").await)).ino;
+        world.run_for(secs(10));
+        must(&mut world, a, async |fs| fs.chmod("d", 0o700).await.and(fs.chmod("d/old", 0o600).await));
+        assert_eq!(syncfs(&mut world, a), Ok(()));
+
+        let rename = world.spawn(a, async move |fs| fs.rename("d/old", &target).await);
+        world.run_for(moment);
+        fault(&mut world, a);
+        check(&mut world, b, from, to);
+        world.heal();
+        let outcome = world.join(rename);
+        let arrived = must(&mut world, b, async move |fs| fs.list(to).await).len() - 1;
+        assert_eq!((outcome, arrived), (Ok(()), 1));
+        world.audit();
+    }
+}
+
+#[test]
+fn an_outage_of_one_shard_in_the_middle_of_a_rename_fails_nobody() {
+    for (down, stays) in [([0, 1, 2], "f"), ([3, 4, 5], "stays")] {
+        during_a_rename_across_shards(
+            |world, _| down.into_iter().for_each(|server| world.pause(ServerId(server))),
+            |world, reader, from, to| {
+                let place = deputy_sim::place(if stays == "f" { to } else { from }, stays);
+                assert!(time(world, reader, async move |fs| fs.lookup(place).await) < secs(2));
+                let listings = [from, to].map(|dir| world.spawn(reader, async move |fs| fs.list(dir).await));
+                world.run_for(secs(20));
+                world.heal();
+                assert!(listings.into_iter().all(|listing| world.join(listing).is_ok()));
+                assert_eq!(evictions(world), 0);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_renamer_that_alone_cannot_reach_one_shard_holds_nobody_up_for_long() {
+    for away in [[0, 1, 2], [3, 4, 5]] {
+        during_a_rename_across_shards(
+            |world, renamer| away.into_iter().for_each(|server| world.cut(renamer, ServerId(server))),
+            |world, reader, from, to| {
+                let began = world.now();
+                let listings = [from, to].map(|dir| world.spawn(reader, async move |fs| fs.list(dir).await));
+                assert!(listings.into_iter().all(|listing| world.join(listing).is_ok()));
+                assert!(world.now() - began < secs(6), "the reader took {:?}", world.now() - began);
+            },
+        );
+    }
+}

@@ -1,0 +1,67 @@
+# Waiting and evicting on time, without `EBUSY`
+
+**Problem.** At c8da5ff a holder could say that it was "draining", keep its rights for as long as it said so, and the reader got `EBUSY`. Three things
+led there: a store that was away, plain overload, and an outage in the middle of a change across shards. And the recall timeout lived in the leader's memory: with
+a dead holder and a new leader every 3 s, a reader waited 66 s. The documents allowed all of it. The promises do not.
+
+The alternatives below were weighed on paper. Each has a flaw that no measurement would mend, so only the chosen ones were built.
+
+## Getting a right back past a stuck upload
+
+A release sat in the stream, behind a batch that waited for its pack. So one pending write tied up everything that the mount held on that shard.
+
+| Option | Why not |
+|---|---|
+| Ship the names, and hold back only the contents | `DONE` could then be saved while `part1` is empty. |
+| Put the bytes in the log while the store is away | Bounded, so it only puts the problem off. |
+| Keep one stream, and lift releases out of unsent batches once it is stuck | By then the client has dropped the directory from its cache, and can't even read its own files. |
+| Let the holder vouch for a name, and keep the right | Serves `stat`, but not `open`, nor the `rm` that would make room in a full store. |
+| **A second numbered lane** | Chosen. |
+
+A *handback* names the last batch that it must follow, and is sent as soon as that one is. It costs no extra round trip: it leaves in the same packet as the batch. A
+right that unsent batches rely on is not given up until they are sent, and further changes under it wait, so no release is ever stuck.
+
+That was not enough for the reported case, which is one new file *in the same directory* as the old one. The first design listed the unsaved names and kept just those.
+A backlog can have 65,000 of them. The holder now does the opposite: it keeps the range of all names, and cuts out each one that is asked for. It goes on creating at full speed.
+
+**Whose fault is it?** A holder that alone can't reach the store must be evicted, and one that shares an outage must not. The leader writes an object of the
+size of the stuck pack. A `HEAD` would have passed on a full store, and so would a small object on a nearly full one.
+
+## Changes across shards
+
+The plan was to stop the recall clock while the other shard is down, which takes probes between shards, and a way to tell a client the fate of its transaction through a
+participant. Neither is needed if the client never keeps the right. Before the commit it aborts, which takes no message, since the coordinator presumes an abort. After it, the
+client hands over and the participant asks the coordinator, as it already did for dead clients. The coordinator's clock stands still while it is down, so the outage evicts nobody.
+
+Reading for this found a hang with no `EBUSY`: a client that was evicted by a participant, and still renewed with the coordinator, kept the transaction in doubt until its partition healed.
+The coordinator now sends an *inquiry*, with a recall's deadline. So does a shard whose lock is wanted, since that wait also began again with each leader.
+
+## One timeout for the whole call
+
+Deadlines are in the log now. That leaves two holders that fail in turn: the second has just renewed, and its lease has 4.5 s to run.
+
+But a lease protects the holder's *reads* from writers. A reader needs only that nothing more of the holder is saved. So the shard can *fence* it at any time, and let readers go on.
+The price: until it hears, a fenced mount may answer `close` with success, though others have already seen the tree without its work. Its syncs fail. To close that gap, `close` would need a round trip,
+and then `tar` would stop whenever the servers do. So the first holder in a call gets its whole lease, and only a later one is fenced early. It gets half a second of silence, less than which a busy machine would lose work for
+a neighbour's failure. Three failures in turn within one call therefore take 5.5 s, not 5.
+
+Shorter leases were the other way: 2.5 s covers two failures and no more, and halves the outage that a job rides out.
+
+**Fencing alone was not enough.** `deputy check` then saw 34 reads of 6.0 to 11.7 s in 16 runs. A kernel makes a lookup wait behind a `mkdir` in the same directory, and the `mkdir`, as a writer, had to
+wait out the second lease. So leases are short after all, but only when it matters: while any recall is open on a shard, no lease there runs past its deadline, or past half a second from now.
+A recall that is answered in a millisecond shortens nothing. One to a dead holder has everybody's lease end together with that holder's.
+
+## Wrong guesses
+
+- That all waiting should carry over from call to call, as a path is walked. A nonstop lister of a busy directory would then soon have no time left, and fence any writer that paused. Only a wait that ended
+  in a failure carries over.
+- That waits for live holders need not be counted at all. In one seed a rename held a reader for 1.6 s, its mount died, and the total was 6.1 s. They count within a call now, and a reader is held half a second at most.
+- That narrowing is invisible. The holder had shown an mtime that the shard had not seen, another client with a slower clock changed a name, and the merged time was the old one. `Narrow` carries the time.
+- That silence is the holder's fault. In one seed the leader became unreachable just as a call ran short of time, and it fenced a healthy client. It now fences only while it hears others.
+- That one good write shows the store to be up. It may have come back a moment ago, with the holder's next try still to come. It takes two.
+- That a fenced mount could be greeted like any other. The welcome carried what was left of its lease, and one `mkdir` got in before the news.
+
+## Evidence
+
+`sim/tests/scenarios/waits.rs` has each case, at every step of a rename for those across shards. The simulator's oracle no longer knows `EBUSY`. It gives a reader 6 s in all
+(it was 6 s for each spell of trouble and each shard), and stops that clock for the store only if an unsaved change bears on the answer. It catches the planted `RestartRecallTimeout` and `AnswerBehindStore`.
