@@ -16,6 +16,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down. Until it is back or replaced, its shards wait whenever another server is down."
 
+      - alert: DeputyReplicaStopped
+        expr: deputy_shard_is_stopped == 1
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} on {{ $labels.instance }} cannot apply an entry of its log. `deputy status` says which.
+
       - alert: DeputyServerOutOfReach
         expr: max(deputy_shard_unreachable_servers) > 0
         for: 2m

@@ -158,7 +158,9 @@ impl Health {
             }
         }
         if let Some((server, leader)) = leader {
-            let is_up = |follower: &&deputy_replica::FollowerStatus| of(follower.server).is_some();
+            let is_up = |follower: &&deputy_replica::FollowerStatus| {
+                of(follower.server).is_some_and(|it| it.role != Role::Stopped)
+            };
             for cut_off in leader.replica.followers.iter().filter(is_up).filter(|it| !it.is_answering) {
                 let what = format!("server {server} leads, but does not hear from server {}", cut_off.server);
                 self.report(what, Some(id), "Check the network between the two");
@@ -250,6 +252,9 @@ pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
         Waiting::Damaged | Waiting::Lost { .. } => "If no better disk can be found: deputy override",
         Waiting::Unformed => "Start the other servers. Only in a new cluster, start each with --form",
         Waiting::Diverged => "Nothing else will make it serve again",
+        Waiting::Stopped { .. } => {
+            "If other replicas serve, start this server on an empty disk. If none does, keep every disk"
+        }
         Waiting::Disk => "Free some space on that disk, or replace it: a server may start with an empty one",
     })
 }

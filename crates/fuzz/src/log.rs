@@ -1,11 +1,12 @@
 //! A real log on a real disk, damaged and then opened. What is applied from it must be a prefix of what was written.
 
+use std::error::Error;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, mpsc};
 
 use arbitrary::{Result, Unstructured};
-use deputy_proto::{DecodeError, Instant, ServerId};
+use deputy_proto::{Instant, ServerId};
 use deputy_replica::{Limits, Machine, PeerMessage};
 use deputy_replica_host::{DiskError, Host, Identity, Sink};
 
@@ -120,7 +121,7 @@ impl Machine for Counter {
         (std::mem::take(&mut self.may_propose) && self.applied < self.goal).then(|| entry(self.applied))
     }
 
-    fn apply(&mut self, _: Instant, bytes: &[u8]) -> Result<(), DecodeError> {
+    fn apply(&mut self, _: Instant, bytes: &[u8]) -> Result<(), Box<dyn Error>> {
         assert!(bytes == entry(self.applied), "entry {} is wrong", self.applied);
         self.applied += 1;
         self.may_propose = self.goal > 0;

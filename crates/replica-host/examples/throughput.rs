@@ -3,11 +3,12 @@
 //!     cargo run --release -p deputy-replica --example throughput -- DIR SHARDS CHANGES_PER_ENTRY PIPELINE SECONDS
 
 use std::collections::VecDeque;
+use std::error::Error;
 use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use deputy_proto::{DecodeError, Instant, ServerId, ShardId, decode, encode};
+use deputy_proto::{Instant, ServerId, ShardId, decode, encode};
 use deputy_replica::{Limits, Machine, PeerMessage};
 use deputy_replica_host::{Handle, Host, Identity, Sink, format};
 
@@ -53,7 +54,7 @@ impl Machine for Pump {
             self.entry.to_vec()
         })
     }
-    fn apply(&mut self, now: Instant, _: &[u8]) -> Result<(), DecodeError> {
+    fn apply(&mut self, now: Instant, _: &[u8]) -> Result<(), Box<dyn Error>> {
         self.latencies.extend(self.proposed_at.pop_front().map(|then| now.since(then)));
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deputy_proto::Instant;
-use deputy_replica::{Action, Config, Machine, Replica, Status, Stored};
+use deputy_replica::{Action, Config, Machine, Replica, Status, Stored, Waiting};
 
 use crate::inbox::{Closure, Delivery, Event, Inbox};
 use crate::sink::Sink;
@@ -124,7 +124,10 @@ impl<M: Machine> Runner<M> {
         if let Some(waiting) = &new.waiting
             && old.waiting.as_ref().map(discriminant) != Some(discriminant(waiting))
         {
-            tracing::info!(%shard, "waiting: {waiting}");
+            match waiting {
+                Waiting::Stopped { .. } => tracing::error!(%shard, "{waiting}"),
+                _ => tracing::info!(%shard, "waiting: {waiting}"),
+            }
         }
         if old.membership != *membership {
             let numbers =

@@ -21,6 +21,14 @@ pub(crate) struct Applier<M: Machine> {
     applied: Position,
     /// The membership as of `applied`, which is the one that Raft goes by.
     members: Membership,
+    /// The entry after `applied` could not be applied, so no later one may be.
+    has_failed: bool,
+}
+
+/// A committed entry that the machine could not apply.
+pub(crate) struct ApplyError {
+    pub index: u64,
+    pub why: String,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,6 +58,7 @@ impl<M: Machine> Applier<M> {
             committed: Vec::new(),
             applied,
             members,
+            has_failed: false,
         }
     }
 
@@ -108,7 +117,9 @@ impl<M: Machine> Applier<M> {
     }
 
     pub(crate) fn on_committed(&mut self, entries: Vec<Entry>) {
-        self.committed.extend(entries);
+        if !self.has_failed {
+            self.committed.extend(entries);
+        }
     }
 
     pub(crate) fn has_work(&self) -> bool {
@@ -116,16 +127,22 @@ impl<M: Machine> Applier<M> {
     }
 
     /// Up to `cached_bytes` of the applied entries stay in memory.
-    pub(crate) fn apply(&mut self, now: Instant, raft: &mut Raft, cached_bytes: u64) {
+    pub(crate) fn apply(
+        &mut self,
+        now: Instant,
+        raft: &mut Raft,
+        cached_bytes: u64,
+    ) -> Result<(), ApplyError> {
         if !self.has_work() {
-            return;
+            return Ok(());
         }
         for Entry { position, payload } in std::mem::take(&mut self.committed) {
             match payload {
                 Payload::Data(data) if data.is_empty() => {}
                 Payload::Data(data) => {
                     if let Err(error) = self.machine.apply(now, &data) {
-                        panic!("entry {} cannot be applied: {error}", position.index);
+                        self.has_failed = true;
+                        return Err(ApplyError { index: position.index, why: error.to_string() });
                     }
                 }
                 Payload::Members(members) => {
@@ -136,24 +153,36 @@ impl<M: Machine> Applier<M> {
             self.applied = position;
         }
         raft.on_applied(self.applied.index, cached_bytes);
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{Parts, applier};
+    use crate::testing::{BASE, Parts, applier, entry, raft_with_entries};
 
     #[test]
     fn a_new_leaders_machine_leads_only_once_it_has_applied_the_whole_log() {
         let (Parts { mut raft, .. }, mut applier, now) = (Parts::of_leader(), applier(), Instant(0));
         assert!(!applier.update_role(now, raft.leader(), &raft));
         applier.on_committed(raft.ready().unwrap().committed);
-        applier.apply(now, &mut raft, 0);
+        assert!(applier.apply(now, &mut raft, 0).is_ok());
         assert!(applier.update_role(now, raft.leader(), &raft));
         assert!(applier.is_leading(&raft));
 
         raft.step_down();
         assert!(!applier.is_leading(&raft));
+    }
+
+    #[test]
+    fn nothing_is_applied_after_an_entry_that_failed() {
+        let (mut raft, mut applier, now) = (raft_with_entries(3), applier(), Instant(0));
+        applier.machine_mut().is_broken = true;
+        applier.on_committed(vec![entry(1, 2), entry(1, 3)]);
+        assert!(matches!(applier.apply(now, &mut raft, 0), Err(ApplyError { index: 2, .. })));
+        applier.on_committed(vec![entry(1, 4)]);
+        assert!(applier.apply(now, &mut raft, 0).is_ok());
+        assert_eq!((applier.applied(), applier.machine().numbers.len()), (BASE, 0));
     }
 }

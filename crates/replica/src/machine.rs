@@ -1,6 +1,8 @@
 //! What replication needs of the state that it replicates.
 
-use deputy_proto::{DecodeError, Instant, ServerId};
+use std::error::Error;
+
+use deputy_proto::{Instant, ServerId};
 use deputy_shard::Reachability;
 
 /// A deterministic state machine with a leader's side that makes up its entries.
@@ -29,7 +31,8 @@ pub trait Machine: Send + Sized + 'static {
     fn tick(&mut self, now: Instant);
     /// The next entry, never empty. The machine limits how far it proposes ahead of what it has applied.
     fn propose(&mut self, now: Instant) -> Option<Vec<u8>>;
-    fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), DecodeError>;
+    /// An error stops this replica. The machine is then only asked to redirect clients, and is never saved.
+    fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), Box<dyn Error>>;
 
     /// Whether to have a majority confirm, without a write to the log, that this replica still leads.
     /// If so, [`on_confirmed`](Self::on_confirmed) or [`follow`](Self::follow) comes in due course.

@@ -37,6 +37,8 @@ pub(crate) enum Phase {
     Spare,
     /// It has committed entries that contradict the leader's, and only answers requests for reports.
     Diverged,
+    /// It could not apply a committed entry, and only exchanges reports.
+    Stopped,
 }
 
 pub(crate) struct Recovery {
@@ -44,11 +46,13 @@ pub(crate) struct Recovery {
     phase: Phase,
     /// The operator has accepted the loss of whatever the replicas that answer don't hold.
     is_overridden: bool,
+    /// Why it has stopped. With this it never joins again.
+    failure: Option<Waiting>,
 }
 
 impl Recovery {
     pub(crate) fn new(server: ServerId) -> Recovery {
-        Recovery { server, phase: Phase::AwaitingPeers, is_overridden: false }
+        Recovery { server, phase: Phase::AwaitingPeers, is_overridden: false, failure: None }
     }
 
     pub(crate) fn phase(&self) -> Phase {
@@ -77,13 +81,23 @@ impl Recovery {
         self.phase = Phase::Diverged;
     }
 
+    pub(crate) fn on_apply_failed(&mut self, index: u64, why: String) {
+        self.failure = Some(Waiting::Stopped { index, why });
+        // A spare is about to discard the entry anyway.
+        if self.phase != Phase::Spare {
+            self.phase = Phase::Stopped;
+        }
+    }
+
     /// `members` is the latest membership that is known to be committed.
     pub(crate) fn review_membership(&mut self, members: &Membership) {
         match self.phase {
             Phase::AwaitingPeers if members.is_known() && !members.contains(self.server) => {
                 self.phase = Phase::Spare
             }
-            Phase::Spare if members.contains(self.server) => self.phase = Phase::AwaitingPeers,
+            Phase::Spare if members.contains(self.server) => {
+                self.phase = if self.failure.is_some() { Phase::Stopped } else { Phase::AwaitingPeers };
+            }
             _ => {}
         }
     }
@@ -142,6 +156,7 @@ impl Recovery {
                 Some(Waiting::CatchingUp { index: reports.own.last.index, goal: floor.index })
             }
             Phase::Diverged => Some(Waiting::Diverged),
+            Phase::Stopped => self.failure.clone(),
             Phase::Current | Phase::Spare => None,
         }
     }

@@ -7,7 +7,7 @@
 use deputy_proto::{Instant, ServerId, probe};
 
 use crate::admission::{Admission, Verdict};
-use crate::applier::Applier;
+use crate::applier::{Applier, ApplyError};
 use crate::catch_up::{self, LogReads};
 use crate::checkpoint::Checkpoint;
 use crate::checkpointing::Checkpoints;
@@ -151,7 +151,12 @@ impl<M: Machine> Replica<M> {
         let limits = self.config.limits;
         self.learn_members_from_log();
         self.update_machines_role(now);
-        self.applier.apply(now, &mut self.raft, limits.cached_log_bytes);
+        if let Err(ApplyError { index, why }) =
+            self.applier.apply(now, &mut self.raft, limits.cached_log_bytes)
+        {
+            self.recovery.on_apply_failed(index, why);
+            self.raft.step_down();
+        }
         if now >= self.next_tick_at {
             self.next_tick_at = now + limits.tick;
             self.tick(now);
@@ -587,6 +592,7 @@ impl<M: Machine> Replica<M> {
     fn role(&self) -> Role {
         match self.recovery.phase() {
             Phase::Spare => Role::Spare,
+            Phase::Stopped => Role::Stopped,
             Phase::AwaitingPeers | Phase::CatchingUp { .. } | Phase::Diverged => Role::Recovering,
             Phase::Current if self.is_leading() => Role::Leader,
             Phase::Current if self.raft.role() != RaftRole::Follower => Role::Candidate,

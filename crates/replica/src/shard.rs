@@ -1,6 +1,8 @@
 //! The shard core as a [`Machine`].
 
-use deputy_proto::{DecodeError, Instant, Note, Principal, Request, ServerId, ShardId};
+use std::error::Error;
+
+use deputy_proto::{Instant, Note, Principal, Request, ServerId, ShardId};
 use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot};
 
 use crate::machine::Machine;
@@ -55,8 +57,8 @@ impl Machine for Shard {
         Shard::propose(self, now)
     }
 
-    fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), DecodeError> {
-        Shard::apply(self, now, entry)
+    fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), Box<dyn Error>> {
+        Ok(Shard::apply(self, now, entry)?)
     }
 
     fn begin_confirmation(&mut self, now: Instant) -> bool {

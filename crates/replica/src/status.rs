@@ -45,6 +45,8 @@ pub enum Role {
     Leader,
     /// No member of this shard.
     Spare,
+    /// It could not apply a committed entry.
+    Stopped,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +97,11 @@ pub enum Waiting {
     /// A log write has been outstanding for seconds.
     Disk,
     Election,
+    /// The committed entry at `index` could not be applied.
+    Stopped {
+        index: u64,
+        why: String,
+    },
 }
 
 impl Waiting {
@@ -143,6 +150,9 @@ impl fmt::Display for Waiting {
                     f,
                     "it holds changes that an override gave up; stop it, move its data aside, and start it blank"
                 )
+            }
+            Waiting::Stopped { index, why } => {
+                write!(f, "entry {index} cannot be applied, so this replica has stopped: {why}")
             }
             Waiting::Disk => write!(f, "its disk is full or stalled"),
             Waiting::Election => {

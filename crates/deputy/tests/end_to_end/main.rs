@@ -1,6 +1,7 @@
 //! Tests of the built program: real processes, real mounts and real tools. They need root and /dev/fuse.
 
 mod availability;
+mod bad_entry;
 mod bench;
 mod churn;
 mod coherence;

@@ -1,8 +1,9 @@
 //! The simplest machine that shows every mistake: a list of numbers, each confirmed once it is applied.
 
 use std::collections::VecDeque;
+use std::error::Error;
 
-use deputy_proto::{DecodeError, Instant, ServerId, decode, encode};
+use deputy_proto::{Instant, ServerId, decode, encode};
 use deputy_replica::Machine;
 
 const MAX_PROPOSED: usize = 16;
@@ -11,6 +12,8 @@ const MAX_PROPOSED: usize = 16;
 pub(crate) struct Ledger {
     pub numbers: Vec<u64>,
     pub era: u64,
+    /// It fails to apply whatever comes next.
+    pub is_broken: bool,
     /// Each entry is padded by this much, with bytes that don't compress.
     padding: usize,
     is_leading: bool,
@@ -68,7 +71,10 @@ impl Machine for Ledger {
         Some(entry)
     }
 
-    fn apply(&mut self, _: Instant, entry: &[u8]) -> Result<(), DecodeError> {
+    fn apply(&mut self, _: Instant, entry: &[u8]) -> Result<(), Box<dyn Error>> {
+        if std::mem::take(&mut self.is_broken) {
+            return Err("broken".into());
+        }
         let number = u64::from_le_bytes(*entry.first_chunk().unwrap());
         self.numbers.push(number);
         if self.is_leading {

@@ -231,3 +231,28 @@ fn a_sole_replica_with_a_damaged_checkpoint_waits_and_keeps_its_log() {
     assert_eq!(cluster.status(0).waiting, Some(Waiting::Damaged));
     assert_eq!(cluster.servers[0].disk.bytes(), bytes);
 }
+
+#[test]
+fn a_replica_that_cannot_apply_an_entry_stops_there_and_the_others_go_on() {
+    for broken in 0..2 {
+        let mut cluster = Cluster::of(3);
+        cluster.save(10);
+        cluster.settle();
+        let before = cluster.status(broken);
+        cluster.replica(broken).machine_mut().is_broken = true;
+        cluster.save(2000);
+        let after = cluster.status(broken);
+        let stopped = Waiting::Stopped { index: before.applied_index + 1, why: "broken".into() };
+        assert_eq!((after.role, after.waiting), (Role::Stopped, Some(stopped)));
+        assert_eq!(
+            (after.applied_index, after.checkpoint_index),
+            (before.applied_index, before.checkpoint_index)
+        );
+        cluster.until("it knows the leader", |it| it.status(broken).leader == it.status(2).leader);
+
+        cluster.start(2);
+        cluster.save(10);
+        cluster.start(broken);
+        cluster.settle();
+    }
+}
