@@ -91,13 +91,14 @@ impl Reports<'_> {
     }
 
     /// The end of the best log that matters. A learner's doesn't, and could block every election if it did.
-    /// A proposed voter's does only if it and this replica could have been a majority by themselves.
+    /// A proposed voter's does only if it holds that proposal, and it and this replica could have been a majority.
     pub(crate) fn best_log(&self) -> Position {
-        let is_witness = |members: &Membership, server| {
-            members.voters.contains(server) && (*members == self.own.members || members.majority() <= 2)
-        };
-        let witnesses =
-            self.others.iter().filter(|(server, _)| self.memberships().any(|it| is_witness(it, server)));
+        let known = &self.own.members;
+        let witnesses = self.others.iter().filter(|(server, report)| {
+            let mut proposed =
+                report.proposed.iter().filter(|it| it.version > known.version && it.majority() <= 2);
+            known.voters.contains(server) || proposed.any(|it| it.voters.contains(server))
+        });
         witnesses.map(|(_, report)| report.last).fold(self.own.last, Position::max)
     }
 }
@@ -148,6 +149,19 @@ mod tests {
             ..starting.clone()
         };
         assert_eq!(obstacle(&starting, &[(1, &starting), (2, &knows_more)]), waits_for(&[3]));
+    }
+
+    #[test]
+    fn a_learner_that_has_not_heard_of_its_promotion_sets_no_floor() {
+        let blank = report(&members(&[0, 1]), false);
+        let ahead = Report { last: Position { term: 1, index: 5 }, ..blank.clone() };
+        let promoted =
+            Report { proposed: vec![Membership { version: 2, ..members(&[0, 1, 2]) }], ..ahead.clone() };
+        let best_log = |second, third| {
+            let others = vec![(ServerId(1), &blank), (ServerId(2), second), (ServerId(3), third)];
+            Reports { server: ServerId(0), own: blank.clone(), others }.best_log()
+        };
+        assert_eq!((best_log(&ahead, &promoted), best_log(&promoted, &ahead)), (blank.last, ahead.last));
     }
 
     #[test]

@@ -122,6 +122,11 @@ fn a_membership_that_is_being_overwritten_is_not_taken_for_committed() {
 }
 
 #[test]
+fn a_promotion_that_only_another_learner_holds_blocks_no_election() {
+    run(1464, SLOW_MS);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(1, QUICK_MS), run(1, QUICK_MS));
 }
