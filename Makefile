@@ -46,7 +46,7 @@ lint:
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
-	cargo-machete crates
+	cargo-machete crates testing
 	cargo deny --locked check licenses
 	@! cargo tree --locked --package deputy --edges normal --format '{p} {f}' | grep 'deputy-proto.*probes' \
 		|| { echo 'The program would be built with the planted bugs of the probes feature.'; exit 1; }

@@ -31,7 +31,7 @@ must give up their ranges. Test: `a_listing_of_two_writers_shows_no_change_witho
 
 Found by the `log` fuzzing target after about 17,000 inputs. The server aborted at every start, where it should have set the log
 aside and fetched it. `raft-engine` has no checksum on a file's header, and skips padding by the alignment written there. We never
-ask for alignment, so any is now damage. Test: `crates/fuzz/regressions/log/alignment-in-a-file-header`.
+ask for alignment, so any is now damage. Test: `testing/fuzz/regressions/log/alignment-in-a-file-header`.
 
 ## One flipped bit made compressed bytes pass for log entries
 
@@ -61,7 +61,7 @@ Tests: `crates/shard/tests/core/settings.rs`.
 
 ## A correct client could break the limits meant for hostile ones
 
-Found by reading each of the shard's limits and asking what keeps a client under it. Tests: `crates/sim/tests/scenarios/limits.rs`.
+Found by reading each of the shard's limits and asking what keeps a client under it. Tests: `testing/sim/tests/scenarios/limits.rs`.
 
 - With more than 256 changes across shards in progress, a mount was evicted and lost its unsaved work. The next one now waits.
 - Giving back 18,000 long names of one directory made a batch of 9 MB, which no server takes, so the stream stopped for good.
@@ -137,7 +137,7 @@ more, and allows about 500 overrides of a shard. Test: `nothing_that_the_lost_en
 
 ## Twelve bugs in the client and shard cores, found by the simulator
 
-A seed's story changes with the code, so each is now a script in `crates/sim/tests/scenarios/found.rs`. Each script was seen to fail
+A seed's story changes with the code, so each is now a script in `testing/sim/tests/scenarios/found.rs`. Each script was seen to fail
 with its fix taken out. The rates are those of the run that first showed the bug.
 
 | Symptom | Cause | Fix | Script |

@@ -1,6 +1,6 @@
 # Fuzzing
 
-`scripts/fuzz TARGET` runs a target of `crates/fuzz` under libFuzzer, with assertions and overflow checks on and no sanitizer.
+`scripts/fuzz TARGET` runs a target of `testing/fuzz` under libFuzzer, with assertions and overflow checks on and no sanitizer.
 `make test` runs each briefly, and replays every input that ever failed. These are libFuzzer's own counts, from 50 minutes on six cores
 of a busy machine, while the code was still changing. The last column is the part that ran on 6424555, after the last fix.
 

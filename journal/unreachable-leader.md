@@ -15,7 +15,7 @@ A tie stays. A leader whose log was slow a moment ago does not judge, since slow
 **When to move back.** Nobody talks to a server that leads nothing, so it can't learn that the network is mended. Trying again on a timer would stall the shard
 at each try. Instead, before any handover for mere preference, the leader asks its clients to ping the heir, and goes ahead once nine in ten have reached
 it. That needs no memory of who was unreachable, so it survives restarts and changes of leader, and it is what `status` reports. With the pings taken out, four of
-the scenarios in `crates/sim/tests/scenarios/availability.rs` fail.
+the scenarios in `testing/sim/tests/scenarios/availability.rs` fail.
 
 **Seen** in the simulator, with the cut in either direction or both, at ten moments in the beat of the leases: a listing that needs a recall takes 1.6 to 2.6 s from the
 cut. Most of that is the client's patience with a silent leader.
