@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use deputy_proto::{
-    AskId, Ino, Lock, MAX_ASKS, Mode, Name, NameRange, Need, Outcome, Place, Request, ShardId, Span, Target,
-    Waited, Want,
+    Answer, Ino, Intent, Lock, MAX_QUERIES, Mode, Name, NameRange, Place, Query, QueryId, Request, ShardId,
+    Span, Target, Waited,
 };
 
 use crate::node::Node;
@@ -27,7 +27,7 @@ pub(crate) struct Ask {
 }
 
 enum About {
-    Right(Ino, Need),
+    Right(Ino, Intent),
     Numbers,
     /// With the lock, unless it is only tested for.
     Lock(Ino, Option<Lock>),
@@ -47,13 +47,13 @@ impl Ask {
         self.call == Some(call)
     }
 
-    fn asks_for(&self, ino: Ino, need: &Need) -> bool {
+    fn asks_for(&self, ino: Ino, intent: &Intent) -> bool {
         let About::Right(asked, asked_need) = &self.about else { return false };
         *asked == ino
-            && match (asked_need, need) {
-                (Need::Lookup { name: a, .. }, Need::Lookup { name: b, .. })
-                | (Need::Change { name: a, .. }, Need::Change { name: b, .. }) => a == b,
-                _ => asked_need == need,
+            && match (asked_need, intent) {
+                (Intent::Lookup { name: a, .. }, Intent::Lookup { name: b, .. })
+                | (Intent::Change { name: a, .. }, Intent::Change { name: b, .. }) => a == b,
+                _ => asked_need == intent,
             }
     }
 }
@@ -114,7 +114,7 @@ impl Client {
             Some(entry) => Ok(entry),
             None => {
                 let range = self.habits.range_for(place, self.now.instant);
-                Err(self.request(cx, place.dir, Need::Change { name: place.name.clone(), range }))
+                Err(self.request(cx, place.dir, Intent::Change { name: place.name.clone(), range }))
             }
         }
     }
@@ -125,7 +125,7 @@ impl Client {
             let must_wait = mode == Mode::Write && self.is_being_recalled(ino, None);
             return if must_wait { Err(Stop::Waiting) } else { Ok(self.node_mut(ino)) };
         }
-        Err(self.request(cx, ino, Need::Whole(mode)))
+        Err(self.request(cx, ino, Intent::Whole(mode)))
     }
 
     /// Makes sure that `dir` stays where it is, and returns its parent.
@@ -133,16 +133,16 @@ impl Client {
         claim(cx, dir);
         match self.usable(dir)? {
             Some(node) => Ok(node.parent.ok_or(FsError::NotDir)?),
-            None => Err(self.request(cx, dir, Need::Anchor)),
+            None => Err(self.request(cx, dir, Intent::Anchor)),
         }
     }
 
     /// Sees to it that the shard is asked, and says how the call stops.
-    pub(crate) fn request(&mut self, cx: &mut Context, ino: Ino, need: Need) -> Stop {
-        self.try_request(cx, ino, need).err().unwrap_or(Stop::Waiting)
+    pub(crate) fn request(&mut self, cx: &mut Context, ino: Ino, intent: Intent) -> Stop {
+        self.try_request(cx, ino, intent).err().unwrap_or(Stop::Waiting)
     }
 
-    fn try_request(&mut self, cx: &mut Context, ino: Ino, need: Need) -> Step<()> {
+    fn try_request(&mut self, cx: &mut Context, ino: Ino, intent: Intent) -> Step<()> {
         if let Some(error) =
             cx.answers.iter().filter(|(about, _)| *about == ino).find_map(|(_, answer)| failure(answer))
         {
@@ -152,10 +152,10 @@ impl Client {
         if shard.0 >= self.config.shards {
             return Err(FsError::Stale.into());
         }
-        let name = match &need {
-            Need::Lookup { name, .. } | Need::Change { name, .. } => Some(name.clone()),
-            Need::Anchor => Some(Name::default()),
-            Need::Stat | Need::List | Need::Whole(_) | Need::Open(_) => None,
+        let name = match &intent {
+            Intent::Lookup { name, .. } | Intent::Change { name, .. } => Some(name.clone()),
+            Intent::Anchor => Some(Name::default()),
+            Intent::Stat | Intent::List | Intent::Whole(_) | Intent::Open(_) => None,
         };
         let span = name.as_ref().map_or(Span::Whole, |name| Span::Names(NameRange::only(name)));
         cx.lacks = Some(ino);
@@ -168,37 +168,37 @@ impl Client {
             // The shard gives up a silent holder early only while it hears others.
             self.renew_soon(shard, self.now.instant);
         }
-        if self.asks.len() >= MAX_ASKS || self.asks.values().any(|ask| ask.asks_for(ino, &need)) {
+        if self.asks.len() >= MAX_QUERIES || self.asks.values().any(|ask| ask.asks_for(ino, &intent)) {
             return Ok(());
         }
         // A question can overtake the stream. If this call's last answer was of no use for that reason,
         // it waits for every release in the directory.
         let was_overtaken =
-            cx.answers.iter().any(|(about, answer)| *about == ino && matches!(answer, Outcome::Granted(_)));
-        let is_glance = need == Need::Stat && self.nodes.contains_key(&ino);
+            cx.answers.iter().any(|(about, answer)| *about == ino && matches!(answer, Answer::Granted(_)));
+        let is_glance = intent == Intent::Stat && self.nodes.contains_key(&ino);
         if !is_glance {
             self.need_released(shard, ino, if was_overtaken { &Span::Whole } else { &span })?;
         }
-        let (also, reach) = self.plan_read_ahead(ino, &need);
+        let (also, reach) = self.plan_read_ahead(ino, &intent);
         let seniority = self.now.instant.since(cx.began);
-        self.ask(shard, Some(cx.id), Want::Right { ino, need, also, reach, seniority, waited: cx.waited });
+        self.ask(shard, Some(cx.id), Query::Right { ino, intent, also, reach, seniority, waited: cx.waited });
         Ok(())
     }
 
     /// The link must be attached.
-    pub(crate) fn ask(&mut self, shard: ShardId, call: Option<CallId>, want: Want) {
-        let about = match &want {
-            Want::Right { ino, need, .. } => About::Right(*ino, need.clone()),
-            Want::Numbers { .. } => About::Numbers,
-            Want::Lock { ino, lock, test } => About::Lock(*ino, (!test).then_some(*lock)),
-            Want::Space => About::Space,
+    pub(crate) fn ask(&mut self, shard: ShardId, call: Option<CallId>, query: Query) {
+        let about = match &query {
+            Query::Right { ino, intent, .. } => About::Right(*ino, intent.clone()),
+            Query::Numbers { .. } => About::Numbers,
+            Query::Lock { ino, lock, test } => About::Lock(*ino, (!test).then_some(*lock)),
+            Query::Space => About::Space,
         };
-        let id = AskId(self.fresh_number());
+        let id = QueryId(self.fresh_number());
         self.counters.asks += 1;
         self.counters.blocking_round_trips += u64::from(call.is_some());
 
         self.asks.insert(id, Ask { shard, call, about });
-        self.send(shard, Request::Ask { id, want });
+        self.send(shard, Request::Query { id, query });
     }
 
     /// The caller may use the same id again, for a call that began too late for these answers.
@@ -206,7 +206,7 @@ impl Client {
         self.asks.values_mut().filter(|ask| ask.is_from(call)).for_each(|ask| ask.call = None);
     }
 
-    pub(crate) fn on_answer(&mut self, id: AskId, waited: Waited, outcome: Outcome) {
+    pub(crate) fn on_answer(&mut self, id: QueryId, waited: Waited, answer: Answer) {
         let Some(Ask { shard, call, about }) = self.asks.remove(&id) else { return };
         if waited.met_failure {
             self.last_failure_wait = (waited.time, self.now.instant);
@@ -214,7 +214,7 @@ impl Client {
         if let Some(op) = self.waiting.iter_mut().find(|op| Some(op.id) == call) {
             op.cx.waited = waited.time;
         }
-        if let (None, About::Lock(ino, Some(lock)), Outcome::Conflict(None)) = (call, &about, &outcome) {
+        if let (None, About::Lock(ino, Some(lock)), Answer::Conflict(None)) = (call, &about, &answer) {
             // Its caller has gone, and will never unlock it.
             return self.record_unlock(*ino, lock.owner, (lock.first, lock.last), None);
         }
@@ -222,22 +222,22 @@ impl Client {
             About::Right(ino, _) | About::Lock(ino, _) => ino,
             About::Numbers | About::Space => Ino::first_of(shard),
         };
-        let answer = match outcome {
-            Outcome::Granted(grants) => {
+        let answer = match answer {
+            Answer::Granted(grants) => {
                 if self.install(shard, grants) {
                     return;
                 }
-                Outcome::Granted(Vec::new())
+                Answer::Granted(Vec::new())
             }
-            Outcome::Moved(home) => return self.note_home(ino, home),
-            Outcome::Numbers(range) => return self.session_mut(shard).numbers.add(range),
-            Outcome::Glimpse(glimpse) if glimpse.is_changing => {
+            Answer::Moved(home) => return self.note_home(ino, home),
+            Answer::Numbers(range) => return self.session_mut(shard).numbers.add(range),
+            Answer::Glimpse(glimpse) if glimpse.is_changing => {
                 self.note_changing(ino);
-                Outcome::Glimpse(glimpse)
+                Answer::Glimpse(glimpse)
             }
-            Outcome::OpenElsewhere(mode) => {
+            Answer::OpenElsewhere(mode) => {
                 self.nodes.get_mut(&ino).into_iter().for_each(|node| node.open_elsewhere = mode);
-                Outcome::OpenElsewhere(mode)
+                Answer::OpenElsewhere(mode)
             }
             other => other,
         };
@@ -253,11 +253,11 @@ fn claim(cx: &mut Context, ino: Ino) {
     }
 }
 
-fn failure(answer: &Outcome) -> Option<FsError> {
+fn failure(answer: &Answer) -> Option<FsError> {
     match answer {
-        Outcome::Gone => Some(FsError::Stale),
+        Answer::Gone => Some(FsError::Stale),
 
-        Outcome::Exhausted => Some(FsError::Exhausted),
+        Answer::Exhausted => Some(FsError::Exhausted),
         _ => None,
     }
 }

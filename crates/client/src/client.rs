@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use deputy_proto::{AskId, Ino, Inquiry, Instant, PackId, Reply, ServerId, ShardId, Timestamp};
+use deputy_proto::{Ino, Inquiry, Instant, PackId, QueryId, Reply, ServerId, ShardId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::acquire::Ask;
@@ -47,7 +47,7 @@ pub struct Client {
     pub(crate) damage: Damage,
     /// Calls that have stopped, oldest first. There are as many as the caller has in progress.
     pub(crate) waiting: Vec<Op>,
-    pub(crate) asks: BTreeMap<AskId, Ask>,
+    pub(crate) asks: BTreeMap<QueryId, Ask>,
     /// The latest wait for a holder that failed: how long it was, and when it ended.
     pub(crate) last_failure_wait: (Duration, Instant),
     pub(crate) handovers: Vec<Handover>,

@@ -65,7 +65,7 @@ impl Handbacks {
     pub(crate) fn push(&mut self, record: Record) {
         debug_assert!(record.only_gives_back());
         match record {
-            Record::Answer { .. } => self.last_answer = self.open_seq(),
+            Record::RecallAck { .. } => self.last_answer = self.open_seq(),
             Record::Unlock { .. } => self.last_unlock = self.open_seq(),
             _ => {}
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Ino, Lock, LockOwner, Mode, Outcome, Record, Want};
+use deputy_proto::{Answer, Ino, Lock, LockOwner, Mode, Query, Record};
 
 use crate::handles::OpenFile;
 use crate::op::{Context, Step, Stop};
@@ -46,7 +46,7 @@ impl Client {
             self.need_lease(shard)?;
         }
         match cx.answers.pop() {
-            Some((_, Outcome::Conflict(conflict))) => {
+            Some((_, Answer::Conflict(conflict))) => {
                 if !test && conflict.is_none() {
                     *self.locker(ino, lock.owner) = true;
                 }
@@ -69,7 +69,7 @@ impl Client {
                 }
                 self.locker(ino, lock.owner);
             }
-            self.ask(shard, Some(cx.id), Want::Lock { ino, lock, test });
+            self.ask(shard, Some(cx.id), Query::Lock { ino, lock, test });
         }
         Err(Stop::Waiting)
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe;
-use deputy_proto::{Glimpse, Ino, Kind, Mode, Need, Place, Target};
+use deputy_proto::{Glimpse, Ino, Intent, Kind, Mode, Place, Target};
 
 use crate::node::Body;
 use crate::op::{Context, Step, Stop};
@@ -21,7 +21,11 @@ impl Client {
             (None, Some(glimpse)) => (glimpse.entries.get(&place.name), glimpse.child),
             (None, None) => {
                 let creating = self.habits.guess(place, self.now.instant);
-                return Err(self.request(cx, place.dir, Need::Lookup { name: place.name.clone(), creating }));
+                return Err(self.request(
+                    cx,
+                    place.dir,
+                    Intent::Lookup { name: place.name.clone(), creating },
+                ));
             }
         };
         let Some(Target { ino, kind }) = entry else {
@@ -61,7 +65,7 @@ impl Client {
         let attr = match (cx.glimpse(ino), changing.map(|node| node.attr)) {
             (Some(glimpse), _) if !glimpse.is_changing => glimpse.attr,
             (Some(&Glimpse { attr, .. }), _) | (None, Some(attr)) => self.at_present(attr),
-            (None, None) => return Err(self.request(cx, ino, Need::Stat)),
+            (None, None) => return Err(self.request(cx, ino, Intent::Stat)),
         };
         Ok(Stat { ino, attr, ttl: Duration::ZERO, version: self.fresh_number() })
     }
@@ -89,7 +93,7 @@ impl Client {
                 if let Some((shard, seq)) = cx.floor {
                     self.need_saved(shard, seq)?;
                 }
-                Err(self.request(cx, ino, Need::List))
+                Err(self.request(cx, ino, Intent::List))
             }
         }
     }

@@ -6,7 +6,7 @@
 
 use deputy_namespace::{Effect, effects};
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Demand, Ino, Mode, Name, NameRange, Record, Seq, ShardId, Span};
+use deputy_proto::{Ino, Mode, Name, NameRange, RecallKind, Record, Seq, ShardId, Span};
 
 use crate::Client;
 use crate::recall::{Handover, Readiness};
@@ -18,14 +18,14 @@ const MAX_CUTS: usize = 4096;
 impl Client {
     /// Does what it can for a handover that is waiting for an upload.
     pub(crate) fn narrow_for(&mut self, handover: &mut Handover) -> Readiness {
-        let (shard, dir, demand) = (handover.shard, handover.recall.ino, handover.recall.demand);
+        let (shard, dir, kind) = (handover.shard, handover.recall.ino, handover.recall.kind);
         let node = self.nodes.get(&dir).filter(|node| node.home == shard && node.is_dir());
         let (Some(node), Some((_, began))) = (node, self.session(shard).stream.oldest_upload()) else {
             return Readiness::Waiting;
         };
         let has_parts = node.dir().is_some_and(|dir| !dir.parts.is_empty());
         let is_whole_in_way =
-            node.holds(Mode::Write) || node.holds(Mode::Read) && has_parts && demand == Demand::Leave;
+            node.holds(Mode::Write) || node.holds(Mode::Read) && has_parts && kind == RecallKind::Revoke;
         if self.now.instant < began + SLOW_UPLOAD {
             self.wake_at(began + SLOW_UPLOAD);
             return Readiness::Waiting;
@@ -43,7 +43,7 @@ impl Client {
         }
         let Span::Names(range) = &handover.recall.span else { return Readiness::Waiting };
         let is_used = self.is_used_by_held_up(shard, dir, Some(&range.start));
-        if demand == Demand::Mark {
+        if kind == RecallKind::Flush {
             handover.flushed.iter_mut().filter(|_| !is_used).for_each(|flushed| flushed.relied_on = Seq(0));
         } else if let Some(dir) = self.node_mut(dir).dir_mut().filter(|dir| dir.parts.len() < MAX_CUTS)
             && let Some(part) = dir.isolate(range).filter(|_| !is_used)

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use deputy_proto::{Ino, Instant, RANGE_SIZE, ShardId, Want};
+use deputy_proto::{Ino, Instant, Query, RANGE_SIZE, ShardId};
 
 use crate::Client;
 use crate::op::{Step, Stop};
@@ -65,7 +65,7 @@ impl Client {
                 if now.since(numbers.asked_at) < HASTE { numbers.appetite * 2 } else { numbers.appetite / 2 };
             (numbers.appetite, numbers.asked_at) = (wanted.clamp(MIN_RANGES, MAX_RANGES), now);
             let ranges = numbers.appetite;
-            self.ask(shard, None, Want::Numbers { ranges });
+            self.ask(shard, None, Query::Numbers { ranges });
         }
     }
 

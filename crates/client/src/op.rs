@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Demand, Glimpse, Ino, Instant, Outcome, Seq, ShardId};
+use deputy_proto::{Answer, Glimpse, Ino, Instant, RecallKind, Seq, ShardId};
 use smallvec::SmallVec;
 
 use crate::sync::Saving;
@@ -52,7 +52,7 @@ pub(crate) struct Context {
     pub(crate) has_first_name: bool,
     pub(crate) setbacks: u32,
     /// Answers that are for this call alone, with the inode that each is about.
-    pub(crate) answers: Vec<(Ino, Outcome)>,
+    pub(crate) answers: Vec<(Ino, Answer)>,
     /// The earlier changes of this client that must be saved before its question is put.
     pub(crate) floor: Option<(ShardId, Seq)>,
     /// How often it has had to start over, and when it may next.
@@ -100,7 +100,7 @@ impl Op {
     /// Whether abandoning it would leave no trace.
     pub(crate) fn is_harmless(&self) -> bool {
         match &self.cx.stage {
-            Stage::Trying => !self.cx.answers.iter().any(|(_, answer)| *answer == Outcome::Conflict(None)),
+            Stage::Trying => !self.cx.answers.iter().any(|(_, answer)| *answer == Answer::Conflict(None)),
             Stage::InTxn(_) => false,
             Stage::Saving(saving) => saving.is_sync_call(),
         }
@@ -111,11 +111,11 @@ impl Op {
     /// It does only if the other inode comes later in an order that all clients share, so that calls on different
     /// clients don't wait in a ring; and for longer as it ages, so that long queues don't starve it.
     /// A reader's time is promised, so it is held up least.
-    pub(crate) fn hold_on(&self, ino: Ino, demand: Demand, now: Instant) -> Duration {
-        let longest = match demand {
-            Demand::Mark => Duration::ZERO,
-            Demand::Share => 2 * MIN_HOLD,
-            Demand::Leave => MAX_HOLD,
+    pub(crate) fn hold_on(&self, ino: Ino, kind: RecallKind, now: Instant) -> Duration {
+        let longest = match kind {
+            RecallKind::Flush => Duration::ZERO,
+            RecallKind::Downgrade => 2 * MIN_HOLD,
+            RecallKind::Revoke => MAX_HOLD,
         };
         let holds = self.cx.claims.contains(&ino) && Some(ino) < self.cx.lacks;
         if holds { (MIN_HOLD + now.since(self.cx.began)).min(longest) } else { Duration::ZERO }
@@ -164,7 +164,7 @@ impl Context {
 
     pub(crate) fn glimpse(&self, ino: Ino) -> Option<&Glimpse> {
         self.answers.iter().find_map(|answer| match answer {
-            (about, Outcome::Glimpse(glimpse)) if *about == ino => Some(glimpse),
+            (about, Answer::Glimpse(glimpse)) if *about == ino => Some(glimpse),
             _ => None,
         })
     }

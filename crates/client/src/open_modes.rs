@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Ino, Mode, Need, OpenMode, Outcome};
+use deputy_proto::{Answer, Ino, Intent, Mode, OpenMode};
 
 use crate::op::{Context, Step, Stop};
 use crate::{Client, FsError};
@@ -25,7 +25,7 @@ impl Client {
             return Ok(mode);
         }
         let answers =
-            cx.answers.iter().filter(|it| matches!(it, (of, Outcome::OpenElsewhere(_)) if *of == ino));
+            cx.answers.iter().filter(|it| matches!(it, (of, Answer::OpenElsewhere(_)) if *of == ino));
         let now = self.now.instant;
         match (answers.count(), mode.is_text_busy(elsewhere)) {
             (1.., false) => {
@@ -40,7 +40,7 @@ impl Client {
                 self.wake_at(cx.began + CLOSE_GRACE);
                 Err(Stop::Waiting)
             }
-            _ => Err(self.request(cx, ino, Need::Open(mode))),
+            _ => Err(self.request(cx, ino, Intent::Open(mode))),
         }
     }
 }

@@ -4,7 +4,7 @@
 //! the reach grows quickly while what was fetched gets used, and what is fetched in vain is never more than
 //! a constant times what was not. Removals have an appetite of their own, for rights to write.
 
-use deputy_proto::{Ino, MAX_REACH, Mode, Need};
+use deputy_proto::{Ino, Intent, MAX_REACH, Mode};
 
 use crate::Client;
 
@@ -69,18 +69,18 @@ impl Client {
     }
 
     /// The `also` and `reach` for a question about `ino`. Only directories that were listed count as walked.
-    pub(crate) fn plan_read_ahead(&mut self, ino: Ino, need: &Need) -> (Vec<Ino>, u32) {
+    pub(crate) fn plan_read_ahead(&mut self, ino: Ino, intent: &Intent) -> (Vec<Ino>, u32) {
         let glimpsed = self.read_ahead.glimpsed;
         let listed = |ino: Ino| self.nodes.get(&ino)?.dir().filter(|dir| dir.was_listed || ino == glimpsed);
         let (latest, latest_dir) = self.read_ahead.latest;
         let parent =
             self.nodes.get(&ino).and_then(|node| node.parent).or((latest == ino).then_some(latest_dir));
-        let parent = parent.or_else(|| if *need == Need::List { self.walked_parent(ino) } else { None });
+        let parent = parent.or_else(|| if *intent == Intent::List { self.walked_parent(ino) } else { None });
         let siblings = parent.filter(|&parent| parent != ino).and_then(listed);
-        let (mode, appetite) = match need {
-            Need::Change { .. } if listed(ino).is_some() => (Mode::Write, &mut self.read_ahead.removing),
-            Need::Whole(Mode::Write) if siblings.is_some() => (Mode::Write, &mut self.read_ahead.removing),
-            Need::Stat | Need::List | Need::Whole(Mode::Read)
+        let (mode, appetite) = match intent {
+            Intent::Change { .. } if listed(ino).is_some() => (Mode::Write, &mut self.read_ahead.removing),
+            Intent::Whole(Mode::Write) if siblings.is_some() => (Mode::Write, &mut self.read_ahead.removing),
+            Intent::Stat | Intent::List | Intent::Whole(Mode::Read)
                 if siblings.is_some() && !self.nodes.contains_key(&ino) =>
             {
                 (Mode::Read, &mut self.read_ahead.reading)

@@ -8,7 +8,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Demand, Ino, Inquiry, Instant, Mode, Name, Progress, Recall, Record, Seq, ShardId, Span};
+use deputy_proto::{
+    Ino, Inquiry, Instant, Mode, Name, Progress, Recall, RecallKind, Record, Seq, ShardId, Span,
+};
 
 use crate::Client;
 use crate::node::Node;
@@ -77,7 +79,7 @@ impl Client {
     /// Whether a change to `ino`, or to `name` in it, would put off a handover that is waiting for an upload.
     pub(crate) fn is_being_recalled(&self, ino: Ino, name: Option<&Name>) -> bool {
         let waiting = self.handovers.iter().filter(|handover| handover.awaits_upload).map(|it| &it.recall);
-        waiting.filter(|recall| recall.ino == ino && recall.demand > Demand::Mark).any(|recall| {
+        waiting.filter(|recall| recall.ino == ino && recall.kind > RecallKind::Flush).any(|recall| {
             let node = &self.nodes[&ino];
             let (Some(name), None, Some(dir)) = (name, node.whole, node.dir()) else { return true };
             dir.parts_in(&recall.span).any(|part| part.range.contains(name))
@@ -98,7 +100,7 @@ impl Client {
         }
         self.counters.recalls += 1;
         self.counters.unsaved_at_last_recall = self.session(shard).stream.unsaved_records() as u64;
-        let is_leaving = recall.demand == Demand::Leave;
+        let is_leaving = recall.kind == RecallKind::Revoke;
         recall.also.retain(|&ino| {
             self.nodes.get(&ino).is_some_and(|node| {
                 let is_in_use = self.now.instant.since(node.used_at) < self.idle_after(shard)
@@ -163,7 +165,7 @@ impl Client {
                 self.renew_soon(shard, self.now.instant);
                 self.inquiries.push((shard, inquiry));
             } else {
-                self.hand_back(shard, Record::Answer { recall: inquiry.id, is_complete: false });
+                self.hand_back(shard, Record::RecallAck { recall: inquiry.id, is_complete: false });
                 answered.push(shard);
             }
         }
@@ -172,14 +174,14 @@ impl Client {
 
     /// The last batch that relies on what `handover` asks for, or gives some of that up.
     pub(crate) fn relied_on(&self, handover: &Handover) -> Seq {
-        let (Recall { ino, span, demand, .. }, stream) =
+        let (Recall { ino, span, kind, .. }, stream) =
             (&handover.recall, &self.session(handover.shard).stream);
         if probe::planted(Bug::AnswerBehindStore) {
             return stream.last_work.max(stream.releasing_batch(*ino, span).unwrap_or_default());
         }
         let node = self.nodes.get(ino).filter(|node| node.home == handover.shard);
         let Some(node) = node else { return stream.releasing_batch(*ino, &Span::Whole).unwrap_or_default() };
-        let keeps_whole = node.whole == Some(Mode::Read) && *demand < Demand::Leave;
+        let keeps_whole = node.whole == Some(Mode::Read) && *kind < RecallKind::Revoke;
         let held = match node.dir() {
             Some(dir)
                 if keeps_whole || node.whole.is_none() && dir.parts_in(span).count() < dir.parts.len() =>
@@ -192,16 +194,16 @@ impl Client {
     }
 
     fn cession(&self, handover: &Handover, ino: Ino) -> Cession {
-        let Recall { span, demand, .. } = &handover.recall;
+        let Recall { span, kind, .. } = &handover.recall;
         let Some(node) = self.nodes.get(&ino).filter(|node| node.home == handover.shard) else {
             return Cession::Nothing;
         };
         let is_asked_for = ino == handover.recall.ino;
-        let mode = if *demand == Demand::Leave { Mode::Read } else { Mode::Write };
+        let mode = if *kind == RecallKind::Revoke { Mode::Read } else { Mode::Write };
         let parts = node.dir().map_or(0, |dir| dir.parts_in(span).filter(|part| part.mode >= mode).count());
-        let cession = match (node.whole, demand) {
+        let cession = match (node.whole, kind) {
             _ if !is_asked_for && node.whole.is_none() => Cession::Nothing,
-            (Some(_), Demand::Leave) => Cession::Everything,
+            (Some(_), RecallKind::Revoke) => Cession::Everything,
             (Some(Mode::Write), _) => Cession::Downgrade,
             _ if parts == 0 || !is_asked_for => Cession::Nothing,
             (None, _) if node.dir().is_some_and(|dir| dir.parts.len() == parts) => Cession::Everything,
@@ -212,9 +214,9 @@ impl Client {
             || self.in_txn.contains(&ino) || self.waiting.iter().any(|op| op.cx.claims.contains(&ino));
         let is_free = self.is_done_writing(node) && exposure_of(node, &cession, span) <= self.now.instant;
         let is_held_up = || !self.session(handover.shard).stream.is_ready(node.dirty);
-        let stays = match demand {
-            Demand::Mark => !is_free || is_claimed() || is_held_up(),
-            Demand::Share | Demand::Leave => !is_asked_for && (is_claimed() || is_held_up()),
+        let stays = match kind {
+            RecallKind::Flush => !is_free || is_claimed() || is_held_up(),
+            RecallKind::Downgrade | RecallKind::Revoke => !is_asked_for && (is_claimed() || is_held_up()),
         };
         if stays { Cession::Nothing } else { cession }
     }
@@ -227,7 +229,7 @@ impl Client {
             return Readiness::Waiting;
         }
         let (mut ready_at, recall) = (now, &handover.recall);
-        let holds = self.waiting.iter().map(|op| op.hold_on(recall.ino, recall.demand, handover.since));
+        let holds = self.waiting.iter().map(|op| op.hold_on(recall.ino, recall.kind, handover.since));
         if let Some(hold) = holds.max().filter(|hold| !hold.is_zero()) {
             probe::reached("held a recall for a waiting call");
             ready_at = ready_at.max(handover.since + hold);
@@ -267,7 +269,7 @@ impl Client {
     /// A mark speaks for what was done before it was asked for. Any other answer speaks for all.
     pub(crate) fn must_follow(&self, handover: &Handover) -> Seq {
         match handover.flushed {
-            Some(flushed) if handover.recall.demand == Demand::Mark => flushed.relied_on,
+            Some(flushed) if handover.recall.kind == RecallKind::Flush => flushed.relied_on,
             _ => self.relied_on(handover),
         }
     }
@@ -282,7 +284,7 @@ impl Client {
             let releasing = self.session(shard).stream.releasing_batch(recall.ino, &Span::Whole);
             self.record_release(shard, recall.ino, Span::Whole, releasing.unwrap_or_default());
         }
-        if let (Demand::Leave, Span::Names(range)) = (recall.demand, &recall.span) {
+        if let (RecallKind::Revoke, Span::Names(range)) = (recall.kind, &recall.span) {
             self.habits.note_rival(recall.ino, &range.start, now);
         }
         for (ino, cession) in cessions {
@@ -301,11 +303,13 @@ impl Client {
         let stream = &mut self.session_mut(shard).stream;
         stream.idle_answers = stream.idle_answers.saturating_add(1);
         let is_complete = handover.flushed.is_some_and(|flushed| stream.is_ready(flushed.any));
-        let answer = Record::Answer { recall: recall.id, is_complete };
-        match recall.demand {
-            Demand::Mark => self.hand_back(shard, answer),
+        let answer = Record::RecallAck { recall: recall.id, is_complete };
+        match recall.kind {
+            RecallKind::Flush => self.hand_back(shard, answer),
             // The answer itself takes away whatever the shard still finds in the way.
-            Demand::Share | Demand::Leave => self.hand_back_right(shard, answer, recall.ino, &recall.span),
+            RecallKind::Downgrade | RecallKind::Revoke => {
+                self.hand_back_right(shard, answer, recall.ino, &recall.span)
+            }
         }
     }
 }

@@ -130,7 +130,7 @@ impl Client {
     pub(crate) fn send(&mut self, shard: ShardId, request: Request) {
         let now = self.now.instant;
         let link = &mut self.session_mut(shard).link;
-        if !matches!(request, Request::Ask { .. }) {
+        if !matches!(request, Request::Query { .. }) {
             link.expect_reply(now);
         }
         let (server, gives_up_at) = (link.server, link.gives_up_at());
@@ -301,9 +301,9 @@ impl Client {
             }
             (Reply::Fenced, Phase::Attached { .. }) => session.lease_until = now,
             (Reply::Inquiry(inquiry), Phase::Attached { .. }) => self.on_inquiry(shard, inquiry),
-            (Reply::Answer { id, saved, waited, outcome }, Phase::Attached { .. }) => {
+            (Reply::Answer { id, saved, waited, answer }, Phase::Attached { .. }) => {
                 self.note_saved(shard, saved);
-                self.on_answer(id, waited, outcome);
+                self.on_answer(id, waited, answer);
             }
             (Reply::Recall(recall), Phase::Attached { .. }) => self.on_recall(shard, recall),
             // Left over from before the latest greeting.

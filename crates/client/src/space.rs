@@ -1,6 +1,6 @@
 //! How much the shards hold, and whether they have room for more.
 
-use deputy_proto::{Outcome, ShardId, Space, Want};
+use deputy_proto::{Answer, Query, ShardId, Space};
 
 use crate::op::{Context, Step, Stop};
 use crate::{Client, Done, FsError};
@@ -22,7 +22,7 @@ impl Client {
     pub(crate) fn has_space(&mut self, shard: ShardId) -> Step<bool> {
         match self.need_space(shard) {
             Err(Stop::Failed(_)) => Ok(false),
-            outcome => outcome.map(|()| true),
+            answer => answer.map(|()| true),
         }
     }
 
@@ -30,7 +30,7 @@ impl Client {
     pub(crate) fn stat_fs(&mut self, cx: &mut Context) -> Step<Done> {
         let mut answers: Vec<Option<Space>> = vec![None; self.config.shards.into()];
         for (about, answer) in &cx.answers {
-            if let Outcome::Space(space) = answer {
+            if let Answer::Space(space) = answer {
                 answers[usize::from(about.origin().0)] = Some(*space);
             }
         }
@@ -40,7 +40,7 @@ impl Client {
         }
         for shard in self.shards().filter(|shard| is_due[usize::from(shard.0)]) {
             if self.need_link(shard).is_ok() {
-                self.ask(shard, Some(cx.id), Want::Space);
+                self.ask(shard, Some(cx.id), Query::Space);
             }
         }
         let answers: Vec<Space> = answers.into_iter().collect::<Option<_>>().ok_or(Stop::Waiting)?;

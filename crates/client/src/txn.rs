@@ -11,7 +11,7 @@ use std::hash::{DefaultHasher, Hasher};
 
 use deputy_namespace::{Effect, effects};
 use deputy_proto::probe;
-use deputy_proto::{Change, Demand, Ino, MAX_PREPARED, Record, Seq, ShardId, Span, TxnId};
+use deputy_proto::{Change, Ino, MAX_PREPARED, RecallKind, Record, Seq, ShardId, Span, TxnId};
 use smallvec::SmallVec;
 
 use crate::op::{Context, Op, Stage, Step, Stop};
@@ -93,7 +93,7 @@ impl Client {
             self.session(shard).stream.oldest_upload().is_some_and(|(_, began)| began <= flushed_at)
         };
         let caused_abort = |it: &Handover| {
-            it.since <= cx.aborts.1 && inodes.contains(&it.recall.ino) && it.recall.demand > Demand::Mark
+            it.since <= cx.aborts.1 && inodes.contains(&it.recall.ino) && it.recall.kind > RecallKind::Flush
         };
         // Each has at least one inode, so this keeps within what a shard allows.
         let is_too_many = self.in_txn.len() >= MAX_PREPARED;
@@ -110,7 +110,7 @@ impl Client {
         let Some((txn, hold)) = txns.find(|(txn, _)| txn.involves(recall.ino)) else { return false };
         match txn.phase {
             // Nothing has happened yet, so there is nothing to mark.
-            Phase::Preparing if recall.demand == Demand::Mark => return true,
+            Phase::Preparing if recall.kind == RecallKind::Flush => return true,
             Phase::Deciding(_) if now >= handover.since + hold => {}
             // It is about to end, or will have been aborted by then.
             _ => {
@@ -148,7 +148,7 @@ impl Client {
     /// Whether somebody has waited for `txn` for as long as they should.
     fn is_in_way(&self, cx: &Context, txn: &Txn) -> bool {
         let is_overdue = |it: &Handover| {
-            it.recall.demand > Demand::Mark
+            it.recall.kind > RecallKind::Flush
                 && txn.involves(it.recall.ino)
                 && self.now.instant >= it.since + cx.txn_hold()
         };

@@ -44,7 +44,7 @@ id! {
 }
 id! {
     /// A client's number for a question. It rises with time and is never reused.
-    AskId(u64)
+    QueryId(u64)
 }
 id! {
     /// A shard's number for a recall.

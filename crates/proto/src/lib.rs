@@ -23,14 +23,14 @@ pub use codec::{
 };
 pub use entries::Entries;
 pub use extents::{Extent, Extents, MAX_FILE_BYTES};
-pub use ids::{AskId, Ino, PackId, Principal, RecallId, Seq, ServerId, SessionId, ShardId, TxnId};
+pub use ids::{Ino, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionId, ShardId, TxnId};
 pub use lock::{Lock, LockFamily, LockOwner};
 pub use message::{
-    Batch, Glimpse, Handback, MAX_ASKS, MAX_LABEL_BYTES, MAX_PREPARED, MAX_REACH, Note, Outcome, Progress,
-    RANGE_SIZE, Refusal, Reply, Request, Space, Usage, Waited, Want,
+    Answer, Batch, Glimpse, Handback, MAX_LABEL_BYTES, MAX_PREPARED, MAX_QUERIES, MAX_REACH, Note, Progress,
+    Query, RANGE_SIZE, Refusal, Reply, Request, Space, Usage, Waited,
 };
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal, Settings};
-pub use right::{Body, Demand, Grant, Inquiry, Mode, Need, Recall, Span};
+pub use right::{Body, Grant, Inquiry, Intent, Mode, Recall, RecallKind, Span};
 pub use time::{Instant, Timestamp};

@@ -8,14 +8,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AskId, Attr, DecodeError, Entries, Grant, Ino, Inquiry, Instant, Lock, Need, OpenMode, Recall, Record,
-    Seq, ServerId, SessionId, ShardId, TxnId,
+    Attr, DecodeError, Entries, Grant, Ino, Inquiry, Instant, Intent, Lock, OpenMode, QueryId, Recall,
+    Record, Seq, ServerId, SessionId, ShardId, TxnId,
 };
 
 /// Inode numbers are granted in multiples of this.
 pub const RANGE_SIZE: u64 = 1000;
 /// The most questions that a session may have unanswered.
-pub const MAX_ASKS: usize = 256;
+pub const MAX_QUERIES: usize = 256;
 /// The most transactions that a session may have prepared at once.
 pub const MAX_PREPARED: usize = 256;
 /// The most inodes that one question may fetch ahead.
@@ -41,9 +41,9 @@ pub enum Request {
     Batch(Batch),
     Handback(Handback),
     /// Outside the stream, since it may have to wait. Forgotten at the next `Hello`; safe to repeat.
-    Ask {
-        id: AskId,
-        want: Want,
+    Query {
+        id: QueryId,
+        query: Query,
     },
     /// Ends a session, or lets an ended one be forgotten. No program has seen the `unused` numbers.
     Goodbye {
@@ -112,11 +112,11 @@ pub enum Progress {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Want {
+pub enum Query {
     /// A right on `ino`. If nobody minds, also up to `reach` inodes in and below `ino` and `also`.
     Right {
         ino: Ino,
-        need: Need,
+        intent: Intent,
         also: Vec<Ino>,
         reach: u32,
         /// How long the call has already waited, as for other rights. It queues as if it had asked that much sooner.
@@ -163,12 +163,12 @@ pub enum Reply {
     HandedBack {
         through: Seq,
     },
-    /// `outcome` reflects this session's batches up to `saved`, and none after.
+    /// `answer` reflects this session's batches up to `saved`, and none after.
     Answer {
-        id: AskId,
+        id: QueryId,
         saved: Seq,
         waited: Waited,
-        outcome: Outcome,
+        answer: Answer,
     },
     Recall(Recall),
     Inquiry(Inquiry),
@@ -195,7 +195,7 @@ pub enum Reply {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Outcome {
+pub enum Answer {
     /// The right that was asked for, then any that were fetched ahead.
     Granted(Vec<Grant>),
     Glimpse(Glimpse),

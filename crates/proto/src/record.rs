@@ -49,7 +49,7 @@ pub enum Record {
     },
     /// Completes a recall. It follows all that was done under the recalled right and, if `is_complete`, all else
     /// that the client had done when it heard the recall.
-    Answer {
+    RecallAck {
         recall: RecallId,
         is_complete: bool,
     },
@@ -116,7 +116,7 @@ impl Record {
             Record::Downgrade { .. }
             | Record::Release { .. }
             | Record::Narrow { .. }
-            | Record::Answer { .. }
+            | Record::RecallAck { .. }
             | Record::Pin { .. }
             | Record::Unpin { .. }
             | Record::Unlock { .. }

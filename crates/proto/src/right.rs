@@ -45,7 +45,7 @@ impl Span {
 /// The first three may be answered with a [`Glimpse`](crate::Glimpse), which leaves a busy writer
 /// its right. The rest, but for the last, always end in a grant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Need {
+pub enum Intent {
     /// See the attributes.
     Stat,
     /// See every entry.
@@ -60,7 +60,7 @@ pub enum Need {
     /// Make, replace or remove one entry. The client could use all of `range`, which contains `name`.
     Change { name: Name, range: NameRange },
     /// Learn whether those whose pins conflict with this mode still have the file open.
-    /// The answer is [`Outcome::OpenElsewhere`](crate::Outcome::OpenElsewhere).
+    /// The answer is [`Answer::OpenElsewhere`](crate::Outcome::OpenElsewhere).
     Open(OpenMode),
 }
 
@@ -91,22 +91,22 @@ pub enum Body {
 
 /// How much a recall asks of the holder, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Demand {
-    /// Save what you have done so far. If you have gone idle, stop writing too.
-    Mark,
-    /// Stop writing.
-    Share,
+pub enum RecallKind {
+    /// Save what you have done under the right so far. You may keep it, and should give up writing if you are idle.
+    Flush,
+    /// Stop writing. You may go on reading.
+    Downgrade,
     /// Stop reading and writing.
-    Leave,
+    Revoke,
 }
 
-/// The holder replies with [`Record::Answer`](crate::Record::Answer), after every batch that relies on the right.
+/// The holder replies with [`Record::RecallAck`](crate::Record::RecallAck), after every batch that relies on the right.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recall {
     pub id: RecallId,
     pub ino: Ino,
     pub span: Span,
-    pub demand: Demand,
+    pub kind: RecallKind,
     /// Inodes that the asker is likely to want next. The holder gives up those that it is done with.
     pub also: Vec<Ino>,
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    AskId, Demand, Ino, Instant, Kind, Mode, Name, Need, Outcome, Recall, RecallId, SessionId, Waited,
+    Answer, Ino, Instant, Intent, Kind, Mode, Name, QueryId, Recall, RecallId, RecallKind, SessionId, Waited,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,8 +40,8 @@ pub(crate) struct Arbiter {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Waiter {
     pub(crate) session: SessionId,
-    pub(crate) id: AskId,
-    pub(crate) need: Need,
+    pub(crate) id: QueryId,
+    pub(crate) intent: Intent,
     pub(crate) also: Vec<Ino>,
     pub(crate) reach: u32,
     wait: Wait,
@@ -177,15 +177,16 @@ impl Arbiter {
 impl Waiter {
     pub(crate) fn new(
         session: SessionId,
-        id: AskId,
-        need: Need,
+        id: QueryId,
+        intent: Intent,
         also: Vec<Ino>,
         reach: u32,
         wait: Wait,
     ) -> Waiter {
-        let is_passing = matches!(need, Need::Stat | Need::List | Need::Lookup { .. } | Need::Open(_));
+        let is_passing =
+            matches!(intent, Intent::Stat | Intent::List | Intent::Lookup { .. } | Intent::Open(_));
         let stage = if is_passing { Stage::Passing } else { Stage::Firm { ousted: false } };
-        Waiter { session, id, need, also, reach, wait, stage }
+        Waiter { session, id, intent, also, reach, wait, stage }
     }
 
     fn marks(&self) -> &[(SessionId, RecallId)] {
@@ -204,16 +205,16 @@ impl State {
         while let Some(ino) = self.arbiter.stirred.pop_first() {
             let Some(mut queue) = self.arbiter.queues.remove(&ino) else { continue };
             self.prune(ino);
-            let mut writers = queue.iter().filter(|waiter| matches!(waiter.need, Need::Change { .. }));
+            let mut writers = queue.iter().filter(|waiter| matches!(waiter.intent, Intent::Change { .. }));
             let first = writers.next().map(|waiter| waiter.session);
             let crowded = writers.any(|waiter| Some(waiter.session) != first);
             let is_listing = queue
                 .iter()
-                .any(|waiter| waiter.need == Need::List && self.open_marks(waiter).next().is_some());
+                .any(|waiter| waiter.intent == Intent::List && self.open_marks(waiter).next().is_some());
             let mut ahead = Ahead { is_listing, ..Ahead::default() };
             queue.retain_mut(|waiter| {
-                let outcome = self.advance(ino, waiter, crowded, &mut ahead, out);
-                outcome.map(|outcome| self.dismiss(waiter, outcome, out)).is_none()
+                let answer = self.advance(ino, waiter, crowded, &mut ahead, out);
+                answer.map(|answer| self.dismiss(waiter, answer, out)).is_none()
             });
             if !queue.is_empty() {
                 self.arbiter.queues.insert(ino, queue);
@@ -221,10 +222,10 @@ impl State {
         }
     }
 
-    fn dismiss(&mut self, waiter: &Waiter, outcome: Outcome, out: &mut Notices) {
+    fn dismiss(&mut self, waiter: &Waiter, answer: Answer, out: &mut Notices) {
         self.sessions.get_mut(waiter.session).expect("waiters leave with their session").asks -= 1;
         let waited = Waited { time: waiter.wait.for_holders, met_failure: waiter.wait.has_met_failure };
-        self.answer(waiter.session, waiter.id, waited, outcome, out);
+        self.answer(waiter.session, waiter.id, waited, answer, out);
     }
 
     fn open_marks(&self, waiter: &Waiter) -> impl Iterator<Item = (SessionId, RecallId)> {
@@ -238,29 +239,29 @@ impl State {
         crowded: bool,
         ahead: &mut Ahead,
         out: &mut Notices,
-    ) -> Option<Outcome> {
+    ) -> Option<Answer> {
         let Some(inode) = self.tree.get(ino) else {
-            return Some(self.tree.forward(ino).map_or(Outcome::Gone, Outcome::Moved));
+            return Some(self.tree.forward(ino).map_or(Answer::Gone, Answer::Moved));
         };
         let is_in_doubt = self.txns.is_in_doubt(ino);
-        if is_in_doubt && self.txns.hides(ino, &waiter.need) {
+        if is_in_doubt && self.txns.hides(ino, &waiter.intent) {
             probe::reached("waited for a transaction in doubt");
             return None;
         }
         if self.open_marks(waiter).next().is_some() {
             return None;
         }
-        let claim = self.choose(waiter.session, ino, inode, &waiter.need, crowded);
-        if let Need::Open(mode) = waiter.need {
+        let claim = self.choose(waiter.session, ino, inode, &waiter.intent, crowded);
+        if let Intent::Open(mode) = waiter.intent {
             // A holder may have closed the file, and not yet saved that.
             let is_in_way = |(holder, pinned)| {
                 (holder != waiter.session && mode.conflicts_with(pinned)).then_some(holder)
             };
             let holders: BTreeSet<_> = self.orphans.pins.on(ino).filter_map(is_in_way).collect();
             if holders.is_empty() || matches!(waiter.stage, Stage::Marking(_)) {
-                return Some(Outcome::OpenElsewhere(self.orphans.pins.elsewhere(ino, waiter.session)));
+                return Some(Answer::OpenElsewhere(self.orphans.pins.elsewhere(ino, waiter.session)));
             }
-            waiter.stage = Stage::Marking(self.recall(ino, waiter, &claim, holders, Demand::Mark, out));
+            waiter.stage = Stage::Marking(self.recall(ino, waiter, &claim, holders, RecallKind::Flush, out));
             return None;
         }
 
@@ -273,7 +274,7 @@ impl State {
         }
         // The attributes of a split directory are not worth a word with each of its writers.
         let is_glance =
-            waiter.need == Need::Stat && !self.suits_whole(waiter.session, ino, inode, Mode::Read);
+            waiter.intent == Intent::Stat && !self.suits_whole(waiter.session, ino, inode, Mode::Read);
         let writer = self.writer(inode).filter(|&id| id != waiter.session && !self.sessions.is_fenced(id));
         let rivals = if is_glance {
             writer.into_iter().collect()
@@ -298,7 +299,7 @@ impl State {
                 .next()
                 .is_some_and(|first| is_behind || first == waiter.session || writers.next().is_some())
         };
-        let would_blur = waiter.need == Need::List && self.split(ino).is_some_and(has_many_writers);
+        let would_blur = waiter.intent == Intent::List && self.split(ino).is_some_and(has_many_writers);
         match &mut waiter.stage {
             Stage::Passing if would_blur => {
                 probe::reached("stopped several writers for a listing");
@@ -306,12 +307,13 @@ impl State {
                 self.advance(ino, waiter, crowded, ahead, out)
             }
             Stage::Passing if !rivals.is_empty() && !probe::planted(Bug::SkipRecall) => {
-                waiter.stage = Stage::Marking(self.recall(ino, waiter, &claim, rivals, Demand::Mark, out));
-                ahead.is_listing |= waiter.need == Need::List;
+                waiter.stage =
+                    Stage::Marking(self.recall(ino, waiter, &claim, rivals, RecallKind::Flush, out));
+                ahead.is_listing |= waiter.intent == Intent::List;
                 None
             }
             Stage::Marking(_)
-                if !rivals.is_empty() && !is_in_doubt && self.leads_to_dir(ino, &waiter.need) =>
+                if !rivals.is_empty() && !is_in_doubt && self.leads_to_dir(ino, &waiter.intent) =>
             {
                 // Whoever looks up a directory will walk through that name again and again.
                 probe::reached("split a directory for a walker");
@@ -327,17 +329,17 @@ impl State {
                 let unasked = rivals
                     .into_iter()
                     .filter(|&rival| !self.recalls.is_redundant(ino, rival, &span, self.time));
-                let demand = if writes { Demand::Leave } else { Demand::Share };
-                self.recall(ino, waiter, &claim, unasked.collect(), demand, out);
+                let kind = if writes { RecallKind::Revoke } else { RecallKind::Downgrade };
+                self.recall(ino, waiter, &claim, unasked.collect(), kind, out);
                 ahead.add(claim);
                 None
             }
         }
     }
 
-    fn leads_to_dir(&self, dir: Ino, need: &Need) -> bool {
-        matches!(need, Need::Lookup { .. })
-            && self.named_child(dir, need).is_some_and(|child| child.kind == Kind::Dir)
+    fn leads_to_dir(&self, dir: Ino, intent: &Intent) -> bool {
+        matches!(intent, Intent::Lookup { .. })
+            && self.named_child(dir, intent).is_some_and(|child| child.kind == Kind::Dir)
     }
 
     fn recall(
@@ -346,17 +348,17 @@ impl State {
         waiter: &Waiter,
         claim: &Claim,
         rivals: BTreeSet<SessionId>,
-        demand: Demand,
+        kind: RecallKind,
         out: &mut Notices,
     ) -> Vec<(SessionId, RecallId)> {
         let is_few = (1..=FEW_RIVALS).contains(&rivals.len());
         let next = if is_few { self.likely_next(ino, waiter) } else { Vec::new() };
         let recall_from = |rival| {
             let is_in_way = |&ino: &Ino| {
-                self.writes_whole(rival, ino) || (demand == Demand::Leave && self.reads_whole(rival, ino))
+                self.writes_whole(rival, ino) || (kind == RecallKind::Revoke && self.reads_whole(rival, ino))
             };
             let also = next.iter().copied().filter(is_in_way).collect();
-            let recall = |id| Subject::Right(Recall { id, ino, span: claim.span(), demand, also });
+            let recall = |id| Subject::Right(Recall { id, ino, span: claim.span(), kind, also });
             (rival, self.open_recall(rival, out, recall))
         };
         rivals.into_iter().map(recall_from).collect()
@@ -391,7 +393,7 @@ impl State {
         let (Stage::Firm { .. }, Some(inode)) = (&waiter.stage, self.tree.get(ino)) else {
             return self.open_marks(waiter).collect();
         };
-        let claim = self.choose(waiter.session, ino, inode, &waiter.need, false);
+        let claim = self.choose(waiter.session, ino, inode, &waiter.intent, false);
         let rivals = self.rivals(waiter.session, ino, inode, &claim).into_iter();
         rivals.flat_map(|rival| self.recalls.revoking(ino, rival).map(move |id| (rival, id))).collect()
     }

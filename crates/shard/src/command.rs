@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use deputy_proto::{AskId, Batch, Handback, Ino, Instant, Note, Principal, SessionId, ShardId, Want};
+use deputy_proto::{Batch, Handback, Ino, Instant, Note, Principal, Query, QueryId, SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{AuditId, ConnId, EvictionReason, Mark};
@@ -37,10 +37,10 @@ pub(crate) enum Command {
         session: SessionId,
         handback: Handback,
     },
-    Ask {
+    Query {
         session: SessionId,
-        id: AskId,
-        want: Want,
+        id: QueryId,
+        query: Query,
     },
     Goodbye {
         conn: ConnId,
@@ -80,7 +80,7 @@ impl Command {
                 Command::Batch { batch, .. } | Command::Handback { handback: Handback { batch, .. }, .. } => {
                     batch.records.len()
                 }
-                Command::Ask { want: Want::Right { also, .. }, .. } => size_of_val(&also[..]),
+                Command::Query { query: Query::Right { also, .. }, .. } => size_of_val(&also[..]),
                 Command::Goodbye { unused, .. } => size_of_val(&unused[..]),
                 _ => 0,
             }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Witness};
-use deputy_proto::{Demand, Instant, RecallId, SessionId};
+use deputy_proto::{Instant, RecallId, RecallKind, SessionId};
 
 use crate::lease::lease_within;
 use crate::output::{Notice, Notices};
@@ -41,7 +41,7 @@ impl State {
         for (id, subject) in self.recalls.to(holder) {
             let Subject::Right(recall) = subject else { continue };
             self.arbiter.forgive_waits(recall.ino);
-            if recall.demand == Demand::Mark && !self.arbiter.awaits_mark(recall.ino, holder, id) {
+            if recall.kind == RecallKind::Flush && !self.arbiter.awaits_mark(recall.ino, holder, id) {
                 abandoned.push(id);
             }
         }

@@ -1,7 +1,7 @@
 //! Building the answer to a waiter: a right and its state, what is fetched ahead with it, or a glimpse.
 
 use deputy_proto::probe;
-use deputy_proto::{Entries, Glimpse, Grant, Ino, Mode, NameRange, Need, Outcome, Span, Target};
+use deputy_proto::{Answer, Entries, Glimpse, Grant, Ino, Intent, Mode, NameRange, Span, Target};
 
 use crate::arbiter::Waiter;
 use crate::output::Notices;
@@ -20,14 +20,14 @@ impl State {
         claim: &Claim,
         crowded: bool,
         out: &Notices,
-    ) -> Outcome {
+    ) -> Answer {
         let session = waiter.session;
         if claim.name.is_some() && self.sessions.get(session).is_some_and(|holder| holder.parts >= MAX_PARTS)
         {
-            return Outcome::Exhausted;
+            return Answer::Exhausted;
         }
         let inode = self.tree.get(ino).expect("the arbiter saw it");
-        let span = match (&claim.name, wanted_range(&waiter.need)) {
+        let span = match (&claim.name, wanted_range(&waiter.intent)) {
             (Some(name), Some(wanted)) if claim.mode == Mode::Write => {
                 let range = self.widen(session, ino, inode, name, wanted);
                 // In a crowd, a range as wide as the directory would be recalled at once.
@@ -46,14 +46,14 @@ impl State {
         };
         give(self, ino, claim.mode, span);
 
-        let writes = matches!(waiter.need, Need::Change { .. } | Need::Whole(Mode::Write));
+        let writes = matches!(waiter.intent, Intent::Change { .. } | Intent::Whole(Mode::Write));
         let mode = if writes { Mode::Write } else { Mode::Read };
         for next in self.likely_next(ino, waiter) {
             if self.is_free_for(waiter, next, mode) {
                 give(self, next, mode, Span::Whole);
             }
         }
-        Outcome::Granted(grants)
+        Answer::Granted(grants)
     }
 
     /// Whether the waiter lacks this right, and can have it without anybody noticing.
@@ -68,8 +68,8 @@ impl State {
             && self.rivals(session, ino, inode, &Claim::whole(mode)).is_empty()
     }
 
-    pub(crate) fn named_child(&self, dir: Ino, need: &Need) -> Option<Target> {
-        let (Need::Lookup { name, .. } | Need::Change { name, .. }) = need else { return None };
+    pub(crate) fn named_child(&self, dir: Ino, intent: &Intent) -> Option<Target> {
+        let (Intent::Lookup { name, .. } | Intent::Change { name, .. }) = intent else { return None };
         self.tree.get(dir)?.dir()?.entries.get(name)
     }
 
@@ -82,7 +82,7 @@ impl State {
             spare_entries = spare_entries.checked_sub(inode.dir().map_or(0, |dir| dir.entries.len()))?;
             Some(ino)
         };
-        let child = self.named_child(ino, &waiter.need).map(|child| child.ino);
+        let child = self.named_child(ino, &waiter.intent).map(|child| child.ino);
         let mut next = Vec::from_iter(child.and_then(&mut affordable));
         let mut stack = Vec::from_iter(waiter.also.iter().rev().copied().chain([ino]));
         for _ in 0..waiter.reach {
@@ -101,13 +101,13 @@ impl State {
     }
 
     /// Every writer that the waiter could otherwise miss must have marked its stream.
-    pub(crate) fn glimpse(&mut self, ino: Ino, waiter: &Waiter) -> Outcome {
+    pub(crate) fn glimpse(&mut self, ino: Ino, waiter: &Waiter) -> Answer {
         probe::reached("answered with a glimpse");
         let inode = self.tree.get(ino).expect("the arbiter saw it");
-        let named = self.named_child(ino, &waiter.need);
-        let entries = match (&waiter.need, inode.dir()) {
-            (Need::List, Some(dir)) => dir.entries.clone(),
-            (Need::Lookup { name, .. }, _) => named.map(|target| (&**name, target)).into_iter().collect(),
+        let named = self.named_child(ino, &waiter.intent);
+        let entries = match (&waiter.intent, inode.dir()) {
+            (Intent::List, Some(dir)) => dir.entries.clone(),
+            (Intent::Lookup { name, .. }, _) => named.map(|target| (&**name, target)).into_iter().collect(),
             _ => Entries::default(),
         };
         let child = named.and_then(|target| {
@@ -129,14 +129,14 @@ impl State {
                 custody.shown = true;
             }
         }
-        Outcome::Glimpse(glimpse)
+        Answer::Glimpse(glimpse)
     }
 }
 
-fn wanted_range(need: &Need) -> Option<&NameRange> {
-    match need {
-        Need::Change { range, .. } => Some(range),
-        Need::Lookup { creating, .. } => creating.as_ref(),
+fn wanted_range(intent: &Intent) -> Option<&NameRange> {
+    match intent {
+        Intent::Change { range, .. } => Some(range),
+        Intent::Lookup { creating, .. } => creating.as_ref(),
         _ => None,
     }
 }

@@ -45,7 +45,7 @@ impl State {
                 if !is_complete {
                     self.arbiter.discount_mark(recall.ino, holder, id);
                 }
-                self.enforce(holder, recall.ino, &recall.span, recall.demand);
+                self.enforce(holder, recall.ino, &recall.span, recall.kind);
                 self.arbiter.stir(recall.ino);
             }
             Some(Subject::Txn { number, participant }) => self.presume_abort(holder, number, participant),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Instant, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_REACH, Need, Note, Outcome, Principal, Progress, Refusal,
-    Reply, Request, ServerId, SessionId, ShardId, Space, Want, encode,
+    Answer, Instant, Intent, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_REACH, Note, Principal, Progress, Query,
+    Refusal, Reply, Request, ServerId, SessionId, ShardId, Space, encode,
 };
 use rustc_hash::FxHashMap;
 
@@ -187,7 +187,7 @@ impl Leader {
                 }
                 Command::Batch { session, batch }
             }
-            (Request::Ask { id, want }, Some(session)) => Command::Ask { session, id, want },
+            (Request::Query { id, query }, Some(session)) => Command::Query { session, id, query },
             (Request::Handback(handback), Some(session)) => Command::Handback { session, handback },
             (Request::Renew { sent, progress, late }, Some(session)) => {
                 self.on_progress(session, progress);
@@ -392,8 +392,8 @@ impl Leader {
                 self.send(session, Reply::Saved { through, credit, window }, out);
             }
             Notice::Usage { session, id, saved, used } => {
-                let outcome = Outcome::Space(Space { used, room_bytes: self.headroom.room_bytes });
-                self.send(session, Reply::Answer { id, saved, waited: Default::default(), outcome }, out);
+                let answer = Answer::Space(Space { used, room_bytes: self.headroom.room_bytes });
+                self.send(session, Reply::Answer { id, saved, waited: Default::default(), answer }, out);
             }
             Notice::Attached { conn, session, sent, saved } => {
                 // A connection carries one session of this shard, and a session uses one connection.
@@ -440,14 +440,14 @@ fn exceeded_limit(request: &Request) -> Option<&'static str> {
     match request {
         Request::Hello { label, .. } if label.len() > MAX_LABEL_BYTES => Some("the label is too long"),
         Request::Goodbye { unused, .. } if unused.len() > MAX_OPEN_GRANTS => Some("too many unused ranges"),
-        Request::Ask { want: Want::Right { also, reach, .. }, .. }
+        Request::Query { query: Query::Right { also, reach, .. }, .. }
             if *reach > MAX_REACH || also.len() > *reach as usize =>
         {
             Some("the question reaches too far ahead")
         }
         // A bound may be longer than a name, but the bound that follows it could never be decoded.
-        Request::Ask {
-            want: Want::Right { need: Need::Lookup { name, .. } | Need::Change { name, .. }, .. },
+        Request::Query {
+            query: Query::Right { intent: Intent::Lookup { name, .. } | Intent::Change { name, .. }, .. },
             ..
         } if name.len() > MAX_NAME_BYTES => Some("the name is too long"),
         _ => None,

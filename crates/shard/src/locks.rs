@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deputy_proto::{Ino, Lock, LockOwner, Mode, Outcome, SessionId};
+use deputy_proto::{Answer, Ino, Lock, LockOwner, Mode, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::output::Notices;
@@ -43,7 +43,7 @@ impl State {
         lock: Lock,
         test: bool,
         out: &mut Notices,
-    ) -> Outcome {
+    ) -> Answer {
         let is_in_way = |&(holder, other): &(SessionId, Lock)| {
             other.owner.family == lock.owner.family
                 && (holder, other.owner) != (session, lock.owner)
@@ -56,18 +56,18 @@ impl State {
             // If the holder is dead, its lock must not outlast the recall timeout.
             self.inquire_after(holder, out);
             // A process id means nothing on another machine.
-            return Outcome::Conflict(Some(Lock {
+            return Answer::Conflict(Some(Lock {
                 pid: if holder == session { other.pid } else { 0 },
                 ..other
             }));
         }
         if !test && lock.first <= lock.last {
             if self.sessions.get(session).is_some_and(|holder| holder.locks >= MAX_LOCKS) {
-                return Outcome::Exhausted;
+                return Answer::Exhausted;
             }
             self.relock(session, ino, lock.owner, (lock.first, lock.last), Some(lock));
         }
-        Outcome::Conflict(None)
+        Answer::Conflict(None)
     }
 
     fn inquire_after(&mut self, holder: SessionId, out: &mut Notices) {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use deputy_proto::{AskId, Instant, Note, Reply, Seq, SessionId, ShardId, Usage};
+use deputy_proto::{Instant, Note, QueryId, Reply, Seq, SessionId, ShardId, Usage};
 use serde::{Deserialize, Serialize};
 
 /// A client's connection. A server process never uses the same number twice.
@@ -63,7 +63,7 @@ pub(crate) enum Notice {
     /// The answer to a question about space, which only the leader can complete.
     Usage {
         session: SessionId,
-        id: AskId,
+        id: QueryId,
         saved: Seq,
         used: Usage,
     },

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use deputy_namespace::Inode;
-use deputy_proto::{Ino, Mode, Name, NameRange, Need, SessionId};
+use deputy_proto::{Ino, Intent, Mode, Name, NameRange, SessionId};
 
 use crate::rights::Claim;
 use crate::state::State;
@@ -25,7 +25,7 @@ impl State {
         asker: SessionId,
         ino: Ino,
         inode: &Inode,
-        need: &Need,
+        intent: &Intent,
         crowded: bool,
     ) -> Claim {
         let is_dir = inode.dir().is_some();
@@ -38,13 +38,13 @@ impl State {
             let is_shared = crowded && mode == Mode::Write || !self.suits_whole(asker, ino, inode, mode);
             Claim { mode, name: (is_dir && is_shared).then(|| name.clone()) }
         };
-        match need {
-            Need::Stat | Need::List | Need::Open(_) => Claim::whole(Mode::Read),
-            Need::Whole(mode) => Claim::whole(*mode),
+        match intent {
+            Intent::Stat | Intent::List | Intent::Open(_) => Claim::whole(Mode::Read),
+            Intent::Whole(mode) => Claim::whole(*mode),
             // No entry has the empty name, so this right is in nobody's way but a whole writer's.
-            Need::Anchor => Claim { mode: Mode::Read, name: is_dir.then(Name::default) },
-            Need::Change { name, .. } => whole_or(Mode::Write, name),
-            Need::Lookup { name, creating } => {
+            Intent::Anchor => Claim { mode: Mode::Read, name: is_dir.then(Name::default) },
+            Intent::Change { name, .. } => whole_or(Mode::Write, name),
+            Intent::Lookup { name, creating } => {
                 let is_absent = || inode.dir().is_some_and(|dir| dir.entries.get(name).is_none());
                 let ahead = (creating.is_some() && is_absent()).then(|| whole_or(Mode::Write, name));
                 let ahead = ahead.filter(|claim| self.rivals(asker, ino, inode, claim).is_empty());

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use deputy_proto::{Demand, Ino, Inquiry, Instant, Recall, RecallId, Reply, SessionId, ShardId, Span};
+use deputy_proto::{Ino, Inquiry, Instant, Recall, RecallId, RecallKind, Reply, SessionId, ShardId, Span};
 use serde::{Deserialize, Serialize};
 
 /// A recall that has been open for this long is held up by more than the network.
@@ -81,7 +81,8 @@ impl Recalls {
     ) -> RecallId {
         self.last = self.last.next();
         let subject = subject(self.last);
-        if let Subject::Right(Recall { ino, demand: Demand::Share | Demand::Leave, .. }) = subject {
+        if let Subject::Right(Recall { ino, kind: RecallKind::Downgrade | RecallKind::Revoke, .. }) = subject
+        {
             self.revoking.insert((ino, holder, self.last));
         }
         let deadlines = Deadlines { evict_at, fence_at: evict_at };

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deputy_namespace::{CowMap, Custody, Inode};
-use deputy_proto::{Demand, Ino, Instant, Mode, Name, NameRange, Place, SessionId, Span};
+use deputy_proto::{Ino, Instant, Mode, Name, NameRange, Place, RecallKind, SessionId, Span};
 use smallvec::SmallVec;
 
 use crate::split::Split;
@@ -148,7 +148,7 @@ impl State {
     /// Takes away exactly `span`. A release of names leaves a right on the whole alone.
     pub(crate) fn release(&mut self, session: SessionId, ino: Ino, span: &Span) {
         if *span == Span::Whole {
-            self.take_whole(session, ino, Demand::Leave);
+            self.take_whole(session, ino, RecallKind::Revoke);
         }
         self.take_parts(session, ino, span, Mode::Read);
     }
@@ -157,33 +157,33 @@ impl State {
     pub(crate) fn narrow(&mut self, session: SessionId, dir: Ino) {
         let writes =
             self.writes_whole(session, dir) && self.tree.get(dir).is_some_and(|it| it.dir().is_some());
-        self.take_whole(session, dir, Demand::Leave);
+        self.take_whole(session, dir, RecallKind::Revoke);
         if writes {
             self.give(session, dir, Mode::Write, &Span::Names(NameRange::all()));
         }
     }
 
-    /// Takes away whatever kept `demand` on `span` from being met.
-    pub(crate) fn enforce(&mut self, session: SessionId, ino: Ino, span: &Span, demand: Demand) {
-        if demand > Demand::Mark {
-            self.take_whole(session, ino, demand);
+    /// Takes away whatever kept `kind` on `span` from being met.
+    pub(crate) fn enforce(&mut self, session: SessionId, ino: Ino, span: &Span, kind: RecallKind) {
+        if kind > RecallKind::Flush {
+            self.take_whole(session, ino, kind);
             self.take_parts(
                 session,
                 ino,
                 span,
-                if demand == Demand::Leave { Mode::Read } else { Mode::Write },
+                if kind == RecallKind::Revoke { Mode::Read } else { Mode::Write },
             );
         }
     }
 
-    fn take_whole(&mut self, session: SessionId, ino: Ino, demand: Demand) {
+    fn take_whole(&mut self, session: SessionId, ino: Ino, kind: RecallKind) {
         if self.writes_whole(session, ino) {
             self.tree.custody_mut(ino).expect("it has a writer").writer = Custody::NOBODY;
-            if demand == Demand::Share {
+            if kind == RecallKind::Downgrade {
                 self.add_reader(session, ino);
             }
         }
-        if demand == Demand::Leave && self.reads_whole(session, ino) {
+        if kind == RecallKind::Revoke && self.reads_whole(session, ino) {
             let readers = self.rights.readers.get_or_default(ino.0);
             readers.retain(|reader| *reader != session);
             if readers.is_empty() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
-    AskId, Ino, Instant, MAX_ASKS, Outcome, Principal, Refusal, Reply, Seq, SessionId, Waited, Want,
+    Answer, Ino, Instant, MAX_QUERIES, Principal, Query, QueryId, Refusal, Reply, Seq, SessionId, Waited,
 };
 use serde::{Deserialize, Serialize};
 
@@ -113,7 +113,7 @@ impl State {
             },
             Command::Batch { session, batch } => self.on_batch(session, &batch, out),
             Command::Handback { session, handback } => self.on_handback(session, &handback, out),
-            Command::Ask { session, id, want } => self.on_ask(session, id, want, out),
+            Command::Query { session, id, query } => self.on_ask(session, id, query, out),
             Command::Goodbye { conn, who, session, unused } => {
                 let reply = self.on_goodbye(who, session, &unused, out);
                 out.push(|| Notice::Direct(Output::Reply { conn, reply }));
@@ -171,42 +171,42 @@ impl State {
         }
     }
 
-    fn on_ask(&mut self, asker: SessionId, id: AskId, want: Want, out: &mut Notices) {
+    fn on_ask(&mut self, asker: SessionId, id: QueryId, query: Query, out: &mut Notices) {
         let Some(session) = self.sessions.get_mut(asker).filter(|it| it.fenced_until.is_none()) else {
             return;
         };
         session.has_asked = true;
         self.totals.asks += 1;
-        let outcome = match want {
-            Want::Right { .. } if session.asks >= MAX_ASKS => Outcome::Exhausted,
-            Want::Right { ino, need, also, reach, seniority, waited } => {
+        let answer = match query {
+            Query::Right { .. } if session.asks >= MAX_QUERIES => Answer::Exhausted,
+            Query::Right { ino, intent, also, reach, seniority, waited } => {
                 session.asks += 1;
                 let waiter =
-                    Waiter::new(asker, id, need, also, reach, Wait::new(self.time, seniority, waited));
+                    Waiter::new(asker, id, intent, also, reach, Wait::new(self.time, seniority, waited));
                 return self.arbiter.enqueue(ino, waiter);
             }
-            Want::Numbers { ranges } => {
-                self.pool.grant(&mut session.ranges, ranges).map_or(Outcome::Exhausted, Outcome::Numbers)
+            Query::Numbers { ranges } => {
+                self.pool.grant(&mut session.ranges, ranges).map_or(Answer::Exhausted, Answer::Numbers)
             }
-            Want::Lock { ino, lock, test } => self.try_lock(asker, ino, lock, test, out),
-            Want::Space => {
+            Query::Lock { ino, lock, test } => self.try_lock(asker, ino, lock, test, out),
+            Query::Space => {
                 let (saved, used) = (session.saved, self.tree.usage());
                 return out.push(|| Notice::Usage { session: asker, id, saved, used });
             }
         };
-        self.answer(asker, id, Waited::default(), outcome, out);
+        self.answer(asker, id, Waited::default(), answer, out);
     }
 
     pub(crate) fn answer(
         &self,
         asker: SessionId,
-        id: AskId,
+        id: QueryId,
         waited: Waited,
-        outcome: Outcome,
+        answer: Answer,
         out: &mut Notices,
     ) {
         let saved = || self.sessions.get(asker).expect("only live sessions are answered").saved;
-        out.push(|| Notice::Reply(asker, Reply::Answer { id, saved: saved(), waited, outcome }));
+        out.push(|| Notice::Reply(asker, Reply::Answer { id, saved: saved(), waited, answer }));
     }
 
     fn on_goodbye(

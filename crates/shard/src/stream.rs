@@ -2,7 +2,7 @@
 
 use deputy_namespace::{Breach, Effect, Reach};
 use deputy_proto::probe::{self, Witness};
-use deputy_proto::{Batch, Change, Demand, Ino, PackId, Place, Record, Refusal, Reply, SessionId, Span};
+use deputy_proto::{Batch, Change, Ino, PackId, Place, RecallKind, Record, Refusal, Reply, SessionId, Span};
 
 use crate::EvictionReason;
 use crate::locks::MAX_LOCKS;
@@ -96,7 +96,7 @@ impl State {
                 self.note_local_change(change);
                 self.perform(id, change, Reach::Local);
             }
-            Record::Downgrade { ino } => self.enforce(id, ino, &Span::Whole, Demand::Share),
+            Record::Downgrade { ino } => self.enforce(id, ino, &Span::Whole, RecallKind::Downgrade),
             Record::Release { ino, ref span } => {
                 self.release(id, ino, span);
                 self.note_release(ino);
@@ -110,7 +110,7 @@ impl State {
                 self.narrow(id, dir);
                 self.void_recalls(id, dir);
             }
-            Record::Answer { recall, is_complete } => self.on_answer(id, recall, is_complete),
+            Record::RecallAck { recall, is_complete } => self.on_answer(id, recall, is_complete),
             Record::Pin { ino, mode } => {
                 let has_right = self.writes_whole(id, ino) || self.reads_whole(id, ino);
                 if !has_right && !self.orphans.pins.covers(ino, id, mode) {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use deputy_namespace::{Effect, Reach};
 use deputy_proto::probe;
-use deputy_proto::{Change, Ino, MAX_PREPARED, Need, Note, Record, SessionId, ShardId, TxnId};
+use deputy_proto::{Change, Ino, Intent, MAX_PREPARED, Note, Record, SessionId, ShardId, TxnId};
 use serde::{Deserialize, Serialize};
 
 use crate::lease::least_patience;
@@ -60,15 +60,15 @@ impl Txns {
         self.prepared.involving(ino).any(|txn| self.in_doubt.contains_key(&txn))
     }
 
-    /// Whether a transaction in doubt may have changed what `need` asks about `ino`. Of a directory in which it
+    /// Whether a transaction in doubt may have changed what `intent` asks about `ino`. Of a directory in which it
     /// only changes names, the other names and the permissions can still be shown.
-    pub(crate) fn hides(&self, ino: Ino, need: &Need) -> bool {
+    pub(crate) fn hides(&self, ino: Ino, intent: &Intent) -> bool {
         let in_doubt = self.prepared.involving(ino).filter(|txn| self.in_doubt.contains_key(txn));
         let effects =
             in_doubt.filter_map(|txn| self.prepared.get(txn)).flat_map(|it| it.reach.effects(&it.change));
-        effects.filter(|effect| effect.subject() == ino).any(|effect| match (effect, need) {
-            (Effect::Entry { .. }, Need::Stat) => false,
-            (Effect::Entry { place, .. }, Need::Lookup { name, .. }) => place.name == *name,
+        effects.filter(|effect| effect.subject() == ino).any(|effect| match (effect, intent) {
+            (Effect::Entry { .. }, Intent::Stat) => false,
+            (Effect::Entry { place, .. }, Intent::Lookup { name, .. }) => place.name == *name,
             _ => true,
         })
     }

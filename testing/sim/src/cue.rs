@@ -30,7 +30,7 @@ impl Cue {
         };
         match request {
             Request::Hello { .. } => Some(Cue::Greeting),
-            Request::Ask { .. } => Some(Cue::Question),
+            Request::Query { .. } => Some(Cue::Question),
             Request::Batch(batch) => {
                 decode::<Vec<Record>>(&batch.records).ok()?.into_iter().find_map(of_record)
             }

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_proto::{
-    AskId, Attr, Batch, Change, Edit, Ino, Instant, Kind, Mode, Name, Need, Outcome, Place, Principal,
-    Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, TxnId, Want, encode,
+    Answer, Attr, Batch, Change, Edit, Ino, Instant, Intent, Kind, Mode, Name, Place, Principal, Query,
+    QueryId, Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, TxnId, encode,
 };
 use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
 
@@ -56,13 +56,13 @@ impl Farm {
         for shard in 0..2 {
             farm.shards[shard].lead(Instant(0), 0);
             farm.request(shard, Request::Hello { sent: Instant(0), resume: None, label: String::new() });
-            farm.ask(shard, Want::Numbers { ranges: 1 });
+            farm.ask(shard, Query::Numbers { ranges: 1 });
         }
         farm.ask(
             0,
-            Want::Right {
+            Query::Right {
                 ino: Ino::ROOT,
-                need: Need::Whole(Mode::Write),
+                intent: Intent::Whole(Mode::Write),
                 also: Vec::new(),
                 reach: 0,
                 seniority: Default::default(),
@@ -118,8 +118,8 @@ impl Farm {
         );
     }
 
-    fn ask(&mut self, shard: usize, want: Want) {
-        self.request(shard, Request::Ask { id: AskId(0), want });
+    fn ask(&mut self, shard: usize, query: Query) {
+        self.request(shard, Request::Query { id: QueryId(0), query });
     }
 
     fn request(&mut self, shard: usize, request: Request) {
@@ -133,7 +133,7 @@ impl Farm {
         }
         while let Some(Output::Reply { reply, .. }) = self.shards[shard].poll_output() {
             match reply {
-                Reply::Answer { outcome: Outcome::Numbers(range), .. } => self.next_ino[shard] = range.start,
+                Reply::Answer { answer: Answer::Numbers(range), .. } => self.next_ino[shard] = range.start,
                 Reply::Refused(refusal) => panic!("{refusal}"),
                 _ => {}
             }

@@ -196,7 +196,7 @@ fn weight(request: &Request, encoded_bytes: usize) -> usize {
         Request::Hello { .. } | Request::Renew { .. } | Request::Batch(_) | Request::Handback(_) => 1,
         Request::Stranded | Request::Ping | Request::Reached { .. } => 1,
         // Lists of inode numbers, each of which may have been one byte.
-        Request::Ask { .. } | Request::Goodbye { .. } => size_of::<u64>(),
+        Request::Query { .. } | Request::Goodbye { .. } => size_of::<u64>(),
     };
     size_of::<ShardInput>() + growth * encoded_bytes
 }

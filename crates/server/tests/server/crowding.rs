@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use deputy_net::{BlockingLink, ClientKey, DialEvent, Dialer, LinkError, Purpose, ToServer};
 use deputy_proto::{
-    AskId, Batch, Ino, Instant, MAX_REQUEST_BYTES, Need, Refusal, Reply, Request, Seq, ShardId, Want, encode,
+    Batch, Ino, Instant, Intent, MAX_REQUEST_BYTES, Query, QueryId, Refusal, Reply, Request, Seq, ShardId,
+    encode,
 };
 
 use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster, eventually};
@@ -115,15 +116,15 @@ fn a_client_that_asks_and_never_reads_is_dropped() {
     let batch = writer.batch(Ino::ROOT, &names);
     writer.save(batch);
     for id in 2..200 {
-        let want = Want::Right {
+        let query = Query::Right {
             ino: Ino::ROOT,
-            need: Need::List,
+            intent: Intent::List,
             also: Vec::new(),
             reach: 0,
             seniority: Default::default(),
             waited: Default::default(),
         };
-        let request = Request::Ask { id: AskId(id), want };
+        let request = Request::Query { id: QueryId(id), query };
         if writer.wire.0.send(&ToServer { shard: ROOT_SHARD, request }).is_err() {
             break;
         }

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use deputy_net::{BlockingLink, Link, LinkError, MAX_GREETING_BYTES, Outbox, ToServer, Verdict};
 use deputy_proto::{
-    Batch, Ino, Instant, MAX_REQUEST_BYTES, Outcome, Refusal, Request, Seq, ShardId, Space, VERSION, Want,
+    Answer, Batch, Ino, Instant, MAX_REQUEST_BYTES, Query, Refusal, Request, Seq, ShardId, Space, VERSION,
     encode,
 };
 
@@ -165,7 +165,7 @@ fn a_client_that_creates_though_a_follower_is_full_is_refused_and_keeps_its_sess
         TestCluster::start_with(3, 1, |settings| settings.disk_bytes = (settings.id.0 == 2).then_some(0));
     let mut first = Writer::open(&cluster);
     eventually("the leader knows", || {
-        matches!(first.wire.ask(Want::Space), Outcome::Space(Space { room_bytes: 0, .. })).then_some(())
+        matches!(first.wire.ask(Query::Space), Answer::Space(Space { room_bytes: 0, .. })).then_some(())
     });
     first.wire.send(ROOT_SHARD, Request::Goodbye { session: first.session, unused: Vec::new() });
 

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, ToClient, ToServer};
 use deputy_proto::{
-    AskId, Batch, Ino, Instant, Kind, MAX_REPLY_BYTES, Mode, Name, Need, Outcome, Place, Record, Refusal,
-    Reply, Request, Seq, ServerId, SessionId, Settings, ShardId, Target, Timestamp, Want, encode,
+    Answer, Batch, Ino, Instant, Intent, Kind, MAX_REPLY_BYTES, Mode, Name, Place, Query, QueryId, Record,
+    Refusal, Reply, Request, Seq, ServerId, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
 
 use crate::harness::{PATIENCE, ROOT_SHARD, TestCluster, eventually};
@@ -65,11 +65,11 @@ impl Wire {
         })
     }
 
-    pub(crate) fn ask(&mut self, want: Want) -> Outcome {
-        self.send(ROOT_SHARD, Request::Ask { id: AskId(1), want });
-        self.expect(
-            |_, reply| if let Reply::Answer { outcome, .. } = reply { Some(outcome.clone()) } else { None },
-        )
+    pub(crate) fn ask(&mut self, query: Query) -> Answer {
+        self.send(ROOT_SHARD, Request::Query { id: QueryId(1), query });
+        self.expect(|_, reply| {
+            if let Reply::Answer { answer: outcome, .. } = reply { Some(outcome.clone()) } else { None }
+        })
     }
 }
 
@@ -84,16 +84,16 @@ pub(crate) struct Writer {
 impl Writer {
     pub(crate) fn open(cluster: &TestCluster) -> Writer {
         let (mut wire, (session, saved)) = attach(cluster, None);
-        let Outcome::Numbers(numbers) = wire.ask(Want::Numbers { ranges: 50 }) else { panic!("no numbers") };
-        let right = Want::Right {
+        let Answer::Numbers(numbers) = wire.ask(Query::Numbers { ranges: 50 }) else { panic!("no numbers") };
+        let right = Query::Right {
             ino: Ino::ROOT,
-            need: Need::Whole(Mode::Write),
+            intent: Intent::Whole(Mode::Write),
             also: Vec::new(),
             reach: 0,
             seniority: Default::default(),
             waited: Default::default(),
         };
-        assert!(matches!(wire.ask(right), Outcome::Granted(_)));
+        assert!(matches!(wire.ask(right), Answer::Granted(_)));
         Writer { wire, session, saved, numbers }
     }
 

@@ -1,6 +1,6 @@
 //! Sessions that fall silent, or behind, while nobody needs them.
 
-use deputy_proto::{AskId, Ino, Instant, Need, Outcome, Reply, Request, Want};
+use deputy_proto::{Answer, Ino, Instant, Intent, Query, QueryId, Reply, Request};
 use deputy_shard::Config;
 
 use crate::rig::{Rig, SECOND, config};
@@ -52,7 +52,7 @@ fn the_sessions_of_dead_mounts_do_not_use_up_their_certificates_allowance() {
     for _ in 0..3 {
         for _ in 0..6000 {
             let client = rig.join();
-            rig.send(client, Request::Ask { id: AskId(1), want: Want::Numbers { ranges: 1 } });
+            rig.send(client, Request::Query { id: QueryId(1), query: Query::Numbers { ranges: 1 } });
         }
         rig.wait(60 * SECOND, &[]);
     }
@@ -77,7 +77,7 @@ fn a_renewal_that_lay_seconds_in_the_network_does_not_count_as_draining() {
         holder,
         Request::Renew { sent: Instant(0), progress: deputy_proto::Progress::Done, late: false },
     );
-    rig.ask(reader, Ino::ROOT, Need::List);
+    rig.ask(reader, Ino::ROOT, Intent::List);
     rig.wait(4 * SECOND + SECOND / 2, &[]);
     rig.send(
         holder,
@@ -88,5 +88,5 @@ fn a_renewal_that_lay_seconds_in_the_network_does_not_count_as_draining() {
         },
     );
     rig.wait(SECOND, &[]);
-    assert!(matches!(rig.replies(reader), [Reply::Answer { outcome: Outcome::Granted(_), .. }]));
+    assert!(matches!(rig.replies(reader), [Reply::Answer { answer: Answer::Granted(_), .. }]));
 }

@@ -1,9 +1,9 @@
 //! What a hostile client can leave behind in the replicated state.
 
 use deputy_proto::{
-    AskId, Change, Edit, Ino, Kind, Lock, LockFamily, LockOwner, MAX_NAME_BYTES, MAX_PREPARED, Mode, Name,
-    NameRange, Need, Place, Record, Refusal, Removal, Reply, Request, SessionId, Settings, ShardId, Span,
-    Target, Timestamp, TxnId, Want,
+    Change, Edit, Ino, Intent, Kind, Lock, LockFamily, LockOwner, MAX_NAME_BYTES, MAX_PREPARED, Mode, Name,
+    NameRange, Place, Query, QueryId, Record, Refusal, Removal, Reply, Request, SessionId, Settings, ShardId,
+    Span, Target, Timestamp, TxnId,
 };
 use deputy_shard::Snapshot;
 
@@ -13,7 +13,7 @@ use crate::rig::{Rig, SECOND, config};
 fn a_name_that_only_a_bound_may_be_cannot_spoil_the_checkpoint() {
     let name = NameRange::only(&Name::new(&[b'x'; MAX_NAME_BYTES]).unwrap()).end;
     let range = NameRange { start: name.clone(), end: name.clone() };
-    for need in [Need::Change { name: name.clone(), range }, Need::Lookup { name, creating: None }] {
+    for intent in [Intent::Change { name: name.clone(), range }, Intent::Lookup { name, creating: None }] {
         let mut rig = Rig::new();
         let (holder, hostile, other) = (rig.join(), rig.join(), rig.join());
         // A fight, so that the root goes out name by name.
@@ -21,7 +21,7 @@ fn a_name_that_only_a_bound_may_be_cannot_spoil_the_checkpoint() {
         rig.take_root(other);
         rig.wait(5 * SECOND, &[hostile, other]);
         rig.stream(other, vec![Record::Release { ino: Ino::ROOT, span: Span::Whole }]);
-        let reply = rig.ask(hostile, Ino::ROOT, need);
+        let reply = rig.ask(hostile, Ino::ROOT, intent);
         rig.restart(config(5 * SECOND));
         assert!(is_over_a_limit(reply));
     }
@@ -96,7 +96,7 @@ fn marks_do_not_pile_up_behind_a_holder_that_is_held_up() {
     rig.take_root(holder);
     for _ in 0..100 {
         rig.greet(reader);
-        rig.ask(reader, Ino::ROOT, Need::Stat);
+        rig.ask(reader, Ino::ROOT, Intent::Stat);
         rig.wait(SECOND, &[holder, reader]);
     }
     assert!(rig.shard.status().open_recalls < 10, "{:?}", rig.shard.status());
@@ -118,7 +118,7 @@ fn a_batch_may_unlock_any_number_of_ranges_among_many_locks() {
     let (ino, owner) = (Ino::ROOT, LockOwner { family: LockFamily::Fcntl, token: 0 });
     for at in (0..10_000).map(|number| 2 * number) {
         let lock = Lock { owner, mode: Mode::Write, first: at, last: at, pid: 0 };
-        rig.send(client, Request::Ask { id: AskId(at), want: Want::Lock { ino, lock, test: false } });
+        rig.send(client, Request::Query { id: QueryId(at), query: Query::Lock { ino, lock, test: false } });
     }
     let unlock = |at| Record::Unlock { ino, owner, first: at, last: at };
     rig.stream(client, (19_000..149_000).rev().map(unlock).collect());

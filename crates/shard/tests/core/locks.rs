@@ -1,6 +1,6 @@
 //! Byte-range locks, against an array of bytes.
 
-use deputy_proto::{AskId, Ino, Lock, LockFamily, LockOwner, Mode, Outcome, Record, Reply, Request, Want};
+use deputy_proto::{Answer, Ino, Lock, LockFamily, LockOwner, Mode, Query, QueryId, Record, Reply, Request};
 
 use crate::rig::Rig;
 
@@ -8,9 +8,9 @@ const BYTES: u64 = 4;
 const OWNER: LockOwner = LockOwner { family: LockFamily::Fcntl, token: 0 };
 
 fn try_lock(rig: &mut Rig, client: usize, mode: Mode, (first, last): (u64, u64), test: bool) -> Option<Lock> {
-    let want = Want::Lock { ino: Ino::ROOT, lock: Lock { owner: OWNER, mode, first, last, pid: 0 }, test };
-    match rig.send(client, Request::Ask { id: AskId(0), want }) {
-        Some(Reply::Answer { outcome: Outcome::Conflict(conflict), .. }) => conflict,
+    let query = Query::Lock { ino: Ino::ROOT, lock: Lock { owner: OWNER, mode, first, last, pid: 0 }, test };
+    match rig.send(client, Request::Query { id: QueryId(0), query }) {
+        Some(Reply::Answer { answer: Answer::Conflict(conflict), .. }) => conflict,
         other => panic!("{other:?}"),
     }
 }

@@ -1,6 +1,6 @@
 //! The modes in which sessions have a file open.
 
-use deputy_proto::{Mode, Need, OpenMode, Outcome, Record, Refusal, Reply, Span};
+use deputy_proto::{Answer, Intent, Mode, OpenMode, Record, Refusal, Reply, Span};
 
 use crate::rig::{Rig, SECOND, config};
 
@@ -11,8 +11,8 @@ fn a_pin_outlives_its_right_and_a_checkpoint_and_can_then_only_shrink() {
     rig.take_root(holder);
     let ino = rig.create(holder, "f");
     let pin = |mode| Record::Pin { ino, mode };
-    let elsewhere = |rig: &mut Rig| match rig.ask(other, ino, Need::Whole(Mode::Read)) {
-        Some(Reply::Answer { outcome: Outcome::Granted(grants), .. }) => grants[0].open_elsewhere,
+    let elsewhere = |rig: &mut Rig| match rig.ask(other, ino, Intent::Whole(Mode::Read)) {
+        Some(Reply::Answer { answer: Answer::Granted(grants), .. }) => grants[0].open_elsewhere,
         reply => panic!("{reply:?}"),
     };
 

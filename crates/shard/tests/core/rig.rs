@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    AskId, Batch, Edits, Ino, Instant, Kind, Mode, Name, Need, Outcome, Place, Principal, Progress, Record,
-    Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, Want, encode,
+    Answer, Batch, Edits, Ino, Instant, Intent, Kind, Mode, Name, Place, Principal, Progress, Query, QueryId,
+    Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
 use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
 
@@ -96,20 +96,20 @@ impl Rig {
         self.send(client, Request::Goodbye { session, unused: Vec::new() });
     }
 
-    pub(crate) fn ask(&mut self, client: usize, ino: Ino, need: Need) -> Option<Reply> {
-        let want = Want::Right {
+    pub(crate) fn ask(&mut self, client: usize, ino: Ino, intent: Intent) -> Option<Reply> {
+        let query = Query::Right {
             ino,
-            need,
+            intent,
             also: Vec::new(),
             reach: 0,
             seniority: Default::default(),
             waited: Default::default(),
         };
-        self.send(client, Request::Ask { id: AskId(0), want })
+        self.send(client, Request::Query { id: QueryId(0), query })
     }
 
     pub(crate) fn take_root(&mut self, client: usize) {
-        self.ask(client, Ino::ROOT, Need::Whole(Mode::Write));
+        self.ask(client, Ino::ROOT, Intent::Whole(Mode::Write));
     }
 
     pub(crate) fn stream(&mut self, client: usize, records: Vec<Record>) -> Option<Reply> {
@@ -118,8 +118,8 @@ impl Rig {
     }
 
     pub(crate) fn numbers(&mut self, client: usize) -> Range<Ino> {
-        match self.send(client, Request::Ask { id: AskId(0), want: Want::Numbers { ranges: 1 } }) {
-            Some(Reply::Answer { outcome: Outcome::Numbers(numbers), .. }) => numbers,
+        match self.send(client, Request::Query { id: QueryId(0), query: Query::Numbers { ranges: 1 } }) {
+            Some(Reply::Answer { answer: Answer::Numbers(numbers), .. }) => numbers,
             other => panic!("{other:?}"),
         }
     }

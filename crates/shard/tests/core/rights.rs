@@ -1,7 +1,7 @@
 //! Each record is checked against the rights as they stand at that record.
 
 use deputy_proto::{
-    Change, Ino, Kind, Mode, Name, NameRange, Need, Place, Record, Refusal, Reply, Span, Target, Timestamp,
+    Change, Ino, Intent, Kind, Mode, Name, NameRange, Place, Record, Refusal, Reply, Span, Target, Timestamp,
 };
 
 use crate::rig::Rig;
@@ -21,11 +21,11 @@ fn may_link(between: Option<Record>, second: &str) -> bool {
     rig.take_root(client);
     let target = Target { ino: rig.create(client, "file"), kind: Kind::File };
     // Taking a name from a whole writer splits the directory.
-    rig.ask(other, Ino::ROOT, Need::Change { name: name("z"), range: NameRange::only(&name("z")) });
+    rig.ask(other, Ino::ROOT, Intent::Change { name: name("z"), range: NameRange::only(&name("z")) });
     rig.stream(client, vec![Record::Release { ino: Ino::ROOT, span: Span::Whole }]);
     rig.stream(other, vec![Record::Release { ino: Ino::ROOT, span: Span::Whole }]);
-    rig.ask(client, Ino::ROOT, Need::Change { name: name("a-1"), range: own_prefix() });
-    rig.ask(client, target.ino, Need::Whole(Mode::Write));
+    rig.ask(client, Ino::ROOT, Intent::Change { name: name("a-1"), range: own_prefix() });
+    rig.ask(client, target.ino, Intent::Whole(Mode::Write));
 
     let link = |text| {
         let place = Place { dir: Ino::ROOT, name: name(text) };

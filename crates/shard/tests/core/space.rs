@@ -89,7 +89,7 @@ fn a_session_that_never_had_a_window_can_add_nothing() {
     rig.shard.set_headroom(NONE);
     let client = rig.join();
     rig.take_root(client);
-    rig.ask(client, file.ino, deputy_proto::Need::Whole(deputy_proto::Mode::Write));
+    rig.ask(client, file.ino, deputy_proto::Intent::Whole(deputy_proto::Mode::Write));
     let new = Target { ino: rig.numbers(client).start, kind: Kind::Dir };
     let rename = |to| {
         let (from, to) = (place(Ino::ROOT, "file"), place(Ino::ROOT, to));

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use deputy_net::{ToClient, ToServer};
 use deputy_proto::{
-    AskId, Batch, Ino, Instant, Kind, Mode, Name, Need, Note, Outcome, Place, Principal, RecallId, Record,
-    Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, Want, encode,
+    Answer, Batch, Ino, Instant, Intent, Kind, Mode, Name, Note, Place, Principal, Query, QueryId, RecallId,
+    Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
 use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
 
@@ -93,21 +93,21 @@ impl Arena {
     /// Asks for the right to write each of `inos`, which the other clients give up as they should.
     pub(super) fn obtain(&mut self, shard: usize, client: usize, inos: &[Ino]) {
         for &ino in inos {
-            let want = Want::Right {
+            let query = Query::Right {
                 ino,
-                need: Need::Whole(Mode::Write),
+                intent: Intent::Whole(Mode::Write),
                 also: Vec::new(),
                 reach: 0,
                 seniority: Default::default(),
                 waited: Default::default(),
             };
-            self.send(shard, client, Request::Ask { id: AskId(0), want });
+            self.send(shard, client, Request::Query { id: QueryId(0), query });
         }
         self.commit();
         for other in (0..CLIENTS).filter(|&other| other != client) {
             let recalls = self.seats[shard][other].recalls.drain(..);
             let answers: Vec<_> =
-                recalls.map(|recall| Record::Answer { recall, is_complete: true }).collect();
+                recalls.map(|recall| Record::RecallAck { recall, is_complete: true }).collect();
             if !answers.is_empty() {
                 self.stream(shard, other, &answers);
             }
@@ -192,11 +192,11 @@ impl Arena {
                     self.send(
                         shard,
                         client,
-                        Request::Ask { id: AskId(0), want: Want::Numbers { ranges: 1 } },
+                        Request::Query { id: QueryId(0), query: Query::Numbers { ranges: 1 } },
                     );
                 }
             }
-            Reply::Answer { outcome: Outcome::Numbers(numbers), .. } => seat.numbers = numbers.clone(),
+            Reply::Answer { answer: Answer::Numbers(numbers), .. } => seat.numbers = numbers.clone(),
             Reply::Recall(recall) => seat.recalls.push(recall.id),
             Reply::Inquiry(inquiry) => seat.recalls.push(inquiry.id),
             &Reply::HandedBack { through } => seat.handed_back = seat.handed_back.max(through),

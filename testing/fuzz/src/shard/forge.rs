@@ -4,9 +4,9 @@
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use deputy_proto::{
-    AskId, Attr, Batch, Change, Edit, Edits, Handback, Ino, Instant, Kind, Lock, LockFamily, LockOwner, Mode,
-    Name, NameRange, Need, Note, OpenMode, Place, Progress, RecallId, Record, Removal, Request, Seq,
-    SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId, Want, encode,
+    Attr, Batch, Change, Edit, Edits, Handback, Ino, Instant, Intent, Kind, Lock, LockFamily, LockOwner,
+    Mode, Name, NameRange, Note, OpenMode, Place, Progress, Query, QueryId, RecallId, Record, Removal,
+    Request, Seq, SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId, encode,
 };
 
 use super::arena::{Arena, Seat};
@@ -31,7 +31,7 @@ impl Forge<'_, '_> {
         Ok(match self.pick(24)? {
             0..=11 => Request::Batch(self.batch()?),
             12 | 13 => Request::Handback(self.handback()?),
-            14..=20 => Request::Ask { id: AskId(self.number()?), want: self.want()? },
+            14..=20 => Request::Query { id: QueryId(self.number()?), query: self.query()? },
             21 => {
                 let progress = match self.pick(3)? {
                     0 => Progress::Done,
@@ -62,33 +62,33 @@ impl Forge<'_, '_> {
         })
     }
 
-    fn want(&mut self) -> Result<Want> {
-        let need = match self.pick(12)? {
+    fn query(&mut self) -> Result<Query> {
+        let intent = match self.pick(12)? {
             0 => {
                 return Ok(if self.flag()? {
-                    Want::Space
+                    Query::Space
                 } else {
-                    Want::Numbers { ranges: self.number()? as u32 }
+                    Query::Numbers { ranges: self.number()? as u32 }
                 });
             }
             1 => {
                 let (owner, mode, first, last) =
                     (self.owner()?, self.mode()?, self.number()?, self.number()?);
                 let lock = Lock { owner, mode, first, last, pid: 1 };
-                return Ok(Want::Lock { ino: self.ino()?, lock, test: self.is_lying()? });
+                return Ok(Query::Lock { ino: self.ino()?, lock, test: self.is_lying()? });
             }
-            2 => Need::Stat,
-            3 => Need::List,
-            4 if self.flag()? => Need::Open(self.open_mode()?),
-            4 => Need::Anchor,
-            5 | 6 => Need::Lookup { name: self.name()?, creating: self.flag()?.then_some(self.range()?) },
-            7 | 8 => Need::Change { name: self.name()?, range: self.range()? },
-            _ => Need::Whole(self.mode()?),
+            2 => Intent::Stat,
+            3 => Intent::List,
+            4 if self.flag()? => Intent::Open(self.open_mode()?),
+            4 => Intent::Anchor,
+            5 | 6 => Intent::Lookup { name: self.name()?, creating: self.flag()?.then_some(self.range()?) },
+            7 | 8 => Intent::Change { name: self.name()?, range: self.range()? },
+            _ => Intent::Whole(self.mode()?),
         };
         let also = (0..self.pick(3)?).map(|_| self.ino()).collect::<Result<_>>()?;
-        Ok(Want::Right {
+        Ok(Query::Right {
             ino: self.ino()?,
-            need,
+            intent,
             also,
             reach: self.number()? as u32,
             seniority: self.span()?,
@@ -150,7 +150,7 @@ impl Forge<'_, '_> {
                 let span = if self.flag()? { Span::Whole } else { Span::Names(self.range()?) };
                 Record::Release { ino: self.ino()?, span }
             }
-            16 | 17 => Record::Answer {
+            16 | 17 => Record::RecallAck {
                 recall: RecallId(self.seat().recalls.pop().map_or(1, |id| id.0)),
                 is_complete: self.flag()?,
             },

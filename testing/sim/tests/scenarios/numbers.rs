@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use deputy_proto::{
-    Batch, Ino, Instant, Kind, Mode, Need, Principal, Record, Refusal, Reply, Request, Seq, Target, Want,
+    Batch, Ino, Instant, Intent, Kind, Mode, Principal, Query, Record, Refusal, Reply, Request, Seq, Target,
     encode,
 };
 use deputy_shard::{ConnId, Output, Shard};
@@ -64,7 +64,7 @@ fn trap_17_processes_that_meet_at_a_refill_get_distinct_numbers() {
 /// No correct client does this, so the test speaks to a shard itself.
 #[test]
 fn trap_18_a_create_with_a_number_outside_the_range_is_refused() {
-    let (now, conn, id) = (Instant(0), ConnId(0), deputy_proto::AskId(1));
+    let (now, conn, id) = (Instant(0), ConnId(0), deputy_proto::QueryId(1));
     let mut shard = Shard::new(deputy_shard::Config {
         id: ShardId(0),
         shards: 1,
@@ -80,18 +80,18 @@ fn trap_18_a_create_with_a_number_outside_the_range_is_refused() {
         Vec::from_iter(std::iter::from_fn(|| shard.poll_output()))
     };
     send(Request::Hello { sent: now, resume: None, label: String::new() });
-    send(Request::Ask {
+    send(Request::Query {
         id,
-        want: Want::Right {
+        query: Query::Right {
             ino: Ino::ROOT,
-            need: Need::Whole(Mode::Write),
+            intent: Intent::Whole(Mode::Write),
             also: vec![],
             reach: 0,
             seniority: Default::default(),
             waited: Default::default(),
         },
     });
-    send(Request::Ask { id: id.next(), want: Want::Numbers { ranges: 1 } });
+    send(Request::Query { id: id.next(), query: Query::Numbers { ranges: 1 } });
     let (time, edits, link) = Default::default();
     let settings =
         deputy_proto::Settings { perm: 0, uid: 0, gid: 0, size: 0, atime: time, mtime: time, ctime: time };

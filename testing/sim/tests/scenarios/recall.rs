@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use deputy_proto::{Outcome, Reply};
+use deputy_proto::{Answer, Reply};
 use deputy_sim::millis;
 
 use super::*;
@@ -38,7 +38,7 @@ fn trap_08_neither_a_nonstop_writer_nor_a_nonstop_reader_starves_the_other() {
 fn trap_09_a_right_whose_grant_never_arrived_is_still_returned() {
     let (mut world, a, b) = cluster();
     let dir = must(&mut world, b, async |fs| fs.stat("d").await).ino;
-    world.drop_replies(b, Some(|reply| matches!(reply, Reply::Answer { outcome: Outcome::Granted(_), .. })));
+    world.drop_replies(b, Some(|reply| matches!(reply, Reply::Answer { answer: Answer::Granted(_), .. })));
     let asker = world.spawn(b, async move |fs| fs.list(dir).await.and(fs.chmod("d", 0o700).await));
     world.run_for(millis(500));
     assert!(!asker.is_done());
