@@ -1,14 +1,23 @@
 //! The HTTP endpoint that Prometheus scrapes, for servers and mounts alike.
 //!
-//! It is open to anyone who can reach its address, so it is as small as can be: one thread, one connection at
-//! a time, a bounded request and a deadline. A rude caller can delay scrapes and nothing else.
+//! It is open to anyone who can reach its address, so it is bounded: one thread, one connection at a time, a limit on
+//! the request's size, and a deadline. A rude caller can delay scrapes and nothing else.
 
-use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::convert::Infallible;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::Duration;
+use std::{future, io, thread};
+
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::TcpListener;
+use tokio::{runtime, time};
 
 const MAX_REQUEST_BYTES: usize = 8 << 10;
+/// How long a caller has to send its request, and how much longer to take the answer.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -19,51 +28,48 @@ pub fn serve_metrics(
     address: impl ToSocketAddrs,
     render: impl Fn() -> String + Send + 'static,
 ) -> io::Result<SocketAddr> {
-    let listener = TcpListener::bind(address)?;
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = std::net::TcpListener::bind(address)?;
+    listener.set_nonblocking(true)?;
+    let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
     let address = listener.local_addr()?;
-    thread::Builder::new().name("metrics".into()).spawn(move || {
-        for socket in listener.incoming() {
-            match socket {
-                // Prometheus reports a failed scrape itself.
-                Ok(socket) => drop(answer(socket, &render)),
-                // Probably out of descriptors, which trying again at once won't cure.
-                Err(_) => thread::sleep(PATIENCE),
-            }
-        }
-    })?;
+    thread::Builder::new().name("metrics".into()).spawn(move || runtime.block_on(serve(listener, render)))?;
     Ok(address)
 }
 
-fn answer(mut socket: TcpStream, render: &impl Fn() -> String) -> io::Result<()> {
-    let deadline = Instant::now() + PATIENCE;
-    let mut buffer = [0; MAX_REQUEST_BYTES];
-    let mut len = 0;
-    let wanted = loop {
-        socket.set_read_timeout(Some(deadline.saturating_duration_since(Instant::now())))?;
-        match socket.read(&mut buffer[len..])? {
-            0 => return Ok(()),
-            more => len += more,
+async fn serve(listener: TcpListener, render: impl Fn() -> String) {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(MAX_REQUEST_BYTES);
+    http.keep_alive(false).half_close(true);
+    let service = service_fn(|request| future::ready(Ok::<_, Infallible>(answer(&request, &render))));
+    loop {
+        match listener.accept().await {
+            // Prometheus reports a failed scrape itself.
+            Ok((socket, _)) => {
+                drop(time::timeout(2 * PATIENCE, http.serve_connection(TokioIo::new(socket), service)).await)
+            }
+            // Probably out of descriptors, which trying again at once won't cure.
+            Err(_) => time::sleep(PATIENCE).await,
         }
-        let mut headers = [httparse::EMPTY_HEADER; 64];
-        let mut request = httparse::Request::new(&mut headers);
-        if request.parse(&buffer[..len]).map_err(io::Error::other)?.is_complete() {
-            let path = request.path.and_then(|target| target.split('?').next());
-            break request.method == Some("GET") && path == Some("/metrics");
-        }
+    }
+}
+
+fn answer<B>(request: &Request<B>, render: impl Fn() -> String) -> Response<String> {
+    let (status, kind, body) = match (request.method(), request.uri().path()) {
+        (&Method::GET, "/metrics") => (StatusCode::OK, PROMETHEUS_TEXT, render()),
+        _ => (StatusCode::NOT_FOUND, "text/plain", "Metrics are at /metrics.\n".to_owned()),
     };
-    let (status, kind, body) = match wanted {
-        true => ("200 OK", PROMETHEUS_TEXT, render()),
-        false => ("404 Not Found", "text/plain", "Metrics are at /metrics.\n".to_owned()),
-    };
-    let len = body.len();
-    let head =
-        format!("HTTP/1.1 {status}\r\nContent-Type: {kind}\r\nContent-Length: {len}\r\nConnection: close");
-    socket.set_write_timeout(Some(PATIENCE))?;
-    socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes())
+    let mut response = Response::new(body);
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(kind));
+    response
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpStream;
+
     use super::*;
 
     #[test]
@@ -74,8 +80,11 @@ mod tests {
             let _reset = socket.write_all(request).and_then(|()| socket.read_to_string(&mut answer));
             answer
         };
-        assert_eq!(ask(&[0xff; 100]), "");
-        assert_eq!(ask(format!("GET /{}", "x".repeat(MAX_REQUEST_BYTES)).as_bytes()), "");
+        let _silent = TcpStream::connect(address).unwrap();
+        assert!(ask(&[0xff; 100]).starts_with("HTTP/1.1 400"));
+        let oversized =
+            format!("GET /metrics HTTP/1.1\r\nHost: {}\r\n\r\n", "x".repeat(4 * MAX_REQUEST_BYTES));
+        assert!(!ask(oversized.as_bytes()).contains("up 1"));
         assert!(ask(b"GET / HTTP/1.1\r\n\r\n").starts_with("HTTP/1.1 404"));
         assert!(ask(b"GET /metrics?x=1 HTTP/1.1\r\nHost: a\r\n\r\n").ends_with("\r\n\r\nup 1\n"));
     }
