@@ -18,7 +18,6 @@ use tracing::{debug, info, warn};
 use crate::shared::Shared;
 use crate::{audit, status};
 
-const SHARD_PATIENCE: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) fn serve(shared: &Shared, link: Link) {
@@ -136,32 +135,6 @@ impl Operator<'_> {
 
     fn answer<T: Serialize>(&mut self, answer: Result<T, Declined>) -> Result<(), LinkError> {
         self.link.send(&answer)
-    }
-}
-
-impl Shared {
-    pub(crate) fn on_leader<T: Send + 'static>(
-        &self,
-        shard: ShardId,
-        act: impl FnOnce(&mut Replica<Shard>) -> Result<T, Declined> + Send + 'static,
-    ) -> Result<T, Declined> {
-        self.on_replica(
-            shard,
-            |replica| if replica.is_leading() { act(replica) } else { Err(Declined::NotLeader) },
-        )?
-    }
-
-    pub(crate) fn on_replica<T: Send + 'static>(
-        &self,
-        shard: ShardId,
-        act: impl FnOnce(&mut Replica<Shard>) -> T + Send + 'static,
-    ) -> Result<T, Declined> {
-        let (answer, answered) = mpsc::channel();
-        let handle = self.shard(shard).ok_or(Declined::NoSuchShard(shard))?;
-        handle.with(move |replica| drop(answer.send(act(replica))));
-        answered
-            .recv_timeout(SHARD_PATIENCE)
-            .map_err(|_| Declined::Busy(format!("shard {shard} is busy or loading")))
     }
 }
 

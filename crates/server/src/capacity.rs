@@ -1,4 +1,4 @@
-//! Watching this server's memory and disk, so that its shards stop growing before either runs out.
+//! Accounting for this server's memory and disk, so that its shards stop growing before either runs out.
 //!
 //! Each server works out by how much its trees may grow, and tells the others. A shard goes by whichever of its
 //! members has least room.
@@ -11,26 +11,22 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use deputy_admin::Room;
 use deputy_proto::ServerId;
 use deputy_replica::{Role, Status};
-use deputy_shard::Headroom;
+use deputy_replica_host::Handle;
+use deputy_shard::{Headroom, Shard};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
 pub(crate) use self::machine::resident_bytes;
 use self::machine::{Disk, Memory, Pools};
 use self::room::{Needs, ShardSize};
-use self::trim::Trimmer;
-use crate::Settings;
-use crate::peers::PeerFrame;
-use crate::shared::Shared;
+pub(crate) use self::trim::Trimmer;
+use crate::settings::Settings;
 
-const INTERVAL: Duration = Duration::from_millis(50);
-const MEASURING_INTERVAL: Duration = Duration::from_millis(250);
 /// A silent server's shortage counts for this long: through a restart, but not until it has been replaced.
 const REPORT_LIFE: Duration = Duration::from_secs(30);
 
@@ -68,6 +64,67 @@ impl Capacity {
     pub(crate) fn room(&self) -> Option<Room> {
         *self.room.lock().unwrap()
     }
+
+    /// This blocks if the disk hangs.
+    pub(crate) fn measure(&self, data: &Path) {
+        if let Ok(disk) = Disk::measure(data) {
+            *self.measured.lock().unwrap() = (Memory::measure(), disk);
+        }
+    }
+
+    /// Works out this server's room, and returns what to tell the others. Only `peers` still count among those.
+    pub(crate) fn assess(
+        &self,
+        settings: &Settings,
+        peers: &[ServerId],
+        replicas: &[Status],
+        trimmer: &mut Trimmer,
+    ) -> Report {
+        let (memory, disk) = *self.measured.lock().unwrap();
+        let mut reports = self.reports.lock().unwrap();
+        reports.retain(|&server, _| peers.contains(&server) || server == settings.id);
+        let others = reports.iter().filter(|(server, _)| **server != settings.id);
+        let others: Vec<Pools> = others.map(|(_, (report, _))| report.pools).collect();
+        drop(reports);
+
+        let memory_limit = settings.memory_bytes.unwrap_or_else(|| memory.share(&others));
+        let disk_limit = settings.disk_bytes.map_or(disk.share(&others), |bytes| bytes.min(disk.share(&[])));
+        let kept = replicas.iter().zip(self.tree_bytes.iter()).filter(|(it, _)| it.role != Role::Spare);
+        let size = |(replica, tree_bytes): (&Status, &AtomicU64)| ShardSize {
+            tree_bytes: tree_bytes.load(Relaxed),
+            checkpoint_bytes: replica.checkpoint_bytes,
+        };
+        let shards: Vec<ShardSize> = kept.map(size).collect();
+        let resident_bytes = trimmer.trim(shards.iter().map(|shard| shard.tree_bytes).sum(), memory_limit);
+        let checkpoint_after_bytes = settings.limits.checkpoint_after_bytes;
+        let needs = Needs { shards, resident_bytes, checkpoint_after_bytes };
+        let room = needs.room(memory_limit, disk_limit, disk.free_bytes());
+        let was_full = self.room.lock().unwrap().replace(room).is_some_and(|old| old.is_full());
+        match (was_full, room.is_full()) {
+            (false, true) => warn!(?room, "this server is full, so creates and writes fail"),
+            (true, false) => info!(?room, "this server has room again"),
+            _ => {}
+        }
+        Report { pools: Pools::of(&memory, &disk), headroom: needs.headroom(room) }
+    }
+
+    /// Tells a replica how much room its shard has, and learns its size.
+    pub(crate) fn inform(&self, handle: &Handle<Shard>, replica: &Status) {
+        if replica.role == Role::Loading {
+            return;
+        }
+        let reports = self.reports.lock().unwrap();
+        let members = reports.iter().filter(|(server, _)| replica.membership.contains(**server));
+        let fresh = members.filter(|(_, (_, heard_at))| heard_at.elapsed() < REPORT_LIFE);
+        let headroom =
+            fresh.map(|(_, (report, _))| report.headroom).fold(Headroom::UNLIMITED, Headroom::least);
+        drop(reports);
+        let (index, sizes) = (usize::from(replica.shard.0), self.tree_bytes.clone());
+        handle.with(move |replica| {
+            replica.machine_mut().set_headroom(headroom);
+            sizes[index].store(replica.machine().namespace().usage().tree_bytes, Relaxed);
+        });
+    }
 }
 
 /// Makes shards write checkpoints sooner if their logs would crowd the disk.
@@ -77,78 +134,4 @@ pub(crate) fn fit_logs(settings: &mut Settings, shards: u16) {
     let limit = disk.map_or(u64::MAX, |disk| disk.share(&[])).min(settings.disk_bytes.unwrap_or(u64::MAX));
     let threshold = &mut settings.limits.checkpoint_after_bytes;
     *threshold = room::checkpoint_threshold(*threshold, limit, shards);
-}
-
-/// Until the server stops. This has a thread to itself, since a disk may hang.
-pub(crate) fn measure(shared: &Shared, data: &Path) {
-    while !shared.is_stopping() {
-        thread::sleep(MEASURING_INTERVAL);
-        if let Ok(disk) = Disk::measure(data) {
-            *shared.capacity.measured.lock().unwrap() = (Memory::measure(), disk);
-        }
-    }
-}
-
-/// Until the server stops.
-pub(crate) fn watch(shared: &Shared, settings: &Settings) {
-    let mut trimmer = Trimmer::new(settings.release_free_memory);
-    while !shared.is_stopping() {
-        let replicas: Vec<Status> = shared.shards.iter().map(|shard| shard.status()).collect();
-        let report = assess(shared, settings, &replicas, &mut trimmer);
-        shared.capacity.on_report(shared.id, report);
-        // Until its trees are loaded, what it said before its restart is nearer the truth.
-        if replicas.iter().all(|replica| replica.role != Role::Loading) {
-            let peers = shared.membership.peer_addresses().into_keys();
-            shared.peers.send(&mut peers.map(|peer| (peer, PeerFrame::Capacity(report))).collect());
-        }
-        replicas.iter().for_each(|replica| inform(shared, replica));
-        thread::sleep(INTERVAL);
-    }
-}
-
-fn assess(shared: &Shared, settings: &Settings, replicas: &[Status], trimmer: &mut Trimmer) -> Report {
-    let capacity = &shared.capacity;
-    let (memory, disk) = *capacity.measured.lock().unwrap();
-    let mut reports = capacity.reports.lock().unwrap();
-    reports.retain(|&server, _| shared.membership.is_peer(server) || server == shared.id);
-    let others = reports.iter().filter(|(server, _)| **server != shared.id);
-    let others: Vec<Pools> = others.map(|(_, (report, _))| report.pools).collect();
-    drop(reports);
-
-    let memory_limit = settings.memory_bytes.unwrap_or_else(|| memory.share(&others));
-    let disk_limit = settings.disk_bytes.map_or(disk.share(&others), |bytes| bytes.min(disk.share(&[])));
-    let kept = replicas.iter().zip(capacity.tree_bytes.iter()).filter(|(it, _)| it.role != Role::Spare);
-    let size = |(replica, tree_bytes): (&Status, &AtomicU64)| ShardSize {
-        tree_bytes: tree_bytes.load(Relaxed),
-        checkpoint_bytes: replica.checkpoint_bytes,
-    };
-    let shards: Vec<ShardSize> = kept.map(size).collect();
-    let resident_bytes = trimmer.trim(shards.iter().map(|shard| shard.tree_bytes).sum(), memory_limit);
-    let checkpoint_after_bytes = settings.limits.checkpoint_after_bytes;
-    let needs = Needs { shards, resident_bytes, checkpoint_after_bytes };
-    let room = needs.room(memory_limit, disk_limit, disk.free_bytes());
-    let was_full = capacity.room.lock().unwrap().replace(room).is_some_and(|old| old.is_full());
-    match (was_full, room.is_full()) {
-        (false, true) => warn!(?room, "this server is full, so creates and writes fail"),
-        (true, false) => info!(?room, "this server has room again"),
-        _ => {}
-    }
-    Report { pools: Pools::of(&memory, &disk), headroom: needs.headroom(room) }
-}
-
-/// Tells a replica how much room its shard has, and learns its size.
-fn inform(shared: &Shared, replica: &Status) {
-    if replica.role == Role::Loading {
-        return;
-    }
-    let reports = shared.capacity.reports.lock().unwrap();
-    let members = reports.iter().filter(|(server, _)| replica.membership.contains(**server));
-    let fresh = members.filter(|(_, (_, heard_at))| heard_at.elapsed() < REPORT_LIFE);
-    let headroom = fresh.map(|(_, (report, _))| report.headroom).fold(Headroom::UNLIMITED, Headroom::least);
-    drop(reports);
-    let (index, sizes) = (usize::from(replica.shard.0), shared.capacity.tree_bytes.clone());
-    shared.shards[index].with(move |replica| {
-        replica.machine_mut().set_headroom(headroom);
-        sizes[index].store(replica.machine().namespace().usage().tree_bytes, Relaxed);
-    });
 }

@@ -1,13 +1,9 @@
-//! The threads between clients' sockets and the shards. All TLS, decoding and encoding happens here.
+//! How other threads reach the workers that hold clients' connections.
 //!
-//! A connection belongs to one worker for life. Requests go to each shard in the order they came, a batch a
-//! turn; replies come back through the worker's mailbox, and leave in one write a connection a turn.
+//! A connection belongs to one worker for life, and its id says which. Replies come through that worker's mailbox.
 
 mod budget;
-mod connection;
-mod feed;
 mod mailbox;
-mod worker;
 
 use std::io;
 use std::sync::Arc;
@@ -19,8 +15,7 @@ use deputy_shard::ConnId;
 use mio::Poll;
 
 pub(crate) use self::budget::{Budget, Seat};
-use self::mailbox::{Mail, Mailbox};
-pub(crate) use self::worker::Worker;
+pub(crate) use self::mailbox::{Mail, Mailbox};
 
 pub(crate) const MAX_WORKERS: usize = 1 << WORKER_BITS;
 pub(crate) const MAX_CONNECTIONS: usize = 1 << SLOT_BITS;
@@ -28,7 +23,7 @@ const WORKER_BITS: u32 = 6;
 const SLOT_BITS: u32 = 18;
 
 /// A connection's id is a serial number, its slot in its worker's table, and that worker.
-fn conn_id(serial: u64, slot: usize, worker: usize) -> ConnId {
+pub(crate) fn conn_id(serial: u64, slot: usize, worker: usize) -> ConnId {
     ConnId((serial << SLOT_BITS | slot as u64) << WORKER_BITS | worker as u64)
 }
 
@@ -36,7 +31,7 @@ fn worker_of(conn: ConnId) -> usize {
     conn.0 as usize % MAX_WORKERS
 }
 
-fn slot_of(conn: ConnId) -> usize {
+pub(crate) fn slot_of(conn: ConnId) -> usize {
     (conn.0 >> WORKER_BITS) as usize % MAX_CONNECTIONS
 }
 
@@ -52,6 +47,10 @@ impl Front {
         let polls = (0..workers).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
         let mailboxes = polls.iter().map(|poll| Mailbox::new(poll.registry())).collect::<io::Result<_>>()?;
         Ok((Arc::new(Front { mailboxes, admitted: AtomicU64::new(0) }), polls))
+    }
+
+    pub(crate) fn mailbox(&self, worker: usize) -> &Mailbox {
+        &self.mailboxes[worker]
     }
 
     /// Hands over a client that has been greeted.

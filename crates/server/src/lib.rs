@@ -3,16 +3,18 @@
 //! ```text
 //!            lobby: accept, TLS, greeting, role
 //!              |              |              |
-//!  clients  front          peers          admin     operators
+//!  clients  worker     peer_listener      admin     operators
 //!              \              |              /
 //!               one thread for each shard's replica --> router --> front, peers
 //! ```
 //!
-//! No thread waits for another, except an operator's. Shard threads see only decoded messages.
+//! Those loops use `Shared`, which holds the state and uses none of them. No thread waits for another, except an operator's.
+//! Shard threads see only decoded messages.
 
 mod admin;
 mod audit;
 mod capacity;
+mod capacity_watch;
 mod collection;
 pub mod command;
 mod counters;
@@ -21,12 +23,14 @@ mod guests;
 mod lobby;
 mod membership;
 mod metrics;
+mod peer_listener;
 mod peers;
 mod router;
 mod server;
 mod settings;
 mod shared;
 mod status;
+mod worker;
 
 pub use server::Server;
 pub use settings::Settings;

@@ -15,7 +15,7 @@ use slab::Slab;
 use tracing::{debug, warn};
 
 use crate::shared::Shared;
-use crate::{admin, peers};
+use crate::{admin, peer_listener};
 
 const LISTENER: Token = Token(usize::MAX);
 /// Few, so that a crowd spreads over the lobbies.
@@ -140,8 +140,9 @@ impl Lobby {
             (Purpose::Peer, Some((Role::Server(peer), _))) if shared.membership.is_peer(peer) => {
                 let guest = shared.guests.enter(Role::Server(peer))?;
                 let link = self.welcome(slot)?;
-                guest
-                    .spawn(format!("from-{peer}"), move |guest| peers::listen(&shared, peer, link, guest))?;
+                guest.spawn(format!("from-{peer}"), move |guest| {
+                    peer_listener::listen(&shared, peer, link, guest)
+                })?;
             }
             (Purpose::Admin, Some((Role::Admin, _))) => {
                 let guest = shared.guests.enter(Role::Admin)?;

@@ -20,14 +20,15 @@ use tracing::{info, warn};
 use crate::capacity::{self, Capacity};
 use crate::collection::ReplicaSource;
 use crate::counters::Counters;
-use crate::front::{Budget, Front, MAX_CONNECTIONS, MAX_WORKERS, Worker};
+use crate::front::{Budget, Front, MAX_CONNECTIONS, MAX_WORKERS};
 use crate::guests::Guests;
 use crate::lobby::Lobby;
 use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::router::{Router, Siblings};
 use crate::shared::Shared;
-use crate::{Settings, metrics, status};
+use crate::worker::Worker;
+use crate::{Settings, capacity_watch, metrics, status};
 
 /// Handshakes under way at once.
 const MAX_CALLERS: usize = 4096;
@@ -133,8 +134,8 @@ impl Server {
             server.spawn(format!("lobby-{index}"), || lobby.run())?;
         }
         let (measurer, data) = (shared.clone(), settings.data.clone());
-        server.spawn("measure".to_owned(), move || capacity::measure(&measurer, &data))?;
-        server.spawn("capacity".to_owned(), move || capacity::watch(&shared, &settings))?;
+        server.spawn("measure".to_owned(), move || capacity_watch::measure(&measurer, &data))?;
+        server.spawn("capacity".to_owned(), move || capacity_watch::report(&shared, &settings))?;
         info!(server = id.0, address, shards = cluster.shards, max_connections, "listening");
         Ok(server)
     }

@@ -1,12 +1,14 @@
 //! What all of a server's threads can reach.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
+use deputy_admin::Declined;
 use deputy_net::{Credentials, Roster};
 use deputy_packs::Store;
 use deputy_proto::{ServerId, ShardId};
+use deputy_replica::Replica;
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
 
@@ -16,6 +18,9 @@ use crate::front::{Budget, Front};
 use crate::guests::Guests;
 use crate::membership::Membership;
 use crate::peers::Peers;
+
+/// How long an operator's call waits for a shard's thread.
+const SHARD_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Shared {
     pub(crate) id: ServerId,
@@ -53,5 +58,29 @@ impl Shared {
             }
             self.front.announce(roster);
         })
+    }
+
+    pub(crate) fn on_leader<T: Send + 'static>(
+        &self,
+        shard: ShardId,
+        act: impl FnOnce(&mut Replica<Shard>) -> Result<T, Declined> + Send + 'static,
+    ) -> Result<T, Declined> {
+        self.on_replica(
+            shard,
+            |replica| if replica.is_leading() { act(replica) } else { Err(Declined::NotLeader) },
+        )?
+    }
+
+    pub(crate) fn on_replica<T: Send + 'static>(
+        &self,
+        shard: ShardId,
+        act: impl FnOnce(&mut Replica<Shard>) -> T + Send + 'static,
+    ) -> Result<T, Declined> {
+        let (answer, answered) = mpsc::channel();
+        let handle = self.shard(shard).ok_or(Declined::NoSuchShard(shard))?;
+        handle.with(move |replica| drop(answer.send(act(replica))));
+        answered
+            .recv_timeout(SHARD_PATIENCE)
+            .map_err(|_| Declined::Busy(format!("shard {shard} is busy or loading")))
     }
 }

@@ -1,4 +1,9 @@
-//! The event loop of one thread and its share of the clients.
+//! The event loop of one thread and its share of the clients. All TLS, decoding and encoding happens here.
+//!
+//! Requests go to each shard in the order they came, a batch a turn. Replies leave in one write a connection a turn.
+
+mod connection;
+mod feed;
 
 use std::io::ErrorKind;
 use std::mem;
@@ -12,10 +17,9 @@ use mio::{Events, Poll, Token};
 use slab::Slab;
 use tracing::{debug, warn};
 
-use super::connection::Connection;
-use super::feed::Feed;
-use super::mailbox::Mail;
-use super::{conn_id, slot_of};
+use self::connection::Connection;
+use self::feed::Feed;
+use crate::front::{Mail, conn_id, slot_of};
 use crate::shared::Shared;
 
 const EVENTS_PER_TURN: usize = 512;
@@ -54,7 +58,7 @@ impl Worker {
 
     pub(crate) fn run(mut self) {
         let front = self.shared.front.clone();
-        let mailbox = &front.mailboxes[self.index];
+        let mailbox = front.mailbox(self.index);
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         let mut mail = Vec::new();
         let mut rounds = Rounds::new(Instant::now());

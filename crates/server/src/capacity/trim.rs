@@ -6,14 +6,14 @@
 
 use std::time::{Duration, Instant};
 
-use super::resident_bytes;
+use super::machine::resident_bytes;
 
 /// The process may grow by this much, and by half the size of its trees, from one release to the next.
 const GROWTH_BYTES: u64 = 32 << 20;
 /// How often they are released once the process has four fifths of its limit.
 const TIGHT_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) struct Trimmer {
+pub(crate) struct Trimmer {
     release_free_memory: fn(),
     trimmed_at: Instant,
     /// The least that has been resident since then.
@@ -21,7 +21,7 @@ pub(super) struct Trimmer {
 }
 
 impl Trimmer {
-    pub(super) fn new(release_free_memory: fn()) -> Trimmer {
+    pub(crate) fn new(release_free_memory: fn()) -> Trimmer {
         Trimmer { release_free_memory, trimmed_at: Instant::now(), low_bytes: u64::MAX }
     }
 

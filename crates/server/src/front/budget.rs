@@ -39,12 +39,12 @@ impl Budget {
         self.bytes.load(Relaxed)
     }
 
-    pub(super) fn is_tight(&self) -> bool {
+    pub(crate) fn is_tight(&self) -> bool {
         self.bytes() > self.max_bytes / 2
     }
 
     /// While the budget is overdrawn: a number of bytes that some connection must be over.
-    pub(super) fn overdrawn_share(&self) -> Option<usize> {
+    pub(crate) fn overdrawn_share(&self) -> Option<usize> {
         (self.bytes() > self.max_bytes).then(|| self.max_bytes / self.connections().max(1))
     }
 }
@@ -56,11 +56,11 @@ pub(crate) struct Seat {
 }
 
 impl Seat {
-    pub(super) fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub(super) fn charge(&mut self, bytes: usize) {
+    pub(crate) fn charge(&mut self, bytes: usize) {
         let bytes = bytes - bytes % UNIT_BYTES;
         if bytes != self.bytes {
             self.budget.bytes.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);

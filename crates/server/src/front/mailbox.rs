@@ -8,11 +8,11 @@ use deputy_proto::{Principal, Reply, ShardId};
 use deputy_shard::ConnId;
 use mio::{Registry, Token, Waker};
 
-use super::Seat;
+use super::budget::Seat;
 
-pub(super) const MAIL: Token = Token(usize::MAX);
+const MAIL: Token = Token(usize::MAX);
 
-pub(super) enum Mail {
+pub(crate) enum Mail {
     Client {
         link: Box<Link>,
         who: Principal,
@@ -29,7 +29,7 @@ pub(super) enum Mail {
     Roster(Roster),
 }
 
-pub(super) struct Mailbox {
+pub(crate) struct Mailbox {
     contents: Mutex<Contents>,
     waker: Waker,
 }
@@ -57,14 +57,14 @@ impl Mailbox {
     }
 
     /// Whether the worker may wait. If so, new mail will wake it.
-    pub(super) fn may_sleep(&self) -> bool {
+    pub(crate) fn may_sleep(&self) -> bool {
         let mut contents = self.contents.lock().unwrap();
         contents.asleep = contents.mail.is_empty();
         contents.asleep
     }
 
     /// Swaps the mail for `empty`.
-    pub(super) fn collect(&self, empty: &mut Vec<Mail>) {
+    pub(crate) fn collect(&self, empty: &mut Vec<Mail>) {
         let mut contents = self.contents.lock().unwrap();
         contents.asleep = false;
         mem::swap(&mut contents.mail, empty);

@@ -10,7 +10,7 @@ use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, Roster};
 use deputy_proto::ServerId;
 use tracing::{info, warn};
 
-use super::PeerFrame;
+use super::frame::PeerFrame;
 use crate::counters::Counters;
 
 /// Frames are dropped while this much waits. Replicas limit what they have in flight to much less.

@@ -12,7 +12,7 @@ use deputy_replica::ShardInput;
 use deputy_shard::ConnId;
 
 use super::feed::Feed;
-use super::{Budget, Seat};
+use crate::front::{Budget, Seat};
 
 /// A request, and the shard's number before it.
 const MAX_FRAME_BYTES: usize = MAX_REQUEST_BYTES + 3;

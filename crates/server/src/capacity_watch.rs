@@ -1,0 +1,44 @@
+//! The threads that keep [`Capacity`](crate::capacity::Capacity) up to date, until the server stops.
+
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use deputy_replica::{Role, Status};
+
+use crate::capacity::Trimmer;
+use crate::peers::PeerFrame;
+use crate::settings::Settings;
+use crate::shared::Shared;
+
+const INTERVAL: Duration = Duration::from_millis(50);
+const MEASURING_INTERVAL: Duration = Duration::from_millis(250);
+
+/// This has a thread to itself, since a disk may hang.
+pub(crate) fn measure(shared: &Shared, data: &Path) {
+    while !shared.is_stopping() {
+        thread::sleep(MEASURING_INTERVAL);
+        shared.capacity.measure(data);
+    }
+}
+
+/// Tells the other servers and the replicas how much room there is.
+pub(crate) fn report(shared: &Shared, settings: &Settings) {
+    let mut trimmer = Trimmer::new(settings.release_free_memory);
+    while !shared.is_stopping() {
+        let replicas: Vec<Status> = shared.shards.iter().map(|shard| shard.status()).collect();
+        let peers: Vec<_> = shared.membership.peer_addresses().into_keys().collect();
+        let report = shared.capacity.assess(settings, &peers, &replicas, &mut trimmer);
+        shared.capacity.on_report(shared.id, report);
+        // Until its trees are loaded, what it said before its restart is nearer the truth.
+        if replicas.iter().all(|replica| replica.role != Role::Loading) {
+            shared.peers.send(&mut peers.iter().map(|&peer| (peer, PeerFrame::Capacity(report))).collect());
+        }
+        shared
+            .shards
+            .iter()
+            .zip(&replicas)
+            .for_each(|(handle, replica)| shared.capacity.inform(handle, replica));
+        thread::sleep(INTERVAL);
+    }
+}

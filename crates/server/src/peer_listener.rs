@@ -1,0 +1,54 @@
+//! Receiving from another server. It never stops reading, so nothing that clients do can hold up a heartbeat.
+
+use deputy_net::{BlockingLink, Link, Role};
+use deputy_proto::ServerId;
+use deputy_replica::ShardInput;
+use tracing::{debug, error};
+
+use crate::guests::Guest;
+use crate::peers::PeerFrame;
+use crate::shared::Shared;
+
+const MAX_FRAME_BYTES: usize = 128 << 20;
+
+/// Reads one lane until it ends.
+pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, guest: Guest) {
+    let mut link = BlockingLink::new(link);
+    while !shared.is_stopping() && shared.membership.is_peer(peer) {
+        let frame = link.try_receive(MAX_FRAME_BYTES);
+        shared.counters.peer_traffic.add(link.take_traffic());
+        match frame {
+            Ok(Some(frame)) => deliver(shared, peer, frame),
+            Ok(None) => {}
+            Err(reason) => {
+                debug!(%peer, %reason, "a lane from another server has ended");
+                break;
+            }
+        }
+    }
+    drop(guest);
+    if !shared.guests.has_any(Role::Server(peer)) {
+        shared.shards.iter().for_each(|shard| shard.on_peer_lost(peer));
+    }
+}
+
+fn deliver(shared: &Shared, peer: ServerId, frame: PeerFrame) {
+    match frame {
+        PeerFrame::Replica(shard, message) => {
+            if let Some(shard) = shared.shard(shard) {
+                shard.on_message(peer, message);
+            }
+        }
+        PeerFrame::Note { from, to, note } => {
+            if let Some(shard) = shared.shard(to) {
+                shard.offer(ShardInput::Note { from, note });
+            }
+        }
+        PeerFrame::Capacity(report) => shared.capacity.on_report(peer, report),
+        PeerFrame::Roster(roster) => {
+            if let Err(error) = shared.adopt(roster) {
+                error!("{error:#}");
+            }
+        }
+    }
+}

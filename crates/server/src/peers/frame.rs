@@ -1,0 +1,30 @@
+//! What one server sends to another.
+
+use deputy_net::Roster;
+use deputy_proto::{Note, ShardId};
+use deputy_replica::PeerMessage;
+use serde::{Deserialize, Serialize};
+
+use crate::capacity;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PeerFrame {
+    Replica(ShardId, PeerMessage),
+    Note { from: ShardId, to: ShardId, note: Note },
+    Roster(Roster),
+    Capacity(capacity::Report),
+}
+
+impl PeerFrame {
+    pub(super) fn is_bulk(&self) -> bool {
+        matches!(self, PeerFrame::Replica(_, message) if message.is_bulk())
+    }
+
+    pub(super) fn approximate_bytes(&self) -> usize {
+        size_of::<PeerFrame>()
+            + match self {
+                PeerFrame::Replica(_, message) => message.approximate_bytes(),
+                PeerFrame::Note { .. } | PeerFrame::Roster(_) | PeerFrame::Capacity(_) => 0,
+            }
+    }
+}
