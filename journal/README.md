@@ -27,6 +27,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Slow disks](slow-disks.md)
 - [The log and the checkpoints](log-and-checkpoints.md)
 - [Elections](elections.md)
+- [A replica's parts, and its host](replica-parts.md)
 - [How running nodes learn of a new server](learning-of-new-servers.md)
 
 **The network**
