@@ -14,7 +14,7 @@ the first call to use the new name holds that lock itself, so it failed every ti
 
 ## How it works
 
-`mount/src/cache/nodes.rs` notes where the kernel has each directory, own renames included. `moves.rs` chooses the node.
+`kernel-cache/src/nodes.rs` notes where the kernel has each directory, own renames included. `moves.rs` chooses the node.
 
 - A try is answered at once, with no timeout for the attributes. A thread that got through asks about that node next. One that asks
   anything else is taken to be starting over, and gets new nodes until it makes a request that is no part of a walk. So does one that we

@@ -5,7 +5,7 @@ use deputy_proto::{Ino, PackId, Refusal, Request, ServerId, ShardId};
 
 use crate::{CallId, Done, FsError};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PurgeId {
     pub(crate) ino: Ino,
     pub(crate) serial: u64,

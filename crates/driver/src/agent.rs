@@ -13,7 +13,7 @@ use crate::mailbox::{Address, Stored};
 use crate::read::{Attempt, Progress, Read};
 
 /// How a call ends.
-pub type Outcome = Result<Done, FsError>;
+pub type CallResult = Result<Done, FsError>;
 
 /// The [`Event`]s that are for whoever uses the client, with the same meanings.
 #[derive(Clone, Debug)]
@@ -25,7 +25,7 @@ pub enum Notice {
 
 pub(crate) enum Output {
     Send { server: ServerId, shard: ShardId, request: Request },
-    Done { id: CallId, outcome: Outcome },
+    Done { id: CallId, outcome: CallResult },
     Notice(Notice),
 }
 
@@ -61,7 +61,7 @@ impl Agent {
     }
 
     #[inline]
-    pub(crate) fn call(&mut self, now: Now, id: CallId, caller: Caller, call: Call) -> Option<Outcome> {
+    pub(crate) fn call(&mut self, now: Now, id: CallId, caller: Caller, call: Call) -> Option<CallResult> {
         if let Some(read) = Read::of(caller, &call) {
             return self.plan(now, id, read);
         }
@@ -133,7 +133,7 @@ impl Agent {
         }
     }
 
-    fn plan(&mut self, now: Now, id: CallId, read: Read) -> Option<Outcome> {
+    fn plan(&mut self, now: Now, id: CallId, read: Read) -> Option<CallResult> {
         let Some(plan) = self.core.call(now, id, read.caller, read.call()) else {
             self.reads.insert(id, read);
             self.drain_core();
@@ -143,7 +143,7 @@ impl Agent {
         self.fetch(id, read, plan)
     }
 
-    fn fetch(&mut self, id: CallId, mut read: Read, plan: Outcome) -> Option<Outcome> {
+    fn fetch(&mut self, id: CallId, mut read: Read, plan: CallResult) -> Option<CallResult> {
         let Ok(Done::Data(mut pieces)) = plan else { return Some(plan) };
         for piece in &mut pieces {
             if let Piece::Packed { pack, offset, len } = *piece
@@ -165,7 +165,7 @@ impl Agent {
         self.settle(id, read, progress)
     }
 
-    fn settle(&mut self, id: CallId, read: Read, progress: Progress) -> Option<Outcome> {
+    fn settle(&mut self, id: CallId, read: Read, progress: Progress) -> Option<CallResult> {
         match progress {
             Progress::Complete(pieces) => Some(Ok(Done::Data(pieces))),
             Progress::Unreadable => Some(Err(FsError::Unreadable)),

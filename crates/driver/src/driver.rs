@@ -14,14 +14,14 @@ use deputy_packs::Packs;
 use deputy_proto::{Ino, Instant};
 use rustc_hash::FxHashMap;
 
-use crate::agent::{Agent, Notice, Outcome, Output};
+use crate::agent::{Agent, CallResult, Notice, Output};
+use crate::clock::now;
 use crate::mailbox::Mailbox;
-use crate::now;
 
 const CLIENT: ClientKey = ClientKey(0);
 const UNPOISONED: &str = "the client core does not panic";
 
-type Callback = Box<dyn FnOnce(Outcome) + Send>;
+type Callback = Box<dyn FnOnce(CallResult) + Send>;
 
 /// A running client. Its thread stops at [`shut_down`](Driver::shut_down), or when the last clone is dropped.
 #[derive(Clone)]
@@ -75,7 +75,13 @@ impl Driver {
     }
 
     /// `done` runs with no lock held: here if the call is answered at once, else on the driver's thread.
-    pub fn call(&self, id: CallId, caller: Caller, call: Call, done: impl FnOnce(Outcome) + Send + 'static) {
+    pub fn call(
+        &self,
+        id: CallId,
+        caller: Caller,
+        call: Call,
+        done: impl FnOnce(CallResult) + Send + 'static,
+    ) {
         let answered = self.with_state(|state, now| match state.agent.call(now, id, caller, call) {
             Some(outcome) => Some((done, outcome)),
             None if state.thread == Thread::Never => Some((done, Err(FsError::Interrupted))),

@@ -14,7 +14,7 @@ mod mailbox;
 mod pool;
 mod read;
 
-pub use agent::{Notice, Outcome};
+pub use agent::{CallResult, Notice};
 pub use clock::now;
 pub use driver::Driver;
 pub use pool::{Pool, PoolEvent};

@@ -13,14 +13,14 @@ use deputy_net::{ClientKey, DialEvent, Dialer};
 use deputy_packs::Packs;
 use deputy_proto::{Instant, Reply, Request, ServerId, ShardId};
 
-use crate::agent::{Agent, Notice, Outcome, Output};
+use crate::agent::{Agent, CallResult, Notice, Output};
+use crate::clock::now;
 use crate::mailbox::Mailbox;
-use crate::now;
 
 /// Something for the user of one of the pool's clients.
 #[derive(Debug)]
 pub enum PoolEvent {
-    Done { id: CallId, outcome: Outcome },
+    Done { id: CallId, outcome: CallResult },
     Notice(Notice),
 }
 
@@ -93,7 +93,7 @@ impl Pool {
 
     /// `None` if the call has to wait: then [`PoolEvent::Done`] follows.
     #[inline]
-    pub fn call(&mut self, client: ClientKey, id: CallId, caller: Caller, call: Call) -> Option<Outcome> {
+    pub fn call(&mut self, client: ClientKey, id: CallId, caller: Caller, call: Call) -> Option<CallResult> {
         self.with_agent(client, |agent, now| agent.call(now, id, caller, call))
     }
 

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use deputy_client::Config;
 use deputy_cluster::{Cluster, ClusterOption};
 use deputy_driver::{Driver, Notice};
+use deputy_kernel_cache::{FRONT_CACHE, KernelCache};
 use deputy_net::{Credentials, Dialer, Role};
 use deputy_packs::{Packs, Store};
 use sd_notify::NotifyState;
@@ -17,7 +18,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::{error, info, warn};
 
-use crate::cache::{Cache, FRONT_CACHE};
+use crate::cache::{Cache, now};
 use crate::kernel::{Connection, Device, Restrictions, Transport, choose_transport, clear_dead_mount};
 use crate::serve::{Adapter, Mount};
 use crate::view::View;
@@ -82,7 +83,7 @@ pub fn run(args: Args) -> Result<()> {
     let (mut connection, session) = Connection::open(transport, args.restrictions, Adapter(mount))?;
     mount.connect(Device::new(session.as_fd().try_clone_to_owned()?));
     control::serve(connection.device(), mount.driver.clone(), view.clone())?;
-    mount.cache.start_purging(session.notifier(), &mount.driver)?;
+    mount.cache.start_invalidating(session.notifier(), &mount.driver)?;
     if !args.no_follow
         && let Err(error) = mount.placement.start(session.as_fd().try_clone_to_owned()?)
     {
@@ -172,9 +173,9 @@ fn start(args: &Args, cluster: &Cluster, config: Config, view: View) -> Result<&
 
 fn heed(cache: &Cache, view: &View, notice: Notice) {
     match notice {
-        Notice::Purge { id, ino } => cache.purge(id, ino),
+        Notice::Purge { id, ino } => cache.with(|cache| cache.purge(now(), id, ino)),
         Notice::Evicted { shard, lost_records, paths } => {
-            cache.ledger().evicted();
+            cache.with(KernelCache::evicted);
             match lost_records {
                 0 => warn!(%shard, "evicted; no change was lost"),
                 _ => error!(

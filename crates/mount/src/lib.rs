@@ -4,7 +4,7 @@
 //!
 //! - [`kernel`] gets a connection over which `syncfs` arrives, and cleans it up however we die.
 //! - [`serve`] turns each request into calls on the core. No thread waits for a call.
-//! - [`cache`] knows what the kernel may still believe, and makes it forget before a right goes back.
+//! - [`cache`] invalidates the kernel's caches before a right goes back, as `deputy-kernel-cache` decides.
 //! - [`placement`] keeps the serving thread on its caller's core, which makes a job several times faster.
 //!
 //! Commands such as `deputy loss` reach a running mount through [`control`].

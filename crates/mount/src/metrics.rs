@@ -38,7 +38,11 @@ impl Collector for Figures {
         let (core, packs) = (self.mount.driver.counters(), self.packs.counters());
         let totals = [
             ("requests", "Requests from the kernel", self.mount.placement.requests()),
-            ("purges", "Inodes purged from the kernel's caches", self.mount.cache.purges()),
+            (
+                "purges",
+                "Inodes purged from the kernel's caches",
+                self.mount.cache.with(|cache| cache.purges()),
+            ),
             ("changes", "Namespace changes answered", core.changes),
             ("saved_changes", "Namespace changes that a shard has confirmed", core.saved_changes),
             (
@@ -67,7 +71,11 @@ impl Collector for Figures {
             ("waiting_calls", "Calls that are waiting", core.waiting_calls),
             ("cached_items", "Inodes and entries held under rights", core.cached_items),
             ("cached_bytes", "Contents in the cache of packs", packs.cached_bytes),
-            ("kernel_inodes", "Inodes that the kernel refers to", self.mount.cache.ledger().inodes() as u64),
+            (
+                "kernel_inodes",
+                "Inodes that the kernel refers to",
+                self.mount.cache.with(|cache| cache.inodes()) as u64,
+            ),
         ];
         for (name, help, total) in totals {
             emit(&mut encoder, name, help, &ConstCounter::new(total))?;

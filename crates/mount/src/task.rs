@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use deputy_kernel_cache::Tid;
 use procfs::process::Process;
 use rustix::thread::CapabilitySet;
 
@@ -20,6 +21,12 @@ const HARMLESS: [i32; 8] = [
     libc::SIGTTIN,
     libc::SIGTTOU,
 ];
+
+impl From<Tid> for Task {
+    fn from(thread: Tid) -> Task {
+        Task(thread.0)
+    }
+}
 
 impl Task {
     pub(crate) fn is_visible(self) -> bool {

@@ -36,9 +36,46 @@ pub enum Bug {
     RestartRecallTimeout,
     /// Fresh: a holder answers no recall while any of its writes is waiting for the object store.
     AnswerBehindStore,
+    /// Fresh: a mount leaves out one of its defences against the kernel's caches.
+    Without(Defence),
+}
+
+/// One thing that `deputy-kernel-cache` does to keep the kernel's caches fresh. Each is explained where it is used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defence {
+    InvalidateNames,
+    InvalidateInodes,
+    NoTimeoutAfterPurge,
+    AwaitRecipients,
+    ShortenTimeouts,
+    RetractLateReplies,
+    HoldGetattrOverStaleNames,
+    SpareUntrustedAttributes,
+    NoTimeoutAfterInvalidation,
+    DropPagesAtOpen,
+    DistrustUntilOpenReturns,
+    NoTimeoutOverStalePages,
+    AlterMtime,
+    DistrustFailedWrites,
+    AskAfterEviction,
+    ListRenamesInProgress,
+    ListRenamedNames,
+    InvalidateAliases,
+    OneMovePerSystemCall,
+    NoMoveDuringRename,
+    NoMoveIntoItself,
+    LookAgainAfterRename,
+}
+
+impl Defence {
+    #[inline(always)]
+    pub fn is_on(self) -> bool {
+        !planted(Bug::Without(self))
+    }
 }
 
 impl Bug {
+    /// Those that can be planted by name.
     pub const ALL: &[Bug] = &[
         Bug::AnswerBeforeSync,
         Bug::ReorderReplay,

@@ -11,15 +11,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use deputy_client::{Call, CallId, Caller, Done, LossId};
-use deputy_driver::{Driver, Outcome};
+use deputy_driver::{CallResult, Driver};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use serde_json::{Value, to_value};
 use tracing::{debug, warn};
 
 use super::{Loss, LossReport, Request, SOCKETS, socket_of};
-use crate::kernel::DeviceNumber;
-use crate::serve::system_time;
+use crate::kernel::{DeviceNumber, system_time};
 use crate::view::View;
 
 /// The kernel numbers its requests from 2, and leaving uses 0.
@@ -105,7 +104,7 @@ impl Server {
     }
 
     /// For calls that never wait.
-    fn call(&self, call: Call) -> Outcome {
+    fn call(&self, call: Call) -> CallResult {
         let (sender, receiver) = mpsc::sync_channel(1);
         self.driver.call(OWN_CALL, Caller::default(), call, move |outcome| drop(sender.send(outcome)));
         receiver.recv().expect("every call is answered")

@@ -1,11 +1,13 @@
 //! Getting a FUSE connection that keeps the promises, and getting rid of it.
 
+mod alias_entry;
+mod attr;
 mod connection;
 mod guardian;
 mod loop_device;
-mod spare_entry;
 mod syncfs;
 
+pub(crate) use alias_entry::Device;
+pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
 pub(crate) use connection::{Connection, DeviceNumber, Restrictions, Transport, clear_dead_mount};
-pub(crate) use spare_entry::{Device, SpareEntry};
 pub(crate) use syncfs::choose_transport;

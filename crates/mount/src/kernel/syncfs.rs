@@ -14,7 +14,8 @@ use fuser::{
 };
 use rustix::fs::{Mode, OFlags, openat, syncfs};
 
-use super::{Connection, Restrictions, Transport};
+use super::attr::NO_INODE;
+use super::connection::{Connection, Restrictions, Transport};
 
 /// The error says why each transport failed. `fuseblk` comes first, since only there `umount` waits for us.
 pub(crate) fn choose_transport() -> Result<Transport> {
@@ -47,7 +48,7 @@ impl Filesystem for Witness {
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let attr = FileAttr { ino, kind: FileType::Directory, perm: 0o555, ..crate::serve::NO_INODE };
+        let attr = FileAttr { ino, kind: FileType::Directory, perm: 0o555, ..NO_INODE };
         reply.attr(&Duration::ZERO, &attr);
     }
 

@@ -4,12 +4,14 @@ use std::thread;
 use std::time::Duration;
 
 use deputy_client::{Call, Done, Handle, SetAttr, Stat};
+use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, Kind, Space};
-use fuser::{Errno, INodeNo, ReplyAttr, ReplyStatfs};
+use fuser::{Errno, ReplyAttr, ReplyStatfs};
 
-use super::translate::{file_attr, set_time};
 use super::{Mount, Origin, failure};
-use crate::cache::{now, own_node};
+use crate::cache::now;
+use crate::kernel::{file_attr, set_time};
+use crate::task::Task;
 
 const SETUID: u16 = 0o4000;
 const SETGID: u16 = 0o2000;
@@ -30,7 +32,7 @@ impl Mount {
     pub(super) fn getattr(
         &'static self,
         origin: Origin,
-        node: INodeNo,
+        node: NodeId,
         handle: Option<Handle>,
         reply: ReplyAttr,
     ) {
@@ -39,12 +41,12 @@ impl Mount {
             if let Some(handle) = handle {
                 return self.before_read(origin, stat, handle, reply);
             }
-            self.cache.answer(origin.ticket, |answer| {
-                if !answer.has_stale_names(node) {
-                    return reply.attr(&answer.attributes(node, &stat), &file_attr(&stat));
+            self.cache.reply(origin.request, |cache| {
+                if let Some(timeout) = cache.getattr(node, &stat) {
+                    return reply.attr(&timeout, &file_attr(&stat));
                 }
                 self.defer(move || {
-                    while self.cache.ledger().has_stale_names(node, now()) {
+                    while self.cache.with(|cache| cache.has_stale_names(now(), node)) {
                         thread::sleep(POLL_INTERVAL);
                     }
                     self.getattr(origin, node, None, reply);
@@ -55,17 +57,15 @@ impl Mount {
 
     /// The read may be served from cached pages, so this is the last chance to fail it or to drop them.
     fn before_read(&'static self, origin: Origin, stat: Stat, handle: Handle, reply: ReplyAttr) {
-        self.cache.ledger().heard_from(stat.ino, handle);
+        self.cache.with(|cache| cache.handle_used(stat.ino, handle));
         self.call(origin, Call::Flush { handle }, move |outcome| match outcome {
             Err(errno) => reply.error(errno),
-            Ok(_) => self.cache.answer(origin.ticket, |answer| {
-                let (ttl, mut attr) = (answer.attributes(own_node(stat.ino), &stat), file_attr(&stat));
-                if answer.has_stale_pages(stat.ino) {
-                    // The kernel drops the pages if mtime has changed, but a writer may have put it back.
-                    // No program sees this one: it comes with no timeout, so `stat` asks again.
+            Ok(_) => self.cache.reply(origin.request, |cache| {
+                let (before_read, mut attr) = (cache.getattr_before_read(&stat), file_attr(&stat));
+                if before_read.must_alter_mtime {
                     attr.mtime += Duration::from_nanos(origin.id.0);
                 }
-                reply.attr(&ttl, &attr);
+                reply.attr(&before_read.attr_timeout, &attr);
             }),
         });
     }
@@ -73,7 +73,7 @@ impl Mount {
     pub(super) fn setattr(
         &'static self,
         origin: Origin,
-        node: INodeNo,
+        node: NodeId,
         handle: Option<Handle>,
         changes: fuser::SetAttr,
         drop_privileges: bool,
@@ -97,8 +97,8 @@ impl Mount {
             };
             self.call(origin, Call::SetAttr { ino, handle, set }, move |outcome| {
                 let Ok(Done::Stat(stat)) = outcome else { return reply.error(failure(outcome)) };
-                self.cache.answer(origin.ticket, |answer| {
-                    reply.attr(&answer.attributes(node, &stat), &file_attr(&stat))
+                self.cache.reply(origin.request, |cache| {
+                    reply.attr(&cache.attributes(node, &stat), &file_attr(&stat))
                 });
             });
         });
@@ -117,7 +117,7 @@ impl Mount {
             let set = SetAttr { perm, ..SetAttr::default() };
             self.call(origin, Call::SetAttr { ino, handle: None, set }, move |outcome| {
                 // The reply that follows carries no attributes, and the kernel would keep the old mode.
-                self.cache.expire_attributes(own_node(ino));
+                self.cache.invalidate_attributes(NodeId::of(ino));
                 then(outcome.map(drop));
             });
         });
@@ -138,7 +138,8 @@ impl Mount {
             let Ok(Done::Stat(Stat { attr, .. })) = outcome else { return then(Err(failure(outcome))) };
             // Without the group's execute bit, Linux leaves setgid to those who could set it again.
             let keeps_setgid = attr.perm & (SETGID | GROUP_EXECUTE) == SETGID
-                && (origin.gid == attr.gid || origin.ticket.task.may_keep_setgid(origin.uid, attr.gid));
+                && (origin.gid == attr.gid
+                    || Task::from(origin.request.thread).may_keep_setgid(origin.uid, attr.gid));
             let privileges = if keeps_setgid { SETUID } else { SETUID | SETGID };
             then(Ok(
                 (attr.kind != Kind::Dir && attr.perm & privileges != 0).then_some(attr.perm & !privileges)

@@ -10,6 +10,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use deputy_client::{Call, CallId, Done, Handle, NewInode};
+use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, Kind, LockFamily, LockOwner};
 use fuser::{
     Errno, FallocateFlags, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, LockType,
@@ -20,7 +21,7 @@ use fuser::{
 
 use super::files::{Opening, Write};
 use super::locks::{LAST_BYTE, Wanted};
-use super::translate::spot;
+use super::translate::dentry;
 use super::{Mount, failure};
 
 /// Without these, answers would be wrong. So they would with `FUSE_ATOMIC_O_TRUNC`: the kernel would have us
@@ -62,8 +63,8 @@ impl Adapter {
         inode: NewInode,
         reply: ReplyEntry,
     ) {
-        let spot = or_refuse!(spot(dir, name), reply);
-        self.0.make(self.0.origin(request), spot, |place| Call::Make { place, perm, inode }, reply);
+        let dentry = or_refuse!(dentry(dir, name), reply);
+        self.0.make(self.0.origin(request), dentry, |place| Call::Make { place, perm, inode }, reply);
     }
 }
 
@@ -92,16 +93,16 @@ impl Filesystem for Adapter {
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let spot = or_refuse!(spot(dir, name), reply);
-        self.0.lookup(self.0.origin(request), spot, reply);
+        let dentry = or_refuse!(dentry(dir, name), reply);
+        self.0.lookup(self.0.origin(request), dentry, reply);
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        self.0.forget(ino, lookups);
+        self.0.forget(NodeId(ino.0), lookups);
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
-        self.0.getattr(self.0.origin(request), ino, file.map(|file| Handle(file.0)), reply);
+        self.0.getattr(self.0.origin(request), NodeId(ino.0), file.map(|file| Handle(file.0)), reply);
     }
 
     fn setattr(
@@ -114,7 +115,7 @@ impl Filesystem for Adapter {
         reply: ReplyAttr,
     ) {
         let handle = file.map(|file| Handle(file.0));
-        self.0.setattr(self.0.origin(request), ino, handle, changes, drop_privileges, reply);
+        self.0.setattr(self.0.origin(request), NodeId(ino.0), handle, changes, drop_privileges, reply);
     }
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
@@ -177,22 +178,22 @@ impl Filesystem for Adapter {
     }
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let spot = or_refuse!(spot(dir, name), reply);
-        self.0.make(self.0.origin(request), spot, |place| Call::Link { ino: Ino(ino.0), place }, reply);
+        let dentry = or_refuse!(dentry(dir, name), reply);
+        self.0.make(self.0.origin(request), dentry, |place| Call::Link { ino: Ino(ino.0), place }, reply);
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let spot = or_refuse!(spot(dir, name), reply);
+        let dentry = or_refuse!(dentry(dir, name), reply);
         self.0.acknowledge(
-            self.0.origin(request).about(dir),
-            Call::Unlink { place: self.0.place(&spot) },
+            self.0.origin(request).about(NodeId(dir.0)),
+            Call::Unlink { place: self.0.place(&dentry) },
             reply,
         );
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let spot = or_refuse!(spot(dir, name), reply);
-        self.0.rmdir(self.0.origin(request), spot, reply);
+        let dentry = or_refuse!(dentry(dir, name), reply);
+        self.0.rmdir(self.0.origin(request), dentry, reply);
     }
 
     fn rename(
@@ -206,8 +207,8 @@ impl Filesystem for Adapter {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
-        let from = or_refuse!(spot(dir, name), reply);
-        let to = or_refuse!(spot(new_dir, new_name), reply);
+        let from = or_refuse!(dentry(dir, name), reply);
+        let to = or_refuse!(dentry(new_dir, new_name), reply);
         self.0.rename(self.0.origin(request), from, to, flags, reply);
     }
 
@@ -224,8 +225,8 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let spot = or_refuse!(spot(dir, name), reply);
-        self.0.create(self.0.origin(request), spot, mode.bits(), Opening { flags }, reply);
+        let dentry = or_refuse!(dentry(dir, name), reply);
+        self.0.create(self.0.origin(request), dentry, mode.bits(), Opening { flags }, reply);
     }
 
     fn open(
@@ -250,7 +251,7 @@ impl Filesystem for Adapter {
         owner: Option<fuser::LockOwner>,
         reply: ReplyData,
     ) {
-        self.0.cache.ledger().heard_from(Ino(ino.0), Handle(file.0));
+        self.0.cache.with(|cache| cache.handle_used(Ino(ino.0), Handle(file.0)));
         // Only a read that bypasses the page cache is any one process's.
         let call = Call::Read { handle: Handle(file.0), offset, len, fills_pages: owner.is_none() };
         self.0.read(self.0.origin(request), call, reply);
@@ -333,11 +334,17 @@ impl Filesystem for Adapter {
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.0.opendir(self.0.origin(request), dir, reply);
+        self.0.opendir(self.0.origin(request), NodeId(dir.0), reply);
     }
 
     fn readdir(&self, request: &Request, dir: INodeNo, file: FileHandle, offset: u64, reply: ReplyDirectory) {
-        self.0.readdir(self.0.origin(request), self.0.cache.ino(dir), Handle(file.0), offset, reply);
+        self.0.readdir(
+            self.0.origin(request),
+            self.0.cache.ino(NodeId(dir.0)),
+            Handle(file.0),
+            offset,
+            reply,
+        );
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, file: FileHandle, _: OpenFlags, reply: ReplyEmpty) {

@@ -6,7 +6,8 @@
 use std::io::IoSlice;
 
 use bytes::Bytes;
-use deputy_client::{Allocation, Call, Done, Found, Handle, Piece, Position, Stat};
+use deputy_client::{Allocation, Call, Done, Handle, Piece, Position, Stat};
+use deputy_kernel_cache::{Dentry, Entry, Reply};
 use deputy_proto::{Ino, OpenMode};
 use fuser::{
     Errno, FallocateFlags, FileHandle, FopenFlags, OpenAccMode, OpenFlags, ReplyCreate, ReplyData,
@@ -14,9 +15,8 @@ use fuser::{
 };
 
 use super::names::GENERATION;
-use super::translate::file_attr;
 use super::{Mount, Origin, failure};
-use crate::cache::{Answer, Spot};
+use crate::kernel::file_attr;
 
 /// The kernel's `__FMODE_EXEC`, which it leaves among the flags.
 const FOR_EXEC: i32 = 0x20;
@@ -44,9 +44,9 @@ impl Opening {
     }
 
     /// Notes the new descriptor, which the core has opened in `mode`, and chooses how the kernel is to treat it.
-    fn admit(self, answer: &mut Answer<'_>, stat: &Stat, handle: Handle, mode: OpenMode) -> FopenFlags {
+    fn admit(self, cache: &mut Reply<'_>, stat: &Stat, handle: Handle, mode: OpenMode) -> FopenFlags {
         let mut flags = FopenFlags::empty();
-        flags.set(FopenFlags::FOPEN_KEEP_CACHE, !can_read(self.flags) || answer.reader(stat, handle));
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, !can_read(self.flags) || cache.open_reader(stat, handle));
         // The kernel refuses shared mappings of a descriptor that bypasses its cache.
         flags.set(FopenFlags::FOPEN_DIRECT_IO, mode.maps.is_none() && !mode.executes);
         flags
@@ -63,8 +63,8 @@ impl Mount {
             let Ok(Done::Opened { stat, handle, mode }) = outcome else {
                 return reply.error(failure(outcome));
             };
-            self.cache.answer(origin.ticket, |answer| {
-                reply.opened(FileHandle(handle.0), opening.admit(answer, &stat, handle, mode));
+            self.cache.reply(origin.request, |cache| {
+                reply.opened(FileHandle(handle.0), opening.admit(cache, &stat, handle, mode));
             });
         });
     }
@@ -73,29 +73,30 @@ impl Mount {
     pub(super) fn create(
         &'static self,
         origin: Origin,
-        spot: Spot,
+        dentry: Dentry,
         perm: u16,
         opening: Opening,
         reply: ReplyCreate,
     ) {
         let (exclusive, truncate) = (opening.has(libc::O_EXCL), opening.has(libc::O_TRUNC));
-        let call = Call::Create { place: self.place(&spot), perm, exclusive, truncate, mode: opening.mode() };
-        self.call(origin.about(spot.dir), call, move |outcome| {
-            let Ok(Done::Created { found: Found { stat, ttl }, handle, mode }) = outcome else {
+        let call =
+            Call::Create { place: self.place(&dentry), perm, exclusive, truncate, mode: opening.mode() };
+        self.call(origin.about(dentry.parent), call, move |outcome| {
+            let Ok(Done::Created { found, handle, mode }) = outcome else {
                 return reply.error(failure(outcome));
             };
-            self.cache.answer(origin.ticket, |answer| {
-                let flags = opening.admit(answer, &stat, handle, mode);
-                let ((_, attr_ttl), name_ttl) = (answer.reference(&spot, &stat), answer.name(spot, ttl));
-                let handle = FileHandle(handle.0);
-                reply.created_with_ttls(&attr_ttl, &name_ttl, &file_attr(&stat), GENERATION, handle, flags);
+            self.cache.reply(origin.request, |cache| {
+                let flags = opening.admit(cache, &found.stat, handle, mode);
+                let Entry { attr_timeout, entry_timeout, .. } = cache.entry(dentry, &found);
+                let (attr, handle) = (file_attr(&found.stat), FileHandle(handle.0));
+                reply.created_with_ttls(&attr_timeout, &entry_timeout, &attr, GENERATION, handle, flags);
             });
         });
     }
 
     pub(super) fn close(&self, ino: Ino, handle: Handle, flags: OpenFlags) {
         if can_read(flags) {
-            self.cache.ledger().reader_closed(ino, handle);
+            self.cache.with(|cache| cache.close_reader(ino, handle));
         }
         self.driver.close(handle);
     }
@@ -124,7 +125,7 @@ impl Mount {
                     // The program may never call msync.
                     tracing::error!(%ino, offset, len, ?errno, "stores through a mapping are lost");
                 }
-                self.cache.ledger().write_failed(ino);
+                self.cache.with(|cache| cache.write_failed(ino));
                 reply.error(errno);
             }
         };

@@ -6,13 +6,14 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
 use deputy_client::{Call, Done, Handle};
+use deputy_kernel_cache::NodeId;
 use deputy_proto::{Entries, Ino, Kind, Name, Target};
 use fuser::{FileHandle, FopenFlags, INodeNo, ReplyDirectory, ReplyOpen};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::translate::file_type;
 use super::{Mount, Origin, failure};
+use crate::kernel::file_type;
 
 /// `.` and `..` come first.
 const DOTS: u64 = 2;
@@ -52,7 +53,7 @@ impl Listing {
 }
 
 impl Mount {
-    pub(super) fn opendir(&'static self, origin: Origin, dir: INodeNo, reply: ReplyOpen) {
+    pub(super) fn opendir(&'static self, origin: Origin, dir: NodeId, reply: ReplyOpen) {
         self.call(origin.about(dir), Call::OpenDir { dir: self.cache.ino(dir) }, |outcome| match outcome {
             Ok(Done::OpenedDir(handle)) => reply.opened(FileHandle(handle.0), FopenFlags::empty()),
             other => reply.error(failure(other)),

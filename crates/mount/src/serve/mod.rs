@@ -16,16 +16,16 @@ use std::sync::OnceLock;
 use std::thread;
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Done, FsError};
+use deputy_client::{Call, CallId, Caller, Done};
 use deputy_driver::Driver;
+use deputy_kernel_cache::{CallKind, Dentry, NodeId, Request, Tid};
 use deputy_proto::Place;
-use fuser::{Errno, INodeNo, ReplyEmpty, Request};
+use fuser::{Errno, ReplyEmpty};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::dispatch::Adapter;
-pub(crate) use self::translate::{NO_INODE, system_time};
-use crate::cache::{Cache, Progress, Spot, Ticket};
+use crate::cache::{Cache, now};
 use crate::kernel::Device;
 use crate::placement::Placement;
 use crate::task::Task;
@@ -49,13 +49,13 @@ struct Origin {
     id: CallId,
     uid: u32,
     gid: u32,
-    ticket: Ticket,
+    request: Request,
     /// What it is about, if that may be a directory.
-    node: Option<INodeNo>,
+    node: Option<NodeId>,
 }
 
 impl Origin {
-    fn about(self, node: INodeNo) -> Origin {
+    fn about(self, node: NodeId) -> Origin {
         Origin { node: Some(node), ..self }
     }
 }
@@ -63,12 +63,10 @@ impl Origin {
 /// A call that the core has not answered.
 #[derive(Clone, Copy)]
 struct Pending {
-    ticket: Ticket,
+    request: Request,
     /// Programs expect `EINTR` from a lock, but not from `stat` or `mkdir`, which the kernel would not restart.
     ends_at_any_signal: bool,
 }
-
-type Outcome = Result<Done, Errno>;
 
 impl Mount {
     pub(crate) fn new(driver: Driver, cache: &'static Cache, save_timeout: Duration) -> Mount {
@@ -88,42 +86,47 @@ impl Mount {
         self.device.get_or_init(|| device);
     }
 
-    fn place(&self, spot: &Spot) -> Place {
-        Place { dir: self.cache.ino(spot.dir), name: spot.name.clone() }
+    fn place(&self, dentry: &Dentry) -> Place {
+        Place { dir: self.cache.ino(dentry.parent), name: dentry.name.clone() }
     }
 
-    fn origin(&self, request: &Request) -> Origin {
+    fn origin(&self, request: &fuser::Request) -> Origin {
         self.placement.note(Task(request.pid()));
         Origin {
             id: CallId(request.request_id().0),
             // Missing only on idmapped mounts, which we don't allow.
             uid: request.uid().unwrap_or(u32::MAX),
             gid: request.gid().unwrap_or(u32::MAX),
-            ticket: self.cache.ticket(Task(request.pid())),
+            request: Request { thread: Tid(request.pid()), began: now() },
             node: None,
         }
     }
 
-    fn call(&'static self, origin: Origin, call: Call, then: impl FnOnce(Outcome) + Send + 'static) {
-        let Origin { id, uid, gid, ticket, node } = origin;
+    fn call(
+        &'static self,
+        origin: Origin,
+        call: Call,
+        then: impl FnOnce(Result<Done, Errno>) + Send + 'static,
+    ) {
+        let Origin { id, uid, gid, request, node } = origin;
         let ends_at_any_signal = matches!(call, Call::Lock { wait: true, .. });
         let (is_lock, is_flush) = (matches!(call, Call::Lock { .. }), matches!(call, Call::Flush { .. }));
-        let (progress, is_change) = (progress(&call), changes_directory(&call));
+        let kind = CallKind::of(&call);
         let mut calls = self.calls.lock();
         if self.departure.refuses(&call) {
             drop(calls);
             return then(Err(Errno::ENOTCONN));
         }
-        calls.insert(id, Pending { ticket, ends_at_any_signal });
+        calls.insert(id, Pending { request, ends_at_any_signal });
         drop(calls);
         self.driver.call(id, Caller { uid, gid }, call, move |outcome| {
             self.calls.lock().remove(&id);
-            let progress = if matches!(outcome, Err(FsError::Stale)) { Progress::Stale } else { progress };
-            self.cache.call_ended(ticket, node, progress, is_change);
+            let error = outcome.as_ref().err().copied();
+            self.cache.with(|cache| cache.call_ended(now(), request, node, kind, error));
             then(outcome.map_err(|error| translate::errno(error, is_lock)));
         });
         // A process that is exiting closes its files, and no further signal would end that wait.
-        if is_flush && self.calls.lock().contains_key(&id) && ticket.task.is_exiting() {
+        if is_flush && self.calls.lock().contains_key(&id) && Task::from(request.thread).is_exiting() {
             self.driver.interrupt(id);
         }
     }
@@ -148,11 +151,11 @@ impl Mount {
     fn interrupt(&self, id: CallId) {
         // fuser is about to start the thread that asks again.
         self.placement.stop_following();
-        let Some(Pending { ticket, ends_at_any_signal }) = self.calls.lock().get(&id).copied() else {
+        let Some(Pending { request, ends_at_any_signal }) = self.calls.lock().get(&id).copied() else {
             return;
         };
-        let is_dying = ticket.task.is_dying();
-        if is_dying && ticket.has_outlived_caches() {
+        let is_dying = Task::from(request.thread).is_dying();
+        if is_dying && request.has_outlived_caches(now()) {
             // The change may yet be made without the kernel's knowing, but it has nothing cached against it.
             self.driver.abandon(id);
         } else if is_dying || ends_at_any_signal {
@@ -161,28 +164,8 @@ impl Mount {
     }
 }
 
-fn progress(call: &Call) -> Progress {
-    match call {
-        Call::Lookup { .. } | Call::GetAttr { .. } | Call::ReadLink { .. } => Progress::Walking,
-        _ => Progress::Arrived,
-    }
-}
-
-fn changes_directory(call: &Call) -> bool {
-    matches!(
-        call,
-        Call::Make { .. }
-            | Call::Create { .. }
-            | Call::Link { .. }
-            | Call::Unlink { .. }
-            | Call::Rmdir { .. }
-            | Call::Rename { .. }
-            | Call::SetAttr { .. }
-    )
-}
-
 /// The errno for an outcome other than the one that the call names.
-fn failure(outcome: Outcome) -> Errno {
+fn failure(outcome: Result<Done, Errno>) -> Errno {
     match outcome {
         Ok(done) => unreachable!("the core ended a call with {done:?}"),
         Err(errno) => errno,

@@ -6,7 +6,7 @@ use std::mem;
 use std::time::Duration;
 
 use deputy_client::Config;
-use deputy_driver::{Notice, Outcome, Pool, PoolEvent};
+use deputy_driver::{CallResult, Notice, Pool, PoolEvent};
 use deputy_net::ClientKey;
 use deputy_proto::Instant;
 use rustix::time::{ClockId, clock_gettime};
@@ -35,7 +35,7 @@ pub(super) struct Floor {
 #[derive(Default)]
 pub(super) struct Seat {
     pub(super) waiting_since: Option<Instant>,
-    pub(super) outcome: Option<Outcome>,
+    pub(super) outcome: Option<CallResult>,
     /// Changes since the last sync.
     pub(super) unconfirmed: u64,
     /// Whether the client was evicted since its last sync, so that the model may be ahead of the truth.

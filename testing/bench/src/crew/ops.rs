@@ -5,7 +5,7 @@ use std::io::Write;
 
 use bytes::Bytes;
 use deputy_client::{Call, Done, FsError, Handle, NewInode, Piece, Position, SetAttr, SetTime, Stat};
-use deputy_driver::Outcome;
+use deputy_driver::CallResult;
 use deputy_proto::{Entries, Ino, Kind, MAX_NAME_BYTES, Name, OpenMode, Place, Timestamp};
 
 use super::Session;
@@ -28,7 +28,7 @@ fn place(dir: Ino, name: &Name) -> Place {
 }
 
 #[cold]
-fn unexpected(what: Arguments, outcome: Outcome) -> Fault {
+fn unexpected(what: Arguments, outcome: CallResult) -> Fault {
     match outcome {
         Ok(done) => Fault::Wrong(format!("{what}: {done:?}")),
         Err(error) => Fault::of(what, error),

@@ -9,7 +9,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Counters, Done};
-use deputy_driver::Outcome;
+use deputy_driver::CallResult;
 use deputy_net::ClientKey;
 use deputy_proto::Instant;
 
@@ -143,7 +143,7 @@ impl Session {
 
     /// The call is made at once; only its wait, if there is one, is left to the future.
     #[inline]
-    pub(super) fn call(&self, call: Call) -> impl Future<Output = Outcome> {
+    pub(super) fn call(&self, call: Call) -> impl Future<Output = CallResult> {
         let mut floor = self.floor();
         floor.tally.calls += 1;
         let mut outcome = floor.pool.call(self.client, CallId(0), Caller::default(), call);
@@ -153,7 +153,7 @@ impl Session {
         poll_fn(move |_| outcome.take().or_else(|| self.take_outcome()).map_or(Poll::Pending, Poll::Ready))
     }
 
-    fn take_outcome(&self) -> Option<Outcome> {
+    fn take_outcome(&self) -> Option<CallResult> {
         let mut floor = self.floor();
         let seat = floor.seat(self.client);
         seat.outcome.take().inspect(|_| seat.waiting_since = None)

@@ -1,13 +1,14 @@
 //! Whether the pages that the kernel has of a file can be trusted.
 //!
 //! They are good for one [`Stat::version`](deputy_client::Stat::version). The kernel drops them after an
-//! `open` that we don't tell to keep them, but at its own pace: until the opener is heard from again,
+//! `open` that we don't tell to keep them, but at its own pace: until a request comes through that descriptor,
 //! another descriptor could still read them.
 
 use deputy_client::Handle;
+use deputy_proto::probe::Defence;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Pages {
+pub(crate) enum Pages {
     /// The file was never open for reading.
     #[default]
     None,
@@ -16,40 +17,44 @@ pub(super) enum Pages {
     /// The kernel is dropping them, and whatever it reads afterwards is of `version`.
     Dropping {
         version: u64,
-        by: Dropper,
+        by: DroppedBy,
     },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Dropper {
+pub(crate) enum DroppedBy {
     Open(Handle),
-    Purge,
+    Invalidation,
 }
 
 impl Pages {
-    pub(super) fn are_good(self) -> bool {
+    pub(crate) fn are_good(self) -> bool {
         matches!(self, Pages::None | Pages::Of(_))
     }
 
     /// The core has said that the file is at `current`.
-    pub(super) fn observe(&mut self, current: u64) {
+    pub(crate) fn observe(&mut self, current: u64) {
         if matches!(*self, Pages::Of(version) | Pages::Dropping { version, .. } if version != current) {
             *self = Pages::Stale;
         }
     }
 
     /// Returns whether the kernel may keep what it has.
-    pub(super) fn open(&mut self, version: u64, handle: Handle) -> bool {
+    pub(crate) fn open(&mut self, version: u64, handle: Handle) -> bool {
         self.observe(version);
         match self {
             Pages::None => *self = Pages::Of(version),
-            Pages::Stale => *self = Pages::Dropping { version, by: Dropper::Open(handle) },
+            Pages::Stale if !Defence::DistrustUntilOpenReturns.is_on() => {
+                *self = Pages::Of(version);
+                return false;
+            }
+            Pages::Stale => *self = Pages::Dropping { version, by: DroppedBy::Open(handle) },
             Pages::Of(_) | Pages::Dropping { .. } => {}
         }
         self.are_good()
     }
 
-    pub(super) fn dropped_by(&mut self, dropper: Dropper) {
+    pub(crate) fn dropped_by(&mut self, dropper: DroppedBy) {
         if let Pages::Dropping { version, by } = *self
             && by == dropper
         {
@@ -69,9 +74,9 @@ mod tests {
         assert!(pages.open(1, Handle(2)));
         assert!(!pages.open(2, Handle(3)));
         assert!(!pages.open(2, Handle(4)));
-        pages.dropped_by(Dropper::Open(Handle(1)));
+        pages.dropped_by(DroppedBy::Open(Handle(1)));
         assert!(!pages.are_good());
-        pages.dropped_by(Dropper::Open(Handle(3)));
+        pages.dropped_by(DroppedBy::Open(Handle(3)));
         assert!(pages.open(2, Handle(5)));
     }
 
@@ -80,7 +85,7 @@ mod tests {
         let mut pages = Pages::Of(1);
         pages.open(2, Handle(1));
         pages.observe(3);
-        pages.dropped_by(Dropper::Open(Handle(1)));
+        pages.dropped_by(DroppedBy::Open(Handle(1)));
         assert_eq!(pages, Pages::Stale);
     }
 }

@@ -1,13 +1,15 @@
-//! The one reply that fuser can't make: an entry whose node is not its inode's number.
+//! The one reply that fuser can't make: an entry for an alias, whose node id is not its inode's number.
 
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::OwnedFd;
-use std::time::Duration;
 
 use deputy_client::{CallId, Stat};
-use fuser::{Errno, INodeNo, ReplyEntry};
+use deputy_kernel_cache::Entry;
+use fuser::{Errno, ReplyEntry};
 use tracing::subscriber::{NoSubscriber, with_default};
+
+use super::attr::BLOCK_BYTES;
 
 const NANOS_PER_SECOND: i64 = 1_000_000_000;
 /// `struct fuse_out_header` and `struct fuse_entry_out`.
@@ -16,22 +18,15 @@ const REPLY_BYTES: u32 = 16 + 128;
 /// The connection's device, for writing.
 pub(crate) struct Device(File);
 
-pub(crate) struct SpareEntry<'a> {
-    pub(crate) node: INodeNo,
-    /// A directory's.
-    pub(crate) stat: &'a Stat,
-    pub(crate) block_bytes: u32,
-    pub(crate) attr_ttl: Duration,
-    pub(crate) name_ttl: Duration,
-}
-
 impl Device {
     pub(crate) fn new(device: OwnedFd) -> Device {
         Device(device.into())
     }
 
-    pub(crate) fn reply(&self, id: CallId, entry: &SpareEntry<'_>, reply: ReplyEntry) {
-        let &SpareEntry { node, stat: &Stat { ino, ref attr, .. }, block_bytes, attr_ttl, name_ttl } = entry;
+    /// `stat` is a directory's.
+    pub(crate) fn reply(&self, id: CallId, entry: Entry, stat: &Stat, reply: ReplyEntry) {
+        let (Entry { node, attr_timeout: attr_ttl, entry_timeout: name_ttl }, Stat { ino, attr, .. }) =
+            (entry, stat);
         let times = [attr.atime.0, attr.mtime.0, attr.ctime.0];
         let (errno, generation, device, flags) = (0, 0, 0, 0);
         let mut bytes = Vec::with_capacity(REPLY_BYTES as usize);
@@ -48,7 +43,7 @@ impl Device {
             &times.map(|time| time.rem_euclid(NANOS_PER_SECOND) as u32),
         );
         let mode = libc::S_IFDIR | u32::from(attr.perm);
-        put(&[], &[mode, attr.nlink, attr.uid, attr.gid, device, block_bytes, flags]);
+        put(&[], &[mode, attr.nlink, attr.uid, attr.gid, device, BLOCK_BYTES, flags]);
         if let Err(error) = (&self.0).write(&bytes) {
             tracing::error!(%error, "cannot answer a lookup");
         }

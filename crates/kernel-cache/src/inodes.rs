@@ -1,0 +1,156 @@
+//! The inodes that the kernel has, until it forgets them, and what it trusts of their attributes and pages.
+
+use std::time::Duration;
+
+use deputy_client::{Handle, Stat};
+use deputy_proto::probe::Defence;
+use deputy_proto::{Ino, Instant, Kind};
+use rustc_hash::FxHashMap;
+
+use crate::pages::{DroppedBy, Pages};
+use crate::request::{FRONT_CACHE, SLACK};
+
+#[derive(Default)]
+pub(crate) struct Inodes {
+    all: FxHashMap<Ino, Inode>,
+    /// Files that have been invalidated. The kernel may discard the reply to a request that began before then.
+    discards_until: FxHashMap<Ino, Instant>,
+}
+
+#[derive(Default)]
+struct Inode {
+    /// FUSE's lookup count, summed over its nodes.
+    lookups: u64,
+    attributes_until: Instant,
+    pages: Pages,
+    /// Open descriptors that can read or map the pages.
+    readers: u32,
+    /// One of those was open at an eviction, so each read must ask whether it has failed for good.
+    was_open_at_eviction: bool,
+}
+
+impl Inode {
+    /// With no reader they do no harm, since the next `open` drops them.
+    fn has_stale_pages(&self) -> bool {
+        self.readers > 0 && !self.pages.are_good()
+    }
+}
+
+/// What an invalidation must drop of one inode.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ToDrop {
+    pub(crate) attributes: bool,
+    /// With the state that they were in when it began.
+    pub(crate) pages: Option<Pages>,
+}
+
+/// Whether attributes may be given a timeout. While the kernel trusts them, it reads cached pages without asking.
+pub(crate) enum Caching {
+    Allowed,
+    Refused,
+    /// Refused until an invalidation has dropped the pages, and there is none yet.
+    NeedsInvalidation,
+}
+
+impl Inodes {
+    pub(crate) fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub(crate) fn looked_up(&mut self, ino: Ino) {
+        self.all.entry(ino).or_default().lookups += 1;
+    }
+
+    /// Returns whether those were the kernel's last references.
+    pub(crate) fn forget(&mut self, ino: Ino, lookups: u64) -> bool {
+        let Some(inode) = self.all.get_mut(&ino) else { return false };
+        inode.lookups = inode.lookups.saturating_sub(lookups);
+        inode.lookups == 0 && self.all.remove(&ino).is_some()
+    }
+
+    /// `stat` is about to be sent, with `timeout` if the result allows.
+    pub(crate) fn describe(&mut self, now: Instant, stat: &Stat, timeout: Duration) -> Caching {
+        let inode = self.all.entry(stat.ino).or_default();
+        inode.pages.observe(stat.version);
+        if timeout.is_zero() {
+            return Caching::Refused;
+        }
+        if inode.was_open_at_eviction || inode.has_stale_pages() && Defence::NoTimeoutOverStalePages.is_on() {
+            if inode.pages != Pages::Stale {
+                return Caching::Refused;
+            }
+            inode.pages = Pages::Dropping { version: stat.version, by: DroppedBy::Invalidation };
+            return Caching::NeedsInvalidation;
+        }
+        // A file's must not seem trusted under some later right, when its size may have changed.
+        let lifetime = if stat.attr.kind == Kind::File { timeout + SLACK } else { FRONT_CACHE };
+        inode.attributes_until = inode.attributes_until.max(now + lifetime);
+        Caching::Allowed
+    }
+
+    /// Whether the kernel may have sent a request, which reached us at `began`, before we last invalidated `ino`.
+    pub(crate) fn may_discard(&self, ino: Ino, began: Instant) -> bool {
+        self.discards_until.get(&ino).is_some_and(|&until| until > began)
+            && Defence::NoTimeoutAfterInvalidation.is_on()
+    }
+
+    pub(crate) fn has_stale_pages(&self, ino: Ino) -> bool {
+        self.all.get(&ino).is_some_and(Inode::has_stale_pages)
+    }
+
+    /// Returns whether the kernel may keep the pages that it has.
+    pub(crate) fn open_reader(&mut self, stat: &Stat, handle: Handle) -> bool {
+        let inode = self.all.entry(stat.ino).or_default();
+        inode.readers += 1;
+        inode.pages.open(stat.version, handle)
+    }
+
+    pub(crate) fn open_has_returned(&mut self, ino: Ino, handle: Handle) {
+        if let Some(inode) = self.all.get_mut(&ino) {
+            inode.pages.dropped_by(DroppedBy::Open(handle));
+        }
+    }
+
+    pub(crate) fn close_reader(&mut self, ino: Ino, handle: Handle) {
+        self.open_has_returned(ino, handle);
+        if let Some(inode) = self.all.get_mut(&ino) {
+            inode.readers = inode.readers.saturating_sub(1);
+            inode.was_open_at_eviction &= inode.readers > 0;
+        }
+    }
+
+    pub(crate) fn spoil_pages(&mut self, ino: Ino) {
+        if let Some(inode) = self.all.get_mut(&ino).filter(|inode| inode.pages != Pages::None) {
+            inode.pages = Pages::Stale;
+        }
+    }
+
+    pub(crate) fn evicted(&mut self) {
+        self.all.values_mut().for_each(|inode| inode.was_open_at_eviction = inode.readers > 0);
+    }
+
+    pub(crate) fn begin_invalidation(&mut self, now: Instant, ino: Ino, is_dir: bool) -> ToDrop {
+        let Some(inode) = self.all.get_mut(&ino) else { return ToDrop::default() };
+        // Attributes that the kernel does not trust are left alone, since their size may be out of date.
+        let attributes =
+            std::mem::take(&mut inode.attributes_until) > now || !Defence::SpareUntrustedAttributes.is_on();
+        let must_drop = matches!(inode.pages, Pages::Dropping { by: DroppedBy::Invalidation, .. });
+        if (attributes || must_drop) && !is_dir {
+            self.discards_until.insert(ino, Instant(u64::MAX));
+        }
+        ToDrop { attributes, pages: (must_drop || attributes && inode.readers > 0).then_some(inode.pages) }
+    }
+
+    pub(crate) fn end_invalidation(&mut self, now: Instant, ino: Ino, to_drop: ToDrop) {
+        if let Some(until) = self.discards_until.get_mut(&ino) {
+            *until = (*until).min(now + SLACK);
+        }
+        if let Some(inode) = self.all.get_mut(&ino).filter(|inode| Some(inode.pages) == to_drop.pages) {
+            inode.pages.dropped_by(DroppedBy::Invalidation);
+        }
+    }
+
+    pub(crate) fn sweep(&mut self, now: Instant) {
+        self.discards_until.retain(|_, until| now.since(*until) < FRONT_CACHE);
+    }
+}

@@ -1,0 +1,176 @@
+//! Which node to give the kernel for a directory that is not where the kernel has it.
+//!
+//! Given the node that it has, the kernel moves it, so that `..`, `getcwd` and all that is cached below
+//! follow. But that fails with `ELOOP` if it has the directory above the new parent. And it only *tries*
+//! for the mount's rename lock and the old parent's; if either is taken, it starts the system call over, and
+//! the second failure is `ESTALE`. Given a node that it does not have, it can't fail.
+//!
+//! So each system call gets one try at a move, and new nodes from then on. We are not told how a try went.
+//! But it comes with no timeout for the attributes, so a thread that got through asks about that node next.
+
+use std::time::Duration;
+
+use deputy_proto::probe::Defence;
+use deputy_proto::{Ino, Instant};
+use rustc_hash::FxHashMap;
+
+use crate::nodes::Nodes;
+use crate::request::{Dentry, NodeId, Request, SLACK, Tid};
+
+/// A thread that has been silent for this long has gone. One that starts over may wait for locks first.
+const SILENCE: Duration = Duration::from_secs(600);
+/// Between looking its target up and asking us, a rename only checks permissions.
+const TARGET_MEMORY: Duration = Duration::from_secs(30);
+
+/// What the end of a call says about the system call behind it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Progress {
+    /// It may have more of a path to follow.
+    Walking,
+    /// It has followed its paths, and will not start over.
+    Arrived,
+    /// It gets `ESTALE` from us, and starts over.
+    Stale,
+}
+
+#[derive(Default)]
+pub(crate) struct Moves {
+    /// Threads whose system call may have had its try, and when each was last heard from.
+    attempts: FxHashMap<Tid, (Attempt, Instant)>,
+    /// The directory that each thread has just looked up. For a rename, that is the target.
+    found: FxHashMap<Tid, (NodeId, Instant)>,
+    /// Renames between directories that are under way. One holds the lock, and may move any ancestor.
+    renames: u32,
+}
+
+/// How a thread's one try at a move stands.
+enum Attempt {
+    Sent(Move),
+    /// It seems to have got through. But the node was in use, so a second walk may have led through its old place.
+    Unconfirmed(Move, Instant),
+    StartingOver,
+}
+
+struct Move {
+    node: NodeId,
+    from: Option<Dentry>,
+    to: Dentry,
+    was_in_use: bool,
+}
+
+impl Moves {
+    /// The node for `ino`, which a call has found at `dentry`.
+    pub(crate) fn choose(
+        &mut self,
+        nodes: &mut Nodes,
+        request: Request,
+        ino: Ino,
+        dentry: &Dentry,
+    ) -> NodeId {
+        self.reconsider(nodes, request, dentry);
+        // Within one parent the kernel moves a node without locks.
+        let is_here = |&id: &NodeId| {
+            nodes
+                .location(id)
+                .is_some_and(|location| location.dentries().all(|at| at.parent == dentry.parent))
+        };
+        let here = nodes.of(ino).filter(is_here).find(|&id| nodes.is_usable(id));
+        if let Some(node) = here {
+            nodes.place(node, Some(dentry.clone()), None);
+            return node;
+        }
+        let primary = nodes.of(ino).last();
+        primary
+            .and_then(|node| self.try_move(nodes, request, node, dentry))
+            .unwrap_or_else(|| nodes.add(ino, dentry))
+    }
+
+    fn try_move(&mut self, nodes: &mut Nodes, request: Request, id: NodeId, to: &Dentry) -> Option<NodeId> {
+        let node = nodes.location(id).filter(|_| nodes.is_usable(id))?;
+        let has_had_its_try = matches!(self.attempts.get(&request.thread), Some((Attempt::StartingOver, _)));
+        let may_try = request.thread.is_visible()
+            && !(has_had_its_try && Defence::OneMovePerSystemCall.is_on())
+            && (self.renames == 0 || !Defence::NoMoveDuringRename.is_on())
+            // Tries for different parents could take effect in either order.
+            && node.moving_to.is_none_or(|moving_to| moving_to.parent == to.parent)
+            // A node that has been left behind must not draw its subdirectories back to it.
+            && nodes.is_primary(to.parent)
+            && !(nodes.may_be_within(to.parent, id) && Defence::NoMoveIntoItself.is_on());
+        if !may_try {
+            return None;
+        }
+        let (from, was_in_use) = (node.at.cloned(), node.used_until > request.began);
+        nodes.place(id, from.clone(), Some(to.clone()));
+        let attempt = Attempt::Sent(Move { node: id, from, to: to.clone(), was_in_use });
+        self.attempts.insert(request.thread, (attempt, request.began));
+        Some(id)
+    }
+
+    /// A thread that asks again so soon for what it seemed to have got may not have got it.
+    fn reconsider(&mut self, nodes: &mut Nodes, request: Request, dentry: &Dentry) {
+        if let Some((attempt, _)) = self.attempts.get_mut(&request.thread)
+            && let Attempt::Unconfirmed(tried, until) = attempt
+            && tried.to == *dentry
+            && request.began < *until
+        {
+            if nodes
+                .location(tried.node)
+                .is_some_and(|node| node.at == Some(dentry) && node.moving_to.is_none())
+            {
+                nodes.place(tried.node, tried.from.take(), Some(dentry.clone()));
+            }
+            *attempt = Attempt::StartingOver;
+        }
+    }
+
+    /// The thread is told of this directory under some name, or of none.
+    pub(crate) fn looked_up(&mut self, request: Request, dir: Option<NodeId>) {
+        match dir {
+            Some(dir) => self.found.insert(request.thread, (dir, request.began)),
+            None => self.found.remove(&request.thread),
+        };
+    }
+
+    pub(crate) fn last_found(&self, thread: Tid) -> Option<NodeId> {
+        self.found.get(&thread).map(|&(dir, _)| dir).filter(|_| thread.is_visible())
+    }
+
+    pub(crate) fn begin_rename(&mut self, from: &Dentry, to: &Dentry) {
+        self.renames += u32::from(from.parent != to.parent);
+    }
+
+    pub(crate) fn end_rename(&mut self, from: &Dentry, to: &Dentry) {
+        self.renames -= u32::from(from.parent != to.parent);
+    }
+
+    /// A call about `about` has ended, and is yet to be answered.
+    pub(crate) fn call_ended(
+        &mut self,
+        nodes: &mut Nodes,
+        request: Request,
+        about: Option<NodeId>,
+        progress: Progress,
+    ) {
+        let attempt = match self.attempts.remove(&request.thread) {
+            Some((Attempt::Sent(tried), _)) if about == Some(tried.node) => {
+                if nodes.location(tried.node).is_some_and(|node| node.moving_to == Some(&tried.to)) {
+                    nodes.place(tried.node, Some(tried.to.clone()), None);
+                }
+                tried.was_in_use.then(|| Attempt::Unconfirmed(tried, request.began + SLACK))
+            }
+            Some((Attempt::Sent(_), _)) => Some(Attempt::StartingOver),
+            other => other.map(|(attempt, _)| attempt),
+        };
+        let attempt = match progress {
+            Progress::Walking => attempt,
+            Progress::Arrived => None,
+            Progress::Stale => Some(Attempt::StartingOver),
+        };
+        self.attempts.extend(attempt.map(|attempt| (request.thread, (attempt, request.began))));
+    }
+
+    pub(crate) fn sweep(&mut self, now: Instant) {
+        self.found.retain(|_, (_, asked)| now.since(*asked) < TARGET_MEMORY);
+        self.attempts.retain(|_, (_, seen)| now.since(*seen) < SILENCE);
+    }
+}

@@ -1,0 +1,336 @@
+//! The kernel's nodes for directories, and where it has each.
+//!
+//! The kernel keeps a directory's node under one dentry, and can't always follow another mount's move of it (see
+//! `moves.rs`). Then the directory gets a further node, an *alias*, with the same `st_ino`.
+//!
+//! The kernel does not know that two nodes are one directory, so a change through one leaves the other's caches stale.
+//! The stale node's attributes are invalidated at once. It gets no new ones until its dentries have been invalidated
+//! or have timed out, and without its attributes the kernel can't use those.
+
+use std::mem::replace;
+
+use deputy_proto::{Ino, Instant, Name};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::request::{Dentry, NodeId};
+
+#[derive(Default)]
+pub(crate) struct Nodes {
+    all: FxHashMap<NodeId, Node>,
+    /// The directories that have an alias.
+    aliased: FxHashMap<Ino, Aliases>,
+    aliases_issued: u64,
+}
+
+struct Aliases {
+    /// All nodes of the directory. The last is the *primary*, which follows moves.
+    nodes: Vec<NodeId>,
+    /// One has gone stale. Nothing is cached until only one is left, so that it need not happen again.
+    is_contended: bool,
+}
+
+struct Node {
+    ino: Ino,
+    lookups: u64,
+    /// Where the kernel has it, unless it has gone to `moving_to`. The root has neither.
+    at: Option<Dentry>,
+    /// Where the kernel has been told that it is, with no sign yet of whether it could move it.
+    moving_to: Option<Dentry>,
+    /// Never to be given out again. Either we can't tell where the kernel has it, or the kernel has seen it
+    /// removed, and finds nothing in it, though we may have removed a directory that took its name in mid-call.
+    is_retired: bool,
+    children: FxHashMap<Name, Occupants>,
+    /// When this mount last renamed a directory into or out of it.
+    renamed_at: Instant,
+    /// Until then, a path may lead through it without our hearing of it.
+    used_until: Instant,
+    /// Until then, the kernel may use its attributes, or a dentry under it, without asking.
+    cached_until: Instant,
+    /// Until then, some of that may be wrong.
+    stale_until: Instant,
+}
+
+/// The directories that the kernel may have under one name.
+#[derive(Clone, Default)]
+pub(crate) struct Occupants {
+    /// A reply displaces the earlier ones, but a rename that has already found one still moves it.
+    pub(crate) nodes: Vec<NodeId>,
+    /// The directory that the latest reply gave, if any.
+    pub(crate) latest: Option<Ino>,
+    /// A rename has since brought a retired node here.
+    is_unsure: bool,
+}
+
+/// Where the kernel has a node.
+pub(crate) struct Location<'a> {
+    pub(crate) at: Option<&'a Dentry>,
+    pub(crate) moving_to: Option<&'a Dentry>,
+    pub(crate) used_until: Instant,
+}
+
+impl Location<'_> {
+    pub(crate) fn dentries(&self) -> impl Iterator<Item = &Dentry> {
+        self.at.into_iter().chain(self.moving_to)
+    }
+}
+
+impl Node {
+    fn new(ino: Ino) -> Node {
+        let never = Instant::default();
+        Node {
+            ino,
+            lookups: 0,
+            at: None,
+            moving_to: None,
+            is_retired: false,
+            children: FxHashMap::default(),
+            renamed_at: never,
+            used_until: never,
+            cached_until: never,
+            stale_until: never,
+        }
+    }
+}
+
+impl Nodes {
+    pub(crate) fn location(&self, node: NodeId) -> Option<Location<'_>> {
+        let Node { at, moving_to, used_until, .. } = self.all.get(&node)?;
+        Some(Location { at: at.as_ref(), moving_to: moving_to.as_ref(), used_until: *used_until })
+    }
+
+    pub(crate) fn may_be_at(&self, node: NodeId, dentry: &Dentry) -> bool {
+        self.location(node).is_some_and(|location| location.dentries().any(|other| other == dentry))
+    }
+
+    pub(crate) fn is_directory(&self, ino: Ino) -> bool {
+        ino == Ino::ROOT || self.of(ino).any(|node| self.all.contains_key(&node))
+    }
+
+    /// Whether this mount has renamed a directory into or out of `node` since `then`.
+    pub(crate) fn has_rename_since(&self, node: NodeId, then: Instant) -> bool {
+        self.all.get(&node).is_some_and(|node| node.renamed_at > then)
+    }
+
+    /// The kernel never looks the root up, so it is listed at its first use.
+    fn get_mut(&mut self, node: NodeId) -> Option<&mut Node> {
+        if node == NodeId::of(Ino::ROOT) {
+            return Some(self.all.entry(node).or_insert_with(|| Node::new(Ino::ROOT)));
+        }
+        self.all.get_mut(&node)
+    }
+
+    pub(crate) fn ino(&self, node: NodeId) -> Ino {
+        self.all.get(&node).filter(|_| node.is_alias()).map_or(Ino(node.0), |node| node.ino)
+    }
+
+    /// Every node that the kernel may have for `ino`, of whatever kind that is.
+    pub(crate) fn of(&self, ino: Ino) -> impl Iterator<Item = NodeId> {
+        let aliases = self.aliased.get(&ino);
+        aliases
+            .into_iter()
+            .flat_map(|aliases| &aliases.nodes)
+            .copied()
+            .chain(aliases.is_none().then(|| NodeId::of(ino)))
+    }
+
+    pub(crate) fn has_aliases(&self) -> bool {
+        !self.aliased.is_empty()
+    }
+
+    /// Whether it is the node of its directory that follows moves.
+    pub(crate) fn is_primary(&self, node: NodeId) -> bool {
+        self.of(self.ino(node)).last() == Some(node)
+    }
+
+    /// A node that the kernel does not have, and so can put anywhere.
+    pub(crate) fn add(&mut self, ino: Ino, dentry: &Dentry) -> NodeId {
+        let mut node = NodeId::of(ino);
+        if self.of(ino).any(|node| self.all.contains_key(&node)) {
+            let is_primary = self.is_primary(dentry.parent);
+            let aliases =
+                self.aliased.entry(ino).or_insert(Aliases { nodes: vec![node], is_contended: false });
+            node = NodeId(NodeId::FIRST_ALIAS + self.aliases_issued);
+            self.aliases_issued += 1;
+            aliases.nodes.insert(if is_primary { aliases.nodes.len() } else { 0 }, node);
+        }
+        self.all.insert(node, Node::new(ino));
+        self.place(node, Some(dentry.clone()), None);
+        node
+    }
+
+    /// A reply says that `dentry` has this directory, and gives the kernel a reference, or that it has none.
+    pub(crate) fn looked_up(&mut self, dentry: &Dentry, child: Option<NodeId>) {
+        let child = child.and_then(|child| self.all.get_mut(&child)).map(|child| {
+            child.lookups += 1;
+            child.ino
+        });
+        self.set_latest(dentry, child, false);
+    }
+
+    fn set_latest(&mut self, dentry: &Dentry, latest: Option<Ino>, is_unsure: bool) {
+        if let Some(occupants) =
+            self.all.get_mut(&dentry.parent).and_then(|dir| dir.children.get_mut(&dentry.name))
+        {
+            (occupants.latest, occupants.is_unsure) = (latest, is_unsure);
+        }
+    }
+
+    pub(crate) fn occupants(&self, dentry: &Dentry) -> Occupants {
+        let occupants = self.all.get(&dentry.parent).and_then(|dir| dir.children.get(&dentry.name));
+        let mut occupants = occupants.cloned().unwrap_or_default();
+        // Any reply displaces a retired node for good.
+        let is_unsure = occupants.is_unsure;
+        occupants.nodes.retain(|node| is_unsure || self.all.get(node).is_some_and(|node| !node.is_retired));
+        occupants
+    }
+
+    /// Replaces where the kernel has a node, and where it may have it instead.
+    pub(crate) fn place(&mut self, id: NodeId, at: Option<Dentry>, moving_to: Option<Dentry>) {
+        let Some(node) =
+            self.all.get_mut(&id).filter(|node| (&node.at, &node.moving_to) != (&at, &moving_to))
+        else {
+            return;
+        };
+        let former = [replace(&mut node.at, at.clone()), replace(&mut node.moving_to, moving_to.clone())];
+        let current = [at, moving_to];
+        for dentry in former.iter().filter(|dentry| !current.contains(dentry)).flatten() {
+            let Some(dir) = self.all.get_mut(&dentry.parent) else { continue };
+            let Some(occupants) = dir.children.get_mut(&dentry.name) else { continue };
+            occupants.nodes.retain(|&node| node != id);
+            if occupants.nodes.is_empty() {
+                dir.children.remove(&dentry.name);
+            }
+        }
+        for dentry in current.into_iter().flatten() {
+            let Some(dir) = self.get_mut(dentry.parent) else { continue };
+            let nodes = &mut dir.children.entry(dentry.name).or_default().nodes;
+            if !nodes.contains(&id) {
+                nodes.push(id);
+            }
+        }
+    }
+
+    pub(crate) fn retire(&mut self, node: NodeId) {
+        if let Some(node) = self.all.get_mut(&node) {
+            node.is_retired = true;
+        }
+    }
+
+    /// The kernel is about to move what it had at `from`, where `source` was.
+    pub(crate) fn renamed(&mut self, source: &Occupants, from: &Dentry, to: &Dentry, now: Instant) {
+        let is_certain =
+            !source.is_unsure && matches!(source.nodes[..], [only] if source.latest == Some(self.ino(only)));
+        for &id in &source.nodes {
+            let Some(node) = self.all.get_mut(&id) else { continue };
+            node.is_retired |= !is_certain;
+            // A lookup that has found it elsewhere may yet move it.
+            let moving_to = node.moving_to.clone().filter(|moving_to| moving_to != from);
+            self.place(id, Some(to.clone()), moving_to);
+        }
+        self.set_latest(from, None, false);
+        self.set_latest(to, source.latest, !is_certain && source.latest.is_some());
+        for dir in [from.parent, to.parent] {
+            if let Some(dir) = self.all.get_mut(&dir).filter(|_| !source.nodes.is_empty()) {
+                dir.renamed_at = now;
+            }
+        }
+    }
+
+    /// `dir`, and all that we have noted above it.
+    fn ancestors(&self, dir: NodeId) -> FxHashSet<NodeId> {
+        let (mut ancestors, mut pending) = (FxHashSet::default(), vec![dir]);
+        while let Some(dir) = pending.pop() {
+            if let Some(node) = self.all.get(&dir).filter(|_| ancestors.insert(dir)) {
+                pending.extend(node.at.iter().chain(&node.moving_to).map(|dentry| dentry.parent));
+            }
+        }
+        ancestors
+    }
+
+    /// Whether the kernel may have `dir` at or below `ancestor`.
+    pub(crate) fn may_be_within(&self, dir: NodeId, ancestor: NodeId) -> bool {
+        self.ancestors(dir).iter().any(|above| *above == ancestor || self.all[above].is_retired)
+    }
+
+    /// Whether it may be given out again. Not if the kernel has the same directory below it, and would see cycles in renames.
+    pub(crate) fn is_usable(&self, id: NodeId) -> bool {
+        self.all.get(&id).is_some_and(|node| {
+            !node.is_retired
+                && self.of(node.ino).all(|other| other == id || !self.ancestors(other).contains(&id))
+        })
+    }
+
+    pub(crate) fn forget(&mut self, id: NodeId, lookups: u64) {
+        let Some(node) = self.all.get_mut(&id) else { return };
+        node.lookups = node.lookups.saturating_sub(lookups);
+        if node.lookups > 0 {
+            return;
+        }
+        let ino = node.ino;
+        self.place(id, None, None);
+        self.all.remove(&id);
+        let Some(aliases) = self.aliased.get_mut(&ino) else { return };
+        aliases.nodes.retain(|&node| node != id);
+        aliases.is_contended &= aliases.nodes.len() > 1;
+        if !aliases.nodes.iter().copied().any(NodeId::is_alias) {
+            self.aliased.remove(&ino);
+        }
+    }
+
+    /// Whether the kernel may be given timeouts for the names under `node`.
+    pub(crate) fn may_cache(&self, node: NodeId, now: Instant) -> bool {
+        !self.aliased.get(&self.ino(node)).is_some_and(|aliases| aliases.is_contended)
+            && !self.is_stale(node, now)
+    }
+
+    pub(crate) fn is_stale(&self, node: NodeId, now: Instant) -> bool {
+        self.all.get(&node).is_some_and(|node| node.stale_until > now)
+    }
+
+    /// Its attributes are going out. Returns whether they may have a timeout.
+    pub(crate) fn describe(&mut self, id: NodeId, now: Instant, until: Instant) -> bool {
+        let Some(node) = self.get_mut(id) else { return false };
+        node.used_until = until;
+        // The request for them is the sign that a move has worked.
+        node.moving_to.is_none() && self.may_cache(id, now)
+    }
+
+    pub(crate) fn cached_until(&mut self, node: NodeId, until: Instant) {
+        if let Some(node) = self.get_mut(node) {
+            node.cached_until = until;
+        }
+    }
+
+    /// A directory has been changed through `through`. If it has other nodes, returns those that this makes stale.
+    pub(crate) fn changed_through(&mut self, through: NodeId, now: Instant) -> Option<(Ino, Vec<NodeId>)> {
+        let ino = self.ino(through);
+        let aliases = self.aliased.get_mut(&ino).filter(|aliases| aliases.nodes.len() > 1)?;
+        let mut stale = Vec::new();
+        for &id in aliases.nodes.iter().filter(|&&id| id != through) {
+            if let Some(node) =
+                self.all.get_mut(&id).filter(|node| node.cached_until > now.max(node.stale_until))
+            {
+                node.stale_until = node.cached_until;
+                aliases.is_contended = true;
+                stale.push(id);
+            }
+        }
+        Some((ino, stale))
+    }
+
+    /// Each node of `ino`, and until when the kernel may use what it has been told of it so far.
+    pub(crate) fn begin_invalidation(&self, ino: Ino) -> Vec<(NodeId, Instant)> {
+        let until = |node| self.all.get(&node).map_or(Instant::default(), |node| node.cached_until);
+        self.of(ino).map(|node| (node, until(node))).collect()
+    }
+
+    /// All that was cached until `covered` or sooner has been invalidated.
+    pub(crate) fn end_invalidation(&mut self, node: NodeId, covered: Instant) {
+        let Some(node) = self.all.get_mut(&node) else { return };
+        for until in [&mut node.cached_until, &mut node.stale_until] {
+            if *until <= covered {
+                *until = Instant::default();
+            }
+        }
+    }
+}
