@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use crate::faults::{Injector, Storms};
+use crate::faults::{Injector, StormKind, Storms};
 use crate::judge::{History, Verdict, judge};
 use crate::load::{Cues, Plan, ROUND, start_actor};
 use crate::record::{Actor, Clock, Role, SECOND, Time, Worker, write_faults};
@@ -24,6 +24,8 @@ const GLANCE_EVERY: i64 = 30 * SECOND;
 const ROUNDS_AT_A_GLANCE: i64 = 8;
 /// Once everything is healed, no actor may go this long without an answer.
 const LONGEST_HANG: Duration = Duration::from_secs(60);
+/// With an even seed, so that silent mounts are also evicted with nobody waiting for them.
+const SHORT_RECONNECT_WINDOW: Duration = Duration::from_secs(45);
 
 #[derive(clap::Args)]
 pub(crate) struct TrialArgs {
@@ -41,6 +43,9 @@ pub(crate) struct TrialArgs {
     /// Calls a second by each of a mount's three processes, at most
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
+    /// Only these kinds of storm, in place of all
+    #[arg(long, value_delimiter = ',', value_name = "KINDS")]
+    storms: Vec<StormKind>,
     /// Run to the end after a violation
     #[arg(long)]
     keep_going: bool,
@@ -74,7 +79,7 @@ pub(crate) fn run(args: &TrialArgs) -> anyhow::Result<()> {
 
 fn run_in(dir: PathBuf, report: &Report, args: &TrialArgs) -> anyhow::Result<()> {
     let mut trial = Trial::new(dir, report.clone(), args)?;
-    if let Err(error) = trial.conduct(Storms::new(args.seed, args.size)) {
+    if let Err(error) = trial.conduct(Storms::new(args.seed, args.size, &args.storms)) {
         trial.failures.push(format!("{error:#}"));
     }
     let Trial { dir, rig, injector, mut actors, failures, .. } = trial;
@@ -112,7 +117,7 @@ impl Trial {
         let place = dir.display();
         report
             .say(format_args!("Starting {servers} servers, {shards} shards and {mounts} mounts in {place}"));
-        let rig = Rig::start(&dir, args.size)?;
+        let rig = Rig::start(&dir, args.size, args.seed.is_multiple_of(2).then_some(SHORT_RECONNECT_WINDOW))?;
         fs::create_dir(dir.join("records"))?;
 
         let (clock, cues) = (Clock::from_wall_clock(), format!("deputy-check-{}", std::process::id()));
@@ -134,7 +139,7 @@ impl Trial {
 
     fn conduct(&mut self, storms: Storms) -> anyhow::Result<()> {
         self.prepare()?;
-        self.start_actors(&[Role::Builder, Role::Sharer, Role::Visitor])?;
+        self.start_actors(Plan::roles)?;
         self.weather(storms)?;
         self.report.say("Healing everything");
         self.injector.heal_everything(&mut self.rig)?;
@@ -144,7 +149,7 @@ impl Trial {
         self.report.say("Cutting all power, then reading everything back");
         self.injector.restart_everything(&mut self.rig)?;
         self.rig.wait_until_serving()?;
-        self.start_actors(&[Role::Auditor])?;
+        self.start_actors(|_, _| &[Role::Auditor])?;
         self.wait_for_actors()?;
         let (is_sound, findings) = self.rig.operator.fsck()?;
         ensure!(is_sound, "fsck:\n{findings}");
@@ -160,14 +165,13 @@ impl Trial {
         result.recv_timeout(LONGEST_HANG).context("the first mkdir and syncfs hang")?
     }
 
-    fn start_actors(&mut self, roles: &[Role]) -> anyhow::Result<()> {
-        for (number, &role) in
-            (0..self.plan.workers).flat_map(|number| roles.iter().map(move |role| (number, role)))
-        {
-            let actor = Actor { worker: Worker(number), role };
-            let child =
-                start_actor(actor, &self.plan, &self.rig.mountpoint(number), &self.dir.join("records"))?;
-            self.actors.push((actor, child));
+    fn start_actors(&mut self, roles: fn(&Plan, Worker) -> &'static [Role]) -> anyhow::Result<()> {
+        for worker in (0..self.plan.workers).map(Worker) {
+            for &role in roles(&self.plan, worker) {
+                let (actor, mountpoint) = (Actor { worker, role }, self.rig.mountpoint(worker.0));
+                self.actors
+                    .push((actor, start_actor(actor, &self.plan, &mountpoint, &self.dir.join("records"))?));
+            }
         }
         Ok(())
     }

@@ -36,6 +36,7 @@ pub(crate) struct Injector {
     wounds: Vec<Wound>,
     /// Losing a second disk before the first is rebuilt may lose saved work, which nothing promises to survive.
     disk_lost_at: Instant,
+    servers_healed_at: Instant,
 }
 
 impl Injector {
@@ -49,6 +50,7 @@ impl Injector {
             last_blow: Instant::now(),
             wounds: Vec::new(),
             disk_lost_at: Instant::now(),
+            servers_healed_at: Instant::now(),
         }
     }
 
@@ -84,7 +86,14 @@ impl Injector {
         for (action, target) in mounts.chain([(Action::PowerCut, Target::AllServers)]) {
             self.strike(
                 rig,
-                Blow { after: Duration::ZERO, aim: None, action, target, lasts: Duration::ZERO },
+                Blow {
+                    after: Duration::ZERO,
+                    aim: None,
+                    action,
+                    target,
+                    lasts: Duration::ZERO,
+                    must_be_ridden_out: false,
+                },
             )?;
         }
         self.heal_everything(rig)
@@ -98,7 +107,6 @@ impl Injector {
         self.log.push(Fault {
             harm,
             worker,
-            is_partial: false,
             from: now - CHECKPOINT_PATIENCE.as_secs_f64(),
             to: Some(now),
             what,
@@ -125,10 +133,12 @@ impl Injector {
         nodes.retain(|&node| self.can_be_hit(rig, blow.action, node));
         let Some(&first) = nodes.first() else { return Ok(()) };
 
-        let (harm, worker) = harm(blow.action, first);
+        let (mut harm, worker) = harm(blow.action, first);
+        if blow.must_be_ridden_out && self.lookout.was_healthy_since(self.servers_healed_at) {
+            harm = Harm::OneServer;
+        }
         let what = describe(&blow, &nodes) + aim;
-        let is_partial = matches!(blow.action, Action::Impair { peers: Peers::One(_), .. });
-        self.log.push(Fault { harm, worker, is_partial, from: self.clock.now().seconds(), to: None, what });
+        self.log.push(Fault { harm, worker, from: self.clock.now().seconds(), to: None, what });
         let victims = nodes.iter().map(|&node| (node, rig.pid(node))).collect();
         match blow.action {
             Action::Kill | Action::PowerCut | Action::EmptyDisk | Action::OldDisk => {
@@ -142,7 +152,7 @@ impl Injector {
             Action::Impair { how, .. } => {
                 links(rig, blow.action, first).for_each(|(from, to)| rig.network.impair(from, to, how))
             }
-            Action::StallStore => rig.store.stall()?,
+            Action::FailStore(outage) => rig.store.fail(first.mount(), outage)?,
             Action::JumpClock { seconds } => rig.clocks.set(first, seconds)?,
         }
         self.wounds.push(Wound {
@@ -186,7 +196,7 @@ impl Injector {
             wound.blow.action == Action::Pause && wound.victims.contains(&(node, rig.pid(node)))
         };
         match action {
-            Action::StallStore => !rig.store.is_stalled(),
+            Action::FailStore(_) => !rig.store.is_out(node.mount()),
             Action::Impair { .. } => links(rig, action, node).next().is_some(),
             Action::Pause => rig.pid(node).is_some() && !self.wounds.iter().any(is_paused),
             _ => rig.pid(node).is_some(),
@@ -211,12 +221,15 @@ impl Injector {
                 Action::Impair { how, .. } => {
                     links(rig, action, node).for_each(|(from, to)| rig.network.repair(from, to, how))
                 }
-                Action::StallStore => rig.store.resume(),
+                Action::FailStore(_) => rig.store.mend(node.mount())?,
                 Action::JumpClock { .. } => rig.clocks.set(node, 0)?,
             }
         }
         if matches!(action, Action::EmptyDisk | Action::OldDisk) {
             self.disk_lost_at = Instant::now();
+        }
+        if matches!(self.log[wound.logged_as].harm, Harm::Servers | Harm::OneServer) {
+            self.servers_healed_at = Instant::now();
         }
         self.log[wound.logged_as].to = Some(self.clock.now().seconds());
         Ok(())
@@ -237,7 +250,7 @@ fn links(rig: &Rig, action: Action, node: Node) -> impl Iterator<Item = (Node, N
         .flat_map(move |other| {
             let Action::Impair { peers, sending, receiving, .. } = action else { return [None, None] };
             let is_covered = match (peers, other) {
-                (Peers::All, _) | (Peers::Servers, Node::Server(_)) => true,
+                (Peers::All, _) | (Peers::Servers, Node::Server(_)) | (Peers::Mounts, Node::Mount(_)) => true,
                 (Peers::One(one), Node::Server(server)) => one == server,
                 _ => false,
             };
@@ -251,16 +264,13 @@ fn links(rig: &Rig, action: Action, node: Node) -> impl Iterator<Item = (Node, N
 
 fn harm(action: Action, node: Node) -> (Harm, Option<Worker>) {
     match (action, node) {
-        (Action::StallStore, _) => (Harm::Store, None),
+        (Action::FailStore(_), Node::Server(_)) => (Harm::Store, None),
         (Action::JumpClock { .. }, _) => (Harm::Nothing, None),
         (_, Node::Server(_)) => (Harm::Servers, None),
         (Action::Impair { how: Impairment::Delay { milliseconds: ..=HARMLESS_DELAY_MS }, .. }, _) => {
             (Harm::Nothing, None)
         }
         (Action::Kill, Node::Mount(number)) => (Harm::MountKilled, Some(Worker(number))),
-        (Action::Impair { sending: false, .. }, Node::Mount(number)) => {
-            (Harm::MountDeafened, Some(Worker(number)))
-        }
         (_, Node::Mount(number)) => (Harm::MountSilenced, Some(Worker(number))),
     }
 }
@@ -281,6 +291,7 @@ fn describe(blow: &Blow, nodes: &[Node]) -> String {
             let peers = match peers {
                 Peers::All => "all".to_owned(),
                 Peers::Servers => "the other servers".to_owned(),
+                Peers::Mounts => "all mounts".to_owned(),
                 Peers::One(number) => Node::Server(number).to_string(),
             };
             match how {
@@ -290,7 +301,10 @@ fn describe(blow: &Blow, nodes: &[Node]) -> String {
                 }
             }
         }
-        Action::StallStore => "stall the object store".to_owned(),
+        Action::FailStore(outage) => {
+            let whom = if blow.target == Target::AllServers { "all" } else { &who };
+            format!("the object store is {outage:?} for {whom}").to_lowercase()
+        }
         Action::JumpClock { seconds } => format!("clock jump of {seconds:+} s on {who}"),
     }
 }

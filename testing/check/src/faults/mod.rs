@@ -7,4 +7,4 @@ mod lookout;
 mod storm;
 
 pub(crate) use injector::Injector;
-pub(crate) use storm::Storms;
+pub(crate) use storm::{Kind as StormKind, Storms};

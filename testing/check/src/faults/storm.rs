@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::load::Cue;
-use crate::rig::{Impairment, Node, Size};
+use crate::rig::{Impairment, Node, Outage, Size};
 
 /// These mounts are never harmed, so nothing excuses an error on them.
 const STEADY_MOUNTS: u16 = 2;
@@ -23,15 +23,24 @@ pub(super) enum Action {
     EmptyDisk,
     OldDisk,
     Pause,
-    Impair { how: Impairment, peers: Peers, sending: bool, receiving: bool },
-    StallStore,
-    JumpClock { seconds: i64 },
+    Impair {
+        how: Impairment,
+        peers: Peers,
+        sending: bool,
+        receiving: bool,
+    },
+    /// For a mount alone, or if the target is all servers, for all nodes.
+    FailStore(Outage),
+    JumpClock {
+        seconds: i64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Peers {
     All,
     Servers,
+    Mounts,
     One(u16),
 }
 
@@ -49,13 +58,15 @@ pub(super) struct Blow {
     pub action: Action,
     pub target: Target,
     pub lasts: Duration,
+    /// The other servers must go on without this one.
+    pub must_be_ridden_out: bool,
 }
 
 #[derive(Debug, PartialEq)]
 pub(crate) struct Storm(pub(super) Vec<Blow>);
 
-#[derive(Clone, Copy)]
-enum Kind {
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub(crate) enum Kind {
     /// Healthy servers, so that the bound on a reader's wait is tested.
     Mounts,
     Servers,
@@ -68,34 +79,68 @@ enum Kind {
     Checkpoint,
     Disk,
     Store,
-    /// Longer than the reconnect window.
+    /// Only the store fails, for longer than a reader may wait.
+    StoreAlone,
+    /// One mount can't reach the store.
+    MountWithoutStore,
+    /// A leader is reached by its peers, but by no mount.
+    HiddenLeader,
+    /// A holder is dead while leaders change every three seconds.
+    Elections,
+    /// A server is dead for 30 s, and then another restarts.
+    SecondRestart,
+    /// Longer than the short reconnect window.
     Marathon,
 }
 
 /// Dealt like cards, so that even a short run meets most kinds.
-const DECK: [Kind; 13] = {
+const DECK: [Kind; 17] = {
     use Kind::*;
-    [Mounts, Mounts, Mounts, Servers, Mixed, Mixed, Replay, Recall, Rename, Checkpoint, Disk, Disk, Store]
+    [
+        Mounts,
+        Mounts,
+        Mounts,
+        Servers,
+        Mixed,
+        Mixed,
+        Replay,
+        Recall,
+        Rename,
+        Checkpoint,
+        Disk,
+        Disk,
+        Store,
+        StoreAlone,
+        MountWithoutStore,
+        HiddenLeader,
+        Elections,
+    ]
 };
+const DECKS_PER_SECOND_RESTART: u32 = 2;
 const DECKS_PER_MARATHON: u32 = 4;
 
 pub(crate) struct Storms {
     rng: fastrand::Rng,
     size: Size,
+    only: Vec<Kind>,
     deck: Vec<Kind>,
     decks: u32,
 }
 
 impl Storms {
-    pub(crate) fn new(seed: u64, size: Size) -> Storms {
-        Storms { rng: fastrand::Rng::with_seed(seed), size, deck: Vec::new(), decks: 0 }
+    pub(crate) fn new(seed: u64, size: Size, only: &[Kind]) -> Storms {
+        Storms { rng: fastrand::Rng::with_seed(seed), size, only: only.to_vec(), deck: Vec::new(), decks: 0 }
     }
 
     pub(crate) fn draw(&mut self) -> Storm {
         let Some(kind) = self.deck.pop() else {
             self.decks += 1;
-            self.deck.extend(DECK);
-            self.deck.extend(self.decks.is_multiple_of(DECKS_PER_MARATHON).then_some(Kind::Marathon));
+            self.deck.extend(&self.only);
+            if self.only.is_empty() {
+                self.deck.extend(DECK);
+                self.deck.extend((self.decks % DECKS_PER_SECOND_RESTART == 1).then_some(Kind::SecondRestart));
+                self.deck.extend(self.decks.is_multiple_of(DECKS_PER_MARATHON).then_some(Kind::Marathon));
+            }
             self.rng.shuffle(&mut self.deck);
             return self.draw();
         };
@@ -126,10 +171,26 @@ impl Storms {
                 ]
             }
             Kind::Disk => self.lose_disk(),
-            Kind::Store => {
-                let stall = self.blow(Action::StallStore, Target::AllServers, 2000..10_000);
-                vec![stall, self.on_any(), self.on_any()]
+            Kind::Store => vec![self.on_store(2000..10_000), self.on_any(), self.on_any()],
+            Kind::StoreAlone => vec![self.on_store(8000..11_000)],
+            Kind::MountWithoutStore => {
+                let outage = if self.rng.bool() { Outage::Stalled } else { Outage::Away };
+                let target = self.mount();
+                vec![
+                    self.blow(Action::FailStore(outage), target, 8000..11_000),
+                    self.on_mount(),
+                    self.on_mount(),
+                ]
             }
+            Kind::HiddenLeader => {
+                let (cut, leader) = (self.impair(Impairment::Cut, Peers::Mounts), self.leader());
+                let mut blows =
+                    vec![Blow { must_be_ridden_out: true, ..self.blow(cut, leader, 19_000..21_000) }];
+                blows.extend((0..4).map(|_| Blow { after: self.millis(2000..3500), ..self.on_mount() }));
+                blows
+            }
+            Kind::Elections => self.elections(),
+            Kind::SecondRestart => self.second_restart(),
             Kind::Marathon => {
                 let long = if self.rng.bool() {
                     self.on_mount()
@@ -147,7 +208,14 @@ impl Storms {
                 node.map(|node| self.blow(Action::JumpClock { seconds }, Target::Node(node), 2500..5000)),
             );
         }
-        blows[0].after = self.millis(if matches!(kind, Kind::Mounts) { 5000..6000 } else { 2000..4500 });
+        blows[0].after = self.millis(match kind {
+            Kind::Mounts
+            | Kind::StoreAlone
+            | Kind::MountWithoutStore
+            | Kind::HiddenLeader
+            | Kind::SecondRestart => 5000..6000,
+            _ => 2000..4500,
+        });
         Storm(blows)
     }
 
@@ -156,12 +224,27 @@ impl Storms {
     }
 
     fn blow(&mut self, action: Action, target: Target, millis: Range<u64>) -> Blow {
-        Blow { after: self.millis(0..900), aim: None, action, target, lasts: self.millis(millis) }
+        Blow {
+            after: self.millis(0..900),
+            aim: None,
+            action,
+            target,
+            lasts: self.millis(millis),
+            must_be_ridden_out: false,
+        }
+    }
+
+    fn mount(&mut self) -> Target {
+        Target::Node(Node::Mount(self.rng.u16(STEADY_MOUNTS..self.size.mounts)))
+    }
+
+    fn leader(&mut self) -> Target {
+        Target::Leader { shard: self.rng.u16(..self.size.shards) }
     }
 
     fn server(&mut self) -> Target {
         match self.rng.bool() {
-            true => Target::Leader { shard: self.rng.u16(..self.size.shards) },
+            true => self.leader(),
             false => Target::Node(Node::Server(self.rng.u16(..self.size.servers))),
         }
     }
@@ -180,7 +263,7 @@ impl Storms {
     }
 
     fn on_mount(&mut self) -> Blow {
-        let target = Target::Node(Node::Mount(self.rng.u16(STEADY_MOUNTS..self.size.mounts)));
+        let target = self.mount();
         let action = match self.rng.u8(..20) {
             0..5 => Action::Kill,
             5..10 => Action::Pause,
@@ -224,6 +307,38 @@ impl Storms {
         Blow { aim, ..self.blow(action, target, millis) }
     }
 
+    fn on_store(&mut self, millis: Range<u64>) -> Blow {
+        let outage = [Outage::Stalled, Outage::Away, Outage::Full][self.rng.usize(..3)];
+        self.blow(Action::FailStore(outage), Target::AllServers, millis)
+    }
+
+    fn elections(&mut self) -> Vec<Blow> {
+        let (action, holder) = (if self.rng.bool() { Action::Kill } else { Action::Pause }, self.mount());
+        let mut blows =
+            vec![Blow { aim: Some(Aim::At(Cue::Changed)), ..self.blow(action, holder, 19_000..21_000) }];
+        let target = if self.rng.bool() { Target::AllServers } else { self.leader() };
+        blows.extend(
+            (0..6).map(|_| Blow {
+                after: self.millis(2800..3200),
+                ..self.blow(Action::Kill, target, 100..200)
+            }),
+        );
+        blows
+    }
+
+    fn second_restart(&mut self) -> Vec<Blow> {
+        let first = self.rng.u16(..self.size.servers);
+        let second = (first + self.rng.u16(1..self.size.servers)) % self.size.servers;
+        let [first, second] = [first, second].map(|number| Target::Node(Node::Server(number)));
+        let mut blows =
+            vec![Blow { must_be_ridden_out: true, ..self.blow(Action::Kill, first, 46_000..48_000) }];
+        blows.extend((0..14).map(|_| Blow { after: Duration::from_secs(2), aim: None, ..self.on_mount() }));
+        let action =
+            [Action::Kill, Action::PowerCut, Action::EmptyDisk, Action::OldDisk][self.rng.usize(..4)];
+        blows.push(Blow { after: self.millis(2000..3000), ..self.blow(action, second, 100..1500) });
+        blows
+    }
+
     fn replay(&mut self) -> Vec<Blow> {
         let outage = Blow {
             aim: Some(Aim::At(Cue::Synced)),
@@ -262,7 +377,7 @@ mod tests {
     #[test]
     fn the_seed_fixes_the_storms() {
         let storms = |seed| {
-            let mut storms = Storms::new(seed, SIZE);
+            let mut storms = Storms::new(seed, SIZE, &[]);
             (0..30).map(|_| storms.draw()).collect::<Vec<_>>()
         };
         assert_eq!(storms(1), storms(1));
@@ -271,7 +386,7 @@ mod tests {
 
     #[test]
     fn an_hour_has_well_over_a_thousand_faults() {
-        let mut storms = Storms::new(1, SIZE);
+        let mut storms = Storms::new(1, SIZE, &[]);
         let (mut time, mut faults) = (Duration::ZERO, 0);
         while time < Duration::from_secs(3600) {
             let mut start = time;

@@ -204,11 +204,7 @@ impl<'a> Registers<'a> {
             // The error may instead be about the new directory, if that was removed or lost.
             (Call::Rename { from, to, .. }, Some(Errno::NOENT))
                 if !self.may_be_removed(to.dir, op.end + history.uncertainty)
-                    && !history.has_reported(
-                        op.actor.worker,
-                        op.start - 30 * SECOND,
-                        op.end + 30 * SECOND,
-                    ) =>
+                    && !history.mount(op).may_have_reported(op.start - 30 * SECOND, op.end + 30 * SECOND) =>
             {
                 self.read(Key::Name(*from), id, Found::Absent);
             }

@@ -7,10 +7,10 @@ use crate::record::{Fault, Harm, MILLISECOND, SECOND, Time, Worker};
 /// A mount that is away for less than this is back well within the recall timeout, even after TCP has
 /// doubled the gap by backing off.
 const HARMLESS_SILENCE: i64 = 1300 * MILLISECOND;
-/// A mount that can still send counts as failed this long after it stopped hearing.
-const DEAFNESS_SHOWS: i64 = 2 * SECOND;
 /// Time to elect, catch up and reconnect once a fault is healed.
 const RECOVERY: i64 = 5 * SECOND;
+/// Time to notice that one server is of no use, and to go on without it.
+const FAILOVER: i64 = 10 * SECOND;
 
 /// From the start of a fault until its effects must have ended.
 #[derive(Clone, Copy)]
@@ -36,12 +36,7 @@ pub(super) struct Excuses {
     pub servers: Vec<Span>,
     pub store: Vec<Span>,
     /// Every time that a mount was killed, paused or cut off.
-    pub away: Vec<(Worker, Span)>,
-    /// When each of those counts as having failed.
-    pub failures: Vec<Time>,
-    partly_cut_off: Vec<(Worker, Span)>,
-    /// When a mount could exchange nothing with any server, with no time for recovery added.
-    silent: Vec<(Worker, Span)>,
+    away: Vec<(Worker, Span)>,
     killed: Vec<(Worker, Span)>,
     evictable: Vec<(Worker, Span)>,
 }
@@ -56,24 +51,18 @@ impl Excuses {
         for fault in faults {
             let (start, end) = (fault.start(), fault.end());
             let span = Span::after(start, end);
-            match fault.harm {
-                Harm::MountKilled | Harm::MountSilenced => excuses.failures.push(start),
-                Harm::MountDeafened => excuses.failures.extend([start, start + DEAFNESS_SHOWS]),
-                _ => {}
-            }
-            match fault.worker.filter(|_| fault.harm != Harm::Nothing) {
-                Some(worker) if fault.is_partial => excuses.partly_cut_off.push((worker, span)),
-                Some(worker) => excuses.silent.push((worker, Span { from: start, to: end })),
-                None => {}
-            }
             match (fault.harm, fault.worker) {
                 (Harm::Servers, _) => excuses.servers.push(span),
+                (Harm::OneServer, _) => {
+                    excuses.servers.push(Span { from: start, to: span.to.min(start + FAILOVER) });
+                    excuses.servers.push(Span::after(end, end));
+                }
                 (Harm::Store, _) => excuses.store.push(span),
                 (Harm::MountKilled, Some(worker)) => {
                     excuses.away.push((worker, span));
                     excuses.killed.push((worker, span));
                 }
-                (Harm::MountSilenced | Harm::MountDeafened, Some(worker)) => {
+                (Harm::MountSilenced, Some(worker)) => {
                     excuses.away.push((worker, span));
                     let silence = last_silence.entry(worker).or_insert((start, end));
                     *silence = if start < silence.1 + RECOVERY {
@@ -91,13 +80,8 @@ impl Excuses {
         excuses
     }
 
-    /// Whether the mount may have lacked one shard between the two times, and yet seemed alive at the end.
-    pub(super) fn may_miss_a_shard(&self, worker: Worker, from: Time, to: Time) -> bool {
-        let own = |(victim, span): &(Worker, Span)| (*victim == worker).then_some(*span);
-        let mut outages = self.servers.iter().copied().chain(self.partly_cut_off.iter().filter_map(own));
-        let mut silences = self.silent.iter().filter_map(own);
-        outages.any(|span| span.meets(from, to))
-            && !silences.any(|span| span.from + DEAFNESS_SHOWS <= to && to <= span.to)
+    pub(super) fn away(&self, worker: Worker) -> impl Iterator<Item = Span> {
+        self.away.iter().filter(move |(victim, _)| *victim == worker).map(|(_, span)| *span)
     }
 
     pub(super) fn was_killed(&self, worker: Worker, from: Time, to: Time) -> bool {

@@ -1,19 +1,18 @@
 //! What is known of each change: kept, lost, or in doubt.
 //!
-//! A change is kept if a sync said so (promises 1 and 4), if an answer can only be explained that way, or if a
+//! A change is kept if a sync by any process on its mount said so (promises 1 and 4), if an answer can only be explained that way, or if a
 //! later change that depends on it is kept (promise 2).
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::access::Key;
+use super::access::{Key, may_have_had_effect};
+use super::excuses::{Excuses, Span};
 use super::history::{History, Op};
+use super::prefix;
 use super::story::{Promise, Violation};
-use crate::record::{Actor, Call, Entry, Ino, MILLISECOND, Time, Worker};
-
-/// A mount answers nothing between the end of its lease and its eviction, half a second later. So two calls
-/// that took less than this together were made in one session.
-const ONE_SESSION: i64 = 250 * MILLISECOND;
+use super::tree::Tree;
+use crate::record::{Actor, Call, Entry, Ino, Time, Worker};
 
 /// A call's place in its round.
 pub(super) type OpId = usize;
@@ -38,6 +37,7 @@ pub(super) enum Proof {
 }
 
 pub(super) struct Fates<'a> {
+    history: &'a History,
     ops: &'a [Op],
     fates: Vec<Fate>,
     /// For each change, the earlier ones that cannot be lost without it.
@@ -49,19 +49,45 @@ pub(super) struct Fates<'a> {
 }
 
 impl<'a> Fates<'a> {
-    pub(super) fn new(history: &History, ops: &'a [Op]) -> Fates<'a> {
-        let births = births(ops);
-        let rests_on = dependencies(history, ops, &births);
+    pub(super) fn new(
+        history: &'a History,
+        ops: &'a [Op],
+        tree: &Tree,
+        excuses: Option<&Excuses>,
+    ) -> Fates<'a> {
+        let births = Births::new(ops);
+        let rests_on = prefix::dependencies(history, ops, &births, excuses);
         let fates = vec![Fate::InDoubt; ops.len()];
-        let mut fates = Fates { ops, fates, rests_on, news: Vec::new(), contradictions: Vec::new() };
-        fates.apply_syncs(&births);
+        let mut fates = Fates { history, ops, fates, rests_on, news: Vec::new(), contradictions: Vec::new() };
+        let removals: Vec<&Op> = ops
+            .iter()
+            .filter(|op| matches!(op.call, Call::Rmdir { .. }) && may_have_had_effect(op))
+            .collect();
+        // A loss lasts until it is accepted, or until it has been reported and the mount has removed what was damaged.
+        let speaks_for = |change: &Op, until: Time| {
+            let (mount, from) = (history.mount(change), change.start);
+            let is_cleared_by = |removal: &&Op| {
+                let Call::Rmdir { ino: Some(dir), .. } = removal.call else { return false };
+                let mut damaged = change.call.directories().chain(change.call.subject());
+                removal.actor.worker == change.actor.worker
+                    && Span { from, to: until }.meets(removal.start, removal.end)
+                    && damaged.any(|ino| tree.was_ever_within(ino, dir, until))
+            };
+            !(mount.may_have_started_afresh(from, until)
+                || mount.may_have_reported(from, until) && removals.iter().any(is_cleared_by))
+        };
+        fates.apply_syncs(&births, speaks_for);
         for (id, op) in ops.iter().enumerate() {
-            if op.error.is_none() && op.settled.is_some_and(|syncfs| syncfs.era == op.era) {
+            if op.error.is_none() && fates.syncfs_after(id).is_some_and(|syncfs| speaks_for(op, syncfs.end)) {
                 fates.learn(id, Fate::Kept(Proof::Syncfs));
             }
         }
         fates.news.clear();
         fates
+    }
+
+    pub(super) fn syncfs_after(&self, id: OpId) -> Option<&'a Op> {
+        self.history.mount(&self.ops[id]).syncfs_after(self.ops[id].end)
     }
 
     pub(super) fn of(&self, id: OpId) -> Fate {
@@ -97,27 +123,18 @@ impl<'a> Fates<'a> {
     }
 
     /// Finds the changes that each successful `fsync` or `close` speaks for.
-    fn apply_syncs(&mut self, births: &FxHashMap<Ino, (OpId, Entry)>) {
+    fn apply_syncs(&mut self, births: &Births, speaks_for: impl Fn(&Op, Time) -> bool) {
         let ops = self.ops;
-        let mut vacated = FxHashMap::default();
-        for op in ops {
-            match op.call {
-                Call::Unlink { at } => _ = vacated.entry(at).or_insert(op.start),
-                Call::Rename { from, to, .. } => {
-                    [from, to].into_iter().for_each(|at| _ = vacated.entry(at).or_insert(op.start));
-                }
-                _ => {}
-            }
-        }
         // Each change waits under every inode whose `fsync` saves it, with the time up to which that holds.
-        let mut unsynced: FxHashMap<(Actor, Ino), Vec<(OpId, Time)>> = FxHashMap::default();
+        let mut unsynced: FxHashMap<(Worker, Ino), Vec<(OpId, Time)>> = FxHashMap::default();
         let mut unclosed: FxHashMap<(Actor, u32), Vec<OpId>> = FxHashMap::default();
         for (id, op) in ops.iter().enumerate().filter(|(_, op)| op.error.is_none()) {
             let confirmed = Fate::Kept(Proof::Confirmed(id));
             match op.call {
                 Call::Fsync { ino } => {
-                    for (change, until) in unsynced.remove(&(op.actor, ino)).unwrap_or_default() {
-                        if ops[change].era == op.era && op.end < until {
+                    let waiting = unsynced.entry((op.actor.worker, ino)).or_default();
+                    for (change, until) in waiting.extract_if(.., |(change, _)| ops[*change].end < op.start) {
+                        if speaks_for(&ops[change], op.end) && op.end < until {
                             self.learn(change, confirmed);
                         }
                     }
@@ -126,7 +143,7 @@ impl<'a> Fates<'a> {
                     for write in unclosed.remove(&(op.actor, descriptor)).unwrap_or_default() {
                         if ops[write]
                             .settled
-                            .is_some_and(|syncfs| syncfs.era != ops[write].era && syncfs.end < op.start)
+                            .is_some_and(|settled| settled < op.start && !speaks_for(&ops[write], settled))
                         {
                             self.learn(write, confirmed);
                         }
@@ -139,14 +156,16 @@ impl<'a> Fates<'a> {
             }
             if op.call.is_change() {
                 for ino in op.call.directories().chain(op.call.subject()) {
-                    unsynced.entry((op.actor, ino)).or_default().push((id, Time::NEVER));
+                    unsynced.entry((op.actor.worker, ino)).or_default().push((id, Time::NEVER));
                 }
                 // A file's directory is the one that it was made in, for as long as it keeps that name.
                 if op.call.directories().next().is_none()
-                    && let Some((_, at)) = op.call.subject().and_then(|file| births.get(&file))
+                    && let Some(birth) = op.call.subject().and_then(|file| births.get(file))
                 {
-                    let until = vacated.get(at).copied().unwrap_or(Time::NEVER);
-                    unsynced.entry((op.actor, at.dir)).or_default().push((id, until));
+                    unsynced
+                        .entry((op.actor.worker, birth.at.dir))
+                        .or_default()
+                        .push((id, birth.named_until));
                 }
             }
         }
@@ -162,9 +181,14 @@ impl<'a> Fates<'a> {
         if id != first {
             violation.tell(op, format!("cannot be kept without the call at {}", self.ops[first].start));
         }
-        match (fate, op.settling_syncfs()) {
-            (Fate::Kept(Proof::Syncfs), Some(syncfs)) => violation.tell(&syncfs, ""),
-            (Fate::Kept(Proof::Confirmed(sync)), _) => violation.tell(&self.ops[sync], ""),
+        let mut tell_sync = |sync: &Op| {
+            let has_failed =
+                self.history.mount(op).may_have_reported(op.start, sync.end) && sync.call.is_sync();
+            violation.tell(sync, if has_failed { "a sync had failed, but no loss was accepted" } else { "" });
+        };
+        match (fate, self.syncfs_after(id)) {
+            (Fate::Kept(Proof::Syncfs), Some(syncfs)) => tell_sync(syncfs),
+            (Fate::Kept(Proof::Confirmed(sync)), _) => tell_sync(&self.ops[sync]),
             (Fate::Kept(Proof::Seen(key)), _) => {
                 violation.tell(op, format!("later answers on {key} need it"))
             }
@@ -202,54 +226,41 @@ impl<'a> Fates<'a> {
     }
 }
 
-fn births(ops: &[Op]) -> FxHashMap<Ino, (OpId, Entry)> {
-    let birth = |(id, op): (OpId, &Op)| match op.call {
-        Call::Create { at, ino: Some(ino), .. } => Some((ino, (id, at))),
-        _ => None,
-    };
-    ops.iter().enumerate().filter_map(birth).collect()
+/// The inodes that were made by `O_EXCL`, `mkdir` or `symlink`.
+pub(super) struct Births(FxHashMap<Ino, Birth>);
+
+pub(super) struct Birth {
+    pub op: OpId,
+    pub at: Entry,
+    /// When somebody first tried to take that name from it.
+    pub named_until: Time,
+    /// The same, or to give it a second name.
+    pub only_name_until: Time,
 }
 
-fn dependencies(
-    history: &History,
-    ops: &[Op],
-    births: &FxHashMap<Ino, (OpId, Entry)>,
-) -> Vec<SmallVec<[u32; 4]>> {
-    let mut rests_on = vec![SmallVec::new(); ops.len()];
-    let mut in_directory: FxHashMap<(Worker, Ino), Vec<OpId>> = FxHashMap::default();
-    let mut on_file: FxHashMap<(Actor, Ino), OpId> = FxHashMap::default();
-    let is_change = |op: &Op| op.call.is_change() && op.error.is_none() && op.end < history.horizon;
-    for (id, op) in ops.iter().enumerate().filter(|(_, op)| is_change(op)) {
-        let mut add = |earlier: OpId| rests_on[id].push(earlier as u32);
-        for ino in op.call.directories().chain(op.call.subject()) {
-            births.get(&ino).filter(|(birth, _)| *birth != id).inspect(|(birth, _)| add(*birth));
-        }
-        // A directory that lost changes takes no more from that mount until the loss has been reported.
-        for dir in op.call.directories() {
-            let earlier = in_directory.entry((op.actor.worker, dir)).or_default();
-            for &before in earlier.iter().rev().filter(|&&before| ops[before].end < op.start).take(2) {
-                if !history.has_reported(op.actor.worker, ops[before].start, op.end) {
-                    add(before);
+impl Births {
+    fn new(ops: &[Op]) -> Births {
+        let (mut vacated, mut linked) = (FxHashMap::default(), FxHashMap::default());
+        for op in ops {
+            match op.call {
+                Call::Unlink { at } => _ = vacated.entry(at).or_insert(op.start),
+                Call::Rename { from, to, .. } => {
+                    [from, to].into_iter().for_each(|at| _ = vacated.entry(at).or_insert(op.start));
                 }
+                Call::Link { ino, .. } => _ = linked.entry(ino).or_insert(op.start),
+                _ => {}
             }
-            earlier.push(id);
         }
-        // A file lives on its first directory's shard, and a session loses a suffix.
-        let Some(file) = op.call.subject() else { continue };
-        let (is_on_file, is_on_its_shard) = match op.call {
-            Call::Rename { from, .. } => (false, births.get(&file).is_some_and(|(_, at)| *at == from)),
-            Call::Create { .. } | Call::Link { .. } => (false, false),
-            _ => (true, true),
+        let birth = |(id, op): (OpId, &Op)| {
+            let Call::Create { at, ino: Some(ino), .. } = op.call else { return None };
+            let named_until = vacated.get(&at).copied().unwrap_or(Time::NEVER);
+            let only_name_until = linked.get(&ino).map_or(named_until, |&time| named_until.min(time));
+            Some((ino, Birth { op: id, at, named_until, only_name_until }))
         };
-        if let Some(&before) = on_file.get(&(op.actor, file))
-            && is_on_its_shard
-            && op.end - ops[before].start < ONE_SESSION
-        {
-            add(before);
-        }
-        if is_on_file {
-            on_file.insert((op.actor, file), id);
-        }
+        Births(ops.iter().enumerate().filter_map(birth).collect())
     }
-    rests_on
+
+    pub(super) fn get(&self, ino: Ino) -> Option<&Birth> {
+        self.0.get(&ino)
+    }
 }

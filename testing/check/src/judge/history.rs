@@ -9,39 +9,23 @@ use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::record::{Actor, Call, EXTENSION, Event, MILLISECOND, Record, Time, Worker};
+use super::mount::Mount;
+use crate::record::{Actor, Call, EXTENSION, Event, MILLISECOND, Record, Shards, Time, Worker};
 
 #[derive(Clone, Debug)]
 pub(super) struct Op {
     pub actor: Actor,
     event: Event,
-    /// How many losses had been reported to the actor. A sync speaks only for the calls of its own era.
-    pub era: u32,
-    /// The actor's next `syncfs` that succeeded. By its end, the call is either saved or known to be lost.
-    pub settled: Option<Settled>,
+    /// When the actor's next successful `syncfs` ended. By then, the call is either saved or known to be lost.
+    pub settled: Option<Time>,
     /// When the actor's last successful `syncfs` began.
     pub last_settled: Time,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Settled {
-    pub start: Time,
-    pub end: Time,
-    pub era: u32,
 }
 
 impl Deref for Op {
     type Target = Event;
     fn deref(&self) -> &Event {
         &self.event
-    }
-}
-
-impl Op {
-    /// The `syncfs` that settled this call.
-    pub(super) fn settling_syncfs(&self) -> Option<Op> {
-        let Settled { start, end, .. } = self.settled?;
-        Some(Op { event: Event { round: self.round, start, end, call: Call::Syncfs, error: None }, ..*self })
     }
 }
 
@@ -63,8 +47,9 @@ pub(crate) struct History {
     /// Every call that began before this is in the records.
     pub(super) horizon: Time,
     pub(super) unfinished: Vec<Actor>,
-    /// When each mount reported a loss, or was found dead.
-    reports: FxHashMap<Worker, Vec<(Time, Time)>>,
+    /// Every shard that an inode was made on.
+    pub(super) shards: Shards,
+    mounts: FxHashMap<Worker, Mount>,
 }
 
 impl History {
@@ -92,16 +77,18 @@ impl History {
             uncertainty,
             horizon: Time::NEVER,
             unfinished: Vec::new(),
-            reports: FxHashMap::default(),
+            shards: Shards::default(),
+            mounts: FxHashMap::default(),
         };
         for part in parts {
             if let Some(end) = part.cut_short_at {
                 history.horizon = history.horizon.min(end - uncertainty);
                 history.unfinished.push(part.actor);
             }
-            history.reports.entry(part.actor.worker).or_default().extend(part.reports);
+            history.mounts.entry(part.actor.worker).or_default().merge(part.mount);
             history.earlier_births.extend(part.earlier_births);
             for op in part.ops {
+                history.shards = op.call.birth().map_or(history.shards, |(ino, _)| history.shards.with(ino));
                 history.rounds.entry(op.round).or_default().push(op);
             }
         }
@@ -122,15 +109,13 @@ impl History {
         lines.try_for_each(|line| writeln!(out, "{line}"))
     }
 
-    /// The calls, in any round, that were under way between the two times. It is slow.
-    pub(super) fn during(&self, from: Time, to: Time) -> impl Iterator<Item = &Op> {
-        let begun = self.rounds.values().flat_map(move |ops| ops.iter().take_while(move |op| op.start <= to));
-        begun.filter(move |op| from <= op.end)
+    /// The mount that the call was made on.
+    pub(super) fn mount(&self, op: &Op) -> &Mount {
+        &self.mounts[&op.actor.worker]
     }
 
-    /// Whether the mount may have reported a loss between the two times.
-    pub(super) fn has_reported(&self, worker: Worker, from: Time, to: Time) -> bool {
-        self.reports[&worker].iter().any(|&(start, end)| start <= to && from <= end)
+    pub(super) fn mounts(&self) -> impl Iterator<Item = (Worker, &Mount)> {
+        self.mounts.iter().map(|(worker, mount)| (*worker, mount))
     }
 }
 
@@ -139,7 +124,7 @@ pub(super) struct Part {
     actor: Actor,
     ops: Vec<Op>,
     earlier_births: Vec<Op>,
-    reports: Vec<(Time, Time)>,
+    mount: Mount,
     cut_short_at: Option<Time>,
 }
 
@@ -147,17 +132,14 @@ impl Part {
     pub(super) fn new(record: Record, first_round: u32) -> Part {
         let Record { actor, events, is_finished } = record;
         let cut_short_at = (!is_finished).then(|| events.last().map_or(Time(0), |event| event.end));
-        let mut part = Part { actor, ops: vec![], earlier_births: vec![], reports: vec![], cut_short_at };
+        let mut part =
+            Part { actor, ops: vec![], earlier_births: vec![], mount: Mount::default(), cut_short_at };
         let (mut unsettled, mut last_settled) = (0, Time(0));
         for event in events {
-            let era = part.reports.len() as u32;
-            let op = Op { actor, event, era, settled: None, last_settled };
-            if op.found_mount_dead() || op.call.is_sync() && op.error.is_some() {
-                part.reports.push((op.start, op.end));
-            } else if op.call == Call::Syncfs {
-                for earlier in &mut part.ops[unsettled..] {
-                    earlier.settled = Some(Settled { start: op.start, end: op.end, era });
-                }
+            let op = Op { actor, event, settled: None, last_settled };
+            part.mount.note(&op);
+            if op.call == Call::Syncfs && op.error.is_none() {
+                part.ops[unsettled..].iter_mut().for_each(|earlier| earlier.settled = Some(op.end));
                 (unsettled, last_settled) = (part.ops.len(), op.start);
             }
             if op.round >= first_round {

@@ -12,11 +12,15 @@ mod fate;
 mod history;
 mod links;
 mod moment;
+mod mount;
+mod mtime;
+mod prefix;
 mod register;
 mod round;
 mod story;
 #[cfg(test)]
 mod tests;
+mod tree;
 mod unique;
 mod verdict;
 mod waits;

@@ -139,7 +139,7 @@ fn describe(history: &History, ops: &[Op], fates: &Fates, accesses: &[Access]) -
             worker: op.actor.worker,
             start,
             end,
-            settled: op.settled.map_or(Time::NEVER, |syncfs| syncfs.end),
+            settled: op.settled.unwrap_or(Time::NEVER),
             may_keep: !matches!(fate, Fate::Lost(_)),
             may_lose,
             may_skip: !access.is_read() && may_lose && op.error.is_some(),

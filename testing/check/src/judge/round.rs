@@ -8,8 +8,9 @@ use super::fate::{Fate, Fates, OpId, Proof};
 use super::history::{History, Op};
 use super::register::{Outcome, explain};
 use super::story::{Promise, Violation};
+use super::tree::Tree;
 use super::verdict::Tally;
-use super::{errors, moment, unique, waits};
+use super::{errors, moment, mtime, unique, waits};
 use crate::record::{Call, Cell, Time};
 
 /// One bug breaks many keys, and boiling each down takes time.
@@ -20,11 +21,13 @@ pub(super) struct Round<'a> {
     pub ops: &'a [Op],
     pub registers: Registers<'a>,
     pub fates: Fates<'a>,
+    pub tree: Tree,
 }
 
 pub(super) fn judge(history: &History, ops: &[Op], excuses: Option<&Excuses>) -> (Vec<Violation>, Tally) {
-    let mut round =
-        Round { history, ops, registers: Registers::new(history, ops), fates: Fates::new(history, ops) };
+    let tree = Tree::new(ops);
+    let (registers, fates) = (Registers::new(history, ops), Fates::new(history, ops, &tree, excuses));
+    let mut round = Round { history, ops, registers, fates, tree };
     let mut tally = Tally::default();
     let mut violations = round.explain_every_key();
     for (mut violation, keys) in round.fates.contradictions().take(MOST_STORIES) {
@@ -32,12 +35,13 @@ pub(super) fn judge(history: &History, ops: &[Op], excuses: Option<&Excuses>) ->
         violations.push(violation);
     }
     violations.extend(moment::check_listings(&round).take(MOST_STORIES));
+    violations.extend(mtime::check(&round));
     for (id, op) in ops.iter().enumerate().filter(|(_, op)| op.end < history.horizon) {
         violations.extend(unique::check_listing(op));
         violations.extend(round.check_bytes(op));
-        violations.extend(errors::check(&round, op, excuses, &mut tally));
-        violations.extend(excuses.and_then(|excuses| waits::check(op, excuses, &mut tally)));
-        tally.count(op, round.fates.of(id));
+        violations.extend(errors::check(&round, op, excuses));
+        violations.extend(excuses.and_then(|excuses| waits::check(&round, op, excuses, &mut tally)));
+        tally.count(history, op, round.fates.of(id));
     }
     (violations, tally)
 }
@@ -140,7 +144,7 @@ impl Round<'_> {
         let synced = match self.fates.of(basis) {
             Fate::Kept(Proof::Precedes(_)) => return Promise::Prefix,
             Fate::Kept(Proof::Confirmed(sync)) => Some(self.ops[sync].end),
-            Fate::Kept(Proof::Syncfs) => self.ops[basis].settled.map(|syncfs| syncfs.end),
+            Fate::Kept(Proof::Syncfs) => self.fates.syncfs_after(basis).map(|syncfs| syncfs.end),
             _ => None,
         };
         match (synced.is_some_and(|synced| synced < last.start), &last.call) {

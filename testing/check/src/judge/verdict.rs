@@ -25,11 +25,10 @@ pub(super) struct Tally {
     counts: [u64; Tally::LABELS.len()],
     /// The longest wait of a reader that no fault excuses, if over a second.
     pub longest_read: i64,
-    pub stuck_changes: u64,
 }
 
 impl Tally {
-    const LABELS: [&str; 10] = [
+    const LABELS: [&str; 11] = [
         "calls",
         "listings",
         "changes",
@@ -38,11 +37,12 @@ impl Tally {
         "shown lost",
         "left in doubt",
         "EIO",
-        "EBUSY",
+        "losses accepted",
+        "probes that reached every shard",
         "calls on a dead mount",
     ];
 
-    pub(super) fn count(&mut self, op: &Op, fate: Fate) {
+    pub(super) fn count(&mut self, history: &History, op: &Op, fate: Fate) {
         let is_change = op.call.is_change() && op.error.is_none();
         let applies = [
             true,
@@ -53,7 +53,8 @@ impl Tally {
             is_change && matches!(fate, Fate::Lost(_)),
             is_change && fate == Fate::InDoubt,
             op.error == Some(Errno::IO),
-            op.error == Some(Errno::BUSY),
+            op.call == Call::AcceptLoss,
+            matches!(op.call, Call::Probe { shards, .. } if shards.covers(history.shards)),
             op.found_mount_dead(),
         ];
         self.counts.iter_mut().zip(applies).for_each(|(count, applies)| *count += u64::from(applies));
@@ -61,7 +62,6 @@ impl Tally {
 
     pub(super) fn add(&mut self, other: &Tally) {
         self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
-        self.stuck_changes += other.stuck_changes;
         self.longest_read = self.longest_read.max(other.longest_read);
     }
 }
@@ -104,7 +104,6 @@ impl fmt::Display for Verdict {
             writeln!(f, "{count:>12} {label}")?;
         }
         if let Some(faults) = &self.faults {
-            writeln!(f, "{:>12} EBUSY behind a change that may span shards", self.tally.stuck_changes)?;
             writeln!(f, "{:>12} faults", faults.len())?;
             let seconds = self.tally.longest_read as f64 / SECOND as f64;
             writeln!(

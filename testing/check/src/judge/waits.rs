@@ -1,46 +1,101 @@
-//! Promise 3's bound: a reader waits at most the recall timeout, while the servers, the store and its own
-//! mount are well. No other call may hang either.
+//! Promise 3's bound: a reader waits at most the recall timeout. No other call may hang either.
+//!
+//! The clock stops only while a service that the call needs is down, or its own mount is. Nothing sets it back:
+//! neither a new leader, nor the failure of one more mount.
 
 use super::excuses::{Excuses, Span};
 use super::history::Op;
+use super::round::Round;
 use super::story::{Promise, Violation};
 use super::verdict::Tally;
-use crate::record::{SECOND, Time};
+use crate::record::{Call, Ino, Name, SECOND, Time};
 
 /// The recall timeout, and the second that is allowed for evicting a dead holder.
 const LONGEST_READ: i64 = 6 * SECOND;
 /// A change may need several rights in turn, and a lock has a queue.
 const LONGEST_CALL: i64 = 30 * SECOND;
 
-pub(super) fn check(op: &Op, excuses: &Excuses, tally: &mut Tally) -> Option<Violation> {
+pub(super) fn check(round: &Round, op: &Op, excuses: &Excuses, tally: &mut Tally) -> Option<Violation> {
     if op.end - op.start < SECOND {
         return None;
     }
-    let own = excuses.away.iter().filter(|(worker, _)| *worker == op.actor.worker).map(|(_, span)| span);
-    let mut spans: Vec<Span> = excuses.servers.iter().chain(&excuses.store).chain(own).copied().collect();
-    // Each mount that fails may be one that the call needs, so the timeout starts anew then.
-    spans.extend(excuses.failures.iter().map(|&time| Span { from: time, to: time }));
-    spans.retain(|span| span.meets(op.start, op.end));
-    spans.push(Span { from: op.end, to: Time::NEVER });
-    spans.sort_by_key(|span| span.from);
-    let (mut longest, mut well_since) = (0, op.start);
-    for span in spans {
-        longest = longest.max(span.from - well_since);
-        well_since = well_since.max(span.to);
-    }
+    let during = |spans: &[Span]| -> Vec<Span> {
+        spans.iter().filter(|span| span.meets(op.start, op.end)).copied().collect()
+    };
+    let (servers, store) = (during(&excuses.servers), during(&excuses.store));
+    let is_spared = !store.is_empty() && !may_need_the_store(round, op);
+    let excused: Vec<Span> =
+        excuses.away(op.actor.worker).chain(store.into_iter().filter(|_| !is_spared)).collect();
+    let excused = during(&excused);
+    let served: Vec<Span> = round.history.mount(op).served(round.history.shards, op.start, op.end).collect();
+
+    let edges = [&servers, &excused, &served].into_iter().flatten().flat_map(|span| [span.from, span.to]);
+    let mut edges: Vec<Time> =
+        edges.chain([op.start, op.end]).map(|time| time.clamp(op.start, op.end)).collect();
+    edges.sort_unstable();
+    let counts = |from: Time| {
+        let is_in = |spans: &[Span]| spans.iter().any(|span| span.from <= from && from < span.to);
+        !is_in(&excused) && (!is_in(&servers) || is_in(&served))
+    };
+    let waited: i64 = edges.windows(2).filter(|pair| counts(pair[0])).map(|pair| pair[1] - pair[0]).sum();
 
     let (promise, limit) = if op.call.is_read() {
-        tally.longest_read = tally.longest_read.max(longest);
-        (Promise::BoundedWait, LONGEST_READ)
+        tally.longest_read = tally.longest_read.max(waited);
+        (if is_spared { Promise::SavedStaysReadable } else { Promise::BoundedWait }, LONGEST_READ)
     } else {
         (Promise::Progress, LONGEST_CALL)
     };
-    (longest > limit).then(|| {
-        let seconds = longest as f64 / SECOND as f64;
+    (waited > limit).then(|| {
+        let seconds = waited as f64 / SECOND as f64;
         Violation::about(
             promise,
-            format!("a call waited {seconds:.1} s with nothing wrong but other mounts"),
+            format!("a call waited {seconds:.1} s while all that it needs was serving"),
             op,
         )
     })
+}
+
+/// All calls may, but those that read names and attributes of what is saved and untouched since.
+fn may_need_the_store(round: &Round, op: &Op) -> bool {
+    let (from, to) = (op.start - round.history.uncertainty, op.end + round.history.uncertainty);
+    let is_touched = |ino| round.ops.iter().any(|other| touches(round, other, ino, from, to));
+    match op.call {
+        Call::Peek { slot } => {
+            let others = round.history.mounts().filter(|(worker, _)| *worker != op.actor.worker);
+            let mut probes = others.flat_map(|(_, mount)| mount.probes_during(from, to));
+            probes.any(|probe| matches!(probe.call, Call::Probe { slot: probed, .. } if probed == slot))
+        }
+        // Other rounds change that directory too.
+        Call::Lookup { at, .. } if matches!(at.name, Name::Round(_)) => true,
+        Call::Lookup { at, .. } => is_touched(at.dir) || round.tree.inodes(at).any(is_touched),
+        // One `stat` by name is recorded as a lookup too, and judged as that.
+        Call::Stat { file, .. } => {
+            is_touched(file)
+                || round
+                    .ops
+                    .iter()
+                    .any(|other| (other.actor, other.start) == (op.actor, op.start) && other.call != op.call)
+        }
+        Call::List { dir, .. } | Call::StatDirectory { dir, .. } => is_touched(dir),
+        _ => true,
+    }
+}
+
+/// Whether the call is an attempt to change or lock the inode that may be unsaved between the two times.
+fn touches(round: &Round, op: &Op, ino: Ino, from: Time, to: Time) -> bool {
+    let has = |entry| round.tree.names(ino, Time::NEVER).any(|at| at == entry);
+    let concerns_it = match op.call {
+        Call::Unlink { at }
+        | Call::Rmdir { at, .. }
+        | Call::Create { at, .. }
+        | Call::OpenOrCreate { at, .. } => at.dir == ino || has(at),
+        Call::Rename { from, to, .. } | Call::Link { from, to, .. } => {
+            [from, to].into_iter().any(|at| at.dir == ino || has(at))
+        }
+        Call::Lock { file } => file == ino,
+        _ => op.call.subject() == Some(ino),
+    };
+    concerns_it
+        && op.start <= to
+        && round.history.mount(op).syncfs_after(op.end).is_none_or(|syncfs| from <= syncfs.end)
 }

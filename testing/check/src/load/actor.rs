@@ -1,6 +1,7 @@
 //! What every role shares: pace, fresh names, descriptors kept open, and getting over trouble.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -8,7 +9,6 @@ use anyhow::Context;
 use rustix::fs::{Mode, OFlags};
 
 use super::calls::{Answer, Calls, Open, Trouble};
-use super::consent::Consent;
 use super::cue::{Cue, Prompter};
 use super::recorder::{Plan, ROUND};
 use crate::record::{Actor, CELLS, Kind, MILLISECOND, Name, Role, SECOND, Time};
@@ -27,8 +27,8 @@ pub(super) struct Acting {
     pub rng: fastrand::Rng,
     base: Open,
     base_path: PathBuf,
+    mountpoint: PathBuf,
     prompter: Option<Prompter>,
-    consent: Consent,
     held: Vec<Open>,
     serial: u32,
     /// When the calls that have been counted so far are due.
@@ -36,14 +36,9 @@ pub(super) struct Acting {
 }
 
 impl Acting {
-    pub(super) fn new(
-        actor: Actor,
-        plan: Plan,
-        base_path: PathBuf,
-        calls: Calls,
-        consent: Consent,
-    ) -> anyhow::Result<Acting> {
+    pub(super) fn new(actor: Actor, plan: Plan, base_path: PathBuf, calls: Calls) -> anyhow::Result<Acting> {
         let base = open_base(&base_path).with_context(|| format!("cannot open {}", base_path.display()))?;
+        let mountpoint = mountpoint_of(&base_path)?;
         let prompter = plan.cues.as_deref().map(|name| Prompter::connect(name, actor.worker)).transpose()?;
         let rng = fastrand::Rng::with_seed(plan.seed ^ u64::from(actor.number()) << 40);
         let due = (plan.start(), 0);
@@ -54,8 +49,8 @@ impl Acting {
             rng,
             base,
             base_path,
+            mountpoint,
             prompter,
-            consent,
             held: Vec::new(),
             serial: 0,
             due,
@@ -66,14 +61,18 @@ impl Acting {
         if self.actor.role == Role::Auditor {
             (0..=self.plan.last_round()).for_each(|round| self.audit(round, false));
         } else {
-            self.sleep_until(self.plan.start());
-            let mut audited = 0;
+            if !matches!(self.actor.role, Role::Prober | Role::Onlooker) {
+                self.sleep_until(self.plan.start());
+            }
+            let (mut audited, base) = (0, self.base_path.clone());
             while self.is_on() {
                 let outcome = match self.actor.role {
                     Role::Visitor => self.audit_or_visit(&mut audited),
+                    Role::Prober => self.probe(&base),
+                    Role::Onlooker => self.look_on(&base),
                     _ => self.job(),
                 };
-                if outcome.is_err() || self.consent.is_wanted() {
+                if outcome.is_err() {
                     self.recover();
                 }
                 self.pace();
@@ -88,7 +87,7 @@ impl Acting {
     }
 
     pub(super) fn round(&self) -> u32 {
-        (((self.calls.clock.now() - self.plan.start()) / ROUND) as u32).min(self.plan.last_round())
+        (((self.calls.clock.now() - self.plan.start()).max(0) / ROUND) as u32).min(self.plan.last_round())
     }
 
     pub(super) fn pace(&mut self) {
@@ -101,7 +100,7 @@ impl Acting {
         }
     }
 
-    fn sleep_until(&self, time: Time) {
+    pub(super) fn sleep_until(&self, time: Time) {
         sleep(Duration::from_nanos((time - self.calls.clock.now()).max(0) as u64));
     }
 
@@ -192,10 +191,19 @@ impl Acting {
     }
 
     /// Syncs until that succeeds, on a new mount if need be. The judge then knows which changes are in doubt.
+    ///
+    /// A loss is accepted only at the second failure, and not at once. Until then, no job may be told that all is well.
     pub(super) fn recover(&mut self) {
+        let mut has_failed = false;
         while self.calls.can_record() && self.syncfs().is_err() {
-            self.give_consent(!self.calls.mount_died);
-            sleep(Duration::from_millis(20));
+            if self.calls.mount_died {
+                has_failed = false;
+            } else if std::mem::take(&mut has_failed) {
+                let _ = self.calls.accept_loss(&self.mountpoint, self.round());
+            } else {
+                has_failed = true;
+                sleep(Duration::from_millis(self.rng.u64(..600)));
+            }
             while self.calls.mount_died {
                 self.held.clear();
                 // Between two mounts the path leads to an empty directory, and this fails.
@@ -209,11 +217,6 @@ impl Acting {
         for file in std::mem::take(&mut self.held) {
             let _ = self.calls.close(file);
         }
-        self.give_consent(false);
-    }
-
-    fn give_consent(&mut self, has_failed: bool) {
-        self.consent.give(has_failed).expect("the records' directory takes files");
     }
 }
 
@@ -226,6 +229,13 @@ pub(super) fn enter(calls: &mut Calls, parent: &Open, name: Name) -> Answer<Open
     calls.open(parent, name, Kind::Directory)
 }
 
-fn open_base(path: &std::path::Path) -> rustix::io::Result<Open> {
+fn mountpoint_of(path: &Path) -> std::io::Result<PathBuf> {
+    let path = path.canonicalize()?;
+    let device = path.metadata()?.dev();
+    let on_it = path.ancestors().take_while(|dir| dir.metadata().is_ok_and(|dir| dir.dev() == device));
+    Ok(on_it.last().unwrap_or(&path).to_owned())
+}
+
+fn open_base(path: &Path) -> rustix::io::Result<Open> {
     Open::base(rustix::fs::open(path, OFlags::DIRECTORY, Mode::empty())?)
 }

@@ -2,12 +2,14 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::process::{Command, Stdio};
 
 use rustix::fs::{self, AtFlags, FileType, FlockOperation, Mode, OFlags, RenameFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
 use super::contents::{self, append_size, cell_size};
-use crate::record::{CELLS, Call, Cell, Clock, Entry, Event, Ino, Kind, Name, Stamp, Time, Writer};
+use crate::record::{CELLS, Call, Cell, Clock, Entry, Event, Ino, Kind, Name, SECOND, Stamp, Time, Writer};
 
 /// A call failed in a way that no race between actors explains. The actor gives up what it was doing.
 pub(super) struct Trouble;
@@ -94,7 +96,12 @@ impl Calls {
         ((start, self.clock.now()), result)
     }
 
-    fn perform(&mut self, round: u32, call: Call, act: impl FnOnce() -> Result<(), Errno>) -> Answer<()> {
+    pub(super) fn perform(
+        &mut self,
+        round: u32,
+        call: Call,
+        act: impl FnOnce() -> Result<(), Errno>,
+    ) -> Answer<()> {
         let (times, result) = self.timed(act);
         self.note(round, times, call, result)
     }
@@ -177,6 +184,13 @@ impl Calls {
     pub(super) fn fstat(&mut self, file: &Open) -> Answer<()> {
         let (times, stat) = self.timed(|| fs::fstat(&file.fd));
         self.note(file.round, times, attributes(file.ino, stat.as_ref().ok()), stat.map(drop))
+    }
+
+    pub(super) fn stat_directory(&mut self, dir: &Open) -> Answer<()> {
+        let (times, stat) = self.timed(|| fs::fstat(&dir.fd));
+        let mtime =
+            stat.map_or(0, |stat| stat.st_mtime.wrapping_mul(SECOND).wrapping_add(stat.st_mtime_nsec as i64));
+        self.note(dir.round, times, Call::StatDirectory { dir: dir.ino, mtime }, stat.map(drop))
     }
 
     pub(super) fn list(&mut self, dir: &Open) -> Answer<Vec<Name>> {
@@ -311,6 +325,14 @@ impl Calls {
 
     pub(super) fn syncfs(&mut self, base: &Open, round: u32) -> Result<(), Trouble> {
         self.perform(round, Call::Syncfs, || fs::syncfs(&base.fd))?.ok_or(Trouble)
+    }
+
+    pub(super) fn accept_loss(&mut self, mountpoint: &Path, round: u32) -> Answer<()> {
+        self.perform(round, Call::AcceptLoss, || {
+            let mut command = Command::new(std::env::current_exe().map_err(|_| Errno::CANCELED)?);
+            command.arg("loss").arg(mountpoint).arg("--accept").stdout(Stdio::null()).stderr(Stdio::null());
+            command.status().is_ok_and(|status| status.success()).then_some(()).ok_or(Errno::CANCELED)
+        })
     }
 }
 

@@ -42,14 +42,19 @@ impl Acting {
             Role::Sharer => 75,
             _ => [0, 0, 2, 8][self.rng.usize(..4)],
         };
+        // Some jobs take no notice of errors, like a script without `set -e`.
+        let mut errors_to_ignore = [0, 20][self.rng.usize(..2)];
         for _ in 0..self.rng.u32(10..250) {
             if !self.is_on() || self.round() != job.dirs[0].open.round {
                 break;
             }
-            if self.rng.u32(..100) < shared_percent {
-                self.shared_step(&mut job, &mut scratch)?;
-            } else {
-                self.private_step(&mut job)?;
+            let step = match self.rng.u32(..100) < shared_percent {
+                true => self.shared_step(&mut job, &mut scratch),
+                false => self.private_step(&mut job),
+            };
+            match step {
+                Err(Trouble) if errors_to_ignore > 0 && !self.calls.mount_died => errors_to_ignore -= 1,
+                step => step?,
             }
             self.pace();
         }
@@ -98,6 +103,7 @@ impl Acting {
             44 => self.syncfs()?,
             45..50 => self.use_held_file()?,
             50..53 if index > 0 => self.move_or_remove_directory(job, index)?,
+            53..55 => drop(self.calls.stat_directory(dir)?),
             _ => self.step_on_file(job, index)?,
         }
         Ok(())

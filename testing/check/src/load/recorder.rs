@@ -11,7 +11,6 @@ use rustix::process::{self, Signal};
 
 use super::actor::Acting;
 use super::calls::Calls;
-use super::consent::Consent;
 use crate::record::{Actor, Clock, Role, SECOND, Time, Worker, Writer};
 
 pub(crate) const ROUND: i64 = 15 * SECOND;
@@ -54,6 +53,15 @@ impl Plan {
         ((self.end() - self.start() - 1) / ROUND) as u32
     }
 
+    /// The processes that run on a mount while the load lasts.
+    pub(crate) fn roles(&self, worker: Worker) -> &'static [Role] {
+        use Role::*;
+        match self.workers >= 2 && worker.0 % self.workers < 2 {
+            true => &[Builder, Sharer, Visitor, Prober, Onlooker],
+            false => &[Builder, Sharer, Visitor],
+        }
+    }
+
     fn base(&self, dir: &Path) -> PathBuf {
         dir.join(format!("check-{}", self.start))
     }
@@ -92,7 +100,7 @@ pub(crate) fn record(args: RecordArgs) -> anyhow::Result<()> {
     }
     fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
     plan.prepare(&dir)?;
-    for roles in [&[Role::Builder, Role::Sharer, Role::Visitor][..], &[Role::Auditor]] {
+    for roles in [plan.roles(worker), &[Role::Auditor]] {
         let actors = roles.iter().map(|&role| start_actor(Actor { worker, role }, &plan, &dir, &out));
         for mut child in actors.collect::<io::Result<Vec<_>>>().context("cannot start the load")? {
             ensure!(child.wait()?.success(), "the load on {} failed", dir.display());
@@ -124,11 +132,13 @@ pub(crate) fn start_actor(actor: Actor, plan: &Plan, dir: &Path, out: &Path) -> 
 
 fn act(actor: Actor, plan: Plan, dir: &Path, out: &Path) -> anyhow::Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
-    // Each actor is a job of its own.
-    process::setsid().context("cannot start a process session")?;
+    // Jobs must not use up each other's errors, whether they share a process session or not.
+    match actor.worker.0 % 2 {
+        0 => process::setsid().map(drop).context("cannot start a process session")?,
+        _ => process::setpgid(None, None).context("cannot start a process group")?,
+    }
     let writer = Writer::create(&actor.record_in(out), actor)?;
     let base = plan.base(dir);
     let calls = Calls::new(writer, actor.number(), Clock { offset: plan.clock_offset });
-    let consent = Consent::join(&out.join(format!("consent-{}", actor.worker.0)), dir)?;
-    Acting::new(actor, plan, base, calls, consent)?.run()
+    Acting::new(actor, plan, base, calls)?.run()
 }

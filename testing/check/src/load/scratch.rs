@@ -48,6 +48,7 @@ impl Acting {
         let left = &mut scratch.left[index];
         match (index, self.rng.u32(..100)) {
             (PREFIXED, 0) => self.calls.list(dir).map(drop),
+            (PREFIXED, 1..8) => self.calls.stat_directory(dir).map(drop),
             (PREFIXED, _) => self.temporary_file(job, dir, left, false),
             (TOOLCHAIN, 0..97) => self.look_around(dir),
             (TOOLCHAIN, 97) => self.change_board(dir),
@@ -67,7 +68,8 @@ impl Acting {
 
     fn look_around(&mut self, dir: &Open) -> Step {
         let name = if self.one_in(4) { Name::Board } else { Name::Hot(self.rng.u32(..HOT_NAMES)) };
-        match self.rng.u32(..20) {
+        match self.rng.u32(..23) {
+            20.. => self.calls.stat_directory(dir).map(drop),
             0..3 => {
                 self.cue(Cue::Recalling);
                 self.calls.list(dir).map(drop)

@@ -65,6 +65,7 @@ impl Acting {
                 (Some(Kind::File), 2..25) => self.read_file(&dir, name)?,
                 (Some(Kind::Symlink), 0..25) => drop(self.calls.read_link(&dir, name)?),
                 (_, 25..32) => self.use_held_file()?,
+                (_, 32..36) => drop(self.calls.stat_directory(&dir)?),
                 _ => {}
             }
             self.pace();

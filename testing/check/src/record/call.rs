@@ -16,6 +16,20 @@ pub(crate) const CELLS: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Ino(pub u64);
 
+/// A set of shards. The top 16 bits of a file's number name the shard that it was made on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shards(u64);
+
+impl Shards {
+    pub(crate) fn with(self, file: Ino) -> Shards {
+        Shards(self.0 | 1 << ((file.0 >> 48) % 64))
+    }
+
+    pub(crate) fn covers(self, other: Shards) -> bool {
+        other.0 & !self.0 == 0
+    }
+}
+
 /// Identifies one write in the whole run. The bytes written follow from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Stamp(pub u64);
@@ -118,6 +132,11 @@ pub(crate) enum Call {
         links: u8,
         time: u8,
     },
+    /// `mtime` is in nanoseconds.
+    StatDirectory {
+        dir: Ino,
+        mtime: i64,
+    },
     Append {
         file: Ino,
         stamp: Stamp,
@@ -137,6 +156,17 @@ pub(crate) enum Call {
         ino: Ino,
     },
     Syncfs,
+    /// `deputy loss --accept`.
+    AcceptLoss,
+    /// Changes and saves one empty file on each of these shards. `slot` says which of them.
+    Probe {
+        slot: u8,
+        shards: Shards,
+    },
+    /// `stat` of one file that the other mount's probes change.
+    Peek {
+        slot: u8,
+    },
 }
 
 impl Call {
@@ -150,7 +180,7 @@ impl Call {
             | Call::Lookup { at, .. } => [Some(at.dir), None],
             Call::Link { to, .. } => [Some(to.dir), None],
             Call::Rename { from, to, .. } => [Some(from.dir), (to.dir != from.dir).then_some(to.dir)],
-            Call::List { dir, .. } => [Some(dir), None],
+            Call::List { dir, .. } | Call::StatDirectory { dir, .. } => [Some(dir), None],
             _ => [None, None],
         };
         pair.into_iter().flatten()
@@ -195,7 +225,9 @@ impl Call {
                 | Call::List { .. }
                 | Call::Read { .. }
                 | Call::Stat { .. }
+                | Call::StatDirectory { .. }
                 | Call::ReadLog { .. }
+                | Call::Peek { .. }
         )
     }
 
@@ -283,12 +315,16 @@ impl fmt::Display for Call {
                 write!(f, "stat {file}: mode 6{mode:02o}, {links} links, time {time}")?;
                 cells.map_or(Ok(()), |cells| write!(f, ", {cells} cells"))
             }
+            Call::StatDirectory { dir, mtime } => write!(f, "stat {dir}: mtime {mtime}"),
             Call::Append { file, stamp } => write!(f, "append {stamp} to {file}"),
             Call::ReadLog { file, cells } => write!(f, "read {file}: {} appends", cells.len()),
             Call::Lock { file } => write!(f, "lock {file}"),
             Call::Close { file, .. } => write!(f, "close {file}"),
             Call::Fsync { ino } => write!(f, "fsync {ino}"),
             Call::Syncfs => f.write_str("syncfs"),
+            Call::AcceptLoss => f.write_str("accept the loss"),
+            Call::Probe { slot, .. } => write!(f, "chmod and fsync probe {slot} on each shard"),
+            Call::Peek { slot } => write!(f, "stat the other mount's probe {slot}"),
         }
     }
 }

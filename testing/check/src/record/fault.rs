@@ -15,13 +15,13 @@ use super::{Time, Worker};
 pub(crate) enum Harm {
     /// One or more servers are dead, paused, cut off or slow.
     Servers,
-    /// The object store does not answer.
+    /// One server of a healthy cluster is dead, or no mount reaches it. The others must go on without it.
+    OneServer,
+    /// The object store does not answer, or is away or full, for all nodes.
     Store,
     MountKilled,
-    /// The mount is paused, or cut off from at least one server.
+    /// The mount is paused or slow, or cut off in either direction from at least one server, or from the store.
     MountSilenced,
-    /// The mount can still send, but hears nothing from at least one server.
-    MountDeafened,
     /// Should cost nothing: a jump of a clock, or a little delay.
     Nothing,
 }
@@ -32,9 +32,6 @@ pub(crate) struct Fault {
     /// The mount that is harmed, if one is.
     #[serde(default)]
     pub worker: Option<Worker>,
-    /// Whether it can still reach some servers.
-    #[serde(default)]
-    pub is_partial: bool,
     /// Seconds since 1970.
     pub from: f64,
     /// Absent while the fault lasts.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{Actor, Call, Event, MILLISECOND, Time};
 
 pub(crate) const EXTENSION: &str = "record";
-const MAGIC: &[u8] = b"deputy check record 3\n";
+const MAGIC: &[u8] = b"deputy check record 4\n";
 const FLUSH_EVERY: i64 = 1000 * MILLISECOND;
 
 #[derive(Serialize, Deserialize)]

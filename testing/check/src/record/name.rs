@@ -20,9 +20,13 @@ pub(crate) enum Role {
     Visitor,
     /// Reads back whatever is left once the load has ended.
     Auditor,
+    /// Keeps saving a change on every shard.
+    Prober,
+    /// Reads what the other mount's prober has saved.
+    Onlooker,
 }
 
-/// One process, in a process session of its own, that makes one call at a time.
+/// One process that makes one call at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Actor {
     pub worker: Worker,
@@ -31,7 +35,7 @@ pub(crate) struct Actor {
 
 impl Actor {
     pub(crate) fn number(self) -> u32 {
-        u32::from(self.worker.0) * 4 + self.role as u32
+        u32::from(self.worker.0) * 8 + self.role as u32
     }
 }
 

@@ -1,4 +1,4 @@
-//! A server's disk: ext4 on a loop device, so that a power cut really loses what was not synced.
+//! A disk for a server or the store: ext4 on a loop device, so that a power cut really loses what was not synced.
 
 use std::fs::{self, File};
 use std::io;
@@ -7,12 +7,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Context;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 
-use super::{Node, run};
+use super::run;
 
 /// The image is sparse.
-const CAPACITY: u64 = 8 << 30;
+const CAPACITY: u64 = 32 << 30;
 
 pub(crate) struct Disk {
     image: PathBuf,
@@ -21,12 +23,14 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub(super) fn new(dir: &Path, node: Node) -> anyhow::Result<Disk> {
-        let mountpoint = dir.join(node.to_string());
+    pub(super) fn new(mountpoint: &Path, inodes: u32) -> anyhow::Result<Disk> {
+        let mountpoint = mountpoint.to_owned();
         let (image, old_copy) = (mountpoint.with_extension("img"), mountpoint.with_extension("old"));
         fs::create_dir_all(&mountpoint)?;
         File::create(&image)?.set_len(CAPACITY)?;
-        run(Command::new("mkfs.ext4").args(["-q", "-N", "8192", "-E", "lazy_journal_init=1"]).arg(&image))?;
+        run(Command::new("mkfs.ext4")
+            .args(["-q", "-N", &inodes.to_string(), "-E", "lazy_journal_init=1"])
+            .arg(&image))?;
         let disk = Disk { image, mountpoint, old_copy };
         disk.mount()?;
         Ok(disk)
@@ -91,6 +95,20 @@ impl Disk {
         self.sync()
     }
 
+    pub(super) fn fill(&self) -> anyhow::Result<()> {
+        let filler = File::create(self.mountpoint.join("filler"))?;
+        // It keeps what it got before it ran out.
+        match fallocate(&filler, FallocateFlags::empty(), 0, CAPACITY) {
+            Ok(()) | Err(Errno::NOSPC) => Ok(()),
+            Err(error) => Err(error).context("cannot fill a disk"),
+        }
+    }
+
+    pub(super) fn make_room(&self) -> anyhow::Result<()> {
+        fs::remove_file(self.mountpoint.join("filler"))?;
+        self.sync()
+    }
+
     fn sync(&self) -> anyhow::Result<()> {
         Ok(rustix::fs::syncfs(File::open(&self.mountpoint)?)?)
     }
@@ -124,7 +142,7 @@ mod tests {
     #[test]
     fn a_power_cut_loses_exactly_what_was_not_synced() {
         let dir = tempfile::tempdir().unwrap();
-        let disk = Disk::new(dir.path(), Node::Server(0)).unwrap();
+        let disk = Disk::new(&dir.path().join("disk"), 8192).unwrap();
         let file = disk.mountpoint.join("file");
         fs::write(&file, "synced").unwrap();
         disk.sync().unwrap();

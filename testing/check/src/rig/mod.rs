@@ -31,17 +31,24 @@ pub(crate) use self::disk::Disk;
 use self::janitor::Janitor;
 pub(crate) use self::network::{Impairment, Network};
 pub(crate) use self::operator::{Operator, Status};
-pub(crate) use self::store::Store;
+pub(crate) use self::store::{Outage, Store};
 
 const PORT: u16 = 7400;
 /// Small, so that a run sees hundreds of checkpoints.
 const CHECKPOINT_BYTES: u32 = 512 << 10;
+const SERVER_INODES: u32 = 8192;
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Node {
     Server(u16),
     Mount(u16),
+}
+
+impl Node {
+    pub(crate) fn mount(self) -> Option<u16> {
+        if let Node::Mount(number) = self { Some(number) } else { None }
+    }
 }
 
 impl fmt::Display for Node {
@@ -95,7 +102,7 @@ pub(crate) struct Rig {
 }
 
 impl Rig {
-    pub(crate) fn start(dir: &Path, size: Size) -> anyhow::Result<Rig> {
+    pub(crate) fn start(dir: &Path, size: Size, reconnect_window: Option<Duration>) -> anyhow::Result<Rig> {
         let deputy = std::env::current_exe()?;
         let (servers, shards) = (size.servers.to_string(), size.shards.to_string());
         run(Command::new(&deputy).arg("up").arg(dir).args([
@@ -116,17 +123,24 @@ impl Rig {
                 std::net::SocketAddr::from((Network::address(Some(node)), PORT)).into(),
             );
         }
-        cluster.save(&description)?;
+        cluster.reconnect_window = reconnect_window.unwrap_or(cluster.reconnect_window);
+        let store_users = || (0..size.mounts).map(Some).chain([None]);
+        for mount in store_users() {
+            cluster.store = deputy_cluster::Store::Directory { path: Store::path(dir, mount) };
+            cluster.save(&description_for(dir, mount))?;
+        }
         fs::create_dir_all(dir.join("log"))?;
 
         let network = Network::new(size).context("cannot make the nodes' network")?;
         let disks = size.all_servers().map(|node| dir.join(node.to_string()));
         let mounts = (0..size.mounts).map(|number| mountpoint(dir, number));
-        let janitor = Janitor::start(mounts.chain(disks).chain([dir.join("store")]))?;
+        // Each twice, since an outage may cover it.
+        let stores = store_users().chain(store_users()).map(|mount| Store::root(dir, mount));
+        let janitor = Janitor::start(mounts.chain(disks.clone()).chain(stores))?;
         let mut rig = Rig {
             size,
-            disks: size.all_servers().map(|node| Disk::new(dir, node)).collect::<Result<_, _>>()?,
-            store: Store::new(&dir.join("store"))?,
+            disks: disks.map(|path| Disk::new(&path, SERVER_INODES)).collect::<Result<_, _>>()?,
+            store: Store::new(dir, size.mounts)?,
             clocks: Clocks::new(&dir.join("clocks"), size)?,
             operator: Operator { namespace: network.namespace(None), deputy, description },
             network,
@@ -189,14 +203,15 @@ impl Rig {
                 command.arg(self.disks[usize::from(number)].data());
                 command.args(["--checkpoint-bytes", &CHECKPOINT_BYTES.to_string()]);
                 command.args(is_first.then_some("--form"));
+                command.arg("--cluster").arg(&self.operator.description);
             }
             Node::Mount(number) => {
                 fs::create_dir_all(self.mountpoint(number))?;
                 command.args(["mount", "--label", &node.to_string()]).arg(self.mountpoint(number));
                 command.args((self.size.mounts - number <= self.size.sync_mounts).then_some("--sync"));
+                command.arg("--cluster").arg(description_for(&self.dir, Some(number)));
             }
         }
-        command.arg("--cluster").arg(&self.operator.description);
         let log = File::options().create(true).append(true).open(self.log(node))?;
         // In a group of its own, so that an interrupt at the terminal reaches only the checker.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
@@ -245,12 +260,12 @@ impl Rig {
 
     /// Ends the cluster, and returns where its bulky remains are.
     pub(crate) fn stop(self) -> Vec<PathBuf> {
-        let remains = self.disks.iter().flat_map(Disk::files).chain([self.dir.join("store")]);
+        let remains = self.disks.iter().chain([self.store.disk()]).flat_map(Disk::files);
         remains.filter(|path| path.exists()).collect()
     }
 
     fn kill_all(&mut self) {
-        self.store.resume();
+        self.store.end_stalls();
         for node in self.size.all_nodes() {
             self.signal(node, Signal::KILL);
         }
@@ -268,6 +283,11 @@ impl Drop for Rig {
 
 fn mountpoint(dir: &Path, number: u16) -> PathBuf {
     dir.join(format!("mnt{number}"))
+}
+
+/// Each mount has its own, which names its own view of the store.
+fn description_for(dir: &Path, mount: Option<u16>) -> PathBuf {
+    dir.join(mount.map_or(FILE_NAME.into(), |number| format!("mount-{number}.toml")))
 }
 
 fn run(command: &mut Command) -> anyhow::Result<()> {

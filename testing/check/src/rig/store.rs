@@ -1,49 +1,159 @@
-//! An object store that can hang: during a stall, every `open` in its directory waits for a permission that
-//! nobody gives. Unlike a frozen file system, that lets a waiting node be killed, and ends with the checker.
+//! An object store that can fail, for all nodes or for one mount alone.
+//!
+//! It is a directory on a disk of its own. Each mount reaches that disk through its own bind mount, its *view*.
 
+use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::Context;
-use nix::fcntl::AT_FDCWD;
 use nix::sys::fanotify::{EventFFlags, Fanotify, InitFlags, MarkFlags, MaskFlags};
-use rustix::mount::{UnmountFlags, mount_bind, unmount};
+use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
+
+use super::{Disk, run};
+
+const INODES: u32 = 2 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Outage {
+    /// Every `open` waits for a permission that nobody gives. Unlike a frozen file system, that lets a waiting
+    /// node be killed, and ends with the checker.
+    Stalled,
+    /// The directory is not there.
+    Away,
+    /// Only for all nodes.
+    Full,
+}
 
 pub(crate) struct Store {
-    dir: PathBuf,
-    stall: Option<Fanotify>,
+    /// By the mount that is harmed, or `None` for all nodes. Closing a group allows everything that waits.
+    outages: BTreeMap<Option<u16>, (Outage, Option<Fanotify>)>,
+    /// The disk's own mount point, which servers use, and then each mount's view.
+    roots: Vec<(PathBuf, File)>,
+    disk: Disk,
 }
 
 impl Store {
-    pub(super) fn new(dir: &Path) -> anyhow::Result<Store> {
-        // A stall covers a whole mount, so the store needs its own.
-        mount_bind(dir, dir).with_context(|| format!("cannot bind {}", dir.display()))?;
-        Ok(Store { dir: dir.to_owned(), stall: None })
+    /// Where a mount's view is mounted, or for `None` the disk itself.
+    pub(super) fn root(dir: &Path, mount: Option<u16>) -> PathBuf {
+        dir.join(mount.map_or("store-disk".into(), |number| format!("store-view-{number}")))
     }
 
-    pub(crate) fn is_stalled(&self) -> bool {
-        self.stall.is_some()
+    /// The store's directory, as that mount or else the servers name it.
+    pub(super) fn path(dir: &Path, mount: Option<u16>) -> PathBuf {
+        Store::root(dir, mount).join("data")
     }
 
-    pub(crate) fn stall(&mut self) -> anyhow::Result<()> {
-        let group =
-            Fanotify::init(InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_CLOEXEC, EventFFlags::O_RDONLY)
-                .context("cannot stall the store without fanotify")?;
-        let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_MOUNT;
-        group
-            .mark(flags, MaskFlags::FAN_OPEN_PERM, AT_FDCWD, Some(&self.dir))
-            .context("cannot stall the store")?;
-        self.stall = Some(group);
+    /// Moves `dir/store` to a disk of its own.
+    pub(super) fn new(dir: &Path, mounts: u16) -> anyhow::Result<Store> {
+        let home = Store::root(dir, None);
+        let disk = Disk::new(&home, INODES)?;
+        run(Command::new("mv").arg(dir.join("store")).arg(disk.data()))?;
+        let roots = vec![(home.clone(), File::open(&home)?)];
+        let mut store = Store { outages: BTreeMap::new(), roots, disk };
+        for view in (0..mounts).map(|number| Store::root(dir, Some(number))) {
+            fs::create_dir(&view)?;
+            mount::mount_bind(&home, &view).with_context(|| format!("cannot bind {}", view.display()))?;
+            store.roots.push((view.clone(), File::open(&view)?));
+            mount::mount_change(&view, MountPropagationFlags::PRIVATE)?;
+        }
+        Ok(store)
+    }
+
+    pub(crate) fn is_out(&self, mount: Option<u16>) -> bool {
+        self.outages.contains_key(&mount)
+    }
+
+    pub(crate) fn fail(&mut self, mount: Option<u16>, outage: Outage) -> anyhow::Result<()> {
+        let mut stall = None;
+        match (outage, mount) {
+            (Outage::Stalled, _) => {
+                stall = Some(self.stall(mount).context("cannot stall the store with fanotify")?)
+            }
+            (Outage::Away, None) => fs::rename(self.disk.data(), self.elsewhere())?,
+            (Outage::Away, Some(_)) => {
+                mount::mount("empty", &self.roots_of(mount)[0].0, "tmpfs", MountFlags::empty(), None)?
+            }
+            (Outage::Full, _) => self.disk.fill()?,
+        }
+        self.outages.insert(mount, (outage, stall));
         Ok(())
     }
 
-    /// Closing the group allows everything that waits.
-    pub(crate) fn resume(&mut self) {
-        self.stall = None;
+    pub(crate) fn mend(&mut self, mount: Option<u16>) -> anyhow::Result<()> {
+        match (self.outages.remove(&mount), mount) {
+            (None | Some((Outage::Stalled, _)), _) => {}
+            (Some((Outage::Away, _)), None) => fs::rename(self.elsewhere(), self.disk.data())?,
+            (Some((Outage::Away, _)), Some(_)) => {
+                mount::unmount(&self.roots_of(mount)[0].0, UnmountFlags::DETACH)?
+            }
+            (Some((Outage::Full, _)), _) => self.disk.make_room()?,
+        }
+        Ok(())
+    }
+
+    pub(super) fn end_stalls(&mut self) {
+        self.outages.retain(|_, (outage, _)| *outage != Outage::Stalled);
+    }
+
+    pub(super) fn disk(&self) -> &Disk {
+        &self.disk
+    }
+
+    fn elsewhere(&self) -> PathBuf {
+        self.disk.data().with_extension("away")
+    }
+
+    fn roots_of(&self, mount: Option<u16>) -> &[(PathBuf, File)] {
+        mount.map_or(&self.roots, |number| std::slice::from_ref(&self.roots[usize::from(number) + 1]))
+    }
+
+    fn stall(&self, mount: Option<u16>) -> nix::Result<Fanotify> {
+        let group =
+            Fanotify::init(InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_CLOEXEC, EventFFlags::O_RDONLY)?;
+        for (_, root) in self.roots_of(mount) {
+            let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_MOUNT;
+            group.mark(flags, MaskFlags::FAN_OPEN_PERM, root, None::<&Path>)?;
+        }
+        Ok(group)
     }
 }
 
 impl Drop for Store {
     fn drop(&mut self) {
-        let _ = unmount(&self.dir, UnmountFlags::DETACH);
+        for (view, _) in &self.roots[1..] {
+            while mount::unmount(view, UnmountFlags::DETACH).is_ok() {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_hits_whom_it_should_and_loses_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("store")).unwrap();
+        let mut store = Store::new(dir.path(), 2).unwrap();
+        let mut names = 0..;
+        let mut who_can_write = || {
+            [None, Some(0), Some(1)].map(|mount| {
+                let name = names.next().unwrap().to_string();
+                fs::write(Store::path(dir.path(), mount).join(name), [1; 8192]).is_ok()
+            })
+        };
+        for (mount, outage, expected) in [
+            (Some(0), Outage::Away, [true, false, true]),
+            (None, Outage::Away, [false; 3]),
+            (None, Outage::Full, [false; 3]),
+        ] {
+            store.fail(mount, outage).unwrap();
+            assert_eq!(who_can_write(), expected, "{outage:?}");
+            store.mend(mount).unwrap();
+            assert_eq!(who_can_write(), [true; 3]);
+        }
+        assert!(Store::path(dir.path(), Some(0)).join("0").exists());
     }
 }

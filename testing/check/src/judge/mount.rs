@@ -1,0 +1,74 @@
+//! What all processes on one mount have in common. A mount can't tell its jobs apart, so neither do these rules.
+
+use super::excuses::Span;
+use super::history::Op;
+use crate::record::{Call, MILLISECOND, Shards, Time};
+
+/// Two probes in a row that take less than this leave no room for an election between them.
+const UNBROKEN: i64 = 500 * MILLISECOND;
+
+/// Calls from every round.
+#[derive(Default)]
+pub(super) struct Mount {
+    /// Failed syncs, and calls that found the mount dead.
+    reports: Vec<Span>,
+    /// Each `deputy loss --accept`, and calls that found the mount dead. No sync speaks for what came before one.
+    clean_slates: Vec<Span>,
+    successful_syncfs: Vec<Op>,
+    probes: Vec<Op>,
+}
+
+impl Mount {
+    pub(super) fn note(&mut self, op: &Op) {
+        let span = Span { from: op.start, to: op.end };
+        if op.found_mount_dead() || op.call.is_sync() && op.error.is_some() {
+            self.reports.push(span);
+        }
+        if op.found_mount_dead() || op.call == Call::AcceptLoss {
+            self.clean_slates.push(span);
+        }
+        match (&op.call, op.error) {
+            (Call::Syncfs, None) => self.successful_syncfs.push(op.clone()),
+            (Call::Probe { .. }, _) => self.probes.push(op.clone()),
+            _ => {}
+        }
+    }
+
+    pub(super) fn merge(&mut self, other: Mount) {
+        self.reports.extend(other.reports);
+        self.clean_slates.extend(other.clean_slates);
+        self.successful_syncfs.extend(other.successful_syncfs);
+        self.successful_syncfs.sort_by_key(|op| op.start);
+        self.probes.extend(other.probes);
+    }
+
+    pub(super) fn may_have_reported(&self, from: Time, to: Time) -> bool {
+        self.reports.iter().any(|span| span.meets(from, to))
+    }
+
+    pub(super) fn may_have_started_afresh(&self, from: Time, to: Time) -> bool {
+        self.clean_slates.iter().any(|span| span.meets(from, to))
+    }
+
+    /// The first `syncfs`, by any process, that began after the time and succeeded.
+    pub(super) fn syncfs_after(&self, time: Time) -> Option<&Op> {
+        self.successful_syncfs.get(self.successful_syncfs.partition_point(|op| op.start <= time))
+    }
+
+    pub(super) fn probes_during(&self, from: Time, to: Time) -> &[Op] {
+        let first = self.probes.partition_point(|op| op.end < from);
+        &self.probes[first..self.probes.partition_point(|op| op.start <= to).max(first)]
+    }
+
+    /// When, around the two times, all these shards were saving this mount's changes promptly.
+    pub(super) fn served(&self, shards: Shards, from: Time, to: Time) -> impl Iterator<Item = Span> {
+        let is_proof = move |op: &Op| {
+            op.error.is_none()
+                && matches!(op.call, Call::Probe { shards: probed, .. } if probed.covers(shards))
+        };
+        let pairs = self.probes_during(from - UNBROKEN, to + UNBROKEN).windows(2);
+        let prompt =
+            pairs.filter(move |pair| pair.iter().all(is_proof) && pair[1].end - pair[0].start < UNBROKEN);
+        prompt.map(|pair| Span { from: pair[0].end, to: pair[1].end })
+    }
+}
