@@ -15,6 +15,8 @@ const FILE: Ino = Ino(10);
 const A: u16 = 0;
 const B: u16 = 1;
 const C: u16 = 2;
+/// Another process on the mount of `A`.
+const A2: u16 = 100;
 const HELD: [Promise; 0] = [];
 
 /// Calls follow each other unless `meanwhile` says otherwise. Each takes a millisecond.
@@ -34,7 +36,10 @@ impl Script {
 
     fn event(mut self, worker: u16, call: Call, error: Option<Errno>, length_ms: i64) -> Script {
         let (start, end) = (Time(self.now_ms * MILLISECOND), Time((self.now_ms + length_ms) * MILLISECOND));
-        let actor = Actor { worker: Worker(worker), role: Role::Builder };
+        let actor = match worker {
+            A2 => Actor { worker: Worker(A), role: Role::Sharer },
+            _ => Actor { worker: Worker(worker), role: Role::Builder },
+        };
         self.events.entry(actor).or_default().push(Event { round: 0, start, end, call, error });
         self.now_ms += length_ms + 1;
         self
@@ -71,19 +76,21 @@ impl Script {
     }
 
     fn evicted(self, worker: u16) -> Script {
-        self.fails(worker, Call::Syncfs, Errno::IO).syncs(worker)
+        self.reports(worker).ok(worker, Call::AcceptLoss).syncs(worker)
+    }
+
+    fn reports(self, worker: u16) -> Script {
+        self.fails(worker, Call::Syncfs, Errno::IO)
+    }
+
+    fn at_second(self, second: i64) -> Script {
+        Script { now_ms: 1000 * second, ..self }
     }
 
     fn fault(mut self, harm: Harm, worker: Option<u16>, seconds: f64) -> Script {
         let from = self.now_ms as f64 / 1000.0;
-        let fault = Fault {
-            harm,
-            worker: worker.map(Worker),
-            is_partial: false,
-            from,
-            to: Some(from + seconds),
-            what: String::new(),
-        };
+        let fault =
+            Fault { harm, worker: worker.map(Worker), from, to: Some(from + seconds), what: String::new() };
         self.faults.get_or_insert_default().push(fault);
         self
     }
@@ -178,11 +185,83 @@ fn a_lost_change_cannot_come_back() {
 }
 
 #[test]
-fn a_loss_is_a_suffix_until_it_has_been_reported() {
+fn a_loss_is_a_suffix_until_it_has_been_accepted() {
     let two = || created().ok(A, create(1, 11)).evicted(A);
     assert_eq!(two().ok(B, list(&[(0, 10)])).broken(), HELD);
     assert_eq!(two().ok(B, list(&[(1, 11)])).broken(), [Prefix]);
     assert_eq!(created().evicted(A).ok(A, create(1, 11)).syncs(A).ok(B, list(&[(1, 11)])).broken(), HELD);
+}
+
+#[test]
+fn no_process_uses_up_the_error_of_another_or_its_own() {
+    for (told, told_next) in [(A2, A), (A, A2), (A, A)] {
+        let reported = || created().reports(told);
+        for sync in [Call::Syncfs, Call::Fsync { ino: DIR }, Call::Fsync { ino: FILE }] {
+            assert_eq!(reported().ok(told_next, sync.clone()).misses(B, 0).broken(), [SavedLoudOrFresh]);
+            assert_eq!(reported().ok(told, Call::AcceptLoss).ok(told_next, sync).misses(B, 0).broken(), HELD);
+        }
+        assert_eq!(reported().ok(told_next, Call::Fsync { ino: OTHER_DIR }).misses(B, 0).broken(), HELD);
+    }
+}
+
+#[test]
+fn a_sync_speaks_for_no_change_that_was_still_under_way() {
+    for sync in [Call::Syncfs, Call::Fsync { ino: DIR }] {
+        let script = Script::new().meanwhile(A, create(0, 10)).ok(A2, sync);
+        assert_eq!(script.later().evicted(A).misses(B, 0).broken(), HELD);
+    }
+}
+
+#[test]
+fn a_loss_ends_by_itself_only_once_it_is_reported_and_its_directory_removed() {
+    let broken = |removed: Ino, is_reported| {
+        let top = |name| Entry { dir: Ino(99), name: Name::Gate(name as u32) };
+        let mkdir = |dir: Ino| Call::Create { at: top(dir.0), kind: Kind::Directory, ino: Some(dir) };
+        let lost = Script::new()
+            .ok(A, mkdir(DIR))
+            .ok(A, mkdir(OTHER_DIR))
+            .syncs(A)
+            .ok(A, create(0, 10))
+            .misses(B, 0);
+        let lost = if is_reported { lost.reports(A) } else { lost };
+        lost.ok(A, Call::Rmdir { at: top(removed.0), ino: Some(removed) }).syncs(A).broken()
+    };
+    assert_eq!(broken(DIR, true), HELD);
+    assert_eq!(broken(DIR, false), [FreshOrLoud]);
+    assert_eq!(broken(OTHER_DIR, true), [FreshOrLoud]);
+}
+
+#[test]
+fn no_done_follows_a_lost_part() {
+    let done = |script: Script| script.at_second(10).reports(A2).ok(A, create(1, 11)).evicted(A);
+    assert_eq!(done(created()).ok(B, list(&[(1, 11)])).broken(), [Prefix]);
+    assert_eq!(done(created().ok(B, list(&[]))).ok(B, list(&[(1, 11)])).broken(), [Prefix]);
+    let unwritten = done(created().syncs(A).ok(A, write(1, None)));
+    assert_eq!(unwritten.sees(B, 1, 11).ok(B, read(Cell::Empty)).broken(), [Prefix]);
+    let shared = Script::new().ok(C, create(2, 12)).ok(A, create(0, 10));
+    assert_eq!(done(shared).misses(B, 0).sees(B, 1, 11).broken(), HELD);
+}
+
+#[test]
+fn a_damaged_directory_can_be_cleaned_up_but_one_session_loses_only_a_suffix() {
+    let broken = |second| {
+        let lost = Script::new().ok(A, create(1, 11)).syncs(A).at_second(2).ok(A, create(0, 10));
+        let lost = if second > 2 { lost.at_second(second) } else { lost };
+        lost.ok(A, Call::Unlink { at: at(1) }).evicted(A).ok(B, list(&[])).broken()
+    };
+    assert_eq!(broken(10), HELD);
+    assert_eq!(broken(2), [Prefix]);
+}
+
+#[test]
+fn a_directory_that_has_changed_has_another_mtime() {
+    let stat = |mtime| Call::StatDirectory { dir: DIR, mtime };
+    let changed = || Script::new().ok(B, stat(1)).ok(A, create(0, 10));
+    assert_eq!(changed().ok(B, stat(2)).syncs(A).broken(), HELD);
+    assert_eq!(changed().ok(B, stat(1)).syncs(A).broken(), [FreshTimes]);
+    assert_eq!(changed().ok(B, stat(1)).evicted(A).broken(), HELD);
+    let under_way = Script::new().ok(B, stat(1)).meanwhile(A, create(0, 10)).ok(B, stat(1));
+    assert_eq!(under_way.later().syncs(A).broken(), HELD);
 }
 
 #[test]
@@ -330,25 +409,77 @@ fn a_reader_waits_for_servers_but_not_for_a_dead_mount() {
     assert_eq!(wait(Harm::MountKilled, Some(A), 5500), HELD);
     assert_eq!(wait(Harm::MountKilled, Some(A), 7000), [BoundedWait]);
     assert_eq!(wait(Harm::MountSilenced, Some(A), 7000), [BoundedWait]);
-    assert_eq!(wait(Harm::MountDeafened, Some(A), 7000), HELD);
-    assert_eq!(wait(Harm::MountDeafened, Some(A), 8500), [BoundedWait]);
     assert_eq!(wait(Harm::MountSilenced, Some(B), 21_000), HELD);
     assert_eq!(wait(Harm::Servers, None, 21_000), HELD);
 }
 
 #[test]
-fn ebusy_needs_a_stalled_store_or_a_mount_stuck_in_a_change() {
-    let busy = |script: Script| {
-        Script { now_ms: 1000, ..script }.event(B, list(&[]), Some(Errno::BUSY), 5000).broken()
+fn further_failures_do_not_restart_a_readers_wait() {
+    let dead = || Script::new().fault(Harm::MountKilled, Some(A), 20.0).at_second(5);
+    let broken = |script: Script, ms| script.at_second(1).event(B, list(&[]), None, ms).broken();
+    assert_eq!(broken(dead().fault(Harm::MountKilled, Some(C), 20.0), 9000), [BoundedWait]);
+    // The servers count as down from second 5 to second 11.
+    assert_eq!(broken(dead().fault(Harm::Servers, None, 1.0), 11_500), HELD);
+    assert_eq!(broken(dead().fault(Harm::Servers, None, 1.0), 12_500), [BoundedWait]);
+}
+
+#[test]
+fn time_between_elections_counts_if_probes_show_that_every_shard_served() {
+    let far_file = Ino(1 << 48);
+    let broken = |shards, probe_ms: i64| {
+        let mut script = Script::new().ok(B, create(0, 10)).ok(B, create(1, far_file.0));
+        for election in 0..5 {
+            script = script
+                .at_second(2 + 3 * election)
+                .fault(Harm::Servers, None, 0.2)
+                .at_second(3 + 3 * election);
+            for _ in 0..2000 / probe_ms {
+                script = script.event(A2, Call::Probe { slot: 0, shards }, None, probe_ms - 1);
+            }
+        }
+        script.at_second(2).event(A, Call::Peek { slot: 1 }, None, 15_000).broken()
     };
-    let fault = |harm| Script::new().fault(harm, None, 6.0);
-    let stuck = |script: Script| script.event(A, create(0, 10), None, 6000);
-    assert_eq!(busy(fault(Harm::Store)), HELD);
-    assert_eq!(busy(stuck(fault(Harm::Servers))), HELD);
-    assert_eq!(busy(fault(Harm::Servers)), [NothingFails]);
-    assert_eq!(busy(stuck(fault(Harm::Nothing))), [NothingFails]);
-    assert_eq!(busy(stuck(fault(Harm::Nothing).fault(Harm::MountSilenced, Some(A), 6.0))), [NothingFails]);
-    assert_eq!(busy(stuck(fault(Harm::Servers).fault(Harm::MountSilenced, Some(A), 6.0))), [NothingFails]);
+    let one = Shards::default().with(FILE);
+    assert_eq!(broken(one.with(far_file), 100), [BoundedWait]);
+    assert_eq!(broken(one.with(far_file), 1000), HELD);
+    assert_eq!(broken(one, 100), HELD);
+}
+
+#[test]
+fn the_other_servers_must_go_on_without_one() {
+    let lost = || Script::new().fault(Harm::OneServer, None, 50.0);
+    assert_eq!(lost().event(B, list(&[]), None, 15_000).broken(), HELD);
+    assert_eq!(lost().event(B, list(&[]), None, 17_000).broken(), [BoundedWait]);
+    let restart = lost().at_second(31).fault(Harm::Servers, None, 1.0);
+    assert_eq!(restart.event(B, list(&[]), None, 13_000).broken(), [BoundedWait]);
+    assert_eq!(lost().evicted(A).broken(), [NothingFails]);
+}
+
+#[test]
+fn only_contents_and_what_is_unsaved_wait_for_the_store() {
+    let broken =
+        |script: Script, call| script.fault(Harm::Store, None, 10.0).event(B, call, None, 10_000).broken();
+    let saved = || created().syncs(A);
+    let stat = Call::Stat { file: FILE, cells: None, mode: 0, links: 1, time: 0 };
+    for call in [Call::Lookup { at: at(0), ino: Some(FILE) }, list(&[(0, 10)]), stat.clone()] {
+        assert_eq!(broken(saved(), call.clone()), [SavedStaysReadable]);
+        assert_eq!(broken(created(), call), HELD);
+    }
+    assert_eq!(broken(saved().ok(A, write(1, None)), stat), HELD);
+    assert_eq!(broken(saved().ok(A, write(1, None)), list(&[(0, 10)])), [SavedStaysReadable]);
+    assert_eq!(broken(saved(), read(Cell::Empty)), HELD);
+
+    let probing = || Script::new().meanwhile(A, Call::Probe { slot: 1, shards: Shards::default() });
+    assert_eq!(broken(probing(), Call::Peek { slot: 0 }), [SavedStaysReadable]);
+    assert_eq!(broken(probing(), Call::Peek { slot: 1 }), HELD);
+}
+
+#[test]
+fn nothing_excuses_ebusy() {
+    for harm in [Harm::Store, Harm::Servers, Harm::MountSilenced] {
+        let stuck = Script::new().fault(harm, Some(A), 6.0).event(A, create(0, 10), None, 6000);
+        assert_eq!(stuck.at_second(1).event(B, list(&[]), Some(Errno::BUSY), 5000).broken(), [NothingFails]);
+    }
 }
 
 #[test]

@@ -4,10 +4,11 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use nix::sys::fanotify::{EventFFlags, Fanotify, InitFlags, MarkFlags, MaskFlags};
 use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 
@@ -84,7 +85,13 @@ impl Store {
     pub(crate) fn mend(&mut self, mount: Option<u16>) -> anyhow::Result<()> {
         match (self.outages.remove(&mount), mount) {
             (None | Some((Outage::Stalled, _)), _) => {}
-            (Some((Outage::Away, _)), None) => fs::rename(self.elsewhere(), self.disk.data())?,
+            (Some((Outage::Away, _)), None) => {
+                // What a node has put in its place meanwhile is lost, as under a mount point.
+                while let Err(error) = fs::rename(self.elsewhere(), self.disk.data()) {
+                    ensure!(error.kind() == ErrorKind::DirectoryNotEmpty, error);
+                    let _ = fs::remove_dir_all(self.disk.data());
+                }
+            }
             (Some((Outage::Away, _)), Some(_)) => {
                 mount::unmount(&self.roots_of(mount)[0].0, UnmountFlags::DETACH)?
             }
