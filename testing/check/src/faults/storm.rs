@@ -79,7 +79,7 @@ pub(crate) enum Kind {
     Checkpoint,
     Disk,
     Store,
-    /// Only the store fails, for longer than a reader may wait.
+    /// The servers are well, and the store fails for longer than a reader may wait.
     StoreAlone,
     /// One mount can't reach the store.
     MountWithoutStore,
@@ -172,22 +172,20 @@ impl Storms {
             }
             Kind::Disk => self.lose_disk(),
             Kind::Store => vec![self.on_store(2000..10_000), self.on_any(), self.on_any()],
-            Kind::StoreAlone => vec![self.on_store(8000..11_000)],
+            Kind::StoreAlone => {
+                let outage = self.on_store(8000..11_000);
+                self.with_faults_on_mounts(outage, 2, 500..1500)
+            }
             Kind::MountWithoutStore => {
-                let outage = if self.rng.bool() { Outage::Stalled } else { Outage::Away };
-                let target = self.mount();
-                vec![
-                    self.blow(Action::FailStore(outage), target, 8000..11_000),
-                    self.on_mount(),
-                    self.on_mount(),
-                ]
+                let (outage, mount) =
+                    (if self.rng.bool() { Outage::Stalled } else { Outage::Away }, self.mount());
+                let outage = self.blow(Action::FailStore(outage), mount, 8000..11_000);
+                self.with_faults_on_mounts(outage, 4, 0..1500)
             }
             Kind::HiddenLeader => {
                 let (cut, leader) = (self.impair(Impairment::Cut, Peers::Mounts), self.leader());
-                let mut blows =
-                    vec![Blow { must_be_ridden_out: true, ..self.blow(cut, leader, 19_000..21_000) }];
-                blows.extend((0..4).map(|_| Blow { after: self.millis(2000..3500), ..self.on_mount() }));
-                blows
+                let cut = Blow { must_be_ridden_out: true, ..self.blow(cut, leader, 19_000..21_000) };
+                self.with_faults_on_mounts(cut, 7, 1500..2500)
             }
             Kind::Elections => self.elections(),
             Kind::SecondRestart => self.second_restart(),
@@ -197,7 +195,8 @@ impl Storms {
                 } else {
                     self.blow(Action::Kill, Target::AllServers, 0..1)
                 };
-                vec![Blow { lasts: self.millis(46_000..52_000), ..long }, self.on_mount()]
+                let long = Blow { lasts: self.millis(46_000..52_000), ..long };
+                self.with_faults_on_mounts(long, 16, 2000..3000)
             }
         };
         if self.rng.bool() {
@@ -307,6 +306,11 @@ impl Storms {
         Blow { aim, ..self.blow(action, target, millis) }
     }
 
+    fn with_faults_on_mounts(&mut self, first: Blow, count: u8, gap_ms: Range<u64>) -> Vec<Blow> {
+        let rest = (0..count).map(|_| Blow { after: self.millis(gap_ms.clone()), ..self.on_mount() });
+        [first].into_iter().chain(rest).collect()
+    }
+
     fn on_store(&mut self, millis: Range<u64>) -> Blow {
         let outage = [Outage::Stalled, Outage::Away, Outage::Full][self.rng.usize(..3)];
         self.blow(Action::FailStore(outage), Target::AllServers, millis)
@@ -330,9 +334,8 @@ impl Storms {
         let first = self.rng.u16(..self.size.servers);
         let second = (first + self.rng.u16(1..self.size.servers)) % self.size.servers;
         let [first, second] = [first, second].map(|number| Target::Node(Node::Server(number)));
-        let mut blows =
-            vec![Blow { must_be_ridden_out: true, ..self.blow(Action::Kill, first, 46_000..48_000) }];
-        blows.extend((0..14).map(|_| Blow { after: Duration::from_secs(2), aim: None, ..self.on_mount() }));
+        let death = Blow { must_be_ridden_out: true, ..self.blow(Action::Kill, first, 49_000..51_000) };
+        let mut blows = self.with_faults_on_mounts(death, 14, 2000..2050);
         let action =
             [Action::Kill, Action::PowerCut, Action::EmptyDisk, Action::OldDisk][self.rng.usize(..4)];
         blows.push(Blow { after: self.millis(2000..3000), ..self.blow(action, second, 100..1500) });

@@ -14,8 +14,9 @@ const LOOKUP_LIFETIME: i64 = 10 * SECOND;
 pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option<Violation> {
     let error = op.error?;
     let (worker, end) = (op.actor.worker, op.end + round.history.uncertainty);
-    // A loss stays with a file or directory until it is accepted, so anything since the tree was made counts.
-    let since = if op.call == Call::Syncfs { op.last_settled } else { round.ops[0].start };
+    // A loss lasts until a `syncfs` can succeed. Descriptors of what it hit fail for as long as the tree lasts.
+    let since =
+        if op.call == Call::Syncfs { op.last_settled } else { op.last_settled.min(round.ops[0].start) };
     let was_killed = || excuses.is_none_or(|excuses| excuses.was_killed(worker, since, end));
     let was_evicted = || excuses.is_none_or(|excuses| excuses.may_be_evicted(worker, since, end));
     let is_gone = || {
@@ -52,10 +53,7 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
                 "ESTALE, though the directory was neither removed nor lost",
             )
         }
-        (Errno::IO, _) => (
-            was_evicted() || excuses.is_some_and(|excuses| may_report_an_unplaced_loss(round, op, excuses)),
-            "EIO on a mount that was never away long enough to be evicted",
-        ),
+        (Errno::IO, _) => (was_evicted(), "EIO on a mount that was never away long enough to be evicted"),
         (Errno::CANCELED, Call::AcceptLoss) => {
             (was_killed(), "`deputy loss --accept` failed on a live mount")
         }
@@ -63,18 +61,4 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
         _ => (false, "an error that nothing in the documents allows"),
     };
     (!is_allowed).then(|| Violation::about(Promise::NothingFails, claim, op))
-}
-
-/// Whether this is an `fsync` on a directory, by a process that has had no successful `syncfs` since its mount
-/// may have been evicted. A lost write whose directory the mount can't name fails that, however new the directory.
-fn may_report_an_unplaced_loss(round: &Round, op: &Op, excuses: &Excuses) -> bool {
-    let Call::Fsync { ino } = op.call else { return false };
-    // The number of a directory that many make at once is not in the record of its `mkdir`. That of a file is.
-    let makes_it_a_file = |other: &Op| match other.call {
-        Call::Create { kind: Kind::File, ino: made, .. } | Call::OpenOrCreate { ino: made, .. } => {
-            made == Some(ino)
-        }
-        _ => false,
-    };
-    !round.ops.iter().any(makes_it_a_file) && excuses.may_be_evicted(op.actor.worker, op.last_settled, op.end)
 }

@@ -184,7 +184,7 @@ impl<'a> Fates<'a> {
         let mut tell_sync = |sync: &Op| {
             let has_failed =
                 self.history.mount(op).may_have_reported(op.start, sync.end) && sync.call.is_sync();
-            violation.tell(sync, if has_failed { "a sync had failed, but no loss was accepted" } else { "" });
+            violation.tell(sync, if has_failed { "a call had failed, but no loss was accepted" } else { "" });
         };
         match (fate, self.syncfs_after(id)) {
             (Fate::Kept(Proof::Syncfs), Some(syncfs)) => tell_sync(syncfs),

@@ -1,5 +1,7 @@
 //! What all processes on one mount have in common. A mount can't tell its jobs apart, so neither do these rules.
 
+use rustix::io::Errno;
+
 use super::excuses::Span;
 use super::history::Op;
 use crate::record::{Call, MILLISECOND, Shards, Time};
@@ -10,7 +12,7 @@ const UNBROKEN: i64 = 500 * MILLISECOND;
 /// Calls from every round.
 #[derive(Default)]
 pub(super) struct Mount {
-    /// Failed syncs, and calls that found the mount dead.
+    /// Calls that gave `EIO`, and calls that found the mount dead.
     reports: Vec<Span>,
     /// Each `deputy loss --accept`, and calls that found the mount dead. No sync speaks for what came before one.
     clean_slates: Vec<Span>,
@@ -21,7 +23,7 @@ pub(super) struct Mount {
 impl Mount {
     pub(super) fn note(&mut self, op: &Op) {
         let span = Span { from: op.start, to: op.end };
-        if op.found_mount_dead() || op.call.is_sync() && op.error.is_some() {
+        if op.found_mount_dead() || op.error == Some(Errno::IO) {
             self.reports.push(span);
         }
         if op.found_mount_dead() || op.call == Call::AcceptLoss {

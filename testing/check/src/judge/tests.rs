@@ -546,19 +546,10 @@ fn einval_needs_a_new_parent_that_was_once_inside_the_directory() {
 }
 
 #[test]
-fn an_old_eviction_fails_the_fsync_of_a_new_directory_only_until_a_syncfs() {
-    let broken = |kind, is_reported: bool| {
-        let mut script = Script::new().fault(Harm::MountSilenced, Some(A), 6.0);
-        script.now_ms += 100_000;
-        if is_reported {
-            script = script.syncs(A);
-        }
-        let make = Call::Create { at: at(0), kind, ino: Some(FILE) };
-        script.ok(B, make).syncs(B).fails(A, Call::Fsync { ino: FILE }, Errno::IO).broken()
-    };
-    assert_eq!(broken(Kind::Directory, false), HELD);
-    assert_eq!(broken(Kind::Directory, true), [NothingFails]);
-    assert_eq!(broken(Kind::File, false), [NothingFails]);
+fn an_old_eviction_fails_calls_in_a_new_tree_only_until_a_syncfs_succeeds() {
+    let evicted = || Script::new().fault(Harm::MountSilenced, Some(A), 6.0).at_second(100);
+    assert_eq!(evicted().fails(A, Call::Fsync { ino: DIR }, Errno::IO).broken(), HELD);
+    assert_eq!(evicted().syncs(A).fails(A, Call::Fsync { ino: DIR }, Errno::IO).broken(), [NothingFails]);
 }
 
 #[test]
