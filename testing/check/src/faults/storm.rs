@@ -83,6 +83,8 @@ pub(crate) enum Kind {
     StoreAlone,
     /// One mount can't reach the store.
     MountWithoutStore,
+    /// Mounts go silent with much that is unsaved.
+    Losses,
     /// A leader is reached by its peers, but by no mount.
     HiddenLeader,
     /// A holder is dead while leaders change every three seconds.
@@ -94,7 +96,7 @@ pub(crate) enum Kind {
 }
 
 /// Dealt like cards, so that even a short run meets most kinds.
-const DECK: [Kind; 17] = {
+const DECK: [Kind; 18] = {
     use Kind::*;
     [
         Mounts,
@@ -112,6 +114,7 @@ const DECK: [Kind; 17] = {
         Store,
         StoreAlone,
         MountWithoutStore,
+        Losses,
         HiddenLeader,
         Elections,
     ]
@@ -187,6 +190,7 @@ impl Storms {
                 let cut = Blow { must_be_ridden_out: true, ..self.blow(cut, leader, 19_000..21_000) };
                 self.with_faults_on_mounts(cut, 7, 1500..2500)
             }
+            Kind::Losses => (0..3).flat_map(|_| self.loss()).collect(),
             Kind::Elections => self.elections(),
             Kind::SecondRestart => self.second_restart(),
             Kind::Marathon => {
@@ -314,6 +318,14 @@ impl Storms {
     fn on_store(&mut self, millis: Range<u64>) -> Blow {
         let outage = [Outage::Stalled, Outage::Away, Outage::Full][self.rng.usize(..3)];
         self.blow(Action::FailStore(outage), Target::AllServers, millis)
+    }
+
+    /// While its store hangs, a mount goes on working and saves nothing.
+    fn loss(&mut self) -> [Blow; 2] {
+        let mount = self.mount();
+        let backlog = self.blow(Action::FailStore(Outage::Stalled), mount, 5500..6500);
+        let silence = Blow { after: self.millis(100..600), ..self.blow(Action::Pause, mount, 6000..7000) };
+        [Blow { after: Duration::ZERO, aim: Some(Aim::At(Cue::Changed)), ..backlog }, silence]
     }
 
     fn elections(&mut self) -> Vec<Blow> {
