@@ -467,6 +467,9 @@ fn only_contents_and_what_is_unsaved_wait_for_the_store() {
     }
     assert_eq!(broken(saved().ok(A, write(1, None)), stat), HELD);
     assert_eq!(broken(saved().ok(A, write(1, None)), list(&[(0, 10)])), [SavedStaysReadable]);
+    let look_up = || Call::Lookup { at: at(0), ino: Some(FILE) };
+    assert_eq!(broken(saved().ok(A, create(1, 11)), look_up()), [SavedStaysReadable]);
+    assert_eq!(broken(saved().meanwhile(B, create(1, 11)), look_up()), HELD);
     assert_eq!(broken(saved(), read(Cell::Empty)), HELD);
 
     let probing = || Script::new().meanwhile(A, Call::Probe { slot: 1, shards: Shards::default() });

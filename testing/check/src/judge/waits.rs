@@ -8,7 +8,7 @@ use super::history::Op;
 use super::round::Round;
 use super::story::{Promise, Violation};
 use super::verdict::Tally;
-use crate::record::{Call, Ino, Name, SECOND, Time};
+use crate::record::{Call, Entry, Ino, Name, SECOND, Time};
 
 /// The recall timeout, and the second that is allowed for evicting a dead holder.
 const LONGEST_READ: i64 = 6 * SECOND;
@@ -58,7 +58,22 @@ pub(super) fn check(round: &Round, op: &Op, excuses: &Excuses, tally: &mut Tally
 /// All calls may, but those that read names and attributes of what is saved and untouched since.
 fn may_need_the_store(round: &Round, op: &Op) -> bool {
     let (from, to) = (op.start - round.history.uncertainty, op.end + round.history.uncertainty);
-    let is_touched = |ino| round.ops.iter().any(|other| touches(round, other, ino, from, to));
+    // Attempts count too: they may wait for what is unsaved, ahead of the reader.
+    let is_unsaved = |other: &&Op| {
+        let saving = round.history.mount(other).syncfs_after(other.end);
+        !other.call.is_read() && other.start <= to && saving.is_none_or(|syncfs| from <= syncfs.end)
+    };
+    let unsaved: Vec<&Op> = round.ops.iter().filter(is_unsaved).collect();
+    let is_name_touched =
+        |at: Entry| unsaved.iter().any(|other| other.call.entries().any(|entry| entry == at));
+    let is_inode_touched = |ino: Ino| {
+        round.tree.names(ino, Time::NEVER).any(is_name_touched)
+            || unsaved
+                .iter()
+                .any(|other| other.call.subject() == Some(ino) || other.call == Call::Lock { file: ino })
+    };
+    let changes_in =
+        |dir: Ino| unsaved.iter().filter(move |other| other.call.entries().any(|at| at.dir == dir));
     match op.call {
         Call::Peek { slot } => {
             let others = round.history.mounts().filter(|(worker, _)| *worker != op.actor.worker);
@@ -67,35 +82,21 @@ fn may_need_the_store(round: &Round, op: &Op) -> bool {
         }
         // Other rounds change that directory too.
         Call::Lookup { at, .. } if matches!(at.name, Name::Round(_)) => true,
-        Call::Lookup { at, .. } => is_touched(at.dir) || round.tree.inodes(at).any(is_touched),
+        Call::Lookup { at, .. } => {
+            // The kernel locks a directory for as long as a change in it lasts.
+            let is_locked = changes_in(at.dir)
+                .any(|other| other.actor.worker == op.actor.worker && op.start <= other.end);
+            is_locked || is_name_touched(at) || round.tree.inodes(at).chain([at.dir]).any(is_inode_touched)
+        }
         // One `stat` by name is recorded as a lookup too, and judged as that.
         Call::Stat { file, .. } => {
-            is_touched(file)
-                || round
-                    .ops
-                    .iter()
-                    .any(|other| (other.actor, other.start) == (op.actor, op.start) && other.call != op.call)
+            let is_twin =
+                |other: &Op| (other.actor, other.start) == (op.actor, op.start) && other.call != op.call;
+            is_inode_touched(file) || round.ops.iter().any(is_twin)
         }
-        Call::List { dir, .. } | Call::StatDirectory { dir, .. } => is_touched(dir),
+        Call::List { dir, .. } | Call::StatDirectory { dir, .. } => {
+            is_inode_touched(dir) || changes_in(dir).next().is_some()
+        }
         _ => true,
     }
-}
-
-/// Whether the call is an attempt to change or lock the inode that may be unsaved between the two times.
-fn touches(round: &Round, op: &Op, ino: Ino, from: Time, to: Time) -> bool {
-    let has = |entry| round.tree.names(ino, Time::NEVER).any(|at| at == entry);
-    let concerns_it = match op.call {
-        Call::Unlink { at }
-        | Call::Rmdir { at, .. }
-        | Call::Create { at, .. }
-        | Call::OpenOrCreate { at, .. } => at.dir == ino || has(at),
-        Call::Rename { from, to, .. } | Call::Link { from, to, .. } => {
-            [from, to].into_iter().any(|at| at.dir == ino || has(at))
-        }
-        Call::Lock { file } => file == ino,
-        _ => op.call.subject() == Some(ino),
-    };
-    concerns_it
-        && op.start <= to
-        && round.history.mount(op).syncfs_after(op.end).is_none_or(|syncfs| from <= syncfs.end)
 }

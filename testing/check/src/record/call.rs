@@ -186,6 +186,19 @@ impl Call {
         pair.into_iter().flatten()
     }
 
+    /// The names that the call tries to change, or links from.
+    pub(crate) fn entries(&self) -> impl Iterator<Item = Entry> + use<> {
+        let pair = match *self {
+            Call::Create { at, .. }
+            | Call::OpenOrCreate { at, .. }
+            | Call::Unlink { at }
+            | Call::Rmdir { at, .. } => [Some(at), None],
+            Call::Link { from, to, .. } | Call::Rename { from, to, .. } => [Some(from), Some(to)],
+            _ => [None, None],
+        };
+        pair.into_iter().flatten()
+    }
+
     /// The inode that the call makes, names anew or changes.
     pub(crate) fn subject(&self) -> Option<Ino> {
         match *self {

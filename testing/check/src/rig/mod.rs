@@ -107,9 +107,6 @@ impl Rig {
         let (servers, shards) = (size.servers.to_string(), size.shards.to_string());
         run(Command::new(&deputy).arg("up").arg(dir).args([
             "--no-start",
-            // Short enough for a fault to outlast it.
-            "--reconnect-window",
-            "45s",
             "--servers",
             &servers,
             "--shards",
