@@ -33,6 +33,69 @@ are now left out when more than 64 calls are under way on one register; so are t
 - **Wrong guess:** that each recording process may tie the monotonic clock to the wall clock by itself. A virtual machine stepped its wall clock
   (500 µs every 125 ms when measured), so a listing seemed to show a file 0.2 ms before its creation. A mount's processes now share one offset.
 
+## As strict as the promises
+
+The checker passed c8da5ff for hours, while people outside got wrong answers from it. It had been written from SEMANTICS.md, and
+had taken over that document's excuses. Its load and faults had gaps in the same places. These rules replaced them:
+
+| Was | Is |
+|---|---|
+| A sync spoke for its own process, and a failed one wiped the slate | A sync speaks for the whole mount, and only dealing with the loss wipes it |
+| Prefix ended once anybody had been told of a loss | It holds until the loss is accepted, for new entries in a directory that is not shared |
+| `EBUSY` had two excuses | It has none |
+| A wait was the longest stretch without a new fault; a deaf mount got 2 s more | A wait is a sum, and other mounts' faults are not looked at |
+| Any fault of a server excused all waiting | Not while probes show that every shard serves, nor for over 10 s where one server is lost |
+| A stalled store excused all waiting | Not for names and attributes that are saved |
+| Directories' times were not read | They must differ across a change |
+
+Three rules now allow something that they did not, because the promises or the design of losses require it:
+
+- Removals, and other names in a shared directory, may follow a loss that has not been reported yet.
+- `EIO` from an eviction may hit any call until a `syncfs` succeeds, not only an `fsync` on a directory.
+- A silence of 0.2 s, not 1.3 s, may cost a mount its unsaved work, but only while the record shows a read that had been waiting for 3 s. If a second
+  mount fails 4.4 s into a reader's wait, no system can both answer in time and be patient. The old rule reported three such evictions in 36 runs.
+
+**How to know that a shard served.** With a new leader every 3 s, the log of faults excuses every moment. We considered three kinds of evidence.
+`deputy status` called a leader healthy that no client reached. Other calls' answers may come from a cache. That left probes: a `chmod` and an
+`fsync` on every shard, from the reader's own mount. Only two mounts make them, since they keep streams flushed and so shrink what can be lost.
+
+**Why a reader of its own for the store.** Soon after an outage begins, the ordinary processes are stuck on contents or in a sync, so none is left to
+read a name. And once another mount has read a file, its writer holds no right that could get stuck. So each probe is read by the other mount, once.
+
+**Wrong guess:** that the old storms would lose enough work. A batch is saved within milliseconds, so 90 s of them gave 2 or 3 losses. Stalling a
+mount's store just before it is paused gives 13 or 14.
+
+The new checker against c8da5ff's file system, seed 1, 45 to 60 s each, on a busy machine:
+
+| `--storms` | Violations |
+|---|---|
+| `losses` | 70 of a sync that succeeded over a lost change |
+| `store-alone` | 22 errors; the ones shown were `EBUSY` |
+| `mount-without-store` | 10 errors in the first 30 s, likewise |
+| `elections` | A listing waited 23.6 s, in 18.5 s of which every shard served |
+| `hidden-leader` | Readers waited out all 20.6 s, and a mount that was never harmed gave `ESTALE` |
+| `second-restart` | 23 reads waited too long; the ones shown, until the first server was back |
+| `mounts` | 12 stale mtimes, and 11 of a sync that succeeded over a lost change |
+
+A hole in a prefix did not show there under its own name, since a successful sync vouched for the lost part first. So we took the new code, and let damaged
+directories take entries again. 90 s of `losses` then gave 13 violations of Prefix, and no other.
+
+## A failure whose output was lost
+
+`deputy check --seconds 120 --seed 176621947` once failed at c8da5ff on an overloaded machine, and nobody kept what it said. Every run now writes
+`report.txt`. We then ran c8da5ff's own checker 236 times, 120 of them with that seed, on twelve four-core machines: one to four checks at once, beside
+up to 64 busy loops and two writers, at load averages of about 24 to 80. Three runs failed, each by the file system's fault.
+
+| Seed | What the judge proved | Cause |
+|---|---|---|
+| **176621947** | `stat` showed a size from before another mount's write, which had returned 260 ms earlier | A second process on the reader's mount was truncating the file. Meanwhile the kernel ignores the size in the mount's answer, and shows the last one that it knew. |
+| 1205 | A listing waited 8.4 s | A paused mount woke up deaf, and was never evicted; presumably it renewed its lease before it could know |
+| 6108 | A listing waited 8.3 s | First for a dead mount, then for a live one that was stuck in an `rmdir` while cut off from one server |
+
+We can't know that the first is the failure that was lost. Once understood, it took two mounts, and neither a fault nor overload, to repeat: 80 stale `fstat`s in 273 tries. `strace`
+showed the mount answering with the right size. Trying its neighbours found worse: a `read` beside a one-byte `write` on the same mount stopped at the old end
+113 times in 117. The load seldom has two processes of one mount on one file, just after another mount has extended it.
+
 ## Planted bugs
 
 `make planted-bugs` at 1367715, seed 1, on four cores. A run is judged every 30 s, so that is the least.
@@ -71,7 +134,7 @@ The causes and fixes are in [bugs.md](bugs.md) and [moved-directories.md](moved-
 
 Each change was read by someone who had not made it.
 
-- **Loosened, with SEMANTICS.md,** where the system was not changed: `EBUSY` behind a live mount's change across shards, and 2 s more for a
+- **Loosened, with SEMANTICS.md, and since [taken back](#as-strict-as-the-promises),** where the system was not changed: `EBUSY` behind a live mount's change across shards, and 2 s more for a
   holder that can still send. The first is wider than the text, because which inodes a change holds can't be seen from outside, so every
   verdict counts its uses. A third, for `ESTALE` on a moved directory, went with the bug.
 - **Wrong, and replaced.** A mount may see its own write while that is still under way: the kernel caches the bytes before the mount hears

@@ -2,11 +2,14 @@
 
 use rustc_hash::FxHashMap;
 
+use super::history::History;
 use crate::record::{Fault, Harm, MILLISECOND, SECOND, Time, Worker};
 
 /// A mount that is away for less than this is back well within the recall timeout, even after TCP has
 /// doubled the gap by backing off.
 const HARMLESS_SILENCE: i64 = 1300 * MILLISECOND;
+/// A mount that fails while a reader has little of its timeout left can't be given that long, or promise 3 would break.
+const HARMLESS_SILENCE_IN_A_HURRY: i64 = 200 * MILLISECOND;
 /// Time to elect, catch up and reconnect once a fault is healed.
 const RECOVERY: i64 = 5 * SECOND;
 /// Time to notice that one server is of no use, and to go on without it.
@@ -42,7 +45,7 @@ pub(super) struct Excuses {
 }
 
 impl Excuses {
-    pub(super) fn new(faults: &[Fault]) -> Excuses {
+    pub(super) fn new(faults: &[Fault], history: &History) -> Excuses {
         let mut excuses = Excuses::default();
         let mut faults: Vec<_> = faults.iter().collect();
         faults.sort_by_key(|fault| fault.start());
@@ -70,7 +73,12 @@ impl Excuses {
                     } else {
                         (start, end)
                     };
-                    if silence.1 - silence.0 >= HARMLESS_SILENCE {
+                    let (from, to) = (start - history.uncertainty, end + history.uncertainty);
+                    let is_hurried = history
+                        .mounts()
+                        .any(|(other, mount)| other != worker && mount.had_impatient_reader(from, to));
+                    let harmless = if is_hurried { HARMLESS_SILENCE_IN_A_HURRY } else { HARMLESS_SILENCE };
+                    if silence.1 - silence.0 >= harmless {
                         excuses.evictable.push((worker, Span::after(silence.0, silence.1)));
                     }
                 }

@@ -34,7 +34,7 @@ use crate::record::Fault;
 
 /// Without `faults`, any error that some fault could cause is allowed, and waits are not judged.
 pub(crate) fn judge(history: &History, faults: Option<&[Fault]>) -> Verdict {
-    let excuses = faults.map(Excuses::new);
+    let excuses = faults.map(|faults| Excuses::new(faults, history));
     let mut verdict = Verdict::new(history, faults);
     verdict.violations = unique::check_inode_numbers(history);
     let rounds: Vec<_> =

@@ -403,6 +403,19 @@ fn only_a_long_silence_of_the_mount_itself_excuses_an_eviction() {
 }
 
 #[test]
+fn a_short_silence_excuses_an_eviction_only_as_a_readers_time_runs_out() {
+    let broken = |call, victim, second, seconds| {
+        let waiting = Script::new().event(B, call, None, 5000).at_second(second);
+        waiting.fault(Harm::MountSilenced, Some(victim), seconds).at_second(7).evicted(A).broken()
+    };
+    assert_eq!(broken(list(&[]), A, 5, 0.6), HELD);
+    assert_eq!(broken(list(&[]), A, 5, 0.1), [NothingFails]);
+    assert_eq!(broken(list(&[]), A, 2, 0.6), [NothingFails]);
+    assert_eq!(broken(list(&[]), C, 5, 0.6), [NothingFails]);
+    assert_eq!(broken(Call::Syncfs, A, 5, 0.6), [NothingFails]);
+}
+
+#[test]
 fn a_reader_waits_for_servers_but_not_for_a_dead_mount() {
     let wait =
         |harm, worker, ms| Script::new().fault(harm, worker, 20.0).event(B, list(&[]), None, ms).broken();
