@@ -98,15 +98,21 @@ showed the mount answering with the right size. Trying its neighbours found wors
 
 ## Planted bugs
 
-`make planted-bugs` at 1367715, seed 1, on four cores. A run is judged every 30 s, so that is the least.
+`scripts/planted-bugs`, seed 1, on four cores, with a debug build of the change that dropped `EBUSY`. A run is judged every 30 s, so that is the least.
 
-| Bug | Caught after | As |
-|---|---|---|
-| AnswerBeforeSync | 94 s | Saved, Loud or Fresh: a change is missing after its sync succeeded |
-| ReorderReplay | 153 s | Prefix |
-| SkipRecall | 32 s | Fresh or Loud: a change is missing that no sync reported lost |
-| SwallowError | 33 s | Saved, Loud or Fresh |
-| ReuseRange | 34 s | Unique |
+| Bug | `--storms` | Caught after | As |
+|---|---|---|---|
+| AnswerBeforeSync | all | 123 s | Saved, Loud or Fresh: a change is missing after its sync succeeded |
+| ReorderReplay | all | 123 s | Prefix |
+| SkipRecall | all | 33 s | Fresh or Loud: a change is missing that no sync reported lost |
+| SwallowError | all | 32 s | The same |
+| ReuseRange | all | 64 s | Unique |
+| ReportLossOnce | `losses` | 32 s | Saved, Loud or Fresh: a `syncfs` succeeded after an error, with no loss accepted |
+| AnswerBehindStore | `store-alone` | 33 s | A lookup of a saved name waited 9.2 s for the store |
+| RestartRecallTimeout | `elections` | 63 s | A lookup waited 15.4 s |
+| KeepUnreachableLeader | `hidden-leader` | 33 s | A listing waited out the whole fault |
+| KeepDeadVoter | `second-restart` | 63 s | A lookup waited 21.8 s, until the first server was back |
+| StaleDirTimes | all | 33 s | A directory changed, but not its mtime |
 
 From outside, a change that was lost looks like one that a stale cache hides, so two headings name several promises. A bug may also
 break another promise first. The script once accepted that; it now runs on until the bug's own promise is named.
