@@ -47,6 +47,7 @@ lint:
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	cargo-machete crates testing
+	scripts/check-dependencies
 	cargo deny --locked check licenses
 	@! cargo tree --locked --package deputy --edges normal --format '{p} {f}' | grep 'deputy-proto.*probes' \
 		|| { echo 'The program would be built with the planted bugs of the probes feature.'; exit 1; }

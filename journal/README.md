@@ -32,6 +32,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 **The network**
 - [What a message costs](connections.md)
+- [Times and hashes on the wire](times-and-hashes.md)
 - [Bounding what clients can cost a server](bounding-clients.md)
 - [One agent under the mount and the load generator](driver.md)
 

@@ -7,11 +7,9 @@
 //! the commit, the transaction is then aborted, and its call starts over. After it, the rights go back all the
 //! same, and their shard learns the fate from the coordinator.
 
-use std::hash::{DefaultHasher, Hasher};
-
 use deputy_namespace::{Effect, effects};
 use deputy_proto::probe;
-use deputy_proto::{Change, Ino, MAX_PREPARED, RecallKind, Record, Seq, ShardId, Span, TxnId};
+use deputy_proto::{Change, Ino, MAX_PREPARED, RecallKind, Record, Seq, ShardId, Span, TxnId, stable_hash};
 use smallvec::SmallVec;
 
 use crate::op::{Context, Op, Stage, Step, Stop};
@@ -173,9 +171,7 @@ impl Client {
 
     pub(crate) fn spread_home(&self, dir: Ino) -> ShardId {
         // A client's numbers come at regular intervals, so this takes a hash that mixes well.
-        let mut hasher = DefaultHasher::new();
-        hasher.write_u64(dir.0);
-        ShardId((hasher.finish() % u64::from(self.config.shards)) as u16)
+        ShardId((stable_hash(&dir.0.to_le_bytes()) % u64::from(self.config.shards)) as u16)
     }
 
     /// Moves an empty directory that is held whole to the shard that its number hashes to, unless it is there

@@ -6,6 +6,7 @@ mod attr;
 mod codec;
 mod entries;
 mod extents;
+mod hash;
 mod ids;
 mod leaf;
 mod lock;
@@ -23,6 +24,7 @@ pub use codec::{
 };
 pub use entries::Entries;
 pub use extents::{Extent, Extents, MAX_FILE_BYTES};
+pub use hash::stable_hash;
 pub use ids::{Ino, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionId, ShardId, TxnId};
 pub use lock::{Lock, LockFamily, LockOwner};
 pub use message::{

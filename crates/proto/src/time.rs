@@ -34,18 +34,18 @@ impl AddAssign<Duration> for Instant {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Timestamp(pub i64);
 
-// A float is the only type that serde moves as eight fixed bytes at one go. Its bits are never interpreted.
+// Eight bytes, little-endian. The codec would otherwise make a varint of it, which is longer and slower for dates of today.
 impl Serialize for Timestamp {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_f64(f64::from_bits(self.0.cast_unsigned()))
+        self.0.to_le_bytes().serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Timestamp {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Timestamp, D::Error> {
-        f64::deserialize(deserializer).map(|float| Timestamp(float.to_bits().cast_signed()))
+        <[u8; 8]>::deserialize(deserializer).map(|bytes| Timestamp(i64::from_le_bytes(bytes)))
     }
 }
 
@@ -55,8 +55,8 @@ mod tests {
     use crate::{decode, encode};
 
     #[test]
-    fn a_time_whose_bits_are_not_a_number_survives() {
-        for nanos in [-1, i64::MAX, i64::MIN, 0x7ff0_0000_0000_0001] {
+    fn every_time_takes_eight_bytes() {
+        for nanos in [0, -1, i64::MAX, i64::MIN, 1_800_000_000_000_000_000] {
             assert_eq!(encode(&Timestamp(nanos)), nanos.to_le_bytes());
             assert_eq!(decode(&nanos.to_le_bytes()), Ok(Timestamp(nanos)));
         }

@@ -1,11 +1,12 @@
 //! A shard's state at one log index, for checkpoints, catching up, checking and collecting packs.
 
 use std::borrow::Cow;
-use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 
 use deputy_namespace::{Inode, Namespace};
-use deputy_proto::{DecodeError, Extent, Ino, Instant, PackId, ShardId, decode_next, encode_into};
+use deputy_proto::{
+    DecodeError, Extent, Ino, Instant, PackId, ShardId, decode_next, encode_into, stable_hash,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::arbiter::Arbiter;
@@ -127,9 +128,7 @@ impl Snapshot {
         self.items().fold(0, |sum: u64, item| {
             bytes.clear();
             encode_into(&item, &mut bytes);
-            let mut hasher = DefaultHasher::new();
-            hasher.write(&bytes);
-            sum.wrapping_add(hasher.finish())
+            sum.wrapping_add(stable_hash(&bytes))
         })
     }
 

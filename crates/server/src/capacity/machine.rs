@@ -1,10 +1,10 @@
 //! What the machine has, and this server's share of it.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
 
+use deputy_proto::{encode, stable_hash};
 use serde::{Deserialize, Serialize};
 
 /// Where each version of cgroups keeps its hierarchy for memory, how `/proc` names that, and the file with the limit.
@@ -17,10 +17,9 @@ struct PoolId(u64);
 
 impl PoolId {
     /// `key` need only be unique on this machine.
-    fn new(key: impl Hash) -> PoolId {
-        let mut hasher = DefaultHasher::new();
-        (fs::read("/proc/sys/kernel/random/boot_id").ok(), key).hash(&mut hasher);
-        PoolId(hasher.finish())
+    fn new(key: impl Serialize) -> PoolId {
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok();
+        PoolId(stable_hash(&encode(&(boot, key))))
     }
 }
 
