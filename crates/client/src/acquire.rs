@@ -8,7 +8,7 @@ use deputy_proto::{
 };
 
 use crate::node::Node;
-use crate::op::{Context, Step, Stop};
+use crate::waiting::{Context, Step, Stop};
 use crate::{CallId, Client, FsError};
 
 /// The most moved directories whose homes are remembered.

@@ -13,11 +13,11 @@ use crate::handles::Handles;
 use crate::lineage::Lineage;
 use crate::node::Node;
 use crate::nodes::Nodes;
-use crate::op::{Op, Stage, Stop};
 use crate::read_ahead::ReadAhead;
 use crate::recall::Handover;
 use crate::session::Session;
-use crate::{Call, CallId, Caller, Config, Counters, Done, Event, FsError, Now, PurgeId};
+use crate::waiting::{Op, Stage, Stop};
+use crate::{Call, CallId, Caller, Config, Counters, Created, Done, Event, FsError, Now, Opened, PurgeId};
 
 /// After any input, drain [`poll_event`](Client::poll_event) and look at [`deadline`](Client::deadline).
 pub struct Client {
@@ -226,7 +226,7 @@ impl Client {
                 self.disown_asks(op.id);
                 match result {
                     _ if !op.is_abandoned => self.events.push_back(Event::Done { id: op.id, result }),
-                    Ok(Done::Created { handle, .. } | Done::Opened { handle, .. }) => {
+                    Ok(Done::Created(Created { handle, .. }) | Done::Opened(Opened { handle, .. })) => {
                         self.close(self.now, handle)
                     }
                     _ => {}

@@ -4,44 +4,15 @@
 //! has been reported and removed. Where there is doubt, more counts as damaged.
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Ino, Name, Place, ShardId, Timestamp};
+use deputy_proto::{Ino, Name, Place};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::FsError;
+use crate::{FsError, Loss, LossId, Losses};
 
 /// With more marks and names than this, they are dropped, and everything counts as damaged.
 const MAX_MARKS: usize = 1 << 20;
 /// Further losses are only counted.
 const MAX_DESCRIBED: usize = 64;
-
-/// Numbers a client's losses, from 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct LossId(pub u64);
-
-/// What the end of one session cost.
-#[derive(Clone, Debug)]
-pub struct Loss {
-    pub shard: ShardId,
-    /// When the client learnt of it.
-    pub at: Timestamp,
-    pub records: u64,
-    /// Some of what was changed, from the root.
-    pub paths: Vec<String>,
-    /// False if the shard could not say how much it had saved.
-    pub is_certain: bool,
-    pub was_waiting_for_store: bool,
-}
-
-/// The losses that have not been dealt with.
-#[derive(Clone, Debug, Default)]
-pub struct Losses {
-    /// What to name in [`Call::AcceptLoss`](crate::Call::AcceptLoss).
-    pub latest: LossId,
-    pub count: u64,
-    pub records: u64,
-    /// The first few.
-    pub described: Vec<Loss>,
-}
 
 /// Any mark fails `fsync` on the inode, and keeps it from getting a new name. Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

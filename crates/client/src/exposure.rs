@@ -7,7 +7,7 @@ use std::time::Duration;
 use deputy_proto::{Ino, Instant, Kind, Mode, Place};
 
 use crate::node::Node;
-use crate::op::Op;
+use crate::waiting::Op;
 use crate::{Client, Event, Now, PurgeId, Stat};
 
 /// The front cache starts counting a little after the core does, and in coarse steps.

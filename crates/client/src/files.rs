@@ -5,7 +5,7 @@ use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Ino, Kind, MAX_FILE_BYTES, Mode, OpenMode};
 
 use crate::node::Node;
-use crate::op::{Context, Step};
+use crate::waiting::{Context, Step};
 use crate::{Allocation, Client, Done, FsError, Handle, Position, SetAttr, SetTime, Stat};
 
 /// Keeps a pack within what its offsets can express, however large a batch is allowed to be.

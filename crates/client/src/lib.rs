@@ -5,15 +5,12 @@
 //! simply run again from the top whenever anything arrives. The core touches no socket, file, thread or clock.
 
 mod acquire;
-mod call;
+mod api;
 mod client;
-mod config;
 mod contents;
 mod damage;
 mod dir;
 mod dir_times;
-mod error;
-mod event;
 mod exposure;
 mod files;
 mod habit;
@@ -31,7 +28,6 @@ mod narrow;
 mod node;
 mod nodes;
 mod numbers;
-mod op;
 mod open_modes;
 mod read_ahead;
 mod recall;
@@ -43,12 +39,7 @@ mod stream;
 mod sync;
 mod txn;
 mod upkeep;
+mod waiting;
 
-pub use call::{
-    Allocation, Call, CallId, Caller, Done, Found, Handle, NewInode, Piece, Position, SetAttr, SetTime, Stat,
-};
+pub use api::*;
 pub use client::Client;
-pub use config::{Config, Now};
-pub use damage::{Loss, LossId, Losses};
-pub use error::FsError;
-pub use event::{Counters, Event, PurgeId};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use deputy_proto::{Answer, Ino, Lock, LockOwner, Mode, Query, Record};
 
 use crate::handles::OpenFile;
-use crate::op::{Context, Step, Stop};
+use crate::waiting::{Context, Step, Stop};
 use crate::{Client, Done, FsError, Handle};
 
 const FIRST_POLL: Duration = Duration::from_millis(2);

@@ -6,8 +6,8 @@ use deputy_proto::probe;
 use deputy_proto::{Glimpse, Ino, Intent, Kind, Mode, Place, Target};
 
 use crate::node::Body;
-use crate::op::{Context, Step, Stop};
-use crate::{Client, Done, Found, FsError, Stat};
+use crate::waiting::{Context, Step, Stop};
+use crate::{Client, Done, Found, FsError, Listing, Stat};
 
 /// How often a lookup starts over because the inode that it found has gone in the meantime.
 const MAX_RESTARTS: u32 = 16;
@@ -79,13 +79,13 @@ impl Client {
             dir.was_listed = true;
             let entries = dir.entries.clone();
             self.read_ahead.on_listed(ino, entries.len());
-            return Ok(Done::Listing { parent, entries });
+            return Ok(Done::Listing(Listing { parent, entries }));
         }
         match cx.glimpse(ino) {
             Some(glimpse) if glimpse.attr.kind != Kind::Dir => Err(FsError::NotDir.into()),
             Some(glimpse) => {
                 self.read_ahead.on_glimpsed(ino, glimpse.entries.len());
-                Ok(Done::Listing { parent: glimpse.parent, entries: glimpse.entries.clone() })
+                Ok(Done::Listing(Listing { parent: glimpse.parent, entries: glimpse.entries.clone() }))
             }
             None => {
                 // The shard collects marks from the other writers. This client's own part is to wait.

@@ -13,8 +13,8 @@ use deputy_proto::{
 use crate::contents::Contents;
 use crate::dir::Dir;
 use crate::node::{Body, Node};
-use crate::op::{Context, Step};
-use crate::{Caller, Client, Done, Found, FsError, NewInode};
+use crate::waiting::{Context, Step};
+use crate::{Caller, Client, Created, Done, Found, FsError, NewInode};
 
 const MAX_LINKS: u32 = 65_000;
 const MAX_SETBACKS: u32 = 2;
@@ -66,11 +66,11 @@ impl Client {
         self.damage.admit_entry(place, false)?;
         let Some(existing) = self.need_name(cx, place)? else {
             let found = self.give_birth(cx, place, perm, &NewInode::File)?;
-            return Ok(Done::Created {
+            return Ok(Done::Created(Created {
                 found,
                 handle: self.handles.open_file(found.stat.ino, Some(place.dir), mode),
                 mode,
-            });
+            }));
         };
         // Another client made it after the caller looked, so nobody has checked the caller's permission or
         // followed a symlink. Unless the case is plain, the caller must look again.
@@ -82,11 +82,11 @@ impl Client {
             {
                 self.node_mut(existing.ino).parent = Some(place.dir);
                 let (stat, handle, mode) = self.open(cx, existing.ino, mode, truncate)?;
-                Ok(Done::Created {
+                Ok(Done::Created(Created {
                     found: Found { stat, ttl: self.expose_name(place, Some(Kind::File)) },
                     handle,
                     mode,
-                })
+                }))
             }
             _ => Err(FsError::Stale.into()),
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use deputy_proto::{Ino, Instant, Query, RANGE_SIZE, ShardId};
 
 use crate::Client;
-use crate::op::{Step, Stop};
+use crate::waiting::{Step, Stop};
 
 const MIN_RANGES: u32 = 2;
 const MAX_RANGES: u32 = 64;

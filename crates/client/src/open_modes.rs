@@ -9,7 +9,7 @@ use std::time::Duration;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Answer, Ino, Intent, Mode, OpenMode};
 
-use crate::op::{Context, Step, Stop};
+use crate::waiting::{Context, Step, Stop};
 use crate::{Client, FsError};
 
 /// A kernel tells its mount of the last close only after `close` or `exit` has returned. This much time is left for

@@ -11,8 +11,8 @@ use deputy_proto::probe::{self, Witness};
 use deputy_proto::{Change, Edits, Ino, MAX_REQUEST_BYTES, PackId, Record, Seq, ShardId};
 
 use crate::contents::PackBuilder;
-use crate::op::{Context, Step, Stop};
 use crate::session::Session;
+use crate::waiting::{Context, Step, Stop};
 use crate::{CallId, Client, Event};
 
 /// The most that a record takes on the wire, its names aside, and the most that an edit does.

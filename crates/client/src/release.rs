@@ -7,7 +7,7 @@ use deputy_proto::{Change, Ino, Mode, Record, Removal, Seq, ShardId, Span};
 
 use crate::dir::Part;
 use crate::node::{Body, Node};
-use crate::op::{Step, Stop};
+use crate::waiting::{Step, Stop};
 use crate::{Client, Now};
 
 impl Client {

@@ -7,8 +7,8 @@ use deputy_proto::{Instant, Reply, Request, Seq, ServerId, SessionId, ShardId};
 
 use crate::link::{Link, Phase};
 use crate::numbers::Numbers;
-use crate::op::{Step, Stop};
 use crate::stream::Stream;
+use crate::waiting::{Step, Stop};
 use crate::{Client, Event, Now};
 
 /// A lease is renewed this many times in its length.

@@ -2,7 +2,7 @@
 
 use deputy_proto::{Answer, Query, ShardId, Space};
 
-use crate::op::{Context, Step, Stop};
+use crate::waiting::{Context, Step, Stop};
 use crate::{Client, Done, FsError};
 
 impl Client {

@@ -4,8 +4,8 @@ use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Seq, ShardId};
 
 use crate::handles::Descriptor;
-use crate::op::{Context, Stage, Step, Stop};
-use crate::{Client, Done, FsError, Handle};
+use crate::waiting::{Context, Stage, Step, Stop};
+use crate::{Client, Created, Done, FsError, Handle, Opened};
 
 /// A call that waits for everything which was unsaved when it began.
 ///
@@ -71,7 +71,7 @@ impl Client {
         let (has_lost, done) = match saving.purpose {
             Purpose::SyncAll => (saving.has_lost, Done::Unit),
             Purpose::Fsync(handle) => (self.handles.get_mut(handle)?.has_lost, Done::Unit),
-            Purpose::Answer(Done::Created { handle, .. } | Done::Opened { handle, .. })
+            Purpose::Answer(Done::Created(Created { handle, .. }) | Done::Opened(Opened { handle, .. }))
                 if saving.has_lost =>
             {
                 self.close(self.now, handle);

@@ -12,8 +12,8 @@ use deputy_proto::probe;
 use deputy_proto::{Change, Ino, MAX_PREPARED, RecallKind, Record, Seq, ShardId, Span, TxnId, stable_hash};
 use smallvec::SmallVec;
 
-use crate::op::{Context, Op, Stage, Step, Stop};
 use crate::recall::Handover;
+use crate::waiting::{Context, Op, Stage, Step, Stop};
 use crate::{Client, Done, FsError};
 
 pub(crate) struct Txn {

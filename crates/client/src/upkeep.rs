@@ -51,7 +51,7 @@ impl Client {
 
     /// Whether no call is at work on `ino`.
     fn is_unwanted(&self, ino: Ino) -> bool {
-        let wants = |op: &crate::op::Op| op.cx.claims.contains(&ino) || op.cx.lacks == Some(ino);
+        let wants = |op: &crate::waiting::Op| op.cx.claims.contains(&ino) || op.cx.lacks == Some(ino);
         !self.in_txn.contains(&ino) && !self.waiting.iter().any(wants)
     }
 

@@ -8,7 +8,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, thread};
 
-use deputy_client::{Call, CallId, Caller, Config, Counters, FsError, Handle, Now, PurgeId};
+use deputy_client::{CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, PurgeId};
 use deputy_net::{ClientKey, DialEvent, Dialer, Waker};
 use deputy_packs::Packs;
 use deputy_proto::{Ino, Instant};
@@ -75,13 +75,14 @@ impl Driver {
     }
 
     /// `done` runs with no lock held: here if the call is answered at once, else on the driver's thread.
-    pub fn call(
+    pub fn call<O: Operation>(
         &self,
         id: CallId,
         caller: Caller,
-        call: Call,
-        done: impl FnOnce(CallResult) + Send + 'static,
+        operation: O,
+        done: impl FnOnce(Result<O::Output, FsError>) + Send + 'static,
     ) {
+        let (call, done) = (operation.into(), |result: CallResult| done(result.map(O::output)));
         let answered = self.with_state(|state, now| match state.agent.call(now, id, caller, call) {
             Some(outcome) => Some((done, outcome)),
             None if state.thread == Thread::Never => Some((done, Err(FsError::Interrupted))),

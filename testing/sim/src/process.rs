@@ -9,7 +9,10 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{Call, Caller, Done, FsError, Handle, Losses, NewInode, Piece, Position, SetAttr, Stat};
+use deputy_client::{
+    Call, Caller, Done, FsError, Handle, LookupResult, Losses, NewInode, Operation, Piece, Position, SetAttr,
+    Stat, op,
+};
 use deputy_proto::{Ino, Name, OpenMode, Place, Target};
 
 pub type FsResult<T> = Result<T, FsError>;
@@ -68,16 +71,6 @@ pub struct Fs {
     port: Rc<RefCell<Port>>,
 }
 
-/// Takes apart an answer whose shape the oracle has already checked.
-macro_rules! expect {
-    ($done:expr, $shape:pat => $value:expr) => {
-        match $done {
-            $shape => Ok($value),
-            other => unreachable!("{other:?}"),
-        }
-    };
-}
-
 pub fn place(dir: Ino, name: impl AsRef<[u8]>) -> Place {
     Place { dir, name: Name::new(name.as_ref()).expect("programs use short names") }
 }
@@ -88,8 +81,8 @@ impl Fs {
         poll_fn(|_| self.port.borrow_mut().response.take().map_or(Poll::Pending, Poll::Ready)).await
     }
 
-    pub async fn call(&self, call: Call) -> FsResult<Done> {
-        self.syscall(Syscall::Call { call, signal: None }).await
+    pub async fn call<O: Operation>(&self, operation: O) -> FsResult<O::Output> {
+        self.syscall(Syscall::Call { call: operation.into(), signal: None }).await.map(O::output)
     }
 
     pub async fn call_within(&self, patience: Duration, signal: Signal, call: Call) -> FsResult<Done> {
@@ -101,25 +94,25 @@ impl Fs {
     }
 
     pub async fn close(&self, handle: Handle) -> FsResult<()> {
-        let flushed = self.call(Call::Flush { handle }).await;
-        self.syscall(Syscall::Close(handle)).await.and(flushed).map(drop)
+        let flushed = self.call(op::Flush { handle }).await;
+        self.syscall(Syscall::Close(handle)).await.and(flushed)
     }
 
     pub async fn lookup(&self, place: Place) -> FsResult<Stat> {
-        match self.call(Call::Lookup { place }).await? {
-            Done::Found(found) => Ok(found.stat),
-            _ => Err(FsError::NotFound),
+        match self.call(op::Lookup { place }).await? {
+            LookupResult::Found(found) => Ok(found.stat),
+            LookupResult::Absent { .. } => Err(FsError::NotFound),
         }
     }
 
     pub async fn make(&self, place: Place, inode: NewInode) -> FsResult<Ino> {
-        expect!(self.call(Call::Make { place, perm: 0o777, inode }).await?, Done::Found(it) => it.stat.ino)
+        Ok(self.call(op::Make { place, perm: 0o777, inode }).await?.stat.ino)
     }
 
     /// Opens a file, which need not exist.
     pub async fn create(&self, place: Place, exclusive: bool) -> FsResult<Handle> {
-        let call = Call::Create { place, perm: 0o666, exclusive, truncate: false, mode: OpenMode::WRITE };
-        expect!(self.call(call).await?, Done::Created { handle, .. } => handle)
+        let call = op::Create { place, perm: 0o666, exclusive, truncate: false, mode: OpenMode::WRITE };
+        Ok(self.call(call).await?.handle)
     }
 
     pub async fn open(&self, ino: Ino) -> FsResult<Handle> {
@@ -128,43 +121,43 @@ impl Fs {
 
     /// Also returns the mode that was allowed.
     pub async fn open_in(&self, mode: OpenMode, ino: Ino) -> FsResult<(Handle, OpenMode)> {
-        expect!(self.call(Call::Open { ino, mode }).await?, Done::Opened { handle, mode, .. } => (handle, mode))
+        self.call(op::Open { ino, mode }).await.map(|opened| (opened.handle, opened.mode))
     }
 
     pub async fn open_dir(&self, dir: Ino) -> FsResult<Handle> {
-        expect!(self.call(Call::OpenDir { dir }).await?, Done::OpenedDir(handle) => handle)
+        self.call(op::OpenDir { dir }).await
     }
 
     pub async fn list(&self, dir: Ino) -> FsResult<Vec<(Place, Target)>> {
-        expect!(self.call(Call::List { dir }).await?, Done::Listing { entries, .. } => {
-            entries.iter().map(|(name, target)| (place(dir, name), target)).collect()
-        })
+        let entries = self.call(op::List { dir }).await?.entries;
+        Ok(entries.iter().map(|(name, target)| (place(dir, name), target)).collect())
     }
 
     pub async fn read(&self, handle: Handle) -> FsResult<Bytes> {
-        let pieces = expect!(self.call(Call::Read { handle, offset: 0, len: 1 << 20, fills_pages: false }).await?, Done::Data(it) => it)?;
-        expect!(&pieces[..], [Piece::Bytes(bytes)] => bytes.clone())
+        let pieces = self.call(op::Read { handle, offset: 0, len: 1 << 20, fills_pages: false }).await?;
+        let [Piece::Bytes(bytes)] = &pieces[..] else { unreachable!("the world joins the pieces") };
+        Ok(bytes.clone())
     }
 
     pub async fn append(&self, handle: Handle, data: impl Into<Bytes>) -> FsResult<()> {
-        self.call(Call::Write { handle, position: Position::End, data: data.into() }).await.map(drop)
+        self.call(op::Write { handle, position: Position::End, data: data.into() }).await
     }
 
     pub async fn fsync(&self, handle: Handle) -> FsResult<()> {
-        self.call(Call::Fsync { handle }).await.map(drop)
+        self.call(op::Fsync { handle }).await
     }
 
     pub async fn syncfs(&self) -> FsResult<()> {
-        self.call(Call::SyncAll).await.map(drop)
+        self.call(op::SyncAll {}).await
     }
 
     pub async fn losses(&self) -> FsResult<Losses> {
-        expect!(self.call(Call::ShowLoss).await?, Done::Losses(losses) => losses)
+        self.call(op::ShowLoss {}).await
     }
 
     /// `deputy loss --accept`
     pub async fn accept_loss(&self) -> FsResult<()> {
-        self.call(Call::AcceptLoss { seen: self.losses().await?.latest }).await.map(drop)
+        self.call(op::AcceptLoss { seen: self.losses().await?.latest }).await
     }
 
     /// Finds the directory that holds the last name in `path`.
@@ -212,25 +205,25 @@ impl Fs {
 
     pub async fn chmod(&self, path: &str, perm: u16) -> FsResult<()> {
         let (ino, set) = (self.stat(path).await?.ino, SetAttr { perm: Some(perm), ..SetAttr::default() });
-        self.call(Call::SetAttr { ino, handle: None, set }).await.map(drop)
+        self.call(op::SetAttr { ino, handle: None, set }).await.map(drop)
     }
 
     pub async fn unlink(&self, path: &str) -> FsResult<()> {
-        self.call(Call::Unlink { place: self.locate(path).await? }).await.map(drop)
+        self.call(op::Unlink { place: self.locate(path).await? }).await
     }
 
     pub async fn rmdir(&self, path: &str) -> FsResult<()> {
-        self.call(Call::Rmdir { place: self.locate(path).await? }).await.map(drop)
+        self.call(op::Rmdir { place: self.locate(path).await? }).await
     }
 
     pub async fn link(&self, old: &str, new: &str) -> FsResult<()> {
         let (ino, place) = (self.stat(old).await?.ino, self.locate(new).await?);
-        self.call(Call::Link { ino, place }).await.map(drop)
+        self.call(op::Link { ino, place }).await.map(drop)
     }
 
     pub async fn rename(&self, from: &str, to: &str) -> FsResult<()> {
         let (from, to) = (self.locate(from).await?, self.locate(to).await?);
-        self.call(Call::Rename { from, to, replace: true }).await.map(drop)
+        self.call(op::Rename { from, to, replace: true }).await
     }
 
     pub async fn fsync_dir(&self, path: &str) -> FsResult<()> {

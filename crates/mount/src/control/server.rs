@@ -10,8 +10,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use deputy_client::{Call, CallId, Caller, Done, LossId};
-use deputy_driver::{CallResult, Driver};
+use deputy_client::{CallId, Caller, FsError, LossId, Operation, op};
+use deputy_driver::Driver;
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::geteuid;
 use serde_json::{Value, to_value};
@@ -76,7 +76,7 @@ impl Server {
             Request::ShowLoss => Ok(to_value(self.show_loss(is_owner))?),
             Request::AcceptLoss { seen } => {
                 ensure!(is_owner, "only root or the mount's owner may accept a loss");
-                if self.call(Call::AcceptLoss { seen: LossId(seen) }).is_err() {
+                if self.call(op::AcceptLoss { seen: LossId(seen) }).is_err() {
                     bail!("more has been lost since; nothing is accepted, so look again");
                 }
                 warn!(through = seen, "the loss has been accepted");
@@ -86,7 +86,7 @@ impl Server {
     }
 
     fn show_loss(&self, with_paths: bool) -> LossReport {
-        let Ok(Done::Losses(losses)) = self.call(Call::ShowLoss) else { unreachable!("it cannot fail") };
+        let losses = self.call(op::ShowLoss {}).expect("it cannot fail");
         let describe = |loss: &deputy_client::Loss| Loss {
             time: humantime::format_rfc3339_seconds(system_time(loss.at).max(std::time::UNIX_EPOCH))
                 .to_string(),
@@ -104,7 +104,7 @@ impl Server {
     }
 
     /// For calls that never wait.
-    fn call(&self, call: Call) -> CallResult {
+    fn call<O: Operation>(&self, call: O) -> Result<O::Output, FsError> {
         let (sender, receiver) = mpsc::sync_channel(1);
         self.driver.call(OWN_CALL, Caller::default(), call, move |outcome| drop(sender.send(outcome)));
         receiver.recv().expect("every call is answered")

@@ -3,12 +3,12 @@
 use std::thread;
 use std::time::Duration;
 
-use deputy_client::{Call, Done, Handle, SetAttr, Stat};
+use deputy_client::{Handle, SetAttr, Stat, op};
 use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, Kind, Space};
 use fuser::{Errno, ReplyAttr, ReplyStatfs};
 
-use super::{Mount, Origin, failure};
+use super::{Mount, Origin};
 use crate::cache::now;
 use crate::kernel::{file_attr, set_time};
 use crate::task::Task;
@@ -36,8 +36,8 @@ impl Mount {
         handle: Option<Handle>,
         reply: ReplyAttr,
     ) {
-        self.call(origin.about(node), Call::GetAttr { ino: self.cache.ino(node) }, move |outcome| {
-            let Ok(Done::Stat(stat)) = outcome else { return reply.error(failure(outcome)) };
+        self.call(origin.about(node), op::GetAttr { ino: self.cache.ino(node) }, move |outcome| {
+            let stat = or_refuse!(outcome, reply);
             if let Some(handle) = handle {
                 return self.before_read(origin, stat, handle, reply);
             }
@@ -58,7 +58,7 @@ impl Mount {
     /// The read may be served from cached pages, so this is the last chance to fail it or to drop them.
     fn before_read(&'static self, origin: Origin, stat: Stat, handle: Handle, reply: ReplyAttr) {
         self.cache.with(|cache| cache.handle_used(stat.ino, handle));
-        self.call(origin, Call::Flush { handle }, move |outcome| match outcome {
+        self.call(origin, op::Flush { handle }, move |outcome| match outcome {
             Err(errno) => reply.error(errno),
             Ok(_) => self.cache.reply(origin.request, |cache| {
                 let (before_read, mut attr) = (cache.getattr_before_read(&stat), file_attr(&stat));
@@ -95,8 +95,8 @@ impl Mount {
                 Ok(perm) => SetAttr { perm: set.perm.or(perm), ..set },
                 Err(errno) => return reply.error(errno),
             };
-            self.call(origin, Call::SetAttr { ino, handle, set }, move |outcome| {
-                let Ok(Done::Stat(stat)) = outcome else { return reply.error(failure(outcome)) };
+            self.call(origin, op::SetAttr { ino, handle, set }, move |outcome| {
+                let stat = or_refuse!(outcome, reply);
                 self.cache.reply(origin.request, |cache| {
                     reply.attr(&cache.attributes(node, &stat), &file_attr(&stat))
                 });
@@ -115,7 +115,7 @@ impl Mount {
         self.unprivileged_perm(origin, ino, wanted, move |perm| {
             let Ok(perm @ Some(_)) = perm else { return then(perm.map(drop)) };
             let set = SetAttr { perm, ..SetAttr::default() };
-            self.call(origin, Call::SetAttr { ino, handle: None, set }, move |outcome| {
+            self.call(origin, op::SetAttr { ino, handle: None, set }, move |outcome| {
                 // The reply that follows carries no attributes, and the kernel would keep the old mode.
                 self.cache.invalidate_attributes(NodeId::of(ino));
                 then(outcome.map(drop));
@@ -134,8 +134,11 @@ impl Mount {
         if !wanted {
             return then(Ok(None));
         }
-        self.call(origin, Call::GetAttr { ino }, move |outcome| {
-            let Ok(Done::Stat(Stat { attr, .. })) = outcome else { return then(Err(failure(outcome))) };
+        self.call(origin, op::GetAttr { ino }, move |outcome| {
+            let attr = match outcome {
+                Ok(stat) => stat.attr,
+                Err(errno) => return then(Err(errno)),
+            };
             // Without the group's execute bit, Linux leaves setgid to those who could set it again.
             let keeps_setgid = attr.perm & (SETGID | GROUP_EXECUTE) == SETGID
                 && (origin.gid == attr.gid
@@ -148,10 +151,8 @@ impl Mount {
     }
 
     pub(super) fn statfs(&'static self, origin: Origin, reply: ReplyStatfs) {
-        self.call(origin, Call::StatFs, |outcome| {
-            let Ok(Done::Space(Space { used, room_bytes })) = outcome else {
-                return reply.error(failure(outcome));
-            };
+        self.call(origin, op::StatFs {}, |outcome| {
+            let Space { used, room_bytes } = or_refuse!(outcome, reply);
             let free_inodes = room_bytes.div_ceil(TREE_BYTES_PER_FILE).min(MAX_FREE_INODES);
             let free_blocks = free_inodes * BLOCKS_PER_FREE_INODE;
             let used_blocks = used.bytes.saturating_add(used.tree_bytes).div_ceil(STATFS_BLOCK_BYTES.into());

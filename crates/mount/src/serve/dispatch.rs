@@ -9,7 +9,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use deputy_client::{Call, CallId, Done, Handle, NewInode};
+use deputy_client::{CallId, Handle, NewInode, op};
 use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, Kind, LockFamily, LockOwner};
 use fuser::{
@@ -19,10 +19,10 @@ use fuser::{
     WriteFlags,
 };
 
+use super::Mount;
 use super::files::{Opening, Write};
 use super::locks::{LAST_BYTE, Wanted};
 use super::translate::dentry;
-use super::{Mount, failure};
 
 /// Without these, answers would be wrong. So they would with `FUSE_ATOMIC_O_TRUNC`: the kernel would have us
 /// truncate a file first, and only then see that it is a running program.
@@ -43,16 +43,6 @@ const MAX_BACKGROUND_REQUESTS: u16 = 1024;
 
 pub(crate) struct Adapter(pub(crate) &'static Mount);
 
-/// The value of a result, or else fails the request and returns.
-macro_rules! or_refuse {
-    ($result:expr, $reply:ident) => {
-        match $result {
-            Ok(value) => value,
-            Err(errno) => return $reply.error(errno),
-        }
-    };
-}
-
 impl Adapter {
     fn make(
         &self,
@@ -64,7 +54,7 @@ impl Adapter {
         reply: ReplyEntry,
     ) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        self.0.make(self.0.origin(request), dentry, |place| Call::Make { place, perm, inode }, reply);
+        self.0.make(self.0.origin(request), dentry, |place| op::Make { place, perm, inode }, reply);
     }
 }
 
@@ -119,9 +109,9 @@ impl Filesystem for Adapter {
     }
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
-        self.0.call(self.0.origin(request), Call::ReadLink { ino: Ino(ino.0) }, |outcome| match outcome {
-            Ok(Done::Link(target)) => reply.data(&target),
-            other => reply.error(failure(other)),
+        self.0.call(self.0.origin(request), op::ReadLink { ino: Ino(ino.0) }, |outcome| match outcome {
+            Ok(target) => reply.data(&target),
+            Err(errno) => reply.error(errno),
         });
     }
 
@@ -179,14 +169,14 @@ impl Filesystem for Adapter {
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        self.0.make(self.0.origin(request), dentry, |place| Call::Link { ino: Ino(ino.0), place }, reply);
+        self.0.make(self.0.origin(request), dentry, |place| op::Link { ino: Ino(ino.0), place }, reply);
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(dentry(dir, name), reply);
         self.0.acknowledge(
             self.0.origin(request).about(NodeId(dir.0)),
-            Call::Unlink { place: self.0.place(&dentry) },
+            op::Unlink { place: self.0.place(&dentry) },
             reply,
         );
     }
@@ -253,7 +243,7 @@ impl Filesystem for Adapter {
     ) {
         self.0.cache.with(|cache| cache.handle_used(Ino(ino.0), Handle(file.0)));
         // Only a read that bypasses the page cache is any one process's.
-        let call = Call::Read { handle: Handle(file.0), offset, len, fills_pages: owner.is_none() };
+        let call = op::Read { handle: Handle(file.0), offset, len, fills_pages: owner.is_none() };
         self.0.read(self.0.origin(request), call, reply);
     }
 
@@ -315,7 +305,7 @@ impl Filesystem for Adapter {
 
     /// `fdatasync` saves the name and the attributes too.
     fn fsync(&self, request: &Request, _: INodeNo, file: FileHandle, _data_only: bool, reply: ReplyEmpty) {
-        self.0.acknowledge(self.0.origin(request), Call::Fsync { handle: Handle(file.0) }, reply);
+        self.0.acknowledge(self.0.origin(request), op::Fsync { handle: Handle(file.0) }, reply);
     }
 
     fn fsyncdir(
@@ -330,7 +320,7 @@ impl Filesystem for Adapter {
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.0.acknowledge(self.0.origin(request), Call::SyncAll, reply);
+        self.0.acknowledge(self.0.origin(request), op::SyncAll {}, reply);
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {

@@ -6,7 +6,7 @@
 use std::io::IoSlice;
 
 use bytes::Bytes;
-use deputy_client::{Allocation, Call, Done, Handle, Piece, Position, Stat};
+use deputy_client::{Allocation, Created, Handle, Opened, Piece, Position, Stat, op};
 use deputy_kernel_cache::{Dentry, Entry, Reply};
 use deputy_proto::{Ino, OpenMode};
 use fuser::{
@@ -15,7 +15,7 @@ use fuser::{
 };
 
 use super::names::GENERATION;
-use super::{Mount, Origin, failure};
+use super::{Mount, Origin};
 use crate::kernel::file_attr;
 
 /// The kernel's `__FMODE_EXEC`, which it leaves among the flags.
@@ -59,10 +59,8 @@ fn can_read(flags: OpenFlags) -> bool {
 
 impl Mount {
     pub(super) fn open(&'static self, origin: Origin, ino: Ino, opening: Opening, reply: ReplyOpen) {
-        self.call(origin, Call::Open { ino, mode: opening.mode() }, move |outcome| {
-            let Ok(Done::Opened { stat, handle, mode }) = outcome else {
-                return reply.error(failure(outcome));
-            };
+        self.call(origin, op::Open { ino, mode: opening.mode() }, move |outcome| {
+            let Opened { stat, handle, mode } = or_refuse!(outcome, reply);
             self.cache.reply(origin.request, |cache| {
                 reply.opened(FileHandle(handle.0), opening.admit(cache, &stat, handle, mode));
             });
@@ -79,12 +77,9 @@ impl Mount {
         reply: ReplyCreate,
     ) {
         let (exclusive, truncate) = (opening.has(libc::O_EXCL), opening.has(libc::O_TRUNC));
-        let call =
-            Call::Create { place: self.place(&dentry), perm, exclusive, truncate, mode: opening.mode() };
+        let call = op::Create { place: self.place(&dentry), perm, exclusive, truncate, mode: opening.mode() };
         self.call(origin.about(dentry.parent), call, move |outcome| {
-            let Ok(Done::Created { found, handle, mode }) = outcome else {
-                return reply.error(failure(outcome));
-            };
+            let Created { found, handle, mode } = or_refuse!(outcome, reply);
             self.cache.reply(origin.request, |cache| {
                 let flags = opening.admit(cache, &found.stat, handle, mode);
                 let Entry { attr_timeout, entry_timeout, .. } = cache.entry(dentry, &found);
@@ -101,9 +96,9 @@ impl Mount {
         self.driver.close(handle);
     }
 
-    pub(super) fn read(&'static self, origin: Origin, call: Call, reply: ReplyData) {
+    pub(super) fn read(&'static self, origin: Origin, call: op::Read, reply: ReplyData) {
         self.call(origin, call, |outcome| {
-            let Ok(Done::Data(pieces)) = outcome else { return reply.error(failure(outcome)) };
+            let pieces = or_refuse!(outcome, reply);
             send_pieces(&pieces, reply);
         });
     }
@@ -137,10 +132,10 @@ impl Mount {
                 if dropped.is_err() {
                     return finish(dropped);
                 }
-                self.call(origin, Call::Write { handle, position, data }, move |outcome| match outcome {
+                self.call(origin, op::Write { handle, position, data }, move |outcome| match outcome {
                     // The kernel sends no fsync after a write that bypasses its cache. O_SYNC includes this bit.
                     Ok(_) if has(libc::O_DSYNC) => {
-                        self.call(origin, Call::Fsync { handle }, |outcome| finish(outcome.map(drop)));
+                        self.call(origin, op::Fsync { handle }, |outcome| finish(outcome.map(drop)));
                     }
                     outcome => finish(outcome.map(drop)),
                 });
@@ -165,7 +160,7 @@ impl Mount {
             zero: mode
                 .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
         };
-        self.acknowledge(origin, Call::Allocate { handle, offset, len, how }, reply);
+        self.acknowledge(origin, op::Allocate { handle, offset, len, how }, reply);
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller};
+use deputy_client::{Call, CallId, Caller, op};
 
 use super::Mount;
 
@@ -69,7 +69,7 @@ impl Mount {
         }
         let (sender, receiver) = mpsc::sync_channel(1);
         self.driver
-            .call(OWN_CALL, Caller::default(), Call::SyncAll, move |outcome| drop(sender.send(outcome)));
+            .call(OWN_CALL, Caller::default(), op::SyncAll {}, move |outcome| _ = sender.send(outcome));
         match receiver.recv_timeout(timeout.saturating_sub(began.elapsed())) {
             Ok(Ok(_)) => Ok(()),
             Ok(Err(error)) => Err(error.to_string()),

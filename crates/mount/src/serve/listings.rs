@@ -5,14 +5,14 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
-use deputy_client::{Call, Done, Handle};
+use deputy_client::{Handle, op};
 use deputy_kernel_cache::NodeId;
 use deputy_proto::{Entries, Ino, Kind, Name, Target};
 use fuser::{FileHandle, FopenFlags, INodeNo, ReplyDirectory, ReplyOpen};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::{Mount, Origin, failure};
+use super::{Mount, Origin};
 use crate::kernel::file_type;
 
 /// `.` and `..` come first.
@@ -54,9 +54,9 @@ impl Listing {
 
 impl Mount {
     pub(super) fn opendir(&'static self, origin: Origin, dir: NodeId, reply: ReplyOpen) {
-        self.call(origin.about(dir), Call::OpenDir { dir: self.cache.ino(dir) }, |outcome| match outcome {
-            Ok(Done::OpenedDir(handle)) => reply.opened(FileHandle(handle.0), FopenFlags::empty()),
-            other => reply.error(failure(other)),
+        self.call(origin.about(dir), op::OpenDir { dir: self.cache.ino(dir) }, |outcome| match outcome {
+            Ok(handle) => reply.opened(FileHandle(handle.0), FopenFlags::empty()),
+            Err(errno) => reply.error(errno),
         });
     }
 
@@ -75,8 +75,8 @@ impl Mount {
             return reply.ok();
         }
         drop(listings);
-        self.call(origin, Call::List { dir }, move |outcome| {
-            let Ok(Done::Listing { parent, entries }) = outcome else { return reply.error(failure(outcome)) };
+        self.call(origin, op::List { dir }, move |outcome| {
+            let deputy_client::Listing { parent, entries } = or_refuse!(outcome, reply);
             let mut listing = Listing { dir, parent, entries, bookmark: Default::default() };
             listing.fill(offset, &mut reply);
             self.listings.0.lock().insert(handle, listing);

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use deputy_client::{Call, Done, Handle};
+use deputy_client::{Handle, op};
 use deputy_proto::{Lock, LockFamily, LockOwner, Mode};
 use fuser::{Errno, LockType, ReplyEmpty, ReplyLock};
 use parking_lot::Mutex;
 
-use super::{Mount, Origin, failure};
+use super::{Mount, Origin};
 
 /// The kernel's way of saying "to the end of the file".
 pub(super) const LAST_BYTE: u64 = i64::MAX as u64;
@@ -51,21 +51,21 @@ impl Mount {
     ) {
         let Wanted { owner, first, last, .. } = wanted;
         let Some(lock) = wanted.lock() else {
-            return self.acknowledge(origin, Call::Unlock { handle, owner, first, last }, reply);
+            return self.acknowledge(origin, op::Unlock { handle, owner, first, last }, reply);
         };
         self.lockers.0.lock().insert((handle, owner));
-        self.acknowledge(origin, Call::Lock { handle, lock, wait }, reply);
+        self.acknowledge(origin, op::Lock { handle, lock, wait }, reply);
     }
 
     pub(super) fn test_lock(&'static self, origin: Origin, handle: Handle, wanted: Wanted, reply: ReplyLock) {
         let Some(lock) = wanted.lock() else { return reply.error(Errno::EINVAL) };
-        self.call(origin, Call::TestLock { handle, lock }, |outcome| match outcome {
-            Ok(Done::Conflict(None)) => reply.locked(0, 0, LockType::Unlock, 0),
-            Ok(Done::Conflict(Some(Lock { mode, first, last, pid, .. }))) => {
+        self.call(origin, op::TestLock { handle, lock }, |outcome| match outcome {
+            Ok(None) => reply.locked(0, 0, LockType::Unlock, 0),
+            Ok(Some(Lock { mode, first, last, pid, .. })) => {
                 let kind = if mode == Mode::Read { LockType::Read } else { LockType::Write };
                 reply.locked(first, last.min(LAST_BYTE), kind, pid);
             }
-            other => reply.error(failure(other)),
+            Err(errno) => reply.error(errno),
         });
     }
 
@@ -74,7 +74,7 @@ impl Mount {
         let owner = LockOwner { family: LockFamily::Fcntl, token: process };
         self.lockers.0.lock().remove(&(handle, owner));
         self.unlock_all(origin, handle, owner);
-        self.acknowledge(origin, Call::Flush { handle }, reply);
+        self.acknowledge(origin, op::Flush { handle }, reply);
     }
 
     /// The last descriptor of an open file has been closed.
@@ -87,6 +87,6 @@ impl Mount {
 
     /// Never waits. It fails only if the locks have been lost already.
     fn unlock_all(&'static self, origin: Origin, handle: Handle, owner: LockOwner) {
-        self.call(origin, Call::Unlock { handle, owner, first: 0, last: u64::MAX }, drop);
+        self.call(origin, op::Unlock { handle, owner, first: 0, last: u64::MAX }, drop);
     }
 }

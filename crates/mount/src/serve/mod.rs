@@ -3,6 +3,16 @@
 //! A handler never waits. It passes the reply on to a closure, which runs at once if the core can answer
 //! by itself, and otherwise later on the driver's thread.
 
+/// The value of a result, or else fails the request and returns.
+macro_rules! or_refuse {
+    ($result:expr, $reply:ident) => {
+        match $result {
+            Ok(value) => value,
+            Err(errno) => return $reply.error(errno),
+        }
+    };
+}
+
 mod attributes;
 mod dispatch;
 mod files;
@@ -16,7 +26,7 @@ use std::sync::OnceLock;
 use std::thread;
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Done};
+use deputy_client::{Call, CallId, Caller, Operation};
 use deputy_driver::Driver;
 use deputy_kernel_cache::{CallKind, Dentry, NodeId, Request, Tid};
 use deputy_proto::Place;
@@ -102,13 +112,14 @@ impl Mount {
         }
     }
 
-    fn call(
+    fn call<O: Operation>(
         &'static self,
         origin: Origin,
-        call: Call,
-        then: impl FnOnce(Result<Done, Errno>) + Send + 'static,
+        operation: O,
+        then: impl FnOnce(Result<O::Output, Errno>) + Send + 'static,
     ) {
         let Origin { id, uid, gid, request, node } = origin;
+        let call: Call = operation.into();
         let ends_at_any_signal = matches!(call, Call::Lock { wait: true, .. });
         let (is_lock, is_flush) = (matches!(call, Call::Lock { .. }), matches!(call, Call::Flush { .. }));
         let kind = CallKind::of(&call);
@@ -123,7 +134,7 @@ impl Mount {
             self.calls.lock().remove(&id);
             let error = outcome.as_ref().err().copied();
             self.cache.with(|cache| cache.call_ended(now(), request, node, kind, error));
-            then(outcome.map_err(|error| translate::errno(error, is_lock)));
+            then(outcome.map(O::output).map_err(|error| translate::errno(error, is_lock)));
         });
         // A process that is exiting closes its files, and no further signal would end that wait.
         if is_flush && self.calls.lock().contains_key(&id) && Task::from(request.thread).is_exiting() {
@@ -132,9 +143,9 @@ impl Mount {
     }
 
     /// For a call whose only result is whether it worked.
-    fn acknowledge(&'static self, origin: Origin, call: Call, reply: ReplyEmpty) {
+    fn acknowledge(&'static self, origin: Origin, call: impl Operation<Output = ()>, reply: ReplyEmpty) {
         self.call(origin, call, |outcome| match outcome {
-            Ok(_) => reply.ok(),
+            Ok(()) => reply.ok(),
             Err(errno) => reply.error(errno),
         });
     }
@@ -161,13 +172,5 @@ impl Mount {
         } else if is_dying || ends_at_any_signal {
             self.driver.interrupt(id);
         }
-    }
-}
-
-/// The errno for an outcome other than the one that the call names.
-fn failure(outcome: Result<Done, Errno>) -> Errno {
-    match outcome {
-        Ok(done) => unreachable!("the core ended a call with {done:?}"),
-        Err(errno) => errno,
     }
 }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use deputy_client::{Call, Done, Found};
+use deputy_client::{Found, LookupResult, Operation, op};
 use deputy_kernel_cache::{Dentry, NodeId, Reply, Request};
 use deputy_proto::Place;
 use fuser::{Errno, Generation, RenameFlags, ReplyEmpty, ReplyEntry};
 
 use super::translate::errno;
-use super::{Mount, Origin, failure};
+use super::{Mount, Origin};
 use crate::cache::now;
 use crate::kernel::{NO_INODE, file_attr};
 
@@ -17,12 +17,12 @@ pub(super) const GENERATION: Generation = Generation(0);
 
 impl Mount {
     pub(super) fn lookup(&'static self, origin: Origin, dentry: Dentry, reply: ReplyEntry) {
-        self.call(origin.about(dentry.parent), Call::Lookup { place: self.place(&dentry) }, move |outcome| {
+        self.call(origin.about(dentry.parent), op::Lookup { place: self.place(&dentry) }, move |outcome| {
             let mut again = None;
             self.cache.reply(origin.request, |cache| match outcome {
                 Ok(_) if cache.must_look_again(dentry.parent) => again = Some((dentry, reply)),
-                Ok(Done::Found(found)) => self.found(cache, origin, dentry, &found, reply),
-                Ok(Done::Absent { ttl }) => {
+                Ok(LookupResult::Found(found)) => self.found(cache, origin, dentry, &found, reply),
+                Ok(LookupResult::Absent { ttl }) => {
                     reply.entry_with_ttls(
                         &Duration::ZERO,
                         &cache.negative_entry(dentry, ttl),
@@ -30,7 +30,7 @@ impl Mount {
                         GENERATION,
                     );
                 }
-                other => reply.error(failure(other)),
+                Err(errno) => reply.error(errno),
             });
             if let Some((dentry, reply)) = again {
                 self.lookup(
@@ -43,15 +43,15 @@ impl Mount {
     }
 
     /// For a call that puts something at `dentry`.
-    pub(super) fn make(
+    pub(super) fn make<O: Operation<Output = Found>>(
         &'static self,
         origin: Origin,
         dentry: Dentry,
-        call: impl FnOnce(Place) -> Call,
+        call: impl FnOnce(Place) -> O,
         reply: ReplyEntry,
     ) {
         self.call(origin.about(dentry.parent), call(self.place(&dentry)), move |outcome| {
-            let Ok(Done::Found(found)) = outcome else { return reply.error(failure(outcome)) };
+            let found = or_refuse!(outcome, reply);
             self.cache.reply(origin.request, |cache| self.found(cache, origin, dentry, &found, reply));
         });
     }
@@ -71,7 +71,7 @@ impl Mount {
 
     pub(super) fn rmdir(&'static self, origin: Origin, dentry: Dentry, reply: ReplyEmpty) {
         let rmdir = self.cache.with(|cache| cache.begin_rmdir(&dentry));
-        self.call(origin.about(dentry.parent), Call::Rmdir { place: self.place(&dentry) }, move |outcome| {
+        self.call(origin.about(dentry.parent), op::Rmdir { place: self.place(&dentry) }, move |outcome| {
             if let Err(errno) = outcome {
                 return reply.error(errno);
             }
@@ -91,7 +91,7 @@ impl Mount {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return reply.error(Errno::EINVAL);
         }
-        let call = Call::Rename { from: self.place(&from), to: self.place(&to), replace: flags.is_empty() };
+        let call = op::Rename { from: self.place(&from), to: self.place(&to), replace: flags.is_empty() };
         let origin = origin.about(from.parent);
         let rename = match self.cache.with(|cache| cache.begin_rename(now(), origin.request, from, to)) {
             Ok(rename) => rename,
@@ -103,7 +103,7 @@ impl Mount {
                     cache.renamed(rename);
                     reply.ok();
                 }),
-                None => reply.error(failure(outcome)),
+                None => reply.error(outcome.expect_err("a rename that worked is returned")),
             }
         });
     }

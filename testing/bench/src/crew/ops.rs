@@ -1,11 +1,13 @@
 //! File system calls that must succeed, each with the checks that need no model.
 
-use std::fmt::Arguments;
+use std::fmt::{Arguments, Debug};
 use std::io::Write;
 
 use bytes::Bytes;
-use deputy_client::{Call, Done, FsError, Handle, NewInode, Piece, Position, SetAttr, SetTime, Stat};
-use deputy_driver::CallResult;
+use deputy_client::{
+    Created, FsError, Handle, Listing, LookupResult, NewInode, Opened, Piece, Position, SetAttr, SetTime,
+    Stat, op,
+};
 use deputy_proto::{Entries, Ino, Kind, MAX_NAME_BYTES, Name, OpenMode, Place, Timestamp};
 
 use super::Session;
@@ -28,7 +30,7 @@ fn place(dir: Ino, name: &Name) -> Place {
 }
 
 #[cold]
-fn unexpected(what: Arguments, outcome: CallResult) -> Fault {
+fn unexpected(what: Arguments, outcome: Result<impl Debug, FsError>) -> Fault {
     match outcome {
         Ok(done) => Fault::Wrong(format!("{what}: {done:?}")),
         Err(error) => Fault::of(what, error),
@@ -37,8 +39,8 @@ fn unexpected(what: Arguments, outcome: CallResult) -> Fault {
 
 impl Session {
     pub(crate) async fn mkdir(&self, dir: Ino, name: &Name) -> Result<Ino, Fault> {
-        match self.call(Call::Make { place: place(dir, name), perm: 0o755, inode: NewInode::Dir }).await {
-            Ok(Done::Found(found)) if found.stat.attr.kind == Kind::Dir => Ok(self.made(found.stat.ino)),
+        match self.call(op::Make { place: place(dir, name), perm: 0o755, inode: NewInode::Dir }).await {
+            Ok(found) if found.stat.attr.kind == Kind::Dir => Ok(self.made(found.stat.ino)),
             other => Err(unexpected(format_args!("mkdir {dir}/{name}"), other)),
         }
     }
@@ -74,41 +76,41 @@ impl Session {
     }
 
     pub(crate) async fn link(&self, ino: Ino, dir: Ino, name: &Name) -> Result<(), Fault> {
-        match self.call(Call::Link { ino, place: place(dir, name) }).await {
-            Ok(Done::Found(found)) if found.stat.ino == ino => self.changed(),
+        match self.call(op::Link { ino, place: place(dir, name) }).await {
+            Ok(found) if found.stat.ino == ino => self.changed(),
             other => Err(unexpected(format_args!("link {ino} as {dir}/{name}"), other)),
         }
     }
 
     pub(crate) async fn unlink(&self, dir: Ino, name: &Name) -> Result<(), Fault> {
-        match self.call(Call::Unlink { place: place(dir, name) }).await {
-            Ok(_) => self.changed(),
-            other => Err(unexpected(format_args!("unlink {dir}/{name}"), other)),
+        match self.call(op::Unlink { place: place(dir, name) }).await {
+            Ok(()) => self.changed(),
+            Err(error) => Err(Fault::of(format_args!("unlink {dir}/{name}"), error)),
         }
     }
 
     pub(crate) async fn rmdir(&self, dir: Ino, name: &Name) -> Result<(), Fault> {
-        match self.call(Call::Rmdir { place: place(dir, name) }).await {
-            Ok(_) => self.changed(),
-            other => Err(unexpected(format_args!("rmdir {dir}/{name}"), other)),
+        match self.call(op::Rmdir { place: place(dir, name) }).await {
+            Ok(()) => self.changed(),
+            Err(error) => Err(Fault::of(format_args!("rmdir {dir}/{name}"), error)),
         }
     }
 
     pub(crate) async fn rename(&self, from: (Ino, &Name), to: (Ino, &Name)) -> Result<(), Fault> {
-        let call = Call::Rename { from: place(from.0, from.1), to: place(to.0, to.1), replace: true };
+        let call = op::Rename { from: place(from.0, from.1), to: place(to.0, to.1), replace: true };
         match self.call(call).await {
-            Ok(_) => self.changed(),
-            other => {
-                Err(unexpected(format_args!("rename {}/{} to {}/{}", from.0, from.1, to.0, to.1), other))
+            Ok(()) => self.changed(),
+            Err(error) => {
+                Err(Fault::of(format_args!("rename {}/{} to {}/{}", from.0, from.1, to.0, to.1), error))
             }
         }
     }
 
     pub(crate) async fn lookup(&self, dir: Ino, name: &Name) -> Result<Option<Stat>, Fault> {
-        match self.call(Call::Lookup { place: place(dir, name) }).await {
-            Ok(Done::Found(found)) => Ok(Some(found.stat)),
-            Ok(Done::Absent { .. }) => Ok(None),
-            other => Err(unexpected(format_args!("lookup {dir}/{name}"), other)),
+        match self.call(op::Lookup { place: place(dir, name) }).await {
+            Ok(LookupResult::Found(found)) => Ok(Some(found.stat)),
+            Ok(LookupResult::Absent { .. }) => Ok(None),
+            Err(error) => Err(Fault::of(format_args!("lookup {dir}/{name}"), error)),
         }
     }
 
@@ -126,16 +128,16 @@ impl Session {
     }
 
     pub(crate) async fn stat(&self, ino: Ino) -> Result<Stat, Fault> {
-        match self.call(Call::GetAttr { ino }).await {
-            Ok(Done::Stat(stat)) if stat.ino == ino => Ok(stat),
+        match self.call(op::GetAttr { ino }).await {
+            Ok(stat) if stat.ino == ino => Ok(stat),
             other => Err(unexpected(format_args!("stat {ino}"), other)),
         }
     }
 
     pub(crate) async fn list(&self, dir: Ino) -> Result<Entries, Fault> {
-        match self.call(Call::List { dir }).await {
-            Ok(Done::Listing { entries, .. }) => Ok(entries),
-            other => Err(unexpected(format_args!("list {dir}"), other)),
+        match self.call(op::List { dir }).await {
+            Ok(Listing { entries, .. }) => Ok(entries),
+            Err(error) => Err(Fault::of(format_args!("list {dir}"), error)),
         }
     }
 
@@ -158,9 +160,9 @@ impl Session {
 
     /// Opens a file, reads it to its end and closes it.
     pub(crate) async fn expect_contents(&self, ino: Ino, contents: &[u8]) -> Result<(), Fault> {
-        let handle = match self.call(Call::Open { ino, mode: OpenMode::READ }).await {
-            Ok(Done::Opened { handle, .. }) => handle,
-            other => return Err(unexpected(format_args!("open {ino}"), other)),
+        let handle = match self.call(op::Open { ino, mode: OpenMode::READ }).await {
+            Ok(Opened { handle, .. }) => handle,
+            Err(error) => return Err(Fault::of(format_args!("open {ino}"), error)),
         };
         let result = self.compare(ino, handle, contents).await;
         self.floor().pool.close(self.client, handle);
@@ -204,7 +206,7 @@ impl Session {
         contents: &Bytes,
         set: Option<SetAttr>,
     ) -> Result<Ino, Fault> {
-        let call = Call::Create {
+        let call = op::Create {
             place: place(dir, name),
             perm: 0o600,
             exclusive: true,
@@ -212,8 +214,8 @@ impl Session {
             mode: OpenMode::WRITE,
         };
         let (ino, handle) = match self.call(call).await {
-            Ok(Done::Created { found, handle, .. }) => (self.made(found.stat.ino), handle),
-            other => return Err(unexpected(format_args!("create {dir}/{name}"), other)),
+            Ok(Created { found, handle, .. }) => (self.made(found.stat.ino), handle),
+            Err(error) => return Err(Fault::of(format_args!("create {dir}/{name}"), error)),
         };
         let written = self.fill(ino, handle, contents, set).await;
         self.floor().pool.close(self.client, handle);
@@ -230,10 +232,10 @@ impl Session {
         for offset in (0..contents.len()).step_by(CHUNK_BYTES) {
             let data = contents.slice(offset..contents.len().min(offset + CHUNK_BYTES));
             self.floor().tally.written_bytes += data.len() as u64;
-            self.call(Call::Write { handle, position: Position::At(offset as u64), data }).await?;
+            self.call(op::Write { handle, position: Position::At(offset as u64), data }).await?;
         }
         if let Some(set) = set {
-            self.call(Call::SetAttr { ino, handle: Some(handle), set }).await?;
+            self.call(op::SetAttr { ino, handle: Some(handle), set }).await?;
         }
         Ok(())
     }
@@ -242,10 +244,10 @@ impl Session {
         let mut offset = 0;
         loop {
             let call =
-                Call::Read { handle, offset: offset as u64, len: CHUNK_BYTES as u32, fills_pages: false };
+                op::Read { handle, offset: offset as u64, len: CHUNK_BYTES as u32, fills_pages: false };
             let pieces = match self.call(call).await {
-                Ok(Done::Data(pieces)) => pieces,
-                other => return Err(unexpected(format_args!("read {ino}"), other)),
+                Ok(pieces) => pieces,
+                Err(error) => return Err(Fault::of(format_args!("read {ino}"), error)),
             };
             let full = offset + CHUNK_BYTES;
             for piece in pieces {

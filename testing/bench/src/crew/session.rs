@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Counters, Done};
+use deputy_client::{CallId, Caller, Counters, FsError, Operation, op};
 use deputy_driver::CallResult;
 use deputy_net::ClientKey;
 use deputy_proto::Instant;
@@ -88,13 +88,13 @@ impl Session {
     pub(crate) async fn sync(&self) -> Result<(), Fault> {
         self.floor().pool.release(self.client);
         let began = self.now();
-        let outcome = self.call(Call::SyncAll).await;
+        let outcome = self.call(op::SyncAll {}).await;
         let ended = self.now();
         // A session runs one job at a time, and that job is about to be told.
         if outcome.is_err()
-            && let Ok(Done::Losses(losses)) = self.call(Call::ShowLoss).await
+            && let Ok(losses) = self.call(op::ShowLoss {}).await
         {
-            let _ = self.call(Call::AcceptLoss { seen: losses.latest }).await;
+            let _ = self.call(op::AcceptLoss { seen: losses.latest }).await;
         }
         let floor = &mut *self.floor();
         floor.tally.second(ended.since(floor.start)).syncs.record(ended.since(began));
@@ -120,7 +120,7 @@ impl Session {
 
     /// Opens a session with every shard, as a mount that has been up for a while has.
     pub(super) async fn greet_shards(&self) -> Result<(), Fault> {
-        self.call(Call::StatFs).await.map(drop).map_err(|error| Fault::of("statfs", error))
+        self.call(op::StatFs {}).await.map(drop).map_err(|error| Fault::of("statfs", error))
     }
 
     /// Ends this client's sessions and closes its connections. Leaving again does nothing.
@@ -143,14 +143,20 @@ impl Session {
 
     /// The call is made at once; only its wait, if there is one, is left to the future.
     #[inline]
-    pub(super) fn call(&self, call: Call) -> impl Future<Output = CallResult> {
+    pub(super) fn call<O: Operation>(
+        &self,
+        operation: O,
+    ) -> impl Future<Output = Result<O::Output, FsError>> {
         let mut floor = self.floor();
         floor.tally.calls += 1;
-        let mut outcome = floor.pool.call(self.client, CallId(0), Caller::default(), call);
+        let mut outcome = floor.pool.call(self.client, CallId(0), Caller::default(), operation.into());
         if outcome.is_none() {
             floor.seat(self.client).waiting_since = Some(floor.pool.now().instant);
         }
-        poll_fn(move |_| outcome.take().or_else(|| self.take_outcome()).map_or(Poll::Pending, Poll::Ready))
+        poll_fn(move |_| match outcome.take().or_else(|| self.take_outcome()) {
+            Some(outcome) => Poll::Ready(outcome.map(O::output)),
+            None => Poll::Pending,
+        })
     }
 
     fn take_outcome(&self) -> Option<CallResult> {

@@ -1,6 +1,6 @@
 //! Whether an answer fits a state of the reference tree.
 
-use deputy_client::{Call, Done, FsError, Piece, Stat};
+use deputy_client::{Call, Created, Done, FsError, Listing, Opened, Piece, Stat};
 use deputy_proto::{Entries, Ino, Target};
 
 use super::tree::{Node, Op, Tree};
@@ -8,8 +8,8 @@ use super::tree::{Node, Op, Tree};
 /// The attributes in an answer. They may date from another moment of the call than the rest does.
 pub(crate) fn stat_in(done: &Done) -> Option<&Stat> {
     match done {
-        Done::Found(found) | Done::Created { found, .. } => Some(&found.stat),
-        Done::Stat(stat) | Done::Opened { stat, .. } => Some(stat),
+        Done::Found(found) | Done::Created(Created { found, .. }) => Some(&found.stat),
+        Done::Stat(stat) | Done::Opened(Opened { stat, .. }) => Some(stat),
         _ => None,
     }
 }
@@ -26,8 +26,8 @@ pub(crate) fn lists(node: &Node, entries: &Entries) -> bool {
 pub(crate) fn fits_change(op: &Op, subject: Option<Ino>, done: &Done) -> bool {
     let shaped = match op.call {
         Call::Make { .. } | Call::Link { .. } => matches!(done, Done::Found(_)),
-        Call::Create { .. } => matches!(done, Done::Created { .. }),
-        Call::Open { .. } => matches!(done, Done::Opened { .. }),
+        Call::Create { .. } => matches!(done, Done::Created(_)),
+        Call::Open { .. } => matches!(done, Done::Opened(_)),
         Call::SetAttr { .. } => matches!(done, Done::Stat(_)),
         _ => matches!(done, Done::Unit),
     };
@@ -43,14 +43,13 @@ pub(crate) fn fits_success(tree: &Tree, op: &Op, done: &Done) -> bool {
     match (&op.call, done) {
         (Call::Lookup { place }, Done::Absent { .. }) => tree.entry(place).is_none(),
         (Call::Lookup { place }, Done::Found(found))
-        | (Call::Create { place, .. }, Done::Created { found, .. }) => {
+        | (Call::Create { place, .. }, Done::Created(Created { found, .. })) => {
             tree.entry(place) == Some(target_of(&found.stat))
         }
-        (Call::GetAttr { ino }, Done::Stat(stat)) | (Call::Open { ino, .. }, Done::Opened { stat, .. }) => {
-            stat.ino == *ino
-        }
+        (Call::GetAttr { ino }, Done::Stat(stat))
+        | (Call::Open { ino, .. }, Done::Opened(Opened { stat, .. })) => stat.ino == *ino,
         (Call::ReadLink { .. }, Done::Link(target)) => node.data == target,
-        (Call::List { .. }, Done::Listing { parent, entries }) => {
+        (Call::List { .. }, Done::Listing(Listing { parent, entries })) => {
             lists(node, entries) && (node.parent == *parent || node.nlink == 0)
         }
         (&Call::Read { offset, len, .. }, Done::Data(pieces)) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Done, Found, FsError, Handle, Piece, Position};
+use deputy_client::{Call, CallId, Created, Done, Found, FsError, Handle, Opened, Piece, Position};
 use deputy_proto::{Ino, Kind, Lock, OpenMode, probe};
 
 use super::answers::{fits_change, fits_failure, fits_success, stat_in, target_of};
@@ -54,15 +54,15 @@ impl Oracle {
         self.judge_attributes(now, clock, &pending, done);
         self.fill_front(now, clock, &pending, done);
         self.judge_open_mode(&pending, done);
-        if let Done::Found(found) | Done::Created { found, .. } = done {
+        if let Done::Found(found) | Done::Created(Created { found, .. }) = done {
             self.account(pending.client).found.insert(found.stat.ino, pending.began);
         }
         if let Some(change) = self.history.unsaved.iter_mut().rev().find(|change| change.call == id) {
             change.returned = Some(stamp);
         }
         let (handle, ino) = match (done, &pending.op.call) {
-            (Done::Created { found, handle, .. }, _) => (*handle, found.stat.ino),
-            (Done::Opened { stat, handle, .. }, _) => (*handle, stat.ino),
+            (Done::Created(Created { found, handle, .. }), _) => (*handle, found.stat.ino),
+            (Done::Opened(Opened { stat, handle, .. }), _) => (*handle, stat.ino),
             (Done::OpenedDir(handle), Call::OpenDir { dir }) => (*handle, *dir),
             _ => return,
         };
@@ -156,8 +156,8 @@ impl Oracle {
             }
             (
                 &(Call::Open { mode: asked, .. } | Call::Create { mode: asked, .. }),
-                &(Done::Opened { stat, handle, mode }
-                | Done::Created { found: Found { stat, .. }, handle, mode }),
+                &(Done::Opened(Opened { stat, handle, mode })
+                | Done::Created(Created { found: Found { stat, .. }, handle, mode })),
             ) => {
                 let is_cut_down =
                     mode == OpenMode { maps: None, ..asked } && self.has_had_rival(pending, stat.ino);
@@ -271,7 +271,7 @@ impl Oracle {
                 | Call::Make { place, .. }
                 | Call::Create { place, .. }
                 | Call::Link { place, .. },
-                Done::Found(found) | Done::Created { found, .. },
+                Done::Found(found) | Done::Created(Created { found, .. }),
             ) => Some((Fact::Entry(place.clone(), Some(target_of(&found.stat))), found.ttl)),
             _ => None,
         };

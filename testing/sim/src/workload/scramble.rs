@@ -4,7 +4,9 @@
 //! working directory, long after they have been moved, removed or lost.
 
 use bytes::Bytes;
-use deputy_client::{Allocation, Call, Done, FsError, Handle, NewInode, Position, SetAttr, SetTime, Stat};
+use deputy_client::{
+    Allocation, Call, Created, Done, FsError, Handle, NewInode, Opened, Position, SetAttr, SetTime, Stat,
+};
 use deputy_proto::{Ino, Kind, Lock, LockFamily, LockOwner, Mode, OpenMode, Place, Timestamp};
 
 use super::Worker;
@@ -65,8 +67,8 @@ impl Worker {
             if self.one_in(20) { self.call_impatiently(call).await? } else { self.fs.call(call).await? };
         match done {
             Done::Found(found) => self.remember(memory, found.stat),
-            Done::Created { found: deputy_client::Found { stat, .. }, handle, .. }
-            | Done::Opened { stat, handle, .. } => {
+            Done::Created(Created { found: deputy_client::Found { stat, .. }, handle, .. })
+            | Done::Opened(Opened { stat, handle, .. }) => {
                 self.remember(memory, stat);
                 memory.open.push((handle, stat.ino));
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Client, Config, Counters, Done, Now, Piece};
+use deputy_client::{Call, CallId, Caller, Client, Config, Counters, Created, Done, Now, Piece};
 use deputy_proto::{Ino, MAX_REQUEST_BYTES, Reply, ServerId, ShardId, decode, encode, probe};
 
 use super::{ClientEvent, Event, World, trace};
@@ -243,7 +243,7 @@ impl World {
         }
         let (now, machine) = (self.now(), self.clients[client.0].as_mut().expect("it has just answered"));
         self.oracle.end(now, &machine.clock, id, &result);
-        if let (Some(known), Ok(Done::Found(found) | Done::Created { found, .. })) =
+        if let (Some(known), Ok(Done::Found(found) | Done::Created(Created { found, .. }))) =
             (&mut machine.known, &result)
         {
             known.extend((!known.contains(&found.stat.ino)).then_some(found.stat.ino));

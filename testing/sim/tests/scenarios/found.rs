@@ -1,6 +1,6 @@
 //! Bugs that a seed has found, each cut down to a script, since a seed's story changes with the code.
 
-use deputy_client::{Call, Handle, NewInode, SetAttr};
+use deputy_client::{Call, Handle, NewInode, SetAttr, op};
 use deputy_proto::{Lock, LockFamily, LockOwner, Mode, Reply};
 use deputy_sim::{Signal, millis, place};
 
@@ -343,10 +343,7 @@ fn the_old_parent_of_a_directory_that_has_left_makes_no_cycle() {
 #[test]
 fn statfs_counts_each_shard_once_though_a_session_ends_meanwhile() {
     let (mut world, a, b) = cluster_with(sharded(2), |_| ());
-    let count = async |fs: Fs| match fs.call(Call::StatFs).await {
-        Ok(deputy_client::Done::Space(space)) => space.used.inodes,
-        other => panic!("{other:?}"),
-    };
+    let count = async |fs: Fs| fs.call(op::StatFs {}).await.unwrap().used.inodes;
     assert_eq!(world.run(a, count), 3);
     assert_eq!(world.run(b, count), 3);
     // Shard 0 has answered and shard 1 has not, when the session with shard 0 ends.

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use deputy_proto::{Ino, PackId, Refusal, Request, ServerId, ShardId};
 
-use crate::{CallId, Done, FsError};
+use super::args::CallId;
+use super::error::FsError;
+use super::results::Done;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PurgeId {

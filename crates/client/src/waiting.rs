@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::sync::Saving;
 use crate::txn::Txn;
-use crate::{Call, CallId, Caller, Client, Done, FsError};
+use crate::{Call, CallId, Caller, Client, Created, Done, FsError, Opened};
 
 /// The bounds on how long a waiting call holds up a recall.
 const MIN_HOLD: Duration = Duration::from_millis(250);
@@ -174,10 +174,10 @@ impl Done {
     /// For an answer that is held back: by the time it is given, the rights behind it may be gone.
     pub(crate) fn uncached(mut self) -> Done {
         match &mut self {
-            Done::Found(found) | Done::Created { found, .. } => {
+            Done::Found(found) | Done::Created(Created { found, .. }) => {
                 (found.ttl, found.stat.ttl) = (Duration::ZERO, Duration::ZERO);
             }
-            Done::Stat(stat) | Done::Opened { stat, .. } => stat.ttl = Duration::ZERO,
+            Done::Stat(stat) | Done::Opened(Opened { stat, .. }) => stat.ttl = Duration::ZERO,
             _ => {}
         }
         self
@@ -219,7 +219,7 @@ impl Client {
             Call::Rename { ref from, ref to, replace } => self.rename(cx, from, to, replace),
             Call::Open { ino, mode } => self
                 .open(cx, ino, mode, false)
-                .map(|(stat, handle, mode)| Done::Opened { stat, handle, mode }),
+                .map(|(stat, handle, mode)| Done::Opened(Opened { stat, handle, mode })),
             Call::OpenDir { dir } => Ok(Done::OpenedDir(self.handles.open_dir(dir))),
             Call::Read { handle, offset, len, fills_pages } => {
                 self.read(cx, handle, offset, len, fills_pages)

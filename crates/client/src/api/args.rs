@@ -1,0 +1,64 @@
+//! The arguments of calls.
+
+use bytes::Bytes;
+use deputy_proto::{Kind, Timestamp};
+
+/// The caller's own number for a call. No two calls in progress may share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// An open file or directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Handle(pub u64);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Caller {
+    pub uid: u32,
+    pub gid: u32,
+}
+
+#[derive(Clone, Debug)]
+pub enum NewInode {
+    File,
+    Dir,
+    Symlink(Bytes),
+    /// A FIFO, a socket or a device.
+    Special {
+        kind: Kind,
+        device: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SetAttr {
+    pub perm: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub atime: Option<SetTime>,
+    pub mtime: Option<SetTime>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum SetTime {
+    Now,
+    At(Timestamp),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Position {
+    At(u64),
+    /// The end of the file, as every client sees it.
+    End,
+    /// Whole pages of a shared mapping, of which the program may have stored into only a part.
+    Mapped(u64),
+}
+
+/// What `fallocate` does to a range. No space is reserved in the object store.
+#[derive(Clone, Copy, Debug)]
+pub struct Allocation {
+    /// Make the file at least long enough to hold the range.
+    pub extend: bool,
+    /// Make the range read as zeros.
+    pub zero: bool,
+}

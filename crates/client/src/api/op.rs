@@ -1,0 +1,118 @@
+//! The file system's operations, each paired with the type of its result.
+//!
+//! The core checks what the shape of the tree demands, and no permissions. On a mount the kernel checks those,
+//! against attributes that a right keeps current.
+
+use bytes::Bytes;
+use deputy_proto::{Ino, LockOwner, OpenMode, Place, Space};
+
+use super::args::{self, Allocation, Handle, NewInode, Position};
+use super::loss::{LossId, Losses};
+use super::results::{Created, Done, Found, FromDone, Listing, LookupResult, Opened, Piece, Stat};
+
+/// A call whose type says what it returns. The core queues every operation as a [`Call`] and ends it with a [`Done`].
+pub trait Operation: Into<Call> + 'static {
+    type Output: Into<Done> + Send + 'static;
+
+    /// Takes the result out of what the core returned for this operation. Panics if it was for another.
+    fn output(done: Done) -> Self::Output;
+}
+
+impl Operation for Call {
+    type Output = Done;
+
+    #[inline]
+    fn output(done: Done) -> Done {
+        done
+    }
+}
+
+/// Defines each operation as a struct, and as the variant of [`Call`] with the same name and fields.
+macro_rules! operations {
+    ($(
+        $(#[$doc:meta])*
+        $name:ident $({ $($(#[$field_doc:meta])* $field:ident: $type:ty),* $(,)? })? -> $output:ty;
+    )*) => {
+        /// Any operation, for code that treats them all alike.
+        #[derive(Clone, Debug)]
+        pub enum Call {
+            $($name $({ $($field: $type),* })?,)*
+        }
+
+        $(
+            $(#[$doc])*
+            #[derive(Clone, Debug)]
+            pub struct $name {
+                $($($(#[$field_doc])* pub $field: $type,)*)?
+            }
+
+            impl From<$name> for Call {
+                #[inline]
+                fn from($name { $($($field),*)? }: $name) -> Call {
+                    Call::$name $({ $($field),* })?
+                }
+            }
+
+            impl Operation for $name {
+                type Output = $output;
+
+                #[inline]
+                fn output(done: Done) -> $output {
+                    FromDone::from_done(done).expect(concat!("not a result of ", stringify!($name)))
+                }
+            }
+        )*
+    };
+}
+
+operations! {
+    Lookup { place: Place } -> LookupResult;
+    GetAttr { ino: Ino } -> Stat;
+    SetAttr { ino: Ino, handle: Option<Handle>, set: args::SetAttr } -> Stat;
+    ReadLink { ino: Ino } -> Bytes;
+    List { dir: Ino } -> Listing;
+
+    /// Creates an inode without opening it.
+    Make { place: Place, perm: u16, inode: NewInode } -> Found;
+    /// `open` with `O_CREAT`.
+    Create { place: Place, perm: u16, exclusive: bool, truncate: bool, mode: OpenMode } -> Created;
+    Link { ino: Ino, place: Place } -> Found;
+    Unlink { place: Place } -> ();
+    Rmdir { place: Place } -> ();
+    /// Without `replace`, fails if `to` exists.
+    Rename { from: Place, to: Place, replace: bool } -> ();
+
+    Open { ino: Ino, mode: OpenMode } -> Opened;
+    /// Never waits.
+    OpenDir { dir: Ino } -> Handle;
+    /// Returns consecutive pieces, short only at the end of the file.
+    Read {
+        handle: Handle,
+        offset: u64,
+        len: u32,
+        /// The bytes go into the page cache, where they may be mapped.
+        fills_pages: bool,
+    } -> Vec<Piece>;
+    /// Writes all of `data`, which may be at most a few megabytes.
+    Write { handle: Handle, position: Position, data: Bytes } -> ();
+    Allocate { handle: Handle, offset: u64, len: u64, how: Allocation } -> ();
+    /// Gives the result of `close`. It does not wait for changes to be saved, only for an expired lease to be renewed.
+    Flush { handle: Handle } -> ();
+    /// `fsync` on a file or a directory.
+    Fsync { handle: Handle } -> ();
+    /// `syncfs`.
+    SyncAll -> ();
+    /// Never waits.
+    ShowLoss -> Losses;
+    /// Lets syncs succeed again. Never waits. Fails, and accepts nothing, if there is a loss later than `seen`.
+    AcceptLoss { seen: LossId } -> ();
+
+    /// With `wait`, goes on until the lock is taken or the call is interrupted.
+    Lock { handle: Handle, lock: deputy_proto::Lock, wait: bool } -> ();
+    /// Returns a lock that conflicts with `lock`, if there is one.
+    TestLock { handle: Handle, lock: deputy_proto::Lock } -> Option<deputy_proto::Lock>;
+    /// Never waits, and costs nothing if `owner` holds no lock on the file.
+    Unlock { handle: Handle, owner: LockOwner, first: u64, last: u64 } -> ();
+    /// Sums over all shards.
+    StatFs -> Space;
+}

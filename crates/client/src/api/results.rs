@@ -1,0 +1,156 @@
+//! The results of calls.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use deputy_proto::{Attr, Entries, Ino, Lock, OpenMode, PackId, Space};
+
+use super::args::Handle;
+use super::loss::Losses;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Stat {
+    pub ino: Ino,
+    pub attr: Attr,
+    /// How long `attr` may be cached, unless a purge of the inode comes first.
+    pub ttl: Duration,
+    /// While this stays the same, the contents have changed only through this client's calls.
+    pub version: u64,
+}
+
+/// The inode that a name points to.
+#[derive(Clone, Copy, Debug)]
+pub struct Found {
+    pub stat: Stat,
+    /// How long the name may be cached.
+    pub ttl: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum LookupResult {
+    Found(Found),
+    /// There is no such name. That may be cached for `ttl`.
+    Absent {
+        ttl: Duration,
+    },
+}
+
+/// A directory's entries at one moment, without `.` and `..`.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    pub parent: Ino,
+    pub entries: Entries,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Opened {
+    pub stat: Stat,
+    pub handle: Handle,
+    /// The mode that was asked for, without shared mappings if they would conflict with another client's.
+    pub mode: OpenMode,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Created {
+    pub found: Found,
+    pub handle: Handle,
+    /// See [`Opened::mode`].
+    pub mode: OpenMode,
+}
+
+/// Part of what a read returns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Piece {
+    Bytes(Bytes),
+    Zeros(u32),
+    /// For the caller to fetch; the pack may still be on its way to the store. If the bytes are gone,
+    /// the file has changed since: read again, and give up only if the same piece comes back.
+    Packed {
+        pack: PackId,
+        offset: u32,
+        len: u32,
+    },
+}
+
+/// Defines [`Done`], and the conversions between it and each type that it can hold.
+macro_rules! results {
+    ($($variant:ident($result:ty),)*) => {
+        /// The result of any call, for code that treats all calls alike.
+        #[derive(Clone, Debug)]
+        pub enum Done {
+            Unit,
+            /// See [`LookupResult::Absent`].
+            Absent { ttl: Duration },
+            $($variant($result),)*
+        }
+
+        $(
+            impl From<$result> for Done {
+                #[inline]
+                fn from(result: $result) -> Done {
+                    Done::$variant(result)
+                }
+            }
+
+            impl FromDone for $result {
+                #[inline]
+                fn from_done(done: Done) -> Option<Self> {
+                    if let Done::$variant(result) = done { Some(result) } else { None }
+                }
+            }
+        )*
+    };
+}
+
+results! {
+    Found(Found),
+    Stat(Stat),
+    Link(Bytes),
+    Listing(Listing),
+    Created(Created),
+    Opened(Opened),
+    OpenedDir(Handle),
+    Data(Vec<Piece>),
+    Conflict(Option<Lock>),
+    Space(Space),
+    Losses(Losses),
+}
+
+pub(super) trait FromDone: Sized {
+    fn from_done(done: Done) -> Option<Self>;
+}
+
+impl From<()> for Done {
+    #[inline]
+    fn from((): ()) -> Done {
+        Done::Unit
+    }
+}
+
+impl FromDone for () {
+    #[inline]
+    fn from_done(done: Done) -> Option<()> {
+        matches!(done, Done::Unit).then_some(())
+    }
+}
+
+impl From<LookupResult> for Done {
+    #[inline]
+    fn from(result: LookupResult) -> Done {
+        match result {
+            LookupResult::Found(found) => Done::Found(found),
+            LookupResult::Absent { ttl } => Done::Absent { ttl },
+        }
+    }
+}
+
+impl FromDone for LookupResult {
+    #[inline]
+    fn from_done(done: Done) -> Option<LookupResult> {
+        match done {
+            Done::Found(found) => Some(LookupResult::Found(found)),
+            Done::Absent { ttl } => Some(LookupResult::Absent { ttl }),
+            _ => None,
+        }
+    }
+}
