@@ -25,6 +25,7 @@ of a second stopped every shard until an operator "accepted data loss", although
   not the loss of its disk. The learner then has the best log and doesn't know that it may be elected, and the shard waits for good, though it loses nothing. Two of 1,500 seeds
   of the slow chaos test (354 and 398) found it. Now the learner, too, is sent no entries until its promotion is committed, and the older rule is gone.
   Seed 1464 then found the same wait by way of a second learner that held the promotion. A proposed voter's log now counts only if it holds that proposal itself.
+  After that, 4,000 seeds of each chaos test passed.
 
 Taking out the 3 s, the rule on bad disks, or either rule on withholding entries fails one test in `crates/replica/tests/protocol/absence.rs`.
 
