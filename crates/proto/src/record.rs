@@ -35,7 +35,7 @@ pub enum Record {
     Downgrade {
         ino: Ino,
     },
-    /// Gives up every right on `ino` that overlaps `span`.
+    /// Gives up every range of names in `ino` that overlaps `span` and, if that is [`Span::Whole`], the whole inode too.
     Release {
         ino: Ino,
         span: Span,

@@ -60,7 +60,7 @@ pub enum Intent {
     /// Make, replace or remove one entry. The client could use all of `range`, which contains `name`.
     Change { name: Name, range: NameRange },
     /// Learn whether those whose pins conflict with this mode still have the file open.
-    /// The answer is [`Answer::OpenElsewhere`](crate::Outcome::OpenElsewhere).
+    /// The answer is [`Answer::OpenElsewhere`](crate::Answer::OpenElsewhere).
     Open(OpenMode),
 }
 

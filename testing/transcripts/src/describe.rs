@@ -1,0 +1,250 @@
+//! Messages in words, with paths for inode numbers.
+
+use std::collections::BTreeMap;
+
+use deputy_proto::{
+    Answer, Batch, Change, Edit, Grant, Ino, Intent, Lock, Mode, NameRange, Note, OpenMode, Place, Progress,
+    Query, Recall, RecallKind, Record, Reply, Request, Span,
+};
+
+use crate::transcript::{Detail, span};
+
+/// Longer lists are cut short.
+const MAX_LISTED: usize = 6;
+
+/// The name under which each inode was made, or to which it was last moved.
+#[derive(Default)]
+pub(crate) struct Paths(BTreeMap<Ino, Place>);
+
+impl Paths {
+    pub(crate) fn set(&mut self, ino: Ino, place: Place) {
+        self.0.insert(ino, place);
+    }
+
+    pub(crate) fn find(&self, path: &str) -> Option<Ino> {
+        self.0.keys().copied().rfind(|&ino| self.path(ino) == path)
+    }
+
+    fn path(&self, ino: Ino) -> String {
+        match self.0.get(&ino) {
+            Some(place) => self.place(place),
+            None if ino == Ino::ROOT => "/".to_owned(),
+            None => format!("inode {ino}"),
+        }
+    }
+
+    fn place(&self, place: &Place) -> String {
+        self.child(place.dir, &place.name)
+    }
+
+    fn child(&self, dir: Ino, name: &[u8]) -> String {
+        format!("{}/{}", self.path(dir).trim_end_matches('/'), name.escape_ascii())
+    }
+
+    fn names(&self, dir: Ino, range: &NameRange) -> String {
+        let start = self.child(dir, &range.start);
+        if range.is_single() {
+            format!("name {start}")
+        } else if *range == NameRange::sharing_prefix(&range.start, range.start.len()) {
+            format!("names {start}*")
+        } else if range.end == NameRange::all().end {
+            format!("names from {start} on")
+        } else {
+            format!("names from {start} to {}", range.end.escape_ascii())
+        }
+    }
+
+    fn span(&self, ino: Ino, span: &Span) -> String {
+        match span {
+            Span::Whole => self.path(ino),
+            Span::Names(range) if range.is_single() && range.start.is_empty() => {
+                format!("anchor {}", self.path(ino))
+            }
+            Span::Names(range) => self.names(ino, range),
+        }
+    }
+
+    pub(crate) fn request(&mut self, request: &Request) -> (Detail, String) {
+        let text = match request {
+            Request::Hello { resume: None, .. } => "hello".to_owned(),
+            Request::Hello { resume: Some(_), .. } => "hello again".to_owned(),
+            Request::Renew { progress, .. } => {
+                let text = match progress {
+                    Progress::Done => "renew".to_owned(),
+                    Progress::Answering => "renew, still answering a recall".to_owned(),
+                    Progress::Uploading { age, .. } => format!("renew, uploading for {}", span(*age)),
+                };
+                return (Detail::Renewals, text);
+            }
+            Request::Batch(batch) => format!("batch {}:{}", batch.seq, self.records(batch)),
+            Request::Handback(handback) if handback.after.0 == 0 => {
+                format!("handback:{}", self.records(&handback.batch))
+            }
+            Request::Handback(handback) => {
+                format!("handback, after batch {}:{}", handback.after, self.records(&handback.batch))
+            }
+            Request::Query { query, .. } => format!("query: {}", self.query(query)),
+            Request::Goodbye { .. } => "goodbye".to_owned(),
+            other => format!("{other:?}"),
+        };
+        (Detail::Messages, text)
+    }
+
+    fn query(&self, query: &Query) -> String {
+        match query {
+            Query::Right { ino, intent, reach: 0, .. } => self.intent(*ino, intent),
+            Query::Right { ino, intent, reach, .. } => {
+                format!("{}, reading {reach} ahead", self.intent(*ino, intent))
+            }
+            Query::Numbers { .. } => "inode numbers".to_owned(),
+            Query::Lock { ino, test: false, .. } => format!("lock {}", self.path(*ino)),
+            Query::Lock { ino, test: true, .. } => format!("test for locks on {}", self.path(*ino)),
+            Query::Space => "space".to_owned(),
+        }
+    }
+
+    fn intent(&self, ino: Ino, intent: &Intent) -> String {
+        let wider = |range: &NameRange| match range.is_single() {
+            true => String::new(),
+            false => format!(" (could use {})", self.names(ino, range)),
+        };
+        match intent {
+            Intent::Stat => format!("stat {}", self.path(ino)),
+            Intent::List => format!("list {}", self.path(ino)),
+            Intent::Lookup { name, creating: None } => format!("look up {}", self.child(ino, name)),
+            Intent::Lookup { name, creating: Some(range) } => {
+                format!("look up {}, to create it{}", self.child(ino, name), wider(range))
+            }
+            Intent::Anchor => format!("anchor {}", self.path(ino)),
+            Intent::Whole(wanted) => format!("{} {}", mode(*wanted), self.path(ino)),
+            Intent::Change { name, range } => {
+                format!("change name {}{}", self.child(ino, name), wider(range))
+            }
+            Intent::Open(_) => format!("who has {} open", self.path(ino)),
+        }
+    }
+
+    /// On one line if that is short.
+    fn records(&mut self, batch: &Batch) -> String {
+        let records = batch.decode().expect("a client's own batch decodes");
+        let records = shorten(records.iter().map(|record| self.record(record)).collect());
+        let line = records.join("; ");
+        if line.len() <= 64 { format!(" {line}") } else { format!("\n{}", records.join("\n")) }
+    }
+
+    fn record(&mut self, record: &Record) -> String {
+        let contents = |edits: &[Edit]| if edits.is_empty() { "" } else { " with contents" };
+        match record {
+            Record::Create { place, target, edits, .. } => {
+                self.0.entry(target.ino).or_insert_with(|| place.clone());
+                format!("create {}{}", self.place(place), contents(edits))
+            }
+            Record::Update { ino, edits, .. } => format!("update {}{}", self.path(*ino), contents(edits)),
+            Record::Change(change) => self.change(change),
+            Record::Downgrade { ino } => format!("downgrade {}", self.path(*ino)),
+            Record::Release { ino, span } => format!("release {}", self.span(*ino, span)),
+            Record::Narrow { dir, .. } => format!("narrow {}", self.path(*dir)),
+            Record::RecallAck { recall, .. } => format!("ack {recall}"),
+            Record::Pin { ino, mode } if *mode == OpenMode::READ => format!("pin {}", self.path(*ino)),
+            Record::Pin { ino, .. } => format!("pin {} with its open mode", self.path(*ino)),
+            Record::Unpin { ino } => format!("unpin {}", self.path(*ino)),
+            Record::Unlock { ino, .. } => format!("unlock {}", self.path(*ino)),
+            Record::Prepare { change, .. } => format!("prepare to {}", self.change(change)),
+            Record::Commit { change, .. } => format!("commit: {}", self.change(change)),
+            Record::Doubt { txn } => format!("in doubt, ask shard{}", txn.coordinator),
+            Record::Finish { committed, .. } => format!("finish, {}", fate(*committed)),
+        }
+    }
+
+    fn change(&self, change: &Change) -> String {
+        match change {
+            Change::Link { place, target, .. } => {
+                format!("link {} as {}", self.path(target.ino), self.place(place))
+            }
+            Change::Unlink { place, .. } => format!("unlink {}", self.place(place)),
+            Change::Rename { from, to, .. } => format!("rename {} to {}", self.place(from), self.place(to)),
+            Change::Relocate { dir, home, .. } => format!("relocate {} to shard{home}", self.path(*dir)),
+        }
+    }
+
+    pub(crate) fn reply(&self, reply: &Reply) -> (Detail, String) {
+        let text = match reply {
+            Reply::Welcome { saved, .. } if saved.0 == 0 => "welcome".to_owned(),
+            Reply::Welcome { saved, .. } => format!("welcome, saved through batch {saved}"),
+            Reply::Renewed { lease, .. } => return (Detail::Renewals, format!("lease of {}", span(*lease))),
+            Reply::HandedBack { .. } => return (Detail::Renewals, "saved the handback".to_owned()),
+            // It only says how much the client may keep unsaved.
+            Reply::Saved { through, .. } if through.0 == 0 => return (Detail::Renewals, "credit".to_owned()),
+            Reply::Saved { through, .. } => format!("saved batch {through}"),
+            Reply::Answer { answer, .. } => self.answer(answer),
+            Reply::Recall(recall) => self.recall(recall),
+            Reply::Inquiry(inquiry) => match inquiry.txn {
+                None => format!("inquiry {}: are you alive?", inquiry.id),
+                Some(_) => format!("inquiry {}: commit now or never", inquiry.id),
+            },
+            Reply::Fenced => "fenced".to_owned(),
+            Reply::Ended { saved: Some(saved), .. } => format!("session ended, saved through batch {saved}"),
+            other => format!("{other:?}"),
+        };
+        (Detail::Messages, text)
+    }
+
+    fn answer(&self, answer: &Answer) -> String {
+        let grant = |grant: &Grant| format!("{} {}", mode(grant.mode), self.span(grant.ino, &grant.span));
+        match answer {
+            Answer::Granted(grants) => {
+                format!("grant: {}", shorten(grants.iter().map(grant).collect()).join("; "))
+            }
+            Answer::Glimpse(_) => "glimpse".to_owned(),
+            Answer::Moved(home) => format!("moved to shard{home}"),
+            Answer::Gone => "gone".to_owned(),
+            Answer::Numbers(range) => format!("{} inode numbers", range.end.0 - range.start.0),
+            Answer::Conflict(None) => "no lock in the way".to_owned(),
+            Answer::Conflict(Some(Lock { mode: held, .. })) => {
+                format!("a {} lock is in the way", mode(*held))
+            }
+            Answer::Space(_) => "space".to_owned(),
+            other => format!("{other:?}"),
+        }
+    }
+
+    fn recall(&self, Recall { id, ino, span, kind, also }: &Recall) -> String {
+        let kind = match kind {
+            RecallKind::Flush => "flush",
+            RecallKind::Downgrade => "downgrade",
+            RecallKind::Revoke => "revoke",
+        };
+        let also = shorten(also.iter().map(|&ino| self.path(ino)).collect()).join(", ");
+        let also = if also.is_empty() { also } else { format!(" (and, if idle, {also})") };
+        format!("recall {id}: {kind} {}{also}", self.span(*ino, span))
+    }
+
+    pub(crate) fn note(&self, note: Note) -> String {
+        match note {
+            Note::Decided { committed, .. } => format!("decided: {}", fate(committed)),
+            Note::Finished { .. } => "finished".to_owned(),
+            Note::InDoubt { .. } => "in doubt".to_owned(),
+            Note::Removed { dir } => format!("{} is removed", self.path(dir)),
+            Note::Unforwarded { dir } => format!("no longer forwarding {}", self.path(dir)),
+        }
+    }
+}
+
+fn mode(mode: Mode) -> &'static str {
+    match mode {
+        Mode::Read => "read",
+        Mode::Write => "write",
+    }
+}
+
+fn fate(committed: bool) -> &'static str {
+    if committed { "committed" } else { "aborted" }
+}
+
+fn shorten(mut items: Vec<String>) -> Vec<String> {
+    if items.len() > MAX_LISTED {
+        let more = items.drain(MAX_LISTED - 1..).count();
+        items.push(format!("{more} more"));
+    }
+    items
+}
