@@ -41,13 +41,14 @@ test-tools:
 	@scripts/install-tools $(LINT_TOOLS) $(TEST_TOOLS)
 
 lint:
-	@scripts/install-packages $(BUILD_PACKAGES)
+	@scripts/install-packages $(BUILD_PACKAGES) python3
 	@scripts/install-tools $(LINT_TOOLS)
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	cargo-machete crates testing
 	scripts/check-dependencies
+	scripts/check-module-cycles
 	cargo deny --locked check licenses
 	@! cargo tree --locked --package deputy --edges normal --format '{p} {f}' | grep 'deputy-proto.*probes' \
 		|| { echo 'The program would be built with the planted bugs of the probes feature.'; exit 1; }

@@ -5,45 +5,15 @@ use std::hash::{BuildHasher, RandomState};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use deputy_fsck::{Entry, Summary, Violation, join};
+use deputy_fsck::{Entry, Violation, join};
 use deputy_proto::{ServerId, ShardId};
 use deputy_shard::{AuditId, Mark};
-use serde::{Deserialize, Serialize};
 
-use crate::{Admin, AdminError, Call, Declined, Query};
+use crate::{Admin, AdminError, Audit, Call, Declined, Examination, Query, ReplicaReport, ServerReport};
 
 /// A large shard takes as long as it takes. A server that has died is noticed by its silence.
 const EXAMINATION_PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-
-/// Asks each server about the shards that it holds, as they were at the audit's second mark.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Audit {
-    pub id: AuditId,
-    /// The server that is to examine each shard, indexed by shard. The others only give a digest.
-    pub examiners: Vec<ServerId>,
-    /// Whether to read every byte of every pack, or only the headers.
-    pub reads_contents: bool,
-}
-
-/// What one replica says.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReplicaReport {
-    pub digest: u64,
-    pub examination: Option<Examination>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Examination {
-    pub summary: Summary,
-    pub packs: u64,
-    pub unreadable: Vec<Violation>,
-    /// The names that unreadable files have on this shard.
-    pub victims: Vec<Entry>,
-}
-
-/// The answer to [`Call::Audit`].
-pub type ServerReport = BTreeMap<ShardId, Result<ReplicaReport, Declined>>;
 
 #[derive(Debug, Default)]
 pub struct Findings {

@@ -1,12 +1,13 @@
 //! The admin protocol. Each call is one frame, and is answered by one `Result<T, Declined>` with the `T` that
 //! the call names. Every call is safe to repeat.
 
+use std::collections::BTreeMap;
+
+use deputy_fsck::{Entry, Summary, Violation};
 use deputy_net::Roster;
 use deputy_proto::{Ino, Mode, Name, ServerId, SessionId, ShardId, Span};
 use deputy_shard::{AuditId, Mark};
 use serde::{Deserialize, Serialize};
-
-use crate::Audit;
 
 pub const MAX_CALL_BYTES: usize = 1 << 20;
 pub const MAX_ANSWER_BYTES: usize = 1 << 30;
@@ -21,7 +22,7 @@ pub enum Call {
     Override(ShardId),
     /// Answered only by the shard's leader.
     Leader(ShardId, Query),
-    /// [`ServerReport`](crate::ServerReport), which may take minutes. A repeat finds the snapshots taken.
+    /// [`ServerReport`], which may take minutes. A repeat finds the snapshots taken.
     Audit(Audit),
 }
 
@@ -46,6 +47,35 @@ pub enum Query {
     /// `()`. Puts a mark in the log and, if it is an audit's first, waits until it is applied.
     Mark(AuditId, Mark),
 }
+
+/// Asks each server about the shards that it holds, as they were at the audit's second mark.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Audit {
+    pub id: AuditId,
+    /// The server that is to examine each shard, indexed by shard. The others only give a digest.
+    pub examiners: Vec<ServerId>,
+    /// Whether to read every byte of every pack, or only the headers.
+    pub reads_contents: bool,
+}
+
+/// What one replica says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub digest: u64,
+    pub examination: Option<Examination>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Examination {
+    pub summary: Summary,
+    pub packs: u64,
+    pub unreadable: Vec<Violation>,
+    /// The names that unreadable files have on this shard.
+    pub victims: Vec<Entry>,
+}
+
+/// The answer to [`Call::Audit`].
+pub type ServerReport = BTreeMap<ShardId, Result<ReplicaReport, Declined>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {

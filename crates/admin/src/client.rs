@@ -10,30 +10,12 @@ use deputy_proto::{ServerId, SessionId, ShardId};
 use deputy_shard::SessionStatus;
 use serde::de::DeserializeOwned;
 
-use crate::{Call, Declined, MAX_ANSWER_BYTES, Query, Survey};
+use crate::{AdminError, Call, Declined, MAX_ANSWER_BYTES, Query, Survey};
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(3);
 /// A call for a leader is given this many times the patience, to last out an election.
 const LEADER_PATIENCE_FACTOR: u32 = 3;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-
-#[derive(Debug, thiserror::Error)]
-pub enum AdminError {
-    #[error("server {server} at {address}: {cause}")]
-    Unreachable { server: ServerId, address: String, cause: LinkError },
-    #[error("server {server}: {reason}")]
-    Declined { server: ServerId, reason: Declined },
-    #[error("server {0} does not answer")]
-    Silent(ServerId),
-    #[error("there is no server {0}")]
-    NoSuchServer(ServerId),
-    #[error("there is no shard {0}")]
-    NoSuchShard(ShardId),
-    #[error("shard {0} has no leader; `deputy status` says why")]
-    NoLeader(ShardId),
-    #[error("{0}: no such file or directory has been saved")]
-    NoSuchPath(String),
-}
 
 pub struct Admin {
     credentials: Credentials,
@@ -135,19 +117,6 @@ impl Admin {
             };
             thread::sleep(RETRY_INTERVAL);
         }
-    }
-}
-
-impl AdminError {
-    /// Whether the same call may succeed later.
-    pub fn may_pass(&self) -> bool {
-        matches!(
-            self,
-            AdminError::Unreachable { .. }
-                | AdminError::Silent(_)
-                | AdminError::NoLeader(_)
-                | AdminError::Declined { reason: Declined::NotLeader | Declined::Busy(_), .. }
-        )
     }
 }
 

@@ -4,11 +4,16 @@ mod audit;
 mod call;
 mod client;
 pub mod commands;
+mod error;
 mod membership;
 mod paths;
 mod status;
 
-pub use audit::{Audit, Examination, Findings, ReplicaReport, ServerReport};
-pub use call::{Call, Declined, Holder, MAX_ANSWER_BYTES, MAX_CALL_BYTES, Query};
-pub use client::{Admin, AdminError};
+pub use audit::Findings;
+pub use call::{
+    Audit, Call, Declined, Examination, Holder, MAX_ANSWER_BYTES, MAX_CALL_BYTES, Query, ReplicaReport,
+    ServerReport,
+};
+pub use client::Admin;
+pub use error::AdminError;
 pub use status::{Resource, Room, ServerStatus, ShardStatus, Survey};

@@ -1,8 +1,14 @@
-//! Which blocks of a pack are in use.
+//! The blocks into which a pack is divided, and sets of them.
 
 use std::ops::Range;
 
-use crate::format::blocks_of;
+pub const BLOCK_BYTES: u32 = 4096;
+
+/// The blocks that hold `len` bytes from `offset`.
+pub fn blocks_of(offset: u32, len: u32) -> Range<u32> {
+    let end = (u64::from(offset) + u64::from(len)).div_ceil(BLOCK_BYTES.into()) as u32;
+    if len == 0 { 0..0 } else { offset / BLOCK_BYTES..end }
+}
 
 /// A set of block numbers, at one bit each.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

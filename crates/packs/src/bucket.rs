@@ -11,8 +11,8 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 
+use crate::backend::{Listing, MARKER, MARKER_TEXT, Slice, missing_marker, pack_name, pack_named};
 use crate::http::Connector;
-use crate::store::{Listing, MARKER, MARKER_TEXT, Slice, missing_marker, pack_name, pack_named};
 
 type Result<T> = std::io::Result<T>;
 

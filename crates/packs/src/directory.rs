@@ -16,7 +16,7 @@ use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
-use crate::store::{Listing, MARKER, MARKER_TEXT, Slice, missing_marker, pack_name, pack_named};
+use crate::backend::{Leftover, Listing, MARKER, MARKER_TEXT, Slice, missing_marker, pack_name, pack_named};
 
 const READ_DIR: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
@@ -25,12 +25,6 @@ pub(crate) struct Directory {
     path: PathBuf,
     /// Shards whose directories this process knows to be durable.
     synced: Mutex<FxHashSet<ShardId>>,
-}
-
-/// The temporary file of a write, `<pack>#<number>`. That write may or may not still be going on.
-pub(crate) struct Leftover {
-    pub(crate) pack: PackId,
-    pub(crate) name: String,
 }
 
 impl Directory {

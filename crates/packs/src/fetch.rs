@@ -6,8 +6,9 @@ use std::sync::Arc;
 use deputy_proto::PackId;
 
 use crate::StoreError;
+use crate::backend::Slice;
 use crate::format::{Block, Damage, Layout, blocks_of};
-use crate::store::{Objects, Slice};
+use crate::store::Objects;
 
 /// Packs are fetched and cached a megabyte at a time.
 pub(crate) const CHUNK_BLOCKS: u32 = 256;

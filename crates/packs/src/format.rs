@@ -20,8 +20,8 @@ use deputy_proto::PackId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::BlockSet;
+pub use crate::blocks::{BLOCK_BYTES, blocks_of};
 
-pub const BLOCK_BYTES: u32 = 4096;
 const MAGIC: &[u8; 4] = b"DPAK";
 const VERSION: u32 = 1;
 const CHECKSUM_BYTES: usize = 8;
@@ -29,12 +29,6 @@ const CHECKSUM_BYTES: usize = 8;
 pub const SLOT_BYTES: u64 = BLOCK_BYTES as u64 + CHECKSUM_BYTES as u64;
 const FIXED_HEADER_BYTES: usize = 16;
 const RUN_BYTES: usize = 8;
-
-/// The blocks that hold `len` bytes from `offset`.
-pub fn blocks_of(offset: u32, len: u32) -> Range<u32> {
-    let end = (u64::from(offset) + u64::from(len)).div_ceil(BLOCK_BYTES.into()) as u32;
-    if len == 0 { 0..0 } else { offset / BLOCK_BYTES..end }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Damage {

@@ -3,6 +3,7 @@
 //! A client writes and reads through [`Packs`]. The leader of each shard runs a [`Collector`].
 //! Both reach the directory or bucket through a [`Store`].
 
+mod backend;
 mod blocks;
 mod bucket;
 mod cache;

@@ -1,13 +1,4 @@
-//! One cluster's part of a directory or bucket.
-//!
-//! ```text
-//! <cluster>/deputy-store                  the marker
-//! <cluster>/<shard>/<session>-<batch>     a pack
-//! ```
-//!
-//! Cluster ids are random, so clusters that share a bucket never see each other's packs. The marker is
-//! written once, when the cluster is made. A store without it is not ours: an unmounted disk, say, or a
-//! mistyped bucket. Nothing counts as saved there, and nothing as missing.
+//! One cluster's part of a directory or bucket, and the threads that wait for it.
 
 use std::fmt::Display;
 use std::io;
@@ -16,16 +7,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deputy_cluster::Cluster;
-use deputy_proto::{PackId, Seq, SessionId, ShardId};
+use deputy_proto::{PackId, ShardId};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::backend::{Listing, Slice, pack_name};
 use crate::bucket::Bucket;
-use crate::directory::{Directory, Leftover};
+use crate::directory::Directory;
 use crate::format::Seal;
 use crate::http::REQUEST_TIMEOUT;
 
-pub(crate) const MARKER: &str = "deputy-store";
-pub(crate) const MARKER_TEXT: &str = "Packs of a Deputy file system. Without this file it waits.\n";
 /// They compute checksums and TLS. Waiting for files is done on other threads.
 const MAX_WORKER_THREADS: usize = 4;
 const MAX_FILE_THREADS: usize = 128;
@@ -132,21 +122,6 @@ enum Backend {
     Bucket(Bucket),
 }
 
-/// What one shard has in the store. Whatever is not named like a pack is left out.
-#[derive(Default)]
-pub(crate) struct Listing {
-    /// Each with its size as stored.
-    pub(crate) packs: Vec<(PackId, u64)>,
-    pub(crate) leftovers: Vec<Leftover>,
-}
-
-/// Part of an object, and what tells that object from a rewritten one.
-pub(crate) struct Slice {
-    pub(crate) bytes: Bytes,
-    pub(crate) object_bytes: u64,
-    pub(crate) tag: Option<String>,
-}
-
 impl Objects {
     pub(crate) fn seal(&self, pack: PackId) -> Seal {
         Seal::new(&self.cluster, pack)
@@ -222,18 +197,4 @@ async fn in_thread<T: Send + 'static>(
 ) -> io::Result<T> {
     let directory = directory.clone();
     tokio::task::spawn_blocking(move || operation(&directory)).await?
-}
-
-pub(crate) fn pack_name(pack: PackId) -> String {
-    format!("{}-{}", pack.session, pack.batch)
-}
-
-pub(crate) fn pack_named(shard: ShardId, name: &str) -> Option<PackId> {
-    let (session, batch) = name.split_once('-')?;
-    let pack = PackId { shard, session: SessionId(session.parse().ok()?), batch: Seq(batch.parse().ok()?) };
-    (pack_name(pack) == name).then_some(pack)
-}
-
-pub(crate) fn missing_marker(cluster: impl Display) -> String {
-    format!("{cluster}/{MARKER} is missing: the store is not mounted, or is not this cluster's")
 }

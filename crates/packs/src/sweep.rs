@@ -11,8 +11,8 @@ use deputy_proto::{Extent, PackId, ShardId};
 use futures_util::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::backend::{Listing, pack_name};
 use crate::format::{self, SLOT_BYTES};
-use crate::store::{Listing, pack_name};
 use crate::{BlockSet, Store, StoreError};
 
 /// A rewrite must save at least this, and half the object.

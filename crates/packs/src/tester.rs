@@ -4,7 +4,7 @@ use bytes::Bytes;
 use deputy_proto::{PackId, Seq, ServerId, SessionId, ShardId};
 
 use crate::Store;
-use crate::store::pack_name;
+use crate::backend::pack_name;
 
 /// Larger than packs normally are. A client's word can't make a server write more.
 const MAX_TEST_BYTES: u32 = 16 << 20;

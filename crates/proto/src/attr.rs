@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ino, Settings, Timestamp};
+use crate::{Ino, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Kind {
@@ -41,6 +41,18 @@ pub struct Attr {
     /// Zero once the last name is gone. A live directory has two, and one for each subdirectory.
     pub nlink: u32,
     /// Bytes in a file or a symlink. A device keeps its number here. Otherwise zero.
+    pub size: u64,
+    pub atime: Timestamp,
+    pub mtime: Timestamp,
+    pub ctime: Timestamp,
+}
+
+/// The attributes that a client sets outright. The kind never changes, and links are counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub perm: u16,
+    pub uid: u32,
+    pub gid: u32,
     pub size: u64,
     pub atime: Timestamp,
     pub mtime: Timestamp,

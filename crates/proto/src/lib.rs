@@ -11,6 +11,7 @@ mod ids;
 mod leaf;
 mod lock;
 mod message;
+mod mode;
 mod name;
 mod open_mode;
 pub mod probe;
@@ -18,7 +19,7 @@ mod record;
 mod right;
 mod time;
 
-pub use attr::{Attr, Kind, Target};
+pub use attr::{Attr, Kind, Settings, Target};
 pub use codec::{
     DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, VERSION, decode, decode_next, encode, encode_into,
 };
@@ -31,8 +32,9 @@ pub use message::{
     Answer, Batch, Glimpse, Handback, MAX_LABEL_BYTES, MAX_PREPARED, MAX_QUERIES, MAX_REACH, Note, Progress,
     Query, RANGE_SIZE, Refusal, Reply, Request, Space, Usage, Waited,
 };
+pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
-pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal, Settings};
-pub use right::{Body, Grant, Inquiry, Intent, Mode, Recall, RecallKind, Span};
+pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal};
+pub use right::{Body, Grant, Inquiry, Intent, Recall, RecallKind, Span};
 pub use time::{Instant, Timestamp};

@@ -5,7 +5,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Attr, Ino, LockOwner, Name, OpenMode, RecallId, ShardId, Span, Target, Timestamp, TxnId};
+use crate::{
+    Attr, Ino, LockOwner, Name, OpenMode, RecallId, Settings, ShardId, Span, Target, Timestamp, TxnId,
+};
 
 /// The longest target that a symlink may have.
 pub const MAX_LINK_BYTES: usize = 4095;
@@ -189,18 +191,6 @@ pub struct Removal {
     pub target: Target,
     /// Whether the session keeps its right even if that was the last name, as for an open file.
     pub retained: bool,
-}
-
-/// The attributes that a client sets outright. The kind never changes, and links are counted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
-    pub perm: u16,
-    pub uid: u32,
-    pub gid: u32,
-    pub size: u64,
-    pub atime: Timestamp,
-    pub mtime: Timestamp,
-    pub ctime: Timestamp,
 }
 
 /// Changes to a file's contents, applied in order.

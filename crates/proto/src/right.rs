@@ -14,13 +14,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attr, Entries, Extents, Ino, Name, NameRange, OpenMode, RecallId};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Mode {
-    Read,
-    Write,
-}
+use crate::{Attr, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId};
 
 /// How much of an inode a right covers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

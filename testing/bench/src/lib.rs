@@ -13,6 +13,7 @@ mod numbers;
 mod recall;
 mod replay;
 mod report;
+mod rounding;
 mod servers;
 mod shared;
 mod source;

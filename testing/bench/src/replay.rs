@@ -24,7 +24,8 @@ use serde::Serialize;
 
 use crate::crew::{Session, name, wait_for_all};
 use crate::fault::Fault;
-use crate::report::{self, seconds};
+use crate::report;
+use crate::rounding::seconds;
 use crate::servers::Work;
 use crate::testbed::{Options, Testbed, Workspace, parse_seconds};
 

@@ -10,7 +10,7 @@ use deputy_proto::{ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::fault::Fault;
-use crate::report::ratio;
+use crate::rounding::ratio;
 use crate::tally::Verdict;
 
 pub(crate) struct Servers {

@@ -15,7 +15,8 @@ use crate::churn::{Churn, Naming};
 use crate::crew::{Session, Worker, name, wait_for_all};
 use crate::fault::Fault;
 use crate::latency::Latencies;
-use crate::report::{self, Throughput, rate, ratio};
+use crate::report::{self, Throughput};
+use crate::rounding::{rate, ratio};
 use crate::testbed::{Options, Testbed, Workspace, parse_seconds};
 
 /// Files that each writer keeps.

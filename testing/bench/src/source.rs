@@ -5,8 +5,11 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use deputy_proto::Name;
+use deputy_proto::{Name, Timestamp};
 use fastrand::Rng;
+
+/// Of every file, as an archive would give it.
+pub(crate) const SOURCE_MTIME: Timestamp = Timestamp(1_670_796_918_000_000_000);
 
 /// A distribution, as its values at [`SHARES`].
 type Quantiles = [u32; SHARES.len()];

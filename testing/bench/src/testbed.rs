@@ -74,11 +74,11 @@ impl Testbed {
             needed as u64 <= limit,
             "--sessions needs {needed} open files, and the limit is {limit}: use more processes"
         );
-        Crew::new(self, self.threads.min(sessions))
+        Crew::new((0..self.threads.min(sessions)).map(|_| self.pool()).collect::<Result<_, _>>()?)
     }
 
     /// Each thread has a cache of contents to itself, so that most reads of another's files reach the store.
-    pub(crate) fn pool(&self) -> anyhow::Result<Pool> {
+    fn pool(&self) -> anyhow::Result<Pool> {
         let addresses = self.cluster.servers.iter().map(|server| (server.id, server.address.to_string()));
         let dialer = Dialer::new(&self.credentials, addresses.collect(), self.cluster.added_round_trip)
             .context("cannot wait on sockets")?;

@@ -9,8 +9,8 @@ use deputy_client::Call;
 use deputy_proto::{ServerId, ShardId};
 use fastrand::Rng;
 
+use crate::crew::Crew;
 use crate::oracle::broken;
-use crate::run::Crew;
 use crate::time::{any_span, millis, secs};
 use crate::world::{Damage, World};
 

@@ -19,6 +19,7 @@
 //! world.audit();
 //! ```
 
+mod crew;
 mod cue;
 mod drill;
 mod nemesis;

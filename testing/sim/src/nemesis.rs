@@ -5,9 +5,9 @@ use std::time::Duration;
 use deputy_proto::{ServerId, ShardId};
 use fastrand::Rng;
 
+use crate::crew::Crew;
 use crate::cue::Cue;
 use crate::network::{ClientId, Node};
-use crate::run::Crew;
 use crate::time::{Agenda, any_span, millis, secs};
 use crate::world::{Damage, World};
 

@@ -1,59 +1,21 @@
 //! One seed's run: a cluster, its workloads and its faults, all drawn from the seed, and then the audit.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::catch_unwind;
-use std::rc::Rc;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use deputy_proto::probe;
 use fastrand::Rng;
 
+use crate::crew::Crew;
 use crate::drill::Drill;
 use crate::nemesis::Nemesis;
-use crate::network::ClientId;
-use crate::settings::{Settings, draw_client};
+use crate::settings::Settings;
 use crate::time::{millis, secs};
-use crate::workload::{Worker, Workload};
+use crate::workload::Workload;
 use crate::world::World;
-
-/// What the clients of one run do.
-pub(crate) struct Crew {
-    rng: Rng,
-    workloads: Vec<Workload>,
-    rest: Duration,
-    stop: Rc<Cell<bool>>,
-}
-
-impl Crew {
-    /// Adds a client, and sets its processes to work.
-    pub(crate) fn hire(&mut self, world: &mut World) {
-        let client = world.add_client_with(|config| draw_client(&mut self.rng, config));
-        for _ in 0..self.rng.usize(1..=3) {
-            self.start(world, client, 20..160, self.rest);
-        }
-    }
-
-    /// Starts short programs on a few clients, so that a fault finds them busy.
-    pub(crate) fn rouse(&mut self, world: &mut World) {
-        let clients = world.clients();
-        for _ in 0..self.rng.u8(1..5) {
-            let client = clients[self.rng.usize(..clients.len())];
-            self.start(world, client, 4..40, millis(100));
-        }
-    }
-
-    fn start(&mut self, world: &mut World, client: ClientId, budgets: Range<u32>, rest: Duration) {
-        let (rng, budget, stop) = (self.rng.fork(), self.rng.u32(budgets), Rc::clone(&self.stop));
-        let workload = self.workloads[self.rng.usize(..self.workloads.len())];
-        world.spawn_as(client, self.rng.u32(..3), async move |fs| {
-            Worker { fs, rng, client: client.0, budget, rest, stop }.run(workload).await;
-        });
-    }
-}
 
 /// Panics if a promise is broken. Returns the run's fingerprint, which depends on nothing but the seed.
 pub fn run_seed(seed: u64) -> u64 {
@@ -61,14 +23,14 @@ pub fn run_seed(seed: u64) -> u64 {
     let mut world = World::new(rng.u64(..), Settings::draw(&mut rng));
     let workloads = (0..rng.u8(1..=6)).map(|_| Workload::ALL[rng.usize(..Workload::ALL.len())]).collect();
     let (span, rest) = [(secs(3), millis(200)), (secs(15), secs(6)), (secs(30), secs(16))][rng.usize(..3)];
-    let mut crew = Crew { rng: rng.fork(), workloads, rest, stop: Rc::default() };
+    let mut crew = Crew::new(rng.fork(), workloads, rest);
     let clients = if rng.u8(..8) == 0 { rng.u8(1..=12) } else { rng.u8(2..=4) };
     (0..clients).for_each(|_| crew.hire(&mut world));
     Nemesis::new(rng.fork()).harass(&mut world, &mut crew, span);
     if rng.u8(..4) == 0 {
         Drill { rng: rng.fork(), world: &mut world, crew: &mut crew }.run();
     }
-    crew.stop.set(true);
+    crew.stop();
     world.audit();
     world.fingerprint()
 }

@@ -12,6 +12,7 @@ use std::sync::mpsc;
 
 use anyhow::{Context, anyhow};
 use deputy_client::Config;
+use deputy_driver::Pool;
 use deputy_net::ClientKey;
 use deputy_proto::Instant;
 pub(crate) use ops::name;
@@ -22,7 +23,6 @@ use self::thread::{Order, Orders};
 use crate::fault::Fault;
 use crate::numbers::Numbers;
 use crate::tally::{Tally, Verdict};
-use crate::testbed::Testbed;
 
 pub(crate) struct Crew {
     threads: Vec<Orders>,
@@ -41,9 +41,10 @@ pub(crate) struct Worker {
 pub(crate) struct Pending<T>(mpsc::Receiver<T>);
 
 impl Crew {
-    pub(crate) fn new(testbed: &Testbed, threads: usize) -> anyhow::Result<Crew> {
-        let spawn = |_| thread::spawn(testbed.pool()?).context("cannot start a load thread");
-        Ok(Crew { threads: (0..threads).map(spawn).collect::<Result<_, _>>()?, workers: Vec::new() })
+    /// Starts a thread for each pool.
+    pub(crate) fn new(pools: Vec<Pool>) -> anyhow::Result<Crew> {
+        let spawn = |pool| thread::spawn(pool).context("cannot start a load thread");
+        Ok(Crew { threads: pools.into_iter().map(spawn).collect::<Result<_, _>>()?, workers: Vec::new() })
     }
 
     /// Adds workers, and waits until each has a session with every shard.

@@ -6,6 +6,7 @@ use deputy_proto::{Ino, Name};
 
 use crate::crew::Session;
 use crate::fault::{Fault, require};
+use crate::source::SOURCE_MTIME;
 
 /// One directory, which its owner leaves alone until it has the finding.
 pub(super) struct Sample {
@@ -30,7 +31,7 @@ async fn check(session: &Session, jobs: Ino, sample: &Sample) -> Result<(), Faul
     session.expect_listing(dir, &sample.entries).await?;
     if let Some((name, ino, contents)) = &sample.file {
         let attr = session.expect_entry(dir, name, *ino).await?.attr;
-        let is_right = attr.size == contents.len() as u64 && attr.mtime == super::job::SOURCE_MTIME;
+        let is_right = attr.size == contents.len() as u64 && attr.mtime == SOURCE_MTIME;
         require!(is_right, "{dir}/{name} of {} bytes has the attributes {attr:?}", contents.len());
         session.expect_contents(*ino, contents).await?;
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_proto::{Ino, Instant, Name, Timestamp};
+use deputy_proto::{Ino, Instant, Name};
 use fastrand::Rng;
 
 use super::Farm;
@@ -17,9 +17,8 @@ use super::measurement::Counts;
 use super::scratch::{Imports, Scratch};
 use crate::crew::{Session, name};
 use crate::fault::Fault;
-use crate::source::Source;
+use crate::source::{SOURCE_MTIME, Source};
 
-pub(super) const SOURCE_MTIME: Timestamp = Timestamp(1_670_796_918_000_000_000);
 /// A build compiles one source file in this many.
 const FILES_PER_OBJECT: usize = 10;
 /// Files that one compilation reads. Each is first sought in vain, which makes 22% of a build's calls fail.

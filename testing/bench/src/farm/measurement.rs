@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use crate::report::{self, Throughput, ratio};
+use crate::report::{self, Throughput};
+use crate::rounding::ratio;
 use crate::servers::Work;
 use crate::tally::{Tally, Verdict};
 

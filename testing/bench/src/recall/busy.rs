@@ -12,7 +12,7 @@ use super::listing::one_moment;
 use crate::churn::{Churn, Naming, scattered_name};
 use crate::crew::{Crew, Session, name};
 use crate::fault::{Fault, require};
-use crate::report::{rate, ratio};
+use crate::rounding::{rate, ratio};
 use crate::testbed::{Testbed, Workspace};
 
 /// Files that the writer keeps in its directory.

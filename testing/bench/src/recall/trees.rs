@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::crew::{Crew, Session, Worker, name, wait_for_all};
 use crate::fault::{Fault, require};
-use crate::report::{ratio, seconds};
+use crate::rounding::{ratio, seconds};
 use crate::source::Source;
 use crate::testbed::{Testbed, Workspace};
 

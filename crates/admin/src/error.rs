@@ -1,0 +1,37 @@
+//! Why an admin call failed.
+
+use deputy_net::LinkError;
+use deputy_proto::{ServerId, ShardId};
+
+use crate::Declined;
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error("server {server} at {address}: {cause}")]
+    Unreachable { server: ServerId, address: String, cause: LinkError },
+    #[error("server {server}: {reason}")]
+    Declined { server: ServerId, reason: Declined },
+    #[error("server {0} does not answer")]
+    Silent(ServerId),
+    #[error("there is no server {0}")]
+    NoSuchServer(ServerId),
+    #[error("there is no shard {0}")]
+    NoSuchShard(ShardId),
+    #[error("shard {0} has no leader; `deputy status` says why")]
+    NoLeader(ShardId),
+    #[error("{0}: no such file or directory has been saved")]
+    NoSuchPath(String),
+}
+
+impl AdminError {
+    /// Whether the same call may succeed later.
+    pub fn may_pass(&self) -> bool {
+        matches!(
+            self,
+            AdminError::Unreachable { .. }
+                | AdminError::Silent(_)
+                | AdminError::NoLeader(_)
+                | AdminError::Declined { reason: Declined::NotLeader | Declined::Busy(_), .. }
+        )
+    }
+}
