@@ -47,5 +47,5 @@ counts in milliseconds, so the timer is a timerfd. With one client, `--rtt-us 50
 
 TCP's keepalive is answered by the kernel of a paused process, and a ping would wait unread behind requests for a full
 shard. So each end sends heartbeats unasked, and gives up after six or seven seconds of silence. Silence is counted in
-visits and not on the clock, so a process that was itself paused blames nobody. None of this bears on safety, or on how soon
+ticks of a timer and not on the clock, so a process that was itself paused blames nobody. None of this bears on safety, or on how soon
 a client looks for another leader: the client core has its own timeouts.

@@ -5,7 +5,7 @@
 use std::error::Error;
 use std::path::Path;
 
-use deputy_admin::{Admin, Query};
+use deputy_admin::{Admin, LeaderCall};
 use deputy_cluster::Cluster;
 use deputy_proto::{ServerId, ShardId};
 
@@ -19,5 +19,5 @@ fn main() -> Result<(), Box<dyn Error>> {
     if let Some(stranger) = servers.iter().find(|&&id| cluster.server(id).is_none()) {
         return Err(format!("there is no server {stranger}").into());
     }
-    Ok(Admin::new(&cluster)?.query(ShardId(shard.parse()?), Query::Place(servers))?)
+    Ok(Admin::new(&cluster)?.call_leader(ShardId(shard.parse()?), LeaderCall::Place(servers))?)
 }

@@ -9,10 +9,10 @@ use deputy_fsck::{Entry, Violation, join};
 use deputy_proto::{ServerId, ShardId};
 use deputy_shard::{AuditId, Mark};
 
-use crate::{Admin, AdminError, Audit, Call, Declined, Examination, Query, ReplicaReport, ServerReport};
+use crate::{Admin, AdminError, Audit, Call, Declined, Examination, LeaderCall, ReplicaReport, ServerReport};
 
 /// A large shard takes as long as it takes. A server that has died is noticed by its silence.
-const EXAMINATION_PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
+const EXAMINATION_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
@@ -30,43 +30,43 @@ pub struct Findings {
 }
 
 impl Admin {
-    /// Until `patience` is over, starts again if a leader changes or a replica is still catching up.
-    pub fn audit(&mut self, reads_contents: bool, patience: Duration) -> Result<Findings, AdminError> {
-        let deadline = Instant::now() + patience;
+    /// Until `timeout` is over, starts again if a leader changes or a replica is still catching up.
+    pub fn audit(&mut self, reads_contents: bool, timeout: Duration) -> Result<Findings, AdminError> {
+        let deadline = Instant::now() + timeout;
         let is_behind = |(_, why): &(_, AdminError)| matches!(why, AdminError::Declined { .. });
         loop {
-            let outcome = self.audit_once(reads_contents);
-            let may_improve = match &outcome {
+            let result = self.audit_once(reads_contents);
+            let may_improve = match &result {
                 Ok(findings) => findings.violations.is_empty() && findings.absent.iter().any(is_behind),
-                Err(error) => error.may_pass(),
+                Err(error) => error.is_transient(),
             };
             if !may_improve || Instant::now() >= deadline {
-                return outcome;
+                return result;
             }
             thread::sleep(RETRY_INTERVAL);
         }
     }
 
     fn audit_once(&mut self, reads_contents: bool) -> Result<Findings, AdminError> {
-        let mut survey = self.survey();
+        let mut statuses = self.cluster_status();
         let shards: Vec<_> = (0..self.shards).map(ShardId).collect();
         let (mut examiners, mut members) = (Vec::new(), Vec::new());
         for &shard in &shards {
-            let (leader, status) = survey.leader(shard).ok_or(AdminError::NoLeader(shard))?;
+            let (leader, status) = statuses.leader(shard).ok_or(AdminError::NoLeader(shard))?;
             let membership = &status.replica.membership;
             examiners.push(leader);
             members.push([&membership.voters[..], &membership.learners].concat());
         }
         let id = AuditId(RandomState::new().hash_one(()));
         for mark in [Mark::Watch, Mark::Capture] {
-            shards.iter().try_for_each(|&shard| self.query(shard, Query::Mark(id, mark)))?;
+            shards.iter().try_for_each(|&shard| self.call_leader(shard, LeaderCall::Mark(id, mark)))?;
         }
         let call = Call::Audit(Audit { id, examiners: examiners.clone(), reads_contents });
-        let usual_patience = std::mem::replace(&mut self.patience, EXAMINATION_PATIENCE);
-        survey.servers.retain(|_, status| status.is_ok());
+        let usual_timeout = std::mem::replace(&mut self.timeout, EXAMINATION_TIMEOUT);
+        statuses.servers.retain(|_, status| status.is_ok());
         let mut answers =
-            self.call_each::<ServerReport>(&call, |server| survey.servers.contains_key(&server));
-        self.patience = usual_patience;
+            self.call_each::<ServerReport>(&call, |server| statuses.servers.contains_key(&server));
+        self.timeout = usual_timeout;
 
         let (mut findings, mut summaries) = (Findings::default(), Vec::new());
         for ((shard, one), members) in shards.into_iter().zip(examiners).zip(members) {

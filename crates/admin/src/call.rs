@@ -21,7 +21,7 @@ pub enum Call {
     /// `bool`: whether the replica was waiting for its peers, and now goes on without them.
     Override(ShardId),
     /// Answered only by the shard's leader.
-    Leader(ShardId, Query),
+    Leader(ShardId, LeaderCall),
     /// [`ServerReport`], which may take minutes. A repeat finds the snapshots taken.
     Audit(Audit),
 }
@@ -29,7 +29,7 @@ pub enum Call {
 /// These look at what the leader has applied. They recall nothing, so they disturb no client and miss what
 /// clients have not yet sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Query {
+pub enum LeaderCall {
     /// `Vec<SessionStatus>`
     Sessions,
     /// `Vec<Holder>`

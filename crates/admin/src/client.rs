@@ -10,16 +10,16 @@ use deputy_proto::{ServerId, SessionId, ShardId};
 use deputy_shard::SessionStatus;
 use serde::de::DeserializeOwned;
 
-use crate::{AdminError, Call, Declined, MAX_ANSWER_BYTES, Query, Survey};
+use crate::{AdminError, Call, ClusterStatus, Declined, LeaderCall, MAX_ANSWER_BYTES};
 
-const DEFAULT_PATIENCE: Duration = Duration::from_secs(3);
-/// A call for a leader is given this many times the patience, to last out an election.
-const LEADER_PATIENCE_FACTOR: u32 = 3;
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A call for a leader is given this many times the timeout, so that it outlasts an election.
+const LEADER_TIMEOUT_FACTOR: u32 = 3;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Admin {
     credentials: Credentials,
-    pub(crate) patience: Duration,
+    pub(crate) timeout: Duration,
     pub(crate) shards: u16,
     contacts: BTreeMap<ServerId, Contact>,
     leaders: BTreeMap<ShardId, ServerId>,
@@ -33,7 +33,7 @@ impl Admin {
         };
         Ok(Admin {
             credentials: Credentials::load(&cluster.admin_credentials())?,
-            patience: DEFAULT_PATIENCE,
+            timeout: DEFAULT_TIMEOUT,
             shards: cluster.shards,
             contacts: cluster.servers.iter().map(contact).collect(),
             leaders: BTreeMap::new(),
@@ -42,40 +42,40 @@ impl Admin {
 
     /// How long to wait for one server's answer.
     #[must_use]
-    pub fn with_patience(self, patience: Duration) -> Admin {
-        Admin { patience, ..self }
+    pub fn with_timeout(self, timeout: Duration) -> Admin {
+        Admin { timeout, ..self }
     }
 
     /// Asks all servers at once. If they know of a change of membership, it is about the new members.
-    pub fn survey(&mut self) -> Survey {
-        let mut survey = Survey { servers: self.call_each(&Call::Status, |_| true) };
-        if let Some(roster) = survey.roster().cloned() {
+    pub fn cluster_status(&mut self) -> ClusterStatus {
+        let mut statuses = ClusterStatus { servers: self.call_each(&Call::Status, |_| true) };
+        if let Some(roster) = statuses.roster().cloned() {
             self.contacts.retain(|server, _| roster.addresses.contains_key(server));
-            survey.servers.retain(|server, _| roster.addresses.contains_key(server));
+            statuses.servers.retain(|server, _| roster.addresses.contains_key(server));
             for (server, address) in roster.addresses {
                 self.contacts.entry(server).or_insert_with(|| Contact::new(server, address));
             }
-            let newcomers = self.call_each(&Call::Status, |server| !survey.servers.contains_key(&server));
-            survey.servers.extend(newcomers);
+            let newcomers = self.call_each(&Call::Status, |server| !statuses.servers.contains_key(&server));
+            statuses.servers.extend(newcomers);
         }
-        let leader = |shard| Some((shard, survey.leader(shard)?.0));
+        let leader = |shard| Some((shard, statuses.leader(shard)?.0));
         self.leaders = (0..self.shards).map(ShardId).filter_map(leader).collect();
-        survey
+        statuses
     }
 
     pub fn sessions(&mut self, shard: ShardId) -> Result<Vec<SessionStatus>, AdminError> {
-        self.query(shard, Query::Sessions)
+        self.call_leader(shard, LeaderCall::Sessions)
     }
 
     /// The session ends once its lease has run out, a few seconds after this returns.
     pub fn evict(&mut self, shard: ShardId, session: SessionId) -> Result<(), AdminError> {
-        self.query(shard, Query::Evict(session))
+        self.call_leader(shard, LeaderCall::Evict(session))
     }
 
     /// `T` must be the type that `call` names.
     pub fn call<T: DeserializeOwned>(&mut self, server: ServerId, call: &Call) -> Result<T, AdminError> {
         let contact = self.contacts.get_mut(&server).ok_or(AdminError::NoSuchServer(server))?;
-        contact.call(&self.credentials, self.patience, call)
+        contact.call(&self.credentials, self.timeout, call)
     }
 
     /// Makes `call` to each of the `chosen` servers at once.
@@ -84,35 +84,41 @@ impl Admin {
         call: &Call,
         chosen: impl Fn(ServerId) -> bool,
     ) -> BTreeMap<ServerId, Result<T, AdminError>> {
-        let (credentials, patience) = (&self.credentials, self.patience);
+        let (credentials, timeout) = (&self.credentials, self.timeout);
         thread::scope(|scope| {
             let contacts = self.contacts.values_mut().filter(|contact| chosen(contact.server));
             let calls: Vec<_> = contacts
                 .map(|contact| {
-                    scope.spawn(move || (contact.server, contact.call(credentials, patience, call)))
+                    scope.spawn(move || (contact.server, contact.call(credentials, timeout, call)))
                 })
                 .collect();
             calls.into_iter().map(|call| call.join().expect("a call does not panic")).collect()
         })
     }
 
-    /// Puts `query` to whoever leads `shard`. `T` must be the type that `query` names.
-    pub fn query<T: DeserializeOwned>(&mut self, shard: ShardId, query: Query) -> Result<T, AdminError> {
+    /// Sends `request` to whoever leads `shard`. `T` must be the type that `request` names.
+    pub fn call_leader<T: DeserializeOwned>(
+        &mut self,
+        shard: ShardId,
+        request: LeaderCall,
+    ) -> Result<T, AdminError> {
         if shard.0 >= self.shards {
             return Err(AdminError::NoSuchShard(shard));
         }
-        let call = Call::Leader(shard, query);
-        let deadline = Instant::now() + self.patience * LEADER_PATIENCE_FACTOR;
+        let call = Call::Leader(shard, request);
+        let deadline = Instant::now() + self.timeout * LEADER_TIMEOUT_FACTOR;
         loop {
             if !self.leaders.contains_key(&shard) {
-                self.survey();
+                self.cluster_status();
             }
             let answer = match self.leaders.get(&shard) {
                 Some(&leader) => self.call(leader, &call),
                 None => Err(AdminError::NoLeader(shard)),
             };
             match answer {
-                Err(error) if error.may_pass() && Instant::now() < deadline => self.leaders.remove(&shard),
+                Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    self.leaders.remove(&shard)
+                }
                 answer => return answer,
             };
             thread::sleep(RETRY_INTERVAL);
@@ -134,20 +140,20 @@ impl Contact {
     fn call<T: DeserializeOwned>(
         &mut self,
         credentials: &Credentials,
-        patience: Duration,
+        timeout: Duration,
         call: &Call,
     ) -> Result<T, AdminError> {
         let exchange = |mut link: BlockingLink| {
             link.send(call)?;
-            Ok((link.receive::<Result<T, Declined>>(MAX_ANSWER_BYTES, patience)?, link))
+            Ok((link.receive::<Result<T, Declined>>(MAX_ANSWER_BYTES, timeout)?, link))
         };
-        let dial = || BlockingLink::dial(credentials, self.server, &self.address, Purpose::Admin, patience);
-        let outcome = match self.link.take().map(exchange) {
+        let dial = || BlockingLink::dial(credentials, self.server, &self.address, Purpose::Admin, timeout);
+        let result = match self.link.take().map(exchange) {
             // The server has dropped a link that lay idle, or has restarted.
             None | Some(Err(LinkError::Closed | LinkError::Io(_))) => dial().and_then(exchange),
-            Some(outcome) => outcome,
+            Some(result) => result,
         };
-        let (answer, link) = outcome.map_err(|cause| self.unreachable(cause))?;
+        let (answer, link) = result.map_err(|cause| self.unreachable(cause))?;
         self.link = Some(link);
         answer.map_err(|reason| AdminError::Declined { server: self.server, reason })
     }

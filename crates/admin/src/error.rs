@@ -25,7 +25,7 @@ pub enum AdminError {
 
 impl AdminError {
     /// Whether the same call may succeed later.
-    pub fn may_pass(&self) -> bool {
+    pub fn is_transient(&self) -> bool {
         matches!(
             self,
             AdminError::Unreachable { .. }

@@ -11,9 +11,9 @@ mod status;
 
 pub use audit::Findings;
 pub use call::{
-    Audit, Call, Declined, Examination, Holder, MAX_ANSWER_BYTES, MAX_CALL_BYTES, Query, ReplicaReport,
+    Audit, Call, Declined, Examination, Holder, LeaderCall, MAX_ANSWER_BYTES, MAX_CALL_BYTES, ReplicaReport,
     ServerReport,
 };
 pub use client::Admin;
 pub use error::AdminError;
-pub use status::{Resource, Room, ServerStatus, ShardStatus, Survey};
+pub use status::{ClusterStatus, Resource, Room, ServerStatus, ShardStatus};

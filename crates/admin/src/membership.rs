@@ -14,7 +14,7 @@ use deputy_net::{Addresses, Authority, Role, Roster};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::rebalance;
 
-use crate::{Admin, Call, Query, Survey};
+use crate::{Admin, Call, ClusterStatus, LeaderCall};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -32,9 +32,9 @@ impl Change {
     pub(crate) fn begin(option: &ClusterOption) -> anyhow::Result<Change> {
         let mut cluster = option.load()?;
         let mut admin = Admin::new(&cluster)?;
-        let survey = admin.survey();
-        ensure_quorum(&survey, |server| matches!(survey.servers.get(&server), Some(Ok(_))))?;
-        let roster = survey.roster().cloned().unwrap_or_default();
+        let statuses = admin.cluster_status();
+        ensure_quorum(&statuses, |server| matches!(statuses.servers.get(&server), Some(Ok(_))))?;
+        let roster = statuses.roster().cloned().unwrap_or_default();
         if roster.generation > 0 {
             cluster.servers.retain(|server| roster.addresses.contains_key(&server.id));
         }
@@ -72,7 +72,7 @@ impl Change {
             Authority::load(&self.cluster.authority_file())?.issue(Role::Server(id))?.save(&credentials)?;
         }
         self.announce()?;
-        while !matches!(self.admin.survey().servers.get(&id), Some(Ok(_))) {
+        while !matches!(self.admin.cluster_status().servers.get(&id), Some(Ok(_))) {
             self.say(format!(
                 "Waiting for server {id} at {address}. Copy {} and {} there, and run\n    \
                  deputy server --cluster {0} --id {id} --data DIR",
@@ -95,9 +95,9 @@ impl Change {
             servers.len()
         );
         let current = loop {
-            let survey = self.admin.survey();
+            let statuses = self.admin.cluster_status();
             let placement = |shard| {
-                survey.leader(shard).map(|(_, of)| of.replica.membership.placement.clone()).ok_or(shard)
+                statuses.leader(shard).map(|(_, of)| of.replica.membership.placement.clone()).ok_or(shard)
             };
             match self.cluster.shard_ids().map(placement).collect::<Result<Vec<_>, _>>() {
                 Ok(placements) => break placements,
@@ -109,10 +109,10 @@ impl Change {
         };
         let wanted: Vec<_> = self.cluster.shard_ids().zip(rebalance(&current, &servers, replicas)).collect();
         loop {
-            let survey = self.admin.survey();
+            let statuses = self.admin.cluster_status();
             let mut moving = Vec::new();
             for (shard, placement) in &wanted {
-                if !self.advance(&survey, *shard, placement)? {
+                if !self.advance(&statuses, *shard, placement)? {
                     moving.push(placement);
                 }
             }
@@ -120,7 +120,7 @@ impl Change {
                 return Ok(());
             }
             let mut progress = format!("Moving {} of {} shards", moving.len(), wanted.len());
-            for (server, answer) in &survey.servers {
+            for (server, answer) in &statuses.servers {
                 if let Err(error) = answer
                     && moving.iter().any(|placement| placement.contains(server))
                 {
@@ -132,15 +132,20 @@ impl Change {
         }
     }
 
-    /// Whether `shard` is where it should be. If it is not even on its way, tells it.
-    fn advance(&mut self, survey: &Survey, shard: ShardId, placement: &[ServerId]) -> anyhow::Result<bool> {
-        let Some((leader, status)) = survey.leader(shard) else { return Ok(false) };
+    /// Whether `shard` is where it should be. If it has not been told to move there, tells it.
+    fn advance(
+        &mut self,
+        statuses: &ClusterStatus,
+        shard: ShardId,
+        placement: &[ServerId],
+    ) -> anyhow::Result<bool> {
+        let Some((leader, status)) = statuses.leader(shard) else { return Ok(false) };
         let membership = &status.replica.membership;
         if membership.placement == placement {
             return Ok(membership.is_settled());
         }
-        match self.admin.call::<()>(leader, &Call::Leader(shard, Query::Place(placement.to_vec()))) {
-            Err(error) if !error.may_pass() => {
+        match self.admin.call::<()>(leader, &Call::Leader(shard, LeaderCall::Place(placement.to_vec()))) {
+            Err(error) if !error.is_transient() => {
                 Err(error).with_context(|| format!("cannot move shard {shard}"))
             }
             _ => Ok(false),
@@ -155,8 +160,8 @@ impl Change {
 
     /// Saves the description, and tells the servers. They tell their clients, and those that are away.
     fn announce(&mut self) -> anyhow::Result<()> {
-        let survey = self.admin.survey();
-        let newest = survey.roster().map_or(0, |roster| roster.generation);
+        let statuses = self.admin.cluster_status();
+        let newest = statuses.roster().map_or(0, |roster| roster.generation);
         ensure!(newest <= self.generation, "someone else has changed the cluster's servers; run this again");
         self.cluster.save(&self.path)?;
         self.generation += 1;
@@ -164,7 +169,7 @@ impl Change {
             self.cluster.servers.iter().map(|server| (server.id, server.address.to_string())).collect();
         let call = Call::Adopt(Roster { generation: self.generation, addresses });
         let answers = self.admin.call_each::<()>(&call, |_| true);
-        ensure_quorum(&survey, |server| matches!(answers.get(&server), Some(Ok(()))))
+        ensure_quorum(&statuses, |server| matches!(answers.get(&server), Some(Ok(()))))
     }
 
     fn say(&mut self, line: String) {
@@ -177,8 +182,8 @@ impl Change {
 
 /// Rosters are read from, and written to, a majority of the first shard's voters, so each change sees the last.
 /// A majority of all servers would count newcomers that have yet to start.
-fn ensure_quorum(survey: &Survey, has_answered: impl Fn(ServerId) -> bool) -> anyhow::Result<()> {
-    let views = survey.answers().filter_map(|server| Some(&server.shards.first()?.replica.membership));
+fn ensure_quorum(statuses: &ClusterStatus, has_answered: impl Fn(ServerId) -> bool) -> anyhow::Result<()> {
+    let views = statuses.answers().filter_map(|server| Some(&server.shards.first()?.replica.membership));
     let voters = views.max_by_key(|view| view.version).map_or(&[][..], |view| &view.voters);
     let answers = voters.iter().filter(|&&voter| has_answered(voter)).count();
     ensure!(

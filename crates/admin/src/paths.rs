@@ -6,7 +6,7 @@ use std::path::{Component, Path};
 use deputy_proto::{Ino, Name, ShardId, Target};
 use serde::de::DeserializeOwned;
 
-use crate::{Admin, AdminError, Declined, Holder, Query};
+use crate::{Admin, AdminError, Declined, Holder, LeaderCall};
 
 /// No path is this deep; but one that is renamed during the walk could lead in a circle.
 const MAX_DEPTH: usize = 4096;
@@ -19,11 +19,11 @@ impl Admin {
             Component::Normal(name) => {
                 let name = Name::new(name.as_bytes()).ok_or_else(missing)?;
                 let (_, target): (_, Option<Target>) =
-                    self.about(dir.origin(), Query::Lookup { dir, name })?;
+                    self.about(dir.origin(), LeaderCall::Lookup { dir, name })?;
                 Ok(target.ok_or_else(missing)?.ino)
             }
             Component::ParentDir if dir != Ino::ROOT => {
-                Ok(self.about(dir.origin(), Query::Parent { dir })?.1)
+                Ok(self.about(dir.origin(), LeaderCall::Parent { dir })?.1)
             }
             _ => Ok(dir),
         })
@@ -33,8 +33,9 @@ impl Admin {
     pub fn path_of(&mut self, shard: ShardId, dir: Ino) -> Result<String, AdminError> {
         let (mut shard, mut child, mut names) = (shard, dir, Vec::new());
         while child != Ino::ROOT {
-            let (_, dir): (_, Ino) = self.about(shard, Query::Parent { dir: child })?;
-            let (home, name): (_, Option<Name>) = self.about(dir.origin(), Query::NameOf { dir, child })?;
+            let (_, dir): (_, Ino) = self.about(shard, LeaderCall::Parent { dir: child })?;
+            let (home, name): (_, Option<Name>) =
+                self.about(dir.origin(), LeaderCall::NameOf { dir, child })?;
             let name = name.filter(|_| names.len() < MAX_DEPTH);
             names.push(name.ok_or_else(|| AdminError::NoSuchPath(format!("inode {child}")))?.to_string());
             (shard, child) = (home, dir);
@@ -45,18 +46,18 @@ impl Admin {
 
     /// The shard that keeps `ino`, and who holds rights on it there.
     pub fn holders(&mut self, ino: Ino) -> Result<(ShardId, Vec<Holder>), AdminError> {
-        self.about(ino.origin(), Query::Holders(ino))
+        self.about(ino.origin(), LeaderCall::Holders(ino))
     }
 
     /// Asks about an inode, following it if it has moved, which it does at most once. Says who answered.
     fn about<T: DeserializeOwned>(
         &mut self,
         shard: ShardId,
-        query: Query,
+        request: LeaderCall,
     ) -> Result<(ShardId, T), AdminError> {
-        match self.query(shard, query.clone()) {
+        match self.call_leader(shard, request.clone()) {
             Err(AdminError::Declined { reason: Declined::Moved(home), .. }) => {
-                Ok((home, self.query(home, query)?))
+                Ok((home, self.call_leader(home, request)?))
             }
             answer => Ok((shard, answer?)),
         }

@@ -73,11 +73,11 @@ pub struct ShardStatus {
 
 /// What every server said at about one moment.
 #[derive(Debug)]
-pub struct Survey {
+pub struct ClusterStatus {
     pub servers: BTreeMap<ServerId, Result<ServerStatus, AdminError>>,
 }
 
-impl Survey {
+impl ClusterStatus {
     /// The servers that answered.
     pub fn answers(&self) -> impl Iterator<Item = &ServerStatus> {
         self.servers.values().flatten()

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use tempfile::TempDir;
 
 /// How much of its log is shown when it dies.
-const LAST_WORDS_BYTES: u64 = 2000;
+const LOG_TAIL_BYTES: u64 = 2000;
 
 pub(crate) struct Daemon {
     name: String,
@@ -47,7 +47,7 @@ impl Daemon {
         Ok(Daemon { name, child, log, log_start, socket, _socket_dir: dir, is_ready: false })
     }
 
-    /// Passes on any status that comes with the news: the user would not look in the log of what seems to work.
+    /// Prints any status that comes with the notification: the user would not look in the log of what seems to work.
     pub(crate) fn is_ready(&mut self) -> bool {
         let mut message = [0; 4096];
         while let Ok(length) = self.socket.recv(&mut message) {
@@ -61,16 +61,16 @@ impl Daemon {
         self.is_ready
     }
 
-    /// Fails, with its last words, if it has exited.
+    /// Fails, with the end of its log, if it has exited.
     pub(crate) fn check(&mut self) -> Result<()> {
         let Some(status) = self.child.try_wait()? else { return Ok(()) };
-        let words = self.last_words().unwrap_or_default();
+        let words = self.log_tail().unwrap_or_default();
         bail!("{} ended with {status}. From {}:\n{}", self.name, self.log.display(), words.trim_end())
     }
 
-    fn last_words(&self) -> io::Result<String> {
+    fn log_tail(&self) -> io::Result<String> {
         let mut log = File::open(&self.log)?;
-        let start = log.metadata()?.len().saturating_sub(LAST_WORDS_BYTES).max(self.log_start);
+        let start = log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES).max(self.log_start);
         log.seek(SeekFrom::Start(start))?;
         let mut bytes = Vec::new();
         log.read_to_end(&mut bytes)?;

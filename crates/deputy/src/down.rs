@@ -39,7 +39,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     for mount in stop(&layout, &mounts, if can_save { args.timeout } else { Duration::ZERO })? {
         eprintln!("deputy: {mount} had to be killed: what it had not saved is lost");
     }
-    // A server keeps nothing that it has promised in memory alone, so it loses nothing by being killed.
+    // A server has on disk everything that it has acknowledged, so it loses nothing by being killed.
     stop(&layout, &servers, Duration::from_secs(2))?;
 
     // A script may check on us with `kill -0`, which takes a zombie for a live process.
@@ -51,13 +51,13 @@ pub(crate) fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Asks `nodes` to exit, and returns those that had to be killed after `patience`.
-fn stop(layout: &Layout, nodes: &[Node], patience: Duration) -> Result<Vec<Node>> {
+/// Asks `nodes` to exit, and returns those that had to be killed after `timeout`.
+fn stop(layout: &Layout, nodes: &[Node], timeout: Duration) -> Result<Vec<Node>> {
     for &node in nodes {
         layout.process(node).signal(Signal::TERM)?;
         layout.process(node).signal(Signal::CONT)?;
     }
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + timeout;
     let mut killed = Vec::new();
     for &node in nodes {
         let process = layout.process(node);
@@ -67,14 +67,14 @@ fn stop(layout: &Layout, nodes: &[Node], patience: Duration) -> Result<Vec<Node>
         }
     }
     for &node in nodes {
-        bury(layout, node)?;
+        clean_up_after(layout, node)?;
         layout.process(node).forget()?;
     }
     Ok(killed)
 }
 
 /// Waits until a dead or dying node has let go of everything, and removes the mount that it left.
-pub(crate) fn bury(layout: &Layout, node: Node) -> Result<()> {
+pub(crate) fn clean_up_after(layout: &Layout, node: Node) -> Result<()> {
     // The mount goes first: one of the daemon's own threads may be waiting in it.
     if let Node::Mount(k) = node {
         mountpoint::clear(&layout.mountpoint(k))?;

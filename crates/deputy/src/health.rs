@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use deputy_admin::{Room, ServerStatus, Survey};
+use deputy_admin::{ClusterStatus, Room, ServerStatus};
 use deputy_cluster::{Cluster, ClusterId};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Role, Waiting};
@@ -75,7 +75,7 @@ pub(crate) struct ReplicaHealth {
 }
 
 impl Health {
-    pub(crate) fn assess(cluster: &Cluster, survey: &Survey) -> Health {
+    pub(crate) fn assess(cluster: &Cluster, statuses: &ClusterStatus) -> Health {
         let mut health = Health {
             cluster: cluster.id,
             healthy: true,
@@ -84,8 +84,8 @@ impl Health {
             servers: Vec::new(),
             shards: Vec::new(),
         };
-        for (&id, answer) in &survey.servers {
-            let listed = survey.roster().and_then(|roster| roster.addresses.get(&id).cloned());
+        for (&id, answer) in &statuses.servers {
+            let listed = statuses.roster().and_then(|roster| roster.addresses.get(&id).cloned());
             let address =
                 listed.or_else(|| Some(cluster.server(id)?.address.to_string())).unwrap_or_default();
             let process = answer.as_ref().ok().map(Process::of);
@@ -99,7 +99,7 @@ impl Health {
             }
         }
         for shard in cluster.shard_ids() {
-            health.assess_shard(shard, survey);
+            health.assess_shard(shard, statuses);
         }
         health
     }
@@ -129,16 +129,16 @@ impl Health {
         }
     }
 
-    fn assess_shard(&mut self, id: ShardId, survey: &Survey) {
+    fn assess_shard(&mut self, id: ShardId, statuses: &ClusterStatus) {
         let of = |server: ServerId| {
-            Some(&survey.servers.get(&server)?.as_ref().ok()?.shards.get(usize::from(id.0))?.replica)
+            Some(&statuses.servers.get(&server)?.as_ref().ok()?.shards.get(usize::from(id.0))?.replica)
         };
-        let known = || survey.servers.keys().filter_map(|&server| of(server));
+        let known = || statuses.servers.keys().filter_map(|&server| of(server));
         let members = known().map(|replica| &replica.membership).max_by_key(|members| members.version);
         let committed = known().map(|replica| replica.commit_index).max().unwrap_or(0);
 
         let mut replicas = Vec::new();
-        for &server in survey.servers.keys() {
+        for &server in statuses.servers.keys() {
             let replica = of(server);
             let is_member = members.is_some_and(|members| members.contains(server));
             // One that has no idea yet whether it is a member is worth showing too.
@@ -146,7 +146,7 @@ impl Health {
                 replicas.push(ReplicaHealth::of(server, replica, committed));
             }
         }
-        let leader = survey.leader(id).filter(|(_, leader)| has_majority(&leader.replica));
+        let leader = statuses.leader(id).filter(|(_, leader)| has_majority(&leader.replica));
         if leader.is_none() {
             self.available = false;
             let advice = "Calls that need it wait, and lose nothing. Bring a majority of its servers back";

@@ -112,11 +112,11 @@ impl Command {
             Command::Init(args) => init::run(args),
             Command::Issue(args) => issue::run(args),
             Command::Server(args) => {
-                memory::stay_warm();
+                memory::keep_for_reuse();
                 deputy_server::command::run(args, memory::release_free_pages)
             }
             Command::Mount(args) => {
-                memory::stay_lean();
+                memory::release_promptly();
                 deputy_mount::run(args)
             }
             Command::Loss(args) => deputy_mount::loss::run(args),
@@ -130,7 +130,7 @@ impl Command {
             Command::RemoveServer(args) => servers::remove(args),
             Command::Override(args) => overrule::run(args),
             Command::Bench(args) => {
-                memory::stay_warm();
+                memory::keep_for_reuse();
                 deputy_bench::run(args)
             }
             Command::Check(args) => deputy_check::run(args),
@@ -145,7 +145,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = if mount_helper::is_invoked() {
+    let result = if mount_helper::is_invoked() {
         mount_helper::run(mount_helper::Cli::parse())
     } else {
         let cli = Cli::parse();
@@ -154,7 +154,7 @@ fn main() -> ExitCode {
             cli.command.run()
         })
     };
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    let Err(error) = result else { return ExitCode::SUCCESS };
     // A reader such as `head` that has seen enough needs no explanation.
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         eprintln!("deputy: {error:#}");

@@ -9,7 +9,7 @@ const PURGE_DELAY: mi_option_t = 15;
 
 /// For a mount, which shares its machine with the real work. Contents pass through in buffers of every size, and
 /// leave gaps between what stays.
-pub(crate) fn stay_lean() {
+pub(crate) fn release_promptly() {
     // A huge page is resident as a whole, gaps and all.
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::debug!(%error, "cannot do without huge pages");
@@ -18,7 +18,7 @@ pub(crate) fn stay_lean() {
 }
 
 /// For a server or a load generator. What it frees it soon needs again, and the kernel would zero it each time.
-pub(crate) fn stay_warm() {
+pub(crate) fn keep_for_reuse() {
     keep_free_pages(30_000);
 }
 

@@ -30,8 +30,8 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
-    let survey = Admin::new(&cluster)?.with_patience(args.timeout).survey();
-    let mut health = Health::assess(&cluster, &survey);
+    let statuses = Admin::new(&cluster)?.with_timeout(args.timeout).cluster_status();
+    let mut health = Health::assess(&cluster, &statuses);
     if !args.no_store
         && let Err(error) = probe_store(&cluster, args.timeout)
     {
@@ -51,12 +51,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 /// A stalled store would keep us for ever, so the probe has a thread that can be left behind.
-fn probe_store(cluster: &Cluster, patience: Duration) -> Result<()> {
-    let (cluster, (sender, outcome)) = (cluster.clone(), mpsc::sync_channel(1));
+fn probe_store(cluster: &Cluster, timeout: Duration) -> Result<()> {
+    let (cluster, (sender, result)) = (cluster.clone(), mpsc::sync_channel(1));
     thread::Builder::new()
         .spawn(move || sender.send(deputy_packs::Store::open(&cluster).and_then(|it| it.probe())))?;
-    let outcome = outcome.recv_timeout(patience);
-    Ok(outcome.map_err(|_| anyhow::anyhow!("the object store has not answered in {patience:?}"))??)
+    let result = result.recv_timeout(timeout);
+    Ok(result.map_err(|_| anyhow::anyhow!("the object store has not answered in {timeout:?}"))??)
 }
 
 pub(crate) fn verdict(health: &Health) -> &'static str {

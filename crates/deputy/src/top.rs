@@ -40,9 +40,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
     // On a thread of its own, so that a server that is slow to answer doesn't hold up the keys.
     let (sender, activities) = mpsc::sync_channel(1);
     thread::Builder::new().spawn(move || while sender.send(observer.observe()).is_ok() {})?;
-    let outcome = show(&mut ratatui::try_init()?, &activities);
+    let result = show(&mut ratatui::try_init()?, &activities);
     ratatui::restore();
-    Ok(outcome?)
+    Ok(result?)
 }
 
 fn show(terminal: &mut DefaultTerminal, activities: &Receiver<Activity>) -> io::Result<()> {

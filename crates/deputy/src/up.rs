@@ -62,7 +62,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     }
 
     let mut launcher = Launcher::new(&layout, &cluster, &mounts);
-    launcher.start_the_dead()?;
+    launcher.start_dead_nodes()?;
     if !args.no_wait {
         let hint = format!("Whatever runs is left running; `deputy down {}` stops it.", args.dir.display());
         wait::until_all_serve(&mut launcher, args.timeout).map_err(|error| anyhow!("{error:#}\n{hint}"))?;

@@ -1,4 +1,4 @@
-//! Matching up the shards' loose ends.
+//! Matching up the references that cross shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,7 @@
 //! Checks that the shards' states add up to one sound tree. No I/O happens here.
 //!
-//! No machine could hold every shard, so each is checked where it lives, and leaves a [`Summary`] of its loose
-//! ends: entries that point off the shard, and inodes that are named from elsewhere. [`join`] matches them up.
+//! No machine could hold every shard, so each is checked where it lives, and leaves a [`Summary`] of its cross-shard
+//! references: entries that point off the shard, and inodes that are named from elsewhere. [`join`] matches them up.
 
 mod ancestry;
 mod join;

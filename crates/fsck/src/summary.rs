@@ -1,4 +1,4 @@
-//! Everything that can be checked within one shard, and the loose ends that remain.
+//! Everything that can be checked within one shard, and the cross-shard references that remain to be matched.
 
 use std::collections::BTreeSet;
 

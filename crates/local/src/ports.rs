@@ -30,7 +30,7 @@ fn candidates() -> Vec<u16> {
     let lent = ephemeral_ports().unwrap_or(32_768..=60_999);
     let mut ports: Vec<u16> = (LOWEST..=u16::MAX).collect();
     fastrand::shuffle(&mut ports);
-    // Some machines lend nearly every port, and there we have to take our chance.
+    // Some machines lend nearly every port, and there we have to risk a clash.
     ports.sort_by_key(|port| lent.contains(port));
     ports
 }

@@ -63,7 +63,7 @@ impl Location {
                 *known.lock().unwrap_or_else(PoisonError::into_inner) = Some(address);
             }
             // However many connections fail meanwhile, ask at most once in this long.
-            thread::sleep(crate::pulse::VISIT_INTERVAL);
+            thread::sleep(crate::heartbeat::TICK_INTERVAL);
         };
         self.lookup = thread::Builder::new().name("resolve".into()).spawn(lookup).ok();
     }

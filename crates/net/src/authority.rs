@@ -68,7 +68,7 @@ fn description() -> CertificateParams {
     params
 }
 
-/// Named, because rcgen's default is P-384, which makes a handshake many times dearer.
+/// Named, because rcgen's default is P-384, which makes a handshake many times slower.
 fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

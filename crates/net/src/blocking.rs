@@ -1,4 +1,4 @@
-//! A link for a thread that has nothing else to do. Heartbeats go out, and are missed, while it waits.
+//! A link for a thread that has nothing else to do. While it waits, it sends heartbeats and watches for the other end's.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -10,18 +10,18 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::addresses::resolve;
-use crate::pulse::VISIT_INTERVAL;
+use crate::heartbeat::TICK_INTERVAL;
 use crate::{Credentials, Link, LinkError, MAX_GREETING_BYTES, Outbox, Purpose, Scratch, Traffic, Verdict};
 
 pub struct BlockingLink {
     link: Link,
     scratch: Scratch,
-    next_visit: Instant,
+    next_tick: Instant,
 }
 
 impl BlockingLink {
     pub fn new(link: Link) -> BlockingLink {
-        BlockingLink { link, scratch: Scratch::default(), next_visit: Instant::now() + VISIT_INTERVAL }
+        BlockingLink { link, scratch: Scratch::default(), next_tick: Instant::now() + TICK_INTERVAL }
     }
 
     /// Connects to `server` at `host:port`, and waits for its verdict.
@@ -30,10 +30,10 @@ impl BlockingLink {
         server: ServerId,
         address: &str,
         purpose: Purpose,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<BlockingLink, LinkError> {
         let mut link = BlockingLink::new(Link::dial(credentials, server, resolve(address)?, purpose)?);
-        link.receive_with(MAX_GREETING_BYTES, patience, Verdict::read)?;
+        link.receive_with(MAX_GREETING_BYTES, timeout, Verdict::read)?;
         Ok(link)
     }
 
@@ -48,34 +48,34 @@ impl BlockingLink {
         self.drain()
     }
 
-    /// The next message, which must come within `patience`.
-    pub fn receive<T: DeserializeOwned>(&mut self, limit: usize, patience: Duration) -> Result<T, LinkError> {
-        self.receive_with(limit, patience, parse)
+    /// The next message, which must come within `timeout`.
+    pub fn receive<T: DeserializeOwned>(&mut self, limit: usize, timeout: Duration) -> Result<T, LinkError> {
+        self.receive_with(limit, timeout, parse)
     }
 
     /// The next message, or `None` after a while, so that the caller can see whether to go on waiting.
     pub fn try_receive<T: DeserializeOwned>(&mut self, limit: usize) -> Result<Option<T>, LinkError> {
-        self.next_frame(limit, VISIT_INTERVAL / 4, parse)
+        self.next_frame(limit, TICK_INTERVAL / 4, parse)
     }
 
     pub fn receive_with<T>(
         &mut self,
         limit: usize,
-        patience: Duration,
+        timeout: Duration,
         parse: impl FnOnce(&[u8]) -> Result<T, Refusal>,
     ) -> Result<T, LinkError> {
-        self.next_frame(limit, patience, parse)?.ok_or(LinkError::Silent)
+        self.next_frame(limit, timeout, parse)?.ok_or(LinkError::Silent)
     }
 
     fn next_frame<T>(
         &mut self,
         limit: usize,
-        patience: Duration,
+        timeout: Duration,
         parse: impl FnOnce(&[u8]) -> Result<T, Refusal>,
     ) -> Result<Option<T>, LinkError> {
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         loop {
-            self.visit_if_due()?;
+            self.tick_if_due()?;
             if let Some(frame) = self.link.next_frame(limit)? {
                 return Ok(Some(parse(frame)?));
             }
@@ -86,18 +86,18 @@ impl BlockingLink {
                 return Ok(None);
             }
             self.link.flush()?;
-            self.wait(deadline.min(self.next_visit))?;
+            self.wait(deadline.min(self.next_tick))?;
         }
     }
 
     /// For an owner that is busy, or only sends: call this about once a second. It expects only heartbeats.
     pub fn keep_alive(&mut self) -> Result<(), LinkError> {
-        if Instant::now() < self.next_visit {
+        if Instant::now() < self.next_tick {
             return Ok(());
         }
         self.link.assume_readable();
         self.skip_heartbeats()?;
-        self.visit_if_due()
+        self.tick_if_due()
     }
 
     /// The bytes moved since the last call.
@@ -107,9 +107,9 @@ impl BlockingLink {
 
     fn drain(&mut self) -> Result<(), LinkError> {
         while !self.link.flush()? {
-            self.wait(self.next_visit)?;
+            self.wait(self.next_tick)?;
             self.skip_heartbeats()?;
-            self.visit_if_due()?;
+            self.tick_if_due()?;
         }
         Ok(())
     }
@@ -120,13 +120,13 @@ impl BlockingLink {
         Ok(())
     }
 
-    fn visit_if_due(&mut self) -> Result<(), LinkError> {
+    fn tick_if_due(&mut self) -> Result<(), LinkError> {
         let now = Instant::now();
-        if now < self.next_visit {
+        if now < self.next_tick {
             return Ok(());
         }
-        self.next_visit = now + VISIT_INTERVAL;
-        self.link.visit()?;
+        self.next_tick = now + TICK_INTERVAL;
+        self.link.tick()?;
         self.link.flush().map(drop)
     }
 

@@ -4,11 +4,11 @@
 //! one connection to each server, made when it first sends. When one ends, whatever is sent on it is dropped
 //! until the owner has been handed `Disconnected`; so a new connection never starts in mid-conversation.
 //!
-//! An added round trip holds back all that arrives, for that long and in order. An exchange takes the same
-//! whichever end starts it, at one timer where half each way would need two.
+//! To imitate a slower network, the dialer can delay all that arrives by an added round trip, keeping the order. Delaying only
+//! one direction takes one timer, and slows an exchange by the same amount whichever end starts it.
 
-mod alarm;
-mod line;
+mod channel;
+mod timer;
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
@@ -23,17 +23,18 @@ use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use self::alarm::Alarm;
-use self::line::Line;
+use self::channel::Channel;
+use self::timer::Timer;
 use crate::addresses::Location;
 use crate::{
-    Addresses, Credentials, Link, LinkError, Purpose, Roster, Rounds, Scratch, ToClient, ToServer, Traffic,
+    Addresses, Credentials, Link, LinkError, Purpose, Roster, Scratch, TickSchedule, ToClient, ToServer,
+    Traffic,
 };
 
 const WAKER: Token = Token(usize::MAX);
-const ALARM: Token = Token(usize::MAX - 1);
+const TIMER: Token = Token(usize::MAX - 1);
 const EVENTS_PER_TURN: usize = 1024;
-/// A thread that began thousands of handshakes at once would finish none before servers tired of waiting.
+/// A thread that began thousands of handshakes at once would finish none before the servers timed out.
 const DIALS_PER_FLUSH: usize = 16;
 
 /// The owner's name for one of its clients.
@@ -76,16 +77,16 @@ pub struct Dialer {
     poll: Poll,
     ready: Events,
     waker: Waker,
-    alarm: Alarm,
-    lines: Slab<Line>,
+    timer: Timer,
+    channels: Slab<Channel>,
     slots: FxHashMap<(ClientKey, ServerId), usize>,
-    /// Lines that have something to write.
+    /// Channels that have something to write.
     dirty: Vec<usize>,
-    /// Lines that have something to send, and when they may connect.
+    /// Channels that have something to send, and when they may connect.
     dials: BinaryHeap<Reverse<(Instant, usize)>>,
     /// Events and when they are due, in that order. Servers send only what clients have asked for, or recalls.
     events: VecDeque<(Instant, DialEvent)>,
-    rounds: Rounds,
+    schedule: TickSchedule,
     /// When the latest turn ended.
     now: Instant,
     scratch: Scratch,
@@ -103,15 +104,15 @@ impl Dialer {
             roster: Roster::default(),
             round_trip,
             waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
-            alarm: Alarm::new(poll.registry(), ALARM)?,
+            timer: Timer::new(poll.registry(), TIMER)?,
             poll,
             ready: Events::with_capacity(EVENTS_PER_TURN),
-            lines: Slab::new(),
+            channels: Slab::new(),
             slots: FxHashMap::default(),
             dirty: Vec::new(),
             dials: BinaryHeap::new(),
             events: VecDeque::new(),
-            rounds: Rounds::new(now),
+            schedule: TickSchedule::new(now),
             now,
             scratch: Scratch::default(),
             traffic: Traffic::default(),
@@ -129,28 +130,30 @@ impl Dialer {
 
     /// Queues `request`. It leaves at the next `flush` or `turn`.
     pub fn send(&mut self, client: ClientKey, server: ServerId, shard: ShardId, request: &Request) {
-        let lines = &mut self.lines;
-        let slot =
-            *self.slots.entry((client, server)).or_insert_with(|| lines.insert(Line::new(client, server)));
-        let line = &mut self.lines[slot];
-        if line.is_idle() {
-            self.dials.push(Reverse((line.earliest_dial(), slot)));
+        let channels = &mut self.channels;
+        let slot = *self
+            .slots
+            .entry((client, server))
+            .or_insert_with(|| channels.insert(Channel::new(client, server)));
+        let channel = &mut self.channels[slot];
+        if channel.is_idle() {
+            self.dials.push(Reverse((channel.earliest_dial(), slot)));
         }
-        if line.queue(&ToServer { shard, request }) {
+        if channel.queue(&ToServer { shard, request }) {
             self.dirty.push(slot);
         }
     }
 
-    /// Closes `client`'s connections without a word, and forgets it.
+    /// Closes `client`'s connections without a goodbye, and forgets it.
     pub fn hang_up(&mut self, client: ClientKey) {
         self.slots.retain(|&(owner, _), slot| {
             if owner == client {
-                self.lines.remove(*slot);
+                self.channels.remove(*slot);
             }
             owner != client
         });
-        self.dirty.retain(|&slot| self.lines.contains(slot));
-        self.dials.retain(|&Reverse((_, slot))| self.lines.contains(slot));
+        self.dirty.retain(|&slot| self.channels.contains(slot));
+        self.dials.retain(|&Reverse((_, slot))| self.channels.contains(slot));
         self.events.retain(|(_, event)| match event {
             DialEvent::Reply { client: owner, .. } | DialEvent::Disconnected { client: owner, .. } => {
                 *owner != client
@@ -169,7 +172,7 @@ impl Dialer {
             }
         }
         while let Some(slot) = self.dirty.pop() {
-            if let Err(error) = self.lines[slot].flush(&mut self.traffic) {
+            if let Err(error) = self.channels[slot].flush(&mut self.traffic) {
                 // A server that closes a connection says why first.
                 let error = self.receive(slot).err().unwrap_or(error);
                 self.fail(slot, &error);
@@ -177,7 +180,7 @@ impl Dialer {
         }
         let event = self.events.iter().map(|&(due, _)| due).find(|&due| due > self.now);
         let dial = self.dials.peek().map(|&Reverse((due, _))| due);
-        self.alarm.set([event, dial].into_iter().flatten().fold(self.rounds.due(), Instant::min));
+        self.timer.set([event, dial].into_iter().flatten().fold(self.schedule.due(), Instant::min));
     }
 
     /// Flushes, waits up to `timeout` (rounded up to a millisecond) for something to happen, and reads.
@@ -192,10 +195,10 @@ impl Dialer {
         let ready = std::mem::replace(&mut self.ready, Events::with_capacity(0));
         for event in &ready {
             let Token(slot) = event.token();
-            if event.token() == ALARM {
-                self.alarm.on_ring();
-            } else if let Some(line) = self.lines.get_mut(slot) {
-                line.on_ready(event);
+            if event.token() == TIMER {
+                self.timer.on_expiry();
+            } else if let Some(channel) = self.channels.get_mut(slot) {
+                channel.on_ready(event);
                 let result = self.receive(slot);
                 self.conclude(slot, result);
             }
@@ -203,9 +206,9 @@ impl Dialer {
         self.ready = ready;
 
         self.now = Instant::now();
-        for slot in self.rounds.take(self.now, self.lines.capacity()) {
-            if let Some(line) = self.lines.get_mut(slot) {
-                let result = line.visit();
+        for slot in self.schedule.take(self.now, self.channels.capacity()) {
+            if let Some(channel) = self.channels.get_mut(slot) {
+                let result = channel.tick();
                 self.conclude(slot, result);
             }
         }
@@ -216,25 +219,25 @@ impl Dialer {
     pub fn poll_event(&mut self) -> Option<DialEvent> {
         let (_, event) = self.events.pop_front_if(|(due, _)| *due <= self.now)?;
         if let DialEvent::Disconnected { client, server, .. } = event {
-            self.lines[self.slots[&(client, server)]].on_reported();
+            self.channels[self.slots[&(client, server)]].on_reported();
         }
         Some(event)
     }
 
     fn dial(&mut self, slot: usize) -> Result<(), LinkError> {
-        let line = &mut self.lines[slot];
+        let channel = &mut self.channels[slot];
         let location =
-            self.locations.get(&line.server).ok_or_else(|| io::Error::other("not in the cluster"))?;
+            self.locations.get(&channel.server).ok_or_else(|| io::Error::other("not in the cluster"))?;
         let address = location.address().ok_or_else(|| io::Error::other("the name is not resolved"))?;
-        let mut link = Link::dial(&self.credentials, line.server, address, Purpose::Sessions)?;
+        let mut link = Link::dial(&self.credentials, channel.server, address, Purpose::Sessions)?;
         link.register(self.poll.registry(), Token(slot))?;
-        line.open(link);
+        channel.open(link);
         Ok(())
     }
 
     fn receive(&mut self, slot: usize) -> Result<(), LinkError> {
-        let Line { client, server, .. } = self.lines[slot];
-        while let Some(message) = self.lines[slot].receive(&mut self.scratch)? {
+        let Channel { client, server, .. } = self.channels[slot];
+        while let Some(message) = self.channels[slot].receive(&mut self.scratch)? {
             match message {
                 ToClient::Reply(shard, reply) => {
                     self.report(DialEvent::Reply { client, server, shard, reply })
@@ -245,19 +248,19 @@ impl Dialer {
         Ok(())
     }
 
-    /// Follows up on reading or visiting, either of which may leave something to write.
+    /// Follows up on reading or ticking, either of which may leave something to write.
     fn conclude(&mut self, slot: usize, result: Result<(), LinkError>) {
         match result {
-            Ok(()) if self.lines[slot].mark_dirty() => self.dirty.push(slot),
+            Ok(()) if self.channels[slot].mark_dirty() => self.dirty.push(slot),
             Ok(()) => {}
             Err(error) => self.fail(slot, &error),
         }
     }
 
     fn fail(&mut self, slot: usize, error: &LinkError) {
-        let line = &mut self.lines[slot];
-        line.fail(&mut self.traffic);
-        let (client, server) = (line.client, line.server);
+        let channel = &mut self.channels[slot];
+        channel.fail(&mut self.traffic);
+        let (client, server) = (channel.client, channel.server);
         let reason = match self.locations.get_mut(&server) {
             Some(location) => {
                 location.refresh();

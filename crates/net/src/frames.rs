@@ -44,7 +44,7 @@ impl Outbox {
         let header = bytes.len();
         bytes.extend([0; HEADER_BYTES]);
         encode_into(message, bytes);
-        // No receiver accepts a frame as long as the fallback says.
+        // If the length overflows, the header says `u32::MAX`, which every receiver refuses.
         let len = u32::try_from(bytes.len() - header - HEADER_BYTES).unwrap_or(u32::MAX);
         bytes[header..][..HEADER_BYTES].copy_from_slice(&len.to_le_bytes());
     }
@@ -93,7 +93,7 @@ impl Inbox {
         self.0.reclaim();
         let (len, capacity) = (self.0.bytes.len(), self.0.bytes.capacity());
         if len + bytes.len() > capacity && capacity > OVERSHOOT_BYTES {
-            // Doubling could take twice what a large frame needs, and only what has arrived is charged for.
+            // Doubling could take twice what a large frame needs, and the memory budget counts only what has arrived.
             let frame_end = self.announced().map_or(0, |frame| self.0.start + HEADER_BYTES + frame);
             let wanted =
                 if frame_end > len { (2 * capacity).min(frame_end + OVERSHOOT_BYTES) } else { 2 * capacity };

@@ -2,7 +2,7 @@
 //!
 //! `send` only queues, so that everything for one connection in one turn of a loop leaves in one write.
 //! The owner passes on readiness, alternates `next_frame` with `fill`, calls `flush` after queueing or
-//! filling (the handshake answers itself), and calls `visit` once a second. Any error ends the link.
+//! filling (the handshake answers itself), and calls `tick` once a second. Any error ends the link.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::mem;
@@ -19,7 +19,7 @@ use rustls::{ClientConnection, Connection, ServerConnection};
 use serde::{Deserialize, Serialize};
 
 use crate::frames::{Inbox, Outbox};
-use crate::pulse::Pulse;
+use crate::heartbeat::Liveness;
 use crate::role::identify;
 use crate::{Credentials, Greeting, Purpose, Role};
 
@@ -72,7 +72,7 @@ pub struct Link {
     readable: bool,
     /// The other end has gone, so there is an end of file or an error to read after the last bytes.
     hung_up: bool,
-    pulse: Pulse,
+    liveness: Liveness,
     traffic: Traffic,
 }
 
@@ -113,7 +113,7 @@ impl Link {
             outbox: Outbox::default(),
             readable: false,
             hung_up: false,
-            pulse: Pulse::default(),
+            liveness: Liveness::default(),
             traffic: Traffic::default(),
         })
     }
@@ -196,7 +196,7 @@ impl Link {
                     // A short read has emptied the socket; asking again would double the system calls.
                     self.readable = len == scratch.0.len() || self.hung_up;
                     self.traffic.received_bytes += len as u64;
-                    self.pulse.heard();
+                    self.liveness.received();
                     return Ok(&scratch.0[..len]);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
@@ -243,7 +243,7 @@ impl Link {
             match self.tls.write_tls(&mut self.socket) {
                 Ok(len) => {
                     self.traffic.sent_bytes += len as u64;
-                    self.pulse.spoke();
+                    self.liveness.sent();
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -263,14 +263,14 @@ impl Link {
 
     /// Queues a heartbeat if one is due, and fails if the other end has been silent for too long.
     /// Input that the owner has chosen not to read counts as heard.
-    pub fn visit(&mut self) -> Result<(), LinkError> {
+    pub fn tick(&mut self) -> Result<(), LinkError> {
         if self.readable {
-            self.pulse.heard();
+            self.liveness.received();
         }
-        if self.pulse.visit() && self.outbox.is_empty() {
+        if self.liveness.tick() && self.outbox.is_empty() {
             self.outbox.push_heartbeat();
         }
-        if self.pulse.is_dead() { Err(LinkError::Silent) } else { Ok(()) }
+        if self.liveness.is_dead() { Err(LinkError::Silent) } else { Ok(()) }
     }
 
     /// The bytes moved since the last call.

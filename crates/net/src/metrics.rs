@@ -1,7 +1,7 @@
 //! The HTTP endpoint that Prometheus scrapes, for servers and mounts alike.
 //!
 //! It is open to anyone who can reach its address, so it is bounded: one thread, one connection at a time, a limit on
-//! the request's size, and a deadline. A rude caller can delay scrapes and nothing else.
+//! the request's size, and a deadline. A hostile caller can delay scrapes and nothing else.
 
 use std::convert::Infallible;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -18,7 +18,7 @@ use tokio::{runtime, time};
 
 const MAX_REQUEST_BYTES: usize = 8 << 10;
 /// How long a caller has to send its request, and how much longer to take the answer.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// Answers `GET /metrics` with what `render` returns, until the process ends. Returns the address it got.
@@ -39,17 +39,17 @@ pub fn serve_metrics(
 
 async fn serve(listener: TcpListener, render: impl Fn() -> String) {
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(MAX_REQUEST_BYTES);
+    http.timer(TokioTimer::new()).header_read_timeout(TIMEOUT).max_buf_size(MAX_REQUEST_BYTES);
     http.keep_alive(false).half_close(true);
     let service = service_fn(|request| future::ready(Ok::<_, Infallible>(answer(&request, &render))));
     loop {
         match listener.accept().await {
             // Prometheus reports a failed scrape itself.
             Ok((socket, _)) => {
-                drop(time::timeout(2 * PATIENCE, http.serve_connection(TokioIo::new(socket), service)).await)
+                drop(time::timeout(2 * TIMEOUT, http.serve_connection(TokioIo::new(socket), service)).await)
             }
             // Probably out of descriptors, which trying again at once won't cure.
-            Err(_) => time::sleep(PATIENCE).await,
+            Err(_) => time::sleep(TIMEOUT).await,
         }
     }
 }

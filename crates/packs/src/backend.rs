@@ -23,11 +23,11 @@ pub(crate) const MARKER_TEXT: &str = "Packs of a Deputy file system. Without thi
 pub(crate) struct Listing {
     /// Each with its size as stored.
     pub(crate) packs: Vec<(PackId, u64)>,
-    pub(crate) leftovers: Vec<Leftover>,
+    pub(crate) temp_files: Vec<TempFile>,
 }
 
 /// The temporary file of a write, `<pack>#<number>`. That write may or may not still be going on.
-pub(crate) struct Leftover {
+pub(crate) struct TempFile {
     pub(crate) pack: PackId,
     pub(crate) name: String,
 }

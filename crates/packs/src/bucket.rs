@@ -102,7 +102,7 @@ impl Bucket {
                 pack.filter(|&pack| self.path(pack) == object.location).map(|pack| (pack, object.size)),
             )
         });
-        Ok(Listing { packs: packs.try_collect().await?, leftovers: Vec::new() })
+        Ok(Listing { packs: packs.try_collect().await?, temp_files: Vec::new() })
     }
 
     pub(crate) async fn has_packs(&self) -> Result<bool> {
@@ -110,7 +110,7 @@ impl Bucket {
         Ok(objects.try_any(async |object| object.location != self.marker()).await?)
     }
 
-    /// One object that cannot be deleted does not keep those after it.
+    /// One object that cannot be deleted does not stop the others from being deleted.
     pub(crate) async fn delete(&self, shard: ShardId, names: Vec<String>) -> Result<()> {
         let dir = self.shard_path(shard);
         let paths = stream::iter(names).map(move |name| Ok(dir.clone().join(name)));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use deputy_proto::ShardId;
 
-use crate::{Census, Store, Sweeper};
+use crate::{ShardSnapshot, Store, Sweeper};
 
 /// The pause after a round is at least this many times what its marking took.
 const REST_FACTOR: u32 = 20;
@@ -17,11 +17,11 @@ const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 /// Rounds that find nothing slow down to this: an S3 service charges for listings.
 const IDLE_PAUSE: Duration = Duration::from_secs(16);
 
-/// The state of a replica, as far as collection cares.
+/// What the collector needs of a replica.
 pub trait Source: Send + 'static {
     /// Whether collecting is this replica's job. Two may think so at once; it only wastes effort.
     fn is_leading(&mut self) -> bool;
-    fn census(&mut self) -> Option<impl Census>;
+    fn snapshot(&mut self) -> Option<impl ShardSnapshot>;
 }
 
 /// Dropping this ends the thread once its round is over, without waiting for that.
@@ -41,7 +41,7 @@ impl Collector {
                     continue;
                 }
                 let slower = (2 * pause).min(IDLE_PAUSE);
-                pause = match sweeper.sweep(|| source.census()) {
+                pause = match sweeper.sweep(|| source.snapshot()) {
                     Ok(round) => {
                         let is_idle = round.deleted + round.compacted + round.deferred == 0;
                         if !is_idle {

@@ -16,7 +16,7 @@ use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
-use crate::backend::{Leftover, Listing, MARKER, MARKER_TEXT, Slice, missing_marker, pack_name, pack_named};
+use crate::backend::{Listing, MARKER, MARKER_TEXT, Slice, TempFile, missing_marker, pack_name, pack_named};
 
 const READ_DIR: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
@@ -99,7 +99,7 @@ impl Directory {
                 let file = stat.filter(|stat| FileType::from_raw_mode(stat.st_mode).is_file());
                 listing.packs.extend(file.map(|stat| (pack, stat.st_size as u64)));
             } else if let Some(pack) = name.split_once('#').and_then(|(name, _)| pack_named(shard, name)) {
-                listing.leftovers.push(Leftover { pack, name });
+                listing.temp_files.push(TempFile { pack, name });
             }
         }
         Ok(listing)
@@ -120,7 +120,7 @@ impl Directory {
         Ok(false)
     }
 
-    /// One file that cannot be deleted does not keep those after it.
+    /// One file that cannot be deleted does not stop the others from being deleted.
     pub(crate) fn delete(&self, shard: ShardId, names: &[String]) -> io::Result<()> {
         let Some(dir) = self.open_shard(&self.open()?, shard)? else { return Ok(()) };
         let delete = |name| unless_missing(unlinkat(&dir, name, AtFlags::empty())).err();

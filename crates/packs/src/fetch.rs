@@ -37,11 +37,11 @@ pub(crate) struct Chunk {
 
 impl Chunk {
     /// `stored` is what the object has in the chunk's place.
-    pub(crate) fn unseal(objects: &Objects, id: ChunkId, layout: &Layout, stored: bytes::Bytes) -> Chunk {
+    pub(crate) fn decode(objects: &Objects, id: ChunkId, layout: &Layout, stored: bytes::Bytes) -> Chunk {
         let blocks = id.blocks().start..id.blocks().end.min(layout.block_count());
         Chunk {
             stored_bytes: stored.len(),
-            blocks: layout.unseal(objects.seal(id.pack), blocks, stored),
+            blocks: layout.decode_blocks(objects.checksum_seed(id.pack), blocks, stored),
             chunks_in_pack: blocks_of(0, layout.content_bytes()).end.div_ceil(CHUNK_BLOCKS),
         }
     }
@@ -72,7 +72,7 @@ pub(crate) async fn chunk(
     if let Some(chunk) = chunk.filter(Chunk::is_intact) {
         return Ok(chunk);
     }
-    // Each turn takes a rewrite between two requests, and each rewrite halves the pack.
+    // This repeats only if the pack is rewritten between two requests. Each rewrite halves it, so that ends.
     loop {
         let (current, header) = self::layout(objects, id.pack).await?;
         let (chunk, slice) = chunk_under(objects, id, layout.insert(Arc::new(current))).await?;
@@ -99,7 +99,7 @@ pub(crate) async fn layout(objects: &Objects, pack: PackId) -> Result<(Layout, S
     let mut wanted = HEADER_GUESS_BYTES;
     loop {
         let slice = get(objects, pack, 0..wanted).await?;
-        match Layout::parse(objects.seal(pack), &slice.bytes) {
+        match Layout::parse(objects.checksum_seed(pack), &slice.bytes) {
             Ok(layout) => return Ok((layout, slice)),
             Err(Damage::Short { header_bytes }) if header_bytes as u64 > wanted => {
                 wanted = header_bytes as u64
@@ -113,7 +113,7 @@ pub(crate) async fn layout(objects: &Objects, pack: PackId) -> Result<(Layout, S
 async fn chunk_if_whole(objects: &Objects, id: ChunkId) -> Result<Option<Chunk>, Failure> {
     let slice = get(objects, id.pack, Layout::whole(u32::MAX).locate(id.blocks())).await?;
     let layout = Layout::guess(slice.object_bytes).filter(|_| !slice.bytes.is_empty());
-    Ok(layout.map(|layout| Chunk::unseal(objects, id, &layout, slice.bytes)))
+    Ok(layout.map(|layout| Chunk::decode(objects, id, &layout, slice.bytes)))
 }
 
 /// No slice comes with a chunk that is all holes.
@@ -125,7 +125,7 @@ async fn chunk_under(
     let place = layout.locate(id.blocks());
     let slice = if place.is_empty() { None } else { Some(get(objects, id.pack, place).await?) };
     let stored = slice.as_ref().map(|slice| slice.bytes.clone()).unwrap_or_default();
-    Ok((Chunk::unseal(objects, id, layout, stored), slice))
+    Ok((Chunk::decode(objects, id, layout, stored), slice))
 }
 
 pub(crate) async fn get(objects: &Objects, pack: PackId, range: Range<u64>) -> Result<Slice, Failure> {

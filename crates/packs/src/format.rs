@@ -44,14 +44,14 @@ pub enum Damage {
     Block(u32),
 }
 
-/// What ties checksums to one pack of one cluster.
+/// Seeds a pack's checksums, so that they pass only in that pack of that cluster.
 #[derive(Clone, Copy, Debug)]
-pub struct Seal(u64);
+pub struct ChecksumSeed(u64);
 
-impl Seal {
-    pub fn new(cluster: &str, PackId { shard, session, batch }: PackId) -> Seal {
+impl ChecksumSeed {
+    pub fn new(cluster: &str, PackId { shard, session, batch }: PackId) -> ChecksumSeed {
         let identity = format!("{cluster}/{shard}/{session}/{batch}");
-        Seal(xxh3_64_with_seed(identity.as_bytes(), VERSION.into()))
+        ChecksumSeed(xxh3_64_with_seed(identity.as_bytes(), VERSION.into()))
     }
 
     /// `block` is `None` for the header.
@@ -61,12 +61,12 @@ impl Seal {
     }
 
     /// Appends the checksum of `out[start..]`.
-    fn close(self, block: Option<u32>, out: &mut Vec<u8>, start: usize) {
+    fn append_checksum(self, block: Option<u32>, out: &mut Vec<u8>, start: usize) {
         out.extend(self.checksum(block, &out[start..]));
     }
 
-    fn is_closed(self, block: Option<u32>, sealed: &[u8]) -> bool {
-        sealed.split_last_chunk().is_some_and(|(bytes, checksum)| self.checksum(block, bytes) == *checksum)
+    fn has_valid_checksum(self, block: Option<u32>, stored: &[u8]) -> bool {
+        stored.split_last_chunk().is_some_and(|(bytes, checksum)| self.checksum(block, bytes) == *checksum)
     }
 }
 
@@ -102,7 +102,7 @@ impl Layout {
     }
 
     /// Reads the header at the start of `object`.
-    pub fn parse(seal: Seal, object: &[u8]) -> Result<Layout, Damage> {
+    pub fn parse(seed: ChecksumSeed, object: &[u8]) -> Result<Layout, Damage> {
         let prefix = |header_bytes| object.get(..header_bytes).ok_or(Damage::Short { header_bytes });
         let mut fixed = prefix(FIXED_HEADER_BYTES)?.strip_prefix(MAGIC).ok_or(Damage::NotAPack)?;
         let (version, len, run_count) = (fixed.get_u32_le(), fixed.get_u32_le(), fixed.get_u32_le());
@@ -118,18 +118,18 @@ impl Layout {
         let runs: Vec<_> = (0..run_count).map(|_| rest.get_u32_le()..rest.get_u32_le()).collect();
         let in_order = runs.iter().flat_map(|run| [run.start, run.end]).is_sorted_by(|a, b| a < b);
         let in_bounds = runs.last().is_none_or(|run| run.end <= block_count);
-        if seal.is_closed(None, header) && in_order && in_bounds {
+        if seed.has_valid_checksum(None, header) && in_order && in_bounds {
             Ok(Layout { len, runs })
         } else {
             Err(Damage::Header)
         }
     }
 
-    pub fn header(&self, seal: Seal) -> Vec<u8> {
+    pub fn header(&self, seed: ChecksumSeed) -> Vec<u8> {
         let mut out = MAGIC.to_vec();
         let runs = self.runs.iter().flat_map(|run| [run.start, run.end]);
         [VERSION, self.len, self.runs.len() as u32].into_iter().chain(runs).for_each(|n| out.put_u32_le(n));
-        seal.close(None, &mut out, 0);
+        seed.append_checksum(None, &mut out, 0);
         out
     }
 
@@ -159,30 +159,30 @@ impl Layout {
     }
 
     /// Checks each of `blocks`, given what the object has [in their place](Layout::locate).
-    pub fn unseal(&self, seal: Seal, blocks: Range<u32>, mut stored: Bytes) -> Vec<Block> {
-        let unseal = |block| {
+    pub fn decode_blocks(&self, seed: ChecksumSeed, blocks: Range<u32>, mut stored: Bytes) -> Vec<Block> {
+        let decode = |block| {
             if self.run_of(block).is_none() {
                 return Block::Hole;
             }
             let len = self.block_bytes(block);
             let mut slot = stored.split_to(stored.len().min(len + CHECKSUM_BYTES));
-            if slot.len() < len + CHECKSUM_BYTES || !seal.is_closed(Some(block), &slot) {
+            if slot.len() < len + CHECKSUM_BYTES || !seed.has_valid_checksum(Some(block), &slot) {
                 return Block::Damaged;
             }
             slot.truncate(len);
             Block::Intact(slot)
         };
-        blocks.map(unseal).collect()
+        blocks.map(decode).collect()
     }
 
     /// The stored form of `blocks`, whose bytes are next in `contents`.
-    pub fn seal(&self, seal: Seal, blocks: Range<u32>, contents: &mut impl Buf) -> Vec<u8> {
+    pub fn encode_blocks(&self, seed: ChecksumSeed, blocks: Range<u32>, contents: &mut impl Buf) -> Vec<u8> {
         let place = self.locate(blocks.clone());
         let mut out = Vec::with_capacity((place.end - place.start) as usize);
         for block in blocks.start..blocks.end.min(self.block_count()) {
             let start = out.len();
             out.put(contents.take(self.block_bytes(block)));
-            seal.close(Some(block), &mut out, start);
+            seed.append_checksum(Some(block), &mut out, start);
         }
         out
     }
@@ -212,8 +212,8 @@ fn header_bytes(runs: usize) -> usize {
 /// `object` with holes in place of all blocks but `keep`.
 ///
 /// Fails if one of those is damaged: the fault may be in this copy alone, and must not be made permanent.
-pub fn compact(seal: Seal, object: &[u8], keep: &BlockSet) -> Result<Vec<u8>, Damage> {
-    let old = Layout::parse(seal, object)?;
+pub fn compact(seed: ChecksumSeed, object: &[u8], keep: &BlockSet) -> Result<Vec<u8>, Damage> {
+    let old = Layout::parse(seed, object)?;
     let mut runs: Vec<Range<u32>> = Vec::new();
     let mut body = Vec::new();
     let mut rest = &object[header_bytes(old.runs.len())..];
@@ -222,7 +222,7 @@ pub fn compact(seal: Seal, object: &[u8], keep: &BlockSet) -> Result<Vec<u8>, Da
         if !keep.contains(block) {
             continue;
         }
-        if !seal.is_closed(Some(block), slot) {
+        if !seed.has_valid_checksum(Some(block), slot) {
             return Err(Damage::Block(block));
         }
         body.extend_from_slice(slot);
@@ -231,7 +231,7 @@ pub fn compact(seal: Seal, object: &[u8], keep: &BlockSet) -> Result<Vec<u8>, Da
             _ => runs.push(block..block + 1),
         }
     }
-    Ok([Layout { len: old.len, runs }.header(seal), body].concat())
+    Ok([Layout { len: old.len, runs }.header(seed), body].concat())
 }
 
 #[cfg(test)]
@@ -247,15 +247,19 @@ mod tests {
         (0..len).map(|at| (at % 251) as u8).collect()
     }
 
-    fn object(seal: Seal, contents: &[u8]) -> Bytes {
+    fn object(seed: ChecksumSeed, contents: &[u8]) -> Bytes {
         let layout = Layout::whole(contents.len() as u32);
-        [layout.header(seal), layout.seal(seal, 0..layout.block_count(), &mut &*contents)].concat().into()
+        [layout.header(seed), layout.encode_blocks(seed, 0..layout.block_count(), &mut &*contents)]
+            .concat()
+            .into()
     }
 
-    fn read(seal: Seal, layout: &Layout, object: &Bytes, block: u32) -> Block {
+    fn read(seed: ChecksumSeed, layout: &Layout, object: &Bytes, block: u32) -> Block {
         let place = layout.locate(block..block + 1);
         let clamp = |at: u64| object.len().min(at as usize);
-        layout.unseal(seal, block..block + 1, object.slice(clamp(place.start)..clamp(place.end))).remove(0)
+        layout
+            .decode_blocks(seed, block..block + 1, object.slice(clamp(place.start)..clamp(place.end)))
+            .remove(0)
     }
 
     fn lengths() -> impl Strategy<Value = u32> {
@@ -264,7 +268,8 @@ mod tests {
 
     #[test]
     fn the_stored_bytes_are_pinned() {
-        let hex: String = object(Seal::new("c", PACK), b"hi").iter().map(|b| format!("{b:02x}")).collect();
+        let hex: String =
+            object(ChecksumSeed::new("c", PACK), b"hi").iter().map(|b| format!("{b:02x}")).collect();
         assert_eq!(
             hex,
             "4450414b01000000020000000100000000000000010000001aede4833c5d29ee68696bb989b8301e0c00"
@@ -273,42 +278,43 @@ mod tests {
 
     #[test]
     fn another_version_is_named() {
-        let seal = Seal::new("c", PACK);
-        let mut object = object(seal, b"hi").to_vec();
+        let seed = ChecksumSeed::new("c", PACK);
+        let mut object = object(seed, b"hi").to_vec();
         object[4] = 2;
-        assert_eq!(Layout::parse(seal, &object), Err(Damage::Version(2)));
+        assert_eq!(Layout::parse(seed, &object), Err(Damage::Version(2)));
     }
 
     #[test]
     fn a_block_is_valid_only_in_its_own_place() {
-        let (seal, layout) = (Seal::new("c", PACK), Layout::whole(2 * BLOCK_BYTES));
-        let object = object(seal, &[0; 2 * BLOCK_BYTES as usize]);
-        for other in [Seal::new("d", PACK), Seal::new("c", PackId { batch: Seq(4), ..PACK })] {
+        let (seed, layout) = (ChecksumSeed::new("c", PACK), Layout::whole(2 * BLOCK_BYTES));
+        let object = object(seed, &[0; 2 * BLOCK_BYTES as usize]);
+        for other in [ChecksumSeed::new("d", PACK), ChecksumSeed::new("c", PackId { batch: Seq(4), ..PACK })]
+        {
             assert_eq!(read(other, &layout, &object, 0), Block::Damaged);
         }
-        assert_eq!(layout.unseal(seal, 1..2, object.slice(header_bytes(1)..)), [Block::Damaged]);
+        assert_eq!(layout.decode_blocks(seed, 1..2, object.slice(header_bytes(1)..)), [Block::Damaged]);
     }
 
     proptest! {
         #[test]
         fn compaction_keeps_offsets_and_a_stale_layout_is_never_wrong(len in lengths(), keep: [u16; 2]) {
-            let (seal, contents) = (Seal::new("c", PACK), contents(len));
-            let mut object = object(seal, &contents);
+            let (seed, contents) = (ChecksumSeed::new("c", PACK), contents(len));
+            let mut object = object(seed, &contents);
             let mut stale = Layout::guess(object.len() as u64).unwrap();
-            prop_assert_eq!(&stale, &Layout::parse(seal, &object).unwrap());
+            prop_assert_eq!(&stale, &Layout::parse(seed, &object).unwrap());
             for (mask, left) in [(keep[0], keep[0]), (keep[1], keep[0] & keep[1])] {
                 let mut set = BlockSet::default();
                 (0..16).filter(|n| mask >> n & 1 == 1).for_each(|n| set.insert_bytes(n * BLOCK_BYTES, 1));
-                object = compact(seal, &object, &set).unwrap().into();
-                let layout = Layout::parse(seal, &object).unwrap();
+                object = compact(seed, &object, &set).unwrap().into();
+                let layout = Layout::parse(seed, &object).unwrap();
                 prop_assert_eq!(layout.object_bytes(), object.len() as u64);
                 for (block, bytes) in (0..).zip(contents.chunks(BLOCK_BYTES as usize)) {
                     let right = Block::Intact(Bytes::copy_from_slice(bytes));
                     let is_kept = left >> block & 1 == 1;
                     prop_assert_eq!(layout.holds(block * BLOCK_BYTES, bytes.len() as u32), is_kept);
-                    let found = read(seal, &layout, &object, block);
+                    let found = read(seed, &layout, &object, block);
                     prop_assert_eq!(&found, if is_kept { &right } else { &Block::Hole });
-                    let guessed = read(seal, &stale, &object, block);
+                    let guessed = read(seed, &stale, &object, block);
                     prop_assert!(guessed == found || guessed == Block::Damaged);
                 }
                 stale = layout;
@@ -317,13 +323,13 @@ mod tests {
 
         #[test]
         fn any_flipped_bit_or_cut_is_noticed(len in lengths(), at: prop::sample::Index, bit in 0..9u8) {
-            let seal = Seal::new("c", PACK);
-            let mut object = object(seal, &contents(len)).to_vec();
+            let seed = ChecksumSeed::new("c", PACK);
+            let mut object = object(seed, &contents(len)).to_vec();
             let at = at.index(object.len());
             if bit == 8 { object.truncate(at) } else { object[at] ^= 1 << bit }
             let mut all = BlockSet::default();
             all.insert_bytes(0, len + 1);
-            prop_assert!(compact(seal, &object, &all).is_err());
+            prop_assert!(compact(seed, &object, &all).is_err());
         }
     }
 }

@@ -8,7 +8,7 @@ use object_store::client::{HttpClient, HttpConnector};
 /// After this, a request is given up and made anew.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A store that has lost power says nothing of the requests that it had. Only a probe draws a reset.
+/// A store that loses power never closes its connections. Only a keepalive probe finds that out, by getting a reset.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBES: u32 = 10;
 

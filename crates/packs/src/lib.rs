@@ -15,15 +15,15 @@ mod http;
 mod packs;
 mod parts;
 mod retry;
+mod scrub;
 mod store;
-mod survey;
 mod sweep;
 mod tester;
 
 pub use blocks::BlockSet;
 pub use collector::{Collector, Source};
 pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs, ReadError};
+pub use scrub::{Condition, Depth, Fault};
 pub use store::{Store, StoreError};
-pub use survey::{Condition, Depth, Fault};
-pub use sweep::{Census, Round, Sweeper};
+pub use sweep::{Round, ShardSnapshot, Sweeper};
 pub use tester::StoreTester;

@@ -42,7 +42,7 @@ pub enum ReadError {
     Damaged,
 }
 
-/// Totals since the start, and two levels.
+/// Totals since the start, and two gauges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
     pub uploads: u64,
@@ -163,15 +163,16 @@ struct Fetch {
 
 impl Inner {
     async fn upload(&self, pack: PackId, parts: Arc<Parts>) {
-        // The turn comes first, so that only so many packs are in memory twice.
+        // Encoding makes a copy, so wait for a permit first. That bounds how many packs are in memory twice.
         let _turn = self.upload_turns.acquire().await;
         let len = u32::try_from(parts.len()).expect("a batch's contents are far below 4 GiB");
-        let (layout, seal, mut contents) = (Layout::whole(len), self.objects.seal(pack), parts.reader());
+        let (layout, seed, mut contents) =
+            (Layout::whole(len), self.objects.checksum_seed(pack), parts.reader());
         let ids = (0..layout.block_count().div_ceil(CHUNK_BLOCKS)).map(|index| ChunkId { pack, index });
         // Each chunk has its own allocation, so that the cache can let go of one at a time.
         let stored: Vec<Bytes> =
-            ids.clone().map(|id| layout.seal(seal, id.blocks(), &mut contents).into()).collect();
-        let object: Vec<Bytes> = [layout.header(seal).into()].into_iter().chain(stored.clone()).collect();
+            ids.clone().map(|id| layout.encode_blocks(seed, id.blocks(), &mut contents).into()).collect();
+        let object: Vec<Bytes> = [layout.header(seed).into()].into_iter().chain(stored.clone()).collect();
         for failures in 0.. {
             let Err(error) = self.objects.put(pack, object.clone()).await else { break };
             self.state.lock().counters.retries += 1;
@@ -179,7 +180,7 @@ impl Inner {
         }
         let chunks: Vec<_> = ids
             .zip(stored)
-            .map(|(id, stored)| (id, Chunk::unseal(&self.objects, id, &layout, stored)))
+            .map(|(id, stored)| (id, Chunk::decode(&self.objects, id, &layout, stored)))
             .collect();
         let mut state = self.state.lock();
         chunks.into_iter().for_each(|(id, chunk)| state.cache.insert(id, Arc::new(chunk), 0));

@@ -8,23 +8,23 @@ use crate::StoreError;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-/// When the log last heard of the store's trouble. Shared by all who wait.
+/// When the store's failure was last logged. Shared by all who wait.
 #[derive(Default)]
 pub(crate) struct Outage(Mutex<Option<Instant>>);
 
 impl Outage {
     /// Reports `error`, and sleeps for longer the more `failures` came before it.
     pub(crate) async fn wait(&self, failures: u32, error: &StoreError) {
-        self.complain(error);
+        self.warn(error);
         tokio::time::sleep(FIRST_PAUSE.saturating_mul(2u32.saturating_pow(failures)).min(LONGEST_PAUSE))
             .await;
     }
 
-    fn complain(&self, error: &StoreError) {
+    fn warn(&self, error: &StoreError) {
         let mut last = self.0.lock();
-        if last.is_none_or(|last| last.elapsed() >= COMPLAINT_INTERVAL) {
+        if last.is_none_or(|last| last.elapsed() >= WARNING_INTERVAL) {
             *last = Some(Instant::now());
             tracing::warn!(%error, "waiting for the object store");
         }

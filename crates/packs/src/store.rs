@@ -13,7 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::backend::{Listing, Slice, pack_name};
 use crate::bucket::Bucket;
 use crate::directory::Directory;
-use crate::format::Seal;
+use crate::format::ChecksumSeed;
 use crate::http::REQUEST_TIMEOUT;
 
 /// They compute checksums and TLS. Waiting for files is done on other threads.
@@ -67,7 +67,7 @@ impl Store {
 
     /// Marks the store as this cluster's. For whoever makes the cluster to call, and nobody later.
     pub fn create(&self) -> Result<(), StoreError> {
-        self.objects.outcome(match &self.objects.backend {
+        self.objects.name_in_error(match &self.objects.backend {
             Backend::Directory(directory) => directory.create(),
             Backend::Bucket(bucket) => self.runtime().block_on(bucket.create()),
         })
@@ -123,12 +123,12 @@ enum Backend {
 }
 
 impl Objects {
-    pub(crate) fn seal(&self, pack: PackId) -> Seal {
-        Seal::new(&self.cluster, pack)
+    pub(crate) fn checksum_seed(&self, pack: PackId) -> ChecksumSeed {
+        ChecksumSeed::new(&self.cluster, pack)
     }
 
     pub(crate) async fn probe(&self) -> Result<(), StoreError> {
-        self.outcome(match &self.backend {
+        self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, |it| it.open().map(drop)).await,
             Backend::Bucket(bucket) => bucket.probe().await,
         })
@@ -136,43 +136,43 @@ impl Objects {
 
     /// On success the object is durable.
     pub(crate) async fn put(&self, pack: PackId, parts: Vec<Bytes>) -> Result<(), StoreError> {
-        self.outcome(match &self.backend {
+        self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.put(pack, &parts)).await,
             Backend::Bucket(bucket) => bucket.put(pack, parts).await,
         })
     }
 
-    /// As much of `range` as the object has. `None` if it was not found, which only a probe makes credible.
+    /// As much of `range` as the object has. `None` if it was not found, which proves nothing unless a probe shows that the store is there.
     pub(crate) async fn get(&self, pack: PackId, range: Range<u64>) -> Result<Option<Slice>, StoreError> {
-        self.outcome(match &self.backend {
+        self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.get(pack, range)).await,
             Backend::Bucket(bucket) => bucket.get(pack, range).await,
         })
     }
 
     pub(crate) async fn list(&self, shard: ShardId) -> Result<Listing, StoreError> {
-        self.outcome(match &self.backend {
+        self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.list(shard)).await,
             Backend::Bucket(bucket) => bucket.list(shard).await,
         })
     }
 
-    /// Deletes the packs and leftovers with these `names`.
+    /// Deletes the packs and temporary files with these `names`.
     pub(crate) async fn delete(&self, shard: ShardId, names: Vec<String>) -> Result<(), StoreError> {
-        self.outcome(match &self.backend {
+        self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.delete(shard, &names)).await,
             Backend::Bucket(bucket) => bucket.delete(shard, names).await,
         })
     }
 
     async fn has_packs(&self) -> Result<bool, StoreError> {
-        self.outcome(match &self.backend {
+        self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, Directory::has_packs).await,
             Backend::Bucket(bucket) => bucket.has_packs().await,
         })
     }
 
-    /// For callers that somebody is waiting for. A directory, unlike a service, may hang for ever.
+    /// Adds a timeout, for calls that a person is waiting for. Requests to S3 have one already, but a directory may hang for ever.
     pub(crate) async fn in_time<T>(&self, operation: impl Future<Output = T>) -> Result<T, StoreError> {
         tokio::time::timeout(REQUEST_TIMEOUT, operation).await.map_err(|_| self.error("it does not answer"))
     }
@@ -186,7 +186,7 @@ impl Objects {
         StoreError::new(&self.name, why)
     }
 
-    fn outcome<T>(&self, result: io::Result<T>) -> Result<T, StoreError> {
+    fn name_in_error<T>(&self, result: io::Result<T>) -> Result<T, StoreError> {
         result.map_err(|error| self.error(error))
     }
 }

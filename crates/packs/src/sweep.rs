@@ -1,7 +1,7 @@
-//! One round of collection for one shard: list the store, mark from a census, then delete and compact.
+//! One round of collection for one shard: list the store, mark from a snapshot, then delete and compact.
 //!
-//! A pack is touched only if the census shows that its batch is applied or never will be. From then on the
-//! part of it that files use can only shrink. So *any* census of committed state will do, however old, and
+//! A pack is touched only if the snapshot shows that its batch is applied or never will be. From then on the
+//! part of it that files use can only shrink. So *any* snapshot of committed state will do, however old, and
 //! collectors need not exclude each other: a deposed leader's, paused for an hour, still deletes only what is
 //! dead and keeps everything that is live. At worst it brings garbage back for the next round.
 
@@ -24,7 +24,7 @@ const CONCURRENT_REWRITES: usize = 4;
 const REWRITING_TIME: Duration = Duration::from_secs(10);
 
 /// A shard's committed state at one moment.
-pub trait Census {
+pub trait ShardSnapshot {
     /// Whether the batch that `pack` is named for could still be applied.
     fn may_yet_claim(&self, pack: PackId) -> bool;
     /// The extents of every file, those that are removed but open included.
@@ -77,26 +77,29 @@ impl Sweeper {
         Sweeper { store, shard, sparse: FxHashSet::default(), damaged: FxHashSet::default() }
     }
 
-    /// Blocks for one round. `census` is let go before anything is changed, since the shard has to copy
+    /// Blocks for one round. `snapshot` is dropped before anything is changed, since the shard has to copy
     /// whatever it changes meanwhile; without one, nothing is done.
-    pub fn sweep<C: Census>(&mut self, census: impl FnOnce() -> Option<C>) -> Result<Round, StoreError> {
+    pub fn sweep<C: ShardSnapshot>(
+        &mut self,
+        snapshot: impl FnOnce() -> Option<C>,
+    ) -> Result<Round, StoreError> {
         let (runtime, objects, started) = (self.store.runtime(), &self.store.objects, Instant::now());
-        let Listing { packs: listed, mut leftovers } = runtime.block_on(objects.list(self.shard))?;
+        let Listing { packs: listed, mut temp_files } = runtime.block_on(objects.list(self.shard))?;
         let stored_bytes = listed.iter().map(|(_, bytes)| bytes).sum();
         let mut round = Round { packs: listed.len() as u64, stored_bytes, ..Round::default() };
-        let Some(census) = (listed.len() + leftovers.len() > 0).then(census).flatten() else {
+        let Some(snapshot) = (listed.len() + temp_files.len() > 0).then(snapshot).flatten() else {
             return Ok(round);
         };
         // A pack that a rewrite is replacing may be missing from the listing, and must not be taken for dead.
-        let unlisted = leftovers.iter().map(|leftover| (leftover.pack, 0));
-        let mut settled = mark(census, unlisted.chain(listed));
+        let unlisted = temp_files.iter().map(|temp_file| (temp_file.pack, 0));
+        let mut settled = mark(snapshot, unlisted.chain(listed));
         round.marking_time = started.elapsed();
 
-        // A live pack's leftover stays: its name would be reused, and a rewrite that was only paused
+        // A live pack's temporary file stays: its name would be reused, and a rewrite that was only paused
         // would then move another's half-written file into place.
-        leftovers.retain(|leftover| settled.get(&leftover.pack).is_some_and(|pack| pack.live.is_empty()));
+        temp_files.retain(|temp_file| settled.get(&temp_file.pack).is_some_and(|pack| pack.live.is_empty()));
         let dead: Vec<_> = settled.extract_if(|_, pack| pack.live.is_empty()).collect();
-        let names = leftovers.into_iter().map(|it| it.name).chain(dead.iter().map(|(id, _)| pack_name(*id)));
+        let names = temp_files.into_iter().map(|it| it.name).chain(dead.iter().map(|(id, _)| pack_name(*id)));
         runtime.block_on(objects.delete(self.shard, names.collect()))?;
         round.deleted = dead.len() as u64;
         round.freed_bytes = dead.iter().map(|(_, pack)| pack.stored_bytes).sum();
@@ -114,7 +117,7 @@ impl Sweeper {
         let (objects, started) = (&self.store.objects, Instant::now());
         let rewrite = async |(&id, pack): (&PackId, &Settled)| {
             let Some(old) = objects.get(id, 0..MAX_REWRITE_BYTES).await? else { return Ok((id, Ok(0))) };
-            let new = match format::compact(objects.seal(id), &old.bytes, &pack.live) {
+            let new = match format::compact(objects.checksum_seed(id), &old.bytes, &pack.live) {
                 Ok(new) => new,
                 Err(damage) => return Ok((id, Err(damage))),
             };
@@ -141,12 +144,15 @@ impl Sweeper {
 }
 
 /// Those of `packs` that can no longer be claimed, with the blocks that files use.
-fn mark(census: impl Census, packs: impl Iterator<Item = (PackId, u64)>) -> FxHashMap<PackId, Settled> {
+fn mark(
+    snapshot: impl ShardSnapshot,
+    packs: impl Iterator<Item = (PackId, u64)>,
+) -> FxHashMap<PackId, Settled> {
     let mut settled: FxHashMap<_, _> = packs
-        .filter(|(id, _)| !census.may_yet_claim(*id))
+        .filter(|(id, _)| !snapshot.may_yet_claim(*id))
         .map(|(id, stored_bytes)| (id, Settled { stored_bytes, live: BlockSet::default() }))
         .collect();
-    census.extents().for_each(|extent| {
+    snapshot.extents().for_each(|extent| {
         if let Some(pack) = settled.get_mut(&extent.pack) {
             pack.live.insert_bytes(extent.pack_offset, extent.len);
         }

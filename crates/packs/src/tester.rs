@@ -6,7 +6,7 @@ use deputy_proto::{PackId, Seq, ServerId, SessionId, ShardId};
 use crate::Store;
 use crate::backend::pack_name;
 
-/// Larger than packs normally are. A client's word can't make a server write more.
+/// Larger than packs normally are. A client that claims to be uploading more can't make a server write more.
 const MAX_TEST_BYTES: u32 = 16 << 20;
 
 pub struct StoreTester {

@@ -49,7 +49,7 @@ fn main() -> Result<()> {
     let mut admin = Admin::new(&cluster)?;
     let mut cpu = || {
         let own = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
-        (Instant::now(), own, admin.survey().answers().map(|server| server.cpu).sum::<Duration>())
+        (Instant::now(), own, admin.cluster_status().answers().map(|server| server.cpu).sum::<Duration>())
     };
 
     let (connected, begun) = (Barrier::new(args.threads as usize + 1), Instant::now());

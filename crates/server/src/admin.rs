@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use deputy_admin::{Call, Declined, Holder, MAX_CALL_BYTES, Query};
+use deputy_admin::{Call, Declined, Holder, LeaderCall, MAX_CALL_BYTES};
 use deputy_namespace::{Dir, Inode};
 use deputy_net::{BlockingLink, Link, LinkError};
 use deputy_proto::{Ino, Name, ShardId};
@@ -52,7 +52,7 @@ impl Operator<'_> {
                 warn!(shard = shard.0, "an operator has told this replica to go on without its peers");
                 self.answer(self.shared.on_replica(shard, |replica| replica.proceed_anyway()))
             }
-            Call::Leader(shard, query) => self.on_query(shard, query),
+            Call::Leader(shard, request) => self.on_leader_call(shard, request),
             Call::Audit(request) => {
                 let shared = self.shared;
                 let report = self.while_alive(|| audit::report(shared, &request))?;
@@ -61,27 +61,27 @@ impl Operator<'_> {
         }
     }
 
-    fn on_query(&mut self, shard: ShardId, query: Query) -> Result<(), LinkError> {
-        match query {
-            Query::Sessions => {
+    fn on_leader_call(&mut self, shard: ShardId, request: LeaderCall) -> Result<(), LinkError> {
+        match request {
+            LeaderCall::Sessions => {
                 self.answer(self.shared.on_leader(shard, |replica| Ok(replica.machine().sessions())))
             }
-            Query::Holders(ino) => self.answer(self.holders(shard, ino)),
-            Query::Lookup { dir, name } => {
+            LeaderCall::Holders(ino) => self.answer(self.holders(shard, ino)),
+            LeaderCall::Lookup { dir, name } => {
                 self.answer(self.directory(shard, dir).map(|dir| dir.entries.get(&name)))
             }
-            Query::Parent { dir } => self.answer(self.directory(shard, dir).map(|dir| dir.parent)),
-            Query::NameOf { dir, child } => self.answer(self.directory(shard, dir).map(|dir| {
+            LeaderCall::Parent { dir } => self.answer(self.directory(shard, dir).map(|dir| dir.parent)),
+            LeaderCall::NameOf { dir, child } => self.answer(self.directory(shard, dir).map(|dir| {
                 dir.entries
                     .iter()
                     .find(|(_, target)| target.ino == child)
                     .and_then(|(name, _)| Name::new(name))
             })),
-            Query::Evict(session) => self.answer(self.shared.on_leader(shard, move |replica| {
+            LeaderCall::Evict(session) => self.answer(self.shared.on_leader(shard, move |replica| {
                 replica.machine_mut().evict(session).then_some(()).ok_or(Declined::NoSuchSession(session))
             })),
-            Query::Mark(id, mark) => self.answer(audit::mark(self.shared, shard, id, mark)),
-            Query::Place(servers) => {
+            LeaderCall::Mark(id, mark) => self.answer(audit::mark(self.shared, shard, id, mark)),
+            LeaderCall::Place(servers) => {
                 info!(shard = shard.0, ?servers, "an operator is moving a shard");
                 let place = |replica: &mut Replica<Shard>| {
                     replica.place(servers).map_err(|error| match error {

@@ -54,7 +54,7 @@ fn examine(shared: &Shared, audit: &Audit, capture: Capture) -> Result<Examinati
     drop(capture.snapshot);
     let depth = if audit.reads_contents { Depth::Contents } else { Depth::Headers };
     let failed = |error: StoreError| Declined::Failed(error.to_string());
-    let conditions = shared.store.survey(packs, depth).map_err(failed)?;
+    let conditions = shared.store.scrub(packs, depth).map_err(failed)?;
 
     // Files have been removed meanwhile, and their bytes collected. What counts is what is still needed.
     let later = fresh_snapshot(shared, summary.shard, AuditId(!audit.id.0))?;

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 
-use deputy_packs::{Census, Source};
+use deputy_packs::{ShardSnapshot, Source};
 use deputy_proto::{Extent, PackId};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
@@ -15,7 +15,7 @@ impl Source for ReplicaSource {
         self.0.status().role == Role::Leader
     }
 
-    fn census(&mut self) -> Option<impl Census> {
+    fn snapshot(&mut self) -> Option<impl ShardSnapshot> {
         let (answer, answered) = mpsc::channel();
         self.0.with(move |replica| {
             if replica.is_leading() {
@@ -29,7 +29,7 @@ impl Source for ReplicaSource {
 /// Only committed entries are applied, so this is never ahead of the truth.
 struct Applied(Snapshot);
 
-impl Census for Applied {
+impl ShardSnapshot for Applied {
     fn may_yet_claim(&self, pack: PackId) -> bool {
         self.0.may_yet_claim(pack)
     }

@@ -10,7 +10,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_net::{LinkError, Roster, Rounds, Scratch, ToClient, Traffic};
+use deputy_net::{LinkError, Roster, Scratch, TickSchedule, ToClient, Traffic};
 use deputy_proto::{Refusal, Reply, ShardId};
 use deputy_shard::ConnId;
 use mio::{Events, Poll, Token};
@@ -61,10 +61,10 @@ impl Worker {
         let mailbox = front.mailbox(self.index);
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         let mut mail = Vec::new();
-        let mut rounds = Rounds::new(Instant::now());
+        let mut schedule = TickSchedule::new(Instant::now());
         while !self.shared.is_stopping() {
             let timeout = match self.to_read.is_empty() && mailbox.may_sleep() {
-                true => rounds.due().saturating_duration_since(Instant::now()),
+                true => schedule.due().saturating_duration_since(Instant::now()),
                 false => Duration::ZERO,
             };
             if let Err(error) = self.poll.poll(&mut events, Some(timeout)) {
@@ -84,7 +84,7 @@ impl Worker {
             // Shards can start on their input while replies are being written.
             self.feeds.iter_mut().for_each(Feed::submit);
 
-            rounds.take(Instant::now(), self.connections.capacity()).for_each(|slot| self.visit(slot));
+            schedule.take(Instant::now(), self.connections.capacity()).for_each(|slot| self.tick(slot));
             while let Some(slot) = self.to_flush.pop() {
                 self.flush(slot);
             }
@@ -160,8 +160,8 @@ impl Worker {
         self.settle(slot);
     }
 
-    fn visit(&mut self, slot: usize) {
-        match self.connections.get_mut(slot).map(Connection::visit) {
+    fn tick(&mut self, slot: usize) {
+        match self.connections.get_mut(slot).map(Connection::tick) {
             Some(Ok(())) => self.list_to_flush(slot),
             Some(Err(error)) => self.close(slot, &error),
             None => {}

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use deputy_proto::{Ino, Name};
 use fastrand::Rng;
 
-use crate::crew::{Session, name};
+use crate::executor::{Session, name};
 use crate::fault::Fault;
 
 /// As `mktemp` makes them. With ten random characters, two never collide in practice.
@@ -16,7 +16,7 @@ pub(crate) fn random_name(rng: &mut Rng) -> Name {
     Name::new(&name).expect("it is short")
 }
 
-/// A name that tells its `number`, but sorts nowhere near its neighbours in number.
+/// A name from which `number` can be read back, but which does not sort by it.
 pub(crate) fn scattered_name(number: u64) -> Name {
     name(format_args!("{:04x}-{number}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48))
 }

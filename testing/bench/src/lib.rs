@@ -5,7 +5,7 @@
 //! the count can be held against the servers' own. Connecting and cleaning up lie outside that window.
 
 mod churn;
-mod crew;
+mod executor;
 mod farm;
 mod fault;
 mod latency;

@@ -22,7 +22,7 @@ use deputy_local::{Layout, Node, Signal};
 use deputy_proto::{Ino, Instant, Name};
 use serde::Serialize;
 
-use crate::crew::{Session, name, wait_for_all};
+use crate::executor::{Session, name, wait_for_all};
 use crate::fault::Fault;
 use crate::report;
 use crate::rounding::seconds;
@@ -82,10 +82,10 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let sessions = args.sessions.get() as usize;
     let dead_sessions = sessions * usize::from(args.dead_percent) / 100;
     let chains = args.pending.div_ceil(CHAIN_CHANGES);
-    let mut crew = testbed.crew(sessions)?;
-    let workspace = Workspace::make(&testbed, &mut crew, None)?;
+    let mut executor = testbed.executor(sessions)?;
+    let workspace = Workspace::make(&testbed, &mut executor, None)?;
     let config = |id| holding_back(testbed.config(format_args!("worker {id}")), 2 * CHAIN_CHANGES * chains);
-    let workers = crew.hire((0..sessions).map(config))?;
+    let workers = executor.add_workers((0..sessions).map(config))?;
     let parent = workspace.dir;
     let dirs = workers
         .iter()
@@ -146,7 +146,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
             workspace.remove()?;
         }
     }
-    let mut verdict = crew.dismiss()?;
+    let mut verdict = executor.shut_down()?;
     let evictable = dead_sessions as u64 * u64::from(testbed.cluster.shards);
     work.iter().for_each(|work| work.cross_check(pending_ops, evictable, &mut verdict));
     let figures = Figures {

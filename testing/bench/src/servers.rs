@@ -67,9 +67,10 @@ impl Servers {
 
     /// `None` if some shard has no leader that answers.
     pub(crate) fn read(&self) -> Option<Reading> {
-        let survey = self.admin.as_ref()?.borrow_mut().survey();
+        let statuses = self.admin.as_ref()?.borrow_mut().cluster_status();
         let counts = |shard| {
-            let Some(core) = survey.leader(ShardId(shard as u16)).and_then(|(_, status)| status.core) else {
+            let Some(core) = statuses.leader(ShardId(shard as u16)).and_then(|(_, status)| status.core)
+            else {
                 tracing::warn!(shard, "no leader told its counters, so the count is not cross-checked");
                 return None;
             };
@@ -77,7 +78,7 @@ impl Servers {
             Some(ShardCounts { changes, records, asks, recalls, evictions: core.evictions })
         };
         let shards = (0..self.shards).map(counts).collect::<Option<_>>()?;
-        let servers = survey.servers.into_iter().filter_map(|(id, status)| Some((id, status.ok()?)));
+        let servers = statuses.servers.into_iter().filter_map(|(id, status)| Some((id, status.ok()?)));
         Some(Reading { servers: servers.collect(), shards })
     }
 

@@ -12,7 +12,7 @@ use fastrand::Rng;
 use serde::Serialize;
 
 use crate::churn::{Churn, Naming};
-use crate::crew::{Session, Worker, name, wait_for_all};
+use crate::executor::{Session, Worker, name, wait_for_all};
 use crate::fault::Fault;
 use crate::latency::Latencies;
 use crate::report::{self, Throughput};
@@ -68,13 +68,13 @@ struct Neighbours {
     apart: Group,
     apart_on_one_shard: Group,
     together: Group,
-    /// Of its own rate apart, what the writer who lost most kept.
+    /// The lowest ratio, over all writers, of the rate in one directory to that in a directory each.
     least_share_kept: f64,
     least_share_kept_on_one_shard: f64,
 }
 
 /// One writer's part in a measurement.
-struct Stint {
+struct WriterResult {
     churn: Churn,
     saved_changes: u64,
     blocking_round_trips: u64,
@@ -84,24 +84,25 @@ struct Stint {
 pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let testbed = Testbed::open(&args.options)?;
     let sessions = args.sessions.get() as usize;
-    let mut crew = testbed.crew(sessions)?;
-    let workspace = Workspace::make(&testbed, &mut crew, None)?;
+    let mut executor = testbed.executor(sessions)?;
+    let workspace = Workspace::make(&testbed, &mut executor, None)?;
     let dir = workspace.dir(name(format_args!("everybody")))?;
-    let writers = crew.hire((0..sessions).map(|id| testbed.config(format_args!("writer {id}"))))?;
+    let writers =
+        executor.add_workers((0..sessions).map(|id| testbed.config(format_args!("writer {id}"))))?;
     let (mut rng, prefixed) = (Rng::with_seed(args.options.seed), sessions.div_ceil(2));
     let naming = |id| if id < prefixed { Naming::Prefixed(id) } else { Naming::Random(rng.fork()) };
     let churns = (0..sessions).map(naming).map(|naming| Churn::new(dir, naming, LIVE_FILES));
 
     let before = testbed.servers.read();
-    crew.begin(now().instant)?;
-    let (stints, elapsed) = measure(&writers, churns, args.seconds)?;
-    let tally = crew.tally()?;
+    executor.begin(now().instant)?;
+    let (writer_results, elapsed) = measure(&writers, churns, args.seconds)?;
+    let tally = executor.tally()?;
     let work = testbed.servers.work_since(before);
-    let (prefixed, random) = stints.split_at(prefixed);
+    let (prefixed, random) = writer_results.split_at(prefixed);
     let (prefixed, random) = (Group::new(prefixed, elapsed), Group::new(random, elapsed));
-    verify(&workspace, dir, &stints)?;
+    verify(&workspace, dir, &writer_results)?;
     if !args.options.keep {
-        clean_up(&writers, stints)?;
+        clean_up(&writers, writer_results)?;
     }
 
     let neighbours = &writers[..sessions.min(NEIGHBOURS)];
@@ -109,7 +110,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     if !args.options.keep {
         workspace.remove()?;
     }
-    let mut verdict = crew.dismiss()?;
+    let mut verdict = executor.shut_down()?;
     work.iter().for_each(|work| work.cross_check(tally.saved_changes, 0, &mut verdict));
     let throughput = Throughput::new(&tally, elapsed, work.as_ref());
     report::print(Figures { sessions, throughput, prefixed, random, neighbours }, &verdict, args.options.json)
@@ -121,7 +122,7 @@ fn compare(workspace: &Workspace, writers: &[Worker], span: Duration) -> anyhow:
     let (parent, common) =
         (workspace.dir(name(format_args!("apart")))?, workspace.dir(name(format_args!("together")))?);
     // A directory that is not empty when it is handed over stays on its parent's shard.
-    let on_one_shard = workspace.keeper.run(async move |session| {
+    let on_one_shard = workspace.owner.run(async move |session| {
         let mut dirs = Vec::new();
         for home in homes() {
             dirs.push(session.mkdir(parent, &home).await?);
@@ -131,13 +132,14 @@ fn compare(workspace: &Workspace, writers: &[Worker], span: Duration) -> anyhow:
     })?;
     let trial = |dirs: Vec<Ino>| -> anyhow::Result<(Group, Vec<u64>)> {
         let churn = |(id, &dir)| Churn::new(dir, Naming::Prefixed(id), LIVE_FILES);
-        let (stints, elapsed) = measure(writers, dirs.iter().enumerate().map(churn), span)?;
+        let (writer_results, elapsed) = measure(writers, dirs.iter().enumerate().map(churn), span)?;
         if dirs[0] == common {
-            verify(workspace, common, &stints)?;
+            verify(workspace, common, &writer_results)?;
         }
-        let rates = stints.iter().map(|stint| rate(stint.saved_changes, elapsed)).collect();
-        let group = Group::new(&stints, elapsed);
-        clean_up(writers, stints).map(|()| (group, rates))
+        let rates =
+            writer_results.iter().map(|writer_result| rate(writer_result.saved_changes, elapsed)).collect();
+        let group = Group::new(&writer_results, elapsed);
+        clean_up(writers, writer_results).map(|()| (group, rates))
     };
     let (apart, rates_apart) = trial(workspace.dirs(homes().collect())?)?;
     let (apart_on_one_shard, rates_on_one_shard) = trial(on_one_shard)?;
@@ -159,35 +161,44 @@ fn measure(
     writers: &[Worker],
     churns: impl Iterator<Item = Churn>,
     span: Duration,
-) -> anyhow::Result<(Vec<Stint>, Duration)> {
+) -> anyhow::Result<(Vec<WriterResult>, Duration)> {
     let start = now().instant;
-    let stints = wait_for_all(writers.iter().zip(churns).enumerate().map(|(index, (writer, churn))| {
-        let first_sync = start + SYNC_INTERVAL.mul_f64((index + 1) as f64 / writers.len() as f64);
-        writer.start(move |session| Stint::run(session, churn, first_sync, start + span))
-    }))?;
-    Ok((stints, now().instant.since(start)))
+    let writer_results =
+        wait_for_all(writers.iter().zip(churns).enumerate().map(|(index, (writer, churn))| {
+            let first_sync = start + SYNC_INTERVAL.mul_f64((index + 1) as f64 / writers.len() as f64);
+            writer.start(move |session| WriterResult::run(session, churn, first_sync, start + span))
+        }))?;
+    Ok((writer_results, now().instant.since(start)))
 }
 
-fn verify(workspace: &Workspace, dir: Ino, stints: &[Stint]) -> anyhow::Result<()> {
-    let mut expected: Vec<_> = stints.iter().flat_map(|stint| stint.churn.live.iter().cloned()).collect();
+fn verify(workspace: &Workspace, dir: Ino, writer_results: &[WriterResult]) -> anyhow::Result<()> {
+    let mut expected: Vec<_> =
+        writer_results.iter().flat_map(|writer_result| writer_result.churn.live.iter().cloned()).collect();
     expected.sort();
     let check = async move |session: Session| session.report(session.expect_listing(dir, &expected).await);
-    workspace.keeper.start(check).wait().map(drop)
+    workspace.owner.start(check).wait().map(drop)
 }
 
-fn clean_up(writers: &[Worker], stints: Vec<Stint>) -> anyhow::Result<()> {
-    let tasks = writers.iter().zip(stints);
-    wait_for_all(tasks.map(|(writer, stint)| writer.start(|session| stint.churn.clean_up(session)))).map(drop)
+fn clean_up(writers: &[Worker], writer_results: Vec<WriterResult>) -> anyhow::Result<()> {
+    let tasks = writers.iter().zip(writer_results);
+    wait_for_all(
+        tasks.map(|(writer, writer_result)| writer.start(|session| writer_result.churn.clean_up(session))),
+    )
+    .map(drop)
 }
 
-impl Stint {
-    async fn run(session: Session, churn: Churn, first_sync: Instant, end: Instant) -> Stint {
-        let mut stint =
-            Stint { churn, saved_changes: 0, blocking_round_trips: 0, latencies: Latencies::default() };
+impl WriterResult {
+    async fn run(session: Session, churn: Churn, first_sync: Instant, end: Instant) -> WriterResult {
+        let mut writer_result = WriterResult {
+            churn,
+            saved_changes: 0,
+            blocking_round_trips: 0,
+            latencies: Latencies::default(),
+        };
         let round_trips = session.counters().blocking_round_trips;
-        session.report(stint.write(&session, first_sync, end).await);
-        stint.blocking_round_trips = session.counters().blocking_round_trips - round_trips;
-        stint
+        session.report(writer_result.write(&session, first_sync, end).await);
+        writer_result.blocking_round_trips = session.counters().blocking_round_trips - round_trips;
+        writer_result
     }
 
     async fn write(&mut self, session: &Session, mut sync_at: Instant, end: Instant) -> Result<(), Fault> {
@@ -215,13 +226,14 @@ impl Stint {
 }
 
 impl Group {
-    fn new(stints: &[Stint], elapsed: Duration) -> Group {
+    fn new(writer_results: &[WriterResult], elapsed: Duration) -> Group {
         let mut latencies = Latencies::default();
-        stints.iter().for_each(|stint| latencies.merge(&stint.latencies));
-        let changes = || stints.iter().map(|stint| stint.saved_changes);
-        let round_trips: u64 = stints.iter().map(|stint| stint.blocking_round_trips).sum();
+        writer_results.iter().for_each(|writer_result| latencies.merge(&writer_result.latencies));
+        let changes = || writer_results.iter().map(|writer_result| writer_result.saved_changes);
+        let round_trips: u64 =
+            writer_results.iter().map(|writer_result| writer_result.blocking_round_trips).sum();
         Group {
-            sessions: stints.len(),
+            sessions: writer_results.len(),
             saved_changes_per_s: rate(changes().sum(), elapsed),
             slowest_session_changes_per_s: rate(changes().min().unwrap_or(0), elapsed),
             change_p99_ms: latencies.quantile_ms(0.99),

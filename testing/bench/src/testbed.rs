@@ -12,7 +12,7 @@ use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Store};
 use deputy_proto::{Ino, Name};
 use rustix::process::{Resource, getrlimit};
 
-use crate::crew::{Crew, Worker, name};
+use crate::executor::{Executor, Worker, name};
 use crate::servers::Servers;
 
 #[derive(clap::Args)]
@@ -65,8 +65,8 @@ impl Testbed {
         })
     }
 
-    /// Threads enough for `sessions`, with nobody hired yet.
-    pub(crate) fn crew(&self, sessions: usize) -> anyhow::Result<Crew> {
+    /// Threads enough for `sessions`, with no workers yet.
+    pub(crate) fn executor(&self, sessions: usize) -> anyhow::Result<Executor> {
         const OTHER_FILES: usize = 256;
         let needed = sessions * self.cluster.servers.len() + OTHER_FILES;
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -74,7 +74,7 @@ impl Testbed {
             needed as u64 <= limit,
             "--sessions needs {needed} open files, and the limit is {limit}: use more processes"
         );
-        Crew::new((0..self.threads.min(sessions)).map(|_| self.pool()).collect::<Result<_, _>>()?)
+        Executor::new((0..self.threads.min(sessions)).map(|_| self.pool()).collect::<Result<_, _>>()?)
     }
 
     /// Each thread has a cache of contents to itself, so that most reads of another's files reach the store.
@@ -94,28 +94,32 @@ impl Testbed {
 
 /// A directory under the root for one run, and the session that makes and removes it.
 pub(crate) struct Workspace {
-    pub(crate) keeper: Worker,
+    pub(crate) owner: Worker,
     pub(crate) dir: Ino,
     name: Name,
 }
 
 impl Workspace {
     /// Processes that give the same `run` share the directory. With `None` it is this process's alone.
-    pub(crate) fn make(testbed: &Testbed, crew: &mut Crew, run: Option<u64>) -> anyhow::Result<Workspace> {
+    pub(crate) fn make(
+        testbed: &Testbed,
+        executor: &mut Executor,
+        run: Option<u64>,
+    ) -> anyhow::Result<Workspace> {
         let name = name(format_args!("bench-{}", run.unwrap_or(now().wall.0.cast_unsigned())));
-        let keeper = crew.hire_one(testbed.config("keeper"))?;
+        let owner = executor.add_worker(testbed.config("owner"))?;
         let entry = name.clone();
-        let dir = keeper.run(async move |session| {
+        let dir = owner.run(async move |session| {
             let dir = session.ensure_dir(Ino::ROOT, &entry).await?;
             session.sync().await.map(|()| dir)
         })?;
-        Ok(Workspace { keeper, dir, name })
+        Ok(Workspace { owner, dir, name })
     }
 
     /// Makes and saves a directory for each name.
     pub(crate) fn dirs(&self, names: Vec<Name>) -> anyhow::Result<Vec<Ino>> {
         let parent = self.dir;
-        self.keeper.run(async move |session| {
+        self.owner.run(async move |session| {
             let mut dirs = Vec::new();
             for name in &names {
                 dirs.push(session.ensure_dir(parent, name).await?);
@@ -130,7 +134,7 @@ impl Workspace {
 
     /// One session does this alone, so workers remove their own large trees first.
     pub(crate) fn remove(self) -> anyhow::Result<()> {
-        let Workspace { keeper, name, .. } = self;
-        keeper.start(async move |session| session.clean_up(Ino::ROOT, &name).await).wait()
+        let Workspace { owner, name, .. } = self;
+        owner.start(async move |session| session.clean_up(Ino::ROOT, &name).await).wait()
     }
 }

@@ -3,7 +3,7 @@
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use deputy_packs::BlockSet;
-use deputy_packs::format::{BLOCK_BYTES, Block, Layout, Seal, compact};
+use deputy_packs::format::{BLOCK_BYTES, Block, ChecksumSeed, Layout, compact};
 use deputy_proto::{PackId, Seq, SessionId, ShardId};
 
 const MAX_BLOCKS: u32 = 6;
@@ -18,15 +18,16 @@ static CONTENTS: [u8; (MAX_BLOCKS * BLOCK_BYTES) as usize] = {
 };
 
 pub(crate) fn run(input: &[u8]) {
-    let seal = Seal::new("fuzz", PackId { shard: ShardId(0), session: SessionId(1), batch: Seq(1) });
-    let _ = Layout::parse(seal, input);
-    let _ = mangle(seal, &mut Unstructured::new(input));
+    let seed = ChecksumSeed::new("fuzz", PackId { shard: ShardId(0), session: SessionId(1), batch: Seq(1) });
+    let _ = Layout::parse(seed, input);
+    let _ = mangle(seed, &mut Unstructured::new(input));
 }
 
-fn mangle(seal: Seal, choices: &mut Unstructured) -> Result<()> {
+fn mangle(seed: ChecksumSeed, choices: &mut Unstructured) -> Result<()> {
     let contents = &CONTENTS[..choices.choose_index(CONTENTS.len())?];
     let whole = Layout::whole(contents.len() as u32);
-    let mut object = [whole.header(seal), whole.seal(seal, 0..whole.block_count(), &mut &*contents)].concat();
+    let mut object =
+        [whole.header(seed), whole.encode_blocks(seed, 0..whole.block_count(), &mut &*contents)].concat();
     let mut layouts = vec![whole];
     for _ in 0..choices.int_in_range(0..=4)? {
         let at = choices.int_in_range(0..=object.len())?;
@@ -40,8 +41,8 @@ fn mangle(seal: Seal, choices: &mut Unstructured) -> Result<()> {
             _ => {
                 let (mut keep, mask) = (BlockSet::default(), choices.arbitrary::<u8>()?);
                 (0..8).filter(|n| mask >> n & 1 == 1).for_each(|n| keep.insert_bytes(n * BLOCK_BYTES, 1));
-                object = compact(seal, &object, &keep).unwrap_or(object);
-                layouts.extend(Layout::parse(seal, &object));
+                object = compact(seed, &object, &keep).unwrap_or(object);
+                layouts.extend(Layout::parse(seed, &object));
             }
         }
     }
@@ -50,9 +51,11 @@ fn mangle(seal: Seal, choices: &mut Unstructured) -> Result<()> {
     for layout in layouts {
         let place = layout.locate(first..2 * MAX_BLOCKS);
         let [start, end] = [place.start, place.end].map(|at| object.len().min(at as usize));
-        for (n, block) in
-            (first as usize..).zip(layout.unseal(seal, first..2 * MAX_BLOCKS, object.slice(start..end)))
-        {
+        for (n, block) in (first as usize..).zip(layout.decode_blocks(
+            seed,
+            first..2 * MAX_BLOCKS,
+            object.slice(start..end),
+        )) {
             if let Block::Intact(bytes) = block {
                 assert!(bytes == contents.chunks(BLOCK_BYTES as usize).nth(n).unwrap_or_default());
             }

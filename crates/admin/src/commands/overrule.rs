@@ -25,12 +25,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bail!(AdminError::NoSuchShard(shard));
     }
     let mut admin = Admin::new(&cluster)?;
-    let survey = admin.survey();
+    let statuses = admin.cluster_status();
     let mut waiting = Vec::new();
     // Where there is a leader, a replica that waits will catch up by itself.
-    let stuck = |&shard: &ShardId| only.is_none_or(|only| only == shard) && survey.leader(shard).is_none();
+    let stuck = |&shard: &ShardId| only.is_none_or(|only| only == shard) && statuses.leader(shard).is_none();
     for shard in cluster.shard_ids().filter(stuck) {
-        for server in survey.answers() {
+        for server in statuses.answers() {
             let status = server.shards.get(usize::from(shard.0));
             if let Some(reason) = status.and_then(|status| status.replica.waiting.as_ref()) {
                 println!("Shard {shard} on server {}: {reason}", server.id);

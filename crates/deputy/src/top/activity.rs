@@ -1,4 +1,4 @@
-//! What the cluster did between two looks at it.
+//! What the cluster did between two samples.
 
 use std::collections::{BTreeMap, HashMap};
 use std::thread::sleep;
@@ -12,7 +12,7 @@ use deputy_shard::SessionStatus;
 
 use crate::health::{Health, ShardHealth};
 
-/// The length of each list of the busiest. Finding a directory's path takes two questions for each level.
+/// The length of each list of the busiest. Finding a directory's path takes two calls for each level.
 const ROWS: usize = 12;
 
 pub(super) struct Activity {
@@ -60,12 +60,12 @@ pub(super) struct Observer {
 
 impl Observer {
     pub(super) fn new(cluster: Cluster, interval: Duration) -> Result<Observer> {
-        let mut admin = Admin::new(&cluster)?.with_patience(Duration::from_secs(1));
+        let mut admin = Admin::new(&cluster)?.with_timeout(Duration::from_secs(1));
         let last = Sample::take(&cluster, &mut admin);
         Ok(Observer { cluster, admin, interval, last })
     }
 
-    /// Waits until an interval has passed since the last look.
+    /// Waits until an interval has passed since the last sample.
     pub(super) fn observe(&mut self) -> Activity {
         sleep(self.interval.saturating_sub(self.last.at.elapsed()));
         let before = std::mem::replace(&mut self.last, Sample::take(&self.cluster, &mut self.admin));
@@ -118,7 +118,7 @@ impl Observer {
 impl Sample {
     fn take(cluster: &Cluster, admin: &mut Admin) -> Sample {
         let at = Instant::now();
-        let health = Health::assess(cluster, &admin.survey());
+        let health = Health::assess(cluster, &admin.cluster_status());
         let led = health.shards.iter().filter(|shard| shard.leader.is_some());
         let by_id = |sessions: Vec<SessionStatus>| sessions.into_iter().map(|it| (it.id, it)).collect();
         let sessions =

@@ -30,13 +30,13 @@ impl<'a> Launcher<'a> {
     }
 
     /// Starts each node that is dead or dying, unless we have started it once already.
-    pub(super) fn start_the_dead(&mut self) -> Result<()> {
+    pub(super) fn start_dead_nodes(&mut self) -> Result<()> {
         let _lock = self.layout.lock()?;
         for node in self.nodes() {
             let is_gone =
                 matches!(self.layout.process(node).condition()?, Condition::Dead | Condition::Dying);
             if is_gone && !self.started.contains_key(&node) {
-                crate::down::bury(self.layout, node)?;
+                crate::down::clean_up_after(self.layout, node)?;
                 let started = self.start(node).with_context(|| format!("cannot start {node}"))?;
                 self.started.insert(node, started);
             }
@@ -44,7 +44,7 @@ impl<'a> Launcher<'a> {
         Ok(())
     }
 
-    /// Fails, with its last words, if a node that we started has exited.
+    /// Fails, with the end of its log, if a node that we started has exited.
     pub(super) fn check_on_children(&mut self) -> Result<()> {
         self.started.values_mut().try_for_each(Daemon::check)
     }

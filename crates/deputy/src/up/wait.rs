@@ -21,13 +21,13 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A paused server is not waited for, so long as the shards can serve without it.
 pub(super) fn until_all_serve(launcher: &mut Launcher, timeout: Duration) -> Result<()> {
-    let mut admin = Admin::new(launcher.cluster)?.with_patience(ANSWER_TIME);
+    let mut admin = Admin::new(launcher.cluster)?.with_timeout(ANSWER_TIME);
     let start = Instant::now();
     let (mut last_hope, mut last_word) = (start, start);
     loop {
         // A node that was told to stop just before we came may have gone only now.
-        launcher.start_the_dead()?;
-        let health = Health::assess(launcher.cluster, &admin.survey());
+        launcher.start_dead_nodes()?;
+        let health = Health::assess(launcher.cluster, &admin.cluster_status());
         launcher.check_on_children()?;
         let paused = paused_servers(launcher)?;
         let mounts = launcher.unready_mounts();
@@ -41,7 +41,7 @@ pub(super) fn until_all_serve(launcher: &mut Launcher, timeout: Duration) -> Res
             return Ok(());
         }
 
-        if !all_answer || !mounts.is_empty() || may_mend_itself(&health, &paused) {
+        if !all_answer || !mounts.is_empty() || may_recover_by_itself(&health, &paused) {
             last_hope = Instant::now();
         }
         let reasons = || explain(&health, &paused, &mounts);
@@ -66,7 +66,7 @@ fn paused_servers(launcher: &Launcher) -> Result<Vec<ServerId>> {
     Ok(paused)
 }
 
-fn may_mend_itself(health: &Health, paused: &[ServerId]) -> bool {
+fn may_recover_by_itself(health: &Health, paused: &[ServerId]) -> bool {
     health.replicas().filter(|replica| !replica.caught_up).any(|replica| {
         match (replica.role, &replica.waiting) {
             (None, _) => false,

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use deputy_cluster::{Cluster, ClusterId};
-use deputy_packs::{Census, Collector, Depth, Fault, Packs, ReadError, Round, Source, Store, Sweeper};
+use deputy_packs::{Collector, Depth, Fault, Packs, ReadError, Round, ShardSnapshot, Source, Store, Sweeper};
 use deputy_proto::{PackId, ShardId};
 
 use crate::site::{MIB, SHARD, Shard, Site, eventually, pack, read};
@@ -31,7 +31,7 @@ fn only_packs_that_nothing_can_need_are_deleted(site: Site) {
     let reader = site.client();
     assert_eq!(read(&reader, dead, 0, 1), Err(ReadError::Gone));
     [used, unclaimed, elsewhere].into_iter().for_each(|pack| read(&reader, pack, 0, 10_000).unwrap());
-    assert_eq!(site.store().survey([dead], Depth::Headers).unwrap()[&dead].fault(0, 1), Some(Fault::NoPack));
+    assert_eq!(site.store().scrub([dead], Depth::Headers).unwrap()[&dead].fault(0, 1), Some(Fault::NoPack));
 }
 
 fn a_mostly_dead_pack_shrinks_under_its_readers(site: Site) {
@@ -46,7 +46,7 @@ fn a_mostly_dead_pack_shrinks_under_its_readers(site: Site) {
         let after = sweep(&mut sweeper, &shard);
         let live_bytes: u32 = live.iter().map(|file| file.2 + 2 * 4104).sum();
         assert!(after.compacted + after.deferred == 0 && after.stored_bytes < live_bytes.into(), "{after:?}");
-        let condition = &site.store().survey([pack(1)], Depth::Contents).unwrap()[&pack(1)];
+        let condition = &site.store().scrub([pack(1)], Depth::Contents).unwrap()[&pack(1)];
         for file @ (_, offset, len) in files {
             let is_live = live.contains(&file);
             let expected = if is_live { Ok(()) } else { Err(ReadError::Gone) };
@@ -140,7 +140,7 @@ fn a_collector_starts_work_when_its_replica_leads() {
             std::mem::replace(&mut self.is_leading, true)
         }
 
-        fn census(&mut self) -> Option<impl Census> {
+        fn snapshot(&mut self) -> Option<impl ShardSnapshot> {
             Some(Shard::new(1, &[]))
         }
     }

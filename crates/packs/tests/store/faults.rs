@@ -23,7 +23,7 @@ fn uploads_and_reads_wait_out_an_outage(mut site: Site) {
     assert!(upload.try_recv().is_err() && fetch.try_recv().is_err());
     assert_eq!(read(&writer, pack(2), 123, MIB), Ok(()));
     assert!(Sweeper::new(store.clone(), SHARD).sweep(|| Some(Shard::new(9, &[]))).is_err());
-    assert!(store.survey([pack(1)], Depth::Headers).is_err());
+    assert!(store.scrub([pack(1)], Depth::Headers).is_err());
 
     site.bring_back();
     wait(upload);
@@ -66,7 +66,7 @@ fn a_flipped_bit_spoils_one_block_until_it_is_repaired(site: Site) {
     assert_eq!(read(&reader, pack(1), 300 * 4096 - 1, 2), Err(ReadError::Damaged));
     assert_eq!(read(&reader, pack(1), 0, 300 * 4096), Ok(()));
     assert_eq!(read(&reader, pack(1), 301 * 4096, 4096), Ok(()));
-    let condition = &site.store().survey([pack(1)], Depth::Contents).unwrap()[&pack(1)];
+    let condition = &site.store().scrub([pack(1)], Depth::Contents).unwrap()[&pack(1)];
     assert_eq!(condition.fault(0, 300 * 4096), None);
     assert_eq!(condition.fault(0, 2 * MIB), Some(Fault::Damaged(Damage::Block(300))));
 
@@ -81,7 +81,7 @@ fn a_pack_cut_short_is_damaged_and_not_gone(site: Site) {
     for len in [boundary(300) + 8, boundary(300), boundary(256), boundary(10) + 100, 20, 0] {
         site.tamper(pack(1), |object| object.truncate(len));
         assert_eq!(read(&site.client(), pack(1), 400 * 4096, 1), Err(ReadError::Damaged), "cut to {len}");
-        let condition = &site.store().survey([pack(1)], Depth::Headers).unwrap()[&pack(1)];
+        let condition = &site.store().scrub([pack(1)], Depth::Headers).unwrap()[&pack(1)];
         assert!(matches!(condition.fault(400 * 4096, 1), Some(Fault::Damaged(_))), "cut to {len}");
     }
 }

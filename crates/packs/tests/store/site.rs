@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use deputy_cluster::Cluster;
 use deputy_garage::Garage;
-use deputy_packs::{Census, DEFAULT_CACHE_BYTES, Packs, ReadError, Store};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Store};
 use deputy_proto::{Extent, PackId, Seq, SessionId, ShardId};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -127,7 +127,7 @@ impl Shard {
     }
 }
 
-impl Census for Shard {
+impl ShardSnapshot for Shard {
     fn may_yet_claim(&self, pack: PackId) -> bool {
         pack.batch > self.saved
     }

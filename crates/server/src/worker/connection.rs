@@ -21,9 +21,9 @@ const MAX_HELD_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 /// Reads before other connections get their turn.
 const READS_PER_TURN: usize = 4;
 /// Seconds for which replies may wait with the client taking none of them.
-const MAX_STALLED_VISITS: u8 = 15;
+const MAX_STALLED_TICKS: u8 = 15;
 /// Seconds for which a refused client may read why. Closing at once could reset the connection first.
-const LINGER_VISITS: u8 = 3;
+const LINGER_TICKS: u8 = 3;
 
 pub(super) struct Connection {
     pub(super) id: ConnId,
@@ -35,8 +35,8 @@ pub(super) struct Connection {
     shards: BTreeMap<ShardId, Dealings>,
     held_bytes: usize,
     seat: Seat,
-    stalled_visits: u8,
-    /// Once refused: the visits left before it is closed.
+    stalled_ticks: u8,
+    /// Once refused: the ticks left before it is closed.
     lingering: Option<u8>,
 }
 
@@ -60,7 +60,7 @@ impl Connection {
             shards: BTreeMap::new(),
             held_bytes: 0,
             seat,
-            stalled_visits: 0,
+            stalled_ticks: 0,
             lingering: None,
         }
     }
@@ -136,7 +136,7 @@ impl Connection {
     /// Sends `refusal` as the last word. Nothing more reaches a shard.
     pub(super) fn refuse(&mut self, shard: ShardId, refusal: Refusal, feeds: &mut [Feed]) {
         self.send(&ToClient::Reply(shard, Reply::Refused(refusal)));
-        self.lingering = Some(LINGER_VISITS);
+        self.lingering = Some(LINGER_TICKS);
         self.leave_shards(feeds);
     }
 
@@ -158,7 +158,7 @@ impl Connection {
         let drained = self.link.flush()?;
         let traffic = self.link.take_traffic();
         if drained || traffic.sent_bytes > 0 {
-            self.stalled_visits = 0;
+            self.stalled_ticks = 0;
         }
         *total += traffic;
         if drained && self.is_refused() {
@@ -168,16 +168,16 @@ impl Connection {
     }
 
     /// Once a second.
-    pub(super) fn visit(&mut self) -> Result<(), LinkError> {
-        if let Some(visits) = &mut self.lingering {
-            *visits = visits.checked_sub(1).ok_or(LinkError::Silent)?;
+    pub(super) fn tick(&mut self) -> Result<(), LinkError> {
+        if let Some(ticks) = &mut self.lingering {
+            *ticks = ticks.checked_sub(1).ok_or(LinkError::Silent)?;
             return Ok(());
         }
-        self.stalled_visits += 1;
-        if self.stalled_visits > MAX_STALLED_VISITS {
+        self.stalled_ticks += 1;
+        if self.stalled_ticks > MAX_STALLED_TICKS {
             return Err(io::Error::other("the client is not reading its replies").into());
         }
-        self.link.visit()
+        self.link.tick()
     }
 
     /// Brings its part of the budget up to date.

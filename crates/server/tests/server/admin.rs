@@ -49,8 +49,8 @@ fn an_evicted_session_hears_of_it_and_keeps_what_it_saved() {
 fn a_server_that_keeps_no_replica_points_to_the_leader() {
     let cluster = TestCluster::start(5, 1);
     Writer::open(&cluster);
-    let survey = cluster.admin().survey();
-    let (leader, status) = survey.leader(ROOT_SHARD).unwrap();
+    let statuses = cluster.admin().cluster_status();
+    let (leader, status) = statuses.leader(ROOT_SHARD).unwrap();
     let is_spare = |id: &ServerId| !status.replica.membership.placement.contains(id);
     let spare = cluster.description.server_ids().into_iter().find(is_spare).unwrap();
     let mut wire = Wire::connect(&cluster, spare, &cluster.client);
@@ -67,8 +67,8 @@ fn a_shard_that_waits_for_a_dead_server_says_so_and_can_be_overruled() {
     let mut writer = Writer::open(&cluster);
     writer.mkdir(Ino::ROOT, "saved");
     eventually("every replica has it", || {
-        let survey = cluster.admin().survey();
-        survey
+        let statuses = cluster.admin().cluster_status();
+        statuses
             .answers()
             .all(|server| server.shards[0].core.is_some_and(|core| core.changes == 1))
             .then_some(())
@@ -76,16 +76,16 @@ fn a_shard_that_waits_for_a_dead_server_says_so_and_can_be_overruled() {
     cluster.running.clear();
     [0, 1].into_iter().for_each(|id| cluster.restart(ServerId(id)));
     eventually("both say that they wait", || {
-        let survey = cluster.admin().survey();
-        assert!(survey.leader(ROOT_SHARD).is_none());
+        let statuses = cluster.admin().cluster_status();
+        assert!(statuses.leader(ROOT_SHARD).is_none());
         assert!(
-            survey.servers[&ServerId(2)]
+            statuses.servers[&ServerId(2)]
                 .as_ref()
                 .unwrap_err()
                 .to_string()
                 .contains(&cluster.address(ServerId(2)))
         );
-        survey
+        statuses
             .answers()
             .all(|server| {
                 server.shards[0].core.is_some()

@@ -95,7 +95,7 @@ impl TestCluster {
     }
 
     pub(crate) fn status(&self, id: ServerId) -> ServerStatus {
-        self.admin().with_patience(PATIENCE).call(id, &Call::Status).unwrap()
+        self.admin().with_timeout(PATIENCE).call(id, &Call::Status).unwrap()
     }
 }
 

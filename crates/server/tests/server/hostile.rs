@@ -35,9 +35,9 @@ fn refusal_for(offend: impl FnOnce(&mut Writer)) -> Refusal {
     assert_eq!(admin.resolve(Path::new("/before")).unwrap(), before);
     assert_eq!(admin.resolve(Path::new("/after")).unwrap(), after);
     eventually("all three replicas have both changes and no others", || {
-        let survey = admin.survey();
+        let statuses = admin.cluster_status();
         let whole =
-            survey.answers().filter(|server| server.shards[0].core.is_some_and(|core| core.changes == 2));
+            statuses.answers().filter(|server| server.shards[0].core.is_some_and(|core| core.changes == 2));
         (whole.count() == 3).then_some(())
     });
     refusal

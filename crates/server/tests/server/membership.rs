@@ -122,9 +122,9 @@ fn with_newcomer(
 
 fn placements(cluster: &TestCluster) -> Vec<BTreeSet<u32>> {
     eventually("every shard has a leader", || {
-        let survey = deputy_admin::Admin::new(&cluster.option.load().unwrap()).unwrap().survey();
+        let statuses = deputy_admin::Admin::new(&cluster.option.load().unwrap()).unwrap().cluster_status();
         let placement = |shard| {
-            Some(survey.leader(shard)?.1.replica.membership.placement.iter().map(|id| id.0).collect())
+            Some(statuses.leader(shard)?.1.replica.membership.placement.iter().map(|id| id.0).collect())
         };
         cluster.description.shard_ids().map(placement).collect()
     })

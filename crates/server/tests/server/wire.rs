@@ -149,7 +149,7 @@ impl Writer {
 fn attach(cluster: &TestCluster, resume: Option<SessionId>) -> (Wire, (SessionId, Seq)) {
     eventually("the root's shard serves", || {
         let (leader, status) =
-            cluster.admin().survey().leader(ROOT_SHARD).map(|(id, of)| (id, of.clone()))?;
+            cluster.admin().cluster_status().leader(ROOT_SHARD).map(|(id, of)| (id, of.clone()))?;
         // The preferred leader would soon take over from any other, and end the conversation.
         let preferred = status.replica.membership.placement[0];
         (leader == preferred || !cluster.running.contains_key(&preferred)).then_some(())?;

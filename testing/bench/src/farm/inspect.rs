@@ -4,7 +4,7 @@ use async_channel::{Receiver, Sender};
 use bytes::Bytes;
 use deputy_proto::{Ino, Name};
 
-use crate::crew::Session;
+use crate::executor::Session;
 use crate::fault::{Fault, require};
 use crate::source::SOURCE_MTIME;
 

@@ -15,7 +15,7 @@ use super::Farm;
 use super::inspect::Sample;
 use super::measurement::Counts;
 use super::scratch::{Imports, Scratch};
-use crate::crew::{Session, name};
+use crate::executor::{Session, name};
 use crate::fault::Fault;
 use crate::source::{SOURCE_MTIME, Source};
 
@@ -27,13 +27,13 @@ const INCLUDES: usize = 4;
 const PACE: Duration = Duration::from_millis(50);
 
 /// What a worker did, and what it left when its time was up.
-pub(super) struct Shift {
+pub(super) struct WorkerResult {
     pub(super) counts: Counts,
     job: Name,
     temps: Vec<(Ino, Name)>,
 }
 
-impl Shift {
+impl WorkerResult {
     pub(super) async fn clean_up(self, session: Session, jobs: Ino) {
         for (dir, name) in &self.temps {
             session.report(session.unlink(*dir, name).await);
@@ -99,7 +99,7 @@ impl Builder {
         Builder { session, farm, id, rng, job: Name::default(), scratch, counts: Counts::default(), paced }
     }
 
-    pub(super) async fn work(mut self) -> Shift {
+    pub(super) async fn work(mut self) -> WorkerResult {
         let farm = self.farm.clone();
         let stagger = (farm.end.since(farm.start) / 20).min(Duration::from_secs(2));
         self.session.sleep_until(farm.start + stagger.mul_f64(self.rng.f64())).await;
@@ -119,7 +119,7 @@ impl Builder {
         self.session.report(self.session.sync().await);
         let Scratch { changes: scratch_changes, imports, .. } = self.scratch;
         let counts = Counts { scratch_changes, imports, ..self.counts };
-        Shift { counts, job: self.job, temps: self.scratch.abandon() }
+        WorkerResult { counts, job: self.job, temps: self.scratch.abandon() }
     }
 
     /// Gives up on a job. What it leaves behind goes with the workspace.
@@ -248,7 +248,7 @@ impl Builder {
         Ok(())
     }
 
-    /// Follows changes in the job's own tree: makes the scratch directories' share, and minds the clock.
+    /// Follows changes in the job's own tree: makes the scratch directories' share, and keeps to the rate and the time limit.
     async fn changed(&mut self, count: u64, mut imports: Option<&mut Imports>) -> Result<(), Fault> {
         let Builder { session, farm, scratch, job, .. } = self;
         self.counts.private_changes += count;

@@ -1,4 +1,4 @@
-//! The build farm: every session runs one job after another, while a few more look over their shoulders.
+//! The build farm: every session runs one job after another, while a few more read samples of their trees back.
 
 mod inspect;
 mod job;
@@ -20,7 +20,7 @@ use self::job::Builder;
 use self::measurement::Measurement;
 pub(crate) use self::measurement::{MergeArgs, merge};
 use self::scratch::ScratchDirs;
-use crate::crew::{Pending, Session, name, wait_for_all};
+use crate::executor::{Pending, Session, name, wait_for_all};
 use crate::fault::Fault;
 use crate::source::Source;
 use crate::testbed::{Options, Testbed, Workspace, parse_seconds};
@@ -77,38 +77,38 @@ struct Farm {
     rate: Option<NonZero<u32>>,
     start: Instant,
     end: Instant,
-    scheduler: Option<Sender<Order>>,
+    scheduler: Option<Sender<Command>>,
     inspectors: Sender<Sample>,
 }
 
 /// A job's name, and where to send the number of its new directory.
-type Order = (Name, Sender<Result<Ino, Fault>>);
+type Command = (Name, Sender<Result<Ino, Fault>>);
 
 pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let testbed = Testbed::open(&args.options)?;
     let sessions = args.sessions.get() as usize;
     let ids = (0..u64::from(args.sessions.get())).map(|index| u64::from(args.first_session) + index);
     let inspector_count = sessions.div_ceil(SESSIONS_PER_INSPECTOR);
-    let mut crew = testbed.crew(sessions + inspector_count)?;
-    let workspace = Workspace::make(&testbed, &mut crew, args.start_at.map(|time| time.as_secs()))?;
+    let mut executor = testbed.executor(sessions + inspector_count)?;
+    let workspace = Workspace::make(&testbed, &mut executor, args.start_at.map(|time| time.as_secs()))?;
     let jobs = workspace.dir(name(format_args!("jobs")))?;
     let scratch = (0..args.scratch_dirs.get()).map(|rank| name(format_args!("scratch{rank}")));
     let scratch = ScratchDirs::new(workspace.dirs(scratch.collect())?, args.scratch_percent);
-    // With a process for each worker, idle keepers and inspectors would triple the leases that servers renew.
+    // With a process for each worker, idle sessions for the workspace and the inspectors would triple the leases that servers renew.
     let is_keeper_needed = args.start_at.is_none() || args.scheduler;
     if !is_keeper_needed {
-        workspace.keeper.start(Session::leave).wait()?;
+        workspace.owner.start(Session::leave).wait()?;
     }
     let seed = args.options.seed;
     let source = |index| {
         Source::new(seed.wrapping_mul(SOURCES).wrapping_add(index), args.files as usize, args.contents)
     };
     let sources = ids.clone().take(SOURCES as usize).map(|id| source(id % SOURCES)).collect();
-    let workers = crew.hire(ids.clone().map(|id| testbed.config(format_args!("worker {id}"))))?;
-    let inspectors = crew.hire_on_call((0..inspector_count).map(|_| testbed.config("inspector")));
+    let workers = executor.add_workers(ids.clone().map(|id| testbed.config(format_args!("worker {id}"))))?;
+    let inspectors = executor.add_idle_workers((0..inspector_count).map(|_| testbed.config("inspector")));
 
     let (samples, sampled) = async_channel::bounded(inspector_count);
-    let (orders, ordered) = async_channel::bounded(sessions);
+    let (mailbox, ordered) = async_channel::bounded(sessions);
     let start = wait_for_start(args.start_at)?;
     let before = (args.first_session == 0).then(|| testbed.servers.read()).flatten();
     let start = start.unwrap_or_else(|| now().instant);
@@ -120,41 +120,41 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         rate: args.rate,
         start,
         end: start + args.seconds,
-        scheduler: args.scheduler.then(|| orders.clone()),
+        scheduler: args.scheduler.then(|| mailbox.clone()),
         inspectors: samples,
     });
-    crew.begin(start)?;
+    executor.begin(start)?;
     let scheduling =
-        is_keeper_needed.then(|| workspace.keeper.start(move |session| schedule(session, jobs, ordered)));
+        is_keeper_needed.then(|| workspace.owner.start(move |session| schedule(session, jobs, ordered)));
     let inspecting = inspectors.iter().map(|inspector| {
         let sampled = sampled.clone();
         inspector.start(move |session| inspect::serve(session, jobs, sampled))
     });
     let inspecting: Vec<_> = inspecting.collect();
-    let shifts = wait_for_all(workers.iter().zip(ids).map(|(worker, id)| {
+    let worker_results = wait_for_all(workers.iter().zip(ids).map(|(worker, id)| {
         let farm = farm.clone();
         worker.start(move |session| Builder::new(session, farm, id).work())
     }))?;
-    orders.close();
+    mailbox.close();
     sampled.close();
     scheduling.map(Pending::wait).transpose()?;
     let elapsed = now().instant.since(start);
 
-    let mut measurement = Measurement::new(sessions, elapsed, crew.tally()?);
-    shifts.iter().for_each(|shift| measurement.counts.merge(&shift.counts));
+    let mut measurement = Measurement::new(sessions, elapsed, executor.tally()?);
+    worker_results.iter().for_each(|worker_result| measurement.counts.merge(&worker_result.counts));
     wait_for_all(inspecting)?;
     if args.start_at.is_some() && before.is_some() {
         sleep((farm.end + STRAGGLERS).since(now().instant));
     }
     measurement.work = testbed.servers.work_since(before);
     if !args.options.keep && args.start_at.is_none() {
-        let leftovers = workers.iter().zip(shifts);
-        wait_for_all(
-            leftovers.map(|(worker, shift)| worker.start(move |session| shift.clean_up(session, jobs))),
-        )?;
+        let leftovers = workers.iter().zip(worker_results);
+        wait_for_all(leftovers.map(|(worker, worker_result)| {
+            worker.start(move |session| worker_result.clean_up(session, jobs))
+        }))?;
         workspace.remove()?;
     }
-    measurement.verdict = crew.dismiss()?;
+    measurement.verdict = executor.shut_down()?;
     measurement.print(args.start_at.is_some(), args.options.json)
 }
 
@@ -169,8 +169,8 @@ fn wait_for_start(start_at: Option<Duration>) -> anyhow::Result<Option<Instant>>
     Ok(Some(now.instant + (start_at - wall)))
 }
 
-async fn schedule(session: Session, jobs: Ino, orders: Receiver<Order>) {
-    while let Ok((name, worker)) = orders.recv().await {
+async fn schedule(session: Session, jobs: Ino, mailbox: Receiver<Command>) {
+    while let Ok((name, worker)) = mailbox.recv().await {
         worker.send(session.mkdir(jobs, &name).await).await.ok();
         session.step().await;
     }

@@ -10,7 +10,7 @@ use deputy_proto::{Ino, Name};
 use fastrand::Rng;
 
 use crate::churn::random_name;
-use crate::crew::{Session, name};
+use crate::executor::{Session, name};
 use crate::fault::Fault;
 
 /// A worker removes its oldest temporary file when it has this many.

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::listing::one_moment;
 use crate::churn::{Churn, Naming, scattered_name};
-use crate::crew::{Crew, Session, name};
+use crate::executor::{Executor, Session, name};
 use crate::fault::{Fault, require};
 use crate::rounding::{rate, ratio};
 use crate::testbed::{Testbed, Workspace};
@@ -45,12 +45,12 @@ type Progress = Arc<AtomicU64>;
 
 pub(super) fn measure(
     testbed: &Testbed,
-    crew: &mut Crew,
+    executor: &mut Executor,
     workspace: &Workspace,
     span: Duration,
 ) -> anyhow::Result<Busy> {
     let (writer, reader) =
-        (crew.hire_one(testbed.config("writer"))?, crew.hire_one(testbed.config("reader"))?);
+        (executor.add_worker(testbed.config("writer"))?, executor.add_worker(testbed.config("reader"))?);
     let mut rate_alone = None;
     let mut phase = |reading| -> anyhow::Result<Phase> {
         let dir = workspace.dir(name(format_args!("busy{}", reading as u8)))?;

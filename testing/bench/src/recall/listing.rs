@@ -12,7 +12,7 @@ use deputy_proto::{Entries, Ino};
 use serde::Serialize;
 
 use crate::churn::{Churn, Naming, number_in_scattered_name};
-use crate::crew::{Crew, Session, name};
+use crate::executor::{Executor, Session, name};
 use crate::fault::{Fault, require};
 use crate::latency::Latencies;
 use crate::testbed::{Testbed, Workspace};
@@ -47,14 +47,14 @@ pub(super) fn one_moment(entries: &Entries) -> Result<Range<u64>, Fault> {
 
 pub(super) fn measure(
     testbed: &Testbed,
-    crew: &mut Crew,
+    executor: &mut Executor,
     workspace: &Workspace,
     unflushed: u32,
     rounds: u32,
 ) -> anyhow::Result<Listings> {
     let parent = workspace.dir(name(format_args!("listed")))?;
     let config = Config { min_backlog_records: 4 * unflushed + 10_000, ..testbed.config("holder") };
-    let (holder, reader) = (crew.hire_one(config)?, crew.hire_one(testbed.config("reader"))?);
+    let (holder, reader) = (executor.add_worker(config)?, executor.add_worker(testbed.config("reader"))?);
     let (mut latencies, mut backlogs) = (Latencies::default(), Vec::new());
     let mut round = 0;
     while backlogs.len() < rounds as usize && round < rounds.saturating_add(MAX_SPOILED_ROUNDS) {
@@ -129,12 +129,12 @@ async fn list(session: &Session, holder: Receiver<(Ino, u64)>) -> Result<Duratio
 /// How long a reader waits for a holder that died with changes unsaved. It must see the saved ones.
 pub(super) fn outlast_dead_holder(
     testbed: &Testbed,
-    crew: &mut Crew,
+    executor: &mut Executor,
     workspace: &Workspace,
 ) -> anyhow::Result<Duration> {
     const SAVED: u64 = 1000;
     let dir = workspace.dir(name(format_args!("orphaned")))?;
-    crew.hire_one(testbed.config("doomed holder"))?.run(async move |session| {
+    executor.add_worker(testbed.config("doomed holder"))?.run(async move |session| {
         let mut churn = Churn::new(dir, Naming::Scattered, usize::MAX);
         while churn.created < 2 * SAVED {
             churn.change(&session).await?;
@@ -145,7 +145,7 @@ pub(super) fn outlast_dead_holder(
         session.die();
         Ok(())
     })?;
-    workspace.keeper.run(async move |session| {
+    workspace.owner.run(async move |session| {
         let began = session.now();
         let shown = one_moment(&session.list(dir).await?)?;
         require!(shown.start == 0 && shown.end >= SAVED, "of {SAVED} saved files, a listing shows {shown:?}");

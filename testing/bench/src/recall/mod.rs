@@ -60,32 +60,32 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let testbed = Testbed::open(&args.options)?;
     let wants = |case| args.also.contains(&case);
     let readers = if wants(Case::Readers) { args.sessions.get() as usize } else { 0 };
-    let crew = &mut testbed.crew(readers + 2)?;
-    let workspace = Workspace::make(&testbed, crew, None)?;
+    let executor = &mut testbed.executor(readers + 2)?;
+    let workspace = Workspace::make(&testbed, executor, None)?;
     let seed = args.options.seed;
 
     let before = testbed.servers.read();
     let figures = Figures {
-        listings: listing::measure(&testbed, crew, &workspace, args.unflushed, args.rounds.get())?,
+        listings: listing::measure(&testbed, executor, &workspace, args.unflushed, args.rounds.get())?,
         busy: wants(Case::Busy)
-            .then(|| busy::measure(&testbed, crew, &workspace, args.seconds))
+            .then(|| busy::measure(&testbed, executor, &workspace, args.seconds))
             .transpose()?,
         dead_holder_wait_ms: wants(Case::Dead)
-            .then(|| listing::outlast_dead_holder(&testbed, crew, &workspace))
+            .then(|| listing::outlast_dead_holder(&testbed, executor, &workspace))
             .transpose()?
             .map(|wait| wait.as_millis()),
         readers: (readers > 0)
-            .then(|| trees::share(&testbed, crew, &workspace, seed, readers))
+            .then(|| trees::share(&testbed, executor, &workspace, seed, readers))
             .transpose()?,
         handover: wants(Case::Handover)
-            .then(|| trees::hand_over(&testbed, crew, &workspace, seed))
+            .then(|| trees::hand_over(&testbed, executor, &workspace, seed))
             .transpose()?,
     };
     let work = testbed.servers.work_since(before);
     if !args.options.keep {
         workspace.remove()?;
     }
-    let mut verdict = crew.dismiss()?;
+    let mut verdict = executor.shut_down()?;
     let dead_sessions = u64::from(wants(Case::Dead)) * u64::from(testbed.cluster.shards);
     work.iter().for_each(|work| work.cross_check(0, dead_sessions, &mut verdict));
     report::print(figures, &verdict, args.options.json)

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use deputy_proto::{Ino, Timestamp};
 use serde::Serialize;
 
-use crate::crew::{Crew, Session, Worker, name, wait_for_all};
+use crate::executor::{Executor, Session, Worker, name, wait_for_all};
 use crate::fault::{Fault, require};
 use crate::rounding::{ratio, seconds};
 use crate::source::Source;
@@ -41,17 +41,18 @@ struct Walk {
 
 pub(super) fn share(
     testbed: &Testbed,
-    crew: &mut Crew,
+    executor: &mut Executor,
     workspace: &Workspace,
     seed: u64,
     sessions: usize,
 ) -> anyhow::Result<Readers> {
     let source = Arc::new(Source::new(seed, TOOLCHAIN_FILES, true));
     let root = workspace.dir(name(format_args!("toolchain")))?;
-    let readers = crew.hire((0..sessions).map(|id| testbed.config(format_args!("reader {id}"))))?;
-    write(&workspace.keeper, root, &source)?;
+    let readers =
+        executor.add_workers((0..sessions).map(|id| testbed.config(format_args!("reader {id}"))))?;
+    write(&workspace.owner, root, &source)?;
     // Until a writer has gone idle, readers get answers that they may not keep.
-    workspace.keeper.run(async |session| session.sync().await)?;
+    workspace.owner.run(async |session| session.sync().await)?;
     sleep(Duration::from_secs(1));
     let questions = || -> anyhow::Result<u64> {
         let counts = wait_for_all(readers.iter().map(|reader| {
@@ -68,7 +69,7 @@ pub(super) fn share(
 
     let began = deputy_driver::now().instant;
     let new = || name(format_args!("new.so"));
-    let ino = workspace.keeper.run(async move |session| session.create(root, &new(), &Bytes::new()).await)?;
+    let ino = workspace.owner.run(async move |session| session.create(root, &new(), &Bytes::new()).await)?;
     let find = async move |session: Session| session.report(session.expect_entry(root, &new(), ino).await);
     wait_for_all(readers.iter().map(|reader| reader.start(find)))?;
     let seconds_until_all_see_a_change = seconds(deputy_driver::now().instant.since(began));
@@ -82,12 +83,13 @@ pub(super) fn share(
 
 pub(super) fn hand_over(
     testbed: &Testbed,
-    crew: &mut Crew,
+    executor: &mut Executor,
     workspace: &Workspace,
     seed: u64,
 ) -> anyhow::Result<Handover> {
     let source = Arc::new(Source::new(seed, HANDED_OVER_FILES, true));
-    let (writer, heir) = (crew.hire_one(testbed.config("writer"))?, crew.hire_one(testbed.config("heir"))?);
+    let (writer, heir) =
+        (executor.add_worker(testbed.config("writer"))?, executor.add_worker(testbed.config("heir"))?);
     let parent = workspace.dir;
     let walk = |removing: bool| {
         let (source, name) = (source.clone(), name(format_args!("handed{}", u8::from(removing))));

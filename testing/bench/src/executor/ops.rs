@@ -30,8 +30,8 @@ fn place(dir: Ino, name: &Name) -> Place {
 }
 
 #[cold]
-fn unexpected(what: Arguments, outcome: Result<impl Debug, FsError>) -> Fault {
-    match outcome {
+fn unexpected(what: Arguments, result: Result<impl Debug, FsError>) -> Fault {
+    match result {
         Ok(done) => Fault::Wrong(format!("{what}: {done:?}")),
         Err(error) => Fault::of(what, error),
     }
@@ -165,7 +165,7 @@ impl Session {
             Err(error) => return Err(Fault::of(format_args!("open {ino}"), error)),
         };
         let result = self.compare(ino, handle, contents).await;
-        self.floor().pool.close(self.client, handle);
+        self.scheduler().pool.close(self.client, handle);
         result
     }
 
@@ -218,7 +218,7 @@ impl Session {
             Err(error) => return Err(Fault::of(format_args!("create {dir}/{name}"), error)),
         };
         let written = self.fill(ino, handle, contents, set).await;
-        self.floor().pool.close(self.client, handle);
+        self.scheduler().pool.close(self.client, handle);
         written.map(|()| ino).map_err(|error| Fault::of(format_args!("write {dir}/{name}"), error))
     }
 
@@ -231,7 +231,7 @@ impl Session {
     ) -> Result<(), FsError> {
         for offset in (0..contents.len()).step_by(CHUNK_BYTES) {
             let data = contents.slice(offset..contents.len().min(offset + CHUNK_BYTES));
-            self.floor().tally.written_bytes += data.len() as u64;
+            self.scheduler().tally.written_bytes += data.len() as u64;
             self.call(op::Write { handle, position: Position::At(offset as u64), data }).await?;
         }
         if let Some(set) = set {
@@ -264,15 +264,15 @@ impl Session {
     }
 
     fn made(&self, ino: Ino) -> Ino {
-        let mut floor = self.floor();
-        let seat = floor.seat(self.client);
-        seat.unconfirmed += 1;
-        seat.numbers.record(ino);
+        let mut scheduler = self.scheduler();
+        let state = scheduler.state(self.client);
+        state.unconfirmed += 1;
+        state.numbers.record(ino);
         ino
     }
 
     fn changed(&self) -> Result<(), Fault> {
-        self.floor().seat(self.client).unconfirmed += 1;
+        self.scheduler().state(self.client).unconfirmed += 1;
         Ok(())
     }
 }

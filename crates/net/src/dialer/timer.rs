@@ -1,4 +1,4 @@
-//! A timer that `epoll` can wait for. Its own timeout counts in milliseconds, which is two of our round trips.
+//! A timer that `epoll` can wait for. `epoll`'s own timeout counts in milliseconds, which is too coarse for an added round trip.
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -13,21 +13,21 @@ use rustix::time::{
 /// The shortest wait. With thousands of clients, waking for each message by itself would be spinning.
 const GRAIN: Duration = Duration::from_micros(30);
 
-pub(super) struct Alarm {
+pub(super) struct Timer {
     timer: OwnedFd,
-    /// It has been set for this time, and has not been seen to ring.
+    /// It has been set for this time, and has not been seen to expire.
     set_for: Option<Instant>,
 }
 
-impl Alarm {
-    pub(super) fn new(registry: &Registry, token: Token) -> io::Result<Alarm> {
+impl Timer {
+    pub(super) fn new(registry: &Registry, token: Token) -> io::Result<Timer> {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
         registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
-        Ok(Alarm { timer, set_for: None })
+        Ok(Timer { timer, set_for: None })
     }
 
-    /// Makes it ring at `due`, unless it will ring earlier anyway.
+    /// Makes it expire at `due`, unless it will expire earlier anyway.
     pub(super) fn set(&mut self, due: Instant) {
         if self.set_for.is_some_and(|set_for| set_for <= due) {
             return;
@@ -41,7 +41,7 @@ impl Alarm {
     }
 
     /// There is no need to read the timer: readiness is edge-triggered, and setting it again clears it.
-    pub(super) fn on_ring(&mut self) {
+    pub(super) fn on_expiry(&mut self) {
         self.set_for = None;
     }
 }

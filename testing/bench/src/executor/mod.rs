@@ -1,10 +1,10 @@
-//! Threads that run many sessions each. A benchmark hires workers, then hands them tasks phase by phase.
+//! Threads that run many sessions each. A benchmark adds workers, then hands them tasks phase by phase.
 //!
 //! A task is a future, so that a job reads like the program it stands for. Between tasks a worker's
 //! client lives on: it renews its leases and answers recalls.
 
-mod floor;
 mod ops;
+mod scheduler;
 mod session;
 mod thread;
 
@@ -18,21 +18,21 @@ use deputy_proto::Instant;
 pub(crate) use ops::name;
 pub(crate) use session::Session;
 
-use self::floor::Floor;
-use self::thread::{Order, Orders};
+use self::scheduler::Scheduler;
+use self::thread::{Command, Mailbox};
 use crate::fault::Fault;
 use crate::numbers::Numbers;
 use crate::tally::{Tally, Verdict};
 
-pub(crate) struct Crew {
-    threads: Vec<Orders>,
+pub(crate) struct Executor {
+    threads: Vec<Mailbox>,
     workers: Vec<Worker>,
 }
 
 /// One client, with its own connections and sessions.
 #[derive(Clone)]
 pub(crate) struct Worker {
-    orders: Orders,
+    mailbox: Mailbox,
     client: ClientKey,
 }
 
@@ -40,55 +40,58 @@ pub(crate) struct Worker {
 #[must_use]
 pub(crate) struct Pending<T>(mpsc::Receiver<T>);
 
-impl Crew {
+impl Executor {
     /// Starts a thread for each pool.
-    pub(crate) fn new(pools: Vec<Pool>) -> anyhow::Result<Crew> {
+    pub(crate) fn new(pools: Vec<Pool>) -> anyhow::Result<Executor> {
         let spawn = |pool| thread::spawn(pool).context("cannot start a load thread");
-        Ok(Crew { threads: pools.into_iter().map(spawn).collect::<Result<_, _>>()?, workers: Vec::new() })
+        Ok(Executor { threads: pools.into_iter().map(spawn).collect::<Result<_, _>>()?, workers: Vec::new() })
     }
 
     /// Adds workers, and waits until each has a session with every shard.
-    pub(crate) fn hire(&mut self, configs: impl IntoIterator<Item = Config>) -> anyhow::Result<Vec<Worker>> {
-        let hired = self.hire_on_call(configs);
-        let greetings = hired.iter().map(|worker| worker.start(async |session| session.greet_shards().await));
+    pub(crate) fn add_workers(
+        &mut self,
+        configs: impl IntoIterator<Item = Config>,
+    ) -> anyhow::Result<Vec<Worker>> {
+        let added = self.add_idle_workers(configs);
+        let greetings = added.iter().map(|worker| worker.start(async |session| session.greet_shards().await));
         wait_for_all(greetings)?.into_iter().collect::<Result<(), Fault>>()?;
-        Ok(hired)
+        Ok(added)
     }
 
     /// Adds workers, dealt out to the threads in turn. Each opens a session when it first needs that shard.
-    pub(crate) fn hire_on_call(&mut self, configs: impl IntoIterator<Item = Config>) -> Vec<Worker> {
+    pub(crate) fn add_idle_workers(&mut self, configs: impl IntoIterator<Item = Config>) -> Vec<Worker> {
         let first = self.workers.len();
         for config in configs {
             let (round, thread) =
                 (self.workers.len() / self.threads.len(), self.workers.len() % self.threads.len());
-            let orders = self.threads[thread].clone();
-            orders.send(Order::Hire(config));
-            self.workers.push(Worker { orders, client: ClientKey(round as u32) });
+            let mailbox = self.threads[thread].clone();
+            mailbox.send(Command::AddClient(config));
+            self.workers.push(Worker { mailbox, client: ClientKey(round as u32) });
         }
         self.workers[first..].to_vec()
     }
 
-    pub(crate) fn hire_one(&mut self, config: Config) -> anyhow::Result<Worker> {
-        Ok(self.hire([config])?.remove(0))
+    pub(crate) fn add_worker(&mut self, config: Config) -> anyhow::Result<Worker> {
+        Ok(self.add_workers([config])?.remove(0))
     }
 
     /// Counts from zero, with `start` as the beginning of the timeline.
     pub(crate) fn begin(&self, start: Instant) -> anyhow::Result<()> {
-        self.visit(move |floor| floor.begin(start)).map(drop)
+        self.inspect(move |scheduler| scheduler.begin(start)).map(drop)
     }
 
-    /// What has been counted since [`begin`](Crew::begin).
+    /// What has been counted since [`begin`](Executor::begin).
     pub(crate) fn tally(&self) -> anyhow::Result<Tally> {
         let mut total = Tally::default();
-        self.visit(Floor::tally)?.iter().for_each(|tally| total.merge(tally));
+        self.inspect(Scheduler::tally)?.iter().for_each(|tally| total.merge(tally));
         Ok(total)
     }
 
     /// Ends every session, so that the next run finds no rights left over.
-    pub(crate) fn dismiss(&self) -> anyhow::Result<Verdict> {
+    pub(crate) fn shut_down(&self) -> anyhow::Result<Verdict> {
         wait_for_all(self.workers.iter().map(|worker| worker.start(Session::leave)))?;
         let (mut verdict, mut numbers) = (Verdict::default(), Numbers::default());
-        for (part, given) in self.visit(Floor::conclude)? {
+        for (part, given) in self.inspect(Scheduler::conclude)? {
             verdict.merge(part);
             numbers.merge(given);
         }
@@ -98,21 +101,21 @@ impl Crew {
         Ok(verdict)
     }
 
-    fn visit<T: Send + 'static>(
+    fn inspect<T: Send + 'static>(
         &self,
-        look: impl FnOnce(&mut Floor) -> T + Send + Copy + 'static,
+        look: impl FnOnce(&mut Scheduler) -> T + Send + Copy + 'static,
     ) -> anyhow::Result<Vec<T>> {
-        wait_for_all(self.threads.iter().map(|orders| {
+        wait_for_all(self.threads.iter().map(|mailbox| {
             let (sender, receiver) = mpsc::sync_channel(1);
-            orders.send(Order::Visit(Box::new(move |floor| drop(sender.send(look(floor))))));
+            mailbox.send(Command::Inspect(Box::new(move |scheduler| drop(sender.send(look(scheduler))))));
             Pending(receiver)
         }))
     }
 }
 
-impl Drop for Crew {
+impl Drop for Executor {
     fn drop(&mut self) {
-        self.threads.iter().for_each(|orders| orders.send(Order::Stop));
+        self.threads.iter().for_each(|mailbox| mailbox.send(Command::Stop));
     }
 }
 
@@ -124,7 +127,7 @@ impl Worker {
     ) -> Pending<T> {
         let (sender, receiver) = mpsc::sync_channel(1);
         let task = move |session| Box::pin(async move { drop(sender.send(task(session).await)) }) as _;
-        self.orders.send(Order::Start(self.client, Box::new(task)));
+        self.mailbox.send(Command::Start(self.client, Box::new(task)));
         Pending(receiver)
     }
 

@@ -1,4 +1,4 @@
-//! One client's dealings with one server, across the connections that come and go.
+//! A channel joins one client to one server. It outlasts their connections, and reconnects with a backoff.
 
 use std::time::{Duration, Instant};
 use std::{io, mem};
@@ -15,11 +15,11 @@ const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// A connection with more than this unwritten is given up. A client's backlog keeps it far below.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 
-pub(super) struct Line {
+pub(super) struct Channel {
     pub(super) client: ClientKey,
     pub(super) server: ServerId,
     state: State,
-    /// It is on the dialer's list of lines to flush.
+    /// It is on the dialer's list of channels to flush.
     dirty: bool,
     earliest_dial: Instant,
     backoff: Duration,
@@ -37,10 +37,10 @@ enum State {
     Failed,
 }
 
-impl Line {
-    pub(super) fn new(client: ClientKey, server: ServerId) -> Line {
+impl Channel {
+    pub(super) fn new(client: ClientKey, server: ServerId) -> Channel {
         let earliest_dial = Instant::now();
-        Line { client, server, state: State::Idle, dirty: false, earliest_dial, backoff: MIN_BACKOFF }
+        Channel { client, server, state: State::Idle, dirty: false, earliest_dial, backoff: MIN_BACKOFF }
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -51,7 +51,7 @@ impl Line {
         self.earliest_dial
     }
 
-    /// True if the line now needs a flush that it didn't need before.
+    /// True if the channel now needs a flush that it didn't need before.
     pub(super) fn queue(&mut self, message: &ToServer<&Request>) -> bool {
         if self.is_idle() {
             self.state = State::Waiting(Outbox::default());
@@ -64,7 +64,7 @@ impl Line {
         self.mark_dirty()
     }
 
-    /// True if the line now needs a flush that it didn't need before.
+    /// True if the channel now needs a flush that it didn't need before.
     pub(super) fn mark_dirty(&mut self) -> bool {
         matches!(self.state, State::Open { .. }) && !mem::replace(&mut self.dirty, true)
     }
@@ -115,9 +115,9 @@ impl Line {
         Ok(())
     }
 
-    pub(super) fn visit(&mut self) -> Result<(), LinkError> {
+    pub(super) fn tick(&mut self) -> Result<(), LinkError> {
         match &mut self.state {
-            State::Open { link, .. } => link.visit(),
+            State::Open { link, .. } => link.tick(),
             _ => Ok(()),
         }
     }

@@ -1,4 +1,4 @@
-//! What the store really holds of given packs, for checking a file system against it.
+//! Scrubbing: reading packs from the store to see what it really holds of them, for `fsck`.
 
 use deputy_proto::PackId;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -57,7 +57,7 @@ impl Condition {
 
 impl Store {
     /// Blocks. Collection goes on meanwhile, so a fault counts only if a file needs those bytes *afterwards*.
-    pub fn survey(
+    pub fn scrub(
         &self,
         packs: impl IntoIterator<Item = PackId>,
         depth: Depth,

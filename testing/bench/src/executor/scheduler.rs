@@ -14,10 +14,10 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::numbers::Numbers;
 use crate::tally::{Tally, Verdict};
 
-pub(super) struct Floor {
+pub(super) struct Scheduler {
     pub(super) pool: Pool,
     /// Indexed by key.
-    seats: Vec<Seat>,
+    clients: Vec<ClientState>,
     /// Tasks whose wait has ended. They go first, so that a latency is the file system's and not this queue's.
     pub(super) woken: VecDeque<ClientKey>,
     /// Tasks that gave way to the others.
@@ -28,14 +28,14 @@ pub(super) struct Floor {
     pub(super) verdict: Verdict,
     pub(super) tally: Tally,
     pub(super) start: Instant,
-    /// The levels that `tally` has taken account of, and when they were read.
-    sampled: (Instant, Levels),
+    /// The totals that `tally` has taken account of, and when they were read.
+    sampled: (Instant, Totals),
 }
 
 #[derive(Default)]
-pub(super) struct Seat {
+pub(super) struct ClientState {
     pub(super) waiting_since: Option<Instant>,
-    pub(super) outcome: Option<CallResult>,
+    pub(super) result: Option<CallResult>,
     /// Changes since the last sync.
     pub(super) unconfirmed: u64,
     /// Whether the client was evicted since its last sync, so that the model may be ahead of the truth.
@@ -46,19 +46,19 @@ pub(super) struct Seat {
 
 /// Counters that only rise.
 #[derive(Clone, Copy, Default)]
-struct Levels {
+struct Totals {
     committed_changes: u64,
     blocking_round_trips: u64,
     wire_bytes: u64,
     cpu: Duration,
 }
 
-impl Floor {
-    pub(super) fn new(pool: Pool) -> Floor {
+impl Scheduler {
+    pub(super) fn new(pool: Pool) -> Scheduler {
         let start = pool.now().instant;
-        Floor {
+        Scheduler {
             pool,
-            seats: Vec::new(),
+            clients: Vec::new(),
             woken: VecDeque::new(),
             busy: VecDeque::new(),
             sleepers: BinaryHeap::new(),
@@ -66,30 +66,30 @@ impl Floor {
             verdict: Verdict::default(),
             tally: Tally::default(),
             start,
-            sampled: (start, Levels::default()),
+            sampled: (start, Totals::default()),
         }
     }
 
-    pub(super) fn hire(&mut self, config: Config) -> ClientKey {
-        self.seats.push(Seat::default());
+    pub(super) fn add_client(&mut self, config: Config) -> ClientKey {
+        self.clients.push(ClientState::default());
         self.pool.add(config)
     }
 
-    pub(super) fn seat(&mut self, client: ClientKey) -> &mut Seat {
-        &mut self.seats[client.0 as usize]
+    pub(super) fn state(&mut self, client: ClientKey) -> &mut ClientState {
+        &mut self.clients[client.0 as usize]
     }
 
     /// Lets the clients talk to the servers, and wakes the tasks that can go on.
     pub(super) fn turn(&mut self) -> anyhow::Result<()> {
-        const LONGEST_NAP: Duration = Duration::from_millis(100);
+        const LONGEST_SLEEP: Duration = Duration::from_millis(100);
         const LONGEST_CALL: Duration = Duration::from_secs(120);
 
-        let nap = match self.sleepers.peek() {
+        let sleep = match self.sleepers.peek() {
             _ if !(self.woken.is_empty() && self.busy.is_empty()) => Duration::ZERO,
-            Some(Reverse((due, _))) => due.since(self.pool.now().instant).min(LONGEST_NAP),
-            None => LONGEST_NAP,
+            Some(Reverse((due, _))) => due.since(self.pool.now().instant).min(LONGEST_SLEEP),
+            None => LONGEST_SLEEP,
         };
-        self.pool.turn(nap)?;
+        self.pool.turn(sleep)?;
         while let Some((client, event)) = self.pool.poll_event() {
             self.on_event(client, event);
         }
@@ -102,7 +102,7 @@ impl Floor {
         }
         if now.since(self.start).as_secs() > self.sampled.0.since(self.start).as_secs() {
             self.sample();
-            let oldest = self.seats.iter().filter_map(|seat| seat.waiting_since).min();
+            let oldest = self.clients.iter().filter_map(|state| state.waiting_since).min();
             let is_stuck = oldest.is_some_and(|oldest| now.since(oldest) > LONGEST_CALL);
             anyhow::ensure!(!is_stuck, "a call has had no answer for {LONGEST_CALL:?}");
         }
@@ -121,18 +121,18 @@ impl Floor {
 
     pub(super) fn conclude(&mut self) -> (Verdict, Numbers) {
         let mut numbers = Numbers::default();
-        self.seats.iter_mut().for_each(|seat| numbers.merge(mem::take(&mut seat.numbers)));
+        self.clients.iter_mut().for_each(|state| numbers.merge(mem::take(&mut state.numbers)));
         (mem::take(&mut self.verdict), numbers)
     }
 
     fn on_event(&mut self, client: ClientKey, event: PoolEvent) {
         match event {
-            PoolEvent::Done { outcome, .. } => {
-                self.seat(client).outcome = Some(outcome);
+            PoolEvent::Done { outcome: result, .. } => {
+                self.state(client).result = Some(result);
                 self.woken.push_back(client);
             }
             PoolEvent::Notice(Notice::Evicted { shard, lost_records, .. }) => {
-                self.seat(client).evicted = true;
+                self.state(client).evicted = true;
                 self.verdict.evictions += 1;
                 self.verdict.note(format!("evicted from shard {shard}, losing {lost_records} records"));
             }
@@ -146,21 +146,21 @@ impl Floor {
 
     fn sample(&mut self) {
         let traffic = self.pool.dialer().traffic();
-        let mut levels = Levels {
+        let mut totals = Totals {
             wire_bytes: traffic.sent_bytes + traffic.received_bytes,
             cpu: clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
-            ..Levels::default()
+            ..Totals::default()
         };
-        for client in (0..self.seats.len() as u32).map(ClientKey) {
+        for client in (0..self.clients.len() as u32).map(ClientKey) {
             let counters = self.pool.core(client).counters();
-            levels.committed_changes += counters.saved_changes;
-            levels.blocking_round_trips += counters.blocking_round_trips;
+            totals.committed_changes += counters.saved_changes;
+            totals.blocking_round_trips += counters.blocking_round_trips;
         }
-        let (then, before) = mem::replace(&mut self.sampled, (self.pool.now().instant, levels));
+        let (then, before) = mem::replace(&mut self.sampled, (self.pool.now().instant, totals));
         let second = self.tally.second(then.since(self.start));
-        second.committed_changes += levels.committed_changes - before.committed_changes;
-        self.tally.blocking_round_trips += levels.blocking_round_trips - before.blocking_round_trips;
-        self.tally.wire_bytes += levels.wire_bytes - before.wire_bytes;
-        self.tally.cpu += levels.cpu - before.cpu;
+        second.committed_changes += totals.committed_changes - before.committed_changes;
+        self.tally.blocking_round_trips += totals.blocking_round_trips - before.blocking_round_trips;
+        self.tally.wire_bytes += totals.wire_bytes - before.wire_bytes;
+        self.tally.cpu += totals.cpu - before.cpu;
     }
 }

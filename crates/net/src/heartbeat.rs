@@ -1,0 +1,99 @@
+//! Finding dead connections: a machine that lost its power or its network says nothing, and nor does TCP.
+//!
+//! Each end ticks each link once a second, and sends a heartbeat if it has sent nothing since the last tick.
+//! Heartbeats are sent unasked, so a server that has stopped reading still shows that it is alive. Silence is
+//! counted in ticks and not in seconds, so a process that was itself paused does not take its peers for dead.
+
+use std::time::{Duration, Instant};
+
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// A live link is silent for at most two ticks.
+const MAX_SILENT_TICKS: u8 = 6;
+
+#[derive(Default)]
+pub(crate) struct Liveness {
+    sent: bool,
+    silent_ticks: u8,
+}
+
+impl Liveness {
+    pub(crate) fn received(&mut self) {
+        self.silent_ticks = 0;
+    }
+
+    pub(crate) fn sent(&mut self) {
+        self.sent = true;
+    }
+
+    /// Counts a tick, and says whether a heartbeat is due.
+    pub(crate) fn tick(&mut self) -> bool {
+        self.silent_ticks = self.silent_ticks.saturating_add(1);
+        !std::mem::take(&mut self.sent)
+    }
+
+    pub(crate) fn is_dead(&self) -> bool {
+        self.silent_ticks > MAX_SILENT_TICKS
+    }
+}
+
+/// When to tick each of a table of links: a slice at a time, so that heartbeats don't leave in one burst.
+pub struct TickSchedule {
+    due: Instant,
+    slice: usize,
+}
+
+impl TickSchedule {
+    const SLICES: usize = 10;
+
+    pub fn new(now: Instant) -> TickSchedule {
+        TickSchedule { due: now, slice: 0 }
+    }
+
+    pub fn due(&self) -> Instant {
+        self.due
+    }
+
+    /// Which of the table's `slots` to tick now, if any.
+    ///
+    /// A loop whose turns are slow makes up for the slices that it missed, or its heartbeats would come too late.
+    /// But it ticks no slot twice.
+    pub fn take(&mut self, now: Instant, slots: usize) -> impl Iterator<Item = usize> + use<> {
+        let (first, mut count) = (self.slice, 0);
+        while self.due <= now && count < Self::SLICES {
+            self.due += TICK_INTERVAL / Self::SLICES as u32;
+            count += 1;
+        }
+        if self.due <= now {
+            self.due = now + TICK_INTERVAL / Self::SLICES as u32;
+        }
+        self.slice = (first + count) % Self::SLICES;
+        (first..first + count).flat_map(move |slice| (slice % Self::SLICES..slots).step_by(Self::SLICES))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How often each of 25 slots is ticked in `turns` turns that are `gap_ms` apart.
+    fn ticks(gap_ms: u64, turns: u64) -> [u32; 25] {
+        let (start, mut counts) = (Instant::now(), [0; 25]);
+        let mut schedule = TickSchedule::new(start + Duration::from_millis(1));
+        for turn in 1..=turns {
+            let now = start + Duration::from_millis(turn * gap_ms);
+            schedule.take(now, counts.len()).for_each(|slot| counts[slot] += 1);
+        }
+        counts
+    }
+
+    #[test]
+    fn each_slot_is_ticked_once_a_second_in_quick_turns_and_in_slow_ones() {
+        assert_eq!(ticks(1, 7000), [7; 25]);
+        assert_eq!(ticks(700, 10), [7; 25]);
+    }
+
+    #[test]
+    fn a_pause_of_any_length_counts_as_one_tick() {
+        assert_eq!(ticks(60_000, 2), [2; 25]);
+    }
+}
