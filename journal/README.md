@@ -44,6 +44,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 **The kernel**
 - [Getting syncfs to the mount](syncfs.md)
 - [Letting the kernel cache](kernel-caches.md)
+- [When the kernel discards a file's attributes](discarded-attributes.md)
 - [Shared mappings and running programs](open-modes.md)
 - [Directories that another mount has moved](moved-directories.md)
 - [Where the serving thread runs](core-placement.md)

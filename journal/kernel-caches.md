@@ -16,6 +16,7 @@ the same instant pay that once.
 - **Invalidating an inode makes the kernel discard a getattr in flight**, size included, and a read then stops at the old end. So
   pages can't be dropped by invalidating before the reply, which was the first plan. Instead the getattr that precedes a read reports
   a different mtime, with no timeout, and the kernel drops the pages itself. No `stat` ever shows that time.
+  That is now only a fallback: [the kernel discards replies for other reasons too](discarded-attributes.md).
 - **A purge is such an invalidation too**, which we overlooked until a read gave EOF (see bugs.md). We can't know what is in flight, so
   we make the loss harmless: a file is invalidated only if the kernel trusts its attributes, for then it has the true size. That needs
   every answer with a timeout to be filed, so a file's attributes get none for 250 ms after an invalidation. A descriptor opened
@@ -40,7 +41,4 @@ These are races inside the kernel that a daemon can narrow and not close. None h
   between that reply and its retraction.
 - A caller gets no processor for more than 350 ms between being woken and filing its answer, and the right goes back after that.
 - Timeouts are in jiffies, which stand still while a machine is suspended: up to a second of stale answers after waking.
-- Two threads read one cached descriptor's file while another mount extends it. If the older getattr is filed while the newer is in
-  flight, the newer is discarded and that read is short. So is one whose caller stalls for over 250 ms before its getattr reaches
-  us, between two purges; or whose getattr meets the invalidation that retracts a late reply or follows the loss of a setuid bit.
-- Following another mount's move of a directory has [a file of its own](moved-directories.md).
+- [Replies that the kernel discards](discarded-attributes.md) and [following another mount's move of a directory](moved-directories.md) have files of their own.

@@ -10,6 +10,7 @@ use crate::invalidation::{Invalidation, Queue};
 use crate::moves::{Moves, Progress};
 use crate::names::Names;
 use crate::nodes::{Nodes, Occupants};
+use crate::refresh::Truncate;
 use crate::request::{CallKind, Dentry, FRONT_CACHE, NodeId, Request, Tid};
 
 /// After any input, and before the next, send an attribute invalidation for each node that
@@ -22,6 +23,7 @@ pub struct KernelCache {
     pub(crate) nodes: Nodes,
     pub(crate) moves: Moves,
     pub(crate) queue: Queue,
+    pub(crate) truncates: FxHashMap<Ino, Truncate>,
     /// Each thread's latest reply. A thread waits for each reply, so it has cached all earlier ones.
     pub(crate) last_replies: FxHashMap<Tid, Cacheable>,
     /// What the client core answered up to this time may have been purged since.
@@ -248,6 +250,7 @@ impl KernelCache {
             self.names.sweep(now);
             self.inodes.sweep(now);
             self.moves.sweep(now);
+            self.sweep_truncates(now);
             self.last_replies.retain(|_, reply| reply.until > now);
         }
     }

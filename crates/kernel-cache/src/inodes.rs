@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::pages::{DroppedBy, Pages};
 use crate::request::{FRONT_CACHE, SLACK};
+use crate::size::Size;
 
 #[derive(Default)]
 pub(crate) struct Inodes {
@@ -23,13 +24,36 @@ struct Inode {
     lookups: u64,
     attributes_until: Instant,
     pages: Pages,
+    /// Only for a regular file.
+    file: Option<File>,
     /// Open descriptors that can read or map the pages.
     readers: u32,
     /// One of those was open at an eviction, so each read must ask whether it has failed for good.
     was_open_at_eviction: bool,
 }
 
+/// What the client core last said of a file, and how much of that the kernel is sure to have.
+struct File {
+    version: u64,
+    size: Size,
+    /// Its mode, user and group.
+    access: (u16, u32, u32),
+    has_access: bool,
+}
+
 impl Inode {
+    fn observe(&mut self, now: Instant, Stat { attr, version, .. }: &Stat) {
+        self.pages.observe(*version);
+        if attr.kind == Kind::File {
+            let access = (attr.perm, attr.uid, attr.gid);
+            let new = || File { version: *version, size: Size::new(attr.size), access, has_access: true };
+            let file = self.file.get_or_insert_with(new);
+            file.size.offered(now, attr.size);
+            file.has_access &= file.access == access;
+            (file.version, file.access) = (*version, access);
+        }
+    }
+
     /// With no reader they do no harm, since the next `open` drops them.
     fn has_stale_pages(&self) -> bool {
         self.readers > 0 && !self.pages.are_good()
@@ -71,7 +95,7 @@ impl Inodes {
     /// `stat` is about to be sent, with `timeout` if the result allows.
     pub(crate) fn describe(&mut self, now: Instant, stat: &Stat, timeout: Duration) -> Caching {
         let inode = self.all.entry(stat.ino).or_default();
-        inode.pages.observe(stat.version);
+        inode.observe(now, stat);
         if timeout.is_zero() {
             return Caching::Refused;
         }
@@ -86,6 +110,59 @@ impl Inodes {
         let lifetime = if stat.attr.kind == Kind::File { timeout + SLACK } else { FRONT_CACHE };
         inode.attributes_until = inode.attributes_until.max(now + lifetime);
         Caching::Allowed
+    }
+
+    fn file_mut(&mut self, ino: Ino) -> Option<&mut File> {
+        self.all.get_mut(&ino)?.file.as_mut()
+    }
+
+    pub(crate) fn size(&self, ino: Ino) -> Option<Size> {
+        Some(self.all.get(&ino)?.file.as_ref()?.size)
+    }
+
+    pub(crate) fn size_mut(&mut self, ino: Ino) -> Option<&mut Size> {
+        Some(&mut self.file_mut(ino)?.size)
+    }
+
+    /// `stat` may be sent. For a file, returns the kernel's size and whether it is sure to have the right mode and owner.
+    pub(crate) fn observe(&mut self, now: Instant, stat: &Stat) -> Option<(Size, bool)> {
+        self.all.get_mut(&stat.ino)?.observe(now, stat);
+        self.file_mut(stat.ino).map(|file| (file.size, file.has_access))
+    }
+
+    /// Whether the kernel had the file's true size before this mount's call that ended with `stat`.
+    pub(crate) fn has_true_size(&self, stat: &Stat) -> bool {
+        let file = self.all.get(&stat.ino).and_then(|inode| inode.file.as_ref());
+        file.is_some_and(|file| file.version == stat.version && file.size.is_exact())
+    }
+
+    pub(crate) fn attributes_set(&mut self, ino: Ino, is_truncate: bool) {
+        if let Some(file) = self.file_mut(ino) {
+            file.has_access = true;
+            if is_truncate {
+                file.size.truncated();
+            }
+        }
+    }
+
+    pub(crate) fn kernel_has(&mut self, ino: Ino, size: u64) -> bool {
+        self.file_mut(ino).is_none_or(|file| {
+            file.has_access = true;
+            file.size.seen(size)
+        })
+    }
+
+    /// If the pages are to be dropped, returns the state that they are in meanwhile.
+    pub(crate) fn begin_refresh(&mut self, ino: Ino) -> Option<Pages> {
+        let inode = self.all.get_mut(&ino).filter(|inode| inode.has_stale_pages())?;
+        inode.pages = Pages::Dropping { version: inode.file.as_ref()?.version, by: DroppedBy::Refresh };
+        Some(inode.pages)
+    }
+
+    pub(crate) fn end_refresh(&mut self, ino: Ino, pages: Option<Pages>) {
+        if let Some(inode) = self.all.get_mut(&ino).filter(|inode| Some(inode.pages) == pages) {
+            inode.pages.dropped_by(DroppedBy::Refresh);
+        }
     }
 
     /// Whether the kernel may have sent a request, which reached us at `began`, before we last invalidated `ino`.

@@ -13,9 +13,11 @@
 //!   which would undo the invalidation. So an invalidation first waits for those threads.
 //! - **The mount is paused between choosing a timeout and sending it.** The kernel counts from arrival. So timeouts are
 //!   [`SLACK`] shorter than allowed, and a reply that took longer than that is invalidated at once.
-//! - **An invalidation overtakes the getattr before a read.** The kernel then discards that reply, and the read stops at
-//!   the old size. So a file is invalidated only while the kernel has its true size, which is after a reply with a
-//!   timeout. And a reply that the last invalidation may have overtaken gets no timeout.
+//! - **A write, a truncate or another reply overtakes a getattr.** The kernel then discards that reply, and goes on with
+//!   the size and pages that it had. So it is given those by other means first: see `refresh.rs`.
+//! - **An invalidation does the same,** to a getattr that may be for a permission check. So a file is invalidated only while
+//!   the kernel has its true attributes, which is after a reply with a timeout. And a reply that the last invalidation
+//!   may have overtaken gets no timeout.
 //! - **A rename moves a dentry with the time that it has left,** perhaps after a purge of its new directory.
 //! - **The kernel can't always follow another mount's move of a directory:** see `nodes.rs` and `moves.rs`.
 
@@ -26,10 +28,13 @@ mod moves;
 mod names;
 mod nodes;
 mod pages;
+mod refresh;
 mod reply;
 mod request;
+mod size;
 
 pub use cache::{KernelCache, Rename, Rmdir};
 pub use invalidation::{Invalidation, Notification};
+pub use refresh::{BeforeGetattr, Raise, Refresh, Truncate};
 pub use reply::{BeforeRead, Entry, Reply};
 pub use request::{CallKind, Dentry, FRONT_CACHE, NodeId, Request, SLACK, Tid};

@@ -25,6 +25,7 @@ pub(crate) enum Pages {
 pub(crate) enum DroppedBy {
     Open(Handle),
     Invalidation,
+    Refresh,
 }
 
 impl Pages {

@@ -8,6 +8,7 @@ use deputy_proto::{Instant, Kind};
 
 use crate::cache::{Cacheable, KernelCache, Rename};
 use crate::inodes::Caching;
+use crate::refresh::Truncate;
 use crate::request::{Dentry, FRONT_CACHE, NodeId, Request, SLACK};
 
 /// A reply in the making. Call the methods for what it says, send it, and then call [`sent`](Self::sent).
@@ -93,11 +94,28 @@ impl Reply<'_> {
         (!must_wait).then(|| self.attributes(node, stat))
     }
 
-    /// The read may be served from cached pages, so this is the last chance to have them dropped.
+    /// The read may be served from cached pages. If a refresh was not possible, this is the last chance to have them dropped.
     pub fn getattr_before_read(&mut self, stat: &Stat) -> BeforeRead {
         let attr_timeout = self.attributes(NodeId::of(stat.ino), stat);
         let must_alter_mtime = self.cache.inodes.has_stale_pages(stat.ino) && Defence::AlterMtime.is_on();
         BeforeRead { attr_timeout, must_alter_mtime }
+    }
+
+    /// The kernel takes these attributes whatever has come between. Returns their timeout, or `None` if the reply must
+    /// wait while the file's size [is being raised](KernelCache::is_being_raised).
+    pub fn setattr(&mut self, node: NodeId, stat: &Stat, is_truncate: bool) -> Option<Duration> {
+        if is_truncate && self.cache.is_being_raised(stat.ino) {
+            return None;
+        }
+        let had_true_size = self.cache.inodes.has_true_size(stat);
+        let timeout = self.attributes(node, stat);
+        self.cache.inodes.attributes_set(stat.ino, is_truncate);
+        if is_truncate && had_true_size {
+            self.cache.truncates.remove(&stat.ino);
+        } else if is_truncate {
+            self.cache.truncates.insert(stat.ino, Truncate::Answered(self.request.thread, self.now));
+        }
+        Some(timeout)
     }
 
     /// For any other reply with attributes. Returns their timeout.

@@ -66,6 +66,16 @@ impl Cache {
         let _ = self.notify(Notification::Attributes(node));
     }
 
+    /// Waits for pages that are being read or written.
+    pub(crate) fn invalidate_pages(&self, node: NodeId) -> io::Result<()> {
+        self.notify(Notification::AttributesAndPages(node))
+    }
+
+    /// Waits until `thread` has acted on the reply that it was last sent.
+    pub(crate) fn await_recipient(&self, thread: Tid) {
+        await_recipients(&[thread], now() + FRONT_CACHE);
+    }
+
     fn notify(&self, notification: Notification<'_>) -> io::Result<()> {
         let notifier = self.notifier.wait();
         match notification {

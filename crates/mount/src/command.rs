@@ -81,7 +81,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let mount = start(&args, &cluster, config, view.clone())?;
     let (mut connection, session) = Connection::open(transport, args.restrictions, Adapter(mount))?;
-    mount.connect(Device::new(session.as_fd().try_clone_to_owned()?));
+    mount.connect(Device::new(session.as_fd().try_clone_to_owned()?), connection.device());
     control::serve(connection.device(), mount.driver.clone(), view.clone())?;
     mount.cache.start_invalidating(session.notifier(), &mount.driver)?;
     if !args.no_follow

@@ -1,10 +1,17 @@
 //! What can be found out about the thread that made a request.
 
+use std::fs::{self, DirEntry};
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use deputy_kernel_cache::Tid;
+use deputy_proto::Ino;
 use procfs::process::Process;
+use rustix::fs::{Mode, OFlags, open};
 use rustix::thread::CapabilitySet;
+
+use crate::kernel::DeviceNumber;
 
 /// A thread's id. The kernel gives 0 for one outside our process namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -66,6 +73,19 @@ impl Task {
     /// The core that it last ran on. Waits as [`busy_time`](Self::busy_time) does.
     pub(crate) fn core(self) -> Option<usize> {
         self.process()?.stat().ok()?.processor?.try_into().ok()
+    }
+
+    /// An `O_PATH` descriptor for one of its open files. Waits as [`busy_time`](Self::busy_time) does.
+    pub(crate) fn find_open_file(self, device: DeviceNumber, ino: Ino) -> Option<OwnedFd> {
+        let (dir, line) =
+            (PathBuf::from(format!("/proc/{0}/task/{0}", self.0)), format!("\nino:\t{}\n", ino.0));
+        // Its other files may be on a file system that hangs, so they are not touched.
+        let has_number =
+            |info: &DirEntry| fs::read_to_string(info.path()).is_ok_and(|info| info.contains(&line));
+        let link = |info: DirEntry| dir.join("fd").join(info.file_name());
+        let links = fs::read_dir(dir.join("fdinfo")).ok()?.flatten().filter(has_number).map(link);
+        let mut files = links.flat_map(|link| open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()));
+        files.find(|file| DeviceNumber::of_file(file.as_fd()) == Ok(device))
     }
 
     fn run_time(self) -> Option<Duration> {

@@ -23,6 +23,7 @@ mod recovery;
 mod s3;
 mod servers;
 mod shards;
+mod sizes;
 mod space;
 mod subdir;
 mod tools;

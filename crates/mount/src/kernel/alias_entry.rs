@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use deputy_client::{CallId, Stat};
 use deputy_kernel_cache::Entry;
@@ -17,6 +17,12 @@ const REPLY_BYTES: u32 = 16 + 128;
 
 /// The connection's device, for writing.
 pub(crate) struct Device(File);
+
+impl AsFd for Device {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
 
 impl Device {
     pub(crate) fn new(device: OwnedFd) -> Device {

@@ -90,7 +90,7 @@ impl Connection {
         let mount = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
 
         let session = Session::from_fd(filesystem, device.into(), SessionACL::All, Default::default())?;
-        let id = DeviceNumber::of(mount.as_fd(), Path::new(""))?;
+        let id = DeviceNumber::of_file(mount.as_fd())?;
         let guardian = Guardian::start(id.0)
             .inspect_err(|error| tracing::warn!(%error, "if killed, this mount may need `umount -f`"))
             .ok();
@@ -181,6 +181,10 @@ impl fmt::Display for DeviceNumber {
 impl DeviceNumber {
     pub(crate) fn at(path: &Path) -> Result<DeviceNumber, Errno> {
         DeviceNumber::of(CWD, path)
+    }
+
+    pub(crate) fn of_file(file: BorrowedFd<'_>) -> Result<DeviceNumber, Errno> {
+        DeviceNumber::of(file, Path::new(""))
     }
 
     /// Asks no daemon.

@@ -5,6 +5,7 @@ mod attr;
 mod connection;
 mod guardian;
 mod loop_device;
+mod raise_size;
 mod syncfs;
 
 pub(crate) use alias_entry::Device;

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use deputy_client::{Handle, SetAttr, Stat, op};
-use deputy_kernel_cache::NodeId;
+use deputy_kernel_cache::{BeforeGetattr, NodeId};
 use deputy_proto::{Ino, Kind, Space};
 use fuser::{Errno, ReplyAttr, ReplyStatfs};
 
@@ -38,35 +38,70 @@ impl Mount {
     ) {
         self.call(origin.about(node), op::GetAttr { ino: self.cache.ino(node) }, move |outcome| {
             let stat = or_refuse!(outcome, reply);
-            if let Some(handle) = handle {
-                return self.before_read(origin, stat, handle, reply);
-            }
-            self.cache.reply(origin.request, |cache| {
-                if let Some(timeout) = cache.getattr(node, &stat) {
-                    return reply.attr(&timeout, &file_attr(&stat));
-                }
-                self.defer(move || {
-                    while self.cache.with(|cache| cache.has_stale_names(now(), node)) {
-                        thread::sleep(POLL_INTERVAL);
-                    }
-                    self.getattr(origin, node, None, reply);
-                });
+            let Some(handle) = handle else { return self.prepare_getattr(origin, node, None, stat, reply) };
+            // The read may be served from cached pages, so this is the last chance to fail it.
+            self.cache.with(|cache| cache.handle_used(stat.ino, handle));
+            self.call(origin, op::Flush { handle }, move |outcome| match outcome {
+                Err(errno) => reply.error(errno),
+                Ok(_) => self.prepare_getattr(origin, node, Some(handle), stat, reply),
             });
         });
     }
 
-    /// The read may be served from cached pages, so this is the last chance to fail it or to drop them.
-    fn before_read(&'static self, origin: Origin, stat: Stat, handle: Handle, reply: ReplyAttr) {
-        self.cache.with(|cache| cache.handle_used(stat.ino, handle));
-        self.call(origin, op::Flush { handle }, move |outcome| match outcome {
-            Err(errno) => reply.error(errno),
-            Ok(_) => self.cache.reply(origin.request, |cache| {
-                let (before_read, mut attr) = (cache.getattr_before_read(&stat), file_attr(&stat));
+    /// Makes sure that no harm is done if the kernel discards the reply.
+    fn prepare_getattr(
+        &'static self,
+        mut origin: Origin,
+        node: NodeId,
+        handle: Option<Handle>,
+        stat: Stat,
+        reply: ReplyAttr,
+    ) {
+        let (request, waiter) = (origin.request, Task::from(origin.request.thread));
+        match self.cache.with(|cache| cache.before_getattr(now(), request, &stat, handle.is_some())) {
+            BeforeGetattr::Nothing => self.answer_getattr(origin, node, handle, stat, reply),
+            BeforeGetattr::AwaitTruncate => self.defer(move || {
+                if !self.await_truncate(stat.ino, waiter) {
+                    return reply.error(Errno::EINTR);
+                }
+                origin.request.began = now();
+                self.getattr(origin, node, handle, reply);
+            }),
+            BeforeGetattr::Refresh { must_stat } => self.defer(move || {
+                if self.refresh(&stat, waiter, must_stat) {
+                    return reply.attr(&Duration::ZERO, &file_attr(&stat));
+                }
+                self.answer_getattr(origin, node, handle, stat, reply);
+            }),
+        }
+    }
+
+    fn answer_getattr(
+        &'static self,
+        origin: Origin,
+        node: NodeId,
+        handle: Option<Handle>,
+        stat: Stat,
+        reply: ReplyAttr,
+    ) {
+        let mut attr = file_attr(&stat);
+        self.cache.reply(origin.request, |cache| {
+            if handle.is_some() {
+                let before_read = cache.getattr_before_read(&stat);
                 if before_read.must_alter_mtime {
                     attr.mtime += Duration::from_nanos(origin.id.0);
                 }
-                reply.attr(&before_read.attr_timeout, &attr);
-            }),
+                return reply.attr(&before_read.attr_timeout, &attr);
+            }
+            if let Some(timeout) = cache.getattr(node, &stat) {
+                return reply.attr(&timeout, &attr);
+            }
+            self.defer(move || {
+                while self.cache.with(|cache| cache.has_stale_names(now(), node)) {
+                    thread::sleep(POLL_INTERVAL);
+                }
+                self.getattr(origin, node, None, reply);
+            });
         });
     }
 
@@ -90,16 +125,45 @@ impl Mount {
         };
         // This is how `chown(-1, -1)` arrives, and the kernel's own wish to drop privileges.
         let is_empty = changes == fuser::SetAttr::default();
+        let is_truncate = set.size.is_some();
+        if is_truncate {
+            self.cache.with(|cache| cache.begin_truncate(ino));
+        }
+        let fail = move |reply: ReplyAttr, errno| {
+            if is_truncate {
+                self.cache.with(|cache| cache.truncate_failed(ino));
+            }
+            reply.error(errno);
+        };
         self.unprivileged_perm(origin, ino, drop_privileges || is_empty, move |perm| {
             let set = match perm {
                 Ok(perm) => SetAttr { perm: set.perm.or(perm), ..set },
-                Err(errno) => return reply.error(errno),
+                Err(errno) => return fail(reply, errno),
             };
-            self.call(origin, op::SetAttr { ino, handle, set }, move |outcome| {
-                let stat = or_refuse!(outcome, reply);
-                self.cache.reply(origin.request, |cache| {
-                    reply.attr(&cache.attributes(node, &stat), &file_attr(&stat))
-                });
+            self.call(origin, op::SetAttr { ino, handle, set }, move |outcome| match outcome {
+                Ok(stat) => self.answer_setattr(origin, node, stat, is_truncate, reply),
+                Err(errno) => fail(reply, errno),
+            });
+        });
+    }
+
+    fn answer_setattr(
+        &'static self,
+        origin: Origin,
+        node: NodeId,
+        stat: Stat,
+        is_truncate: bool,
+        reply: ReplyAttr,
+    ) {
+        self.cache.reply(origin.request, |cache| {
+            if let Some(timeout) = cache.setattr(node, &stat, is_truncate) {
+                return reply.attr(&timeout, &file_attr(&stat));
+            }
+            self.defer(move || {
+                while self.cache.with(|cache| cache.is_being_raised(stat.ino)) {
+                    thread::sleep(POLL_INTERVAL);
+                }
+                self.answer_setattr(origin, node, stat, is_truncate, reply);
             });
         });
     }

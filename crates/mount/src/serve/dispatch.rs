@@ -241,10 +241,9 @@ impl Filesystem for Adapter {
         owner: Option<fuser::LockOwner>,
         reply: ReplyData,
     ) {
-        self.0.cache.with(|cache| cache.handle_used(Ino(ino.0), Handle(file.0)));
         // Only a read that bypasses the page cache is any one process's.
         let call = op::Read { handle: Handle(file.0), offset, len, fills_pages: owner.is_none() };
-        self.0.read(self.0.origin(request), call, reply);
+        self.0.read(self.0.origin(request), Ino(ino.0), call, reply);
     }
 
     fn write(
@@ -267,14 +266,21 @@ impl Filesystem for Adapter {
     fn fallocate(
         &self,
         request: &Request,
-        _: INodeNo,
+        ino: INodeNo,
         file: FileHandle,
         offset: u64,
         len: u64,
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.0.allocate(self.0.origin(request), Handle(file.0), offset, len, mode, reply);
+        self.0.allocate(
+            self.0.origin(request),
+            Ino(ino.0),
+            Handle(file.0),
+            offset..offset + len,
+            mode,
+            reply,
+        );
     }
 
     fn flush(

@@ -4,6 +4,7 @@
 //! recall. Reads use the page cache, unless the descriptor must not be mapped.
 
 use std::io::IoSlice;
+use std::ops::Range;
 
 use bytes::Bytes;
 use deputy_client::{Allocation, Created, Handle, Opened, Piece, Position, Stat, op};
@@ -96,9 +97,15 @@ impl Mount {
         self.driver.close(handle);
     }
 
-    pub(super) fn read(&'static self, origin: Origin, call: op::Read, reply: ReplyData) {
-        self.call(origin, call, |outcome| {
+    pub(super) fn read(&'static self, origin: Origin, ino: Ino, call: op::Read, reply: ReplyData) {
+        let op::Read { handle, offset, len, fills_pages } = call;
+        self.cache.with(|cache| cache.handle_used(ino, handle));
+        self.call(origin, call, move |outcome| {
             let pieces = or_refuse!(outcome, reply);
+            let got: u64 = pieces.iter().map(length).sum();
+            if fills_pages && got < len.into() {
+                self.cache.with(|cache| cache.read_short(ino, offset + got));
+            }
             send_pieces(&pieces, reply);
         });
     }
@@ -114,7 +121,11 @@ impl Mount {
             false => Position::At(offset),
         };
         let finish = move |outcome: Result<(), Errno>| match outcome {
-            Ok(()) => reply.written(len),
+            Ok(()) if is_mapped_page => reply.written(len),
+            Ok(()) => self.pace_write(ino, move || {
+                self.cache.with(|cache| cache.written(ino, offset + u64::from(len)));
+                reply.written(len);
+            }),
             Err(errno) => {
                 if is_mapped_page {
                     // The program may never call msync.
@@ -146,9 +157,9 @@ impl Mount {
     pub(super) fn allocate(
         &'static self,
         origin: Origin,
+        ino: Ino,
         handle: Handle,
-        offset: u64,
-        len: u64,
+        Range { start: offset, end }: Range<u64>,
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
@@ -160,7 +171,13 @@ impl Mount {
             zero: mode
                 .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
         };
-        self.acknowledge(origin, op::Allocate { handle, offset, len, how }, reply);
+        self.call(origin, op::Allocate { handle, offset, len: end - offset, how }, move |outcome| {
+            or_refuse!(outcome, reply);
+            if how.extend {
+                self.cache.with(|cache| cache.written(ino, end));
+            }
+            reply.ok();
+        });
     }
 }
 
@@ -171,6 +188,13 @@ pub(super) struct Write {
     pub(super) data: Bytes,
     pub(super) how: WriteFlags,
     pub(super) flags: OpenFlags,
+}
+
+fn length(piece: &Piece) -> u64 {
+    match *piece {
+        Piece::Bytes(ref bytes) => bytes.len() as u64,
+        Piece::Zeros(len) | Piece::Packed { len, .. } => len.into(),
+    }
 }
 
 fn send_pieces(pieces: &[Piece], reply: ReplyData) {

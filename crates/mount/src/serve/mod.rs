@@ -20,6 +20,7 @@ mod leaving;
 mod listings;
 mod locks;
 mod names;
+mod refresh;
 mod translate;
 
 use std::sync::OnceLock;
@@ -36,7 +37,7 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use self::dispatch::Adapter;
 use crate::cache::{Cache, now};
-use crate::kernel::Device;
+use crate::kernel::{Device, DeviceNumber};
 use crate::placement::Placement;
 use crate::task::Task;
 
@@ -48,6 +49,8 @@ pub(crate) struct Mount {
     /// The kernel's threads bound them.
     calls: Mutex<FxHashMap<CallId, Pending>>,
     device: OnceLock<Device>,
+    device_number: OnceLock<DeviceNumber>,
+    own_stats: refresh::OwnStats,
     listings: listings::Listings,
     lockers: locks::Lockers,
     departure: leaving::Departure,
@@ -86,14 +89,17 @@ impl Mount {
             placement: Placement::default(),
             calls: Mutex::default(),
             device: OnceLock::new(),
+            device_number: OnceLock::new(),
+            own_stats: refresh::OwnStats::default(),
             listings: listings::Listings::default(),
             lockers: locks::Lockers::default(),
             departure: leaving::Departure::new(save_timeout),
         }
     }
 
-    pub(crate) fn connect(&self, device: Device) {
+    pub(crate) fn connect(&self, device: Device, number: DeviceNumber) {
         self.device.get_or_init(|| device);
+        self.device_number.get_or_init(|| number);
     }
 
     fn place(&self, dentry: &Dentry) -> Place {

@@ -1,0 +1,176 @@
+//! Another mount changes a file, and then several threads of this one use it at once.
+//!
+//! The kernel discards the reply to a getattr if a write, a truncate or another reply comes between, and goes on with
+//! the size and pages that it had.
+
+use std::fs::{File, Permissions};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use deputy_local::Node;
+use rustix::fs::{SeekFrom, seek};
+
+use crate::harness::{TestCluster, under_load};
+
+const OLD: [u8; 200] = [b'o'; _];
+/// What the other mount leaves in the file.
+const LONGER: &[u8] = &[b'n'; 300];
+const SHORTER: &[u8] = &[b'n'; 100];
+const AS_LONG: &[u8] = &[b'n'; 200];
+
+/// One file, open on two mounts.
+struct Shared {
+    here: File,
+    there: File,
+    cluster: TestCluster,
+}
+
+impl Shared {
+    fn new() -> Shared {
+        let cluster = TestCluster::up("--mounts 2");
+        let open = |k| {
+            let mut options = File::options();
+            options.read(true).write(true).create(true).open(cluster.mount(k).join("file")).unwrap()
+        };
+        Shared { here: open(0), there: open(1), cluster }
+    }
+
+    /// Leaves this mount's kernel with the size and pages of [`OLD`], and the file with `new`.
+    fn change_there(&self, new: &[u8]) {
+        rewrite(&self.here, &OLD);
+        assert_eq!(read(&self.here), OLD);
+        rewrite(&self.there, new);
+    }
+
+    /// Has both calls wait for the other mount's right, so that they are answered together.
+    fn together<T: Send>(&self, first: impl FnOnce() -> T + Send, second: impl FnOnce() -> T + Send) {
+        self.cluster.pause(&[Node::Mount(1)]);
+        thread::scope(|scope| {
+            scope.spawn(first);
+            sleep(Duration::from_millis(10));
+            scope.spawn(second);
+            sleep(Duration::from_millis(10));
+            self.cluster.resume(&[Node::Mount(1)]);
+        });
+    }
+
+    /// Runs `look` beside `call`, which changes nothing, in both orders. Each is given the file's true contents.
+    fn race(&self, news: &[&[u8]], call: fn(&File, &[u8]), look: fn(&File, &[u8])) {
+        for _ in 0..10 {
+            for new in news {
+                let (call, look) = (|| call(&self.here, new), || look(&self.here, new));
+                self.change_there(new);
+                self.together(call, look);
+                self.change_there(new);
+                self.together(look, call);
+            }
+        }
+    }
+}
+
+fn rewrite(file: &File, contents: &[u8]) {
+    file.write_all_at(contents, 0).unwrap();
+    truncate(file, contents);
+}
+
+fn read(file: &File) -> Vec<u8> {
+    let mut bytes = vec![0; 1 << 16];
+    let len = file.read_at(&mut bytes, 0).unwrap();
+    bytes.truncate(len);
+    bytes
+}
+
+fn truncate(file: &File, contents: &[u8]) {
+    file.set_len(contents.len() as u64).unwrap();
+}
+
+fn write_first_byte(file: &File, contents: &[u8]) {
+    file.write_all_at(&contents[..1], 0).unwrap();
+}
+
+fn write_last_byte(file: &File, contents: &[u8]) {
+    file.write_all_at(&contents[..1], contents.len() as u64 - 1).unwrap();
+}
+
+fn check_read(file: &File, contents: &[u8]) {
+    assert_eq!(String::from_utf8_lossy(&read(file)), String::from_utf8_lossy(contents));
+}
+
+fn check_stat(file: &File, contents: &[u8]) {
+    assert_eq!(file.metadata().unwrap().len(), contents.len() as u64);
+}
+
+fn check_seek(file: &File, contents: &[u8]) {
+    assert_eq!(seek(file, SeekFrom::End(0)).unwrap(), contents.len() as u64);
+}
+
+#[test]
+fn a_stat_beside_a_truncate_has_the_other_mounts_size() {
+    Shared::new().race(&[LONGER, SHORTER], truncate, check_stat);
+}
+
+#[test]
+fn a_read_beside_a_truncate_has_the_other_mounts_bytes() {
+    Shared::new().race(&[LONGER, SHORTER, AS_LONG], truncate, check_read);
+}
+
+#[test]
+fn a_read_beside_a_write_has_the_other_mounts_bytes() {
+    let shared = Shared::new();
+    shared.race(&[LONGER, SHORTER, AS_LONG], write_first_byte, check_read);
+    shared.race(&[LONGER], write_last_byte, check_read);
+}
+
+#[test]
+fn a_read_beside_a_read_has_the_other_mounts_bytes() {
+    Shared::new().race(&[LONGER, SHORTER, AS_LONG], check_read, check_read);
+}
+
+#[test]
+fn a_read_or_seek_amid_ceaseless_writes_has_the_other_mounts_size() {
+    let shared = Shared::new();
+    let write = |_| write_first_byte(&shared.here, LONGER);
+    under_load(1, write, || {
+        for round in 0..200 {
+            let new = [LONGER, SHORTER][round % 2];
+            rewrite(&shared.there, new);
+            // By then the writer has the right back, and is at full speed.
+            sleep(Duration::from_millis(10));
+            [check_read, check_seek][round / 2 % 2](&shared.here, new);
+        }
+    });
+}
+
+#[test]
+fn threads_that_read_a_file_see_all_that_another_mount_has_appended() {
+    let (shared, written) = (Shared::new(), AtomicUsize::new(0));
+    let check = |_| {
+        let (before, bytes) = (written.load(SeqCst), read(&shared.here));
+        assert!(bytes.len() >= before, "read {} bytes of {before}", bytes.len());
+        assert_eq!(bytes.iter().position(|&byte| byte != b'n'), None);
+    };
+    under_load(4, check, || {
+        for offset in 0..3000 {
+            shared.there.write_all_at(b"n", offset as u64).unwrap();
+            written.store(offset + 1, SeqCst);
+            sleep(Duration::from_micros(500));
+        }
+    });
+}
+
+/// Telling the kernel a size makes it discard attributes that are on their way, and it checks permissions by those.
+#[test]
+fn a_mode_that_changed_with_the_size_reaches_the_kernel() {
+    let shared = Shared::new();
+    for (look, mode) in [(check_stat as fn(&File, &[u8]), 0o600), (check_read, 0o640)] {
+        shared.change_there(LONGER);
+        shared.there.set_permissions(Permissions::from_mode(mode)).unwrap();
+        look(&shared.here, LONGER);
+        let flags = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
+        let cached = rustix::fs::statx(&shared.here, "", flags, rustix::fs::StatxFlags::MODE).unwrap();
+        assert_eq!(u32::from(cached.stx_mode) & 0o777, mode);
+    }
+}
