@@ -98,21 +98,24 @@ showed the mount answering with the right size. Trying its neighbours found wors
 
 ## Planted bugs
 
-`scripts/planted-bugs`, seed 1, on four cores, with a debug build of the change that dropped `EBUSY`. A run is judged every 30 s, so that is the least.
+`make planted-bugs` at dd645b5, seed 1, on a busy machine. A run is judged every 30 s, so that is the least.
 
 | Bug | `--storms` | Caught after | As |
 |---|---|---|---|
-| AnswerBeforeSync | all | 123 s | Saved, Loud or Fresh: a change is missing after its sync succeeded |
-| ReorderReplay | all | 123 s | Prefix |
-| SkipRecall | all | 33 s | Fresh or Loud: a change is missing that no sync reported lost |
-| SwallowError | all | 32 s | The same |
-| ReuseRange | all | 64 s | Unique |
-| ReportLossOnce | `losses` | 32 s | Saved, Loud or Fresh: a `syncfs` succeeded after an error, with no loss accepted |
-| AnswerBehindStore | `store-alone` | 33 s | A lookup of a saved name waited 9.2 s for the store |
-| RestartRecallTimeout | `elections` | 63 s | A lookup waited 15.4 s |
-| KeepUnreachableLeader | `hidden-leader` | 33 s | A listing waited out the whole fault |
-| KeepDeadVoter | `second-restart` | 63 s | A lookup waited 21.8 s, until the first server was back |
-| StaleDirTimes | all | 33 s | A directory changed, but not its mtime |
+| AnswerBeforeSync | all | 95 s | Saved |
+| ReorderReplay | all | 33 s | Prefix |
+| SkipRecall | all | 34 s | Fresh |
+| SwallowError | all | 33 s | Loud |
+| ReuseRange | all | 93 s | Unique |
+| ReportLossOnce | `losses` | 32 s | Loud |
+| AnswerBehindStore | `store-alone` | 32 s | A read of what was saved waited 9.1 s for the store |
+| RestartRecallTimeout | `elections` | 62 s | A reader waited 14.4 s while every shard served |
+| KeepUnreachableLeader | `hidden-leader` | 33 s | A reader waited 10.6 s beyond the 10 s for going on without a server |
+| KeepDeadVoter | `second-restart` | 63 s | A reader waited 16.8 s beyond the second server's recovery |
+| StaleDirTimes | all | 34 s | A directory changed, but not its mtime |
+
+The three bugs of waiting share their heading with [what is still open](#with-the-strict-rules), so the script could pass by luck. We read the stories of
+an earlier run, and each showed the planted cause. The other variants of `Bug` are not run here.
 
 From outside, a change that was lost looks like one that a stale cache hides, so two headings name several promises. A bug may also
 break another promise first. The script once accepted that; it now runs on until the bug's own promise is named.
@@ -169,7 +172,7 @@ Those under an hour were stopped for a newer commit, without the final read-back
 
 Four earlier runs of 9 to 32 minutes, on an overloaded machine, all failed (14a6b56 to 2c17515; 1,739 faults).
 
-### The final code
+### The last runs with the old rules
 
 Commit 1367715, with the same seeds. The two hours shared one 32-core machine, at times with `make test`; the others had eight cores each.
 Each run ended with a power cut on everything, the read-back and `fsck`, and passed.
@@ -186,3 +189,23 @@ A seed fixes the faults but not how they meet the load, and each bug of 7dfabc2 
 are modest evidence that the last fixes work, and do not show that no bug as rare is left.
 
 `make demo` and `make test` (454 tests) passed from a fresh clone. Since 1367715 only tests, documents, an example and two lines of the judge have changed.
+
+### With the strict rules
+
+Two to four checks at once on each of eight four-core machines, some beside busy loops and writers; debug builds, and a different seed each.
+
+| Code | Runs | Clean | Reads that waited over 6 s | Other violations |
+|---|---|---|---|---|
+| A draft of 3393b9a | 16 of 150 s, 20 of 330 s | 8 | 95, up to 11.7 s | 1 stale mtime; 3 evictions that the rule on short silences now allows |
+| 3393b9a | 20 of 360 s, 2,646 faults | 14 | 8, up to 10.4 s | none |
+| f891afb | 22 of 480 s, 3,840 faults | 15 | 12, up to 8.9 s | none |
+
+**So Deputy does not yet keep the bound on a reader's wait.** At f891afb these were open:
+
+- When mounts fail one after another, a writer sits out the lease of each. A reader waits behind that writer, at the shard, or on the kernel's lock of the
+  directory if they share a mount. The later victims had mostly been waiting for the same right, and got it after they had failed.
+- A mount that one shard has evicted gets a new timeout at the next.
+- Twice a reader seemed to start its wait again with a new leader. One of those was the minute that `make test` runs, in one run of 25.
+- A `stat` or `read` uses the old size while another process on its mount truncates or writes the file ([above](#a-failure-whose-output-was-lost)).
+- Once, a directory kept its mtime after an `unlink` on the same mount. An `fstat` had been under way across the `unlink`, and the kernel seems to have
+  cached its answer afterwards. 11,936 tries in a loop did not repeat it.
