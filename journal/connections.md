@@ -49,3 +49,14 @@ TCP's keepalive is answered by the kernel of a paused process, and a ping would 
 shard. So each end sends heartbeats unasked, and gives up after six or seven seconds of silence. Silence is counted in
 ticks of a timer and not on the clock, so a process that was itself paused blames nobody. None of this bears on safety, or on how soon
 a client looks for another leader: the client core has its own timeouts.
+
+## Coming back from a cut
+
+The checker cut a mount off for 0.9 s. It then did nothing until it was evicted 4 s later, and other mounts' `mkdir`s waited as long. We suspected a timeout of 5 s in the dialer, and there is none.
+The cut had begun just as a reader's wait for another mount ran out, so the mount was [fenced](nobody-fails-for-another.md), and then sat out a lease that it could no longer use. Now a client that
+hears that it is fenced waits for its kernel's caches to run out, and says goodbye, which the shard counts as the eviction. In the scenario for this, all were working again 3.5 s after the cut, and now within 2.
+Its unsaved work is lost all the same: readers have gone ahead without it.
+
+Looking for that, we found a real gap. TCP doubles its pause between retransmissions, and the client core's new greetings queue behind the lost packet. After a cut of 3.7 s the answer came 3.1 s late, so a mount that was back well within
+its lease could be evicted. Sockets now set `TCP_RTO_MAX_MS` to a second, and `TCP_THIN_LINEAR_TIMEOUTS` for the first retries. Dialling again after a second of silence would also serve kernels before 6.15, but
+would send every client of a merely slow server through a handshake. That was not built.

@@ -1,6 +1,7 @@
 //! A link for a thread that has nothing else to do. While it waits, it sends heartbeats and watches for the other end's.
 
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
 use deputy_proto::{Refusal, ServerId, decode};
@@ -149,4 +150,10 @@ impl BlockingLink {
 
 fn parse<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Refusal> {
     decode(frame).map_err(|error| Refusal::Malformed(error.to_string()))
+}
+
+impl AsFd for BlockingLink {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.link.as_fd()
+    }
 }

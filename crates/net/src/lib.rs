@@ -16,6 +16,7 @@ mod heartbeat;
 mod link;
 mod message;
 mod metrics;
+mod retransmission;
 mod role;
 
 pub use addresses::{Addresses, Roster, resolve};

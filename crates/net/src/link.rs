@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::frames::{Inbox, Outbox};
 use crate::heartbeat::Liveness;
+use crate::retransmission::limit_backoff;
 use crate::role::identify;
 use crate::{Credentials, Greeting, Purpose, Role};
 
@@ -106,6 +107,7 @@ impl Link {
 
     fn new(socket: TcpStream, tls: Connection) -> Result<Link, LinkError> {
         socket.set_nodelay(true)?;
+        limit_backoff(socket.as_fd());
         Ok(Link {
             socket,
             tls,

@@ -9,6 +9,7 @@ use deputy_net::{
     MAX_GREETING_BYTES, Purpose, Role, Roster, ToClient, ToServer, Verdict,
 };
 use deputy_proto::{Batch, MAX_REQUEST_BYTES, Refusal, Reply, Request, Seq, ServerId, ShardId};
+use socket2::{SockFilter, SockRef};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const SERVER: ServerId = ServerId(7);
@@ -231,4 +232,31 @@ fn a_host_name_is_resolved() {
         matches!(next(&mut dialer), DialEvent::Reply { .. })
     });
     assert!(answered);
+}
+
+/// TCP's own retries would come 0.2, 0.6, 1.4, 3.0 and 6.2 s into the cut.
+#[test]
+fn a_request_that_was_sent_during_a_cut_is_answered_soon_after_its_end() {
+    const CUT: Duration = Duration::from_millis(3700);
+    fn with_a_cut(mut link: BlockingLink) -> Result<(), LinkError> {
+        admit(&mut link)?;
+        confirm(&mut link)?;
+        let drop_all = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+        SockRef::from(&link).attach_filter(&[drop_all])?;
+        link.send(&ToClient::Reply(SHARD, Reply::Pong))?;
+        thread::sleep(CUT);
+        SockRef::from(&link).detach_filter()?;
+        loop {
+            confirm(&mut link)?;
+        }
+    }
+    let mut dialer = pair(with_a_cut, Duration::ZERO);
+    dialer.send(CLIENT, SERVER, SHARD, &batch(1, 0));
+    next_saved(&mut dialer);
+    assert!(matches!(next(&mut dialer), DialEvent::Reply { reply: Reply::Pong, .. }));
+
+    let cut_ends = Instant::now() + CUT;
+    dialer.send(CLIENT, SERVER, SHARD, &batch(2, 0));
+    next_saved(&mut dialer);
+    assert!(cut_ends.elapsed() < Duration::from_secs(2), "it came {:?} after the cut", cut_ends.elapsed());
 }

@@ -219,6 +219,11 @@ impl State {
         if self.sessions.live_or_ended(id).is_some_and(|session| session.owner != who) {
             return Reply::Refused(Refusal::NotYours(id));
         }
+        if let Some(saved) = self.sessions.get(id).filter(|it| it.fenced_until.is_some()).map(|it| it.saved) {
+            // Its watermark is kept, as after any eviction, until the client has heard it.
+            self.evict(id, EvictionReason::Unresponsive, out);
+            return Reply::Ended { session: id, saved: Some(saved) };
+        }
         self.end_session(id, false, out);
         let ended = self.sessions.forget(id);
         ended.iter().for_each(|session| self.pool.reclaim(&session.ranges, unused));

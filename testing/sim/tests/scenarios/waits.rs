@@ -180,3 +180,32 @@ fn a_renamer_that_alone_cannot_reach_one_shard_holds_nobody_up_for_long() {
         );
     }
 }
+
+#[test]
+fn a_fenced_client_that_is_back_holds_nobody_up_for_the_rest_of_its_lease() {
+    for front_cache in [None, Some(secs(1))] {
+        let (mut world, a, b) = cluster_with(sharded(2), |config| config.front_cache = front_cache);
+        let reader = world.add_client();
+        let remote = remote_dir(&mut world, (b, a));
+        let dir = must(&mut world, b, async move |fs| fs.stat(&remote).await).ino;
+        let make = move |name| {
+            async move |fs: Fs| fs.make(deputy_sim::place(dir, name), deputy_client::NewInode::File).await
+        };
+        world.run_for(secs(10));
+        must(&mut world, a, async |fs| fs.chmod("d", 0o700).await.and(fs.syncfs().await));
+        world.crash_client(a);
+        let listing = world.spawn(reader, async move |fs| fs.ls("d").await.and(fs.list(dir).await));
+        world.run_for(secs(4));
+        must(&mut world, b, make("first"));
+        world.isolate(b);
+        world.join(listing).unwrap();
+
+        readmit(&mut world, b);
+        let back = world.now();
+        must(&mut world, reader, make("rival"));
+        assert_eq!(syncfs(&mut world, b), LOST);
+        must(&mut world, b, async move |fs| fs.list(dir).await);
+        assert!(world.now() - back < secs(2), "it took {:?}", world.now() - back);
+        world.audit();
+    }
+}
