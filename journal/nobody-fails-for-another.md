@@ -22,7 +22,12 @@ A *handback* names the last batch that it must follow, and is sent as soon as th
 right that unsent batches rely on is not given up until they are sent, and further changes under it wait, so no release is ever stuck.
 
 That was not enough for the reported case, which is one new file *in the same directory* as the old one. The first design listed the unsaved names and kept just those.
-A backlog can have 65,000 of them. The holder now does the opposite: it keeps the range of all names, and cuts out each one that is asked for. It goes on creating at full speed.
+A backlog can have 65,000 of them. The holder now does the opposite: it keeps the range of all names, and cuts out what is asked for.
+At first it cut out just that name, and gave up at 4,096 pieces, so the 4,096th `rm` waited for the store. Now it gives the whole gap between the two nearest unsaved names, so their number bounds the pieces.
+The price is a round trip if it then creates in that gap.
+
+The `Finish` of a change across shards can be stuck too. It doesn't name its inodes, and so counted as using every directory. But it is only a short cut: the holder
+now tells the shard to ask the coordinator instead, and after that the `Finish` ties up nothing, not even the file that moved.
 
 **Whose fault is it?** A holder that alone can't reach the store must be evicted, and one that shares an outage must not. The leader writes an object of the
 size of the stuck pack. A `HEAD` would have passed on a full store, and so would a small object on a nearly full one.
@@ -35,6 +40,15 @@ client hands over and the participant asks the coordinator, as it already did fo
 
 Reading for this found a hang with no `EBUSY`: a client that was evicted by a participant, and still renewed with the coordinator, kept the transaction in doubt until its partition healed.
 The coordinator now sends an *inquiry*, with a recall's deadline. So does a shard whose lock is wanted, since that wait also began again with each leader.
+
+## Locks
+
+An unlock used to follow the work in its own stream only, so a lock could move while a file on another shard was unsaved. The oracle looked only at writes to the locked file, and let
+a wait for a lock last for ever. That also hid a second bug: a holder that alone lacked the store had its unlock stuck behind the upload, yet answered every inquiry, and was never evicted.
+
+Now the client keeps an unlock until it can overtake nothing on any shard, and answers an inquiry about its locks only once the uploads that were under way have ended.
+Holding back the answer only for a waiting *unlock* would have missed the commonest case, a holder that is stuck in `fsync` before it unlocks. The price: a mount that alone lacks the
+store is evicted if any of its locks is wanted, even one under which it wrote nothing.
 
 ## One timeout for the whole call
 
@@ -64,4 +78,4 @@ A recall that is answered in a millisecond shortens nothing. One to a dead holde
 ## Evidence
 
 `sim/tests/scenarios/waits.rs` has each case, at every step of a rename for those across shards. The simulator's oracle no longer knows `EBUSY`. It gives a reader 6 s in all
-(it was 6 s for each spell of trouble and each shard), and stops that clock for the store only if an unsaved change bears on the answer. It catches the planted `RestartRecallTimeout` and `AnswerBehindStore`.
+(it was 6 s for each spell of trouble and each shard), and stops that clock for the store only if an unsaved change bears on the answer. A wait for a lock gets the same 6 s, from when every holder has let go or is down. It catches the planted `RestartRecallTimeout` and `AnswerBehindStore`.

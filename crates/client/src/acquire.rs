@@ -216,7 +216,7 @@ impl Client {
         }
         if let (None, About::Lock(ino, Some(lock)), Answer::Conflict(None)) = (call, &about, &answer) {
             // Its caller has gone, and will never unlock it.
-            return self.record_unlock(*ino, lock.owner, (lock.first, lock.last), None);
+            return self.record_unlock(*ino, lock.owner, (lock.first, lock.last), 0);
         }
         let ino = match about {
             About::Right(ino, _) | About::Lock(ino, _) => ino,

@@ -16,6 +16,7 @@ use crate::nodes::Nodes;
 use crate::read_ahead::ReadAhead;
 use crate::recall::Handover;
 use crate::session::Session;
+use crate::unlocks::Unlocks;
 use crate::waiting::{Op, Stage, Stop};
 use crate::{Call, CallId, Caller, Config, Counters, Created, Done, Event, FsError, Now, Opened, PurgeId};
 
@@ -43,6 +44,9 @@ pub struct Client {
     pub(crate) read_ahead: ReadAhead,
 
     pub(crate) handles: Handles,
+    pub(crate) unlocks: Unlocks,
+    /// How many things programs have done.
+    pub(crate) work_done: u64,
     pub(crate) lineage: Lineage,
     pub(crate) damage: Damage,
     /// Calls that have stopped, oldest first. There are as many as the caller has in progress.
@@ -51,7 +55,8 @@ pub struct Client {
     /// The latest wait for a holder that failed: how long it was, and when it ended.
     pub(crate) last_failure_wait: (Duration, Instant),
     pub(crate) handovers: Vec<Handover>,
-    pub(crate) inquiries: Vec<(ShardId, Inquiry)>,
+    /// Those that have not been answered, and when each came.
+    pub(crate) inquiries: Vec<(ShardId, Inquiry, Instant)>,
     /// Purges under way that cover every answer given so far.
     pub(crate) purges: FxHashMap<Ino, PurgeId>,
     /// Inodes in a transaction. Nothing else may use them or give them up until it ends.
@@ -82,6 +87,8 @@ impl Client {
             habits: Habits::default(),
             read_ahead: ReadAhead::default(),
             handles: Handles::default(),
+            unlocks: Unlocks::default(),
+            work_done: 0,
             lineage: Lineage::default(),
             damage: Damage::default(),
             waiting: Vec::new(),
@@ -208,6 +215,7 @@ impl Client {
     /// Runs every waiting call again, then answers what recalls it can. In that order, so that a call
     /// always gets to use the right that it waited for.
     pub(crate) fn proceed(&mut self) {
+        self.send_unlocks();
         let mut index = 0;
         while index < self.waiting.len() {
             let mut op = self.waiting.remove(index);

@@ -71,15 +71,16 @@ impl Dir {
         }
     }
 
-    /// Cuts the part that holds the one name in `single`, so that the name is a part by itself. Returns that.
-    pub(crate) fn isolate(&mut self, single: &NameRange) -> Option<&mut Part> {
-        let index = self.index_of(&single.start)?;
+    /// Cuts the part that holds `name`, so that what it has of the range `around` that is a part by itself. Returns that.
+    pub(crate) fn isolate(&mut self, name: &[u8], around: &NameRange) -> Option<&mut Part> {
+        let index = self.index_of(name)?;
         let old = self.parts.remove(index);
-        let bounds = [&old.range.start, &single.start, &single.end, &old.range.end];
+        let NameRange { start, end } = &old.range;
+        let bounds = [start, start.max(&around.start), end.min(&around.end), end];
         let pieces = bounds.windows(2).filter(|pair| pair[0] < pair[1]);
         let ranges = pieces.map(|pair| NameRange { start: pair[0].clone(), end: pair[1].clone() });
         self.parts.splice(index..index, ranges.map(|range| Part { range, ..old.clone() }));
-        self.part_mut(&single.start)
+        self.part_mut(name)
     }
 
     /// Parts that overlap become one, since releasing either would take the overlap from the other.

@@ -33,7 +33,7 @@ pub(crate) struct OpenFile {
     mapped: Option<Box<Mapped>>,
     /// Everyone who may hold a lock on it, and whether they are known to.
     pub(crate) lockers: Vec<(LockOwner, bool)>,
-    /// How much work the session had done when the first of them asked.
+    /// How much work the client had done when the first of them asked.
     pub(crate) work_before_locks: u64,
 }
 
@@ -125,7 +125,7 @@ impl Client {
             self.handles.files.remove(&ino).expect("just seen");
         lockers
             .into_iter()
-            .for_each(|(owner, _)| self.record_unlock(ino, owner, (0, u64::MAX), Some(work_before_locks)));
+            .for_each(|(owner, _)| self.record_unlock(ino, owner, (0, u64::MAX), work_before_locks));
         if pin.is_some() {
             self.hand_back(ino.origin(), Record::Unpin { ino });
             self.freeze_if_full(ino.origin());

@@ -38,6 +38,7 @@ mod space;
 mod stream;
 mod sync;
 mod txn;
+mod unlocks;
 mod upkeep;
 mod waiting;
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Answer, Ino, Lock, LockOwner, Mode, Query, Record};
+use deputy_proto::{Answer, Ino, Lock, LockOwner, Mode, Query};
 
 use crate::handles::OpenFile;
+use crate::unlocks::{Batches, Unlock};
 use crate::waiting::{Context, Step, Stop};
 use crate::{Client, Done, FsError, Handle};
 
@@ -57,15 +58,17 @@ impl Client {
         }
         if !self.asks.values().any(|ask| ask.is_from(cx.id)) {
             // The question must not overtake an earlier unlock, which would then undo it.
-            self.need_saved(shard, self.session(shard).stream.last_unlock)?;
-            if self.session(shard).stream.handbacks.has_unsaved_unlock() {
+            let is_unlocking =
+                self.unlocks.has_any_on(ino) || self.session(shard).stream.handbacks.has_unsaved_unlock();
+            if is_unlocking || self.unlocks.is_full() {
                 return Err(Stop::Waiting);
             }
             if !test {
-                if lock.mode == Mode::Read && !self.handles.files[&ino].lockers.is_empty() {
+                let OpenFile { ref lockers, work_before_locks, .. } = self.handles.files[&ino];
+                if lock.mode == Mode::Read && !lockers.is_empty() {
                     // It may replace a lock for writing, and so let others in on what was written under that.
-                    let (_, written) = *cx.floor.get_or_insert((shard, self.session(shard).stream.last_work));
-                    self.need_saved(shard, written)?;
+                    let written = cx.written.get_or_insert_with(|| self.flush_work_since(work_before_locks));
+                    written.iter().try_for_each(|&(shard, seq)| self.need_saved(shard, seq))?;
                 }
                 self.locker(ino, lock.owner);
             }
@@ -76,11 +79,10 @@ impl Client {
 
     /// Notes that `owner` may hold a lock on an open file. Returns whether it is known to.
     fn locker(&mut self, ino: Ino, owner: LockOwner) -> &mut bool {
-        let work_done = self.session(ino.origin()).stream.work_done;
         let OpenFile { lockers, work_before_locks, .. } =
             self.handles.files.get_mut(&ino).expect("the file is open");
         if lockers.is_empty() {
-            *work_before_locks = work_done;
+            *work_before_locks = self.work_done;
         }
         let index = lockers.iter().position(|&(known, _)| known == owner).unwrap_or_else(|| {
             lockers.push((owner, false));
@@ -97,6 +99,9 @@ impl Client {
 
     pub(crate) fn unlock(&mut self, handle: Handle, owner: LockOwner, first: u64, last: u64) -> Step<Done> {
         let ino = self.handles.get_mut(handle)?.ino;
+        if self.unlocks.is_full() && self.unlocks.has_any_on(ino) {
+            return Err(Stop::Waiting);
+        }
         // Past the lease the lock may have been lost already, and the descriptors must still hear of that.
         let is_forgettable = self.need_locks(ino).is_ok();
         let Some(&mut OpenFile { ref mut lockers, work_before_locks, .. }) = self.handles.files.get_mut(&ino)
@@ -107,27 +112,40 @@ impl Client {
             if first == 0 && last >= deputy_proto::MAX_FILE_BYTES && is_forgettable {
                 lockers.swap_remove(index);
             }
-            self.record_unlock(ino, owner, (first, last), Some(work_before_locks));
+            self.record_unlock(ino, owner, (first, last), work_before_locks);
         }
         Ok(Done::Unit)
     }
 
     /// An unlock follows whatever was done under the lock, which is anything since `work_before` it.
-    pub(crate) fn record_unlock(
-        &mut self,
-        ino: Ino,
-        owner: LockOwner,
-        (first, last): (u64, u64),
-        work_before: Option<u64>,
-    ) {
-        let (shard, record) = (ino.origin(), Record::Unlock { ino, owner, first, last });
-        let stream = &self.session(shard).stream;
-        if work_before == Some(stream.work_done) || stream.is_ready(stream.last_work) {
-            self.hand_back(shard, record);
-            self.send_handback(shard);
-        } else {
-            self.session_mut(shard).stream.last_unlock = self.push(shard, record).0;
-            self.freeze(shard);
+    pub(crate) fn record_unlock(&mut self, ino: Ino, owner: LockOwner, range: (u64, u64), work_before: u64) {
+        let after = self.flush_work_since(work_before);
+        self.unlocks.push(Unlock { ino, owner, range, after });
+        self.send_unlocks();
+    }
+
+    /// Sets the unsaved work since `work_before` on its way, and returns the batches that it ends in.
+    fn flush_work_since(&mut self, work_before: u64) -> Batches {
+        let mut batches = Batches::new();
+        for shard in self.shards() {
+            let stream = &self.session(shard).stream;
+            let last = stream.last_work;
+            if stream.work_done > work_before && self.need_saved(shard, last).is_err() {
+                batches.push((shard, last));
+            }
+        }
+        batches
+    }
+
+    /// Sends the unlocks that can't overtake anything any more. On its own shard, an unlock goes behind the batch.
+    pub(crate) fn send_unlocks(&mut self) {
+        let due = self.unlocks.take_due(|own, (shard, seq)| {
+            let stream = &self.sessions[usize::from(shard.0)].stream;
+            if shard == own { stream.is_ready(seq) } else { seq <= stream.saved }
+        });
+        for unlock in due {
+            self.hand_back(unlock.ino.origin(), unlock.record());
+            self.send_handback(unlock.ino.origin());
         }
     }
 }

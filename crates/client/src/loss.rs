@@ -125,7 +125,8 @@ impl Client {
         held.into_iter().for_each(|ino| self.discard(ino));
         self.asks.retain(|_, ask| ask.shard != shard);
         self.handovers.retain(|handover| handover.shard != shard);
-        self.inquiries.retain(|(of, _)| *of != shard);
+        self.inquiries.retain(|(of, ..)| *of != shard);
+        self.unlocks.on_session_end(shard);
         self.waiting.iter_mut().for_each(|op| op.on_session_end(shard, saved));
     }
 

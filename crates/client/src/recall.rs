@@ -64,16 +64,22 @@ impl Client {
     pub(crate) fn progress(&self, shard: ShardId) -> Progress {
         let stream = &self.session(shard).stream;
         let mut handovers = self.handovers.iter().filter(|handover| handover.shard == shard).peekable();
-        // An inquiry waits only for a commit that is not ready.
-        let has_inquiry = self.inquiries.iter().any(|(of, _)| *of == shard);
+        // An inquiry waits only for an upload.
+        let has_inquiry = self.inquiries.iter().any(|(of, ..)| *of == shard);
         let is_answering = has_inquiry || handovers.peek().is_some() || stream.handbacks.has_unsaved_answer();
-        match stream.oldest_upload().filter(|_| has_inquiry || handovers.any(|it| it.awaits_upload)) {
+        let for_handover = stream.oldest_upload().filter(|_| handovers.any(|it| it.awaits_upload));
+        match for_handover.or(self.oldest_upload().filter(|_| has_inquiry)) {
             Some((bytes, began)) => {
                 Progress::Uploading { age: self.now.instant.since(began), bytes: bytes as u32 }
             }
             None if is_answering => Progress::Answering,
             None => Progress::Done,
         }
+    }
+
+    /// Of all streams.
+    fn oldest_upload(&self) -> Option<(usize, Instant)> {
+        self.sessions.iter().filter_map(|of| of.stream.oldest_upload()).min_by_key(|&(_, began)| began)
     }
 
     /// Whether a change to `ino`, or to `name` in it, would put off a handover that is waiting for an upload.
@@ -87,8 +93,8 @@ impl Client {
     }
 
     pub(crate) fn on_inquiry(&mut self, shard: ShardId, inquiry: Inquiry) {
-        if !self.is_closing && !self.inquiries.contains(&(shard, inquiry)) {
-            self.inquiries.push((shard, inquiry));
+        if !self.is_closing && !self.inquiries.iter().any(|&(of, known, _)| (of, known) == (shard, inquiry)) {
+            self.inquiries.push((shard, inquiry, self.now.instant));
         }
     }
 
@@ -160,10 +166,16 @@ impl Client {
             }
             answered.push(shard);
         }
-        for (shard, inquiry) in std::mem::take(&mut self.inquiries) {
-            if inquiry.txn.is_some_and(|number| self.is_commit_held_up(shard, number)) {
-                self.renew_soon(shard, self.now.instant);
-                self.inquiries.push((shard, inquiry));
+        for (shard, inquiry, since) in std::mem::take(&mut self.inquiries) {
+            let is_held_up = match inquiry.txn {
+                Some(number) => self.is_commit_held_up(shard, number),
+                // A lock is wanted. It can't move before what was written under it is saved, so a holder that
+                // can't upload is no better than a dead one.
+                None => self.oldest_upload().is_some_and(|(_, began)| began <= since),
+            };
+            if is_held_up {
+                self.renew_soon(shard, since);
+                self.inquiries.push((shard, inquiry, since));
             } else {
                 self.hand_back(shard, Record::RecallAck { recall: inquiry.id, is_complete: false });
                 answered.push(shard);

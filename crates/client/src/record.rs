@@ -126,9 +126,9 @@ impl Client {
     pub(crate) fn credit_work(&mut self, shard: ShardId, cx: &Context, made: Option<Ino>, is_change: bool) {
         self.witness(shard, cx.id, made, false);
         self.counters.changes += u64::from(is_change);
-        let stream = &mut self.session_mut(shard).stream;
-        (stream.last_work, stream.idle_answers) = (stream.open_seq(), 0);
-        stream.work_done += 1;
+        self.work_done += 1;
+        let stream = &mut self.sessions[usize::from(shard.0)].stream;
+        (stream.last_work, stream.work_done, stream.idle_answers) = (stream.open_seq(), self.work_done, 0);
         stream.open.summary.changes += u64::from(is_change);
     }
 

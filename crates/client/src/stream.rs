@@ -27,12 +27,11 @@ pub(crate) struct Stream {
 
     /// The last batch with something that a program did.
     pub(crate) last_work: Seq,
-    /// How many things programs have done.
+    /// How many things programs had done by then, in all streams.
     pub(crate) work_done: u64,
     /// Recalls answered since a program last did anything.
     pub(crate) idle_answers: u32,
     pub(crate) last_dir_move: Seq,
-    pub(crate) last_unlock: Seq,
 }
 
 /// The batch that still takes records. They may be amended until it is frozen.

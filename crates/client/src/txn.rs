@@ -151,7 +151,7 @@ impl Client {
                 && self.now.instant >= it.since + cx.txn_hold()
         };
         self.handovers.iter().any(is_overdue)
-            || self.inquiries.iter().any(|(_, it)| it.txn == Some(txn.id.number))
+            || self.inquiries.iter().any(|(_, it, _)| it.txn == Some(txn.id.number))
     }
 
     /// Adds a step of `change` to the open batch, which then relies on the rights for it.

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use crate::sync::Saving;
 use crate::txn::Txn;
+use crate::unlocks::Batches;
 use crate::{Call, CallId, Caller, Client, Created, Done, FsError, Opened};
 
 /// The bounds on how long a waiting call holds up a recall.
@@ -55,6 +56,8 @@ pub(crate) struct Context {
     pub(crate) answers: Vec<(Ino, Answer)>,
     /// The earlier changes of this client that must be saved before its question is put.
     pub(crate) floor: Option<(ShardId, Seq)>,
+    /// The same for a lock that may replace one for writing.
+    pub(crate) written: Option<Batches>,
     /// How often it has had to start over, and when it may next.
     pub(crate) retries: u32,
     pub(crate) retry_at: Instant,
@@ -87,6 +90,7 @@ impl Op {
             setbacks: 0,
             answers: Vec::new(),
             floor: None,
+            written: None,
             retries: 0,
             retry_at: Instant::default(),
             is_interrupted: false,
@@ -147,6 +151,7 @@ impl Op {
     /// Its numbers in that shard's stream mean nothing from now on.
     pub(crate) fn on_session_end(&mut self, shard: ShardId, saved: Option<Seq>) {
         self.cx.floor.take_if(|(floor, _)| *floor == shard);
+        self.cx.written.iter_mut().for_each(|written| written.retain(|&(of, _)| of != shard));
         self.cx.answers.clear();
         match &mut self.cx.stage {
             Stage::Trying => {}

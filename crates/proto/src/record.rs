@@ -64,7 +64,7 @@ pub enum Record {
     Unpin {
         ino: Ino,
     },
-    /// In the stream, so that what was written under a lock is saved before anyone else can take it.
+    /// Sent only once it can't overtake what was written under the lock, on this shard or another.
     Unlock {
         ino: Ino,
         owner: LockOwner,

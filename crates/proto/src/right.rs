@@ -105,7 +105,8 @@ pub struct Recall {
     pub also: Vec<Ino>,
 }
 
-/// Asks a session to show that it is alive, since somebody is waiting for it. It is answered like a recall.
+/// Asks a session to show that it is alive, since somebody is waiting for its lock or its transaction. It is answered
+/// like a recall: for a lock, once the uploads that were under way have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inquiry {
     pub id: RecallId,

@@ -31,8 +31,8 @@ pub(crate) struct Change {
     pub batch: PackId,
     pub spans_shards: bool,
     pub print: Footprint,
-    /// Set if it was made under a lock on the whole file.
-    pub guard: Option<LockFamily>,
+    /// The locks on whole files under which it was made, unless they have ended with their sessions.
+    pub guards: Vec<(Ino, LockFamily)>,
     /// When its call returned with success.
     pub returned: Option<Stamp>,
 }

@@ -199,8 +199,9 @@ impl Oracle {
     fn judge_lock(&mut self, pending: &Pending, lock: &Lock) {
         let (client, ino) = (pending.client, pending.op.inos()[0]);
         self.locks.take(client, ino, lock);
-        let mut guarded = self.history.unsaved.iter().filter(|it| it.guard == Some(lock.owner.family));
-        if let Some(change) = guarded.find(|change| change.client != client && change.op.open == Some(ino)) {
+        let mut guarded =
+            self.history.unsaved.iter().filter(|it| it.guards.contains(&(ino, lock.owner.family)));
+        if let Some(change) = guarded.find(|change| change.client != client) {
             broken!(Locks, "{client:?} took a lock before what was written under it was saved: {change:?}");
         }
     }

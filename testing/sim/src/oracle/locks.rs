@@ -21,6 +21,9 @@ struct Holder {
     exclusive: u16,
     /// Asked for at some time.
     wanted: u16,
+    /// Asked for and not unlocked since, and when it last unlocked any of that.
+    claimed: u16,
+    let_go: Time,
     /// When it last unlocked everything, if it has asked for nothing since.
     left: Option<Time>,
 }
@@ -32,9 +35,17 @@ impl Locks {
     fn holder(&mut self, client: ClientId, ino: Ino, owner: LockOwner) -> &mut Holder {
         match self.0.iter().position(|it| (it.client, it.ino, it.owner) == (client, ino, owner)) {
             Some(index) => &mut self.0[index],
-            None => {
-                self.0.push_mut(Holder { client, ino, owner, held: 0, exclusive: 0, wanted: 0, left: None })
-            }
+            None => self.0.push_mut(Holder {
+                client,
+                ino,
+                owner,
+                held: 0,
+                exclusive: 0,
+                wanted: 0,
+                claimed: 0,
+                let_go: Time::ZERO,
+                left: None,
+            }),
         }
     }
 
@@ -46,6 +57,7 @@ impl Locks {
     pub(crate) fn ask(&mut self, client: ClientId, ino: Ino, lock: &Lock) {
         let (holder, range) = (self.holder(client, ino, lock.owner), bytes(lock.first, lock.last));
         holder.wanted |= range;
+        holder.claimed |= range;
         holder.left = None;
         if lock.mode == Mode::Read {
             holder.exclusive &= !range;
@@ -75,6 +87,9 @@ impl Locks {
         let holder = self.holder(client, ino, owner);
         holder.held &= !bytes(range.0, range.1);
         holder.exclusive &= holder.held;
+        if holder.claimed & bytes(range.0, range.1) != 0 {
+            (holder.claimed, holder.let_go) = (holder.claimed & !bytes(range.0, range.1), now);
+        }
         holder.left = holder.left.or((range == (0, u64::MAX)).then_some(now));
     }
 
@@ -85,10 +100,30 @@ impl Locks {
             .any(|it| it.wanted & range != 0 && it.left.is_none_or(|at| at >= since))
     }
 
-    /// The family of the lock with which `client` surely has all of `ino` to itself.
-    pub(crate) fn exclusive(&self, client: ClientId, ino: Ino) -> Option<LockFamily> {
-        let holder = self.0.iter().find(|it| (it.client, it.ino, it.exclusive) == (client, ino, u16::MAX));
-        holder.map(|holder| holder.owner.family)
+    /// Whether a program may have held something in the way of `lock` at or after `since`, on a client that `is_up`.
+    pub(crate) fn is_in_use(
+        &self,
+        (client, ino, lock): (ClientId, Ino, &Lock),
+        since: Time,
+        is_up: impl Fn(ClientId) -> bool,
+    ) -> bool {
+        let range = bytes(lock.first, lock.last);
+        let is_in_way = |it: &Holder| it.claimed & range != 0 || it.wanted & range != 0 && it.let_go >= since;
+        self.rivals(client, ino, lock.owner).any(|it| is_in_way(it) && is_up(it.client))
+    }
+
+    /// The locks with which `client` surely has whole files to itself.
+    pub(crate) fn exclusive(&self, client: ClientId) -> Vec<(Ino, LockFamily)> {
+        let holders = self.0.iter().filter(|it| (it.client, it.exclusive) == (client, u16::MAX));
+        holders.map(|holder| (holder.ino, holder.owner.family)).collect()
+    }
+
+    /// `client` has closed its last descriptor of `ino`.
+    pub(crate) fn close(&mut self, now: Time, client: ClientId, ino: Ino) {
+        let holders = self.0.iter().filter(|it| (it.client, it.ino) == (client, ino));
+        for owner in Vec::from_iter(holders.map(|it| it.owner)) {
+            self.unlock(now, client, ino, owner, (0, u64::MAX));
+        }
     }
 
     /// Ends the locks of a session. Returns the files on which it surely had any.

@@ -204,10 +204,13 @@ impl Oracle {
         self.calls.get_mut(&id).map(|pending| pending.signal = Some(signal)).is_some()
     }
 
-    pub(crate) fn close(&mut self, client: ClientId, handle: Handle) {
+    pub(crate) fn close(&mut self, now: Time, client: ClientId, handle: Handle) {
         let (stamp, descriptors) = (self.next_stamp(), &mut self.account(client).descriptors);
         let Some(Descriptor { ino, .. }) = descriptors.remove(&handle) else { return };
         let was_last = descriptors.values().all(|open| open.ino != ino);
+        if was_last {
+            self.locks.close(now, client, ino);
+        }
         self.open_modes.close(stamp, client, ino, handle, was_last);
     }
 
@@ -293,7 +296,8 @@ impl Oracle {
         if pending.recorded.is_some() {
             broken!(Unique, "{op:?} was carried out twice");
         }
-        let guard = op.open.and_then(|ino| self.locks.exclusive(client, ino));
+        // A change across shards is recorded in the middle of its call, which may outlast the lock.
+        let guards = if spans_shards { Vec::new() } else { self.locks.exclusive(client) };
         let (before, seen) = (self.history.current().clone(), self.history.seen_by(client).clone());
         let (print, returned) = Default::default();
         let change = self.history.record(Change {
@@ -305,7 +309,7 @@ impl Oracle {
             batch,
             spans_shards,
             print,
-            guard,
+            guards,
             returned,
         });
         pending.recorded = Some((batch, change.print.subject));
@@ -393,6 +397,9 @@ impl Oracle {
         }
         self.open_modes.end_session(stamp, client, shard, &lost);
         let mut doomed = self.locks.end(client, shard);
+        for change in self.history.unsaved.iter_mut().filter(|change| change.client == client) {
+            change.guards.retain(|(ino, _)| ino.origin() != shard);
+        }
         let of_the_file = |change: &&Change| change.made.is_some() || change.print.dirs.is_empty();
         doomed.extend(lost.iter().filter(of_the_file).filter_map(|change| change.print.subject));
         for open in account.descriptors.values_mut() {

@@ -2,6 +2,8 @@
 //!
 //! A reader gets one recall timeout in all. That clock stops only while the servers, the reader's own client or a
 //! store that the reader really needs are in trouble. No failure of another client and no new leader restarts it.
+//!
+//! So does a wait for a lock, from when every holder has let go of it or is down.
 
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use deputy_proto::Ino;
 use super::health::{PATROL, RECALL_TIMEOUT};
 use super::tree::Op;
 use super::{Oracle, Pending, broken};
+use crate::network::ClientId;
 use crate::time::{Time, secs};
 
 /// For clocks that run slow, and the round trips before and after the wait.
@@ -22,14 +25,19 @@ fn is_read(call: &Call) -> bool {
 }
 
 impl Oracle {
-    /// To be called at each patrol.
-    pub(crate) fn check_waits(&mut self, now: Time) {
+    /// To be called at each patrol. A client that is dead, paused or cut off from all servers is not `is_up`.
+    pub(crate) fn check_waits(&mut self, now: Time, is_up: impl Fn(ClientId) -> bool) {
         for id in Vec::from_iter(self.calls.keys().copied()) {
             let Pending { client, op, began, waited, .. } = &self.calls[&id];
-            let is_charged =
-                is_read(&op.call) && self.health.is_serving(now, *client, || self.needs_store(op));
-            let waited = *waited + if is_charged { PATROL.min(now - *began) } else { Duration::ZERO };
             let waits_for_a_lock = matches!(op.call, Call::Lock { wait: true, .. });
+            let is_charged = (is_read(&op.call) || waits_for_a_lock)
+                && self.health.is_serving(now, *client, || waits_for_a_lock || self.needs_store(op));
+            let mut waited = *waited + if is_charged { PATROL.min(now - *began) } else { Duration::ZERO };
+            if let (Call::Lock { lock, .. }, Some(ino)) = (&op.call, op.open)
+                && self.locks.is_in_use((*client, ino, lock), now.saturating_sub(PATROL), &is_up)
+            {
+                waited = Duration::ZERO;
+            }
             if waited > RECALL_TIMEOUT + MARGIN
                 || !waits_for_a_lock && now > self.health.deadline(*client, *began)
             {

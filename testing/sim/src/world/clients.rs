@@ -207,7 +207,7 @@ impl World {
             Some(Syscall::Sleep(span)) => span,
             Some(Syscall::Close(handle)) => {
                 trace!(self, "{client:?} closes {handle:?}");
-                self.oracle.close(client, handle);
+                self.oracle.close(self.now(), client, handle);
                 self.drive(client, |core, now| core.close(now, handle));
                 self.soon()
             }

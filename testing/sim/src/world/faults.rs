@@ -140,6 +140,12 @@ impl World {
         self.settings.server_ids()
     }
 
+    /// Whether a live client runs, and can reach any server.
+    pub(super) fn is_up(&self, client: ClientId) -> bool {
+        let reaches = |server: ServerId| !self.network.cuts.contains(&(client.into(), server.into()));
+        !self.paused.contains_key(&client.into()) && self.servers().into_iter().any(reaches)
+    }
+
     /// Tells the oracle what is wrong just now.
     pub(super) fn note_troubles(&mut self) {
         let now = self.now();

@@ -233,7 +233,8 @@ impl World {
     fn patrol(&mut self) {
         self.events_since_patrol = 0;
         self.note_troubles();
-        self.oracle.check_waits(self.now());
+        let up = Vec::from_iter(self.clients().into_iter().filter(|&client| self.is_up(client)));
+        self.oracle.check_waits(self.now(), |client| up.contains(&client));
         self.agenda.after(PATROL, Event::Patrol);
     }
 

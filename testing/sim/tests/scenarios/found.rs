@@ -1,24 +1,10 @@
 //! Bugs that a seed has found, each cut down to a script, since a seed's story changes with the code.
 
-use deputy_client::{Call, Handle, NewInode, SetAttr, op};
-use deputy_proto::{Lock, LockFamily, LockOwner, Mode, Reply};
+use deputy_client::{NewInode, SetAttr, op};
+use deputy_proto::Reply;
 use deputy_sim::{Signal, millis, place};
 
 use super::*;
-
-fn flock(handle: Handle, mode: Mode, wait: bool) -> Call {
-    let owner = LockOwner { family: LockFamily::Flock, token: 0 };
-    Call::Lock { handle, lock: Lock { owner, mode, first: 0, last: u64::MAX, pid: 1 }, wait }
-}
-
-async fn open_old(fs: &Fs) -> FsResult<Handle> {
-    fs.open(fs.stat("d/old").await?.ino).await
-}
-
-async fn lock_old(fs: &Fs, mode: Mode) -> FsResult<Handle> {
-    let file = open_old(fs).await?;
-    fs.call(flock(file, mode, true)).await.and(Ok(file))
-}
 
 #[test]
 fn an_interrupt_that_crosses_a_question_about_a_lock_is_not_forgotten() {

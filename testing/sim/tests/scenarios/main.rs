@@ -19,8 +19,8 @@ mod waits;
 
 use std::time::Duration;
 
-use deputy_client::{Config, FsError};
-use deputy_proto::ShardId;
+use deputy_client::{Call, Config, FsError, Handle};
+use deputy_proto::{Lock, LockFamily, LockOwner, Mode, ShardId};
 use deputy_sim::{ClientId, Fs, FsResult, Settings, World, secs};
 
 /// A cluster and two clients. The first holds the directory `d`, which is saved and has the file `old`.
@@ -66,6 +66,21 @@ async fn touch_many(fs: &Fs, prefix: &str, count: usize) -> FsResult<()> {
         fs.touch(&format!("{prefix}{number}")).await?;
     }
     Ok(())
+}
+
+const LOCKER: LockOwner = LockOwner { family: LockFamily::Flock, token: 0 };
+
+fn flock(handle: Handle, mode: Mode, wait: bool) -> Call {
+    Call::Lock { handle, lock: Lock { owner: LOCKER, mode, first: 0, last: u64::MAX, pid: 1 }, wait }
+}
+
+async fn open_old(fs: &Fs) -> FsResult<Handle> {
+    fs.open(fs.stat("d/old").await?.ino).await
+}
+
+async fn lock_old(fs: &Fs, mode: Mode) -> FsResult<Handle> {
+    let file = open_old(fs).await?;
+    fs.call(flock(file, mode, true)).await.and(Ok(file))
 }
 
 fn pause_servers(world: &mut World) {

@@ -1,7 +1,7 @@
 //! Nobody fails for another's trouble, and no reader waits longer than the recall timeout for a failed holder.
 
 use deputy_proto::{Ino, ServerId};
-use deputy_sim::millis;
+use deputy_sim::{Task, millis, place};
 
 use super::*;
 
@@ -104,9 +104,7 @@ fn holders_that_fail_in_turn_share_one_recall_timeout() {
         .map(|(ino, _)| ino)
         .max();
     let make = move |name| {
-        async move |fs: Fs| {
-            fs.make(deputy_sim::place(dir.unwrap(), name), deputy_client::NewInode::File).await
-        }
+        async move |fs: Fs| fs.make(place(dir.unwrap(), name), deputy_client::NewInode::File).await
     };
     must(&mut world, b, make("lost"));
 
@@ -154,7 +152,7 @@ fn an_outage_of_one_shard_in_the_middle_of_a_rename_fails_nobody() {
         during_a_rename_across_shards(
             |world, _| down.into_iter().for_each(|server| world.pause(ServerId(server))),
             |world, reader, from, to| {
-                let place = deputy_sim::place(if stays == "f" { to } else { from }, stays);
+                let place = place(if stays == "f" { to } else { from }, stays);
                 assert!(time(world, reader, async move |fs| fs.lookup(place).await) < secs(2));
                 let listings = [from, to].map(|dir| world.spawn(reader, async move |fs| fs.list(dir).await));
                 world.run_for(secs(20));
@@ -207,5 +205,117 @@ fn a_fenced_client_that_is_back_holds_nobody_up_for_the_rest_of_its_lease() {
         must(&mut world, b, async move |fs| fs.list(dir).await);
         assert!(world.now() - back < secs(2), "it took {:?}", world.now() - back);
         world.audit();
+    }
+}
+
+#[test]
+fn a_rename_across_shards_hides_nothing_while_the_store_is_away() {
+    for (moment, is_leaving) in every_moment().flat_map(|moment| [(moment, false), (moment, true)]) {
+        let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+        let mut ends = [format!("{}/moving", remote_dir(&mut world, (a, b))), "d/moving".into()];
+        ends.rotate_left(is_leaving.into());
+        world.run_for(secs(10));
+        let ([from, to], [source, target]) = (ends.clone(), ends);
+        let dir = must(&mut world, a, async move |fs| {
+            let dir = fs.touch(&source).await.and(fs.mkdir("d/e").await)?;
+            fs.put("d/e/old", "old").await.and(fs.syncfs().await).map(|()| dir)
+        });
+        world.set_store_stalled(true);
+        let rename = world.spawn(a, async move |fs| fs.rename(&from, &to).await);
+        world.run_for(moment);
+        world.spawn(a, async move |fs| fs.append(fs.create(place(dir, "new"), true).await?, "stuck").await);
+        world.run_for(secs(2));
+        assert!(time(&mut world, b, async move |fs| fs.lookup(place(dir, "old")).await) < millis(200));
+        if rename.is_done() {
+            assert!(time(&mut world, b, async move |fs| fs.stat(&target).await) < millis(200));
+        }
+        world.heal();
+        assert_eq!((world.join(rename), evictions(&mut world)), (Ok(()), 0));
+        world.audit();
+    }
+}
+
+#[test]
+fn thousands_of_saved_files_can_be_removed_while_the_store_is_away() {
+    let (mut world, a, b) = cluster();
+    must(&mut world, a, async |fs| touch_many(&fs, "d/n", 5000).await.and(fs.syncfs().await));
+    world.set_store_stalled(true);
+    must(&mut world, a, async |fs| fs.put("d/new", "stuck").await);
+    for number in 0..5000 {
+        let rm = world.spawn(b, async move |fs| fs.unlink(&format!("d/n{number}")).await);
+        assert!(world.run_until(secs(1), |_| rm.is_done()), "stuck at {number}");
+    }
+    world.heal();
+    assert_eq!(ls(&mut world, b, "d"), ["new", "old"]);
+    world.audit();
+}
+
+/// What the holder of a lock does once it has written under it.
+#[derive(Clone, Copy, Debug)]
+enum Then {
+    Unlock,
+    Close,
+    Downgrade,
+    Sync,
+}
+
+/// A cluster whose first client locks `d/old` on shard 0, meets `fault`, writes a file on `shard`, and `then` goes on.
+/// Also returns that client, and the other one's wait for the lock.
+fn wait_for_a_writers_lock(
+    shard: usize,
+    then: Then,
+    fault: impl Fn(&mut World, ClientId),
+) -> (World, ClientId, Task<FsResult<()>>) {
+    let (mut world, a, b) = cluster_with(Settings { servers: 6, ..sharded(2) }, |_| ());
+    world.place(ShardId(1), [3, 4, 5].map(ServerId).into());
+    let path = ["d/old".into(), format!("{}/f", remote_dir(&mut world, (a, b)))][shard].clone();
+    world.run_for(secs(10));
+    let theirs = must(&mut world, b, async |fs| open_old(&fs).await);
+    let (handle, data) = must(&mut world, a, async move |fs| {
+        let data = fs.open(fs.stat(&path).await?.ino).await?;
+        fs.append(data, "saved").await.and(fs.syncfs().await)?;
+        Ok((lock_old(&fs, Mode::Write).await?, data))
+    });
+    fault(&mut world, a);
+    must(&mut world, a, async move |fs| fs.append(data, "stuck").await);
+    world.spawn(a, async move |fs| match then {
+        Then::Unlock => {
+            fs.call(Call::Unlock { handle, owner: LOCKER, first: 0, last: u64::MAX }).await.map(drop)
+        }
+        Then::Close if shard == 0 => fs.close(data).await.and(fs.close(handle).await),
+        Then::Close => fs.close(handle).await,
+        Then::Downgrade => fs.call(flock(handle, Mode::Read, true)).await.map(drop),
+        Then::Sync => fs.syncfs().await,
+    });
+    let waiter = world.spawn(b, async move |fs| fs.call(flock(theirs, Mode::Read, true)).await.map(drop));
+    (world, a, waiter)
+}
+
+#[test]
+fn what_was_written_under_a_lock_on_any_shard_is_saved_before_the_lock_moves() {
+    let store_outage: fn(&mut World, ClientId) = |world, _| world.set_store_stalled(true);
+    let shard_outage: fn(&mut World, ClientId) = |world, _| (3..6).for_each(|it| world.pause(ServerId(it)));
+    for (shard, outage) in [(0, store_outage), (1, store_outage), (1, shard_outage)] {
+        for then in [Then::Unlock, Then::Close, Then::Downgrade] {
+            let (mut world, _, waiter) = wait_for_a_writers_lock(shard, then, outage);
+            assert!(!world.run_until(secs(30), |_| waiter.is_done()), "{then:?} overtook shard {shard}");
+            world.heal();
+            assert_eq!((world.join(waiter), evictions(&mut world)), (Ok(()), 0));
+            world.audit();
+        }
+    }
+}
+
+#[test]
+fn the_lock_of_a_mount_that_alone_lacks_the_store_is_free_on_time() {
+    for shard in [0, 1] {
+        for then in [Then::Unlock, Then::Close, Then::Downgrade, Then::Sync] {
+            let (mut world, _, waiter) =
+                wait_for_a_writers_lock(shard, then, |world, holder| world.set_cut_from_store(holder, true));
+            assert!(world.run_until(millis(5500), |_| waiter.is_done()), "{then:?}, shard {shard}");
+            world.heal();
+            assert_eq!(world.join(waiter), Ok(()));
+            world.audit();
+        }
     }
 }
