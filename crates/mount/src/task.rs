@@ -50,11 +50,16 @@ impl Task {
         (status.sigpnd | status.shdpnd) & !(status.sigblk | status.sigign | status.sigcgt | harmless) != 0
     }
 
-    /// Whether `gid` is among its supplementary groups, or it is root with `CAP_FSETID`.
+    /// Whether it is root with `CAP_FSETID`. Anybody can have the capability in a user namespace of their own.
+    pub(crate) fn may_keep_privileges(self, uid: u32) -> bool {
+        let status = || self.process()?.status().ok();
+        uid == 0 && status().is_none_or(|status| status.capeff & CapabilitySet::FSETID.bits() != 0)
+    }
+
+    /// Whether it may keep any privilege, or `gid` is among its supplementary groups.
     pub(crate) fn may_keep_setgid(self, uid: u32, gid: u32) -> bool {
-        let Some(status) = self.process().and_then(|process| process.status().ok()) else { return uid == 0 };
-        // Anybody can have the capability in a user namespace of their own.
-        status.groups.contains(&gid) || uid == 0 && status.capeff & CapabilitySet::FSETID.bits() != 0
+        let status = || self.process()?.status().ok();
+        self.may_keep_privileges(uid) || status().is_some_and(|status| status.groups.contains(&gid))
     }
 
     /// An exiting thread gives up its memory before it closes its files.

@@ -164,3 +164,22 @@ fn setgid_without_execute_survives_only_a_change_by_root_or_a_member_of_the_grou
         }
     }
 }
+
+#[test]
+fn fallocate_takes_away_privileges_that_another_mount_gave_after_the_open() {
+    let cluster = open_cluster("--mounts 2");
+    for (uid, mode) in [(0, 0o6777), (1, 0o777)] {
+        let [here, there] = [0, 1].map(|k| cluster.mount(k).join(format!("f{uid}")));
+        let file = File::create_new(here).unwrap();
+        file.set_permissions(PermissionsExt::from_mode(0o777)).unwrap();
+        // This has the kernel note that the file has no privileges to lose.
+        fallocate(&file, FallocateFlags::empty(), 0, 1).unwrap();
+        fs::set_permissions(&there, PermissionsExt::from_mode(0o6777)).unwrap();
+        let as_user = std::thread::spawn(move || {
+            rustix::thread::set_thread_uid(rustix::fs::Uid::from_raw(uid))?;
+            fallocate(&file, FallocateFlags::empty(), 0, 9999)
+        });
+        as_user.join().unwrap().unwrap();
+        assert_eq!(fs::metadata(&there).unwrap().mode() & 0o7777, mode, "by user {uid}");
+    }
+}

@@ -18,6 +18,7 @@ use fuser::{
 use super::names::GENERATION;
 use super::{Mount, Origin};
 use crate::kernel::file_attr;
+use crate::task::Task;
 
 /// The kernel's `__FMODE_EXEC`, which it leaves among the flags.
 const FOR_EXEC: i32 = 0x20;
@@ -171,12 +172,17 @@ impl Mount {
             zero: mode
                 .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
         };
-        self.call(origin, op::Allocate { handle, offset, len: end - offset, how }, move |outcome| {
-            or_refuse!(outcome, reply);
-            if how.extend {
-                self.cache.with(|cache| cache.written(ino, end));
-            }
-            reply.ok();
+        // Unlike a write, this request has no flag for it, and the kernel goes by the mode that it has cached.
+        let is_unprivileged = !Task::from(origin.request.thread).may_keep_privileges(origin.uid);
+        self.drop_privileges(origin, ino, is_unprivileged, move |dropped| {
+            or_refuse!(dropped, reply);
+            self.call(origin, op::Allocate { handle, offset, len: end - offset, how }, move |outcome| {
+                or_refuse!(outcome, reply);
+                if how.extend {
+                    self.cache.with(|cache| cache.written(ino, end));
+                }
+                reply.ok();
+            });
         });
     }
 }
