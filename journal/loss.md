@@ -18,7 +18,7 @@ The alternatives below were weighed on paper unless a run is mentioned.
 - Jobs also publish by renaming, so what is damaged, or above damage, can get no new name.
 - The first version failed `fsync` on every directory directly in one that is above damage. A test showed that this is every other job's top.
 
-**Shared directories** refuse only the lost names. "The mount holds it only in part" was the obvious test, and is wrong: a mount that
+**Shared directories** go on refusing only the lost names. "The mount holds it only in part" was the obvious test, and is wrong: a mount that
 changes nothing, as with an `rm -f` of an absent name, is enough to split a job's own directory. So a directory counts as shared only once the mount has seen its ctime moved by
 somebody else while holding names in it. With no such evidence it counts as private, which refuses more.
 
@@ -27,6 +27,19 @@ wait for unrelated shards. The client remembers where it last saw each directory
 others. If the chain breaks, every directory counts as above the damage. That happened in 18 of the 1,272 seeds that had a loss.
 
 Past 2^20 marks they are dropped and everything counts as damaged, until accepted.
+
+## Markers that are not new names
+
+A review found that the first version had dropped a rule of c8da5ff, which refused every change of names in a directory until a sync had
+reported its loss. With p/part1 lost and no error seen by anyone, `rm p/LOCK` worked, as did a new file in a shared directory. So did
+`echo done >p/state`. The oracle had been loosened to match. With `check_no_hole` back, and a rule for files, 112 of 5,000 seeds failed.
+
+- **Changing a file** is refused wherever `fsync` on it fails, for as long.
+- **Removals, and other names in a shared directory,** can't be refused for that long: a loss may end by removal, and `rm p/LOCK` is how
+  `rm -r p` begins. They wait for a failed `syncfs`, or `fsync` on that directory. Counting the refusal itself as the report would let a
+  second try through, or let an innocent job's refusal open the way for the damaged one.
+
+What is left is that another job's `syncfs` opens it too. Closing that means that nothing is removed before an operator accepts.
 
 ## The command's channel
 

@@ -2,6 +2,10 @@
 //!
 //! A client can't tell its jobs apart, so no error is ever used up: the damage stays until it is accepted, or
 //! has been reported and removed. Where there is doubt, more counts as damaged.
+//!
+//! Two kinds of change must become possible before that: removing the damage, and other jobs' work in a shared
+//! directory. They wait until a sync of their directory has failed. A refusal is not enough, since trying
+//! again would then get past it.
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Ino, Name, Place};
@@ -17,10 +21,10 @@ const MAX_DESCRIBED: usize = 64;
 /// Any mark fails `fsync` on the inode, and keeps it from getting a new name. Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Mark {
-    /// A directory with damage in or below it, which other clients write too. Only its lost names are refused.
+    /// A directory with damage in or below it, which other clients write too. Only its lost names stay refused.
     Shared,
     /// A directory with damage below it. A job's last file may be meant for it, so it takes no new
-    /// file, and `fsync` fails on those that it has. Its directories may be other jobs', and are left alone.
+    /// file, and those that it has can't be changed or synced. Its directories may be other jobs', and are left alone.
     Above,
     /// It lost changes. A directory takes no new entries.
     Damaged,
@@ -38,6 +42,12 @@ pub(crate) struct Damage {
     remains: FxHashSet<Ino>,
     /// Whether a call has failed for it since the latest loss.
     is_reported: bool,
+    /// The directories, shared or not, that lost entries or have a file that lost changes.
+    holes: FxHashSet<Ino>,
+    /// The marked inodes on which `fsync` has failed since the latest loss.
+    failed_fsyncs: FxHashSet<Ino>,
+    /// Whether `syncfs` has.
+    has_failed_syncfs: bool,
 }
 
 impl Damage {
@@ -57,9 +67,9 @@ impl Damage {
         losses.records += loss.records;
         losses.described.extend((losses.described.len() < MAX_DESCRIBED).then_some(loss));
         self.remains.extend(remains);
-        self.is_reported = false;
+        (self.is_reported, self.failed_fsyncs, self.has_failed_syncfs) = Default::default();
         if self.marks.len() + self.names.len() > MAX_MARKS {
-            (self.marks, self.names, self.remains) = Default::default();
+            (self.marks, self.names, self.remains, self.holes) = Default::default();
             self.mark_everything(Mark::Damaged);
         }
     }
@@ -67,6 +77,10 @@ impl Damage {
     pub(crate) fn mark(&mut self, ino: Ino, mark: Mark) {
         let known = self.marks.entry(ino).or_insert(mark);
         *known = mark.max(*known);
+    }
+
+    pub(crate) fn mark_hole(&mut self, dir: Ino) {
+        self.holes.insert(dir);
     }
 
     pub(crate) fn mark_name(&mut self, place: &Place) {
@@ -93,7 +107,33 @@ impl Damage {
 
     /// Whether something may be put at `place`.
     pub(crate) fn admit_entry(&mut self, place: &Place, is_new_dir: bool) -> Result<(), FsError> {
-        self.refuse_if(|damage| damage.taints(place.dir, is_new_dir) || damage.has_name(place))
+        self.refuse_if(|damage| {
+            damage.taints(place.dir, is_new_dir)
+                || damage.has_name(place)
+                || damage.awaits_sync(place.dir, is_new_dir)
+        })
+    }
+
+    /// Whether a file, or a directory, may lose its name in `dir`.
+    pub(crate) fn admit_removal(&mut self, dir: Ino, is_dir: bool) -> Result<(), FsError> {
+        self.refuse_if(|damage| damage.awaits_sync(dir, is_dir))
+    }
+
+    /// Whether `ino`, which is in `dir` if that is known, may be changed in place. A directory is judged as
+    /// if it were being removed, for which it may need other permissions.
+    pub(crate) fn admit_update(&mut self, ino: Ino, is_dir: bool, dir: Option<Ino>) -> Result<(), FsError> {
+        self.refuse_if(|damage| match is_dir {
+            true => dir.into_iter().chain([ino]).any(|dir| damage.awaits_sync(dir, true)),
+            false => {
+                damage.fails_fsync(ino, false, dir) || dir.is_some_and(|dir| damage.awaits_sync(dir, false))
+            }
+        })
+    }
+
+    /// Whether no change at all may be made to a file, or a directory, in `dir` until a sync has failed.
+    fn awaits_sync(&self, dir: Ino, is_dir: bool) -> bool {
+        (self.holes.contains(&dir) || self.taints(dir, is_dir))
+            && !(self.has_failed_syncfs || self.failed_fsyncs.contains(&dir))
     }
 
     /// Whether `ino`, which is at `from` if that is known, may get a new name. That is how work is published.
@@ -113,8 +153,16 @@ impl Damage {
         if self.exists() && is_refused(self) { Err(self.report()) } else { Ok(()) }
     }
 
+    /// The error for a sync of `ino`, or of everything, that the damage fails.
+    pub(crate) fn fail_sync(&mut self, ino: Option<Ino>) -> FsError {
+        // The loss may have been accepted while the sync waited.
+        self.has_failed_syncfs |= ino.is_none() && self.exists();
+        self.failed_fsyncs.extend(ino.filter(|ino| self.marks.contains_key(ino)));
+        self.report()
+    }
+
     /// The error for a call that the damage fails.
-    pub(crate) fn report(&mut self) -> FsError {
+    fn report(&mut self) -> FsError {
         self.is_reported = true;
         if probe::planted(Bug::ReportLossOnce) {
             self.clear();

@@ -17,11 +17,16 @@ impl Client {
         &mut self,
         cx: &mut Context,
         ino: Ino,
+        handle: Option<Handle>,
         grows: impl FnOnce(&Node) -> bool,
     ) -> Step<&mut Node> {
         let node = self.need_whole(cx, ino, Mode::Write)?;
-        let home = node.home;
-        if grows(node) {
+        let (home, is_dir, grows) = (node.home, node.is_dir(), grows(node));
+        if self.damage.exists() {
+            let opened_in = handle.and_then(|handle| self.handles.get_mut(handle).ok()?.last_dir);
+            self.damage.admit_update(ino, is_dir, self.parent_of(ino).or(opened_in))?;
+        }
+        if grows {
             self.need_space(home)?;
         }
         self.need_room(home)?;
@@ -41,7 +46,7 @@ impl Client {
             self.need_mode(cx, ino, OpenMode::WRITE)?;
         }
         // A shard cannot tell a file that was cut and then extended from one with a hole punched in it.
-        let node = self.need_writable(cx, ino, |node| set.size > Some(node.attr.size))?;
+        let node = self.need_writable(cx, ino, handle, |node| set.size > Some(node.attr.size))?;
         if let Some(size) = set.size {
             resize(node, size)?;
             node.attr.mtime = time;
@@ -108,7 +113,7 @@ impl Client {
         // The descriptor's own mode has lapsed if this client was evicted.
         let is_mapped = matches!(position, Position::Mapped(_));
         let mode = self.need_mode(cx, ino, if is_mapped { OpenMode::MAP_WRITE } else { OpenMode::WRITE })?;
-        let size = self.need_writable(cx, ino, |_| true)?.attr.size;
+        let size = self.need_writable(cx, ino, Some(handle), |_| true)?.attr.size;
         let offset =
             if let Position::At(offset) | Position::Mapped(offset) = position { offset } else { size };
         let end = end_of(offset, data.len() as u64)?;
@@ -136,7 +141,7 @@ impl Client {
     ) -> Step<Done> {
         let (ino, time, end) = (self.handles.inode(handle)?, self.now.wall, end_of(offset, len)?);
         self.need_mode(cx, ino, OpenMode::WRITE)?;
-        let node = self.need_writable(cx, ino, |_| true)?;
+        let node = self.need_writable(cx, ino, Some(handle), |_| true)?;
         let contents = node.contents_mut().ok_or(FsError::IsDir)?;
         if how.zero {
             contents.clear(offset..end);

@@ -147,6 +147,7 @@ impl Client {
 
         let mut traced = FxHashSet::from_iter([Ino::ROOT]);
         for dir in lost.places.iter().map(|place| place.dir).chain(parents()) {
+            self.damage.mark_hole(dir);
             self.mark_dir(dir, Mark::Damaged);
             self.mark_above(dir, &mut traced);
         }

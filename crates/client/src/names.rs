@@ -173,6 +173,7 @@ impl Client {
     }
 
     pub(crate) fn remove(&mut self, cx: &mut Context, place: &Place, is_dir: bool) -> Step<Done> {
+        self.damage.admit_removal(place.dir, is_dir)?;
         let target = self.need_name(cx, place)?.ok_or(FsError::NotFound)?;
         let removed = self.need_removable(cx, place.dir, target, is_dir)?;
         let done = self.change(
@@ -204,6 +205,7 @@ impl Client {
         };
         let target = source.ok_or(FsError::NotFound)?;
         self.damage.admit_source(target.ino, Some(from))?;
+        self.damage.admit_removal(from.dir, target.kind == Kind::Dir)?;
         match existing {
             Some(_) if !replace => return Err(FsError::Exists.into()),
             Some(same) if same.ino == target.ino => return Ok(Done::Unit),

@@ -66,7 +66,11 @@ impl Client {
             return Err(Stop::Waiting);
         }
         if saving.is_damaged {
-            return Err(self.damage.report().into());
+            let ino = match saving.purpose {
+                Purpose::Fsync(handle) => Some(self.handles.get_mut(handle)?.ino),
+                _ => None,
+            };
+            return Err(self.damage.fail_sync(ino).into());
         }
         let (has_lost, done) = match saving.purpose {
             Purpose::SyncAll => (saving.has_lost, Done::Unit),

@@ -1,6 +1,7 @@
 //! A loss stays until it is dealt with, whoever has been told of it.
 
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::Command;
 use std::{fs, io};
 
@@ -60,10 +61,31 @@ fn a_job_that_lost_a_part_cannot_say_that_it_is_done() {
     assert_lost(syncfs(&mount));
     for dir in ["p", "q", "jobs/r"] {
         let script = format!("mkdir -p {dir} && echo >{dir}/DONE && sync {dir}/DONE");
-        assert!(fail(Command::new("sh").args(["-c", &script]).current_dir(&mount)).contains("Input/output"));
+        assert_refused(&mount, &script);
     }
     assert_lost(fs::rename(mount.join("p"), mount.join("published")));
     assert_eq!(bash(&cluster.mount(1), "find . -name DONE"), "");
+}
+
+#[track_caller]
+fn assert_refused(dir: &Path, script: &str) {
+    let said = fail(Command::new("bash").args(["-c", script]).current_dir(dir));
+    assert!(said.contains("Input/output"), "{script}: {said}");
+}
+
+#[test]
+fn a_job_that_lost_a_part_can_neither_overwrite_nor_remove_a_marker() {
+    let cluster = cluster_with("mkdir p other; echo running >p/state; touch p/LOCK");
+    let mount = cluster.mount(0);
+    lose(&cluster, 0, "echo 1 >p/part1; echo 1 >other/f");
+    let changes = ["echo done >p/state", "echo done >>p/state", "chmod 400 p/state", "touch -c p/state"];
+    assert_lost(fsync(&mount.join("other")));
+    for script in changes.iter().chain(&["rm p/LOCK"; 2]) {
+        assert_refused(&mount, script);
+    }
+    assert_lost(syncfs(&mount));
+    changes.iter().for_each(|script| assert_refused(&mount, script));
+    assert_eq!(bash(&cluster.mount(1), "ls p; cat p/state"), "LOCK\nstate\nrunning\n");
 }
 
 #[test]

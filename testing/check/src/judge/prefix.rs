@@ -35,8 +35,8 @@ pub(super) fn dependencies(
         }
         for dir in op.call.directories() {
             let earlier = in_directory.entry((op.actor.worker, dir)).or_default();
-            // A damaged directory takes no new entries, so no DONE can follow a lost part. It does let the job clean
-            // up; and in a shared directory only the lost names are damaged.
+            // A damaged directory takes no new entries, so no DONE can follow a lost part. Once a call has failed,
+            // it does let the job clean up; and in a shared directory only the lost names stay damaged.
             let is_guarded = adds_to(op, dir)
                 && shared_since.get(&dir).is_none_or(|&since| op.end + history.uncertainty < since);
             // Two steps back, since the last may overlap others. Those steps rest on the rest in turn.
@@ -49,7 +49,11 @@ pub(super) fn dependencies(
                                 .get(file)
                                 .is_some_and(|birth| op.end + history.uncertainty < birth.only_name_until)
                     }
-                    _ => is_guarded || is_one_session(&ops[before], op),
+                    _ => {
+                        is_guarded
+                            || is_one_session(&ops[before], op)
+                            || !history.mount(op).may_have_reported(ops[before].start, op.end)
+                    }
                 };
                 if holds && !history.mount(op).may_have_started_afresh(ops[before].start, op.end) {
                     add(before);

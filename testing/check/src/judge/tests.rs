@@ -243,14 +243,16 @@ fn no_done_follows_a_lost_part() {
 }
 
 #[test]
-fn a_damaged_directory_can_be_cleaned_up_but_one_session_loses_only_a_suffix() {
-    let broken = |second| {
+fn a_damaged_directory_can_be_cleaned_up_only_after_an_error() {
+    let broken = |second, is_reported| {
         let lost = Script::new().ok(A, create(1, 11)).syncs(A).at_second(2).ok(A, create(0, 10));
         let lost = if second > 2 { lost.at_second(second) } else { lost };
+        let lost = if is_reported { lost.reports(A2) } else { lost };
         lost.ok(A, Call::Unlink { at: at(1) }).evicted(A).ok(B, list(&[])).broken()
     };
-    assert_eq!(broken(10), HELD);
-    assert_eq!(broken(2), [Prefix]);
+    assert_eq!(broken(10, true), HELD);
+    assert_eq!(broken(10, false), [Prefix]);
+    assert_eq!(broken(2, false), [Prefix]);
 }
 
 #[test]

@@ -260,7 +260,7 @@ impl Oracle {
             );
         }
         if error == FsError::Lost {
-            self.account(*client).losses.report();
+            self.account(*client).losses.report(op);
         }
     }
 

@@ -68,6 +68,8 @@ struct Open {
     /// Whether the client has stopped using the session. Until then, it cannot be expected to refuse anything.
     is_known: bool,
     is_reported: bool,
+    /// The syncs that have failed since it was known: what each was on, or `None` for all.
+    failed_syncs: BTreeSet<Option<Ino>>,
     /// The first answer that showed it.
     shown_as: Option<LossId>,
 }
@@ -80,6 +82,10 @@ impl Open {
     /// Whether a job that made the change may have meant something in `dir` to say that it is done.
     fn taints(&self, dir: Ino) -> bool {
         (self.dirs.contains(&dir) || self.above.contains(&dir)) && !self.shared.contains(&dir)
+    }
+
+    fn has_failed_sync_of(&self, dir: Ino) -> bool {
+        self.failed_syncs.contains(&None) || self.failed_syncs.contains(&Some(dir))
     }
 
     fn refuses(&self, place: &Place, is_new_dir: bool) -> bool {
@@ -124,7 +130,7 @@ impl Losses {
             let home = print.home.filter(|home| !shared.contains(home));
             let damaged = print.dirs.iter().copied().chain(updated).chain(home);
             let remains = damaged.filter(|ino| !born.contains(ino)).collect();
-            let (is_known, is_reported, shown_as) = Default::default();
+            let (is_known, is_reported, failed_syncs, shown_as) = Default::default();
             self.open.push(Open {
                 change,
                 shard,
@@ -134,6 +140,7 @@ impl Losses {
                 remains,
                 is_known,
                 is_reported,
+                failed_syncs,
                 shown_as,
             });
         }
@@ -143,9 +150,13 @@ impl Losses {
         self.open.iter_mut().for_each(|lost| lost.is_known |= lost.shard == shard);
     }
 
-    /// Some call has failed for a loss.
-    pub(crate) fn report(&mut self) {
-        self.open.iter_mut().for_each(|lost| lost.is_reported |= lost.is_known);
+    /// `op` has failed for a loss.
+    pub(crate) fn report(&mut self, op: &Op) {
+        let is_sync = matches!(op.call, Call::Fsync { .. } | Call::SyncAll);
+        for lost in self.open.iter_mut().filter(|lost| lost.is_known) {
+            lost.is_reported = true;
+            lost.failed_syncs.extend(is_sync.then_some(op.open));
+        }
         self.close_if_removed();
     }
 
@@ -185,8 +196,24 @@ impl Losses {
         }
     }
 
+    /// `later` must not follow a lost change in the same directory, shared or not, before a sync has reported that.
+    /// The same goes for the files of a private directory above it.
+    fn check_no_hole(&self, later: &Change, before: &Tree) {
+        let is_about_file = |dir: Ino| {
+            let places = later.op.places().into_iter().filter(|place| place.dir == dir);
+            places.filter_map(|place| before.entry(place)).any(|target| target.kind != Kind::Dir)
+        };
+        for &dir in later.print.dirs.iter().chain(&later.print.home) {
+            let has_hole = |lost: &Open| lost.dirs.contains(&dir) || lost.taints(dir) && is_about_file(dir);
+            if let Some(lost) = self.known().find(|lost| has_hole(lost) && !lost.has_failed_sync_of(dir)) {
+                broken!(Loud, "{later:?} was made before a sync had reported the loss of {:?}", lost.change);
+            }
+        }
+    }
+
     /// The client has made `later`, which must neither follow a hole nor publish what is damaged.
     pub(crate) fn on_change(&mut self, later: &Change, before: &Tree, after: &Tree) {
+        self.check_no_hole(later, before);
         let (call, places) = (&later.op.call, later.op.places());
         let entered = places.last().filter(|_| !later.print.dirs.is_empty()).zip(later.print.subject);
         let is_new_dir = matches!(call, Call::Make { inode: NewInode::Dir, .. });
@@ -194,6 +221,18 @@ impl Losses {
             && let Some(lost) = self.known().find(|lost| lost.refuses(place, is_new_dir) || lost.damages(ino))
         {
             broken!(Loud, "{later:?} was made, and nobody has dealt with the loss of {:?}", lost.change);
+        }
+        let is_file = |&ino: &Ino| before.get(ino).is_some_and(|node| node.kind != Kind::Dir);
+        if let Some(file) = later.print.subject.filter(|_| later.print.dirs.is_empty()).filter(is_file)
+            && let Some(lost) = self
+                .known()
+                .find(|lost| lost.damages(file) || later.print.home.is_some_and(|dir| lost.taints(dir)))
+        {
+            broken!(
+                Loud,
+                "{later:?} changed a file, and nobody has dealt with the loss of {:?}",
+                lost.change
+            );
         }
         let unnamed = places.last().and_then(|place| before.entry(place));
         if let Some(removed) = unnamed.filter(|old| after.is_removed(old.ino)) {

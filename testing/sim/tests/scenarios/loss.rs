@@ -58,24 +58,49 @@ fn a_lost_directory_that_is_merely_absent_ends_nothing() {
 }
 
 #[test]
-fn removing_the_damage_ends_a_loss_only_once_it_has_been_reported() {
+fn the_damage_can_be_removed_only_once_a_sync_has_reported_it() {
     let (mut world, a, b) = cluster();
     lose_unawares(&mut world, (a, b), async |fs| fs.put("d/part", "1").await);
-    must(&mut world, a, async |fs| fs.unlink("d/old").await.and(fs.rmdir("d").await));
-    assert_eq!((syncfs(&mut world, a), syncfs(&mut world, a)), (LOST, Ok(())));
+    must(&mut world, a, async |fs| {
+        assert_eq!((fs.unlink("d/old").await, fs.unlink("d/old").await), (LOST, LOST));
+        assert_eq!(fs.fsync_dir("d").await, LOST);
+        fs.unlink("d/old").await.and(fs.rmdir("d").await).and(fs.syncfs().await)
+    });
     world.audit();
 }
 
 #[test]
-fn where_others_write_too_only_the_lost_names_are_refused() {
+fn a_file_beside_or_above_the_damage_cannot_be_changed_until_the_loss_is_accepted() {
+    let (mut world, a, b) = cluster();
+    let files = must(&mut world, a, async |fs| {
+        fs.mkdir("d/sub").await?;
+        let above = fs.create(fs.locate("d/state").await?, true).await?;
+        let beside = fs.create(fs.locate("d/sub/state").await?, true).await?;
+        fs.syncfs().await.and(Ok([above, beside]))
+    });
+    lose_unawares(&mut world, (a, b), async |fs| fs.put("d/sub/x", "x").await);
+    must(&mut world, a, async move |fs| {
+        assert_eq!((fs.unlink("d/state").await, fs.syncfs().await), (LOST, LOST));
+        for file in files {
+            assert_eq!(fs.append(file, "done").await, LOST);
+        }
+        fs.accept_loss().await.and(fs.append(files[0], "done").await)
+    });
+    world.audit();
+}
+
+#[test]
+fn where_others_write_too_only_the_lost_names_are_refused_once_a_sync_has_failed() {
     let (mut world, a, b) = cluster();
     for (client, name) in [(b, "d/1"), (a, "d/2"), (b, "d/3"), (a, "d/4"), (b, "d/5"), (a, "d/mine")] {
         must(&mut world, client, async move |fs| fs.touch(name).await.and(fs.syncfs().await));
     }
     lose_unawares(&mut world, (a, b), async |fs| fs.unlink("d/mine").await);
     must(&mut world, a, async |fs| {
-        assert_eq!(fs.rename("d/4", "d/mine").await, LOST);
+        assert_eq!((put_and_fsync(&fs, "d/DONE").await, put_and_fsync(&fs, "d/DONE").await), (LOST, LOST));
+        assert_eq!((fs.unlink("d/4").await, fs.rename("d/4", "d/DONE").await), (LOST, LOST));
         assert_eq!((fs.fsync_dir("d").await, fs.syncfs().await), (LOST, LOST));
+        assert_eq!(fs.rename("d/4", "d/mine").await, LOST);
         put_and_fsync(&fs, "d/innocent").await
     });
     world.audit();
