@@ -165,7 +165,12 @@ impl Oracle {
                     broken!(Fair, "{client:?} {op:?} was allowed only {mode:?}");
                 }
                 let evicted = self.account(*client).evicted.get(&stat.ino.origin()).copied();
-                self.open_modes.open(*client, stat.ino, handle, mode, evicted.filter(|at| at > stamp));
+                // A call can outlast one session, and then be carried out in the next.
+                let is_live = pending
+                    .recorded
+                    .is_some_and(|(batch, _)| !self.history.has_ended(batch.shard, batch.session));
+                let ended = evicted.filter(|at| at > stamp && !is_live);
+                self.open_modes.open(*client, stat.ino, handle, mode, ended);
             }
             _ => {}
         }
