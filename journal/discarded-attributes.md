@@ -35,6 +35,12 @@ A file that only this mount changes meets none of this: the mount follows the ke
   object store, and could land on a newer one. So the byte is given at a null address: the kernel raises the size, and then fails the copy. A kernel that did those in the other order would fail `end_to_end/sizes.rs`.
 - That the size need not be raised after we have answered a truncate to that very size. Its thread may not have run yet. Two tests failed on the second run.
 
+## And one that it fails to discard
+
+Once in 36 runs the checker saw `fstat` of a directory miss an `unlink` by another thread of the same mount. After a change of names the kernel marks the directory's attributes invalid, but leaves
+`attr_version` alone, so an older reply whose thread runs later makes them valid again. With that thread on a crowded processor, a test saw it in each of four runs. Now a change invalidates the
+directory, which does move the version, if another thread has had its attributes since the last change. A directory that one thread uses costs no notification.
+
 ## What is left
 
 Each needs a second thread to act within the microseconds between two steps of the kernel's, or a thread that we can't reach. None has been seen.

@@ -5,6 +5,7 @@ use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Instant, Place};
 use rustc_hash::FxHashMap;
 
+use crate::dir_replies::DirReplies;
 use crate::inodes::Inodes;
 use crate::invalidation::{Invalidation, Queue};
 use crate::moves::{Moves, Progress};
@@ -19,6 +20,7 @@ use crate::request::{CallKind, Dentry, FRONT_CACHE, NodeId, Request, Tid};
 #[derive(Default)]
 pub struct KernelCache {
     pub(crate) inodes: Inodes,
+    pub(crate) dir_replies: DirReplies,
     pub(crate) names: Names,
     pub(crate) nodes: Nodes,
     pub(crate) moves: Moves,
@@ -58,6 +60,7 @@ pub struct Rename {
     pub(crate) source: Occupants,
     /// The directory that it would replace.
     target: Option<NodeId>,
+    thread: Tid,
 }
 
 impl KernelCache {
@@ -100,12 +103,19 @@ impl KernelCache {
         };
         self.moves.call_ended(&mut self.nodes, request, node, progress);
         if let Some(node) = node.filter(|_| kind == CallKind::Change) {
-            self.changed_through(now, node);
+            self.changed_through(now, node, request.thread);
         }
     }
 
-    /// Keeps a change through one node of a directory from being hidden by the caches of its others.
-    fn changed_through(&mut self, now: Instant, node: NodeId) {
+    /// Keeps a change through one node of a directory from being hidden by another thread's reply, or by the caches of its other nodes.
+    fn changed_through(&mut self, now: Instant, node: NodeId, thread: Tid) {
+        if self.dir_replies.changed(now, self.ino(node), thread) {
+            self.stale_attributes.push(node);
+        }
+        self.invalidate_aliases(now, node);
+    }
+
+    fn invalidate_aliases(&mut self, now: Instant, node: NodeId) {
         if !self.nodes.has_aliases() || !Defence::InvalidateAliases.is_on() {
             return;
         }
@@ -125,7 +135,7 @@ impl KernelCache {
     /// To be told before the kernel is.
     pub fn rmdir_succeeded(&mut self, now: Instant, rmdir: Rmdir) {
         for node in rmdir.0 {
-            self.changed_through(now, node);
+            self.invalidate_aliases(now, node);
             self.nodes.retire(node);
         }
     }
@@ -156,13 +166,13 @@ impl KernelCache {
         self.moves.begin_rename(&from, &to);
         self.nodes.cached_until(to.parent, now + FRONT_CACHE);
         self.names.begin_rename(self.ino(to.parent), to.name.clone());
-        Ok(Rename { from, to, source, target })
+        Ok(Rename { from, to, source, target, thread: request.thread })
     }
 
     /// To be told before the kernel is. A rename that has succeeded comes back, for [`Reply::renamed`](crate::Reply::renamed).
     pub fn end_rename(&mut self, now: Instant, rename: Rename, has_succeeded: bool) -> Option<Rename> {
         for &node in rename.source.nodes.iter().chain(&rename.target).chain([&rename.to.parent]) {
-            self.changed_through(now, node);
+            self.changed_through(now, node, rename.thread);
         }
         if !has_succeeded {
             self.unlist(&rename);
@@ -250,6 +260,7 @@ impl KernelCache {
             self.names.sweep(now);
             self.inodes.sweep(now);
             self.moves.sweep(now);
+            self.dir_replies.sweep(now);
             self.sweep_truncates(now);
             self.last_replies.retain(|_, reply| reply.until > now);
         }

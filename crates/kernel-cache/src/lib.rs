@@ -18,10 +18,12 @@
 //! - **An invalidation does the same,** to a getattr that may be for a permission check. So a file is invalidated only while
 //!   the kernel has its true attributes, which is after a reply with a timeout. And a reply that the last invalidation
 //!   may have overtaken gets no timeout.
+//! - **This mount changes a directory just after a reply about it to another thread:** see `dir_replies.rs`.
 //! - **A rename moves a dentry with the time that it has left,** perhaps after a purge of its new directory.
 //! - **The kernel can't always follow another mount's move of a directory:** see `nodes.rs` and `moves.rs`.
 
 mod cache;
+mod dir_replies;
 mod inodes;
 mod invalidation;
 mod moves;

@@ -120,16 +120,18 @@ impl Reply<'_> {
 
     /// For any other reply with attributes. Returns their timeout.
     pub fn attributes(&mut self, node: NodeId, stat: &Stat) -> Duration {
-        let (KernelCache { inodes, names, nodes, .. }, now) = (&mut *self.cache, self.now);
+        let (KernelCache { inodes, names, nodes, dir_replies, .. }, now) = (&mut *self.cache, self.now);
         let is_dir = stat.attr.kind == Kind::Dir;
         let is_withheld = names.may_be_stale(stat.ino, now)
             || inodes.may_discard(stat.ino, self.request.began)
-            || is_dir && !nodes.describe(node, now, now + FRONT_CACHE);
+            || is_dir && !nodes.describe(node, now, now + FRONT_CACHE)
+            || is_dir && dir_replies.has_changed_since(stat.ino, self.request.began);
         let timeout = if is_withheld { Duration::ZERO } else { self.timeout(stat.ttl) };
         if !timeout.is_zero() {
             self.cacheable.attributes = Some(stat.ino);
             if is_dir {
                 self.cache.nodes.cached_until(node, now + FRONT_CACHE);
+                self.cache.dir_replies.sent(now, stat.ino, self.request.thread);
             }
         }
         match self.cache.inodes.describe(now, stat, timeout) {

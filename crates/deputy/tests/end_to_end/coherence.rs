@@ -5,13 +5,16 @@ use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use deputy_local::Node;
+use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
-use crate::harness::{TestCluster, bash, eventually, list, succeed};
+use crate::harness::{TestCluster, bash, eventually, list, succeed, under_load};
 use crate::posix::open_cluster;
 
 /// One new directory, as each of two mounts sees it.
@@ -377,4 +380,33 @@ fn trap_13_an_open_file_and_a_listing_outlive_a_recall() {
     file.read_exact_at(&mut bytes, 0).unwrap();
     assert_eq!((&bytes, file.metadata().unwrap().nlink()), (b"before after", 0));
     assert_eq!(list(&here), list(&there));
+}
+
+/// The kernel caches a reply when its thread next runs, which may be after another thread has changed the directory.
+#[test]
+fn a_slow_stat_of_a_directory_does_not_hide_another_threads_change() {
+    let cluster = TestCluster::up("--mounts 1");
+    let path = cluster.mount(0).join("dir");
+    fs::create_dir(&path).unwrap();
+    let (dir, changed_after) = (File::open(&path).unwrap(), Mutex::new(UNIX_EPOCH));
+    let mut one_processor = CpuSet::new();
+    one_processor.set(sched_getcpu());
+    // The other threads only make the first slow to wake.
+    let step = |thread| {
+        sched_setaffinity(None, &one_processor).unwrap();
+        if thread == 0 {
+            let ask = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+            statx(&dir, "", ask, StatxFlags::MTIME).unwrap();
+            let changed_after = *changed_after.lock().unwrap();
+            assert!(dir.metadata().unwrap().modified().unwrap() >= changed_after);
+        }
+    };
+    under_load(4, step, || {
+        for number in 0..3000 {
+            let began = SystemTime::now();
+            File::create(path.join(number.to_string())).unwrap();
+            *changed_after.lock().unwrap() = began;
+            thread::sleep(Duration::from_millis(1));
+        }
+    });
 }
