@@ -1,5 +1,7 @@
 # Questions go through the log
 
+*Replaced by [a log of decisions](log-of-decisions.md).*
+
 **Problem.** Our first design kept read rights and waiting requests in the leader's memory only, and made a new leader hold back
 conflicting writes until readers had restated their rights or a lease had passed. The leader would then decide on applied state while
 its own proposals were still in flight, reads would need Raft's read index with its known pitfalls, and one dead reader would stall

@@ -51,21 +51,21 @@ impl Effect<'_> {
 
 /// Which of a change's effects are one shard's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reach {
+pub enum Scope {
     Local,
     /// One bit for each effect. They are chosen once, because directories come and go between the two
     /// phases of a transaction.
     Spanning(u8),
 }
 
-impl Reach {
-    pub fn spanning(change: &Change, is_ours: impl Fn(&Effect<'_>) -> bool) -> Reach {
-        Reach::Spanning(effects(change).zip(0..).map(|(effect, bit)| u8::from(is_ours(&effect)) << bit).sum())
+impl Scope {
+    pub fn spanning(change: &Change, is_ours: impl Fn(&Effect<'_>) -> bool) -> Scope {
+        Scope::Spanning(effects(change).zip(0..).map(|(effect, bit)| u8::from(is_ours(&effect)) << bit).sum())
     }
 
     #[inline]
     pub fn effects(self, change: &Change) -> impl Iterator<Item = Effect<'_>> {
-        let bits = if let Reach::Spanning(bits) = self { bits } else { u8::MAX };
+        let bits = if let Scope::Spanning(bits) = self { bits } else { u8::MAX };
         effects(change).zip(0..).filter(move |(_, bit)| bits >> bit & 1 == 1).map(|(effect, _)| effect)
     }
 }

@@ -12,7 +12,7 @@ use triomphe::Arc;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inode {
     pub attr: Attr,
-    pub custody: Custody,
+    pub access: Access,
     contents: Contents,
 }
 
@@ -30,14 +30,14 @@ pub(crate) fn entry_bytes(name: &[u8]) -> u64 {
 
 /// The shard's notes on an inode. They are kept here because nearly every inode has a writer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Custody {
-    /// Who may write the whole inode. Nobody, if that session has ended or is [`Custody::NOBODY`].
+pub struct Access {
+    /// Who may write the whole inode. Nobody, if that session has ended or is [`Access::NOBODY`].
     pub writer: SessionId,
     /// Whether anyone has learnt of the inode other than by making it.
-    pub shown: bool,
+    pub is_known: bool,
 }
 
-impl Custody {
+impl Access {
     pub const NOBODY: SessionId = SessionId(0);
 }
 
@@ -74,13 +74,13 @@ impl Dir {
 
 impl Inode {
     /// An inode with nothing in it but `link`, if it is a symlink. `parent` matters only to a directory.
-    pub fn new(attr: Attr, custody: Custody, parent: Ino, link: &Bytes) -> Inode {
+    pub fn new(attr: Attr, access: Access, parent: Ino, link: &Bytes) -> Inode {
         let contents = match attr.kind {
             Kind::Dir => Contents::Dir(Arc::new(Dir { parent, entries: Entries::default() })),
             Kind::Symlink => Contents::Symlink(Arc::new(link.clone())),
             _ => Contents::None,
         };
-        Inode { attr, custody, contents }
+        Inode { attr, access, contents }
     }
 
     pub fn dir(&self) -> Option<&Dir> {

@@ -12,6 +12,6 @@ mod tree;
 mod undo;
 
 pub use cow_map::CowMap;
-pub use effect::{Effect, Reach, effects};
-pub use inode::{Custody, Dir, Inode};
-pub use tree::{Breach, Namespace};
+pub use effect::{Effect, Scope, effects};
+pub use inode::{Access, Dir, Inode};
+pub use tree::{InvalidChange, Namespace};

@@ -9,14 +9,14 @@ use deputy_proto::{
 use crate::inode::entry_bytes;
 use crate::table::Table;
 use crate::undo::{Undo, UndoLog};
-use crate::{CowMap, Custody, Effect, Inode, Reach};
+use crate::{Access, CowMap, Effect, Inode, Scope};
 
 /// How far up a move is checked for a cycle. The client checks all the way, across shards.
 const MAX_ANCESTORS: usize = 4096;
 
 /// Why a record does not fit the tree. A correct client never causes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Breach {
+pub enum InvalidChange {
     #[error("inode {0} is not on this shard")]
     Missing(Ino),
     #[error("inode {0} exists already")]
@@ -67,7 +67,7 @@ impl Namespace {
             let settings =
                 Settings { perm: 0o755, uid: 0, gid: 0, size: 0, atime: time, mtime: time, ctime: time };
             let root =
-                Inode::new(Attr::new(Kind::Dir, &settings), Custody::default(), Ino::ROOT, &Bytes::new());
+                Inode::new(Attr::new(Kind::Dir, &settings), Access::default(), Ino::ROOT, &Bytes::new());
             tree.insert(Ino::ROOT, root);
         }
         tree
@@ -90,10 +90,10 @@ impl Namespace {
         self.inodes.iter()
     }
 
-    pub fn custody_mut(&mut self, ino: Ino) -> Option<&mut Custody> {
+    pub fn access_mut(&mut self, ino: Ino) -> Option<&mut Access> {
         let inode = self.inodes.get_mut(ino)?;
-        self.undo.push(|| Undo::Header(ino, inode.attr, inode.custody));
-        Some(&mut inode.custody)
+        self.undo.push(|| Undo::Header(ino, inode.attr, inode.access));
+        Some(&mut inode.access)
     }
 
     /// From here to [`commit`](Namespace::commit), every change can be [rolled back](Namespace::roll_back).
@@ -115,9 +115,9 @@ impl Namespace {
         match step {
             Undo::Inode(ino, Some(inode)) => drop(self.inodes.insert(ino, inode)),
             Undo::Inode(ino, None) => drop(self.inodes.remove(ino)),
-            Undo::Header(ino, attr, custody) => {
+            Undo::Header(ino, attr, access) => {
                 let inode = self.inodes.get_mut(ino)?;
-                (inode.attr, inode.custody) = (attr, custody);
+                (inode.attr, inode.access) = (attr, access);
             }
             Undo::Entry(place, target, attr) => {
                 let inode = self.inodes.get_mut(place.dir)?;
@@ -191,15 +191,15 @@ impl Namespace {
         edits: &[Edit],
         link: &Bytes,
         pack: PackId,
-    ) -> Result<(), Breach> {
+    ) -> Result<(), InvalidChange> {
         let entry = Effect::Entry { place, was: None, now: Some(target), time };
         self.check_effect(&entry)?;
         check_contents(target, settings, edits)?;
-        require(link.len() <= MAX_LINK_BYTES, Breach::OutOfRange(target.ino))?;
-        require(self.get(target.ino).is_none(), Breach::Duplicate(target.ino))?;
+        require(link.len() <= MAX_LINK_BYTES, InvalidChange::OutOfRange(target.ino))?;
+        require(self.get(target.ino).is_none(), InvalidChange::Duplicate(target.ino))?;
 
-        let custody = Custody { writer: pack.session, shown: false };
-        let mut inode = Inode::new(Attr::new(target.kind, settings), custody, place.dir, link);
+        let access = Access { writer: pack.session, is_known: false };
+        let mut inode = Inode::new(Attr::new(target.kind, settings), access, place.dir, link);
         if target.kind == Kind::File {
             inode.edit(edits, pack, |_, _| ());
         }
@@ -214,13 +214,13 @@ impl Namespace {
         settings: &Settings,
         edits: &[Edit],
         pack: PackId,
-    ) -> Result<(), Breach> {
-        let inode = self.inodes.get_mut(ino).ok_or(Breach::Missing(ino))?;
+    ) -> Result<(), InvalidChange> {
+        let inode = self.inodes.get_mut(ino).ok_or(InvalidChange::Missing(ino))?;
         let old = inode.attr;
         check_contents(Target { ino, kind: old.kind }, settings, edits)?;
-        require(old.kind == Kind::File || old.size == settings.size, Breach::WrongKind(ino))?;
+        require(old.kind == Kind::File || old.size == settings.size, InvalidChange::WrongKind(ino))?;
 
-        self.undo.push(|| Undo::Header(ino, old, inode.custody));
+        self.undo.push(|| Undo::Header(ino, old, inode.access));
         inode.attr.set(settings);
         if old.kind == Kind::File {
             self.usage.tree_bytes -= inode.tree_bytes();
@@ -249,46 +249,46 @@ impl Namespace {
     pub fn check(
         &self,
         change: &Change,
-        reach: Reach,
+        scope: Scope,
         is_leaving: impl Fn(Ino) -> bool,
-    ) -> Result<(), Breach> {
-        check_shape(change, reach)?;
-        reach.effects(change).try_for_each(|effect| {
+    ) -> Result<(), InvalidChange> {
+        check_shape(change, scope)?;
+        scope.effects(change).try_for_each(|effect| {
             self.check_effect(&effect)?;
             let Effect::Renamed { target: Target { ino, kind: Kind::Dir }, from, to, .. } = effect else {
                 return Ok(());
             };
             let mut path = self.ancestors(to).take_while(|&dir| dir != from && !is_leaving(dir));
-            require(!path.any(|dir| dir == ino), Breach::Cycle(ino))
+            require(!path.any(|dir| dir == ino), InvalidChange::Cycle(ino))
         })
     }
 
     /// Applies this shard's part of a change that has just passed [`check`](Namespace::check).
-    pub fn apply(&mut self, change: &Change, reach: Reach, session: SessionId) {
-        reach.effects(change).for_each(|effect| self.apply_effect(&effect, session));
+    pub fn apply(&mut self, change: &Change, scope: Scope, session: SessionId) {
+        scope.effects(change).for_each(|effect| self.apply_effect(&effect, session));
     }
 
-    fn check_effect(&self, effect: &Effect<'_>) -> Result<(), Breach> {
+    fn check_effect(&self, effect: &Effect<'_>) -> Result<(), InvalidChange> {
         let ino = effect.subject();
         if matches!(*effect, Effect::Relocated { home, .. } if home == self.shard) {
-            return require(self.get(ino).is_none(), Breach::Duplicate(ino));
+            return require(self.get(ino).is_none(), InvalidChange::Duplicate(ino));
         }
-        let inode = self.get(ino).ok_or(Breach::Missing(ino))?;
-        require(inode.attr.nlink > 0, Breach::Removed(ino))?;
-        let is_a = |kind| require(inode.attr.kind == kind, Breach::WrongKind(ino));
+        let inode = self.get(ino).ok_or(InvalidChange::Missing(ino))?;
+        require(inode.attr.nlink > 0, InvalidChange::Removed(ino))?;
+        let is_a = |kind| require(inode.attr.kind == kind, InvalidChange::WrongKind(ino));
         let is_empty =
-            || require(inode.dir().is_none_or(|dir| dir.entries.is_empty()), Breach::NotEmpty(ino));
+            || require(inode.dir().is_none_or(|dir| dir.entries.is_empty()), InvalidChange::NotEmpty(ino));
         match *effect {
             Effect::Entry { place, was, .. } => {
-                require(place.name.is_entry(), Breach::OutOfRange(ino))?;
-                let dir = inode.dir().ok_or(Breach::WrongKind(ino))?;
-                require(dir.entries.get(&place.name) == was, Breach::WrongEntry(ino))
+                require(place.name.is_entry(), InvalidChange::OutOfRange(ino))?;
+                let dir = inode.dir().ok_or(InvalidChange::WrongKind(ino))?;
+                require(dir.entries.get(&place.name) == was, InvalidChange::WrongEntry(ino))
             }
             Effect::Linked { target, .. } => is_a(target.kind),
             Effect::Unlinked { removed, .. } => is_a(removed.target.kind).and_then(|()| is_empty()),
             Effect::Renamed { target, from, .. } => {
                 is_a(target.kind)?;
-                require(inode.dir().is_none_or(|dir| dir.parent == from), Breach::WrongEntry(from))
+                require(inode.dir().is_none_or(|dir| dir.parent == from), InvalidChange::WrongEntry(from))
             }
             Effect::Relocated { .. } => is_a(Kind::Dir).and_then(|()| is_empty()),
         }
@@ -305,7 +305,7 @@ impl Namespace {
             if home == self.shard {
                 self.insert(
                     dir,
-                    Inode::new(*attr, Custody { writer: session, shown: true }, parent, &Bytes::new()),
+                    Inode::new(*attr, Access { writer: session, is_known: true }, parent, &Bytes::new()),
                 );
             } else if dir.origin() == self.shard {
                 self.remove(dir);
@@ -317,7 +317,7 @@ impl Namespace {
         let Some(inode) = self.inodes.get_mut(ino) else { return };
         self.undo.push(|| match *effect {
             Effect::Entry { place, was, .. } => Undo::Entry(place.clone(), was, inode.attr),
-            _ => Undo::Header(ino, inode.attr, inode.custody),
+            _ => Undo::Header(ino, inode.attr, inode.access),
         });
         match *effect {
             Effect::Entry { place, was, now, time } => {
@@ -341,7 +341,7 @@ impl Namespace {
     }
 }
 
-fn require(condition: bool, otherwise: Breach) -> Result<(), Breach> {
+fn require(condition: bool, otherwise: InvalidChange) -> Result<(), InvalidChange> {
     if condition { Ok(()) } else { Err(otherwise) }
 }
 
@@ -350,26 +350,31 @@ fn file_bytes(attr: &Attr) -> u64 {
 }
 
 /// The checks that need no state, and that no single effect could make.
-fn check_shape(change: &Change, reach: Reach) -> Result<(), Breach> {
+fn check_shape(change: &Change, scope: Scope) -> Result<(), InvalidChange> {
     match *change {
-        Change::Link { target, .. } => require(target.kind != Kind::Dir, Breach::WrongKind(target.ino)),
+        Change::Link { target, .. } => {
+            require(target.kind != Kind::Dir, InvalidChange::WrongKind(target.ino))
+        }
         Change::Unlink { .. } => Ok(()),
         Change::Rename { ref from, ref to, target, replaced, .. } => {
-            require(from != to, Breach::WrongEntry(to.dir))?;
+            require(from != to, InvalidChange::WrongEntry(to.dir))?;
             let Some(old) = replaced.map(|removal| removal.target) else { return Ok(()) };
-            require(old.ino != target.ino, Breach::WrongEntry(to.dir))?;
-            require((old.kind == Kind::Dir) == (target.kind == Kind::Dir), Breach::WrongKind(old.ino))
+            require(old.ino != target.ino, InvalidChange::WrongEntry(to.dir))?;
+            require((old.kind == Kind::Dir) == (target.kind == Kind::Dir), InvalidChange::WrongKind(old.ino))
         }
         Change::Relocate { dir, home, attr, .. } => {
-            require(reach != Reach::Local && dir != Ino::ROOT && home != dir.origin(), Breach::Missing(dir))?;
-            require(attr.kind == Kind::Dir && attr.nlink == 2, Breach::WrongKind(dir))
+            require(
+                scope != Scope::Local && dir != Ino::ROOT && home != dir.origin(),
+                InvalidChange::Missing(dir),
+            )?;
+            require(attr.kind == Kind::Dir && attr.nlink == 2, InvalidChange::WrongKind(dir))
         }
     }
 }
 
-fn check_contents(target: Target, settings: &Settings, edits: &[Edit]) -> Result<(), Breach> {
+fn check_contents(target: Target, settings: &Settings, edits: &[Edit]) -> Result<(), InvalidChange> {
     let is_file = target.kind == Kind::File;
-    require(is_file || edits.is_empty(), Breach::WrongKind(target.ino))?;
+    require(is_file || edits.is_empty(), InvalidChange::WrongKind(target.ino))?;
     let fits = |edit: &Edit| match *edit {
         Edit::Clear { .. } => true,
         Edit::Put { offset, len, pack_offset } => {
@@ -378,5 +383,5 @@ fn check_contents(target: Target, settings: &Settings, edits: &[Edit]) -> Result
     };
     let in_range =
         settings.perm <= 0o7777 && (!is_file || settings.size <= MAX_FILE_BYTES) && edits.iter().all(fits);
-    require(in_range, Breach::OutOfRange(target.ino))
+    require(in_range, InvalidChange::OutOfRange(target.ino))
 }

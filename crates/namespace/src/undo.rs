@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use deputy_proto::{Attr, Extent, Ino, Place, ShardId, Target};
 
-use crate::{Custody, Inode};
+use crate::{Access, Inode};
 
 /// The most steps that an idle log keeps room for.
 const IDLE_CAPACITY: usize = 1 << 13;
@@ -16,7 +16,7 @@ const IDLE_CAPACITY: usize = 1 << 13;
 #[derive(Clone)]
 pub(crate) enum Undo {
     Inode(Ino, Option<Inode>),
-    Header(Ino, Attr, Custody),
+    Header(Ino, Attr, Access),
     /// With the attributes of its directory.
     Entry(Place, Option<Target>, Attr),
     Parent(Ino, Ino),

@@ -47,8 +47,22 @@ id! {
     QueryId(u64)
 }
 id! {
-    /// A shard's number for a recall.
+    /// A shard's number for a recall. A leader sends a recall before it is logged, so each leader has its own numbers.
     RecallId(u64)
+}
+
+impl RecallId {
+    const PER_LEADER: u64 = 1 << 40;
+
+    /// The id of the `number`th recall that the shard's `leader`th leader sends.
+    pub fn new(leader: u64, number: u64) -> RecallId {
+        RecallId(leader.wrapping_mul(Self::PER_LEADER).wrapping_add(number))
+    }
+
+    /// Its place among its leader's recalls.
+    pub fn number(self) -> u64 {
+        self.0 % Self::PER_LEADER
+    }
 }
 id! {
     /// Who is at the other end of a connection, as proved by its certificate.

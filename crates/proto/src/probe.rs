@@ -38,6 +38,8 @@ pub enum Bug {
     AnswerBehindStore,
     /// Fresh: a mount leaves out one of its defences against the kernel's caches.
     Without(Defence),
+    /// Tidy, and in time Saved: a replica applies the log by its own limits, and not by those in the log.
+    ApplyOwnLimits,
 }
 
 /// One thing that `deputy-kernel-cache` does to keep the kernel's caches fresh. Each is explained where it is used.
@@ -91,6 +93,7 @@ impl Bug {
         Bug::ForgetSilentVoter,
         Bug::RestartRecallTimeout,
         Bug::AnswerBehindStore,
+        Bug::ApplyOwnLimits,
     ];
 }
 

@@ -8,32 +8,18 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
-use std::ops::Range;
 use std::time::Duration;
 
-use deputy_namespace::{Effect, effects};
-use deputy_proto::{Change, Ino, Instant, Kind};
-use serde::{Deserialize, Serialize};
+use deputy_proto::{Ino, Instant};
 
-use crate::command::Command;
-use crate::state::State;
-use crate::{Shard, Snapshot};
+use crate::entry::{AuditId, Command, Mark};
+use crate::state::{Snapshot, State};
 
 /// Beyond any of these limits an audit is forgotten, and its checker starts another.
 const MAX_AUDITS: usize = 8;
 const MAX_MOVED: usize = 1 << 18;
 /// A snapshot that nobody takes costs memory as the shard moves on.
 const LIFETIME: Duration = Duration::from_secs(30);
-
-/// Drawn at random by the checker.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AuditId(pub u64);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Mark {
-    Watch,
-    Capture,
-}
 
 /// The shard's state at an audit's second mark.
 pub struct Capture {
@@ -62,35 +48,44 @@ enum Stage {
 
 impl Audits {
     /// Takes in what applying an entry with these `marks` has left in `state`.
-    pub(crate) fn after_entry(&mut self, state: &mut State, marks: &[(AuditId, Mark)]) {
-        self.0.retain(|audit| state.time < audit.expiry);
+    pub(crate) fn after_entry(&mut self, state: &State, marks: &[(AuditId, Mark)]) {
+        self.0.retain(|audit| state.time() < audit.expiry);
         for audit in &mut self.0 {
             match &mut audit.stage {
                 Stage::Watching(moved) if moved.len() > MAX_MOVED => audit.stage = Stage::Over,
-                Stage::Watching(moved) => moved.extend(&state.moved),
+                Stage::Watching(moved) => moved.extend(state.moved()),
                 Stage::Captured(_) | Stage::Over => {}
             }
         }
-        state.moved.clear();
         for &(id, mark) in marks {
             match (mark, self.stage(id)) {
                 (Mark::Watch, None) => {
                     self.0.push_front(Audit {
                         id,
-                        expiry: state.time + LIFETIME,
+                        expiry: state.time() + LIFETIME,
                         stage: Stage::Watching(BTreeSet::new()),
                     });
                     self.0.truncate(MAX_AUDITS);
                 }
                 (Mark::Capture, Some(stage)) => {
                     if let Stage::Watching(moved) = stage {
-                        let capture = Capture { snapshot: Snapshot(state.clone()), moved: mem::take(moved) };
+                        let capture = Capture { snapshot: Snapshot::of(state), moved: mem::take(moved) };
                         *stage = Stage::Captured(Box::new(capture));
                     }
                 }
                 (Mark::Watch, Some(_)) | (Mark::Capture, None) => {}
             }
         }
+    }
+
+    pub(crate) fn is_watching(&mut self, id: AuditId) -> bool {
+        matches!(self.stage(id), Some(Stage::Watching(_)))
+    }
+
+    pub(crate) fn take_capture(&mut self, id: AuditId) -> Option<Capture> {
+        let stage = self.stage(id).filter(|stage| matches!(stage, Stage::Captured(_)))?;
+        let Stage::Captured(capture) = mem::replace(stage, Stage::Over) else { return None };
+        Some(*capture)
     }
 
     fn stage(&mut self, id: AuditId) -> Option<&mut Stage> {
@@ -104,58 +99,4 @@ pub(crate) fn marks_in(commands: &[Command]) -> Vec<(AuditId, Mark)> {
         _ => None,
     };
     commands.iter().filter_map(mark_of).collect()
-}
-
-impl State {
-    /// Notes a change within the shard that moves a directory. Two of those on different shards, one seen and
-    /// one not, can look like a cycle.
-    pub(crate) fn note_local_change(&mut self, change: &Change) {
-        if matches!(change, Change::Rename { from, to, target, .. } if target.kind == Kind::Dir && from.dir != to.dir)
-        {
-            self.moved.extend(renamed_by(change));
-        }
-    }
-
-    pub(crate) fn note_spanning_change(&mut self, change: &Change) {
-        self.moved.extend(renamed_by(change));
-    }
-}
-
-/// The inodes that gain, lose or change a name, or change shards.
-fn renamed_by(change: &Change) -> impl Iterator<Item = Ino> {
-    effects(change).filter(|effect| !matches!(effect, Effect::Entry { .. })).map(|it| it.subject())
-}
-
-impl Snapshot {
-    /// Inodes that a prepared transaction is about to change, and may already have on other shards.
-    pub fn prepared_inodes(&self) -> impl Iterator<Item = Ino> {
-        self.0.txns.prepared_changes().flat_map(renamed_by)
-    }
-
-    /// Inode numbers that may yet be given to a new file.
-    pub fn unspent_numbers(&self) -> impl Iterator<Item = Range<Ino>> {
-        let granted = self.0.sessions.iter().flat_map(|(_, session)| session.ranges.to_vec());
-        self.0.pool.ranges().chain(granted).filter(|range| !range.is_empty())
-    }
-}
-
-impl Shard {
-    /// Puts a mark in the log, if this replica leads.
-    pub fn mark(&mut self, id: AuditId, mark: Mark) {
-        if let Some(leader) = &mut self.leader {
-            leader.mark(id, mark);
-        }
-    }
-
-    /// Whether this replica has passed the audit's first mark, and not yet its second.
-    pub fn is_watching(&mut self, id: AuditId) -> bool {
-        matches!(self.audits.stage(id), Some(Stage::Watching(_)))
-    }
-
-    /// `Some` once this replica has passed both of the audit's marks, for the first to ask.
-    pub fn take_capture(&mut self, id: AuditId) -> Option<Capture> {
-        let stage = self.audits.stage(id).filter(|stage| matches!(stage, Stage::Captured(_)))?;
-        let Stage::Captured(capture) = mem::replace(stage, Stage::Over) else { return None };
-        Some(*capture)
-    }
 }

@@ -1,8 +1,10 @@
-//! A shard's settings. Replicas must agree on `id` and `shards`; the times are the leader's to choose.
+//! A shard's settings. Replicas must agree on `id` and `shards`. Only the leader uses the rest.
 
 use std::time::Duration;
 
 use deputy_proto::ShardId;
+
+use crate::limits::Limits;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -12,4 +14,41 @@ pub struct Config {
     pub recall_timeout: Duration,
     /// How long a silent session lasts if nobody needs what it holds.
     pub reconnect_window: Duration,
+    pub policy: Policy,
+}
+
+/// How a leader chooses. Any values are safe, and each replica and each build may have its own.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    /// For how long a directory is granted a name at a time, after one client has taken it from another.
+    pub contention_period: Duration,
+    /// A client that wants one name is sent at most this many entries with it.
+    pub max_entries_unasked: usize,
+    /// With more readers than this, a writer gets only a name, since the readers will be back for the rest.
+    pub few_readers: usize,
+    /// A recall that goes to more holders than this asks for nothing that the waiter might want next.
+    pub few_holders: usize,
+    /// Entries of directories that are read ahead, beyond those that the query asks for.
+    pub spare_entries: usize,
+    /// The most that a query may jump the queue by, so that a client which lies starves nobody.
+    pub max_seniority: Duration,
+    /// The most ranges of inode numbers that one query gets.
+    pub max_number_ranges: u32,
+    /// What it writes to the log when it takes over.
+    pub limits: Limits,
+}
+
+impl Default for Policy {
+    fn default() -> Policy {
+        Policy {
+            contention_period: Duration::from_secs(1),
+            max_entries_unasked: 1 << 16,
+            few_readers: 2,
+            few_holders: 4,
+            spare_entries: 4096,
+            max_seniority: Duration::from_secs(4),
+            max_number_ranges: 256,
+            limits: Limits::default(),
+        }
+    }
 }

@@ -1,228 +1,241 @@
-//! What only the leader does: turn requests into log entries, route the replies, and watch the leases.
+//! What only the leader does: decide, turn requests and decisions into log entries, and send the replies.
+//!
+//! [`Leader`] passes events between its parts:
+//!
+//! | | |
+//! |---|---|
+//! | `clients` | Each session's connection, `lease` and allowance of `space` |
+//! | `arbiter` | The `queues` of waiting queries, the `policy` that chooses their rights, and the `recalls` |
+//! | `watchdog` | Who is evicted or fenced, and when |
+//! | `intake`, `pipeline` | Commands on their way to the log, and entries on their way through it |
+//! | `reach` | Whether clients can reach this server |
 
-use std::collections::{BTreeMap, VecDeque};
+mod answers;
+mod arbiter;
+mod clients;
+mod intake;
+mod lease;
+mod pipeline;
+mod policy;
+mod queues;
+mod reach;
+mod recalls;
+mod space;
+mod store_watch;
+mod watchdog;
+
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::probe::{self, Bug};
+use deputy_proto::probe;
 use deputy_proto::{
     Answer, Instant, Intent, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_REACH, Note, Principal, Progress, Query,
-    Refusal, Reply, Request, ServerId, SessionId, ShardId, Space, encode,
+    QueryId, RANGE_SIZE, Refusal, Reply, Request, Seq, ServerId, SessionId, ShardId, Space, Waited,
 };
-use rustc_hash::FxHashMap;
 
-use crate::command::{Command, Entry};
+use self::arbiter::{Arbiter, Round};
+use self::clients::Clients;
+use self::intake::Intake;
+use self::lease::{Lease, LeaseClock};
+use self::pipeline::{Pipeline, Renewal, Renewals};
+use self::queues::{Stage, Wait, Waiter};
+use self::reach::Audience;
+pub use self::reach::Reachability;
+pub(crate) use self::reach::Stranded;
+pub use self::space::Headroom;
+use self::watchdog::Watchdog;
+use crate::config::Config;
+use crate::entry::{AuditId, Command, Entry, Mark};
+use crate::output::{ConnId, EvictionReason, Output};
+use crate::state::{Event, Events, State};
 
-use crate::intake::Intake;
-use crate::lease::{Lease, LeaseClock, least_patience};
-use crate::numbers::MAX_OPEN_GRANTS;
-use crate::output::Notice;
-use crate::reach::Audience;
-use crate::space::{Allowance, Headroom};
-use crate::state::{CHORE_INTERVAL, State};
-use crate::store_watch::{SLOW_WRITE, StoreHealth, StoreWatch};
-use crate::{AuditId, Config, ConnId, EvictionReason, Mark, Output};
-
-/// Entries proposed and not yet applied. Behind them commands wait, and so gather into fewer entries.
-const MAX_IN_FLIGHT: usize = 4;
-/// A shard whose oldest proposal has waited this long is not serving.
-const STALL: Duration = Duration::from_millis(300);
+/// While anything waits for the log's time to move on, an entry is proposed at least this often.
+const CLOCK_INTERVAL: Duration = Duration::from_millis(100);
 const NOTE_INTERVAL: Duration = Duration::from_millis(200);
-/// How long live clients may take to find a new leader. Until then, their silence is no reason to fence them.
-const REGROUPING: Duration = Duration::from_millis(1500);
-/// The pause before a command about a session is proposed again.
-const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// The most notes of one kind that go to one shard at a time. The rest follow as those are answered.
+const NOTES_AT_ONCE: usize = 1 << 15;
 
 pub(crate) struct Leader {
     config: Config,
     clock: LeaseClock,
-    leading_since: Instant,
-    /// When any client last renewed. One that is silent while all are may be cut off by our own trouble.
-    reached_at: Instant,
-    store: StoreWatch,
-
+    clients: Clients,
+    audience: Audience,
+    arbiter: Arbiter,
+    watchdog: Watchdog,
+    intake: Intake,
+    pipeline: Pipeline,
     /// Of all open recalls, as of the last tick.
     next_deadline: Option<Instant>,
-
-    intake: Intake,
-    headroom: Headroom,
-    /// Renewals not yet proposed; only a session's latest matters.
-    renewals: BTreeMap<SessionId, Renewal>,
-    in_flight: VecDeque<Proposal>,
-    /// Renewals that wait for a round of heartbeats instead, because the log is slow.
-    confirming: Option<BTreeMap<SessionId, Renewal>>,
-    pub(crate) audience: Audience,
     /// Whether to propose an entry even with nothing in it, to move the log's time on.
-    chores_are_due: bool,
+    is_clock_due: bool,
     notes_sent_at: Instant,
-    /// One for each live session.
-    watches: BTreeMap<SessionId, Watch>,
-    sessions_by_conn: FxHashMap<ConnId, SessionId>,
+    /// Since the last entry.
+    queries: u32,
 }
 
-struct Watch {
-    conn: Option<ConnId>,
-    lease: Lease,
-    /// The credit that the client was last told.
-    credit: u32,
-    allowance: Allowance,
-    /// When it may next be fenced, or have its recalls extended.
-    next_verdict_at: Instant,
-}
-
-impl Watch {
-    fn new(now: Instant, promised_until: Instant, allowance: Allowance) -> Watch {
-        Watch {
-            conn: None,
-            lease: Lease::new(now, promised_until),
-            credit: 0,
-            allowance,
-            next_verdict_at: now,
-        }
-    }
-
-    fn is_ready_for_verdict(&mut self, now: Instant) -> bool {
-        let is_ready = now >= self.next_verdict_at;
-        if is_ready {
-            self.next_verdict_at = now + REPEAT_INTERVAL;
-        }
-        is_ready
-    }
-}
-
-struct Renewal {
-    conn: ConnId,
-    sent: Instant,
-    late: bool,
-}
-
-/// An entry that commits proves that this replica still led when it was proposed. So renewals are not
-/// written to the log: they ride beside an entry, and are answered when it applies.
-struct Proposal {
-    at: Instant,
-    /// The entry's own time.
-    time: Instant,
-    renewals: BTreeMap<SessionId, Renewal>,
-}
-
+/// Requests and other inputs.
 impl Leader {
     pub(crate) fn new(now: Instant, era: u64, config: Config, headroom: Headroom, state: &State) -> Leader {
-        let promised_until = state.promises.last_until(state.time).max(state.time + config.recall_timeout);
-        let watch = |id| {
-            let limit = state.lease_limit(id).filter(|_| !probe::planted(Bug::RestartRecallTimeout));
-            let mut watch =
-                Watch::new(state.time, limit.unwrap_or(promised_until), Allowance::inherited(headroom));
-            if state.sessions.is_fenced(id) {
-                watch.lease.doom(EvictionReason::Unresponsive);
-            }
-            watch
-        };
+        let (start, arbiter) = (state.time(), Arbiter::new(&config, state));
+        let full = state.leases_end(start).max(start + config.recall_timeout);
+        let leases = state.sessions().iter().map(|(id, session)| {
+            let limit = session.fenced_until().or_else(|| Some(arbiter.recalls().deadlines(id)?.evict_at));
+            let mut lease = Lease::new(start, limit.unwrap_or(full));
+            session.fenced_until().into_iter().for_each(|_| lease.doom(EvictionReason::Unresponsive));
+            (id, lease)
+        });
         let mut intake = Intake::default();
-        intake.push(Command::Lead { era, recall_timeout: config.recall_timeout });
+        intake.push(Command::Lead {
+            era,
+            recall_timeout: config.recall_timeout,
+            limits: config.policy.limits,
+        });
         Leader {
             config,
-            clock: LeaseClock::starting_at(state.time, now),
-            leading_since: state.time,
-            reached_at: state.time,
-            store: StoreWatch::default(),
-            next_deadline: None,
-            intake,
-            headroom,
-            renewals: BTreeMap::new(),
-            in_flight: VecDeque::new(),
-            confirming: None,
+            clock: LeaseClock::starting_at(start, now),
+            clients: Clients::inherit(leases, headroom),
             audience: Audience::new(now, &config),
-            chores_are_due: false,
-            notes_sent_at: state.time,
-            watches: state.sessions.iter().map(|(id, _)| (id, watch(id))).collect(),
-            sessions_by_conn: FxHashMap::default(),
+            arbiter,
+            watchdog: Watchdog::new(config, start),
+            intake,
+            pipeline: Pipeline::default(),
+            next_deadline: None,
+            is_clock_due: false,
+            notes_sent_at: start,
+            queries: 0,
         }
     }
 
-    /// Sends every client off to look for the next leader.
     pub(crate) fn resign(self, leader: Option<ServerId>, out: &mut VecDeque<Output>) {
-        let conns = self.watches.values().filter_map(|watch| watch.conn);
-        out.extend(conns.map(|conn| Output::Reply { conn, reply: Reply::NotLeader { leader } }));
+        self.clients.redirect_all(leader, out);
     }
 
-    pub(crate) fn intake(&self) -> &Intake {
-        &self.intake
+    pub(crate) fn audience(&self) -> &Audience {
+        &self.audience
+    }
+
+    pub(crate) fn reachability(
+        &mut self,
+        now: Instant,
+        successor: ServerId,
+        out: &mut VecDeque<Output>,
+    ) -> Reachability {
+        self.audience.reach(now, successor, out)
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.intake.is_full()
+    }
+
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.intake.bytes()
+    }
+
+    pub(crate) fn waiting_queries(&self) -> usize {
+        self.arbiter.waiting()
     }
 
     /// Whether a session is connected, and for how long it has been silent.
     pub(crate) fn presence(&self, session: SessionId) -> Option<(bool, Duration)> {
-        self.watches
-            .get(&session)
-            .map(|watch| (watch.conn.is_some(), watch.lease.silent_for(self.clock.now())))
-    }
-
-    fn is_stalled(&self, now: Instant) -> bool {
-        self.in_flight.front().is_some_and(|oldest| now.since(oldest.at) > STALL)
-    }
-
-    fn is_prompt(&self, now: Instant) -> bool {
-        // While the intake is full, a live client's renewal may be lying unread in a socket.
-        !self.is_stalled(now) && !self.intake.is_full()
-    }
-
-    fn advance_clock(&mut self, now: Instant) -> Instant {
-        self.clock.advance(now, self.is_prompt(now));
-        self.clock.now()
+        self.clients.presence(session, self.clock.now())
     }
 
     /// Returns the reply, if the request gets no further than this.
-    pub(crate) fn on_request(&mut self, conn: ConnId, who: Principal, request: Request) -> Option<Reply> {
-        if let Some(limit) = exceeded_limit(&request) {
-            self.on_disconnect(conn);
-            return Some(Reply::Refused(Refusal::Limit(limit.into())));
+    pub(crate) fn on_request(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        who: Principal,
+        request: Request,
+        state: &State,
+    ) -> Option<Reply> {
+        self.audience.on_request(now, conn, &request);
+        if let Some(limit) = exceeded_limit(&request, state) {
+            return self.refuse(conn, limit);
         }
-        let command = match (request, self.sessions_by_conn.get(&conn).copied()) {
+        let command = match (request, self.clients.session_on(conn)) {
             (Request::Hello { sent, resume, label }, _) => Command::Hello { conn, who, sent, resume, label },
             (Request::Goodbye { session, unused }, _) => Command::Goodbye { conn, who, session, unused },
             (Request::Stranded | Request::Ping | Request::Reached { .. }, _) => return None,
             (_, None) => return Some(Reply::NotLeader { leader: None }),
-            (Request::Batch(batch), Some(session)) => {
-                if !self.watches.get_mut(&session)?.allowance.admit(&batch, self.headroom) {
-                    self.on_disconnect(conn);
-                    return Some(Reply::Refused(Refusal::Limit("the servers are full".into())));
-                }
+            (Request::Batch(batch), Some(session)) if self.clients.admit(session, &batch) => {
                 Command::Batch { session, batch }
             }
-            (Request::Query { id, query }, Some(session)) => Command::Query { session, id, query },
+            (Request::Batch(_), Some(_)) => return self.refuse(conn, "the servers are full"),
             (Request::Handback(handback), Some(session)) => Command::Handback { session, handback },
+            (Request::Query { id, query }, Some(session)) => return self.on_query(session, id, query, state),
             (Request::Renew { sent, progress, late }, Some(session)) => {
-                self.on_progress(session, progress);
-                self.renewals.insert(session, Renewal { conn, sent, late });
-                return None;
+                self.pipeline.add_renewal(session, Renewal { conn, sent, late });
+                self.on_progress(session, progress, state)?
             }
         };
         self.intake.push(command);
         None
     }
 
+    fn refuse(&mut self, conn: ConnId, limit: &str) -> Option<Reply> {
+        self.clients.disconnect(conn);
+        Some(Reply::Refused(Refusal::Limit(limit.into())))
+    }
+
+    fn on_query(&mut self, session: SessionId, id: QueryId, query: Query, state: &State) -> Option<Reply> {
+        let saved = state.sessions().get(session).filter(|asker| asker.fenced_until().is_none())?.saved();
+        let policy = &self.config.policy;
+        self.queries = self.queries.saturating_add(1);
+        let command = match query {
+            Query::Right { ino, intent, also, reach, seniority, waited } => {
+                let (wait, stage) = (
+                    Wait::new(self.clock.now(), seniority, policy.max_seniority, waited),
+                    Stage::first_for(&intent),
+                );
+                let (query, arrived_after, pending) = (id, self.pipeline.proposed(), None);
+                let waiter = |id| Waiter {
+                    id,
+                    session,
+                    query,
+                    intent,
+                    also,
+                    reach,
+                    arrived_after,
+                    wait,
+                    stage,
+                    pending,
+                };
+                let is_queued = self.arbiter.enqueue(ino, waiter);
+                return (!is_queued).then(|| answer(id, saved, Answer::Exhausted));
+            }
+            Query::Numbers { ranges } => Command::Numbers {
+                session,
+                query: id,
+                count: u64::from(ranges.clamp(1, policy.max_number_ranges)) * RANGE_SIZE,
+            },
+            Query::Lock { ino, lock, test } => Command::Lock { session, query: id, ino, lock, test },
+            Query::Space => Command::Usage { session, query: id },
+        };
+        self.intake.push(command);
+        None
+    }
+
     /// Only a holder that keeps renewing gets more time while the store is down.
-    fn on_progress(&mut self, session: SessionId, progress: Progress) {
+    fn on_progress(&mut self, session: SessionId, progress: Progress, state: &State) -> Option<Command> {
         let now = self.clock.now();
-        let Some(watch) = self.watches.get_mut(&session) else { return };
-        self.reached_at = now;
-        watch.lease.note_progress(now, progress);
-        let is_excused =
-            matches!(progress, Progress::Uploading { .. }) && self.store.health(now) == StoreHealth::Down;
-        if is_excused && watch.is_ready_for_verdict(now) {
-            self.intake.push(Command::Extend { session });
-        }
+        self.clients.lease(session)?.note_progress(now, progress);
+        self.watchdog.on_renewal(now, session, progress).then(|| Command::Extend {
+            session,
+            deadline: state.leases_end(now),
+            abandoned: self.arbiter.abandoned_flushes(session),
+        })
     }
 
     pub(crate) fn on_store_tested(&mut self, now: Instant, has_succeeded: bool) {
         let now = self.advance_clock(now);
-        self.store.on_tested(now, has_succeeded);
+        self.watchdog.on_store_tested(now, has_succeeded);
     }
 
     /// Tells every client at once if that closes or opens its window.
     pub(crate) fn set_headroom(&mut self, headroom: Headroom, state: &State, out: &mut VecDeque<Output>) {
-        if std::mem::replace(&mut self.headroom, headroom).is_exhausted() != headroom.is_exhausted() {
-            for (session, of) in state.sessions.iter() {
-                self.on_notice(self.clock.now(), Notice::Saved { session, through: of.saved }, out);
-            }
+        if self.clients.set_headroom(headroom) {
+            state.sessions().iter().for_each(|(id, session)| self.confirm(id, session.saved(), out));
         }
     }
 
@@ -237,213 +250,246 @@ impl Leader {
     }
 
     pub(crate) fn on_disconnect(&mut self, conn: ConnId) {
-        if let Some(watch) = self.sessions_by_conn.remove(&conn).and_then(|id| self.watches.get_mut(&id)) {
-            watch.conn = None;
-        }
+        self.clients.disconnect(conn);
+        self.audience.on_disconnect(conn);
     }
 
-    pub(crate) fn doom(&mut self, session: SessionId) -> bool {
-        self.watches.get_mut(&session).map(|watch| watch.lease.doom(EvictionReason::Operator)).is_some()
+    /// Evicts a session once its lease has run out. False if there is no such session.
+    pub(crate) fn evict(&mut self, session: SessionId) -> bool {
+        self.clients.lease(session).map(|lease| lease.doom(EvictionReason::Operator)).is_some()
     }
 
     pub(crate) fn tick(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
         self.audience.tick(now, self.is_prompt(now));
         let now = self.advance_clock(now);
         self.intake.tick(now);
-        self.next_deadline = state.recalls.next_deadline();
-        self.watch_sessions(now, state, out);
+        self.arbiter.tick(state, now);
+        self.next_deadline = self.arbiter.recalls().next_deadline();
+        self.watchdog.tick(
+            now,
+            self.clients.leases(),
+            (state, self.arbiter.recalls()),
+            &mut self.intake,
+            out,
+        );
         if now.since(self.notes_sent_at) >= NOTE_INTERVAL {
             self.notes_sent_at = now;
-            for to in (0..self.config.shards).map(ShardId) {
-                out.extend(state.txns.notes_to(to).map(|note| Output::Note { to, note }));
-            }
+            self.repeat_notes(state, out);
         }
         // While anybody waits, the log's time must keep up, or the next leader would count the same seconds again.
-        let has_chores = state.orphans.any_due(now) || state.recalls.len() > 0 || state.arbiter.has_waiters();
-        self.chores_are_due = now.since(state.time) >= CHORE_INTERVAL && has_chores;
+        self.is_clock_due = now.since(state.time()) >= CLOCK_INTERVAL
+            && (state.orphans().any_due(now) || self.arbiter.is_busy());
     }
 
-    /// Evicts or fences those whose time is up.
-    fn watch_sessions(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
-        let timeout = self.config.recall_timeout;
-        for (&session, watch) in &mut self.watches {
-            let deadlines = state.recalls.deadlines(session).filter(|_| !state.sessions.is_fenced(session));
-            if let Some(deadlines) = deadlines {
-                if let Some(Progress::Uploading { age, bytes }) =
-                    watch.lease.progress_within(now, timeout / 4)
-                    && age >= SLOW_WRITE / 2
-                {
-                    out.extend(self.store.begin_test(now).then_some(Output::TestStore { bytes }));
-                    if self.store.health(now) != StoreHealth::Up {
-                        continue;
-                    }
-                }
-                // Its answer may be in our own queue.
-                if self.intake.has_bulk_from(session) && now < deadlines.evict_at + timeout {
-                    continue;
-                }
-            }
-            let is_at_work = || match watch.lease.progress_within(now, least_patience(timeout)) {
-                Some(Progress::Answering) => true,
-                Some(Progress::Uploading { age, .. }) => age < SLOW_WRITE,
-                Some(Progress::Done) | None => false,
-            };
-            let is_overdue = deadlines.is_some_and(|it| it.fence_at <= self.reached_at)
-                && now.since(self.leading_since) >= REGROUPING
-                && !is_at_work();
-            let is_dispensable = || state.sessions.is_dispensable(session);
-            if let Some(reason) = watch.lease.expire(now, deadlines.is_some(), is_dispensable, &self.config) {
-                self.intake.push(Command::Evict { session, reason });
-            } else if is_overdue && watch.is_ready_for_verdict(now) {
-                self.intake.push(Command::Fence { session });
-            }
+    fn repeat_notes(&self, state: &State, out: &mut VecDeque<Output>) {
+        for to in (0..self.config.shards).map(ShardId) {
+            let doubts = state
+                .txns()
+                .doubts_for(to)
+                .map(|txn| Note::InDoubt { txn, patience: self.arbiter.patience_for(txn) });
+            let notes = state.txns().notes_for(to).take(NOTES_AT_ONCE).chain(doubts.take(NOTES_AT_ONCE));
+            out.extend(notes.map(|note| Output::Note { to, note }));
         }
     }
 
-    pub(crate) fn propose(&mut self, now: Instant) -> Option<Vec<u8>> {
-        let is_idle = self.intake.is_empty() && self.renewals.is_empty() && !self.chores_are_due;
-        if is_idle || self.in_flight.len() >= MAX_IN_FLIGHT {
+    fn is_prompt(&self, now: Instant) -> bool {
+        // While the intake is full, a live client's renewal may be lying unread in a socket.
+        !self.pipeline.is_stalled(now) && !self.intake.is_full()
+    }
+
+    /// Takes the real time, and returns the lease clock's.
+    fn advance_clock(&mut self, now: Instant) -> Instant {
+        self.clock.advance(now, self.is_prompt(now));
+        self.clock.now()
+    }
+}
+
+/// The log.
+impl Leader {
+    pub(crate) fn propose(
+        &mut self,
+        now: Instant,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) -> Option<Entry> {
+        if !self.pipeline.has_room() {
             return None;
         }
         let time = self.advance_clock(now);
-        self.chores_are_due = false;
-        self.in_flight.push_back(Proposal { at: now, time, renewals: std::mem::take(&mut self.renewals) });
-        Some(encode(&Entry { time, commands: self.intake.take() }))
+        self.with_arbiter(state, out, Arbiter::arbitrate);
+        let is_needed = !self.intake.is_empty()
+            || self.is_clock_due
+            || self.pipeline.needs_entry()
+            || self.arbiter.needs_entry(self.pipeline.proposed());
+        if !is_needed {
+            return None;
+        }
+        self.is_clock_due = false;
+        self.pipeline.on_proposed(now);
+        let ((recalls, decisions), queries) =
+            (self.arbiter.take_for_entry(), std::mem::take(&mut self.queries));
+        Some(Entry { time, basis: state.basis(), queries, recalls, commands: self.intake.take(), decisions })
     }
 
     /// Acts on the oldest proposal having been applied.
     pub(crate) fn on_applied(
         &mut self,
         now: Instant,
-        notices: Vec<Notice>,
+        events: Events,
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
         let is_prompt = self.is_prompt(now);
-        let now = self.advance_clock(now);
-        for notice in notices {
-            self.on_notice(now, notice, out);
-        }
-        if let Some(proposal) = self.in_flight.pop_front() {
-            self.answer_renewals(now, proposal.renewals, is_prompt, None, state, out);
-        }
+        self.advance_clock(now);
+        let renewals = self.pipeline.on_applied();
+        let (events, freed) = events.into_parts();
+        events.into_iter().for_each(|event| self.on_event(event, state, out));
+        freed.into_iter().for_each(|ino| self.arbiter.on_freed(ino));
+        self.with_arbiter(state, out, |arbiter, round| {
+            arbiter.on_applied(round);
+            arbiter.arbitrate(round);
+        });
+        self.renew(renewals, is_prompt, state, out);
     }
 
-    /// A lease that waited for slow disks would be over when it arrived. So it waits for heartbeats, which prove as
-    /// much as an entry does.
     pub(crate) fn begin_confirmation(&mut self, now: Instant) -> bool {
-        let is_due = self.confirming.is_none() && self.is_stalled(now);
-        if is_due {
-            let proposed = self.in_flight.iter_mut().map(|proposal| &mut proposal.renewals);
-            self.confirming = Some(proposed.chain([&mut self.renewals]).flat_map(std::mem::take).collect());
-        }
-        is_due
+        self.pipeline.begin_confirmation(now)
     }
 
     pub(crate) fn on_confirmed(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
         self.audience.keep_alive(now, out);
-        let (now, renewals) = (self.advance_clock(now), self.confirming.take().unwrap_or_default());
-        // An entry that is not applied yet may open a recall, and these were sent after its time.
-        let limit = self.in_flight.front().map(|oldest| oldest.time + self.config.recall_timeout);
-        self.answer_renewals(now, renewals, false, limit, state, out);
+        self.advance_clock(now);
+        let renewals = self.pipeline.on_confirmed();
+        self.renew(renewals, false, state, out);
     }
 
-    /// This replica is known to have led after it got these.
-    fn answer_renewals(
+    fn on_event(&mut self, event: Event, state: &State, out: &mut VecDeque<Output>) {
+        let now = self.clock.now();
+        match event {
+            Event::Reply(session, reply) => self.clients.send(session, reply, out),
+            Event::Output(output) => out.push_back(output),
+            Event::Attached { conn, session, sent, saved } => {
+                self.on_attached(conn, session, sent, saved, state, out)
+            }
+            Event::Saved { session, through } => self.confirm(session, through, out),
+            Event::Answer { session, query, saved, answer: it } => {
+                self.clients.send(session, answer(query, saved, it), out)
+            }
+            Event::Usage { session, query, saved, used } => {
+                let space = Space { used, room_bytes: self.clients.headroom().room_bytes };
+                self.clients.send(session, answer(query, saved, Answer::Space(space)), out);
+            }
+            Event::Decided(rights) => self.arbiter.on_decided(rights),
+            Event::RecallClosed { holder, id, how } => self.arbiter.on_recall_closed(holder, id, how),
+            Event::Extended { session, deadline } => self.arbiter.on_extended(session, now, deadline),
+            Event::LockWanted(holder) => {
+                if self.arbiter.recalls().deadlines(holder).is_none() && self.watchdog.is_due(now, holder) {
+                    self.with_arbiter(state, out, |arbiter, round| arbiter.inquire_after(round, holder));
+                }
+            }
+            Event::Undecided { txn, participant, patience } => {
+                self.with_arbiter(state, out, |arbiter, round| {
+                    arbiter.inquire_about(round, txn, participant, patience)
+                });
+            }
+            Event::Resolved => self.arbiter.on_doubt_resolved(),
+            Event::Fenced(session) => {
+                self.arbiter.on_given_up(session);
+                self.clients
+                    .lease(session)
+                    .into_iter()
+                    .for_each(|lease| lease.doom(EvictionReason::Unresponsive));
+                self.clients.send(session, Reply::Fenced, out);
+            }
+            Event::Ended(session) => {
+                self.arbiter.on_given_up(session);
+                self.clients.remove(session);
+            }
+        }
+    }
+
+    fn on_attached(
         &mut self,
-        now: Instant,
-        renewals: BTreeMap<SessionId, Renewal>,
-        is_prompt: bool,
-        limit: Option<Instant>,
+        conn: ConnId,
+        session: SessionId,
+        sent: Instant,
+        saved: Seq,
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
+        let now = self.clock.now();
+        let lease =
+            self.clients.attach(conn, session, Lease::new(now, now + self.config.recall_timeout)).greet(now);
+        self.clients.send(session, Reply::Welcome { sent, session, saved, lease }, out);
+        self.confirm(session, saved, out);
+        self.arbiter.on_reconnected(session);
+        if state.sessions().get(session).is_some_and(|it| it.fenced_until().is_some()) {
+            self.clients.send(session, Reply::Fenced, out);
+        }
+        for recall in self.arbiter.recalls().messages_to(session) {
+            probe::reached("repeated a recall after a reconnect");
+            self.clients.send(session, recall, out);
+        }
+    }
+
+    /// This replica is known to have led after it got these.
+    fn renew(&mut self, renewals: Renewals, is_prompt: bool, state: &State, out: &mut VecDeque<Output>) {
+        let now = self.clock.now();
         for (session, Renewal { conn, sent, late }) in renewals {
-            if let Some(watch) = self.watches.get_mut(&session).filter(|watch| watch.conn == Some(conn)) {
-                // A client whose packets are seconds late has failed, though it answers each recall in time:
-                // whoever needed it twice would wait twice. Its lease runs out, unless the delay is ours.
-                let limit = state.lease_limit(session).into_iter().chain(limit).min();
-                let lease = match late && is_prompt {
-                    true => watch.lease.greet(now),
-                    false => watch.lease.renew(now, limit, self.next_deadline, &self.config),
-                };
-                out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
-                // A client that has gone quiet must not keep credit from a time when it had few rivals.
-                if watch.credit / 2 >= self.intake.credit(session, self.watches.len())
-                    && let Some(through) = state.sessions.get(session).map(|of| of.saved)
-                {
-                    self.on_notice(now, Notice::Saved { session, through }, out);
-                }
+            let is_connected = self.clients.session_on(conn) == Some(session);
+            let Some(lease) = self.clients.lease(session).filter(|_| is_connected) else { continue };
+            let limit = self.arbiter.recalls().deadlines(session).map(|deadlines| deadlines.evict_at);
+            // A client whose packets are seconds late has failed, though it answers each recall in time:
+            // whoever needed it twice would wait twice. Its lease runs out, unless the delay is ours.
+            let lease = match late && is_prompt {
+                true => lease.greet(now),
+                false => lease.renew(now, limit, self.next_deadline, &self.config),
+            };
+            out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
+            // A client that has gone quiet must not keep credit from a time when few others were sending.
+            if self.clients.has_excess_credit(session, self.intake.credit(session, self.clients.len())) {
+                state
+                    .sessions()
+                    .get(session)
+                    .into_iter()
+                    .for_each(|it| self.confirm(session, it.saved(), out));
             }
         }
     }
 
-    fn on_notice(&mut self, now: Instant, notice: Notice, out: &mut VecDeque<Output>) {
-        match notice {
-            Notice::Reply(session, reply) => self.send(session, reply, out),
-            Notice::Direct(output) => out.push_back(output),
-            Notice::Saved { session, through } => {
-                let credit = self.intake.credit(session, self.watches.len());
-                let window = self.headroom.window(credit);
-                if let Some(watch) = self.watches.get_mut(&session) {
-                    watch.credit = credit;
-                    watch.allowance.extend(through, window);
-                }
-                self.send(session, Reply::Saved { through, credit, window }, out);
-            }
-            Notice::Usage { session, id, saved, used } => {
-                let answer = Answer::Space(Space { used, room_bytes: self.headroom.room_bytes });
-                self.send(session, Reply::Answer { id, saved, waited: Default::default(), answer }, out);
-            }
-            Notice::Attached { conn, session, sent, saved } => {
-                // A connection carries one session of this shard, and a session uses one connection.
-                self.on_disconnect(conn);
-                let fresh = || Watch::new(now, now + self.config.recall_timeout, Allowance::default());
-                let watch = self.watches.entry(session).or_insert_with(fresh);
-                if let Some(old) = watch.conn.replace(conn) {
-                    self.sessions_by_conn.remove(&old);
-                }
-                self.sessions_by_conn.insert(conn, session);
-                let lease = watch.lease.greet(now);
-                self.send(session, Reply::Welcome { sent, session, saved, lease }, out);
-                self.on_notice(now, Notice::Saved { session, through: saved }, out);
-            }
-            Notice::Fenced(session) => {
-                self.watches
-                    .entry(session)
-                    .and_modify(|watch| watch.lease.doom(EvictionReason::Unresponsive));
-                self.send(session, Reply::Fenced, out);
-            }
-            Notice::Ended(session) => {
-                if let Some(conn) = self.watches.remove(&session).and_then(|watch| watch.conn) {
-                    self.sessions_by_conn.remove(&conn);
-                }
-            }
-        }
+    fn confirm(&mut self, session: SessionId, through: Seq, out: &mut VecDeque<Output>) {
+        self.clients.confirm(session, through, self.intake.credit(session, self.clients.len()), out);
     }
 
-    fn send(&mut self, session: SessionId, reply: Reply, out: &mut VecDeque<Output>) {
-        let Some(watch) = self.watches.get_mut(&session) else { return };
-        let is_refusal = matches!(reply, Reply::Refused(_));
-        if is_refusal {
-            watch.allowance.void_charges();
-        }
-        let Some(conn) = watch.conn else { return };
-        if is_refusal {
-            self.on_disconnect(conn);
-        }
-        out.push_back(Output::Reply { conn, reply });
+    /// Lets the arbiter work, and sends what it has to say.
+    fn with_arbiter(
+        &mut self,
+        state: &State,
+        out: &mut VecDeque<Output>,
+        work: impl FnOnce(&mut Arbiter, &mut Round<'_>),
+    ) {
+        let mut round =
+            Round { state, now: self.clock.now(), applied: self.pipeline.applied(), replies: Vec::new() };
+        work(&mut self.arbiter, &mut round);
+        round.replies.into_iter().for_each(|(session, reply)| self.clients.send(session, reply, out));
     }
 }
 
-fn exceeded_limit(request: &Request) -> Option<&'static str> {
+/// The answer to a query that has waited for no holder.
+fn answer(id: QueryId, saved: Seq, answer: Answer) -> Reply {
+    Reply::Answer { id, saved, waited: Waited::default(), answer }
+}
+
+fn exceeded_limit(request: &Request, state: &State) -> Option<&'static str> {
     match request {
         Request::Hello { label, .. } if label.len() > MAX_LABEL_BYTES => Some("the label is too long"),
-        Request::Goodbye { unused, .. } if unused.len() > MAX_OPEN_GRANTS => Some("too many unused ranges"),
+        Request::Goodbye { unused, .. } if unused.len() > state.limits().number_grants_per_session => {
+            Some("too many unused ranges")
+        }
         Request::Query { query: Query::Right { also, reach, .. }, .. }
             if *reach > MAX_REACH || also.len() > *reach as usize =>
         {
-            Some("the question reaches too far ahead")
+            Some("the query reads too far ahead")
         }
         // A bound may be longer than a name, but the bound that follows it could never be decoded.
         Request::Query {

@@ -1,47 +1,29 @@
-//! The server core: one shard's sessions, rights, ranges, recalls and cross-shard steps.
+//! The server core: one shard's sessions, rights, inode numbers, recalls and transactions.
 //!
-//! It has two halves. The `State` is replicated: it changes only by applying log entries, and every
-//! decision that a client can rely on is made there. The `Leader` exists on one replica at a time and
-//! holds only what a successor can do without: connections, requests not yet proposed, and lease clocks.
-//! [`Shard`] joins them. Neither touches a socket, a file, a thread or a clock.
+//! It has two halves, which [`Shard`] joins. Neither touches a socket, a file, a thread or a clock.
+//!
+//! - The `leader` **decides**: which right to grant, whom to recall, whom to evict. It exists on one replica at a
+//!   time, and holds only what a successor can do without.
+//! - The `state` **checks and records**. It is replicated, and changes only by applying an `entry` of the log. An
+//!   entry holds what clients have done and what the leader has decided, so no replica ever needs the [`Policy`].
 
-mod arbiter;
 mod audit;
-mod command;
 mod config;
-mod deadlines;
-mod grant;
-mod handback;
-mod intake;
+mod entry;
 mod leader;
-mod lease;
-mod locks;
-mod numbers;
-mod orphans;
+mod limits;
 mod output;
-mod pins;
-mod policy;
-mod prepared;
-mod reach;
-mod recalls;
-mod rights;
-mod savepoint;
-mod session;
+mod right;
 mod shard;
-mod snapshot;
-mod space;
-mod split;
 mod state;
 mod status;
-mod store_watch;
-mod stream;
-mod txn;
 
-pub use audit::{AuditId, Capture, Mark};
-pub use config::Config;
+pub use audit::Capture;
+pub use config::{Config, Policy};
+pub use entry::{AuditId, Mark};
+pub use leader::{Headroom, Reachability};
+pub use limits::Limits;
 pub use output::{ConnId, EvictionReason, Output};
-pub use reach::Reachability;
 pub use shard::Shard;
-pub use snapshot::{RestoreError, Snapshot};
-pub use space::Headroom;
+pub use state::{ApplyError, RestoreError, Snapshot};
 pub use status::{Leftovers, SessionStatus, Status};

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use deputy_proto::{Instant, Note, QueryId, Reply, Seq, SessionId, ShardId, Usage};
+use deputy_proto::{Note, Reply, SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// A client's connection. A server process never uses the same number twice.
@@ -40,57 +40,5 @@ impl fmt::Display for EvictionReason {
             Self::Operator => f.write_str("an operator asked for it"),
             Self::Overstepped(how) => write!(f, "it overstepped its rights: {how}"),
         }
-    }
-}
-
-/// What applying an entry gives the leader to act on.
-#[derive(Debug)]
-pub(crate) enum Notice {
-    /// For whichever connection the session is on, if any.
-    Reply(SessionId, Reply),
-    /// Output that needs no routing.
-    Direct(Output),
-    Attached {
-        conn: ConnId,
-        session: SessionId,
-        sent: Instant,
-        saved: Seq,
-    },
-    Saved {
-        session: SessionId,
-        through: Seq,
-    },
-    /// The answer to a question about space, which only the leader can complete.
-    Usage {
-        session: SessionId,
-        id: QueryId,
-        saved: Seq,
-        used: Usage,
-    },
-    Fenced(SessionId),
-    Ended(SessionId),
-}
-
-/// Collects notices on the leader. On a follower it spares the work of building them.
-#[derive(Default)]
-pub(crate) struct Notices(Option<Vec<Notice>>);
-
-impl Notices {
-    pub(crate) fn collecting() -> Notices {
-        Notices(Some(Vec::new()))
-    }
-
-    pub(crate) fn are_wanted(&self) -> bool {
-        self.0.is_some()
-    }
-
-    pub(crate) fn push(&mut self, notice: impl FnOnce() -> Notice) {
-        if let Some(notices) = &mut self.0 {
-            notices.push(notice());
-        }
-    }
-
-    pub(crate) fn into_vec(self) -> Vec<Notice> {
-        self.0.unwrap_or_default()
     }
 }

@@ -3,41 +3,42 @@
 use std::collections::VecDeque;
 
 use deputy_namespace::Namespace;
+use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    DecodeError, Instant, Note, Principal, Reply, Request, ServerId, SessionId, ShardId, decode,
+    Ino, Instant, Mode, Note, Principal, Reply, Request, ServerId, SessionId, ShardId, Span, decode, encode,
 };
 
-use crate::audit::{Audits, marks_in};
-use crate::command::Entry;
-use crate::leader::Leader;
-use crate::output::Notices;
-use crate::reach::{Reachability, Stranded};
-use crate::state::State;
-use crate::{Config, ConnId, Headroom, Output, Snapshot};
+use crate::audit::{Audits, Capture, marks_in};
+use crate::config::Config;
+use crate::entry::{AuditId, Entry, Mark};
+use crate::leader::{Headroom, Leader, Reachability, Stranded};
+use crate::output::{ConnId, Output};
+use crate::state::{ApplyError, Events, Snapshot, State};
+use crate::status::{self, Leftovers, SessionStatus, Status};
 
 /// Feed it requests, notes, ticks and committed entries. After each round of input, call
 /// [`propose`](Shard::propose) and [`poll_output`](Shard::poll_output) until they return `None`.
 pub struct Shard {
     config: Config,
-    pub(crate) state: State,
-    pub(crate) leader: Option<Leader>,
+    state: State,
+    leader: Option<Leader>,
     /// Where to send clients while this replica does not lead.
     hint: Option<ServerId>,
     headroom: Headroom,
     stranded: Stranded,
     outputs: VecDeque<Output>,
-    pub(crate) audits: Audits,
+    audits: Audits,
 }
 
 impl Shard {
     pub fn new(config: Config) -> Shard {
-        Shard::restore(config, Snapshot(State::new(&config)))
+        Shard::restore(config, Snapshot::of(&State::new(config.id, config.shards)))
     }
 
     pub fn restore(config: Config, snapshot: Snapshot) -> Shard {
         Shard {
             config,
-            state: snapshot.0,
+            state: snapshot.into_state(),
             leader: None,
             hint: None,
             headroom: Headroom::UNLIMITED,
@@ -49,11 +50,11 @@ impl Shard {
 
     /// The state as of the last entry applied. It shares memory with the shard, and takes no time to speak of.
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot(self.state.clone())
+        Snapshot::of(&self.state)
     }
 
     pub fn namespace(&self) -> &Namespace {
-        &self.state.tree
+        self.state.tree()
     }
 
     /// Call once this replica leads and has applied every entry of earlier terms. From then until
@@ -75,10 +76,7 @@ impl Shard {
     pub fn on_request(&mut self, now: Instant, conn: ConnId, who: Principal, request: Request) {
         let reply = match (&mut self.leader, &request) {
             (_, Request::Ping) => Some(Reply::Pong),
-            (Some(leader), _) => {
-                leader.audience.on_request(now, conn, &request);
-                leader.on_request(conn, who, request)
-            }
+            (Some(leader), _) => leader.on_request(now, conn, who, request, &self.state),
             (None, Request::Stranded) => return self.stranded.note(now, conn),
             (None, _) => Some(Reply::NotLeader { leader: self.hint }),
         };
@@ -101,7 +99,6 @@ impl Shard {
     pub fn on_disconnect(&mut self, conn: ConnId) {
         if let Some(leader) = &mut self.leader {
             leader.on_disconnect(conn);
-            leader.audience.on_disconnect(conn);
         }
     }
 
@@ -115,7 +112,7 @@ impl Shard {
 
     /// While this is true, feed it no requests.
     pub fn is_full(&self) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.intake().is_full())
+        self.leader.as_ref().is_some_and(|leader| leader.is_full())
     }
 
     /// Call every 50 ms or so.
@@ -128,18 +125,20 @@ impl Shard {
 
     /// The next log entry, if there is anything to say and room in the pipeline.
     pub fn propose(&mut self, now: Instant) -> Option<Vec<u8>> {
-        self.leader.as_mut()?.propose(now)
+        self.leader.as_mut()?.propose(now, &self.state, &mut self.outputs).map(|entry| encode(&entry))
     }
 
-    /// Applies a committed entry. An error means that the log is damaged, and changes nothing.
-    pub fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), DecodeError> {
-        let mut notices = if self.leader.is_some() { Notices::collecting() } else { Notices::default() };
-        let entry: Entry = decode(entry)?;
+    /// Applies a committed entry. After an error this replica must stop.
+    pub fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), ApplyError> {
+        let (entry, mut events): (Entry, _) = (decode(entry)?, Events::new(self.leader.is_some()));
         let marks = marks_in(&entry.commands);
-        self.state.apply(entry, &mut notices);
-        self.audits.after_entry(&mut self.state, &marks);
+        if probe::planted(Bug::ApplyOwnLimits) {
+            self.state.override_limits(self.config.policy.limits);
+        }
+        self.state.apply(entry, &mut events)?;
+        self.audits.after_entry(&self.state, &marks);
         if let Some(leader) = &mut self.leader {
-            leader.on_applied(now, notices.into_vec(), &self.state, &mut self.outputs);
+            leader.on_applied(now, events, &self.state, &mut self.outputs);
         }
         Ok(())
     }
@@ -163,14 +162,13 @@ impl Shard {
 
     /// On the leader: whether it should transfer leadership because so many clients are `stranded`.
     pub fn is_out_of_reach(&self, now: Instant, stranded: usize) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.audience.is_outnumbered_by(now, stranded))
+        self.leader.as_ref().is_some_and(|leader| leader.audience().is_outnumbered_by(now, stranded))
     }
 
     /// On the leader: whether its clients could follow it to `successor`. It finds out while this keeps being called.
     pub fn reachability(&mut self, now: Instant, successor: ServerId) -> Reachability {
         let leader = self.leader.as_mut();
-        leader
-            .map_or(Reachability::Unknown, |leader| leader.audience.reach(now, successor, &mut self.outputs))
+        leader.map_or(Reachability::Unknown, |leader| leader.reachability(now, successor, &mut self.outputs))
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -179,6 +177,47 @@ impl Shard {
 
     /// Evicts a session once its lease has run out. False if this replica leads no such session.
     pub fn evict(&mut self, session: SessionId) -> bool {
-        self.leader.as_mut().is_some_and(|leader| leader.doom(session))
+        self.leader.as_mut().is_some_and(|leader| leader.evict(session))
+    }
+}
+
+/// For operators and checkers.
+impl Shard {
+    pub fn status(&self) -> Status {
+        Status::of(&self.state, self.leader.as_ref())
+    }
+
+    pub fn sessions(&self) -> Vec<SessionStatus> {
+        SessionStatus::of_all(&self.state, self.leader.as_ref())
+    }
+
+    pub fn holders(&self, ino: Ino) -> Vec<(SessionId, Mode, Span)> {
+        status::holders(&self.state, ino)
+    }
+
+    /// Whether `dir` is prepared to move to another shard. It may be in use there already.
+    pub fn is_relocating(&self, dir: Ino) -> bool {
+        self.state.txns().is_relocating(dir)
+    }
+
+    pub fn leftovers(&self) -> Leftovers {
+        Leftovers::of(&self.state)
+    }
+
+    /// Puts a mark in the log, if this replica leads.
+    pub fn mark(&mut self, id: AuditId, mark: Mark) {
+        if let Some(leader) = &mut self.leader {
+            leader.mark(id, mark);
+        }
+    }
+
+    /// Whether this replica has passed the audit's first mark, and not yet its second.
+    pub fn is_watching(&mut self, id: AuditId) -> bool {
+        self.audits.is_watching(id)
+    }
+
+    /// `Some` once this replica has passed both of the audit's marks, for the first to ask.
+    pub fn take_capture(&mut self, id: AuditId) -> Option<Capture> {
+        self.audits.take_capture(id)
     }
 }

@@ -1,7 +1,25 @@
 //! The replicated state, and how a log entry changes it.
 //!
-//! Everything here is a function of the log alone. The neighbouring modules each add their part of the
-//! rules as methods of [`State`].
+//! Everything here is a function of the log alone. Applying checks that a command is safe and records it; it never
+//! chooses. [`State`] joins parts that each keep one table. The rules that involve several of them are here (entries
+//! and sessions), in `stream` (a client's records) and in `two_phase` (changes that span shards).
+
+mod events;
+mod lease_bound;
+mod locks;
+mod numbers;
+mod orphans;
+mod pins;
+mod prepared;
+mod recalls;
+mod rights;
+mod sessions;
+mod snapshot;
+mod split;
+mod stream;
+mod two_phase;
+mod txns;
+mod verdicts;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -9,120 +27,279 @@ use std::time::Duration;
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
-    Answer, Ino, Instant, MAX_QUERIES, Principal, Query, QueryId, Refusal, Reply, Seq, SessionId, Waited,
+    Answer, Ino, Instant, Lock, Note, Principal, QueryId, RecallId, Refusal, Reply, SessionId, ShardId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::arbiter::{Arbiter, Wait, Waiter};
-use crate::command::{Command, Entry};
-use crate::lease::Promises;
-use crate::locks::Locks;
-use crate::numbers::Pool;
-use crate::orphans::Orphans;
-use crate::output::{Notice, Notices, Output};
-use crate::recalls::Recalls;
-use crate::rights::Rights;
-use crate::session::Sessions;
-use crate::txn::Txns;
-use crate::{Config, ConnId, EvictionReason};
+pub(crate) use self::events::{Closing, Event, Events};
+use self::lease_bound::LeaseBound;
+use self::locks::Locks;
+use self::numbers::Pool;
+use self::orphans::Orphans;
+use self::pins::Pins;
+use self::recalls::Recalls;
+pub(crate) use self::recalls::all_to;
+pub(crate) use self::rights::Holders;
+use self::rights::Rights;
+use self::sessions::Sessions;
+pub use self::snapshot::{RestoreError, Snapshot};
+use self::txns::Txns;
+pub use self::verdicts::ApplyError;
+use self::verdicts::Verdicts;
+use crate::entry::{Basis, Command, Decision, Entry};
+use crate::limits::Limits;
+use crate::output::{ConnId, EvictionReason, Output};
+use crate::right::Right;
 
-/// How often, in log time, the state looks after things that no command prompts.
-pub(crate) const CHORE_INTERVAL: Duration = Duration::from_millis(100);
+/// How often, in log time, a step of the sweep for ended sessions' rights is taken. Nothing else depends on it.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// More leaders than take over in any end of a log that an override gives up.
+const LEADERS_SKIPPED: u64 = 1 << 12;
 
-#[derive(Clone)]
+/// Serialising it leaves out the two large tables, which a [`Snapshot`] writes row by row.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
-    pub(crate) shards: u16,
-    pub(crate) time: Instant,
+    id: ShardId,
+    shards: u16,
+    time: Instant,
     /// It rises with each operator's override.
-    pub(crate) era: u64,
-    pub(crate) promises: Promises,
-    pub(crate) tree: Namespace,
-    pub(crate) rights: Rights,
-    pub(crate) sessions: Sessions,
-    pub(crate) pool: Pool,
-    pub(crate) arbiter: Arbiter,
-    pub(crate) recalls: Recalls,
-    pub(crate) orphans: Orphans,
-    pub(crate) locks: Locks,
-    pub(crate) txns: Txns,
-    pub(crate) totals: Totals,
-    /// For audits: what the entry being applied has moved. Empty between entries.
-    pub(crate) moved: Vec<Ino>,
+    era: u64,
+    limits: Limits,
+    lease_bound: LeaseBound,
+    #[serde(skip, default = "no_tree")]
+    tree: Namespace,
+    #[serde(skip)]
+    rights: Rights,
+    sessions: Sessions,
+    numbers: Pool,
+    recalls: Recalls,
+    orphans: Orphans,
+    pins: Pins,
+    locks: Locks,
+    txns: Txns,
+    totals: Totals,
+    verdicts: Verdicts,
+    /// For audits: inodes whose names or place the latest entry changed, in a way that other shards can see.
+    #[serde(skip)]
+    moved: Vec<Ino>,
+}
+
+fn no_tree() -> Namespace {
+    Namespace::empty(ShardId::default())
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Totals {
     pub(crate) changes: u64,
     pub(crate) records: u64,
-    pub(crate) asks: u64,
+    pub(crate) queries: u64,
+    pub(crate) grants: u64,
+    pub(crate) recalls: u64,
     pub(crate) evictions: u64,
 }
 
+/// Reading.
 impl State {
-    pub(crate) fn new(config: &Config) -> State {
+    pub(crate) fn time(&self) -> Instant {
+        self.time
+    }
+
+    pub(crate) fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    /// When every lease given up to `now` has run out.
+    pub(crate) fn leases_end(&self, now: Instant) -> Instant {
+        self.lease_bound.at(now)
+    }
+
+    pub(crate) fn tree(&self) -> &Namespace {
+        &self.tree
+    }
+
+    pub(crate) fn holders(&self) -> Holders<'_> {
+        self.rights.holders(&self.tree, &self.sessions)
+    }
+
+    pub(crate) fn sessions(&self) -> &Sessions {
+        &self.sessions
+    }
+
+    pub(crate) fn recalls(&self) -> &Recalls {
+        &self.recalls
+    }
+
+    pub(crate) fn orphans(&self) -> &Orphans {
+        &self.orphans
+    }
+
+    pub(crate) fn pins(&self) -> &Pins {
+        &self.pins
+    }
+
+    pub(crate) fn locks(&self) -> &Locks {
+        &self.locks
+    }
+
+    pub(crate) fn txns(&self) -> &Txns {
+        &self.txns
+    }
+
+    pub(crate) fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    pub(crate) fn basis(&self) -> Basis {
+        self.verdicts.basis()
+    }
+
+    pub(crate) fn moved(&self) -> &[Ino] {
+        &self.moved
+    }
+
+    /// Whether `right` could be given to `session` without a recall.
+    pub(crate) fn is_grantable(&self, session: SessionId, right: &Right) -> bool {
+        self.tree.get(right.ino).is_some()
+            && !self.txns.is_in_doubt(right.ino)
+            && self.holders().conflicting(session, right).is_empty()
+    }
+}
+
+/// Applying.
+impl State {
+    pub(crate) fn new(id: ShardId, shards: u16) -> State {
         State {
-            shards: config.shards,
+            id,
+            shards,
             time: Instant::default(),
             era: 0,
-            promises: Promises::default(),
-            tree: Namespace::new(config.id),
+            limits: Limits::default(),
+            lease_bound: LeaseBound::default(),
+            tree: Namespace::new(id),
             rights: Rights::default(),
             sessions: Sessions::default(),
-            pool: Pool::new(config.id),
-            arbiter: Arbiter::default(),
+            numbers: Pool::new(id),
             recalls: Recalls::default(),
             orphans: Orphans::default(),
+            pins: Pins::default(),
             locks: Locks::default(),
             txns: Txns::default(),
             totals: Totals::default(),
+            verdicts: Verdicts::default(),
             moved: Vec::new(),
         }
     }
 
-    pub(crate) fn apply(&mut self, entry: Entry, out: &mut Notices) {
-        let turn = |time: Instant| time.0 / CHORE_INTERVAL.as_nanos() as u64;
-        let last_turn = turn(self.time);
-        self.time = self.time.max(entry.time);
-        for command in entry.commands {
-            self.on_command(command, out);
+    /// An error changes nothing.
+    pub(crate) fn apply(&mut self, entry: Entry, events: &mut Events) -> Result<(), ApplyError> {
+        self.verdicts.check(entry.basis)?;
+        self.moved.clear();
+        self.advance_to(entry.time);
+        self.totals.queries += u64::from(entry.queries);
+        for recall in entry.recalls.into_iter().filter(|recall| self.sessions.is_active(recall.holder)) {
+            self.totals.recalls += 1;
+            self.recalls.open(recall, self.time);
         }
-        self.reap_orphans();
-        if turn(self.time) != last_turn {
-            self.sweep_rights(turn(self.time));
-            self.review_waits();
+        entry.commands.into_iter().for_each(|command| self.on_command(command, events));
+        self.reap_orphans(events);
+        for decision in entry.decisions {
+            let given = self.on_decision(decision);
+            events.push(|| Event::Decided(given));
         }
-        self.arbitrate(out);
+        let Totals { changes, records, grants, evictions, .. } = self.totals;
+        let sessions = self.sessions.iter().len() as u64;
+        self.verdicts.record([changes, records, grants, evictions, sessions, self.tree.usage().inodes]);
+        Ok(())
     }
 
-    fn on_command(&mut self, command: Command, out: &mut Notices) {
-        match command {
-            Command::Lead { era, recall_timeout } => {
-                self.enter_era(era);
-                self.promises.on_new_leader(self.time, recall_timeout);
-                self.arbiter = Arbiter::default();
-                for id in self.sessions.iter().map(|(id, _)| id).collect::<Vec<_>>() {
-                    self.sessions.get_mut(id).expect("just listed").asks = 0;
-                    if probe::planted(Bug::RestartRecallTimeout) {
-                        self.close_recalls_to(id);
-                    }
+    /// Only for a planted bug.
+    pub(crate) fn override_limits(&mut self, limits: Limits) {
+        self.limits = limits;
+    }
+
+    fn advance_to(&mut self, time: Instant) {
+        let turn = |time: Instant| time.0 / SWEEP_INTERVAL.as_nanos() as u64;
+        if turn(time) > turn(self.time) {
+            self.rights.sweep(turn(time), &self.sessions);
+        }
+        self.time = self.time.max(time);
+    }
+
+    /// Returns the rights that it gave.
+    fn on_decision(&mut self, decision: Decision) -> Vec<Right> {
+        match decision {
+            Decision::Grant { session, mut rights } => {
+                let first = rights.first().filter(|first| self.is_grantable(session, first));
+                let Some(holder) = self.sessions.active_mut(session).filter(|_| first.is_some()) else {
+                    probe::reached("declined a grant that had been overtaken");
+                    return Vec::new();
+                };
+                holder.note_used();
+                rights.retain(|right| self.is_grantable(session, right));
+                rights
+                    .iter()
+                    .for_each(|right| self.rights.give(&mut self.tree, &self.sessions, session, right));
+                self.totals.grants += rights.len() as u64;
+                rights
+            }
+            Decision::Reveal { ino, name } => {
+                let child = name.and_then(|name| self.tree.get(ino)?.dir()?.entries.get(&name));
+                for ino in child.map(|child| child.ino).into_iter().chain([ino]) {
+                    self.tree.access_mut(ino).into_iter().for_each(|access| access.is_known = true);
                 }
+                Vec::new()
+            }
+        }
+    }
+
+    fn on_command(&mut self, command: Command, events: &mut Events) {
+        match command {
+            Command::Lead { era, recall_timeout, limits } => {
+                self.enter_era(era);
+                self.limits = limits;
+                self.lease_bound.on_new_leader(self.time, recall_timeout);
+                self.recalls.skip_leaders(1);
             }
             Command::Hello { conn, who, sent, resume, label } => match self.admit(who, resume, label) {
-                Ok(session) => self.attach(conn, session, sent, out),
-                Err(reply) => out.push(|| Notice::Direct(Output::Reply { conn, reply })),
+                Ok(session) => {
+                    let saved = || self.sessions.get(session).expect("just admitted").saved();
+                    events.push(|| Event::Attached { conn, session, sent, saved: saved() });
+                }
+                Err(reply) => events.push(|| Event::Output(Output::Reply { conn, reply })),
             },
-            Command::Batch { session, batch } => self.on_batch(session, &batch, out),
-            Command::Handback { session, handback } => self.on_handback(session, &handback, out),
-            Command::Query { session, id, query } => self.on_ask(session, id, query, out),
             Command::Goodbye { conn, who, session, unused } => {
-                let reply = self.on_goodbye(who, session, &unused, out);
-                out.push(|| Notice::Direct(Output::Reply { conn, reply }));
+                self.on_goodbye(conn, who, session, &unused, events)
             }
-            Command::Evict { session, reason } => self.evict(session, reason, out),
-            Command::Fence { session } => self.fence(session, out),
-            Command::Extend { session } => self.extend_recalls(session),
-            Command::Note { from, note } => self.on_note(from, note, out),
-            Command::Audit { .. } => {}
+            Command::Batch { session, batch } => self.on_batch(session, &batch, events),
+            Command::Handback { session, handback } => self.on_handback(session, &handback, events),
+            Command::Numbers { session, query, count } => {
+                let Some(asker) = self.sessions.active_mut(session) else { return };
+                let numbers = self.numbers.grant(asker.numbers_mut(), count, &self.limits);
+                self.answer(session, query, numbers.map_or(Answer::Exhausted, Answer::Numbers), events);
+            }
+            Command::Lock { session, query, ino, lock, test } if self.sessions.is_active(session) => {
+                let answer = self.try_lock(session, ino, lock, test, events);
+                self.answer(session, query, answer, events);
+            }
+            Command::Usage { session, query } => {
+                let Some(asker) = self.sessions.get(session) else { return };
+                events.push(|| Event::Usage {
+                    session,
+                    query,
+                    saved: asker.saved(),
+                    used: self.tree.usage(),
+                });
+            }
+            Command::Evict { session, reason } => self.evict(session, reason, events),
+            Command::Fence { session, recall } => self.fence(session, recall, events),
+            Command::Extend { session, deadline, abandoned } => {
+                probe::reached("extended a recall while the store was down");
+                self.recalls.extend(session, self.time, deadline);
+                events.push(|| Event::Extended { session, deadline });
+                abandoned.into_iter().for_each(|id| self.void_recall(session, id, events));
+            }
+            Command::Note { from, note } => self.on_note(from, note, events),
+            Command::Lock { .. } | Command::Audit { .. } => {}
         }
     }
 
@@ -130,9 +307,10 @@ impl State {
     /// seen those inode numbers. And a server that wakes with those entries would take the packs of a new
     /// session for the garbage of an old one with the same id.
     fn enter_era(&mut self, era: u64) {
-        if era > self.era {
-            self.sessions.skip_eras(era - self.era);
-            self.pool.skip_eras(era - self.era);
+        if let Some(eras) = era.checked_sub(self.era).filter(|&eras| eras > 0) {
+            self.sessions.skip_eras(eras);
+            self.numbers.skip_eras(eras);
+            self.recalls.skip_leaders(eras.saturating_mul(LEADERS_SKIPPED));
             self.era = era;
         }
     }
@@ -147,113 +325,130 @@ impl State {
     ) -> Result<SessionId, Reply> {
         let Some(id) = resume else {
             let full = || Reply::Refused(Refusal::Limit("too many sessions".into()));
-            return self.sessions.open(who, label).ok_or_else(full);
+            return self.sessions.open(who, label, &self.limits).ok_or_else(full);
         };
         match self.sessions.live_or_ended(id) {
-            Some(session) if session.owner != who => Err(Reply::Refused(Refusal::NotYours(id))),
+            Some(session) if !session.is_owned_by(who) => Err(Reply::Refused(Refusal::NotYours(id))),
             Some(_) if self.sessions.is_live(id) => Ok(id),
-            ended => Err(Reply::Ended { session: id, saved: ended.map(|session| session.saved) }),
+            ended => Err(Reply::Ended { session: id, saved: ended.map(|session| session.saved()) }),
         }
     }
 
-    fn attach(&mut self, conn: ConnId, id: SessionId, sent: Instant, out: &mut Notices) {
-        let session = self.sessions.get_mut(id).expect("just admitted");
-        if std::mem::take(&mut session.asks) > 0 {
-            self.arbiter.drop_waiters_of(id);
-        }
-        out.push(|| Notice::Attached { conn, session: id, sent, saved: session.saved });
-        if session.fenced_until.is_some() {
-            out.push(|| Notice::Reply(id, Reply::Fenced));
-        }
-        for (recall, _) in self.recalls.to(id) {
-            probe::reached("repeated a recall after a reconnect");
-            out.push(|| Notice::Reply(id, self.recalls.message(id, recall)));
-        }
+    fn answer(&mut self, session: SessionId, query: QueryId, answer: Answer, events: &mut Events) {
+        let asker = self.sessions.active_mut(session).expect("only active sessions are answered");
+        asker.note_used();
+        events.push(|| Event::Answer { session, query, saved: asker.saved(), answer });
     }
 
-    fn on_ask(&mut self, asker: SessionId, id: QueryId, query: Query, out: &mut Notices) {
-        let Some(session) = self.sessions.get_mut(asker).filter(|it| it.fenced_until.is_none()) else {
-            return;
-        };
-        session.has_asked = true;
-        self.totals.asks += 1;
-        let answer = match query {
-            Query::Right { .. } if session.asks >= MAX_QUERIES => Answer::Exhausted,
-            Query::Right { ino, intent, also, reach, seniority, waited } => {
-                session.asks += 1;
-                let waiter =
-                    Waiter::new(asker, id, intent, also, reach, Wait::new(self.time, seniority, waited));
-                return self.arbiter.enqueue(ino, waiter);
+    fn try_lock(
+        &mut self,
+        session: SessionId,
+        ino: Ino,
+        lock: Lock,
+        test: bool,
+        events: &mut Events,
+    ) -> Answer {
+        if let Some((holder, other)) = self.locks.conflict(session, ino, &lock) {
+            events.push(|| Event::LockWanted(holder));
+            // A process id means nothing on another machine.
+            return Answer::Conflict(Some(Lock {
+                pid: if holder == session { other.pid } else { 0 },
+                ..other
+            }));
+        }
+        if !test {
+            if self.locks.held_by(session) >= self.limits.locks_per_session {
+                return Answer::Exhausted;
             }
-            Query::Numbers { ranges } => {
-                self.pool.grant(&mut session.ranges, ranges).map_or(Answer::Exhausted, Answer::Numbers)
-            }
-            Query::Lock { ino, lock, test } => self.try_lock(asker, ino, lock, test, out),
-            Query::Space => {
-                let (saved, used) = (session.saved, self.tree.usage());
-                return out.push(|| Notice::Usage { session: asker, id, saved, used });
-            }
-        };
-        self.answer(asker, id, Waited::default(), answer, out);
+            self.locks.replace(session, ino, lock.owner, (lock.first, lock.last), Some(lock));
+        }
+        Answer::Conflict(None)
     }
 
-    pub(crate) fn answer(
-        &self,
-        asker: SessionId,
-        id: QueryId,
-        waited: Waited,
-        answer: Answer,
-        out: &mut Notices,
-    ) {
-        let saved = || self.sessions.get(asker).expect("only live sessions are answered").saved;
-        out.push(|| Notice::Reply(asker, Reply::Answer { id, saved: saved(), waited, answer }));
+    fn void_recall(&mut self, holder: SessionId, id: RecallId, events: &mut Events) {
+        if self.recalls.close(holder, id).is_some() {
+            events.push(|| Event::RecallClosed { holder, id, how: Closing::Void });
+        }
     }
 
     fn on_goodbye(
         &mut self,
+        conn: ConnId,
         who: Principal,
         id: SessionId,
         unused: &[Range<Ino>],
-        out: &mut Notices,
-    ) -> Reply {
-        if self.sessions.live_or_ended(id).is_some_and(|session| session.owner != who) {
-            return Reply::Refused(Refusal::NotYours(id));
-        }
-        if let Some(saved) = self.sessions.get(id).filter(|it| it.fenced_until.is_some()).map(|it| it.saved) {
-            // Its watermark is kept, as after any eviction, until the client has heard it.
-            self.evict(id, EvictionReason::Unresponsive, out);
-            return Reply::Ended { session: id, saved: Some(saved) };
-        }
-        self.end_session(id, false, out);
-        let ended = self.sessions.forget(id);
-        ended.iter().for_each(|session| self.pool.reclaim(&session.ranges, unused));
-        Reply::Ended { session: id, saved: ended.map(|session| session.saved) }
+        events: &mut Events,
+    ) {
+        let reply = if self.sessions.live_or_ended(id).is_some_and(|session| !session.is_owned_by(who)) {
+            Reply::Refused(Refusal::NotYours(id))
+        } else {
+            self.end_session(id, false, events);
+            let ended = self.sessions.forget(id);
+            ended.iter().for_each(|session| self.numbers.reclaim(session.numbers(), unused, &self.limits));
+            Reply::Ended { session: id, saved: ended.map(|session| session.saved()) }
+        };
+        events.push(|| Event::Output(Output::Reply { conn, reply }));
     }
 
-    pub(crate) fn evict(&mut self, id: SessionId, reason: EvictionReason, out: &mut Notices) {
+    fn fence(&mut self, id: SessionId, recall: RecallId, events: &mut Events) {
+        if self.recalls.to(id).any(|(open, _)| open == recall) {
+            probe::reached("fenced a session");
+            probe::witness(|| Witness::Fenced { shard: self.id, session: id });
+            let until = self.recalls.close_all(id).expect("one was open");
+            self.sessions.active_mut(id).expect("only active sessions have recalls").fence(until);
+            self.txns.abandon(id, self.sound_txns(id));
+            events.push(|| Event::Fenced(id));
+        }
+    }
+
+    fn evict(&mut self, id: SessionId, reason: EvictionReason, events: &mut Events) {
         let Some(session) = self.sessions.get(id) else { return };
         probe::reached("evicted a session");
         // A greeting that timed out leaves a session that its client never heard of. Its end harms nobody.
-        let is_unused = session.saved == Seq(0) && !session.has_asked;
-        self.totals.evictions += u64::from(!(is_unused && matches!(reason, EvictionReason::Silent)));
+        self.totals.evictions += u64::from(session.is_used() || reason != EvictionReason::Silent);
         if probe::planted(Bug::ReuseRange) {
-            self.pool.reclaim(&session.ranges, &session.ranges.to_vec());
+            self.numbers.reclaim(session.numbers(), &session.numbers().to_vec(), &self.limits);
         }
-        out.push(|| Notice::Reply(id, Reply::Ended { session: id, saved: Some(session.saved) }));
-        out.push(|| Notice::Direct(Output::Evicted { session: id, label: session.label.clone(), reason }));
-        self.end_session(id, true, out);
+        events.push(|| Event::Reply(id, Reply::Ended { session: id, saved: Some(session.saved()) }));
+        events.push(|| Event::Output(Output::Evicted { session: id, label: session.label().into(), reason }));
+        self.end_session(id, true, events);
     }
 
-    fn end_session(&mut self, id: SessionId, evicted: bool, out: &mut Notices) {
-        let Some(session) = self.sessions.end(id) else { return };
-        probe::witness(|| Witness::Ended { shard: self.tree.shard(), session: id, evicted });
-        if session.locks > 0 {
+    fn end_session(&mut self, id: SessionId, evicted: bool, events: &mut Events) {
+        if self.sessions.end(id, &self.limits) {
+            probe::witness(|| Witness::Ended { shard: self.id, session: id, evicted });
+            self.txns.abandon(id, self.sound_txns(id));
+            self.rights.drop_session(id);
             self.locks.drop_session(id);
+            self.pins.drop_session(id);
+            self.recalls.close_all(id);
+            events.push(|| Event::Ended(id));
         }
-        self.orphans.pins.drop_session(id);
-        self.abandon_txns(id);
-        self.close_recalls_to(id);
-        self.arbiter.drop_waiters_of(id);
-        out.push(|| Notice::Ended(id));
+    }
+
+    fn reap_orphans(&mut self, events: &mut Events) {
+        for _ in 0..self.limits.orphans_per_entry {
+            let Some(ino) = self.orphans.pop_due(self.time) else { break };
+            if !self.delete_if_unused(ino, events) {
+                self.orphans.add(ino, self.time + self.limits.orphan_lifetime);
+            }
+        }
+    }
+
+    /// Returns whether the orphan is gone now.
+    fn delete_if_unused(&mut self, ino: Ino, events: &mut Events) -> bool {
+        if self.tree.get(ino).is_none() {
+            return true;
+        }
+        let is_unused = !self.holders().is_held(ino) && self.pins.on(ino).next().is_none();
+        if is_unused {
+            self.tree.remove(ino);
+            self.rights.forget_inode(ino);
+            events.free(ino);
+            if ino.origin() != self.id {
+                self.txns.post(ino.origin(), Note::Removed { dir: ino });
+            }
+        }
+        is_unused
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use deputy_proto::{Ino, Mode, Seq, SessionId, Span};
 use serde::{Deserialize, Serialize};
 
-use crate::Shard;
+use crate::leader::Leader;
+use crate::state::State;
 
 /// The totals are replicated, so they count from the cluster's first day and survive restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +24,7 @@ pub struct Status {
     /// Leaves out sessions that expired without ever having asked or sent anything.
     pub evictions: u64,
     pub sessions: u64,
-    /// Questions that are waiting for a right.
+    /// Queries that are waiting for a right. Zero on a follower.
     pub waiting: u64,
     pub open_recalls: u64,
     /// Requests received and not yet proposed. Zero on a follower.
@@ -55,73 +56,59 @@ pub struct Leftovers {
     pub locks: usize,
 }
 
-impl Shard {
-    pub fn status(&self) -> Status {
-        let state = &self.state;
+impl Status {
+    pub(crate) fn of(state: &State, leader: Option<&Leader>) -> Status {
+        let (usage, totals) = (state.tree().usage(), state.totals());
         Status {
-            inodes: state.tree.usage().inodes,
-            bytes: state.tree.usage().bytes,
-            tree_bytes: state.tree.usage().tree_bytes,
-            changes: state.totals.changes,
-            records: state.totals.records,
-            asks: state.totals.asks,
-            recalls: state.recalls.total(),
-            evictions: state.totals.evictions,
-            sessions: state.sessions.iter().len() as u64,
-            waiting: state.arbiter.waiting() as u64,
-            open_recalls: state.recalls.len() as u64,
-            queued_bytes: self.leader.as_ref().map_or(0, |leader| leader.intake().bytes() as u64),
+            inodes: usage.inodes,
+            bytes: usage.bytes,
+            tree_bytes: usage.tree_bytes,
+            changes: totals.changes,
+            records: totals.records,
+            asks: totals.queries,
+            recalls: totals.recalls,
+            evictions: totals.evictions,
+            sessions: state.sessions().iter().len() as u64,
+            waiting: leader.map_or(0, Leader::waiting_queries) as u64,
+            open_recalls: state.recalls().len() as u64,
+            queued_bytes: leader.map_or(0, Leader::queued_bytes) as u64,
         }
     }
+}
 
-    pub fn sessions(&self) -> Vec<SessionStatus> {
-        let status = |(id, session): (_, &crate::session::Session)| {
-            let (connected, silent_for) =
-                self.leader.as_ref().and_then(|of| of.presence(id)).unwrap_or_default();
-            SessionStatus {
-                id,
-                label: session.label.clone(),
-                saved: session.saved,
-                changes: session.changes,
-                last_dir: session.last_dir,
-                recalled_for: self.state.recalls.first_opened(id).map(|since| self.state.time.since(since)),
-                connected,
-                silent_for,
-            }
-        };
-        self.state.sessions.iter().map(status).collect()
+impl SessionStatus {
+    pub(crate) fn of_all(state: &State, leader: Option<&Leader>) -> Vec<SessionStatus> {
+        let all = state.sessions().iter().map(|(id, session)| {
+            let (connected, silent_for) = leader.and_then(|leader| leader.presence(id)).unwrap_or_default();
+            let recalled_for =
+                state.recalls().to(id).next().map(|(_, oldest)| state.time().since(oldest.opened));
+            let (label, saved, (changes, last_dir)) =
+                (session.label().into(), session.saved(), session.activity());
+            SessionStatus { id, label, saved, changes, last_dir, recalled_for, connected, silent_for }
+        });
+        all.collect()
     }
+}
 
-    pub fn holders(&self, ino: Ino) -> Vec<(SessionId, Mode, Span)> {
-        let state = &self.state;
-        let writer = state
-            .tree
-            .get(ino)
-            .and_then(|inode| state.writer(inode))
-            .map(|id| (id, Mode::Write, Span::Whole));
-        let readers = state.readers(ino).map(|id| (id, Mode::Read, Span::Whole));
-        let parts = state.split(ino).into_iter().flat_map(|split| split.iter());
-        let parts = parts.filter(|&(id, ..)| state.sessions.is_live(id));
-        writer
-            .into_iter()
-            .chain(readers)
-            .chain(parts.map(|(id, mode, range)| (id, mode, Span::Names(range))))
-            .collect()
-    }
-
-    /// Whether `dir` is prepared to move to another shard. It may be in use there already.
-    pub fn is_relocating(&self, dir: Ino) -> bool {
-        self.state.txns.is_relocating(dir)
-    }
-
-    pub fn leftovers(&self) -> Leftovers {
-        let state = &self.state;
+impl Leftovers {
+    pub(crate) fn of(state: &State) -> Leftovers {
         Leftovers {
-            prepared: state.txns.prepared_count(),
-            notes: state.txns.notes_count(),
-            orphans: state.orphans.len(),
-            pins: state.orphans.pins.len(),
-            locks: state.locks.len(),
+            prepared: state.txns().prepared_count(),
+            notes: state.txns().notes_count(),
+            orphans: state.orphans().len(),
+            pins: state.pins().len(),
+            locks: state.locks().len(),
         }
     }
+}
+
+pub(crate) fn holders(state: &State, ino: Ino) -> Vec<(SessionId, Mode, Span)> {
+    let holders = state.holders();
+    let writer = holders.writer(ino).map(|id| (id, Mode::Write, Span::Whole));
+    let readers = holders.readers(ino).map(|id| (id, Mode::Read, Span::Whole));
+    let names = holders.split(ino).into_iter().flat_map(|split| split.iter());
+    let names = names
+        .filter(|&(id, ..)| state.sessions().is_live(id))
+        .map(|(id, mode, range)| (id, mode, Span::Names(range)));
+    writer.into_iter().chain(readers).chain(names).collect()
 }

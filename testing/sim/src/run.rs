@@ -20,11 +20,14 @@ use crate::world::World;
 /// Panics if a promise is broken. Returns the run's fingerprint, which depends on nothing but the seed.
 pub fn run_seed(seed: u64) -> u64 {
     let mut rng = Rng::with_seed(seed).fork();
-    let mut world = World::new(rng.u64(..), Settings::draw(&mut rng));
+    let (world_seed, mut settings) = (rng.u64(..), Settings::draw(&mut rng));
     let workloads = (0..rng.u8(1..=6)).map(|_| Workload::ALL[rng.usize(..Workload::ALL.len())]).collect();
     let (span, rest) = [(secs(3), millis(200)), (secs(15), secs(6)), (secs(30), secs(16))][rng.usize(..3)];
     let mut crew = Crew::new(rng.fork(), workloads, rest);
     let clients = if rng.u8(..8) == 0 { rng.u8(1..=12) } else { rng.u8(2..=4) };
+    // A client that is alone must show directories' true times, and only the usual policy lets it know them.
+    settings.varies_policy &= clients > 1;
+    let mut world = World::new(world_seed, settings);
     (0..clients).for_each(|_| crew.hire(&mut world));
     Nemesis::new(rng.fork()).harass(&mut world, &mut crew, span);
     if rng.u8(..4) == 0 {

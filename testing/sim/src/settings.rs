@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use deputy_proto::ServerId;
 use deputy_replica::Limits;
+use deputy_shard::Policy;
 use fastrand::Rng;
 
 use crate::time::{any_span, millis, secs};
@@ -20,6 +21,8 @@ pub struct Settings {
     pub disk_sync: Duration,
     pub upload: Duration,
     pub clocks_drift: bool,
+    /// Each replica has a policy of its own, and another after each restart, as if each were a different build.
+    pub varies_policy: bool,
     /// Of each hundred purges, how many block for many seconds.
     pub blocked_purges: u32,
     /// Tell evicted clients no watermark, as a shard does that has evicted thousands since.
@@ -38,6 +41,7 @@ impl Default for Settings {
             disk_sync: millis(1),
             upload: millis(5),
             clocks_drift: false,
+            varies_policy: false,
             blocked_purges: 0,
             forgets_evictions: false,
         }
@@ -59,6 +63,7 @@ impl Settings {
             disk_sync: any_span(rng, millis(16)),
             upload: any_span(rng, millis(100)),
             clocks_drift: rng.bool(),
+            varies_policy: rng.u8(..4) > 0,
             blocked_purges: pick(rng, &[0, 0, 5, 50]),
             forgets_evictions: false,
         }
@@ -83,6 +88,29 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         backlog_bytes: pick(rng, &[16 << 10, usual.backlog_bytes, usual.backlog_bytes]),
         append_bytes: pick(rng, &[256, usual.append_bytes, usual.append_bytes]),
         chunk_bytes: pick(rng, &[512, usual.chunk_bytes]),
+    }
+}
+
+/// No limit is so low that a correct client would meet it.
+pub(crate) fn draw_policy(rng: &mut Rng) -> Policy {
+    let usual = Policy::default();
+    let limits = deputy_shard::Limits {
+        tombstones: pick(rng, &[1000, usual.limits.tombstones]),
+        name_rights_per_session: pick(rng, &[10_000, usual.limits.name_rights_per_session]),
+        returned_number_ranges: pick(rng, &[0, 1, usual.limits.returned_number_ranges]),
+        orphan_lifetime: secs(pick(rng, &[10, 11, 13])),
+        orphans_per_entry: pick(rng, &[64, usual.limits.orphans_per_entry]),
+        ..usual.limits
+    };
+    Policy {
+        contention_period: pick(rng, &[millis(100), usual.contention_period, secs(20)]),
+        max_entries_unasked: pick(rng, &[0, 3, usual.max_entries_unasked, usual.max_entries_unasked]),
+        few_readers: pick(rng, &[0, usual.few_readers, 100]),
+        few_holders: pick(rng, &[0, 1, usual.few_holders]),
+        spare_entries: pick(rng, &[0, 5, usual.spare_entries]),
+        max_seniority: pick(rng, &[secs(1), usual.max_seniority, secs(60)]),
+        max_number_ranges: pick(rng, &[1, 3, usual.max_number_ranges]),
+        limits,
     }
 }
 

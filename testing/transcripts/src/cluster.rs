@@ -68,7 +68,13 @@ impl Cluster {
         // Late enough that nothing which never happened seems recent.
         let now = Instant::default() + Duration::from_secs(3600);
         let (recall_timeout, reconnect_window) = (Duration::from_secs(5), Duration::from_secs(3600));
-        let config = |id| deputy_shard::Config { id: ShardId(id), shards, recall_timeout, reconnect_window };
+        let config = |id| deputy_shard::Config {
+            id: ShardId(id),
+            shards,
+            recall_timeout,
+            reconnect_window,
+            policy: Default::default(),
+        };
         Cluster {
             now,
             next_tick: now,

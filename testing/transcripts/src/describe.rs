@@ -144,7 +144,7 @@ impl Paths {
             Record::Downgrade { ino } => format!("downgrade {}", self.path(*ino)),
             Record::Release { ino, span } => format!("release {}", self.span(*ino, span)),
             Record::Narrow { dir, .. } => format!("narrow {}", self.path(*dir)),
-            Record::RecallAck { recall, .. } => format!("ack {recall}"),
+            Record::RecallAck { recall, .. } => format!("ack {}", recall.number()),
             Record::Pin { ino, mode } if *mode == OpenMode::READ => format!("pin {}", self.path(*ino)),
             Record::Pin { ino, .. } => format!("pin {} with its open mode", self.path(*ino)),
             Record::Unpin { ino } => format!("unpin {}", self.path(*ino)),
@@ -179,8 +179,8 @@ impl Paths {
             Reply::Answer { answer, .. } => self.answer(answer),
             Reply::Recall(recall) => self.recall(recall),
             Reply::Inquiry(inquiry) => match inquiry.txn {
-                None => format!("inquiry {}: are you alive?", inquiry.id),
-                Some(_) => format!("inquiry {}: commit now or never", inquiry.id),
+                None => format!("inquiry {}: are you alive?", inquiry.id.number()),
+                Some(_) => format!("inquiry {}: commit now or never", inquiry.id.number()),
             },
             Reply::Fenced => "fenced".to_owned(),
             Reply::Ended { saved: Some(saved), .. } => format!("session ended, saved through batch {saved}"),
@@ -216,7 +216,7 @@ impl Paths {
         };
         let also = shorten(also.iter().map(|&ino| self.path(ino)).collect()).join(", ");
         let also = if also.is_empty() { also } else { format!(" (and, if idle, {also})") };
-        format!("recall {id}: {kind} {}{also}", self.span(*ino, span))
+        format!("recall {}: {kind} {}{also}", id.number(), self.span(*ino, span))
     }
 
     pub(crate) fn note(&self, note: Note) -> String {

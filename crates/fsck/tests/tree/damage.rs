@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use deputy_fsck::Violation::*;
 use deputy_fsck::{Entry, Violation, check};
-use deputy_namespace::{Custody, Inode};
+use deputy_namespace::{Access, Inode};
 use deputy_proto::{Attr, Edit, Ino, Kind, PackId, Seq, SessionId, ShardId, Target};
 use deputy_shard::Snapshot;
 
@@ -173,8 +173,7 @@ fn a_number_that_a_client_or_the_pool_has_yet_to_spend() {
     for ahead in [1, 5000] {
         let (farm, mut vandal) = Vandal::new();
         let target = Target { ino: Ino(farm.a_file.ino.0 + ahead), kind: Kind::File };
-        let inode =
-            Inode::new(Attr::new(Kind::File, &SETTINGS), Custody::default(), Ino::ROOT, &Bytes::new());
+        let inode = Inode::new(Attr::new(Kind::File, &SETTINGS), Access::default(), Ino::ROOT, &Bytes::new());
         vandal.0[0].namespace_mut().insert(target.ino, inode);
         vandal.point(Ino::ROOT, "early", Some(target));
         assert_eq!(vandal.check(), [Reissuable(target.ino)]);

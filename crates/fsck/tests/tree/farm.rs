@@ -41,7 +41,15 @@ pub(crate) fn rename(from: Place, to: Place, target: Target) -> Change {
 impl Farm {
     pub(crate) fn new() -> Farm {
         let (recall_timeout, reconnect_window) = (Duration::from_secs(5), Duration::from_secs(45));
-        let shard = |id| Shard::new(Config { id: ShardId(id), shards: 2, recall_timeout, reconnect_window });
+        let shard = |id| {
+            Shard::new(Config {
+                id: ShardId(id),
+                shards: 2,
+                recall_timeout,
+                reconnect_window,
+                policy: Default::default(),
+            })
+        };
         let root = Target { ino: Ino::ROOT, kind: Kind::Dir };
         let mut farm = Farm {
             shards: [0, 1].map(shard),

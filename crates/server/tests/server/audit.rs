@@ -30,8 +30,10 @@ fn damage(cluster: &TestCluster, server: ServerId, edit: impl FnOnce(&mut Namesp
     cluster.running[&server].shards()[0].with(move |replica| {
         let mut snapshot = replica.machine().snapshot();
         edit(snapshot.namespace_mut());
-        let mut core =
-            Shard::restore(Config { id: ROOT_SHARD, shards, recall_timeout, reconnect_window }, snapshot);
+        let mut core = Shard::restore(
+            Config { id: ROOT_SHARD, shards, recall_timeout, reconnect_window, policy: Default::default() },
+            snapshot,
+        );
         if replica.is_leading() {
             core.lead(Instant::default(), 0);
         }

@@ -13,7 +13,13 @@ pub(crate) const SECOND: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(50);
 
 pub(crate) fn config(recall_timeout: Duration) -> Config {
-    Config { id: ShardId(0), shards: 2, recall_timeout, reconnect_window: 45 * SECOND }
+    Config {
+        id: ShardId(0),
+        shards: 2,
+        recall_timeout,
+        reconnect_window: 45 * SECOND,
+        policy: Default::default(),
+    }
 }
 
 pub(crate) fn place(dir: Ino, name: &str) -> Place {

@@ -16,7 +16,13 @@ pub(super) const CLIENTS: usize = 3;
 const TICK: Duration = Duration::from_millis(100);
 
 pub(crate) fn config(id: ShardId) -> Config {
-    Config { id, shards: SHARDS as u16, recall_timeout: 10 * TICK, reconnect_window: 100 * TICK }
+    Config {
+        id,
+        shards: SHARDS as u16,
+        recall_timeout: 10 * TICK,
+        reconnect_window: 100 * TICK,
+        policy: Default::default(),
+    }
 }
 
 pub(crate) struct Arena {

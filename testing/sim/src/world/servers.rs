@@ -7,14 +7,14 @@ use deputy_proto::{
     Handback, Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe,
 };
 use deputy_replica::{Action, Job, LogWrite, MemoryDisk, PeerMessage, Replica, Role, initial_placement};
-use deputy_shard::{ConnId, EvictionReason, Headroom, Output, Shard};
+use deputy_shard::{ConnId, EvictionReason, Headroom, Output, Policy, Shard};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::{Event, ReplicaEvent, World, trace};
 use crate::network::{ClientId, Node, Packet, PipeId};
 use crate::oracle::{RECALL_TIMEOUT, broken};
-use crate::settings::Settings;
+use crate::settings::{Settings, draw_policy};
 use crate::time::{Clock, Time, millis};
 
 const REPLICAS: usize = 3;
@@ -123,10 +123,18 @@ impl World {
         for shard in self.shards() {
             let Settings { shards, reconnect_window, .. } = self.settings;
             let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
+            let policy =
+                if self.settings.varies_policy { draw_policy(&mut self.rng) } else { Policy::default() };
             let replica = Replica::start(
                 clock.instant(self.now()),
                 deputy_replica::Config { shard, server: id, servers, seed, limits },
-                deputy_shard::Config { id: shard, shards, recall_timeout: RECALL_TIMEOUT, reconnect_window },
+                deputy_shard::Config {
+                    id: shard,
+                    shards,
+                    recall_timeout: RECALL_TIMEOUT,
+                    reconnect_window,
+                    policy,
+                },
                 self.server(id).disks[usize::from(shard.0)].load(),
             );
             let (writes, jobs, alarm) = Default::default();

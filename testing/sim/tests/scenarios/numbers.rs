@@ -70,6 +70,7 @@ fn trap_18_a_create_with_a_number_outside_the_range_is_refused() {
         shards: 1,
         recall_timeout: secs(5),
         reconnect_window: secs(45),
+        policy: Default::default(),
     });
     shard.lead(now, 0);
     let mut send = |request| {

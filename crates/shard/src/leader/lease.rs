@@ -12,9 +12,9 @@
 use std::time::Duration;
 
 use deputy_proto::{Instant, Progress};
-use serde::{Deserialize, Serialize};
 
-use crate::{Config, EvictionReason};
+use crate::config::Config;
+use crate::output::EvictionReason;
 
 /// The most that the lease clock moves in one step. A longer gap was the server's own stall.
 const MAX_STEP: Duration = Duration::from_millis(200);
@@ -52,27 +52,6 @@ impl LeaseClock {
             self.now += real.since(self.read_at).min(MAX_STEP);
         }
         self.read_at = self.read_at.max(real);
-    }
-}
-
-/// What the log says of leaders' promises. An operator may change the recall timeout between two leaders,
-/// or before a log is replayed, so no replica may go by its own.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Promises {
-    /// The latest leader's.
-    pub(crate) recall_timeout: Duration,
-    /// When those of the leaders before it have all run out.
-    earlier_until: Instant,
-}
-
-impl Promises {
-    /// When every promise made up to `now` has run out.
-    pub(crate) fn last_until(&self, now: Instant) -> Instant {
-        self.earlier_until.max(now + self.recall_timeout)
-    }
-
-    pub(crate) fn on_new_leader(&mut self, now: Instant, recall_timeout: Duration) {
-        *self = Promises { recall_timeout, earlier_until: self.last_until(now) };
     }
 }
 

@@ -1,31 +1,23 @@
 //! A shard's state at one log index, for checkpoints, catching up, checking and collecting packs.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use deputy_namespace::{Inode, Namespace};
-use deputy_proto::{
-    DecodeError, Extent, Ino, Instant, PackId, ShardId, decode_next, encode_into, stable_hash,
-};
+use deputy_proto::{DecodeError, Extent, Ino, PackId, ShardId, decode_next, encode_into, stable_hash};
 use serde::{Deserialize, Serialize};
 
-use crate::arbiter::Arbiter;
-use crate::lease::Promises;
-use crate::locks::Locks;
-use crate::numbers::Pool;
-use crate::orphans::Orphans;
-use crate::recalls::Recalls;
-use crate::rights::{Readers, Rights};
-use crate::session::Sessions;
-use crate::split::Split;
-use crate::state::{State, Totals};
-use crate::txn::Txns;
+use super::State;
+use super::rights::Readers;
+use super::split::Split;
+use super::stream::renamed_by;
 
 /// A chunk ends at the first item past this, so that it is still in the processor's cache when it is written.
 const CHUNK_BYTES: usize = 128 << 10;
 
 #[derive(Clone)]
-pub struct Snapshot(pub(crate) State);
+pub struct Snapshot(State);
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
@@ -37,8 +29,9 @@ pub enum RestoreError {
 
 /// A head, then the large tables row by row, then an end.
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "they are made one at a time")]
 enum Item<'a> {
-    Head(Box<Head>),
+    Head(Cow<'a, State>),
     Inode(Ino, Cow<'a, Inode>),
     Forward(Ino, ShardId),
     Readers(Ino, Readers),
@@ -46,24 +39,25 @@ enum Item<'a> {
     End { inodes: u64 },
 }
 
-#[derive(Serialize, Deserialize)]
-struct Head {
-    shard: ShardId,
-    shards: u16,
-    time: Instant,
-    era: u64,
-    promises: Promises,
-    sessions: Sessions,
-    pool: Pool,
-    arbiter: Arbiter,
-    recalls: Recalls,
-    orphans: Orphans,
-    locks: Locks,
-    txns: Txns,
-    totals: Totals,
-}
-
 impl Snapshot {
+    pub(crate) fn of(state: &State) -> Snapshot {
+        Snapshot(state.clone())
+    }
+
+    pub(crate) fn into_state(self) -> State {
+        self.0
+    }
+
+    /// Inodes that a prepared transaction is about to change, and may already have on other shards.
+    pub fn prepared_inodes(&self) -> impl Iterator<Item = Ino> {
+        self.0.txns.prepared_changes().flat_map(renamed_by)
+    }
+
+    /// Inode numbers that may yet be given to a new file.
+    pub fn unspent_numbers(&self) -> impl Iterator<Item = Range<Ino>> {
+        self.0.numbers.ranges().chain(self.0.sessions.unspent_numbers()).filter(|range| !range.is_empty())
+    }
+
     pub fn namespace(&self) -> &Namespace {
         &self.0.tree
     }
@@ -81,7 +75,8 @@ impl Snapshot {
     /// Whether the batch that goes with `pack` could still be applied after this snapshot.
     pub fn may_yet_claim(&self, pack: PackId) -> bool {
         let sessions = &self.0.sessions;
-        !sessions.has_ended(pack.session) && sessions.get(pack.session).is_none_or(|of| of.saved < pack.batch)
+        !sessions.has_ended(pack.session)
+            && sessions.get(pack.session).is_none_or(|of| of.saved() < pack.batch)
     }
 
     /// The state in pieces. The caller frames and checksums them.
@@ -103,14 +98,14 @@ impl Snapshot {
             let mut rest = &chunk[..];
             while !rest.is_empty() {
                 match (decode_next(&mut rest)?, &mut restored) {
-                    (Item::Head(head), None) => restored = Some(head.into_state()),
+                    (Item::Head(head), None) => {
+                        restored = Some(State { tree: Namespace::empty(head.id), ..head.into_owned() })
+                    }
                     (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
                     (Item::Forward(dir, home), Some(state)) => state.tree.set_forward(dir, Some(home)),
-                    (Item::Readers(ino, readers), Some(state)) => {
-                        *state.rights.readers.get_or_default(ino.0) = readers
-                    }
+                    (Item::Readers(ino, readers), Some(state)) => state.rights.restore_readers(ino, readers),
                     (Item::Split(dir, split), Some(state)) => {
-                        *state.rights.splits.get_or_default(dir.0) = split
+                        state.rights.restore_split(dir, split, &state.sessions)
                     }
                     (Item::End { inodes }, Some(state)) if inodes == state.tree.usage().inodes => {
                         return Ok(Snapshot(state.clone()));
@@ -134,84 +129,11 @@ impl Snapshot {
 
     fn items(&self) -> impl Iterator<Item = Item<'_>> {
         let State { tree, rights, .. } = &self.0;
-        std::iter::once(Item::Head(Box::new(Head::of(self.0.clone()))))
+        std::iter::once(Item::Head(Cow::Borrowed(&self.0)))
             .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))
-            .chain(rights.readers.iter().map(|(ino, readers)| Item::Readers(Ino(ino), readers.clone())))
-            .chain(rights.splits.iter().map(|(dir, split)| Item::Split(Ino(dir), Arc::clone(split))))
+            .chain(rights.all_readers().map(|(ino, readers)| Item::Readers(ino, readers.clone())))
+            .chain(rights.all_splits().map(|(dir, split)| Item::Split(dir, Arc::clone(split))))
             .chain([Item::End { inodes: tree.usage().inodes }])
-    }
-}
-
-impl Head {
-    fn of(state: State) -> Head {
-        let State {
-            shards,
-            time,
-            era,
-            promises,
-            tree,
-            rights: _,
-            sessions,
-            pool,
-            arbiter,
-            recalls,
-            orphans,
-            locks,
-            txns,
-            totals,
-            moved: _,
-        } = state;
-        Head {
-            shard: tree.shard(),
-            shards,
-            time,
-            era,
-            promises,
-            sessions,
-            pool,
-            arbiter,
-            recalls,
-            orphans,
-            locks,
-            txns,
-            totals,
-        }
-    }
-
-    fn into_state(self) -> State {
-        let Head {
-            shard,
-            shards,
-            time,
-            era,
-            promises,
-            sessions,
-            pool,
-            arbiter,
-            recalls,
-            orphans,
-            locks,
-            txns,
-            totals,
-        } = self;
-        let (tree, rights) = (Namespace::empty(shard), Rights::default());
-        State {
-            shards,
-            time,
-            era,
-            promises,
-            tree,
-            rights,
-            sessions,
-            pool,
-            arbiter,
-            recalls,
-            orphans,
-            locks,
-            txns,
-            totals,
-            moved: Vec::new(),
-        }
     }
 }

@@ -8,7 +8,7 @@
 use deputy_proto::{Batch, MAX_NAME_BYTES, MAX_PREPARED, Record, Seq, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::intake::{MAX_CREDIT, TOTAL_CREDIT};
+use super::intake::{MAX_CREDIT, TOTAL_CREDIT};
 
 /// With a window of this much for each record of credit, it is nearly always the credit that runs out first.
 const AMPLE_RECORD_BYTES: u64 = 512;

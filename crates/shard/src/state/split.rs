@@ -1,9 +1,9 @@
-//! The rights on names in one directory.
+//! The rights on names in one directory. A directory that has any is *split*.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use deputy_proto::{Instant, Mode, Name, NameRange, SessionId};
+use deputy_proto::{Mode, Name, NameRange, SessionId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -14,12 +14,9 @@ pub(crate) struct Split {
     readers: BTreeSet<(Name, SessionId)>,
     /// How many of each a session has. None has none.
     holders: BTreeMap<SessionId, Count>,
-    /// How many of `holders` write.
-    writing_sessions: usize,
-    /// The directory has been fought over, and is not granted whole before this time.
-    pub(crate) hot_until: Instant,
+
     /// The count of ended sessions when their rights were last cleared out.
-    pub(crate) pruned_at: u32,
+    pruned_at: u32,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -29,44 +26,41 @@ struct Count {
 }
 
 impl Split {
-    pub(crate) fn is_unused(&self, now: Instant) -> bool {
-        self.holders.is_empty() && self.hot_until <= now
+    pub(crate) fn is_empty(&self) -> bool {
+        self.holders.is_empty()
+    }
+
+    /// Whether sessions may have ended since it was last pruned. `ended` is their count now.
+    pub(crate) fn needs_pruning(&self, ended: u32) -> bool {
+        self.pruned_at != ended
     }
 
     pub(crate) fn parts_of(&self, session: SessionId) -> usize {
         self.holders.get(&session).map_or(0, |count| count.reads + count.writes)
     }
 
-    /// Whether anyone but `session` holds some name in at least `mode`.
-    pub(crate) fn has_other(&self, session: SessionId, mode: Mode) -> bool {
-        let own = self.holders.get(&session);
-        match mode {
-            Mode::Read => self.holders.len() > usize::from(own.is_some()),
-            Mode::Write => self.writing_sessions > usize::from(own.is_some_and(|count| count.writes > 0)),
-        }
-    }
-
     /// The sessions that hold some name in at least `mode`.
     pub(crate) fn holders(&self, mode: Mode) -> impl Iterator<Item = SessionId> {
+        let is_possible = mode == Mode::Read || !self.writers.is_empty();
         self.holders
             .iter()
+            .take_while(move |_| is_possible)
             .filter(move |(_, count)| mode == Mode::Read || count.writes > 0)
             .map(|(&id, _)| id)
     }
 
-    pub(crate) fn writer_of(&self, name: &Name) -> Option<SessionId> {
-        self.written_range(name).map(|(_, _, session)| session)
+    /// The sessions whose rights on names conflict with a right on `range` in `mode`, with repeats.
+    pub(crate) fn conflicting(&self, mode: Mode, range: &NameRange) -> impl Iterator<Item = SessionId> {
+        let readers =
+            (mode == Mode::Write).then(|| self.readers.range((range.start.clone(), SessionId(0))..));
+        let readers = readers.into_iter().flatten().take_while(|(name, _)| *name < range.end);
+        self.overlapping(range).map(|(_, _, writer)| writer).chain(readers.map(|&(_, reader)| reader))
     }
 
     /// The start, end and holder of the range that `name` is written under.
     pub(crate) fn written_range(&self, name: &Name) -> Option<(&Name, &Name, SessionId)> {
         let (start, (end, session)) = self.writers.range::<Name, _>(..=name).next_back()?;
         (name < end).then_some((start, end, *session))
-    }
-
-    pub(crate) fn readers_of(&self, name: &Name) -> impl Iterator<Item = SessionId> {
-        let readers = self.readers.range((name.clone(), SessionId(0))..);
-        readers.take_while(move |(read, _)| read == name).map(|&(_, session)| session)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (SessionId, Mode, NameRange)> {
@@ -152,11 +146,12 @@ impl Split {
         self.recount(session, |count| *count = Count { reads, writes: 0 });
     }
 
-    pub(crate) fn retain_sessions(&mut self, keep: impl Fn(SessionId) -> bool) {
+    /// Clears out the rights of the `ended` sessions, which `keep` tells from the rest.
+    pub(crate) fn prune(&mut self, ended: u32, keep: impl Fn(SessionId) -> bool) {
+        self.pruned_at = ended;
         if self.holders.extract_if(.., |&id, _| !keep(id)).count() > 0 {
             self.writers.retain(|_, (_, holder)| keep(*holder));
             self.readers.retain(|&(_, reader)| keep(reader));
-            self.writing_sessions = self.holders(Mode::Write).count();
         }
     }
 
@@ -167,11 +162,33 @@ impl Split {
 
     fn recount(&mut self, session: SessionId, change: impl FnOnce(&mut Count)) {
         let count = self.holders.entry(session).or_default();
-        self.writing_sessions -= usize::from(count.writes > 0);
+
         change(count);
-        self.writing_sessions += usize::from(count.writes > 0);
+
         if count.reads + count.writes == 0 {
             self.holders.remove(&session);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn range(start: &str, end: &str) -> NameRange {
+        NameRange { start: Name::new(start.as_bytes()).unwrap(), end: Name::new(end.as_bytes()).unwrap() }
+    }
+
+    #[test]
+    fn a_name_can_be_cut_out_of_a_range_and_given_to_another() {
+        let (mut split, [a, b]) = (Split::default(), [1, 2].map(SessionId));
+        split.grant(a, Mode::Write, &range("a", "z"));
+        split.subtract(a, Mode::Read, &range("m", "m\0"));
+        split.grant(b, Mode::Read, &range("m", "m\0"));
+        let conflicting = |mode, range| BTreeSet::from_iter(split.conflicting(mode, &range));
+        assert_eq!(conflicting(Mode::Read, range("m", "m\0")), [].into());
+        assert_eq!(conflicting(Mode::Write, range("m", "m\0")), [b].into());
+        assert_eq!(conflicting(Mode::Write, range("l", "n")), [a, b].into());
+        assert_eq!([a, b].map(|session| split.parts_of(session)), [2, 1]);
     }
 }

@@ -6,15 +6,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use deputy_proto::{Ino, RANGE_SIZE, ShardId};
+use deputy_proto::{Ino, ShardId};
 use serde::{Deserialize, Serialize};
 
-/// The most ranges that one question gets.
-const MAX_RANGES_AT_ONCE: u32 = 256;
-/// The most grants that a session may have open. A correct client has two or three.
-pub(crate) const MAX_OPEN_GRANTS: usize = 256;
-/// The most returned ranges that are kept for reuse. Any more are retired.
-const MAX_RETURNED: usize = 4096;
+use crate::limits::Limits;
+
 /// More numbers than are granted in any end of a log that an override gives up.
 const NUMBERS_SKIPPED: u64 = 1 << 38;
 
@@ -38,12 +34,11 @@ impl Pool {
         self.returned.iter().chain([&self.fresh]).cloned()
     }
 
-    pub(crate) fn grant(&mut self, to: &mut Ranges, ranges: u32) -> Option<Range<Ino>> {
-        if to.0.len() >= MAX_OPEN_GRANTS {
+    pub(crate) fn grant(&mut self, to: &mut Ranges, count: u64, limits: &Limits) -> Option<Range<Ino>> {
+        if to.0.len() >= limits.number_grants_per_session {
             return None;
         }
         let range = self.returned.pop().or_else(|| {
-            let count = u64::from(ranges.clamp(1, MAX_RANGES_AT_ONCE)) * RANGE_SIZE;
             let end = Ino(self.fresh.start.0.checked_add(count).filter(|&end| end <= self.fresh.end.0)?);
             Some(std::mem::replace(&mut self.fresh.start, end)..end)
         })?;
@@ -58,10 +53,10 @@ impl Pool {
     }
 
     /// Takes back the tail of each of `granted` that the client says it never showed.
-    pub(crate) fn reclaim(&mut self, granted: &Ranges, unused: &[Range<Ino>]) {
+    pub(crate) fn reclaim(&mut self, granted: &Ranges, unused: &[Range<Ino>], limits: &Limits) {
         for left in &granted.0 {
             if let Some(tail) = unused.iter().find(|tail| tail.end == left.end && left.contains(&tail.start))
-                && self.returned.len() < MAX_RETURNED
+                && self.returned.len() < limits.returned_number_ranges
             {
                 self.returned.push(tail.clone());
             }
@@ -80,5 +75,20 @@ impl Ranges {
 
     pub(crate) fn to_vec(&self) -> Vec<Range<Ino>> {
         self.0.iter().cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_unshown_tail_of_a_grant_is_handed_out_again() {
+        let (mut pool, mut ranges, limits) = (Pool::new(ShardId(0)), Ranges::default(), Limits::default());
+        assert_eq!(pool.grant(&mut ranges, 10, &limits), Some(Ino(2)..Ino(12)));
+        assert!(ranges.spend(Ino(4)) && !ranges.spend(Ino(3)));
+        pool.reclaim(&ranges, &[Ino(4)..Ino(12), Ino(7)..Ino(12)], &limits);
+        let mut grant = || pool.grant(&mut Ranges::default(), 10, &limits);
+        assert_eq!([grant(), grant()], [Some(Ino(7)..Ino(12)), Some(Ino(12)..Ino(22))]);
     }
 }

@@ -1,6 +1,6 @@
 //! Commands on their way to the log.
 //!
-//! There are two lanes. Questions and small batches have a program waiting behind them, and go first.
+//! There are two lanes. Locks and small batches have a program waiting behind them, and go first.
 //! Bulk takes what room is left, and each client's share of it is limited by the credit that it is given,
 //! so that the bulk lane too drains in a fraction of a second however many clients there are.
 
@@ -10,7 +10,7 @@ use std::time::Duration;
 use deputy_proto::{Handback, Instant, SessionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::command::Command;
+use crate::entry::Command;
 
 /// With this much queued, the server stops reading from clients.
 const MAX_QUEUED_BYTES: usize = 32 << 20;

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use deputy_proto::{Instant, Reply, Request, ServerId};
 
-use crate::{Config, ConnId, Output};
+use crate::config::Config;
+use crate::output::{ConnId, Output};
 
 /// A stranded client says so more often than this.
 const STRANDED_FOR: Duration = Duration::from_secs(1);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_namespace::Reach;
+use deputy_namespace::Scope;
 use deputy_proto::{Change, Ino, SessionId, TxnId};
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Prepared {
     pub(crate) session: SessionId,
     pub(crate) change: Change,
-    pub(crate) reach: Reach,
+    pub(crate) scope: Scope,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ type Index<K> = BTreeMap<K, BTreeSet<TxnId>>;
 
 impl Prepared {
     fn inodes(&self) -> impl Iterator<Item = Ino> {
-        self.reach.effects(&self.change).map(|effect| effect.subject())
+        self.scope.effects(&self.change).map(|effect| effect.subject())
     }
 }
 

@@ -1,0 +1,172 @@
+//! What a log entry holds: what clients have done, and what the leader has decided.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use deputy_proto::{
+    Batch, Handback, Ino, Instant, Lock, Name, Note, Principal, QueryId, RecallId, RecallKind, SessionId,
+    ShardId, Span,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::Limits;
+use crate::output::{ConnId, EvictionReason};
+use crate::right::Right;
+
+/// Its parts are applied in the order of the fields.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// The leader's lease clock. It is the only time that the replicated state knows.
+    pub(crate) time: Instant,
+    /// What the leader had applied, and with what result.
+    pub(crate) basis: Basis,
+    /// Queries that the leader has taken since the last entry. It is only for statistics.
+    pub(crate) queries: u32,
+    /// They have been sent already, so they come before any command that could acknowledge them.
+    pub(crate) recalls: Vec<NewRecall>,
+    pub(crate) commands: Vec<Command>,
+    /// They come last, so that the state which goes to the client with a right is the one that the entry leaves.
+    pub(crate) decisions: Vec<Decision>,
+}
+
+/// A count of entries, and a digest of the verdicts on them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Basis {
+    pub(crate) entries: u64,
+    pub(crate) digest: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct NewRecall {
+    pub(crate) holder: SessionId,
+    pub(crate) id: RecallId,
+    pub(crate) subject: Subject,
+    /// No lease of the holder runs past this.
+    pub(crate) deadline: Instant,
+}
+
+/// What a recall asks about.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    Right {
+        ino: Ino,
+        span: Span,
+        kind: RecallKind,
+    },
+    /// The fate of the session's transaction `number`, which `participant` has asked for.
+    Txn {
+        number: u64,
+        participant: ShardId,
+    },
+    /// Whether the session, which holds a lock, is alive.
+    Liveness,
+}
+
+/// The leader decides on the state that it has applied, while earlier entries may still be on their way.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Decision {
+    /// Gives each right that conflicts with none. If the first does, the whole grant is declined.
+    Grant { session: SessionId, rights: Vec<Right> },
+    /// A glimpse is about to show an inode, and what `name` in it points to, to a session that holds no right on them.
+    Reveal { ino: Ino, name: Option<Name> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// A leader's first command.
+    Lead {
+        era: u64,
+        recall_timeout: Duration,
+        limits: Limits,
+    },
+    Hello {
+        conn: ConnId,
+        who: Principal,
+        sent: Instant,
+        resume: Option<SessionId>,
+        label: String,
+    },
+    Goodbye {
+        conn: ConnId,
+        who: Principal,
+        session: SessionId,
+        unused: Vec<Range<Ino>>,
+    },
+    Batch {
+        session: SessionId,
+        batch: Batch,
+    },
+    Handback {
+        session: SessionId,
+        handback: Handback,
+    },
+    /// The next `count` free inode numbers, or else a range that has been returned.
+    Numbers {
+        session: SessionId,
+        query: QueryId,
+        count: u64,
+    },
+    Lock {
+        session: SessionId,
+        query: QueryId,
+        ino: Ino,
+        lock: Lock,
+        test: bool,
+    },
+    /// Changes nothing. It is logged so that a deposed leader can't answer.
+    Usage {
+        session: SessionId,
+        query: QueryId,
+    },
+    Evict {
+        session: SessionId,
+        reason: EvictionReason,
+    },
+    /// Fences the session, unless it has acknowledged `recall` meanwhile.
+    Fence {
+        session: SessionId,
+        recall: RecallId,
+    },
+    /// The session is waiting for the object store, which is down. Nobody waits for the `abandoned` recalls any more.
+    Extend {
+        session: SessionId,
+        deadline: Instant,
+        abandoned: Vec<RecallId>,
+    },
+    Note {
+        from: ShardId,
+        note: Note,
+    },
+    /// Changes nothing, but every replica passes it at the same state.
+    Audit {
+        id: AuditId,
+        mark: Mark,
+    },
+}
+
+/// Drawn at random by the checker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditId(pub u64);
+
+/// An audit's two marks in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mark {
+    Watch,
+    Capture,
+}
+
+impl Command {
+    /// Roughly the memory that this takes, for bounding queues and entries.
+    pub(crate) fn weight(&self) -> usize {
+        size_of::<Command>()
+            + match self {
+                Command::Hello { label, .. } => label.len(),
+                Command::Batch { batch, .. } | Command::Handback { handback: Handback { batch, .. }, .. } => {
+                    batch.records.len()
+                }
+                Command::Goodbye { unused, .. } => size_of_val(&unused[..]),
+                Command::Extend { abandoned, .. } => size_of_val(&abandoned[..]),
+                _ => 0,
+            }
+    }
+}

@@ -1,0 +1,87 @@
+//! What goes into an answer: the state that comes with a right, what is read ahead with it, or a glimpse.
+
+use deputy_namespace::Inode;
+use deputy_proto::probe;
+use deputy_proto::{Answer, Entries, Glimpse, Grant, Ino, Intent, Mode, Name, SessionId, Target};
+
+use super::queues::Waiter;
+use crate::right::Right;
+use crate::state::State;
+
+/// The entry that gave `rights` must be the last one applied.
+pub(super) fn granted(state: &State, session: SessionId, rights: Vec<Right>) -> Answer {
+    let grant = |Right { ino, mode, span }| {
+        let inode = state.tree().get(ino).expect("it has just been granted");
+        let open_elsewhere = state.pins().elsewhere(ino, session);
+        Grant { ino, mode, attr: inode.attr, body: inode.body(&span), span, open_elsewhere }
+    };
+    Answer::Granted(rights.into_iter().map(grant).collect())
+}
+
+pub(super) fn name_in(intent: &Intent) -> Option<&Name> {
+    if let Intent::Lookup { name, .. } | Intent::Change { name, .. } = intent { Some(name) } else { None }
+}
+
+/// What the name that `intent` is about points to.
+pub(super) fn named_child(state: &State, dir: Ino, intent: &Intent) -> Option<Target> {
+    state.tree().get(dir)?.dir()?.entries.get(name_in(intent)?)
+}
+
+/// The inodes of this shard that the waiter will probably want after `ino`, in the order in which `find`, `tar` and
+/// `rm` visit them. Their directories have at most `spare_entries` more entries than the waiter's reach.
+pub(super) fn read_ahead(state: &State, ino: Ino, waiter: &Waiter, spare_entries: usize) -> Vec<Ino> {
+    let mut entries_left = waiter.reach as usize + spare_entries;
+    let mut affordable = |ino| {
+        entries_left =
+            entries_left.checked_sub(state.tree().get(ino)?.dir().map_or(0, |dir| dir.entries.len()))?;
+        Some(ino)
+    };
+    let child = named_child(state, ino, &waiter.intent).map(|child| child.ino);
+    let mut next = Vec::from_iter(child.and_then(&mut affordable));
+    let mut stack = Vec::from_iter(waiter.also.iter().rev().copied().chain([ino]));
+    for _ in 0..waiter.reach {
+        let Some(visited) = stack.pop() else { break };
+        if visited != ino && Some(visited) != child {
+            let Some(visited) = affordable(visited) else { continue };
+            next.push(visited);
+        }
+        if let Some(dir) = state.tree().get(visited).and_then(Inode::dir) {
+            let first = stack.len();
+            stack.extend(dir.entries.iter().take(waiter.reach as usize).map(|(_, target)| target.ino));
+            stack[first..].reverse();
+        }
+    }
+    next
+}
+
+/// Whether the log already says that others know of all that a glimpse would show. If not, such an inode could be
+/// deleted at once when its maker removes it, between the reader's lookup and its `open`.
+pub(super) fn is_revealed(state: &State, ino: Ino, intent: &Intent) -> bool {
+    let shown = named_child(state, ino, intent).map(|child| child.ino).into_iter().chain([ino]);
+    shown.filter_map(|ino| state.tree().get(ino)).all(|inode| inode.access.is_known)
+}
+
+/// Every writer that the waiter could otherwise miss must have flushed.
+pub(super) fn glimpse(state: &State, (ino, inode): (Ino, &Inode), waiter: &Waiter) -> Answer {
+    probe::reached("answered with a glimpse");
+    let (holders, named) = (state.holders(), named_child(state, ino, &waiter.intent));
+    let has_name_writers = |dir| holders.of_names(dir, Mode::Write).next().is_some();
+    let entries = match (&waiter.intent, inode.dir()) {
+        (Intent::List, Some(dir)) => dir.entries.clone(),
+        (Intent::Lookup { name, .. }, _) => named.map(|target| (&**name, target)).into_iter().collect(),
+        _ => Entries::default(),
+    };
+    let is_current = |&child: &Ino| {
+        holders.writer(child).is_none_or(|writer| waiter.has_flushed(writer))
+            && !state.txns().involves(child)
+            && !has_name_writers(child)
+    };
+    let child = named.map(|target| target.ino).filter(is_current).and_then(|child| state.tree().get(child));
+    Answer::Glimpse(Glimpse {
+        attr: inode.attr,
+        is_changing: has_name_writers(ino) || state.txns().is_in_doubt(ino),
+        parent: inode.dir().map_or(ino, |dir| dir.parent),
+        entries,
+        child: child.map(|child| child.attr),
+    })
+}

@@ -1,0 +1,614 @@
+//! Deciding what each waiting query gets, and whom to recall for it.
+//!
+//! A waiter ends in one of two ways:
+//!
+//! - **A grant.** Once no holder conflicts, the arbiter decides on one and the log records it. The answer goes out when
+//!   that entry is applied. If an earlier entry has got in the way, the grant is declined, and the waiter tries again.
+//! - **A glimpse,** for a reader that meets a busy writer. The writer only flushes, and keeps its right.
+//!
+//! Waiters for a right are served in order. A reader that can do with a glimpse does not queue behind them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use deputy_namespace::Inode;
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{
+    Answer, Ino, Instant, Intent, Kind, Mode, Name, OpenMode, RecallId, RecallKind, Reply, SessionId,
+    ShardId, TxnId,
+};
+use rustc_hash::FxHashMap;
+
+use super::answers;
+use super::lease::lease_within;
+use super::policy::Chooser;
+use super::queues::{Pending, Queues, Stage, Waiter, WaiterId};
+use super::recalls::{Recalls, STALLED};
+use crate::config::Config;
+use crate::entry::{Decision, NewRecall, Subject};
+use crate::right::Right;
+use crate::state::{Closing, State};
+
+/// The most rights that are granted in one entry, give or take one grant.
+const RIGHTS_PER_ENTRY: usize = 1 << 15;
+
+pub(super) struct Arbiter {
+    recall_timeout: Duration,
+    chooser: Chooser,
+    queues: Queues,
+    recalls: Recalls,
+    last_waiter: WaiterId,
+    /// Decisions that are not in any entry yet, and then those that are, with the waiter that each is for.
+    unlogged: VecDeque<(Ino, WaiterId, Decision)>,
+    logged: VecDeque<(Ino, WaiterId)>,
+    /// What those in the entry that has just been applied have given.
+    given: BTreeMap<Ino, FxHashMap<WaiterId, Vec<Right>>>,
+    /// Queues with an answer that waits only for an entry to commit, and the count of entries before that one.
+    unconfirmed: (BTreeSet<Ino>, u64),
+    /// How much longer calls can wait for each transaction in doubt.
+    patience_for_doubts: BTreeMap<TxnId, Duration>,
+}
+
+/// What the arbiter goes by, and where its messages go.
+pub(super) struct Round<'a> {
+    pub(super) state: &'a State,
+    pub(super) now: Instant,
+    /// How many of this leader's entries have been applied.
+    pub(super) applied: u64,
+    pub(super) replies: Vec<(SessionId, Reply)>,
+}
+
+/// Some rights on one inode, as far as queueing goes.
+#[derive(Default)]
+struct Spans {
+    whole: bool,
+    names: BTreeSet<Name>,
+}
+
+impl Spans {
+    fn is_empty(&self) -> bool {
+        !self.whole && self.names.is_empty()
+    }
+
+    fn overlap(&self, right: &Right) -> bool {
+        right.name().map_or(!self.is_empty(), |name| self.whole || self.names.contains(name))
+    }
+
+    fn add(&mut self, right: &Right) {
+        match right.name() {
+            Some(name) => drop(self.names.insert(name.clone())),
+            None => self.whole = true,
+        }
+    }
+}
+
+/// What the rest of its queue means for a waiter.
+#[derive(Default)]
+struct Neighbours {
+    /// What those who are ahead, and still waiting, are waiting for.
+    ahead: Spans,
+    /// What is being granted already.
+    granting_reads: Spans,
+    granting_writes: Spans,
+    /// Several sessions are waiting to change names.
+    is_crowded: bool,
+    /// A listing has had a writer flush. No second writer may get in until it is answered.
+    is_listing: bool,
+}
+
+impl Neighbours {
+    fn of(queue: &[Waiter]) -> Neighbours {
+        let mut writers =
+            queue.iter().filter(|it| matches!(it.intent, Intent::Change { .. })).map(|it| it.session);
+        let first = writers.next();
+        let mut neighbours =
+            Neighbours { is_crowded: writers.any(|other| Some(other) != first), ..Neighbours::default() };
+        for waiter in queue {
+            neighbours.is_listing |=
+                waiter.intent == Intent::List && matches!(waiter.stage, Stage::Flushing(_));
+            if let Some(Pending::Grant(right)) = &waiter.pending {
+                neighbours.note_grant(right);
+            }
+        }
+        neighbours
+    }
+
+    fn note_grant(&mut self, right: &Right) {
+        if right.mode == Mode::Write { &mut self.granting_writes } else { &mut self.granting_reads }
+            .add(right);
+    }
+
+    fn is_being_granted(&self, right: &Right) -> bool {
+        self.granting_writes.overlap(right) || right.mode == Mode::Write && self.granting_reads.overlap(right)
+    }
+}
+
+/// Inputs.
+impl Arbiter {
+    pub(super) fn new(config: &Config, state: &State) -> Arbiter {
+        Arbiter {
+            recall_timeout: config.recall_timeout,
+            chooser: Chooser::new(config.policy, config.shards),
+            queues: Queues::default(),
+            recalls: Recalls::inherit(state, config.recall_timeout),
+            last_waiter: WaiterId::default(),
+            unlogged: VecDeque::new(),
+            logged: VecDeque::new(),
+            given: BTreeMap::new(),
+            unconfirmed: Default::default(),
+            patience_for_doubts: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn recalls(&self) -> &Recalls {
+        &self.recalls
+    }
+
+    pub(super) fn waiting(&self) -> usize {
+        self.queues.len()
+    }
+
+    /// Whether anybody is waiting, or being waited for.
+    pub(super) fn is_busy(&self) -> bool {
+        !self.queues.is_empty() || !self.recalls.is_empty()
+    }
+
+    /// Returns false if the session has too many queries waiting.
+    pub(super) fn enqueue(&mut self, ino: Ino, waiter: impl FnOnce(WaiterId) -> Waiter) -> bool {
+        self.last_waiter.0 += 1;
+        self.queues.push(ino, waiter(self.last_waiter))
+    }
+
+    pub(super) fn on_freed(&mut self, ino: Ino) {
+        self.queues.wake(ino);
+    }
+
+    pub(super) fn on_doubt_resolved(&mut self) {
+        self.queues.wake_all();
+    }
+
+    /// The oldest logged decision has been applied, and gave `rights`.
+    pub(super) fn on_decided(&mut self, rights: Vec<Right>) {
+        let (ino, waiter) = self.logged.pop_front().expect("only this leader's entries are applied");
+        self.given.entry(ino).or_default().insert(waiter, rights);
+    }
+
+    pub(super) fn on_recall_closed(&mut self, holder: SessionId, id: RecallId, how: Closing) {
+        let Some(ino) = self.recalls.close(holder, id) else { return };
+        self.queues.wake(ino);
+        if how == (Closing::Acknowledged { is_complete: true }) {
+            return;
+        }
+        for waiter in self.queues.waiters(ino).filter(|waiter| waiter.flushes().contains(&(holder, id))) {
+            match (&mut waiter.stage, how) {
+                // That flush speaks for this inode alone.
+                (Stage::Flushing(flushes), Closing::Acknowledged { .. }) => {
+                    flushes.retain(|&it| it != (holder, id))
+                }
+                (stage, _) => *stage = Stage::Glimpsing,
+            }
+        }
+    }
+
+    /// A client that reconnects repeats its queries.
+    pub(super) fn on_reconnected(&mut self, session: SessionId) {
+        self.queues.drop_session(session);
+    }
+
+    /// The session has been fenced, or has ended.
+    pub(super) fn on_given_up(&mut self, session: SessionId) {
+        for id in Vec::from_iter(self.recalls.to(session).map(|(id, _)| id)) {
+            if let Some(ino) = self.recalls.close(session, id) {
+                self.queues.waiters(ino).for_each(|waiter| waiter.wait.note_failure());
+            }
+        }
+        self.queues.drop_session(session);
+        self.queues.wake_all();
+    }
+
+    pub(super) fn on_extended(&mut self, holder: SessionId, now: Instant, deadline: Instant) {
+        self.recalls.extend(holder, now, deadline);
+        for (_, subject) in self.recalls.to(holder) {
+            if let Subject::Right { ino, .. } = *subject {
+                self.queues.waiters(ino).for_each(|waiter| waiter.wait.forgive());
+            }
+        }
+    }
+
+    /// The flushes that `holder` owes and nobody waits for. They would pile up through a long outage.
+    pub(super) fn abandoned_flushes(&mut self, holder: SessionId) -> Vec<RecallId> {
+        let is_abandoned = |&(id, subject): &(RecallId, &Subject)| match *subject {
+            Subject::Right { ino, kind: RecallKind::Flush, .. } => {
+                !self.queues.waiters(ino).any(|it| it.flushes().contains(&(holder, id)))
+            }
+            _ => false,
+        };
+        self.recalls.to(holder).filter(is_abandoned).map(|(id, _)| id).collect()
+    }
+
+    /// Has the holder of a lock show that it is alive, so that a dead one's locks end within the recall timeout.
+    pub(super) fn inquire_after(&mut self, round: &mut Round<'_>, holder: SessionId) {
+        self.send_recall(round, holder, Subject::Liveness, Vec::new());
+    }
+
+    /// Has a client commit or abort its transaction, for which a participant's callers have only so much `patience`.
+    pub(super) fn inquire_about(
+        &mut self,
+        round: &mut Round<'_>,
+        txn: TxnId,
+        participant: ShardId,
+        patience: Duration,
+    ) {
+        let subject = Subject::Txn { number: txn.number, participant };
+        let open = self.recalls.to(txn.session).find(|(_, open)| **open == subject).map(|(id, _)| id);
+        let id = open.or_else(|| {
+            probe::reached("inquired about a transaction");
+            self.send_recall(round, txn.session, subject, Vec::new())
+        });
+        // The participant's clock does not run while it waits for us, so `patience` counts from the inquiry.
+        id.into_iter().for_each(|id| {
+            self.recalls.hurry(txn.session, id, self.recalls.since(txn.session, id) + patience)
+        });
+    }
+
+    pub(super) fn patience_for(&self, txn: TxnId) -> Duration {
+        self.patience_for_doubts.get(&txn).copied().unwrap_or(self.recall_timeout)
+    }
+
+    /// Charges each waiter for its time, and passes what it has left on to whatever it is waiting for.
+    pub(super) fn tick(&mut self, state: &State, now: Instant) {
+        self.chooser.tick(now);
+        self.patience_for_doubts.clear();
+        self.queues.wake_all();
+        for ino in self.queues.inodes() {
+            let mut queue = self.queues.take(ino);
+            for waiter in &mut queue {
+                let awaited = self.awaited_recalls(state, ino, waiter);
+                if let Some(since) = awaited.iter().map(|&(holder, id)| self.recalls.since(holder, id)).min()
+                {
+                    waiter.wait.charge(since, now);
+                }
+                // The first holder that fails gets as long as its lease, and so has stopped answering its programs.
+                let patience = lease_within(self.recall_timeout).saturating_sub(waiter.wait.waited().time);
+                awaited.into_iter().for_each(|(holder, id)| self.recalls.hurry(holder, id, now + patience));
+                for txn in state.txns().doubts_about(ino) {
+                    let least = self.patience_for_doubts.entry(txn).or_insert(patience);
+                    *least = patience.min(*least);
+                }
+            }
+            self.queues.put_back(ino, queue);
+        }
+    }
+
+    fn awaited_recalls(&self, state: &State, ino: Ino, waiter: &Waiter) -> Vec<(SessionId, RecallId)> {
+        let (Stage::Acquiring { .. }, Some(inode)) = (&waiter.stage, state.tree().get(ino)) else {
+            return self.open_flushes(waiter).collect();
+        };
+        let right = self.chooser.choose(state, waiter.session, (ino, inode), &waiter.intent, false);
+        let holders = state.holders().conflicting(waiter.session, &right).into_iter();
+        holders.flat_map(|holder| self.recalls.revoking(ino, holder).map(move |id| (holder, id))).collect()
+    }
+
+    fn open_flushes(&self, waiter: &Waiter) -> impl Iterator<Item = (SessionId, RecallId)> {
+        waiter.flushes().iter().copied().filter(|&(holder, id)| self.recalls.is_open(holder, id))
+    }
+}
+
+/// Outputs.
+impl Arbiter {
+    /// Whether it needs an entry beyond the `proposed` ones.
+    pub(super) fn needs_entry(&self, proposed: u64) -> bool {
+        let (unconfirmed, entries_before) = &self.unconfirmed;
+        !self.unlogged.is_empty()
+            || self.recalls.has_unlogged()
+            || !unconfirmed.is_empty() && *entries_before >= proposed
+    }
+
+    /// Its part of the next entry.
+    pub(super) fn take_for_entry(&mut self) -> (Vec<NewRecall>, Vec<Decision>) {
+        let (mut decisions, mut rights) = (Vec::new(), 0);
+        while let Some((ino, waiter, decision)) = self.unlogged.pop_front_if(|_| rights < RIGHTS_PER_ENTRY) {
+            rights += if let Decision::Grant { rights, .. } = &decision { rights.len() } else { 1 };
+            self.logged.push_back((ino, waiter));
+            decisions.push(decision);
+        }
+        (self.recalls.take_unlogged(), decisions)
+    }
+
+    /// Sends the grants of the entry that has just been applied. They go before any recall of the same rights.
+    pub(super) fn on_applied(&mut self, round: &mut Round<'_>) {
+        for (ino, mut given) in std::mem::take(&mut self.given) {
+            self.retain_waiters(round, ino, |_, round, _, waiter| {
+                let rights = given.remove(&waiter.id)?;
+                waiter.pending = None;
+                (!rights.is_empty()).then(|| answers::granted(round.state, waiter.session, rights))
+            });
+            self.queues.wake(ino);
+        }
+        std::mem::take(&mut self.unconfirmed.0).into_iter().for_each(|ino| self.queues.wake(ino));
+    }
+
+    /// Goes through every queue that has been woken.
+    pub(super) fn arbitrate(&mut self, round: &mut Round<'_>) {
+        while let Some(ino) = self.queues.pop_woken() {
+            self.retain_waiters(round, ino, |arbiter, round, neighbours, waiter| {
+                arbiter.advance(round, ino, waiter, neighbours)
+            });
+        }
+    }
+
+    /// Answers and removes the waiters for which `step` has an answer.
+    fn retain_waiters(
+        &mut self,
+        round: &mut Round<'_>,
+        ino: Ino,
+        mut step: impl FnMut(&mut Arbiter, &mut Round<'_>, &mut Neighbours, &mut Waiter) -> Option<Answer>,
+    ) {
+        let mut queue = self.queues.take(ino);
+        let mut neighbours = Neighbours::of(&queue);
+        queue.retain_mut(|waiter| {
+            let Some(answer) = step(self, round, &mut neighbours, waiter) else { return true };
+            let saved =
+                round.state.sessions().get(waiter.session).expect("waiters leave with their session").saved();
+            round.replies.push((
+                waiter.session,
+                Reply::Answer { id: waiter.query, saved, waited: waiter.wait.waited(), answer },
+            ));
+            self.queues.dismiss(waiter);
+            false
+        });
+        self.queues.put_back(ino, queue);
+    }
+
+    /// Takes one waiter as far as it can go. Returns its answer, if it has one that needs no grant.
+    fn advance(
+        &mut self,
+        round: &mut Round<'_>,
+        ino: Ino,
+        waiter: &mut Waiter,
+        neighbours: &mut Neighbours,
+    ) -> Option<Answer> {
+        let (state, asker) = (round.state, waiter.session);
+        if waiter.pending.is_some() || self.open_flushes(waiter).next().is_some() {
+            return None;
+        }
+        let Some(inode) = state.tree().get(ino) else {
+            return self
+                .is_confirmed(round, ino, waiter)
+                .then(|| state.tree().forward(ino).map_or(Answer::Gone, Answer::Moved));
+        };
+        if state.txns().hides(ino, &waiter.intent) {
+            probe::reached("waited for a transaction in doubt");
+            return None;
+        }
+        let right = self.chooser.choose(state, asker, (ino, inode), &waiter.intent, neighbours.is_crowded);
+        if let Intent::Open(mode) = waiter.intent {
+            return self.advance_open(round, waiter, &right, mode);
+        }
+        // A lookup waits for a right only to save itself the next query, which is not worth a long wait.
+        let is_in_a_hurry =
+            matches!(waiter.intent, Intent::Lookup { .. }) && waiter.wait.queued_for(round.now) >= STALLED;
+        if is_in_a_hurry && matches!(waiter.stage, Stage::Acquiring { .. }) {
+            waiter.stage = Stage::Glimpsing;
+        }
+        // Those ahead may wait for as long as an outage lasts, and lose nothing if a reader goes first meanwhile.
+        let is_behind = neighbours.is_being_granted(&right)
+            || neighbours.ahead.overlap(&right)
+                && !(right.is_for_reader() && self.recalls.is_stalled(ino, round.now));
+        if is_behind && matches!(waiter.stage, Stage::Acquiring { .. }) {
+            neighbours.ahead.add(&right);
+            return None;
+        }
+
+        // A `stat` of a shared directory is not worth a word with each writer of a name. It shows the present instead.
+        let skips_name_writers =
+            waiter.intent == Intent::Stat && !self.chooser.suits_whole(state, asker, ino, Mode::Read);
+        let mut holders = state.holders().conflicting(asker, &right);
+        let whole_writer = state.holders().writer(ino).filter(|writer| holders.contains(writer));
+        if skips_name_writers {
+            holders = whole_writer.into_iter().collect();
+        }
+        let is_in_doubt = state.txns().is_in_doubt(ino);
+        let is_held_back = is_behind || is_in_doubt || neighbours.is_listing && right.mode == Mode::Write;
+        if holders.is_empty() && !is_held_back && !skips_name_writers {
+            return self.grant(round, waiter, right, neighbours);
+        }
+
+        let named_child = || answers::named_child(state, ino, &waiter.intent);
+        match waiter.stage {
+            Stage::Glimpsing
+                if waiter.intent == Intent::List
+                    && has_several_writers(state, ino, asker, is_behind, neighbours) =>
+            {
+                // One writer's changes up to a flush are a state that the directory was really in. Several writers
+                // would each flush at a different time, so they all have to stop.
+                probe::reached("stopped several writers for a listing");
+                waiter.stage = Stage::Acquiring { has_displaced: false };
+                self.advance(round, ino, waiter, neighbours)
+            }
+            Stage::Glimpsing if !holders.is_empty() && !probe::planted(Bug::SkipRecall) => {
+                waiter.stage =
+                    Stage::Flushing(self.recall(round, waiter, &right, holders, RecallKind::Flush));
+                neighbours.is_listing |= waiter.intent == Intent::List;
+                None
+            }
+            Stage::Flushing(_)
+                if !holders.is_empty()
+                    && !is_in_doubt
+                    && !is_in_a_hurry
+                    && named_child().is_some_and(|child| child.kind == Kind::Dir) =>
+            {
+                // Whoever looks up a directory will pass through that name again and again, and so gets a right to it.
+                probe::reached("split a directory for a path that leads through it");
+                self.chooser.note_contention(ino, round.now);
+                waiter.stage = Stage::Acquiring { has_displaced: false };
+                self.advance(round, ino, waiter, neighbours)
+            }
+            Stage::Glimpsing | Stage::Flushing(_) => self.glimpse(round, (ino, inode), waiter),
+            Stage::Acquiring { ref mut has_displaced } => {
+                let writes = right.mode == Mode::Write;
+                *has_displaced |= inode.dir().is_some()
+                    && writes
+                    && (whole_writer.is_some() || self.chooser.is_widely_read(state, asker, ino));
+                holders.retain(|&holder| !self.recalls.is_redundant(ino, holder, &right.span, round.now));
+                self.recall(
+                    round,
+                    waiter,
+                    &right,
+                    holders,
+                    if writes { RecallKind::Revoke } else { RecallKind::Downgrade },
+                );
+                neighbours.ahead.add(&right);
+                None
+            }
+        }
+    }
+
+    /// Finds out how others have a file open. One that is in the way may have closed it, and not yet said so.
+    fn advance_open(
+        &mut self,
+        round: &mut Round<'_>,
+        waiter: &mut Waiter,
+        right: &Right,
+        mode: OpenMode,
+    ) -> Option<Answer> {
+        let (pins, asker) = (round.state.pins(), waiter.session);
+        let in_way =
+            pins.on(right.ino).filter(|&(holder, pinned)| holder != asker && mode.conflicts_with(pinned));
+        let holders: BTreeSet<_> = in_way.map(|(holder, _)| holder).collect();
+        if holders.iter().any(|&holder| !round.state.sessions().is_active(holder)) {
+            // It has been fenced, and its pins will soon go.
+            return None;
+        }
+        if !holders.is_empty() && !matches!(waiter.stage, Stage::Flushing(_)) {
+            waiter.stage = Stage::Flushing(self.recall(round, waiter, right, holders, RecallKind::Flush));
+            return None;
+        }
+        self.is_confirmed(round, right.ino, waiter)
+            .then(|| Answer::OpenElsewhere(pins.elsewhere(right.ino, asker)))
+    }
+
+    /// `right` conflicts with none.
+    fn grant(
+        &mut self,
+        round: &Round<'_>,
+        waiter: &mut Waiter,
+        right: Right,
+        neighbours: &mut Neighbours,
+    ) -> Option<Answer> {
+        let (state, session, ino) = (round.state, waiter.session, right.ino);
+        if right.name().is_some()
+            && state.holders().name_rights_of(session) >= state.limits().name_rights_per_session
+        {
+            return Some(Answer::Exhausted);
+        }
+        if matches!(waiter.stage, Stage::Acquiring { has_displaced: true }) {
+            // This client gets the whole directory, in case the last one has finished with it. If anybody asks for a
+            // name in it soon, the two are sharing it, and each gets only names.
+            self.chooser.note_contention(ino, round.now);
+        }
+        let writes = matches!(waiter.intent, Intent::Change { .. } | Intent::Whole(Mode::Write));
+        let is_free = |next: &Right| {
+            let is_held = state.holders().writes_whole(session, next.ino)
+                || !writes && state.holders().reads_whole(session, next.ino);
+            !is_held
+                && next.ino != ino
+                && !self.queues.is_wanted(next.ino)
+                && self.chooser.suits_whole(state, session, next.ino, next.mode)
+                && state.is_grantable(session, next)
+        };
+        let next = answers::read_ahead(state, ino, waiter, self.chooser.policy().spare_entries).into_iter();
+        let next = next
+            .map(|next| Right::whole(next, if writes { Mode::Write } else { Mode::Read }))
+            .filter(is_free);
+        let widened =
+            self.chooser.widen(state, session, right.clone(), &waiter.intent, neighbours.is_crowded);
+        let rights = [widened].into_iter().chain(next).collect();
+        self.unlogged.push_back((ino, waiter.id, Decision::Grant { session, rights }));
+        neighbours.note_grant(&right);
+        waiter.pending = Some(Pending::Grant(right));
+        None
+    }
+
+    fn glimpse(
+        &mut self,
+        round: &Round<'_>,
+        (ino, inode): (Ino, &Inode),
+        waiter: &mut Waiter,
+    ) -> Option<Answer> {
+        if !answers::is_revealed(round.state, ino, &waiter.intent) {
+            let name = answers::name_in(&waiter.intent).cloned();
+            self.unlogged.push_back((ino, waiter.id, Decision::Reveal { ino, name }));
+            waiter.pending = Some(Pending::Reveal);
+            return None;
+        }
+        self.is_confirmed(round, ino, waiter).then(|| answers::glimpse(round.state, (ino, inode), waiter))
+    }
+
+    /// Whether the state is known to be as new as the query. If not, the waiter is woken when it may be.
+    fn is_confirmed(&mut self, round: &Round<'_>, ino: Ino, waiter: &Waiter) -> bool {
+        let is_confirmed = round.applied > waiter.arrived_after;
+        if !is_confirmed {
+            self.unconfirmed.0.insert(ino);
+            self.unconfirmed.1 = self.unconfirmed.1.max(waiter.arrived_after);
+        }
+        is_confirmed
+    }
+
+    fn recall(
+        &mut self,
+        round: &mut Round<'_>,
+        waiter: &Waiter,
+        right: &Right,
+        holders: BTreeSet<SessionId>,
+        kind: RecallKind,
+    ) -> Vec<(SessionId, RecallId)> {
+        let (state, policy) = (round.state, *self.chooser.policy());
+        let are_few = (1..=policy.few_holders).contains(&holders.len());
+        let next = if are_few {
+            answers::read_ahead(state, right.ino, waiter, policy.spare_entries)
+        } else {
+            Vec::new()
+        };
+        let recall_from = |holder| {
+            let is_in_way = |&ino: &Ino| {
+                state.holders().writes_whole(holder, ino)
+                    || kind == RecallKind::Revoke && state.holders().reads_whole(holder, ino)
+            };
+            let subject = Subject::Right { ino: right.ino, span: right.span.clone(), kind };
+            Some((
+                holder,
+                self.send_recall(round, holder, subject, next.iter().copied().filter(is_in_way).collect())?,
+            ))
+        };
+        holders.into_iter().filter_map(recall_from).collect()
+    }
+
+    /// A fenced holder is sent none: its rights go when its lease does.
+    fn send_recall(
+        &mut self,
+        round: &mut Round<'_>,
+        holder: SessionId,
+        subject: Subject,
+        also: Vec<Ino>,
+    ) -> Option<RecallId> {
+        round.state.sessions().is_active(holder).then(|| {
+            let (id, message) = self.recalls.open(round.state, round.now, holder, subject, also);
+            round.replies.push((holder, message));
+            id
+        })
+    }
+}
+
+/// Whether a flush by one writer could not make a listing of `dir` show one moment. The asker counts as a writer.
+fn has_several_writers(
+    state: &State,
+    dir: Ino,
+    asker: SessionId,
+    is_behind: bool,
+    neighbours: &Neighbours,
+) -> bool {
+    let mut writers = state.holders().of_names(dir, Mode::Write);
+    !neighbours.granting_writes.is_empty()
+        || writers.next().is_some_and(|first| is_behind || first == asker || writers.next().is_some())
+}

@@ -1,0 +1,107 @@
+//! The entries that have been proposed and not yet applied, and the renewals that wait for them.
+//!
+//! An entry that commits proves that this replica still led when it was proposed. So renewals are not written to the
+//! log: they ride beside an entry, and are answered when it is applied.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+use std::time::Duration;
+
+use deputy_proto::{Instant, SessionId};
+
+use crate::output::ConnId;
+
+/// Behind this many entries, commands wait, and so gather into fewer entries.
+const MAX_IN_FLIGHT: usize = 4;
+/// A shard whose oldest proposal has waited this long is not serving.
+const STALL: Duration = Duration::from_millis(300);
+
+pub(super) struct Renewal {
+    pub(super) conn: ConnId,
+    pub(super) sent: Instant,
+    pub(super) late: bool,
+}
+
+/// Only a session's latest matters.
+pub(super) type Renewals = BTreeMap<SessionId, Renewal>;
+
+#[derive(Default)]
+pub(super) struct Pipeline {
+    unproposed: Renewals,
+    /// When each was proposed, by the real clock.
+    in_flight: VecDeque<(Instant, Renewals)>,
+    /// Renewals that wait for a round of heartbeats instead, because the log is slow.
+    confirming: Option<Renewals>,
+    applied: u64,
+}
+
+impl Pipeline {
+    /// How many of this leader's entries have been applied.
+    pub(super) fn applied(&self) -> u64 {
+        self.applied
+    }
+
+    pub(super) fn proposed(&self) -> u64 {
+        self.applied + self.in_flight.len() as u64
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.in_flight.len() < MAX_IN_FLIGHT
+    }
+
+    pub(super) fn needs_entry(&self) -> bool {
+        !self.unproposed.is_empty()
+    }
+
+    pub(super) fn is_stalled(&self, now: Instant) -> bool {
+        self.in_flight.front().is_some_and(|&(proposed, _)| now.since(proposed) > STALL)
+    }
+
+    pub(super) fn add_renewal(&mut self, session: SessionId, renewal: Renewal) {
+        self.unproposed.insert(session, renewal);
+    }
+
+    pub(super) fn on_proposed(&mut self, now: Instant) {
+        self.in_flight.push_back((now, take(&mut self.unproposed)));
+    }
+
+    /// Returns the renewals that may be answered now.
+    pub(super) fn on_applied(&mut self) -> Renewals {
+        self.applied += 1;
+        self.in_flight.pop_front().map(|(_, renewals)| renewals).unwrap_or_default()
+    }
+
+    /// A lease that waited for slow disks would be over when it arrived. So it waits for heartbeats, which prove as
+    /// much as an entry does. Returns whether to send them.
+    pub(super) fn begin_confirmation(&mut self, now: Instant) -> bool {
+        let is_due = self.confirming.is_none() && self.is_stalled(now);
+        if is_due {
+            let proposed = self.in_flight.iter_mut().map(|(_, renewals)| renewals);
+            self.confirming = Some(proposed.chain([&mut self.unproposed]).flat_map(take).collect());
+        }
+        is_due
+    }
+
+    pub(super) fn on_confirmed(&mut self) -> Renewals {
+        self.confirming.take().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_renewal_is_answered_only_after_something_that_began_later_has_been_confirmed() {
+        let renewal = || Renewal { conn: ConnId(0), sent: Instant(0), late: false };
+        let (mut pipeline, later) = (Pipeline::default(), Instant(0) + 2 * STALL);
+        pipeline.on_proposed(Instant(0));
+        pipeline.add_renewal(SessionId(1), renewal());
+        assert!(pipeline.begin_confirmation(later) && !pipeline.begin_confirmation(later));
+        pipeline.add_renewal(SessionId(2), renewal());
+        assert!(pipeline.on_confirmed().into_keys().eq([SessionId(1)]));
+        pipeline.on_proposed(later);
+        assert!(pipeline.on_applied().is_empty());
+        assert!(pipeline.on_applied().into_keys().eq([SessionId(2)]));
+    }
+}

@@ -1,0 +1,255 @@
+//! The queries that are waiting for a right or a glimpse, in one queue for each inode.
+//!
+//! Each queue is ordered by the age of the calls, so one that needs several rights queues only once. Whatever might
+//! help a waiter *wakes* its queue, and the arbiter then looks at all of that queue afresh. So it does not matter why
+//! a right went away.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use deputy_proto::{Ino, Instant, Intent, MAX_QUERIES, QueryId, RecallId, SessionId, Waited};
+use rustc_hash::FxHashMap;
+
+use crate::right::Right;
+
+/// A leader's own number for a waiter, since a client may repeat a query's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct WaiterId(pub(super) u64);
+
+pub(super) struct Waiter {
+    pub(super) id: WaiterId,
+    pub(super) session: SessionId,
+    pub(super) query: QueryId,
+    pub(super) intent: Intent,
+    /// What to read ahead: up to `reach` inodes, in and below this one and `also`.
+    pub(super) also: Vec<Ino>,
+    pub(super) reach: u32,
+    /// How many entries had been proposed when it came. Once a later one commits, this replica is known to have
+    /// still been the leader then.
+    pub(super) arrived_after: u64,
+    pub(super) wait: Wait,
+    pub(super) stage: Stage,
+    pub(super) pending: Option<Pending>,
+}
+
+pub(super) enum Stage {
+    /// A glimpse would do, so it does not wait for those ahead of it.
+    Glimpsing,
+    /// It has asked these writers to flush. Anyone who became a writer since then is concurrent with it.
+    Flushing(Vec<(SessionId, RecallId)>),
+    /// It must have a right. `has_displaced` says that it took a whole directory from a writer or from many readers.
+    Acquiring { has_displaced: bool },
+}
+
+/// A decision for a waiter that is on its way through the log.
+pub(super) enum Pending {
+    Grant(Right),
+    Reveal,
+}
+
+impl Waiter {
+    pub(super) fn flushes(&self) -> &[(SessionId, RecallId)] {
+        if let Stage::Flushing(flushes) = &self.stage { flushes } else { &[] }
+    }
+
+    /// Whether all that `writer` had done when this waiter asked is saved, once its flushes are acknowledged.
+    pub(super) fn has_flushed(&self, writer: SessionId) -> bool {
+        self.flushes().iter().any(|&(flushed, _)| flushed == writer)
+    }
+}
+
+impl Stage {
+    pub(super) fn first_for(intent: &Intent) -> Stage {
+        match intent {
+            Intent::Stat | Intent::List | Intent::Lookup { .. } | Intent::Open(_) => Stage::Glimpsing,
+            Intent::Anchor | Intent::Whole(_) | Intent::Change { .. } => {
+                Stage::Acquiring { has_displaced: false }
+            }
+        }
+    }
+}
+
+/// How long a call has been waiting.
+///
+/// Its time on unanswered recalls is added up, and the client carries the sum on to the call's next query. What is
+/// left of the recall timeout is the time that its present holders get. So the whole wait stays within one timeout,
+/// however many holders fail in turn. That goes for writers too, since a kernel makes readers wait behind them.
+pub(super) struct Wait {
+    /// Its place in the queue: when the call began, as far as that is believed.
+    rank: Instant,
+    queued_at: Instant,
+    /// Up to `counted_until`.
+    waited: Waited,
+    counted_until: Instant,
+}
+
+impl Wait {
+    pub(super) fn new(now: Instant, seniority: Duration, max_seniority: Duration, time: Duration) -> Wait {
+        let ago =
+            |span: Duration| Instant(now.0.saturating_sub(span.as_nanos().try_into().unwrap_or(u64::MAX)));
+        let waited = Waited { time, met_failure: false };
+        Wait {
+            rank: ago(seniority.min(max_seniority)),
+            queued_at: now,
+            waited,
+            counted_until: ago(seniority.saturating_sub(time)),
+        }
+    }
+
+    pub(super) fn queued_for(&self, now: Instant) -> Duration {
+        now.since(self.queued_at)
+    }
+
+    pub(super) fn waited(&self) -> Waited {
+        self.waited
+    }
+
+    /// It is waiting for a recall whose clock started at `since`.
+    pub(super) fn charge(&mut self, since: Instant, now: Instant) {
+        self.waited.time = self.waited.time.saturating_add(now.since(since.max(self.counted_until)));
+        self.counted_until = now;
+    }
+
+    /// The time so far went on an outage, and says nothing of any holder.
+    pub(super) fn forgive(&mut self) {
+        self.waited.time = Duration::ZERO;
+    }
+
+    pub(super) fn note_failure(&mut self) {
+        self.waited.met_failure = true;
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Queues {
+    /// None is empty.
+    queues: BTreeMap<Ino, Vec<Waiter>>,
+    /// How many waiters each session has, those in a queue that has been taken out included. None has zero.
+    counts: FxHashMap<SessionId, usize>,
+    woken: BTreeSet<Ino>,
+}
+
+impl Queues {
+    pub(super) fn len(&self) -> usize {
+        self.counts.values().sum()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.counts.is_empty()
+    }
+
+    pub(super) fn is_wanted(&self, ino: Ino) -> bool {
+        self.queues.contains_key(&ino)
+    }
+
+    pub(super) fn inodes(&self) -> Vec<Ino> {
+        self.queues.keys().copied().collect()
+    }
+
+    pub(super) fn waiters(&mut self, ino: Ino) -> impl Iterator<Item = &mut Waiter> {
+        self.queues.get_mut(&ino).into_iter().flatten()
+    }
+
+    /// Returns false, and drops the waiter, if its session has too many.
+    pub(super) fn push(&mut self, ino: Ino, waiter: Waiter) -> bool {
+        let count = self.counts.entry(waiter.session).or_default();
+        if *count >= MAX_QUERIES {
+            return false;
+        }
+        *count += 1;
+        let queue = self.queues.entry(ino).or_default();
+        queue.insert(queue.partition_point(|other| other.wait.rank <= waiter.wait.rank), waiter);
+        self.woken.insert(ino);
+        true
+    }
+
+    pub(super) fn wake(&mut self, ino: Ino) {
+        if self.is_wanted(ino) {
+            self.woken.insert(ino);
+        }
+    }
+
+    pub(super) fn wake_all(&mut self) {
+        self.woken.extend(self.queues.keys());
+    }
+
+    pub(super) fn pop_woken(&mut self) -> Option<Ino> {
+        self.woken.pop_first()
+    }
+
+    /// Takes a queue out, to be worked on. [`put_back`](Self::put_back) must follow, with those that still wait.
+    pub(super) fn take(&mut self, ino: Ino) -> Vec<Waiter> {
+        self.queues.remove(&ino).unwrap_or_default()
+    }
+
+    /// A waiter in a queue that has been taken out is leaving it.
+    pub(super) fn dismiss(&mut self, waiter: &Waiter) {
+        match self.counts.get_mut(&waiter.session) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => drop(self.counts.remove(&waiter.session)),
+        }
+    }
+
+    pub(super) fn put_back(&mut self, ino: Ino, queue: Vec<Waiter>) {
+        if !queue.is_empty() {
+            self.queues.insert(ino, queue);
+        }
+    }
+
+    pub(super) fn drop_session(&mut self, session: SessionId) {
+        if self.counts.remove(&session).is_some() {
+            self.queues.retain(|_, queue| {
+                queue.retain(|waiter| waiter.session != session);
+                !queue.is_empty()
+            });
+            self.wake_all();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn waiter(session: u32, seniority: Duration) -> Waiter {
+        Waiter {
+            id: WaiterId(0),
+            session: SessionId(session),
+            query: QueryId(0),
+            intent: Intent::List,
+            also: Vec::new(),
+            reach: 0,
+            arrived_after: 0,
+            wait: Wait::new(Instant(0) + 100 * SECOND, seniority, 4 * SECOND, Duration::ZERO),
+            stage: Stage::Glimpsing,
+            pending: None,
+        }
+    }
+
+    #[test]
+    fn older_calls_go_first_but_only_so_far() {
+        let mut queues = Queues::default();
+        for (session, seconds) in [(1, 0), (2, 4), (3, 1), (4, 60)] {
+            assert!(queues.push(Ino::ROOT, waiter(session, seconds * SECOND)));
+        }
+        assert_eq!(Vec::from_iter(queues.waiters(Ino::ROOT).map(|it| it.session.0)), [2, 4, 3, 1]);
+    }
+
+    #[test]
+    fn a_session_has_only_so_many_waiters() {
+        let mut queues = Queues::default();
+        assert_eq!((0..1000).filter(|_| queues.push(Ino::ROOT, waiter(1, SECOND))).count(), MAX_QUERIES);
+        queues.drop_session(SessionId(1));
+        assert!(queues.is_empty() && !queues.is_wanted(Ino::ROOT));
+    }
+
+    #[test]
+    fn a_call_is_charged_once_and_only_for_its_own_time() {
+        let (mut wait, at) = (waiter(1, SECOND).wait, |seconds| Instant(0) + seconds * SECOND);
+        wait.charge(at(50), at(101));
+        wait.charge(at(50), at(102));
+        assert_eq!(wait.waited().time, 3 * SECOND);
+    }
+}

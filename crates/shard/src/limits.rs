@@ -1,0 +1,53 @@
+//! The numbers that applying an entry depends on.
+//!
+//! Each leader writes its own into the log, and replicas go by those. So a build with other values replays an old
+//! log to the same state.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    pub sessions: usize,
+    /// So that no client can shut out the rest.
+    pub sessions_per_certificate: usize,
+    /// Ended sessions that are remembered. A client that returns after more must assume that it lost everything.
+    pub tombstones: usize,
+    /// Rights on names that a session may be granted. Releasing the middle of a range may take it to twice that.
+    pub name_rights_per_session: usize,
+    /// Locks that a session may take. Unlocking the middle of a range may take it to twice that.
+    pub locks_per_session: usize,
+    /// Grants of inode numbers that a session has not used up. A correct client has two or three.
+    pub number_grants_per_session: usize,
+    /// Unused ranges of inode numbers that are kept for reuse. Any more are retired.
+    pub returned_number_ranges: usize,
+    pub prepared_per_session: usize,
+    /// Prepared transactions and unconfirmed notes outlive their sessions, so they need limits of their own. At
+    /// either, a batch that would add to them is turned away. Correct clients stay far below.
+    pub prepared: usize,
+    pub notes: usize,
+    /// How long an inode is kept after losing its last name, if anybody but its maker has seen it.
+    pub orphan_lifetime: Duration,
+    /// Orphans looked at for one entry, so that a mass removal causes no pause later.
+    pub orphans_per_entry: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            sessions: 1 << 17,
+            sessions_per_certificate: 1 << 14,
+            tombstones: 1 << 14,
+            name_rights_per_session: 1 << 16,
+            locks_per_session: 1 << 14,
+            number_grants_per_session: 256,
+            returned_number_ranges: 4096,
+            prepared_per_session: deputy_proto::MAX_PREPARED,
+            prepared: 1 << 18,
+            notes: 1 << 20,
+            orphan_lifetime: Duration::from_secs(10),
+            orphans_per_entry: 4096,
+        }
+    }
+}

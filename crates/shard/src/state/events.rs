@@ -1,0 +1,101 @@
+//! What applying an entry tells the leader.
+
+use std::time::Duration;
+
+use deputy_proto::{Answer, Ino, Instant, QueryId, RecallId, Reply, Seq, SessionId, ShardId, TxnId, Usage};
+
+use crate::output::{ConnId, Output};
+use crate::right::Right;
+
+#[derive(Debug)]
+pub(crate) enum Event {
+    /// For whichever connection the session is on, if any.
+    Reply(SessionId, Reply),
+    /// Output that needs no routing.
+    Output(Output),
+    Attached {
+        conn: ConnId,
+        session: SessionId,
+        sent: Instant,
+        saved: Seq,
+    },
+    Saved {
+        session: SessionId,
+        through: Seq,
+    },
+    /// The session's batches up to `saved` came before its query.
+    Answer {
+        session: SessionId,
+        query: QueryId,
+        saved: Seq,
+        answer: Answer,
+    },
+    Usage {
+        session: SessionId,
+        query: QueryId,
+        saved: Seq,
+        used: Usage,
+    },
+    /// One for each decision, in order: the rights that it gave, if any.
+    Decided(Vec<Right>),
+    RecallClosed {
+        holder: SessionId,
+        id: RecallId,
+        how: Closing,
+    },
+    Extended {
+        session: SessionId,
+        deadline: Instant,
+    },
+    /// Somebody has tried for a lock that this session holds.
+    LockWanted(SessionId),
+    /// A participant has asked about a transaction that its client has yet to decide.
+    Undecided {
+        txn: TxnId,
+        participant: ShardId,
+        patience: Duration,
+    },
+    /// A transaction that was in doubt no longer is.
+    Resolved,
+    Fenced(SessionId),
+    Ended(SessionId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Closing {
+    /// With `is_complete`, after all that the holder had done when it heard the recall.
+    Acknowledged { is_complete: bool },
+    /// It will not be acknowledged. Whoever still needs it must send another.
+    Void,
+}
+
+/// Collects events on the leader. On a follower it spares the work of building them.
+#[derive(Default)]
+pub(crate) struct Events {
+    is_collecting: bool,
+    events: Vec<Event>,
+    freed: Vec<Ino>,
+}
+
+impl Events {
+    pub(crate) fn new(is_collecting: bool) -> Events {
+        Events { is_collecting, ..Events::default() }
+    }
+
+    pub(crate) fn push(&mut self, event: impl FnOnce() -> Event) {
+        if self.is_collecting {
+            self.events.push(event());
+        }
+    }
+
+    /// Some right on `ino` has gone, or the inode itself.
+    pub(crate) fn free(&mut self, ino: Ino) {
+        if self.is_collecting {
+            self.freed.push(ino);
+        }
+    }
+
+    pub(crate) fn into_parts(self) -> (Vec<Event>, Vec<Ino>) {
+        (self.events, self.freed)
+    }
+}

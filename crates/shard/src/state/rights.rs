@@ -1,0 +1,341 @@
+//! Who holds what.
+//!
+//! - The writer of a whole inode is noted in the inode itself. Everything else is here.
+//! - A session's rights end with it, in one step however many there are: holders that are no longer live are ignored,
+//!   and cleared out later.
+//! - A session's rights never absorb one another, because the client may not have taken the newer one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use deputy_namespace::{Access, CowMap, Namespace};
+use deputy_proto::{Ino, Mode, NameRange, Place, RecallKind, SessionId, Span};
+use smallvec::SmallVec;
+
+use super::sessions::Sessions;
+use super::split::Split;
+use crate::right::Right;
+
+/// Sorted.
+pub(super) type Readers = SmallVec<[SessionId; 4]>;
+
+#[derive(Clone, Default)]
+pub(crate) struct Rights {
+    /// Those who read a whole inode. No list is empty.
+    readers: CowMap<Readers>,
+    /// None is empty.
+    splits: CowMap<Arc<Split>>,
+    /// How many rights on names each live session has, over all of `splits`.
+    name_rights: BTreeMap<SessionId, usize>,
+}
+
+/// The range that one session was last found to write. It saves a search among thousands for each record of a
+/// batch, and must be dropped at any record that could give a right up.
+#[derive(Default)]
+pub(super) struct LastRange(Option<(Ino, NameRange)>);
+
+/// The rights of live sessions, for reading.
+#[derive(Clone, Copy)]
+pub(crate) struct Holders<'a> {
+    rights: &'a Rights,
+    tree: &'a Namespace,
+    sessions: &'a Sessions,
+}
+
+impl<'a> Holders<'a> {
+    pub(crate) fn split(self, dir: Ino) -> Option<&'a Split> {
+        self.rights.splits.get(dir.0).map(|split| &**split)
+    }
+
+    pub(crate) fn writer(self, ino: Ino) -> Option<SessionId> {
+        self.tree.get(ino).map(|inode| inode.access.writer).filter(|&writer| self.sessions.is_live(writer))
+    }
+
+    pub(crate) fn readers(self, ino: Ino) -> impl Iterator<Item = SessionId> {
+        let all = self.rights.readers.get(ino.0).into_iter().flatten().copied();
+        all.filter(move |&id| self.sessions.is_live(id))
+    }
+
+    /// Those who hold some name in `dir` in at least `mode`.
+    pub(crate) fn of_names(self, dir: Ino, mode: Mode) -> impl Iterator<Item = SessionId> {
+        let all = self.split(dir).into_iter().flat_map(move |split| split.holders(mode));
+        all.filter(move |&id| self.sessions.is_live(id))
+    }
+
+    pub(crate) fn is_held(self, ino: Ino) -> bool {
+        self.writer(ino)
+            .into_iter()
+            .chain(self.readers(ino))
+            .chain(self.of_names(ino, Mode::Read))
+            .next()
+            .is_some()
+    }
+
+    #[inline]
+    pub(crate) fn writes_whole(self, session: SessionId, ino: Ino) -> bool {
+        self.tree.get(ino).is_some_and(|inode| inode.access.writer == session)
+    }
+
+    pub(crate) fn reads_whole(self, session: SessionId, ino: Ino) -> bool {
+        self.rights.is_reader(session, ino)
+    }
+
+    pub(crate) fn holds_whole(self, session: SessionId, ino: Ino) -> bool {
+        self.writes_whole(session, ino) || self.reads_whole(session, ino)
+    }
+
+    #[inline]
+    pub(super) fn writes_name(self, session: SessionId, place: &Place, last: &mut LastRange) -> bool {
+        let is_same =
+            last.0.as_ref().is_some_and(|(dir, range)| *dir == place.dir && range.contains(&place.name));
+        if is_same || self.writes_whole(session, place.dir) {
+            return true;
+        }
+        let found = self.split(place.dir).and_then(|split| split.written_range(&place.name));
+        last.0 = found
+            .filter(|&(_, _, holder)| holder == session)
+            .map(|(start, end, _)| (place.dir, NameRange { start: start.clone(), end: end.clone() }));
+        last.0.is_some()
+    }
+
+    pub(crate) fn name_rights_of(self, session: SessionId) -> usize {
+        self.rights.name_rights.get(&session).copied().unwrap_or(0)
+    }
+
+    /// The sessions whose rights keep `asker` from having `right`.
+    pub(crate) fn conflicting(self, asker: SessionId, right: &Right) -> BTreeSet<SessionId> {
+        let (ino, writes) = (right.ino, right.mode == Mode::Write);
+        let mut holders = BTreeSet::from_iter(self.writer(ino));
+        if writes {
+            holders.extend(self.readers(ino));
+        }
+        match (self.split(ino), &right.span) {
+            (None, _) => {}
+            (Some(split), Span::Whole) => {
+                holders.extend(split.holders(if writes { Mode::Read } else { Mode::Write }))
+            }
+            (Some(split), Span::Names(range)) => holders.extend(split.conflicting(right.mode, range)),
+        }
+        // A fenced session changes nothing more, but may still answer its programs from what it has cached.
+        let counts =
+            |id| if right.is_for_reader() { self.sessions.is_active(id) } else { self.sessions.is_live(id) };
+        holders.retain(|&holder| holder != asker && counts(holder));
+        holders
+    }
+}
+
+impl Rights {
+    pub(super) fn holders<'a>(&'a self, tree: &'a Namespace, sessions: &'a Sessions) -> Holders<'a> {
+        Holders { rights: self, tree, sessions }
+    }
+
+    /// The inode must exist, and the right must conflict with none.
+    pub(super) fn give(
+        &mut self,
+        tree: &mut Namespace,
+        sessions: &Sessions,
+        session: SessionId,
+        right: &Right,
+    ) {
+        let Right { ino, mode, ref span } = *right;
+        let access = tree.access_mut(ino).expect("rights are given on inodes that exist");
+        access.is_known = true;
+        match (span, mode) {
+            (Span::Whole, Mode::Write) => {
+                access.writer = session;
+                self.readers.remove(ino.0);
+            }
+            (Span::Whole, Mode::Read) => self.add_reader(session, ino),
+            (Span::Names(range), _) => {
+                let split = self.splits.get_or_default(ino.0);
+                // The ranges of ended sessions would overlap the new one.
+                if split.needs_pruning(sessions.ended_count()) {
+                    Arc::make_mut(split).prune(sessions.ended_count(), |id| sessions.is_live(id));
+                }
+                self.edit_split(session, ino, |split| split.grant(session, mode, range));
+            }
+        }
+    }
+
+    /// Takes away exactly `span`. A release of names leaves a right on the whole alone.
+    pub(super) fn release(&mut self, tree: &mut Namespace, session: SessionId, ino: Ino, span: &Span) {
+        if *span == Span::Whole {
+            self.revoke_whole(tree, session, ino);
+        }
+        self.take_names(session, ino, span, Mode::Read);
+    }
+
+    /// Takes away whatever a recall of `span` asks for.
+    pub(super) fn enforce(
+        &mut self,
+        tree: &mut Namespace,
+        session: SessionId,
+        ino: Ino,
+        span: &Span,
+        kind: RecallKind,
+    ) {
+        match kind {
+            RecallKind::Flush => {}
+            RecallKind::Downgrade => {
+                if clear_writer(tree, session, ino) {
+                    self.add_reader(session, ino);
+                }
+                self.take_names(session, ino, span, Mode::Write);
+            }
+            RecallKind::Revoke => {
+                self.revoke_whole(tree, session, ino);
+                self.take_names(session, ino, span, Mode::Read);
+            }
+        }
+    }
+
+    /// Takes away the right on the whole of `dir`. One to write is replaced by one to write every name.
+    pub(super) fn narrow(&mut self, tree: &mut Namespace, sessions: &Sessions, session: SessionId, dir: Ino) {
+        let writes = tree.get(dir).is_some_and(|it| it.dir().is_some() && it.access.writer == session);
+        self.revoke_whole(tree, session, dir);
+        if writes {
+            self.give(
+                tree,
+                sessions,
+                session,
+                &Right { ino: dir, mode: Mode::Write, span: Span::Names(NameRange::all()) },
+            );
+        }
+    }
+
+    /// Drops all rights on an inode that has left this shard.
+    pub(super) fn forget_inode(&mut self, ino: Ino) {
+        self.readers.remove(ino.0);
+        if let Some(split) = self.splits.remove(ino.0) {
+            for id in split.holders(Mode::Read) {
+                self.name_rights.entry(id).and_modify(|count| *count -= split.parts_of(id));
+            }
+        }
+    }
+
+    pub(super) fn drop_session(&mut self, session: SessionId) {
+        self.name_rights.remove(&session);
+    }
+
+    /// One step of the slow sweep that frees what ended sessions left on inodes that nobody asks about.
+    pub(super) fn sweep(&mut self, turn: u64, sessions: &Sessions) {
+        let is_live = |id| sessions.is_live(id);
+        self.readers.retain_some(turn, |readers| {
+            readers.retain(|reader| is_live(*reader));
+            !readers.is_empty()
+        });
+        self.splits.retain_some(turn, |split| {
+            if !split.holders(Mode::Read).all(is_live) {
+                Arc::make_mut(split).prune(sessions.ended_count(), is_live);
+            }
+            !split.is_empty()
+        });
+    }
+
+    /// For checkpoints.
+    pub(super) fn all_readers(&self) -> impl Iterator<Item = (Ino, &Readers)> {
+        self.readers.iter().map(|(ino, readers)| (Ino(ino), readers))
+    }
+
+    pub(super) fn all_splits(&self) -> impl Iterator<Item = (Ino, &Arc<Split>)> {
+        self.splits.iter().map(|(dir, split)| (Ino(dir), split))
+    }
+
+    pub(super) fn restore_readers(&mut self, ino: Ino, readers: Readers) {
+        *self.readers.get_or_default(ino.0) = readers;
+    }
+
+    pub(super) fn restore_split(&mut self, dir: Ino, split: Arc<Split>, sessions: &Sessions) {
+        for id in split.holders(Mode::Read).filter(|&id| sessions.is_live(id)) {
+            *self.name_rights.entry(id).or_default() += split.parts_of(id);
+        }
+        *self.splits.get_or_default(dir.0) = split;
+    }
+
+    fn is_reader(&self, session: SessionId, ino: Ino) -> bool {
+        self.readers.get(ino.0).is_some_and(|readers| readers.binary_search(&session).is_ok())
+    }
+
+    fn add_reader(&mut self, session: SessionId, ino: Ino) {
+        let readers = self.readers.get_or_default(ino.0);
+        if let Err(index) = readers.binary_search(&session) {
+            readers.insert(index, session);
+        }
+    }
+
+    fn revoke_whole(&mut self, tree: &mut Namespace, session: SessionId, ino: Ino) {
+        clear_writer(tree, session, ino);
+        if self.is_reader(session, ino) {
+            let readers = self.readers.get_or_default(ino.0);
+            readers.retain(|reader| *reader != session);
+            if readers.is_empty() {
+                self.readers.remove(ino.0);
+            }
+        }
+    }
+
+    fn take_names(&mut self, session: SessionId, dir: Ino, span: &Span, at_least: Mode) {
+        self.edit_split(session, dir, |split| match span {
+            Span::Whole => split.clear(session, at_least),
+            Span::Names(range) => split.subtract(session, at_least, range),
+        });
+    }
+
+    /// `edit` may change only the rights of `session`, which must be live.
+    fn edit_split(&mut self, session: SessionId, dir: Ino, edit: impl FnOnce(&mut Split)) {
+        let Some(split) = self.splits.get_mut(dir.0).map(Arc::make_mut) else { return };
+        let before = split.parts_of(session);
+        edit(split);
+        let count = self.name_rights.entry(session).or_default();
+        *count = *count + split.parts_of(session) - before;
+        if split.is_empty() {
+            self.splits.remove(dir.0);
+        }
+    }
+}
+
+/// Returns whether `session` was the writer.
+fn clear_writer(tree: &mut Namespace, session: SessionId, ino: Ino) -> bool {
+    let is_writer = tree.get(ino).is_some_and(|inode| inode.access.writer == session);
+    if is_writer {
+        tree.access_mut(ino).expect("just seen").writer = Access::NOBODY;
+    }
+    is_writer
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{Instant, Name, Principal, ShardId};
+
+    use super::*;
+    use crate::limits::Limits;
+
+    /// What the table in `deputy_proto`'s `right` says, and who stops counting when.
+    #[test]
+    fn rights_conflict_as_the_table_says_until_their_session_is_fenced_or_ends() {
+        let name = |text: &str| Name::new(text.as_bytes()).unwrap();
+        let all = [
+            Right::whole(Ino::ROOT, Mode::Read),
+            Right::whole(Ino::ROOT, Mode::Write),
+            Right::on_name(Ino::ROOT, Mode::Read, &name("x")),
+            Right::on_name(Ino::ROOT, Mode::Write, &name("x")),
+            Right::on_name(Ino::ROOT, Mode::Write, &name("y")),
+        ];
+        for (held, row) in all.iter().zip([".X.XX", "XXXXX", ".X.X.", "XXXX.", "XX..X"]) {
+            let (mut rights, mut tree) = (Rights::default(), Namespace::new(ShardId(0)));
+            let (mut sessions, limits) = (Sessions::default(), Limits::default());
+            let holder = sessions.open(Principal(1), String::new(), &limits).unwrap();
+            rights.give(&mut tree, &sessions, holder, held);
+            let conflicts = |sessions: &Sessions| -> String {
+                let is_free =
+                    |wanted| rights.holders(&tree, sessions).conflicting(holder.next(), wanted).is_empty();
+                all.iter().map(|wanted| if is_free(wanted) { '.' } else { 'X' }).collect()
+            };
+            assert_eq!(conflicts(&sessions), row);
+            sessions.active_mut(holder).unwrap().fence(Instant(0));
+            assert_eq!(conflicts(&sessions), format!(".X.{}", &row[3..]));
+            sessions.end(holder, &limits);
+            assert_eq!(conflicts(&sessions), ".....");
+        }
+    }
+}

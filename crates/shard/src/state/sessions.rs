@@ -1,0 +1,239 @@
+//! The sessions of a shard, live and lately ended.
+//!
+//! A session is *active*, then perhaps *fenced*, and then it ends for good. No id is used twice.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use deputy_proto::{Ino, Instant, Principal, Seq, SessionId};
+use serde::{Deserialize, Serialize};
+
+use super::numbers::Ranges;
+use crate::limits::Limits;
+
+/// More sessions than are opened in any end of a log that an override gives up.
+const SESSIONS_SKIPPED: u64 = 1 << 22;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Session {
+    owner: Principal,
+    label: String,
+    saved: Seq,
+    handed_back: Seq,
+    fenced_until: Option<Instant>,
+    numbers: Ranges,
+    is_used: bool,
+    changes: u64,
+    last_dir: Ino,
+}
+
+impl Session {
+    pub(crate) fn label(&self) -> &str {
+        &self.label
+    }
+
+    pub(super) fn is_owned_by(&self, who: Principal) -> bool {
+        self.owner == who
+    }
+
+    /// The watermark: every batch up to here is applied, and none after.
+    pub(crate) fn saved(&self) -> Seq {
+        self.saved
+    }
+
+    /// The same for handbacks.
+    pub(super) fn handed_back(&self) -> Seq {
+        self.handed_back
+    }
+
+    /// Once fenced, nothing more of it is applied, and its rights hold up only writers. No lease of it runs past this.
+    pub(crate) fn fenced_until(&self) -> Option<Instant> {
+        self.fenced_until
+    }
+
+    /// Whether it has ever had a right, a lock or a number, or sent a batch.
+    pub(super) fn is_used(&self) -> bool {
+        self.is_used
+    }
+
+    /// How many namespace changes it has saved, and where the latest was.
+    pub(crate) fn activity(&self) -> (u64, Ino) {
+        (self.changes, self.last_dir)
+    }
+
+    pub(super) fn numbers(&self) -> &Ranges {
+        &self.numbers
+    }
+
+    pub(super) fn numbers_mut(&mut self) -> &mut Ranges {
+        &mut self.numbers
+    }
+
+    pub(super) fn note_used(&mut self) {
+        self.is_used = true;
+    }
+
+    pub(super) fn save_batch(&mut self, changes: u64, last_dir: Option<Ino>) {
+        (self.saved, self.is_used) = (self.saved.next(), true);
+        (self.changes, self.last_dir) = (self.changes + changes, last_dir.unwrap_or(self.last_dir));
+    }
+
+    pub(super) fn save_handback(&mut self) {
+        self.handed_back = self.handed_back.next();
+    }
+
+    pub(super) fn fence(&mut self, until: Instant) {
+        self.fenced_until = Some(until);
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Tombstone {
+    /// Lower for a session that ended sooner.
+    order: u64,
+    session: Session,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Sessions {
+    /// Boxed, so that the map itself stays in the processor's cache.
+    live: BTreeMap<SessionId, Box<Session>>,
+    /// Kept so that a client which comes back learns exactly what it lost.
+    tombstones: BTreeMap<SessionId, Tombstone>,
+    /// The tombstones by their `order`.
+    endings: BTreeMap<u64, SessionId>,
+    /// How many of `live` each certificate has. None has zero.
+    opened_by: BTreeMap<Principal, usize>,
+    newest: SessionId,
+}
+
+impl Sessions {
+    /// `None` at a limit.
+    pub(super) fn open(&mut self, owner: Principal, label: String, limits: &Limits) -> Option<SessionId> {
+        let opened = self.opened_by.get(&owner).copied().unwrap_or(0);
+        if self.live.len() >= limits.sessions || opened >= limits.sessions_per_certificate {
+            return None;
+        }
+        self.newest = SessionId(self.newest.0.checked_add(1)?);
+        self.opened_by.insert(owner, opened + 1);
+        let (saved, handed_back, fenced_until, numbers, is_used, changes) = Default::default();
+        let last_dir = Ino::ROOT;
+        let session =
+            Session { owner, label, saved, handed_back, fenced_until, numbers, is_used, changes, last_dir };
+        self.live.insert(self.newest, Box::new(session));
+        Some(self.newest)
+    }
+
+    pub(super) fn skip_eras(&mut self, eras: u64) {
+        let newest = eras.saturating_mul(SESSIONS_SKIPPED).saturating_add(self.newest.0.into());
+        self.newest = SessionId(newest.try_into().unwrap_or(u32::MAX));
+    }
+
+    /// Turns a live session into a tombstone. Returns whether there was one.
+    pub(super) fn end(&mut self, id: SessionId, limits: &Limits) -> bool {
+        let Some(session) = self.live.remove(&id) else { return false };
+        match self.opened_by.get_mut(&session.owner) {
+            Some(opened) if *opened > 1 => *opened -= 1,
+            _ => drop(self.opened_by.remove(&session.owner)),
+        }
+        while self.tombstones.len() >= limits.tombstones
+            && let Some((_, oldest)) = self.endings.pop_first()
+        {
+            self.tombstones.remove(&oldest);
+        }
+        let order = self.endings.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.endings.insert(order, id);
+        self.tombstones.insert(id, Tombstone { order, session: *session });
+        true
+    }
+
+    /// Drops a tombstone.
+    pub(super) fn forget(&mut self, id: SessionId) -> Option<Session> {
+        let Tombstone { order, session } = self.tombstones.remove(&id)?;
+        self.endings.remove(&order);
+        Some(session)
+    }
+
+    /// Whether it was never used, as when a greeting timed out, or sessions are half way to a limit.
+    pub(crate) fn is_dispensable(&self, id: SessionId, limits: &Limits) -> bool {
+        self.get(id).is_some_and(|session| {
+            !session.is_used
+                || self.live.len() > limits.sessions / 2
+                || self.opened_by[&session.owner] > limits.sessions_per_certificate / 2
+        })
+    }
+
+    /// Active or fenced.
+    pub(crate) fn is_live(&self, id: SessionId) -> bool {
+        self.live.contains_key(&id)
+    }
+
+    pub(crate) fn is_active(&self, id: SessionId) -> bool {
+        self.get(id).is_some_and(|session| session.fenced_until.is_none())
+    }
+
+    /// Whether `id` was opened and is over. Once true, this stays true.
+    pub(super) fn has_ended(&self, id: SessionId) -> bool {
+        id <= self.newest && !self.is_live(id)
+    }
+
+    /// Changes whenever a session ends, so that tables which drop dead holders lazily know when to look.
+    pub(super) fn ended_count(&self) -> u32 {
+        self.newest.0.wrapping_sub(self.live.len() as u32)
+    }
+
+    pub(crate) fn get(&self, id: SessionId) -> Option<&Session> {
+        self.live.get(&id).map(Box::as_ref)
+    }
+
+    pub(super) fn active_mut(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.live.get_mut(&id).map(Box::as_mut).filter(|session| session.fenced_until.is_none())
+    }
+
+    pub(super) fn live_or_ended(&self, id: SessionId) -> Option<&Session> {
+        self.get(id).or_else(|| Some(&self.tombstones.get(&id)?.session))
+    }
+
+    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = (SessionId, &Session)> {
+        self.live.iter().map(|(&id, session)| (id, &**session))
+    }
+
+    /// The inode numbers that live sessions have been granted and have not used.
+    pub(super) fn unspent_numbers(&self) -> impl Iterator<Item = Range<Ino>> {
+        self.live.values().flat_map(|session| session.numbers.to_vec())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tombstone_that_is_dropped_is_of_the_session_that_ended_first() {
+        let (mut sessions, limits) = (Sessions::default(), Limits { tombstones: 8, ..Limits::default() });
+        let veteran = sessions.open(Principal(0), String::new(), &limits).unwrap();
+        let come_and_go = |sessions: &mut Sessions| {
+            let id = sessions.open(Principal(0), String::new(), &limits).unwrap();
+            sessions.end(id, &limits);
+            id
+        };
+        let passers_by: Vec<_> = (0..limits.tombstones).map(|_| come_and_go(&mut sessions)).collect();
+        sessions.forget(passers_by[1]);
+        sessions.end(veteran, &limits);
+        come_and_go(&mut sessions);
+        come_and_go(&mut sessions);
+        let is_remembered = |id| sessions.live_or_ended(id).is_some();
+        assert!(is_remembered(veteran));
+        assert_eq!([0, 2, 3].map(|nth| is_remembered(passers_by[nth])), [false, false, true]);
+    }
+
+    #[test]
+    fn one_certificate_cannot_take_every_session() {
+        let (mut sessions, limits) =
+            (Sessions::default(), Limits { sessions_per_certificate: 1, ..Limits::default() });
+        let mut open = |who| sessions.open(Principal(who), String::new(), &limits);
+        assert_eq!([open(1), open(1), open(2)], [Some(SessionId(1)), None, Some(SessionId(2))]);
+        sessions.end(SessionId(1), &limits);
+        assert_eq!(sessions.open(Principal(1), String::new(), &limits), Some(SessionId(3)));
+    }
+}

@@ -1,0 +1,311 @@
+//! Applying what a session sends: each batch and each handback exactly once and in order, a batch whole or not at
+//! all, and each record only under a right.
+
+use deputy_namespace::{Access, Effect, InvalidChange, Scope, effects};
+use deputy_proto::probe::{self, Witness};
+use deputy_proto::{
+    Batch, Change, Handback, Ino, Kind, PackId, Place, RecallId, RecallKind, Record, Refusal, Removal, Reply,
+    Seq, SessionId, Span, TxnId,
+};
+
+use super::State;
+use super::events::{Closing, Event, Events};
+use super::rights::LastRange;
+use crate::entry::Subject;
+use crate::output::EvictionReason;
+
+/// A record that a correct client would not have sent.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Overstep {
+    #[error("it holds no right for what it did to inode {0}")]
+    NoRight(Ino),
+    #[error("inode number {0} is not one that it may use")]
+    NotItsNumber(Ino),
+    #[error("it sent an impossible transaction, or too many")]
+    Transaction,
+    #[error("it cut its rights or locks into too many pieces")]
+    Fragments,
+    #[error("it put a change in a handback")]
+    WrongLane,
+    #[error(transparent)]
+    Tree(#[from] InvalidChange),
+}
+
+impl State {
+    pub(super) fn on_batch(&mut self, id: SessionId, batch: &Batch, events: &mut Events) {
+        let Some(saved) = self.sessions.active_mut(id).map(|session| session.saved()) else { return };
+        if batch.seq <= saved {
+            return probe::reached("dropped a repeated batch");
+        }
+        let has_room = |records: Vec<Record>| match self.txns.has_room_for(&records, &self.limits) {
+            true => Ok(records),
+            false => Err(Refusal::Limit("too many changes across shards are unfinished".into())),
+        };
+        let records = match decode_after(saved, batch).and_then(has_room) {
+            Ok(records) => records,
+            Err(refusal) => return events.push(|| Event::Reply(id, Reply::Refused(refusal))),
+        };
+
+        // If it oversteps it is evicted, and its rights, pins, locks and recalls go with it. So only what would
+        // outlive it has to be restored: the tree, the orphans, and transactions.
+        self.tree.savepoint();
+        let (orphans, prepared) = (self.orphans.len(), self.sound_txns(id));
+        let pack = PackId { shard: self.id, session: id, batch: batch.seq };
+        let (mut changes, mut last_dir, mut last_range) = (0, None, LastRange::default());
+        for (index, record) in records.iter().enumerate() {
+            if let Err(overstep) = self.on_record(record, pack, &mut last_range, events) {
+                self.tree.roll_back();
+                self.orphans.truncate(orphans);
+                self.withdraw_commits(id, &records[..index]);
+                self.on_overstep(id, &overstep, events);
+                return self.txns.abandon(id, prepared);
+            }
+            let dir = changed_dir(record);
+            (changes, last_dir) = (changes + u64::from(dir.is_some()), dir.or(last_dir));
+        }
+        self.tree.commit();
+        self.totals.records += records.len() as u64;
+        self.totals.changes += changes;
+        self.sessions.active_mut(id).expect("no record ends a session").save_batch(changes, last_dir);
+        probe::witness(|| Witness::Applied { batch: pack });
+        events.push(|| Event::Saved { session: id, through: batch.seq });
+    }
+
+    pub(super) fn on_handback(&mut self, id: SessionId, handback: &Handback, events: &mut Events) {
+        let Some(session) = self.sessions.active_mut(id) else { return };
+        let (Handback { after, batch }, saved, handed_back) =
+            (handback, session.saved(), session.handed_back());
+        if batch.seq > handed_back {
+            let records = match *after <= saved {
+                true => decode_after(handed_back, batch),
+                false => Err(Refusal::OutOfOrder { got: *after, expected: saved }),
+            };
+            let records = match records {
+                Ok(records) => records,
+                Err(refusal) => return events.push(|| Event::Reply(id, Reply::Refused(refusal))),
+            };
+            let pack = PackId { shard: self.id, session: id, batch: *after };
+            let verdict = records.iter().try_for_each(|record| match record.only_gives_back() {
+                true => self.on_record(record, pack, &mut LastRange::default(), events),
+                false => Err(Overstep::WrongLane),
+            });
+            if let Err(overstep) = verdict {
+                return self.on_overstep(id, &overstep, events);
+            }
+            self.totals.records += records.len() as u64;
+            self.sessions.active_mut(id).expect("no record ends a session").save_handback();
+        }
+        events.push(|| Event::Reply(id, Reply::HandedBack { through: batch.seq }));
+    }
+
+    fn on_overstep(&mut self, id: SessionId, overstep: &Overstep, events: &mut Events) {
+        events.push(|| Event::Reply(id, Reply::Refused(Refusal::Overstepped(overstep.to_string()))));
+        self.evict(id, EvictionReason::Overstepped(overstep.to_string()), events);
+    }
+
+    fn withdraw_commits(&mut self, session: SessionId, records: &[Record]) {
+        for record in records {
+            if let Record::Commit { number, participants, .. } = record {
+                let txn = TxnId { coordinator: self.id, session, number: *number };
+                participants.iter().for_each(|&participant| self.txns.withdraw_decision(participant, txn));
+            }
+        }
+    }
+
+    fn on_record(
+        &mut self,
+        record: &Record,
+        pack: PackId,
+        last: &mut LastRange,
+        events: &mut Events,
+    ) -> Result<(), Overstep> {
+        let id = pack.session;
+        if !matches!(record, Record::Create { .. } | Record::Update { .. } | Record::Change(_)) {
+            *last = LastRange::default();
+        }
+        match *record {
+            Record::Create { ref place, target, time, ref settings, ref edits, ref link } => {
+                self.require_name(id, place, last)?;
+                if !self
+                    .sessions
+                    .active_mut(id)
+                    .is_some_and(|session| session.numbers_mut().spend(target.ino))
+                {
+                    return Err(Overstep::NotItsNumber(target.ino));
+                }
+                self.tree.create(place, target, time, settings, edits, link, pack)?;
+            }
+            Record::Update { ino, ref settings, ref edits } => {
+                self.require_whole(id, ino)?;
+                self.tree.update(ino, settings, edits, pack)?;
+            }
+            Record::Change(ref change) => {
+                self.authorise(id, change, Scope::Local, last)?;
+                self.perform(id, change, Scope::Local, events);
+            }
+            Record::Downgrade { ino } => {
+                self.rights.enforce(&mut self.tree, id, ino, &Span::Whole, RecallKind::Downgrade);
+                events.free(ino);
+            }
+            Record::Release { ino, ref span } => {
+                self.rights.release(&mut self.tree, id, ino, span);
+                events.free(ino);
+                // A temporary file that nobody else has seen need not wait its turn.
+                if self.tree.get(ino).is_some_and(|inode| inode.attr.nlink == 0 && !inode.access.is_known) {
+                    self.delete_if_unused(ino, events);
+                }
+                self.check_fragments(id)?;
+            }
+            Record::Narrow { dir, ctime } => {
+                require(self.holders().holds_whole(id, dir), dir)?;
+                self.tree.raise_ctime(dir, ctime);
+                self.rights.narrow(&mut self.tree, &self.sessions, id, dir);
+                self.void_recalls_of(id, dir, events);
+                events.free(dir);
+            }
+            Record::RecallAck { recall, is_complete } => self.on_recall_ack(id, recall, is_complete, events),
+            Record::Pin { ino, mode } => {
+                require(self.holders().holds_whole(id, ino) || self.pins.covers(ino, id, mode), ino)?;
+                self.tree.access_mut(ino).ok_or(Overstep::NoRight(ino))?.is_known = true;
+                self.pins.set(ino, id, mode);
+            }
+            Record::Unpin { ino } => self.pins.remove(ino, id),
+            Record::Unlock { ino, owner, first, last } => {
+                self.locks.replace(id, ino, owner, (first, last), None);
+                self.check_fragments(id)?;
+            }
+            Record::Prepare { txn, ref change } => self.prepare(id, txn, change)?,
+            Record::Commit { number, ref change, ref participants } => {
+                self.commit(id, number, change, participants, events)?
+            }
+            Record::Doubt { txn } => self.doubt(id, txn),
+            Record::Finish { txn, committed } => {
+                if self.txns.get(txn).is_some_and(|prepared| prepared.session == id) {
+                    self.finish(txn, committed, events);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn on_recall_ack(&mut self, holder: SessionId, id: RecallId, is_complete: bool, events: &mut Events) {
+        let Some(subject) = self.recalls.close(holder, id) else { return };
+        match subject {
+            Subject::Right { ino, span, kind } => {
+                self.rights.enforce(&mut self.tree, holder, ino, &span, kind)
+            }
+            Subject::Txn { number, participant } => self.presume_abort(holder, number, participant),
+            Subject::Liveness => {}
+        }
+        events.push(|| Event::RecallClosed { holder, id, how: Closing::Acknowledged { is_complete } });
+    }
+
+    fn void_recalls_of(&mut self, holder: SessionId, dir: Ino, events: &mut Events) {
+        let of_dir = self
+            .recalls
+            .to(holder)
+            .filter(|(_, it)| matches!(it.subject, Subject::Right { ino, .. } if ino == dir));
+        Vec::from_iter(of_dir.map(|(id, _)| id))
+            .into_iter()
+            .for_each(|id| self.void_recall(holder, id, events));
+    }
+
+    /// Checks this shard's part of `change` against the session's rights and against the tree.
+    pub(super) fn authorise(
+        &self,
+        id: SessionId,
+        change: &Change,
+        scope: Scope,
+        last: &mut LastRange,
+    ) -> Result<(), Overstep> {
+        for effect in scope.effects(change) {
+            match effect {
+                Effect::Entry { place, .. } => self.require_name(id, place, last)?,
+                Effect::Relocated { dir, home, .. } if home == self.id => self.check_peer(dir.origin())?,
+                Effect::Relocated { dir, home, .. } => {
+                    self.check_peer(home).and(self.require_whole(id, dir))?
+                }
+                _ => self.require_whole(id, effect.subject())?,
+            }
+        }
+        Ok(self.tree.check(change, scope, |dir| self.txns.is_relocating(dir))?)
+    }
+
+    /// Applies this shard's part of a change that has just been authorised.
+    pub(super) fn perform(&mut self, id: SessionId, change: &Change, scope: Scope, events: &mut Events) {
+        // Two moves of directories on different shards, one seen by an audit and one not, can look like a cycle.
+        let moves_dir = matches!(change, Change::Rename { from, to, target, .. } if target.kind == Kind::Dir && from.dir != to.dir);
+        if moves_dir || scope != Scope::Local {
+            self.moved.extend(renamed_by(change));
+        }
+        self.tree.apply(change, scope, id);
+        for effect in scope.effects(change) {
+            match effect {
+                Effect::Unlinked { removed, .. } => self.on_unlinked(removed, events),
+                Effect::Relocated { dir, .. } => {
+                    self.rights.forget_inode(dir);
+                    events.free(dir);
+                }
+                Effect::Entry { .. } | Effect::Linked { .. } | Effect::Renamed { .. } => {}
+            }
+        }
+    }
+
+    fn on_unlinked(&mut self, Removal { target, retained }: Removal, events: &mut Events) {
+        let ino = target.ino;
+        let Some(inode) = self.tree.get(ino).filter(|inode| inode.attr.nlink == 0) else { return };
+        if !retained {
+            if !inode.access.is_known {
+                return self.tree.remove(ino);
+            }
+            self.tree.access_mut(ino).expect("just seen").writer = Access::NOBODY;
+            events.free(ino);
+        }
+        self.orphans.add(ino, self.time + self.limits.orphan_lifetime);
+    }
+
+    fn require_whole(&self, id: SessionId, ino: Ino) -> Result<(), Overstep> {
+        require(self.holders().writes_whole(id, ino), ino)
+    }
+
+    fn require_name(&self, id: SessionId, place: &Place, last: &mut LastRange) -> Result<(), Overstep> {
+        require(self.holders().writes_name(id, place, last), place.dir)
+    }
+
+    fn check_fragments(&self, id: SessionId) -> Result<(), Overstep> {
+        let is_over = self.holders().name_rights_of(id) / 2 > self.limits.name_rights_per_session
+            || self.locks.held_by(id) / 2 > self.limits.locks_per_session;
+        if is_over { Err(Overstep::Fragments) } else { Ok(()) }
+    }
+}
+
+fn require(has_right: bool, ino: Ino) -> Result<(), Overstep> {
+    if has_right { Ok(()) } else { Err(Overstep::NoRight(ino)) }
+}
+
+/// The records of `batch`, if it is the one that follows `watermark`.
+fn decode_after(watermark: Seq, batch: &Batch) -> Result<Vec<Record>, Refusal> {
+    if batch.seq != watermark.next() {
+        return Err(Refusal::OutOfOrder { got: batch.seq, expected: watermark.next() });
+    }
+    batch.decode().map_err(|error| Refusal::Malformed(error.to_string()))
+}
+
+/// The inodes that gain, lose or change a name, or change shards.
+pub(super) fn renamed_by(change: &Change) -> impl Iterator<Item = Ino> {
+    effects(change).filter(|effect| !matches!(effect, Effect::Entry { .. })).map(|it| it.subject())
+}
+
+/// The directory of a record that counts as a namespace change. A transaction counts where it commits.
+fn changed_dir(record: &Record) -> Option<Ino> {
+    match record {
+        Record::Create { place, .. } => Some(place.dir),
+        Record::Change(change) | Record::Commit { change, .. } => match change {
+            Change::Link { place, .. } | Change::Unlink { place, .. } | Change::Rename { to: place, .. } => {
+                Some(place.dir)
+            }
+            Change::Relocate { .. } => None,
+        },
+        _ => None,
+    }
+}
