@@ -65,6 +65,23 @@ Shorter leases were the other way: 2.5 s covers two failures and no more, and ha
 wait out the second lease. So leases are short after all, but only when it matters: while any recall is open on a shard, no lease there runs past its deadline, or past half a second from now.
 A recall that is answered in a millisecond shortens nothing. One to a dead holder has everybody's lease end together with that holder's.
 
+**Then fencing went.** A review showed what its price meant: a listing missed a file, and that file's `close` succeeded afterwards. That breaks promise 4 to keep promise 3, and a failure may cost time
+but never a right answer. Fencing had also not cured the long reads: 7 of 22 overloaded runs of `deputy check` still had one, mostly a mount that was evicted on one shard and got a new timeout on the next.
+So nobody is given up before its lease has ended, and three things keep that short:
+
+- A shard with a stalled recall tells the others when it is due, and their leases end then too.
+- Meanwhile each entry logs a limit on all leases. Without it, an election on the *second* shard started a full lease again (seed 1003, 8 s).
+- A holder that shows no sign of working on its recall gets no lease past the time when that is due.
+
+That removed a state of sessions, a message, and the oracle's separate view of the tree for each fenced client. It costs some extra renewals from every busy client whenever any
+holder dies, since leases last half a second at the end. A mount whose round trip is longer than that can still be evicted for a neighbour's death, loudly.
+
+## What a review found in outages of the store
+
+- Leaders that each lasted a second or two used up the deadline before any had tested the store, and the next evicted a healthy holder that it had not yet heard. That a holder awaits the store is logged now.
+- A store that took 2 s over a write counted as down, so a holder that alone lacked it was extended for ever. A slow store now excuses an upload for twice as long as the leader's own took.
+- One waiting `ls` or `chmod` kept every `rm` out of a directory. While the store is down, writers overtake those who are stalled.
+
 ## Wrong guesses
 
 - That all waiting should carry over from call to call, as a path is walked. A nonstop lister of a busy directory would then soon have no time left, and fence any writer that paused. Only a wait that ended

@@ -32,8 +32,6 @@ pub(crate) struct Session {
     confirmed_at: Instant,
     /// Whether that answer was [`LATE`].
     is_late: bool,
-    /// The shard has fenced the session, and at this time nothing is cached under it any more.
-    resigns_at: Option<Instant>,
 
     /// Until when a batch may follow the last without asking whether the shard is serving.
     pub(crate) flowing_until: Instant,
@@ -57,7 +55,6 @@ impl Session {
             renewed_at: Instant::default(),
             confirmed_at: Instant::default(),
             is_late: false,
-            resigns_at: None,
 
             flowing_until: Instant::default(),
             stream: Stream::default(),
@@ -231,11 +228,6 @@ impl Client {
             return;
         }
         session.renewed_at = now;
-        if let Some(id) = session.id.filter(|_| session.resigns_at.is_some_and(|at| at <= now)) {
-            probe::reached("gave up a fenced session");
-            // The rest of its lease would only hold up others' changes, and its own calls.
-            return self.send(shard, Request::Goodbye { session: id, unused: Vec::new() });
-        }
         let late = session.is_late;
         let progress = self.progress(shard);
         self.send(shard, Request::Renew { sent: now, progress, late });
@@ -256,7 +248,7 @@ impl Client {
     }
 
     pub(crate) fn hear(&mut self, server: ServerId, shard: ShardId, reply: Reply) {
-        let (now, front_cache) = (self.now.instant, self.config.front_cache.unwrap_or_default());
+        let now = self.now.instant;
         let session = self.session_mut(shard);
         match reply {
             Reply::Ended { session: id, saved } if session.id == Some(id) => {
@@ -306,10 +298,6 @@ impl Client {
             }
             (Reply::HandedBack { through }, Phase::Attached { .. }) => {
                 session.stream.handbacks.confirm(through)
-            }
-            (Reply::Fenced, Phase::Attached { .. }) => {
-                session.resigns_at.get_or_insert(session.lease_until.min(now + front_cache));
-                session.lease_until = now;
             }
             (Reply::Inquiry(inquiry), Phase::Attached { .. }) => self.on_inquiry(shard, inquiry),
             (Reply::Answer { id, saved, waited, answer }, Phase::Attached { .. }) => {

@@ -45,8 +45,7 @@ pub enum Request {
         id: QueryId,
         query: Query,
     },
-    /// Ends a session, or lets an ended one be forgotten. A fenced one is evicted, and not yet forgotten.
-    /// No program has seen the `unused` numbers.
+    /// Ends a session, or lets an ended one be forgotten. No program has seen the `unused` numbers.
     Goodbye {
         session: SessionId,
         unused: Vec<Range<Ino>>,
@@ -173,8 +172,6 @@ pub enum Reply {
     },
     Recall(Recall),
     Inquiry(Inquiry),
-    /// Nothing more will be saved for this session. `Ended` follows once its lease has run out, or it says `Goodbye`.
-    Fenced,
     /// The session is over. `saved` is its final watermark, unless that was forgotten long ago.
     Ended {
         session: SessionId,
@@ -293,4 +290,6 @@ pub enum Note {
     Removed { dir: Ino },
     /// The origin has stopped forwarding.
     Unforwarded { dir: Ino },
+    /// A recall is stalled, and its holder will be given up `within` this long. Leases should end by then.
+    Stalled { within: Duration },
 }

@@ -105,12 +105,9 @@ pub enum Witness {
     /// A client has stopped using its session.
     Left { shard: ShardId },
     /// The change that a call asked for stands or falls with `batch`. `made` is its new inode, if any.
-    /// If it `spans_shards`, even its own client sees it only once it is saved.
     Recorded { call: u64, made: Option<Ino>, batch: PackId, spans_shards: bool },
     /// A replica has applied a batch.
     Applied { batch: PackId },
-    /// A replica has fenced a session: nothing more of it will be applied.
-    Fenced { shard: ShardId, session: SessionId },
     /// A replica has ended a session.
     Ended { shard: ShardId, session: SessionId, evicted: bool },
 }

@@ -18,6 +18,8 @@ use crate::right::Right;
 pub(crate) struct Entry {
     /// The leader's lease clock. It is the only time that the replicated state knows.
     pub(crate) time: Instant,
+    /// If set, no lease runs past it until a later entry says otherwise, so a new leader need wait no longer.
+    pub(crate) lease_limit: Option<Instant>,
     /// What the leader had applied, and with what result.
     pub(crate) basis: Basis,
     /// Queries that the leader has taken since the last entry. It is only for statistics.
@@ -122,10 +124,9 @@ pub(crate) enum Command {
         session: SessionId,
         reason: EvictionReason,
     },
-    /// Fences the session, unless it has acknowledged `recall` meanwhile.
-    Fence {
+    /// The session is waiting for the object store, which may be down. A new leader must hear it before judging it.
+    AwaitsStore {
         session: SessionId,
-        recall: RecallId,
     },
     /// The session is waiting for the object store, which is down. Nobody waits for the `abandoned` recalls any more.
     Extend {

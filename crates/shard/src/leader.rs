@@ -6,13 +6,15 @@
 //! |---|---|
 //! | `clients` | Each session's connection, `lease` and allowance of `space` |
 //! | `arbiter` | The `queues` of waiting queries, the `policy` that chooses their rights, and the `recalls` |
-//! | `watchdog` | Who is evicted or fenced, and when |
+//! | `watchdog` | Who is evicted, and when |
+//! | `horizon` | When all leases should end, because a call somewhere is waiting until then |
 //! | `intake`, `pipeline` | Commands on their way to the log, and entries on their way through it |
 //! | `reach` | Whether clients can reach this server |
 
 mod answers;
 mod arbiter;
 mod clients;
+mod horizon;
 mod intake;
 mod lease;
 mod pipeline;
@@ -35,6 +37,7 @@ use deputy_proto::{
 
 use self::arbiter::{Arbiter, Round};
 use self::clients::Clients;
+use self::horizon::Horizon;
 use self::intake::Intake;
 use self::lease::{Lease, LeaseClock};
 use self::pipeline::{Pipeline, Renewal, Renewals};
@@ -64,8 +67,7 @@ pub(crate) struct Leader {
     watchdog: Watchdog,
     intake: Intake,
     pipeline: Pipeline,
-    /// Of all open recalls, as of the last tick.
-    next_deadline: Option<Instant>,
+    horizon: Horizon,
     /// Whether to propose an entry even with nothing in it, to move the log's time on.
     is_clock_due: bool,
     notes_sent_at: Instant,
@@ -78,11 +80,10 @@ impl Leader {
     pub(crate) fn new(now: Instant, era: u64, config: Config, headroom: Headroom, state: &State) -> Leader {
         let (start, arbiter) = (state.time(), Arbiter::new(&config, state));
         let full = state.leases_end(start).max(start + config.recall_timeout);
-        let leases = state.sessions().iter().map(|(id, session)| {
-            let limit = session.fenced_until().or_else(|| Some(arbiter.recalls().deadlines(id)?.evict_at));
-            let mut lease = Lease::new(start, limit.unwrap_or(full));
-            session.fenced_until().into_iter().for_each(|_| lease.doom(EvictionReason::Unresponsive));
-            (id, lease)
+        let longest = state.lease_limit().unwrap_or(full);
+        let leases = state.sessions().iter().map(|(id, _)| {
+            let spared_until = arbiter.recalls().deadlines(id).map_or(full, |it| it.latest);
+            (id, Lease::new(start, spared_until.min(longest), spared_until))
         });
         let mut intake = Intake::default();
         intake.push(Command::Lead {
@@ -99,7 +100,7 @@ impl Leader {
             watchdog: Watchdog::new(config, start),
             intake,
             pipeline: Pipeline::default(),
-            next_deadline: None,
+            horizon: Horizon::inherit(state.tree().shard(), start, longest, state.lease_limit()),
             is_clock_due: false,
             notes_sent_at: start,
             queries: 0,
@@ -166,7 +167,7 @@ impl Leader {
             (Request::Query { id, query }, Some(session)) => return self.on_query(session, id, query, state),
             (Request::Renew { sent, progress, late }, Some(session)) => {
                 self.pipeline.add_renewal(session, Renewal { conn, sent, late });
-                self.on_progress(session, progress, state)?
+                self.on_progress(session, sent, progress, state)?
             }
         };
         self.intake.push(command);
@@ -179,7 +180,7 @@ impl Leader {
     }
 
     fn on_query(&mut self, session: SessionId, id: QueryId, query: Query, state: &State) -> Option<Reply> {
-        let saved = state.sessions().get(session).filter(|asker| asker.fenced_until().is_none())?.saved();
+        let saved = state.sessions().get(session)?.saved();
         let policy = &self.config.policy;
         self.queries = self.queries.saturating_add(1);
         let command = match query {
@@ -217,14 +218,19 @@ impl Leader {
     }
 
     /// Only a holder that keeps renewing gets more time while the store is down.
-    fn on_progress(&mut self, session: SessionId, progress: Progress, state: &State) -> Option<Command> {
+    fn on_progress(
+        &mut self,
+        session: SessionId,
+        sent: Instant,
+        progress: Progress,
+        state: &State,
+    ) -> Option<Command> {
         let now = self.clock.now();
-        self.clients.lease(session)?.note_progress(now, progress);
-        self.watchdog.on_renewal(now, session, progress).then(|| Command::Extend {
-            session,
-            deadline: state.leases_end(now),
-            abandoned: self.arbiter.abandoned_flushes(session),
-        })
+        self.clients.lease(session)?.note_progress(now, sent, progress);
+        let more = self.watchdog.on_renewal(now, session, progress)?;
+        let (deadline, abandoned) =
+            (state.leases_end(now).min(now + more), self.arbiter.abandoned_flushes(session));
+        Some(Command::Extend { session, deadline, abandoned })
     }
 
     pub(crate) fn on_store_tested(&mut self, now: Instant, has_succeeded: bool) {
@@ -240,8 +246,10 @@ impl Leader {
     }
 
     pub(crate) fn on_note(&mut self, from: ShardId, note: Note) {
-        if !self.intake.is_full() {
-            self.intake.push(Command::Note { from, note });
+        match note {
+            Note::Stalled { within } => self.horizon.on_stall(from, self.clock.now(), within),
+            _ if self.intake.is_full() => {}
+            _ => self.intake.push(Command::Note { from, note }),
         }
     }
 
@@ -264,7 +272,7 @@ impl Leader {
         let now = self.advance_clock(now);
         self.intake.tick(now);
         self.arbiter.tick(state, now);
-        self.next_deadline = self.arbiter.recalls().next_deadline();
+        self.horizon.tick(now, self.arbiter.recalls().next_deadline());
         self.watchdog.tick(
             now,
             self.clients.leases(),
@@ -274,11 +282,19 @@ impl Leader {
         );
         if now.since(self.notes_sent_at) >= NOTE_INTERVAL {
             self.notes_sent_at = now;
+            self.announce_stall(now, state.tree().shard(), out);
             self.repeat_notes(state, out);
         }
         // While anybody waits, the log's time must keep up, or the next leader would count the same seconds again.
         self.is_clock_due = now.since(state.time()) >= CLOCK_INTERVAL
-            && (state.orphans().any_due(now) || self.arbiter.is_busy());
+            && (state.orphans().any_due(now) || self.arbiter.is_busy() || self.horizon.needs_entries());
+    }
+
+    fn announce_stall(&mut self, now: Instant, shard: ShardId, out: &mut VecDeque<Output>) {
+        let Some(within) = self.arbiter.recalls().stalled_for(now) else { return };
+        self.horizon.on_stall(shard, now, within);
+        let others = (0..self.config.shards).map(ShardId).filter(|&to| to != shard);
+        out.extend(others.map(|to| Output::Note { to, note: Note::Stalled { within } }));
     }
 
     fn repeat_notes(&self, state: &State, out: &mut VecDeque<Output>) {
@@ -328,7 +344,8 @@ impl Leader {
         self.pipeline.on_proposed(now);
         let ((recalls, decisions), queries) =
             (self.arbiter.take_for_entry(), std::mem::take(&mut self.queries));
-        Some(Entry { time, basis: state.basis(), queries, recalls, commands: self.intake.take(), decisions })
+        let (lease_limit, commands) = (self.horizon.on_proposed(time), self.intake.take());
+        Some(Entry { time, lease_limit, basis: state.basis(), queries, recalls, commands, decisions })
     }
 
     /// Acts on the oldest proposal having been applied.
@@ -342,6 +359,7 @@ impl Leader {
         let is_prompt = self.is_prompt(now);
         self.advance_clock(now);
         let renewals = self.pipeline.on_applied();
+        self.horizon.on_applied();
         let (events, freed) = events.into_parts();
         events.into_iter().for_each(|event| self.on_event(event, state, out));
         freed.into_iter().for_each(|ino| self.arbiter.on_freed(ino));
@@ -369,7 +387,7 @@ impl Leader {
             Event::Reply(session, reply) => self.clients.send(session, reply, out),
             Event::Output(output) => out.push_back(output),
             Event::Attached { conn, session, sent, saved } => {
-                self.on_attached(conn, session, sent, saved, state, out)
+                self.on_attached(conn, session, sent, saved, out)
             }
             Event::Saved { session, through } => self.confirm(session, through, out),
             Event::Answer { session, query, saved, answer: it } => {
@@ -383,26 +401,22 @@ impl Leader {
             Event::RecallClosed { holder, id, how } => self.arbiter.on_recall_closed(holder, id, how),
             Event::Extended { session, deadline } => self.arbiter.on_extended(session, now, deadline),
             Event::LockWanted(holder) => {
-                if self.arbiter.recalls().deadlines(holder).is_none() && self.watchdog.is_due(now, holder) {
+                if state.sessions().is_live(holder)
+                    && self.arbiter.recalls().deadlines(holder).is_none()
+                    && self.watchdog.is_due(now, holder)
+                {
                     self.with_arbiter(state, out, |arbiter, round| arbiter.inquire_after(round, holder));
                 }
             }
+            Event::Undecided { txn, .. } if !state.sessions().is_live(txn.session) => {}
             Event::Undecided { txn, participant, patience } => {
                 self.with_arbiter(state, out, |arbiter, round| {
                     arbiter.inquire_about(round, txn, participant, patience)
                 });
             }
             Event::Resolved => self.arbiter.on_doubt_resolved(),
-            Event::Fenced(session) => {
-                self.arbiter.on_given_up(session);
-                self.clients
-                    .lease(session)
-                    .into_iter()
-                    .for_each(|lease| lease.doom(EvictionReason::Unresponsive));
-                self.clients.send(session, Reply::Fenced, out);
-            }
             Event::Ended(session) => {
-                self.arbiter.on_given_up(session);
+                self.arbiter.on_ended(session);
                 self.clients.remove(session);
             }
         }
@@ -414,18 +428,18 @@ impl Leader {
         session: SessionId,
         sent: Instant,
         saved: Seq,
-        state: &State,
         out: &mut VecDeque<Output>,
     ) {
         let now = self.clock.now();
-        let lease =
-            self.clients.attach(conn, session, Lease::new(now, now + self.config.recall_timeout)).greet(now);
+        let full = now + self.config.recall_timeout;
+        let first_lease = Lease::new(now, self.horizon.limit().map_or(full, |limit| limit.min(full)), full);
+        let lease = self.clients.attach(conn, session, first_lease);
+        self.horizon.on_promised(lease.promised_until());
+        let lease = lease.greet(now);
         self.clients.send(session, Reply::Welcome { sent, session, saved, lease }, out);
         self.confirm(session, saved, out);
         self.arbiter.on_reconnected(session);
-        if state.sessions().get(session).is_some_and(|it| it.fenced_until().is_some()) {
-            self.clients.send(session, Reply::Fenced, out);
-        }
+
         for recall in self.arbiter.recalls().messages_to(session) {
             probe::reached("repeated a recall after a reconnect");
             self.clients.send(session, recall, out);
@@ -438,13 +452,14 @@ impl Leader {
         for (session, Renewal { conn, sent, late }) in renewals {
             let is_connected = self.clients.session_on(conn) == Some(session);
             let Some(lease) = self.clients.lease(session).filter(|_| is_connected) else { continue };
-            let limit = self.arbiter.recalls().deadlines(session).map(|deadlines| deadlines.evict_at);
+            let limit = self.arbiter.recalls().deadlines(session).map(|deadlines| deadlines.latest);
             // A client whose packets are seconds late has failed, though it answers each recall in time:
             // whoever needed it twice would wait twice. Its lease runs out, unless the delay is ours.
-            let lease = match late && is_prompt {
-                true => lease.greet(now),
-                false => lease.renew(now, limit, self.next_deadline, &self.config),
-            };
+            if !(late && is_prompt) {
+                lease.renew(now, limit, &self.horizon, &self.config);
+                self.horizon.on_promised(lease.promised_until());
+            }
+            let lease = lease.greet(now);
             out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
             // A client that has gone quiet must not keep credit from a time when few others were sending.
             if self.clients.has_excess_credit(session, self.intake.credit(session, self.clients.len())) {
@@ -468,8 +483,14 @@ impl Leader {
         out: &mut VecDeque<Output>,
         work: impl FnOnce(&mut Arbiter, &mut Round<'_>),
     ) {
-        let mut round =
-            Round { state, now: self.clock.now(), applied: self.pipeline.applied(), replies: Vec::new() };
+        let (now, applied) = (self.clock.now(), self.pipeline.applied());
+        let mut round = Round {
+            state,
+            now,
+            applied,
+            is_store_down: self.watchdog.is_store_down(now),
+            replies: Vec::new(),
+        };
         work(&mut self.arbiter, &mut round);
         round.replies.into_iter().for_each(|(session, reply)| self.clients.send(session, reply, out));
     }

@@ -113,6 +113,11 @@ impl State {
         self.lease_bound.at(now)
     }
 
+    /// An earlier time that no lease passes for now, if the leader has logged one.
+    pub(crate) fn lease_limit(&self) -> Option<Instant> {
+        self.lease_bound.limit()
+    }
+
     pub(crate) fn tree(&self) -> &Namespace {
         &self.tree
     }
@@ -195,8 +200,9 @@ impl State {
         self.verdicts.check(entry.basis)?;
         self.moved.clear();
         self.advance_to(entry.time);
+        self.lease_bound.set_limit(entry.lease_limit);
         self.totals.queries += u64::from(entry.queries);
-        for recall in entry.recalls.into_iter().filter(|recall| self.sessions.is_active(recall.holder)) {
+        for recall in entry.recalls.into_iter().filter(|recall| self.sessions.is_live(recall.holder)) {
             self.totals.recalls += 1;
             self.recalls.open(recall, self.time);
         }
@@ -230,7 +236,7 @@ impl State {
         match decision {
             Decision::Grant { session, mut rights } => {
                 let first = rights.first().filter(|first| self.is_grantable(session, first));
-                let Some(holder) = self.sessions.active_mut(session).filter(|_| first.is_some()) else {
+                let Some(holder) = self.sessions.get_mut(session).filter(|_| first.is_some()) else {
                     probe::reached("declined a grant that had been overtaken");
                     return Vec::new();
                 };
@@ -273,11 +279,11 @@ impl State {
             Command::Batch { session, batch } => self.on_batch(session, &batch, events),
             Command::Handback { session, handback } => self.on_handback(session, &handback, events),
             Command::Numbers { session, query, count } => {
-                let Some(asker) = self.sessions.active_mut(session) else { return };
+                let Some(asker) = self.sessions.get_mut(session) else { return };
                 let numbers = self.numbers.grant(asker.numbers_mut(), count, &self.limits);
                 self.answer(session, query, numbers.map_or(Answer::Exhausted, Answer::Numbers), events);
             }
-            Command::Lock { session, query, ino, lock, test } if self.sessions.is_active(session) => {
+            Command::Lock { session, query, ino, lock, test } if self.sessions.is_live(session) => {
                 let answer = self.try_lock(session, ino, lock, test, events);
                 self.answer(session, query, answer, events);
             }
@@ -291,7 +297,7 @@ impl State {
                 });
             }
             Command::Evict { session, reason } => self.evict(session, reason, events),
-            Command::Fence { session, recall } => self.fence(session, recall, events),
+            Command::AwaitsStore { session } => self.recalls.note_awaits_store(session),
             Command::Extend { session, deadline, abandoned } => {
                 probe::reached("extended a recall while the store was down");
                 self.recalls.extend(session, self.time, deadline);
@@ -335,7 +341,7 @@ impl State {
     }
 
     fn answer(&mut self, session: SessionId, query: QueryId, answer: Answer, events: &mut Events) {
-        let asker = self.sessions.active_mut(session).expect("only active sessions are answered");
+        let asker = self.sessions.get_mut(session).expect("only live sessions are answered");
         asker.note_used();
         events.push(|| Event::Answer { session, query, saved: asker.saved(), answer });
     }
@@ -388,17 +394,6 @@ impl State {
             Reply::Ended { session: id, saved: ended.map(|session| session.saved()) }
         };
         events.push(|| Event::Output(Output::Reply { conn, reply }));
-    }
-
-    fn fence(&mut self, id: SessionId, recall: RecallId, events: &mut Events) {
-        if self.recalls.to(id).any(|(open, _)| open == recall) {
-            probe::reached("fenced a session");
-            probe::witness(|| Witness::Fenced { shard: self.id, session: id });
-            let until = self.recalls.close_all(id).expect("one was open");
-            self.sessions.active_mut(id).expect("only active sessions have recalls").fence(until);
-            self.txns.abandon(id, self.sound_txns(id));
-            events.push(|| Event::Fenced(id));
-        }
     }
 
     fn evict(&mut self, id: SessionId, reason: EvictionReason, events: &mut Events) {

@@ -182,7 +182,6 @@ impl Paths {
                 None => format!("inquiry {}: are you alive?", inquiry.id.number()),
                 Some(_) => format!("inquiry {}: commit now or never", inquiry.id.number()),
             },
-            Reply::Fenced => "fenced".to_owned(),
             Reply::Ended { saved: Some(saved), .. } => format!("session ended, saved through batch {saved}"),
             other => format!("{other:?}"),
         };
@@ -223,6 +222,7 @@ impl Paths {
         match note {
             Note::Decided { committed, .. } => format!("decided: {}", fate(committed)),
             Note::Finished { .. } => "finished".to_owned(),
+            Note::Stalled { .. } => "a recall is stalled".to_owned(),
             Note::InDoubt { .. } => "in doubt".to_owned(),
             Note::Removed { dir } => format!("{} is removed", self.path(dir)),
             Note::Unforwarded { dir } => format!("no longer forwarding {}", self.path(dir)),

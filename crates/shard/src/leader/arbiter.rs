@@ -55,6 +55,7 @@ pub(super) struct Round<'a> {
     pub(super) now: Instant,
     /// How many of this leader's entries have been applied.
     pub(super) applied: u64,
+    pub(super) is_store_down: bool,
     pub(super) replies: Vec<(SessionId, Reply)>,
 }
 
@@ -90,6 +91,7 @@ struct Neighbours {
     /// What is being granted already.
     granting_reads: Spans,
     granting_writes: Spans,
+    has_writers: bool,
     /// Several sessions are waiting to change names.
     is_crowded: bool,
     /// A listing has had a writer flush. No second writer may get in until it is answered.
@@ -101,8 +103,11 @@ impl Neighbours {
         let mut writers =
             queue.iter().filter(|it| matches!(it.intent, Intent::Change { .. })).map(|it| it.session);
         let first = writers.next();
-        let mut neighbours =
-            Neighbours { is_crowded: writers.any(|other| Some(other) != first), ..Neighbours::default() };
+        let mut neighbours = Neighbours {
+            has_writers: first.is_some(),
+            is_crowded: writers.any(|other| Some(other) != first),
+            ..Neighbours::default()
+        };
         for waiter in queue {
             neighbours.is_listing |=
                 waiter.intent == Intent::List && matches!(waiter.stage, Stage::Flushing(_));
@@ -195,8 +200,7 @@ impl Arbiter {
         self.queues.drop_session(session);
     }
 
-    /// The session has been fenced, or has ended.
-    pub(super) fn on_given_up(&mut self, session: SessionId) {
+    pub(super) fn on_ended(&mut self, session: SessionId) {
         for id in Vec::from_iter(self.recalls.to(session).map(|(id, _)| id)) {
             if let Some(ino) = self.recalls.close(session, id) {
                 self.queues.waiters(ino).for_each(|waiter| waiter.wait.note_failure());
@@ -241,14 +245,12 @@ impl Arbiter {
     ) {
         let subject = Subject::Txn { number: txn.number, participant };
         let open = self.recalls.to(txn.session).find(|(_, open)| **open == subject).map(|(id, _)| id);
-        let id = open.or_else(|| {
+        let id = open.unwrap_or_else(|| {
             probe::reached("inquired about a transaction");
             self.send_recall(round, txn.session, subject, Vec::new())
         });
         // The participant's clock does not run while it waits for us, so `patience` counts from the inquiry.
-        id.into_iter().for_each(|id| {
-            self.recalls.hurry(txn.session, id, self.recalls.since(txn.session, id) + patience)
-        });
+        self.recalls.hurry(txn.session, id, self.recalls.since(txn.session, id) + patience);
     }
 
     pub(super) fn patience_for(&self, txn: TxnId) -> Duration {
@@ -268,7 +270,7 @@ impl Arbiter {
                 {
                     waiter.wait.charge(since, now);
                 }
-                // The first holder that fails gets as long as its lease, and so has stopped answering its programs.
+                // A little is kept back for the eviction and the round trips.
                 let patience = lease_within(self.recall_timeout).saturating_sub(waiter.wait.waited().time);
                 awaited.into_iter().for_each(|(holder, id)| self.recalls.hurry(holder, id, now + patience));
                 for txn in state.txns().doubts_about(ino) {
@@ -369,7 +371,16 @@ impl Arbiter {
         neighbours: &mut Neighbours,
     ) -> Option<Answer> {
         let (state, asker) = (round.state, waiter.session);
-        if waiter.pending.is_some() || self.open_flushes(waiter).next().is_some() {
+        let is_flushing = |waiter: &Waiter| self.open_flushes(waiter).next().is_some();
+        if round.is_store_down
+            && neighbours.has_writers
+            && waiter.intent == Intent::List
+            && is_flushing(waiter)
+        {
+            // It can't keep writers out for a whole outage, so it will have to stop them all.
+            waiter.stage = Stage::Acquiring { has_displaced: false };
+        }
+        if waiter.pending.is_some() || is_flushing(waiter) {
             return None;
         }
         let Some(inode) = state.tree().get(ino) else {
@@ -391,10 +402,11 @@ impl Arbiter {
         if is_in_a_hurry && matches!(waiter.stage, Stage::Acquiring { .. }) {
             waiter.stage = Stage::Glimpsing;
         }
-        // Those ahead may wait for as long as an outage lasts, and lose nothing if a reader goes first meanwhile.
-        let is_behind = neighbours.is_being_granted(&right)
-            || neighbours.ahead.overlap(&right)
-                && !(right.is_for_reader() && self.recalls.is_stalled(ino, round.now));
+        // Those ahead may wait for as long as an outage lasts, and lose nothing if others go first meanwhile.
+        let may_overtake =
+            (right.is_for_reader() || round.is_store_down) && self.recalls.is_stalled(ino, round.now);
+        let is_behind =
+            neighbours.is_being_granted(&right) || neighbours.ahead.overlap(&right) && !may_overtake;
         if is_behind && matches!(waiter.stage, Stage::Acquiring { .. }) {
             neighbours.ahead.add(&right);
             return None;
@@ -476,10 +488,7 @@ impl Arbiter {
         let in_way =
             pins.on(right.ino).filter(|&(holder, pinned)| holder != asker && mode.conflicts_with(pinned));
         let holders: BTreeSet<_> = in_way.map(|(holder, _)| holder).collect();
-        if holders.iter().any(|&holder| !round.state.sessions().is_active(holder)) {
-            // It has been fenced, and its pins will soon go.
-            return None;
-        }
+
         if !holders.is_empty() && !matches!(waiter.stage, Stage::Flushing(_)) {
             waiter.stage = Stage::Flushing(self.recall(round, waiter, right, holders, RecallKind::Flush));
             return None;
@@ -576,27 +585,24 @@ impl Arbiter {
                     || kind == RecallKind::Revoke && state.holders().reads_whole(holder, ino)
             };
             let subject = Subject::Right { ino: right.ino, span: right.span.clone(), kind };
-            Some((
+            (
                 holder,
-                self.send_recall(round, holder, subject, next.iter().copied().filter(is_in_way).collect())?,
-            ))
+                self.send_recall(round, holder, subject, next.iter().copied().filter(is_in_way).collect()),
+            )
         };
-        holders.into_iter().filter_map(recall_from).collect()
+        holders.into_iter().map(recall_from).collect()
     }
 
-    /// A fenced holder is sent none: its rights go when its lease does.
     fn send_recall(
         &mut self,
         round: &mut Round<'_>,
         holder: SessionId,
         subject: Subject,
         also: Vec<Ino>,
-    ) -> Option<RecallId> {
-        round.state.sessions().is_active(holder).then(|| {
-            let (id, message) = self.recalls.open(round.state, round.now, holder, subject, also);
-            round.replies.push((holder, message));
-            id
-        })
+    ) -> RecallId {
+        let (id, message) = self.recalls.open(round.state, round.now, holder, subject, also);
+        round.replies.push((holder, message));
+        id
     }
 }
 

@@ -5,14 +5,12 @@
 //! stopped using its rights before anybody else gets them, provided that clocks run within a tenth of the
 //! same speed. A new leader starts by promising a full timeout, which outlasts any lease that its predecessors
 //! gave. A session with an open recall is promised only until that recall's deadline, which no lease has passed.
-//!
-//! While any recall is open, all leases end at its deadline too, or soon after they are asked for. A call that has
-//! waited out one holder then never has a whole lease of another to wait out.
 
 use std::time::Duration;
 
 use deputy_proto::{Instant, Progress};
 
+use super::horizon::Horizon;
 use crate::config::Config;
 use crate::output::EvictionReason;
 
@@ -57,12 +55,23 @@ impl LeaseClock {
 
 pub(crate) struct Lease {
     promised_until: Instant,
-    /// A silent client is kept until then, unless it has been fenced. It is never before `promised_until`.
+    /// A silent client is kept until then, unless it is overdue. It is never before `promised_until`.
     spared_until: Instant,
+    /// Set while it owes an answer and shows no sign of working on it. No lease runs past this.
+    due: Option<Instant>,
     heard_at: Instant,
-    /// What its latest renewal said of its recalls, and when that came.
-    progress: (Progress, Instant),
+    progress: Option<Report>,
     standing: Standing,
+}
+
+/// What a client's latest renewal said of its recalls.
+struct Report {
+    progress: Progress,
+    /// By the client's clock.
+    sent: Instant,
+    arrived: Instant,
+    /// How much longer it was on its way than earlier ones.
+    delay: Duration,
 }
 
 #[derive(PartialEq)]
@@ -75,12 +84,13 @@ enum Standing {
 }
 
 impl Lease {
-    pub(crate) fn new(now: Instant, promised_until: Instant) -> Lease {
+    pub(crate) fn new(now: Instant, promised_until: Instant, spared_until: Instant) -> Lease {
         Lease {
             promised_until,
-            spared_until: promised_until,
+            spared_until,
+            due: None,
             heard_at: now,
-            progress: (Progress::Done, now),
+            progress: None,
             standing: Standing::Good,
         }
     }
@@ -96,32 +106,35 @@ impl Lease {
         }
     }
 
-    /// Returns the lease to tell the client. It never runs past `limit`, and if possible not past `next_deadline`.
-    pub(crate) fn renew(
-        &mut self,
-        now: Instant,
-        limit: Option<Instant>,
-        next_deadline: Option<Instant>,
-        config: &Config,
-    ) -> Duration {
+    pub(crate) fn promised_until(&self) -> Instant {
+        self.promised_until
+    }
+
+    /// Extends the promise, but not past `limit`.
+    pub(super) fn renew(&mut self, now: Instant, limit: Option<Instant>, horizon: &Horizon, config: &Config) {
         if self.standing == Standing::Good {
-            let full = now + config.recall_timeout;
-            let longest = limit.map_or(full, |limit| limit.min(full));
-            let shortest = now + least_patience(config.recall_timeout);
-            let end = next_deadline.map_or(longest, |deadline| deadline.max(shortest).min(longest));
+            let longest = limit.into_iter().fold(now + config.recall_timeout, Instant::min);
+            let wanted = horizon.get().map(|end| end.max(now + least_patience(config.recall_timeout)));
+            let end = [wanted, horizon.limit(), self.due].into_iter().flatten().fold(longest, Instant::min);
             self.promised_until = self.promised_until.max(end);
             self.spared_until = self.spared_until.max(longest);
         }
-        self.greet(now)
     }
 
-    pub(crate) fn note_progress(&mut self, now: Instant, progress: Progress) {
-        self.progress = (progress, now);
+    pub(crate) fn set_due(&mut self, due: Option<Instant>) {
+        self.due = due;
+    }
+
+    pub(crate) fn note_progress(&mut self, now: Instant, sent: Instant, progress: Progress) {
+        let delay = self.progress.as_ref().map_or(Duration::ZERO, |last| {
+            (last.delay + now.since(last.arrived)).saturating_sub(sent.since(last.sent) / 10 * 11)
+        });
+        self.progress = Some(Report { progress, sent, arrived: now, delay });
     }
 
     /// What the client has said of its recalls within the last `span`.
     pub(crate) fn progress_within(&self, now: Instant, span: Duration) -> Option<Progress> {
-        Some(self.progress.0).filter(|_| now.since(self.progress.1) < span)
+        self.progress.as_ref().filter(|it| now.since(it.arrived) + it.delay < span).map(|it| it.progress)
     }
 
     pub(crate) fn silent_for(&self, now: Instant) -> Duration {
@@ -134,10 +147,11 @@ impl Lease {
         }
     }
 
-    /// Says once, when the time has come, why the session is to be evicted.
+    /// Says once, when the time has come, why the session is to be evicted. `reached_at` is when any client was last
+    /// heard: one that is silent while all are may be cut off by our own trouble.
     pub(crate) fn expire(
         &mut self,
-        now: Instant,
+        (now, reached_at): (Instant, Instant),
         is_needed: bool,
         is_dispensable: impl FnOnce() -> bool,
         config: &Config,
@@ -146,6 +160,7 @@ impl Lease {
             _ if now < self.promised_until => return None,
             Standing::Evicting => return None,
             Standing::Doomed(ref reason) => reason.clone(),
+            Standing::Good if self.due.is_some_and(|due| due <= reached_at) => EvictionReason::Unresponsive,
             Standing::Good if now < self.spared_until => return None,
             Standing::Good if is_needed => EvictionReason::Unresponsive,
             Standing::Good if self.silent_for(now) >= config.reconnect_window => EvictionReason::Silent,

@@ -2,9 +2,9 @@
 //!
 //! A recall is sent at once, and logged with the next entry. It has two deadlines:
 //!
-//! - No lease runs past the first, and then the holder is evicted. It is in the log, so a new leader keeps it.
-//! - The second is brought forward by a call that has little of its own timeout left. A holder that is silent by then
-//!   is *fenced*: nothing more of it is saved, so readers can go ahead. Writers must still wait out its lease.
+//! - No lease of the holder runs past the *latest*. It is in the log, so a new leader keeps it.
+//! - It is *due* sooner if a call has little of its own timeout left. A holder that is not at work on it by then gets
+//!   no more lease, and is evicted when what it has runs out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -35,15 +35,15 @@ struct OpenRecall {
     opened: Instant,
     /// When its clock last started.
     since: Instant,
-    evict_at: Instant,
-    fence_at: Instant,
+    latest: Instant,
+    due: Instant,
 }
 
 /// The earliest deadlines of one holder's recalls.
 #[derive(Clone, Copy)]
 pub(super) struct Deadlines {
-    pub(super) evict_at: Instant,
-    pub(super) fence_at: (Instant, RecallId),
+    pub(super) latest: Instant,
+    pub(super) due: Instant,
 }
 
 impl Recalls {
@@ -52,12 +52,12 @@ impl Recalls {
         let (open, revoking, sent, unlogged) = Default::default();
         let mut recalls = Recalls { timeout, open, revoking, sent, unlogged };
         for (holder, id, logged) in state.recalls().iter() {
-            let (since, evict_at) = match probe::planted(Bug::RestartRecallTimeout) {
+            let (since, latest) = match probe::planted(Bug::RestartRecallTimeout) {
                 false => (logged.since, logged.deadline),
                 true => (state.time(), state.leases_end(state.time())),
             };
             let (subject, opened) = (logged.subject.clone(), logged.opened);
-            recalls.insert(holder, id, OpenRecall { subject, opened, since, evict_at, fence_at: evict_at });
+            recalls.insert(holder, id, OpenRecall { subject, opened, since, latest, due: latest });
         }
         recalls
     }
@@ -82,7 +82,7 @@ impl Recalls {
         self.insert(
             holder,
             id,
-            OpenRecall { subject, opened: now, since: now, evict_at: deadline, fence_at: deadline },
+            OpenRecall { subject, opened: now, since: now, latest: deadline, due: deadline },
         );
         (id, message)
     }
@@ -126,19 +126,22 @@ impl Recalls {
 
     pub(super) fn deadlines(&self, holder: SessionId) -> Option<Deadlines> {
         let each = self.open.range(all_to(holder));
-        each.map(|(&(_, id), recall)| Deadlines {
-            evict_at: recall.evict_at,
-            fence_at: (recall.fence_at, id),
-        })
-        .reduce(|a, b| Deadlines {
-            evict_at: a.evict_at.min(b.evict_at),
-            fence_at: a.fence_at.min(b.fence_at),
-        })
+        each.map(|(_, recall)| Deadlines { latest: recall.latest, due: recall.due })
+            .reduce(|a, b| Deadlines { latest: a.latest.min(b.latest), due: a.due.min(b.due) })
     }
 
     /// The first time at which any holder may be given up.
     pub(super) fn next_deadline(&self) -> Option<Instant> {
-        self.open.values().map(|recall| recall.fence_at).min()
+        self.open.values().map(|recall| recall.due).min()
+    }
+
+    /// How long until the first stalled recall is due.
+    pub(super) fn stalled_for(&self, now: Instant) -> Option<Duration> {
+        self.open
+            .values()
+            .filter(|recall| now.since(recall.opened) >= STALLED)
+            .map(|recall| recall.due.since(now))
+            .min()
     }
 
     /// The open recalls that take a right on `ino` from `holder`.
@@ -171,15 +174,15 @@ impl Recalls {
     /// A call can wait for this recall only `until` then. The holder gets a little time in any case.
     pub(super) fn hurry(&mut self, holder: SessionId, id: RecallId, until: Instant) {
         if let Some(recall) = self.open.get_mut(&(holder, id)) {
-            recall.fence_at = recall.fence_at.min(until.max(recall.since + least_patience(self.timeout)));
+            recall.due = recall.due.min(until.max(recall.since + least_patience(self.timeout)));
         }
     }
 
     /// Starts the clocks of all of `holder`'s recalls again, now that the log has their new `deadline`.
     pub(super) fn extend(&mut self, holder: SessionId, now: Instant, deadline: Instant) {
         for (_, recall) in self.open.range_mut(all_to(holder)) {
-            recall.evict_at = recall.evict_at.max(deadline);
-            (recall.since, recall.fence_at) = (now, recall.evict_at);
+            recall.latest = recall.latest.max(deadline);
+            (recall.since, recall.due) = (now, recall.latest);
         }
     }
 }

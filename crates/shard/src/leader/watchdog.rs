@@ -15,15 +15,15 @@ use crate::entry::Command;
 use crate::output::Output;
 use crate::state::State;
 
-/// How long live clients may take to find a new leader. Until then, their silence is no reason to fence them.
+/// How long live clients may take to find a new leader. Until then, their silence is not held against them.
 const REGROUPING: Duration = Duration::from_millis(1500);
-/// The pause before a session is fenced, extended or inquired after again.
+/// The pause before a session is extended or inquired after again.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct Watchdog {
     config: Config,
     leading_since: Instant,
-    /// When any client last renewed. One that is silent while all are may be cut off by our own trouble.
+    /// When any client last renewed.
     reached_at: Instant,
     store: StoreWatch,
     /// Sessions that something has just been done about, and when.
@@ -41,12 +41,25 @@ impl Watchdog {
         }
     }
 
-    /// Returns whether to extend the session's recalls: it is waiting for the object store, which is down.
-    pub(super) fn on_renewal(&mut self, now: Instant, session: SessionId, progress: Progress) -> bool {
+    /// Returns how much more time to give the session's recalls, if it is waiting for a store that is down or slow.
+    pub(super) fn on_renewal(
+        &mut self,
+        now: Instant,
+        session: SessionId,
+        progress: Progress,
+    ) -> Option<Duration> {
         self.reached_at = now;
-        matches!(progress, Progress::Uploading { .. })
-            && self.store.health(now) == StoreHealth::Down
-            && self.is_due(now, session)
+        let Progress::Uploading { age, .. } = progress else { return None };
+        let more = match self.store.health(now, age) {
+            StoreHealth::Down => self.config.recall_timeout,
+            StoreHealth::Slow => self.config.recall_timeout / 5,
+            StoreHealth::Up | StoreHealth::Unknown => return None,
+        };
+        self.is_due(now, session).then_some(more)
+    }
+
+    pub(super) fn is_store_down(&self, now: Instant) -> bool {
+        self.store.health(now, Duration::ZERO) == StoreHealth::Down
     }
 
     pub(super) fn on_store_tested(&mut self, now: Instant, has_succeeded: bool) {
@@ -60,7 +73,7 @@ impl Watchdog {
         is_due
     }
 
-    /// Has the sessions whose time is up evicted or fenced.
+    /// Has the sessions whose time is up evicted.
     pub(super) fn tick<'a>(
         &mut self,
         now: Instant,
@@ -72,27 +85,45 @@ impl Watchdog {
         self.recent.retain(|_, at| now.since(*at) < REPEAT_INTERVAL);
         for (session, lease) in leases {
             let deadlines = recalls.deadlines(session);
-            // Its acknowledgement may be in our own queue.
-            let is_queued = |it: Deadlines| {
-                intake.has_bulk_from(session) && now < it.evict_at + self.config.recall_timeout
-            };
-            if deadlines.is_some_and(is_queued)
-                || deadlines.is_some() && self.may_await_outage(now, lease, out)
-            {
-                continue;
-            }
+            let is_excused =
+                deadlines.is_some_and(|it| self.is_excused(now, (session, lease), it, state, intake, out));
+            let is_at_fault =
+                |_: &Instant| !is_excused && !self.is_regrouping(now) && !self.is_at_work(now, lease);
+            lease.set_due(deadlines.map(|it| it.due).filter(is_at_fault));
             let is_dispensable = || state.sessions().is_dispensable(session, state.limits());
-            if let Some(reason) = lease.expire(now, deadlines.is_some(), is_dispensable, &self.config) {
-                intake.push(Command::Evict { session, reason });
-            } else if let Some(Deadlines { fence_at: (at, recall), .. }) = deadlines
-                && at <= self.reached_at
-                && now.since(self.leading_since) >= REGROUPING
-                && !self.is_at_work(now, lease)
-                && self.is_due(now, session)
+            if !is_excused
+                && let Some(reason) =
+                    lease.expire((now, self.reached_at), deadlines.is_some(), is_dispensable, &self.config)
             {
-                intake.push(Command::Fence { session, recall });
+                intake.push(Command::Evict { session, reason });
             }
         }
+    }
+
+    fn is_regrouping(&self, now: Instant) -> bool {
+        now.since(self.leading_since) < REGROUPING
+    }
+
+    /// Whether a holder's open recalls may be held up by trouble that is not its own.
+    fn is_excused(
+        &mut self,
+        now: Instant,
+        (session, lease): (SessionId, &Lease),
+        deadlines: Deadlines,
+        state: &State,
+        intake: &mut Intake,
+        out: &mut VecDeque<Output>,
+    ) -> bool {
+        let is_logged = state.recalls().to(session).any(|(_, recall)| recall.awaits_store);
+        if self.may_await_outage(now, lease, out) {
+            if !is_logged && self.is_due(now, session) {
+                intake.push(Command::AwaitsStore { session });
+            }
+            return true;
+        }
+        // Its acknowledgement may be in our own queue.
+        is_logged && self.is_regrouping(now)
+            || intake.has_bulk_from(session) && now < deadlines.latest + self.config.recall_timeout
     }
 
     /// Whether the holder is waiting for a store that is not known to be up. This has the store tested.
@@ -100,7 +131,7 @@ impl Watchdog {
         match lease.progress_within(now, self.config.recall_timeout / 4) {
             Some(Progress::Uploading { age, bytes }) if age >= SLOW_WRITE / 2 => {
                 out.extend(self.store.begin_test(now).then_some(Output::TestStore { bytes }));
-                self.store.health(now) != StoreHealth::Up
+                self.store.health(now, age) != StoreHealth::Up
             }
             _ => false,
         }

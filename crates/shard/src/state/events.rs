@@ -57,7 +57,6 @@ pub(crate) enum Event {
     },
     /// A transaction that was in doubt no longer is.
     Resolved,
-    Fenced(SessionId),
     Ended(SessionId),
 }
 

@@ -13,6 +13,8 @@ pub(super) struct LeaseBound {
     recall_timeout: Duration,
     /// When the leases of the leaders before it have all run out.
     earlier_until: Instant,
+    /// What the latest entry said.
+    limit: Option<Instant>,
 }
 
 impl LeaseBound {
@@ -21,7 +23,15 @@ impl LeaseBound {
         self.earlier_until.max(now + self.recall_timeout)
     }
 
+    pub(super) fn limit(&self) -> Option<Instant> {
+        self.limit
+    }
+
+    pub(super) fn set_limit(&mut self, limit: Option<Instant>) {
+        self.limit = limit;
+    }
+
     pub(super) fn on_new_leader(&mut self, now: Instant, recall_timeout: Duration) {
-        *self = LeaseBound { recall_timeout, earlier_until: self.at(now) };
+        (self.recall_timeout, self.earlier_until) = (recall_timeout, self.at(now));
     }
 }

@@ -21,6 +21,8 @@ pub(crate) struct OpenRecall {
     /// When its clock last started.
     pub(crate) since: Instant,
     pub(crate) deadline: Instant,
+    /// Whether its holder has said that it is waiting for the object store.
+    pub(crate) awaits_store: bool,
 }
 
 impl Recalls {
@@ -47,16 +49,22 @@ impl Recalls {
     }
 
     pub(super) fn open(&mut self, NewRecall { holder, id, subject, deadline }: NewRecall, now: Instant) {
-        self.open.insert((holder, id), OpenRecall { subject, opened: now, since: now, deadline });
+        self.open.insert(
+            (holder, id),
+            OpenRecall { subject, opened: now, since: now, deadline, awaits_store: false },
+        );
     }
 
     pub(super) fn close(&mut self, holder: SessionId, id: RecallId) -> Option<Subject> {
         self.open.remove(&(holder, id)).map(|recall| recall.subject)
     }
 
-    /// Closes all of `holder`'s, and returns the earliest of their deadlines.
-    pub(super) fn close_all(&mut self, holder: SessionId) -> Option<Instant> {
-        self.open.extract_if(all_to(holder), |_, _| true).map(|(_, recall)| recall.deadline).min()
+    pub(super) fn close_all(&mut self, holder: SessionId) {
+        self.open.extract_if(all_to(holder), |_, _| true).for_each(drop);
+    }
+
+    pub(super) fn note_awaits_store(&mut self, holder: SessionId) {
+        self.open.range_mut(all_to(holder)).for_each(|(_, recall)| recall.awaits_store = true);
     }
 
     pub(super) fn extend(&mut self, holder: SessionId, now: Instant, deadline: Instant) {

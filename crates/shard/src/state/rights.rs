@@ -116,10 +116,7 @@ impl<'a> Holders<'a> {
             }
             (Some(split), Span::Names(range)) => holders.extend(split.conflicting(right.mode, range)),
         }
-        // A fenced session changes nothing more, but may still answer its programs from what it has cached.
-        let counts =
-            |id| if right.is_for_reader() { self.sessions.is_active(id) } else { self.sessions.is_live(id) };
-        holders.retain(|&holder| holder != asker && counts(holder));
+        holders.retain(|&holder| holder != asker && self.sessions.is_live(holder));
         holders
     }
 }
@@ -305,14 +302,14 @@ fn clear_writer(tree: &mut Namespace, session: SessionId, ino: Ino) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use deputy_proto::{Instant, Name, Principal, ShardId};
+    use deputy_proto::{Name, Principal, ShardId};
 
     use super::*;
     use crate::limits::Limits;
 
     /// What the table in `deputy_proto`'s `right` says, and who stops counting when.
     #[test]
-    fn rights_conflict_as_the_table_says_until_their_session_is_fenced_or_ends() {
+    fn rights_conflict_as_the_table_says_until_their_session_ends() {
         let name = |text: &str| Name::new(text.as_bytes()).unwrap();
         let all = [
             Right::whole(Ino::ROOT, Mode::Read),
@@ -332,8 +329,6 @@ mod tests {
                 all.iter().map(|wanted| if is_free(wanted) { '.' } else { 'X' }).collect()
             };
             assert_eq!(conflicts(&sessions), row);
-            sessions.active_mut(holder).unwrap().fence(Instant(0));
-            assert_eq!(conflicts(&sessions), format!(".X.{}", &row[3..]));
             sessions.end(holder, &limits);
             assert_eq!(conflicts(&sessions), ".....");
         }

@@ -1,11 +1,11 @@
 //! The sessions of a shard, live and lately ended.
 //!
-//! A session is *active*, then perhaps *fenced*, and then it ends for good. No id is used twice.
+//! A session is *live* until it ends, which is for good. No id is used twice.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use deputy_proto::{Ino, Instant, Principal, Seq, SessionId};
+use deputy_proto::{Ino, Principal, Seq, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::numbers::Ranges;
@@ -20,7 +20,6 @@ pub(crate) struct Session {
     label: String,
     saved: Seq,
     handed_back: Seq,
-    fenced_until: Option<Instant>,
     numbers: Ranges,
     is_used: bool,
     changes: u64,
@@ -44,11 +43,6 @@ impl Session {
     /// The same for handbacks.
     pub(super) fn handed_back(&self) -> Seq {
         self.handed_back
-    }
-
-    /// Once fenced, nothing more of it is applied, and its rights hold up only writers. No lease of it runs past this.
-    pub(crate) fn fenced_until(&self) -> Option<Instant> {
-        self.fenced_until
     }
 
     /// Whether it has ever had a right, a lock or a number, or sent a batch.
@@ -81,10 +75,6 @@ impl Session {
     pub(super) fn save_handback(&mut self) {
         self.handed_back = self.handed_back.next();
     }
-
-    pub(super) fn fence(&mut self, until: Instant) {
-        self.fenced_until = Some(until);
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -116,10 +106,9 @@ impl Sessions {
         }
         self.newest = SessionId(self.newest.0.checked_add(1)?);
         self.opened_by.insert(owner, opened + 1);
-        let (saved, handed_back, fenced_until, numbers, is_used, changes) = Default::default();
+        let (saved, handed_back, numbers, is_used, changes) = Default::default();
         let last_dir = Ino::ROOT;
-        let session =
-            Session { owner, label, saved, handed_back, fenced_until, numbers, is_used, changes, last_dir };
+        let session = Session { owner, label, saved, handed_back, numbers, is_used, changes, last_dir };
         self.live.insert(self.newest, Box::new(session));
         Some(self.newest)
     }
@@ -163,13 +152,8 @@ impl Sessions {
         })
     }
 
-    /// Active or fenced.
     pub(crate) fn is_live(&self, id: SessionId) -> bool {
         self.live.contains_key(&id)
-    }
-
-    pub(crate) fn is_active(&self, id: SessionId) -> bool {
-        self.get(id).is_some_and(|session| session.fenced_until.is_none())
     }
 
     /// Whether `id` was opened and is over. Once true, this stays true.
@@ -186,8 +170,8 @@ impl Sessions {
         self.live.get(&id).map(Box::as_ref)
     }
 
-    pub(super) fn active_mut(&mut self, id: SessionId) -> Option<&mut Session> {
-        self.live.get_mut(&id).map(Box::as_mut).filter(|session| session.fenced_until.is_none())
+    pub(super) fn get_mut(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.live.get_mut(&id).map(Box::as_mut)
     }
 
     pub(super) fn live_or_ended(&self, id: SessionId) -> Option<&Session> {

@@ -33,7 +33,7 @@ pub(super) enum Overstep {
 
 impl State {
     pub(super) fn on_batch(&mut self, id: SessionId, batch: &Batch, events: &mut Events) {
-        let Some(saved) = self.sessions.active_mut(id).map(|session| session.saved()) else { return };
+        let Some(saved) = self.sessions.get_mut(id).map(|session| session.saved()) else { return };
         if batch.seq <= saved {
             return probe::reached("dropped a repeated batch");
         }
@@ -66,13 +66,13 @@ impl State {
         self.tree.commit();
         self.totals.records += records.len() as u64;
         self.totals.changes += changes;
-        self.sessions.active_mut(id).expect("no record ends a session").save_batch(changes, last_dir);
+        self.sessions.get_mut(id).expect("no record ends a session").save_batch(changes, last_dir);
         probe::witness(|| Witness::Applied { batch: pack });
         events.push(|| Event::Saved { session: id, through: batch.seq });
     }
 
     pub(super) fn on_handback(&mut self, id: SessionId, handback: &Handback, events: &mut Events) {
-        let Some(session) = self.sessions.active_mut(id) else { return };
+        let Some(session) = self.sessions.get_mut(id) else { return };
         let (Handback { after, batch }, saved, handed_back) =
             (handback, session.saved(), session.handed_back());
         if batch.seq > handed_back {
@@ -93,7 +93,7 @@ impl State {
                 return self.on_overstep(id, &overstep, events);
             }
             self.totals.records += records.len() as u64;
-            self.sessions.active_mut(id).expect("no record ends a session").save_handback();
+            self.sessions.get_mut(id).expect("no record ends a session").save_handback();
         }
         events.push(|| Event::Reply(id, Reply::HandedBack { through: batch.seq }));
     }
@@ -126,11 +126,7 @@ impl State {
         match *record {
             Record::Create { ref place, target, time, ref settings, ref edits, ref link } => {
                 self.require_name(id, place, last)?;
-                if !self
-                    .sessions
-                    .active_mut(id)
-                    .is_some_and(|session| session.numbers_mut().spend(target.ino))
-                {
+                if !self.sessions.get_mut(id).is_some_and(|session| session.numbers_mut().spend(target.ino)) {
                     return Err(Overstep::NotItsNumber(target.ino));
                 }
                 self.tree.create(place, target, time, settings, edits, link, pack)?;

@@ -109,7 +109,7 @@ impl State {
             Note::Finished { txn } => return self.txns.withdraw_decision(from, txn),
             Note::InDoubt { txn, patience } if txn.coordinator == self.id => {
                 match self.txns.decision_for(from, txn) {
-                    None if self.sessions.is_active(txn.session) => {
+                    None if self.sessions.is_live(txn.session) => {
                         return events.push(|| Event::Undecided { txn, participant: from, patience });
                     }
                     decision => Note::Decided { txn, committed: decision == Some(true) },
@@ -125,6 +125,7 @@ impl State {
                 }
                 Note::Unforwarded { dir }
             }
+            Note::Stalled { .. } => return,
             Note::Unforwarded { dir } => return self.txns.withdraw(from, Note::Removed { dir }),
             Note::Decided { .. } | Note::InDoubt { .. } => return,
         };

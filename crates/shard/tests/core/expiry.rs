@@ -83,7 +83,7 @@ fn a_renewal_that_lay_seconds_in_the_network_does_not_count_as_draining() {
         holder,
         Request::Renew {
             sent: Instant(0) + SECOND,
-            progress: deputy_proto::Progress::Answering,
+            progress: deputy_proto::Progress::Uploading { age: SECOND, bytes: 1 },
             late: false,
         },
     );

@@ -1,9 +1,9 @@
 //! What a hostile client can leave behind in the replicated state.
 
 use deputy_proto::{
-    Change, Edit, Ino, Intent, Kind, Lock, LockFamily, LockOwner, MAX_NAME_BYTES, MAX_PREPARED, Mode, Name,
-    NameRange, Place, Query, QueryId, Record, Refusal, Removal, Reply, Request, SessionId, Settings, ShardId,
-    Span, Target, Timestamp, TxnId,
+    Change, Edit, Ino, Intent, Kind, Lock, LockFamily, LockOwner, MAX_NAME_BYTES, MAX_PREPARED, MAX_QUERIES,
+    Mode, Name, NameRange, Place, Query, QueryId, Record, Refusal, Removal, Reply, Request, SessionId,
+    Settings, ShardId, Span, Target, Timestamp, TxnId,
 };
 use deputy_shard::Snapshot;
 
@@ -90,10 +90,16 @@ fn transactions_that_outlive_their_sessions_are_bounded() {
 }
 
 #[test]
-fn marks_do_not_pile_up_behind_a_holder_that_is_held_up() {
+fn flushes_do_not_pile_up_behind_a_holder_that_is_held_up() {
     let mut rig = Rig::new();
     let (holder, reader) = (rig.join(), rig.join());
     rig.take_root(holder);
+    for _ in 0..2 * MAX_QUERIES {
+        rig.ask(reader, Ino::ROOT, Intent::Stat);
+        rig.wait(SECOND / 4, &[holder, reader]);
+    }
+    // No query fails for the outage, so each that waits has its flush. Those go when the queries do.
+    assert_eq!(rig.shard.status().open_recalls as usize, MAX_QUERIES);
     for _ in 0..100 {
         rig.greet(reader);
         rig.ask(reader, Ino::ROOT, Intent::Stat);

@@ -209,7 +209,7 @@ impl Arena {
             Reply::Ended { .. } => *seat = Seat { must_greet: true, ..Seat::default() },
             Reply::Refused(_) | Reply::NotLeader { .. } => self.reconnect(shard, client),
             Reply::Answer { .. } | Reply::Renewed { .. } | Reply::Saved { .. } => {}
-            Reply::Fenced | Reply::Try { .. } | Reply::Pong | Reply::Delayed => {}
+            Reply::Try { .. } | Reply::Pong | Reply::Delayed => {}
         }
         self.transcript.frames.push(encode(&ToClient::Reply(ShardId(shard as u16), reply)));
     }

@@ -72,10 +72,6 @@ impl Front {
         });
     }
 
-    pub(crate) fn retain_true(&mut self, tree: &Tree) {
-        self.items.retain(|item| item.fact.holds(tree));
-    }
-
     /// This client has changed the tree, through the cache.
     pub(crate) fn follow(&mut self, before: &Tree, after: &Tree, change: &Change) {
         if let Call::Rename { from, to, .. } = &change.op.call {

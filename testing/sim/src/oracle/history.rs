@@ -4,7 +4,7 @@
 //! change must be legal where it is said to happen, both among everything done so far and among what
 //! has been saved, and every answer must then fit the states that result.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use deputy_client::CallId;
 use deputy_proto::{Ino, LockFamily, PackId, SessionId, ShardId, Timestamp};
@@ -29,7 +29,6 @@ pub(crate) struct Change {
     pub made: Option<Ino>,
     pub wall: Timestamp,
     pub batch: PackId,
-    pub spans_shards: bool,
     pub print: Footprint,
     /// The locks on whole files under which it was made, unless they have ended with their sessions.
     pub guards: Vec<(Ino, LockFamily)>,
@@ -39,35 +38,20 @@ pub(crate) struct Change {
 
 pub(crate) struct History {
     /// The tree after each change and each loss. The last has all changes that are not lost.
-    moments: Vec<State>,
+    moments: Vec<Tree>,
     pub saved: Tree,
     /// Neither saved nor lost, oldest first.
     pub unsaved: Vec<Change>,
     numbers: BTreeSet<Ino>,
     applied: BTreeSet<PackId>,
     ended: BTreeSet<(ShardId, SessionId)>,
-    /// Sessions that are fenced and have not ended. Only their own clients may still see their unsaved changes.
-    fenced: BTreeMap<(ShardId, SessionId), ClientId>,
-}
-
-struct State {
-    all: Tree,
-    /// While any session is fenced: what each of their clients sees, and under `None` what the rest do.
-    views: BTreeMap<Option<ClientId>, Tree>,
-}
-
-impl State {
-    fn seen_by(&self, client: ClientId) -> &Tree {
-        self.views.get(&Some(client)).or(self.views.get(&None)).unwrap_or(&self.all)
-    }
 }
 
 impl History {
     pub(crate) fn new() -> History {
-        let (unsaved, applied, ended, fenced) = Default::default();
+        let (unsaved, applied, ended) = Default::default();
         let numbers = BTreeSet::from([Ino::ROOT]);
-        let moments = vec![State { all: Tree::new(), views: BTreeMap::new() }];
-        History { moments, saved: Tree::new(), unsaved, numbers, applied, ended, fenced }
+        History { moments: vec![Tree::new()], saved: Tree::new(), unsaved, numbers, applied, ended }
     }
 
     pub(crate) fn moment(&self) -> Moment {
@@ -75,49 +59,12 @@ impl History {
     }
 
     pub(crate) fn current(&self) -> &Tree {
-        &self.moments[self.moment().0].all
+        &self.moments[self.moment().0]
     }
 
-    pub(crate) fn seen_by(&self, client: ClientId) -> &Tree {
-        self.moments[self.moment().0].seen_by(client)
-    }
-
-    /// The states that `client` could see from `moment` on, newest first.
-    pub(crate) fn since(&self, moment: Moment, client: ClientId) -> impl Iterator<Item = &Tree> {
-        self.moments[moment.0..].iter().rev().map(move |state| state.seen_by(client))
-    }
-
-    pub(crate) fn is_fenced(&self, batch: PackId) -> bool {
-        self.fenced.contains_key(&(batch.shard, batch.session))
-    }
-
-    /// Returns whether this is news.
-    pub(crate) fn fence(&mut self, shard: ShardId, session: SessionId, owner: ClientId) -> bool {
-        let is_news =
-            !self.has_ended(shard, session) && self.fenced.insert((shard, session), owner).is_none();
-        if is_news {
-            self.push(None);
-        }
-        is_news
-    }
-
-    /// Adds a moment. `latest` is the tree with every change, if the caller has it.
-    fn push(&mut self, latest: Option<Tree>) {
-        let all = latest.filter(|_| self.fenced.is_empty()).unwrap_or_else(|| self.with_unsaved(|_| true));
-        let viewers = self.fenced.values().flat_map(|&client| [None, Some(client)]);
-        let views =
-            viewers.map(|viewer| (viewer, self.with_unsaved(|client| Some(client) == viewer))).collect();
-        self.moments.push(State { all, views });
-    }
-
-    /// The saved tree with the unsaved changes, but of fenced sessions only those whose client `is_shown`.
-    fn with_unsaved(&self, is_shown: impl Fn(ClientId) -> bool) -> Tree {
-        let mut tree = self.saved.clone();
-        let (fenced, others): (Vec<_>, Vec<_>) = self.unsaved.iter().partition(|it| self.is_fenced(it.batch));
-        others.into_iter().for_each(|change| replay(&mut tree, change, "another stream was lost"));
-        let shown = fenced.into_iter().filter(|change| is_shown(change.client) && !change.spans_shards);
-        shown.for_each(|change| replay(&mut tree, change, "its stream was fenced"));
-        tree
+    /// The states from `moment` on, newest first.
+    pub(crate) fn since(&self, moment: Moment) -> impl Iterator<Item = &Tree> {
+        self.moments[moment.0..].iter().rev()
     }
 
     pub(crate) fn has_ended(&self, shard: ShardId, session: SessionId) -> bool {
@@ -135,13 +82,13 @@ impl History {
         if change.made.is_some_and(|ino| !self.numbers.insert(ino)) {
             broken!(Unique, "an inode number was used again by {change:?}");
         }
-        let mut tree = self.seen_by(change.client).clone();
+        let mut tree = self.current().clone();
         match tree.apply(&change.op, change.made, change.wall) {
             Ok(print) => change.print = print,
             Err(why) => broken!(Fresh, "{change:?} was carried out, but {why}"),
         }
         self.unsaved.push(change.clone());
-        self.push(Some(tree));
+        self.moments.push(tree);
         change
     }
 
@@ -152,7 +99,7 @@ impl History {
         if !self.applied.insert(batch) {
             return dirs;
         }
-        if self.has_ended(batch.shard, batch.session) || self.is_fenced(batch) {
+        if self.has_ended(batch.shard, batch.session) {
             broken!(Prefix, "{batch:?} was applied after its session had ended");
         }
         for change in self.unsaved.extract_if(.., |change| change.batch == batch) {
@@ -173,8 +120,10 @@ impl History {
         }
         let in_stream = |change: &mut Change| (change.batch.shard, change.batch.session) == (shard, session);
         let lost: Vec<Change> = self.unsaved.extract_if(.., in_stream).collect();
-        if self.fenced.remove(&(shard, session)).is_some() || !lost.is_empty() {
-            self.push(None);
+        if !lost.is_empty() {
+            let mut tree = self.saved.clone();
+            self.unsaved.iter().for_each(|change| replay(&mut tree, change, "another stream was lost"));
+            self.moments.push(tree);
         }
         Some(lost)
     }

@@ -107,10 +107,7 @@ impl Oracle {
             | (Call::StatFs, Done::Space(_)) => true,
             _ => match pending.recorded {
                 Some((_, subject)) => fits_change(op, subject, done),
-                None => self
-                    .history
-                    .since(pending.moment, pending.client)
-                    .any(|tree| fits_success(tree, op, done)),
+                None => self.history.since(pending.moment).any(|tree| fits_success(tree, op, done)),
             },
         };
         if !fits {
@@ -120,11 +117,8 @@ impl Oracle {
 
     fn judge_attributes(&mut self, now: Time, clock: &Clock, pending: &Pending, done: &Done) {
         let Some(stat) = stat_in(done) else { return };
-        let nodes: Vec<_> = self
-            .history
-            .since(pending.moment, pending.client)
-            .filter_map(|tree| tree.get(stat.ino))
-            .collect();
+        let nodes: Vec<_> =
+            self.history.since(pending.moment).filter_map(|tree| tree.get(stat.ino)).collect();
         let is_shared = self.accounts.len() > 1;
         let fits = match stat.attr.kind {
             Kind::Dir if is_shared && shows_the_present(stat, clock.wall(now)) => {
@@ -182,8 +176,7 @@ impl Oracle {
         // A synchronous client opens a file some time before it says so.
         let is_opening = |other: &Pending| {
             let Call::Create { place, mode: theirs, .. } = &other.op.call else { return false };
-            let mut found =
-                self.history.since(other.moment, other.client).filter_map(|tree| tree.entry(place));
+            let mut found = self.history.since(other.moment).filter_map(|tree| tree.entry(place));
             other.client != pending.client && theirs.conflicts_with(mode) && found.any(|it| it.ino == ino)
         };
         self.open_modes.has_had_rival(pending.client, ino, mode, pending.stamp)
@@ -239,8 +232,7 @@ impl Oracle {
             }
             _ if pending.recorded.is_some() => false,
             (FsError::TextBusy, Call::Create { place, .. }) => {
-                let mut found =
-                    self.history.since(pending.moment, pending.client).filter_map(|tree| tree.entry(place));
+                let mut found = self.history.since(pending.moment).filter_map(|tree| tree.entry(place));
                 found.any(|target| self.has_had_rival(pending, target.ino))
             }
             (FsError::TextBusy, _) => self.has_had_rival(pending, op.inos()[0]),
@@ -252,10 +244,7 @@ impl Oracle {
             (FsError::NoSpace, _) => self.has_been_full,
 
             (FsError::Locked, Call::Lock { lock, wait: false, .. }) => self.may_be_locked(pending, lock),
-            _ => self
-                .history
-                .since(pending.moment, pending.client)
-                .any(|tree| fits_failure(tree, op, error, is_pinned)),
+            _ => self.history.since(pending.moment).any(|tree| fits_failure(tree, op, error, is_pinned)),
         };
         if !fits {
             let (recorded, state) = (pending.recorded, self.describe(&op.inos()));
@@ -284,7 +273,7 @@ impl Oracle {
         let attr = stat_in(done).map(|stat| (Fact::Attr(stat.ino, stat.attr), stat.ttl));
         for (fact, ttl) in entry.into_iter().chain(attr).filter(|(_, ttl)| *ttl > Duration::ZERO) {
             let account = self.accounts.entry(pending.client).or_default();
-            if fact.holds(self.history.seen_by(pending.client)) {
+            if fact.holds(self.history.current()) {
                 account.front.keep(fact, clock.time_of(clock.instant(now) + ttl));
             } else if account.last_change < pending.stamp {
                 // The kernel sees to it that an answer does not overwrite a later change of its own.

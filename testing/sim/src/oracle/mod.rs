@@ -95,8 +95,6 @@ struct Account {
     renewed: BTreeMap<ShardId, Time>,
     /// The sessions that an operator has asked to have evicted.
     banished: Vec<(ShardId, SessionId)>,
-    /// Those that were fenced while a call may have been short of time.
-    hurried: Vec<(ShardId, SessionId)>,
     descriptors: BTreeMap<Handle, Descriptor>,
     /// When the latest call began that led it to each inode by name.
     found: BTreeMap<Ino, Time>,
@@ -121,7 +119,7 @@ pub(crate) struct Oracle {
     traffic: Traffic,
     locks: Locks,
     open_modes: OpenModes,
-    /// When a session was last fenced or evicted.
+    /// When a session was last evicted.
     last_verdict: Option<Time>,
     pub health: Health,
     /// Only a script makes the servers run out of room, and it knows which calls must fail then.
@@ -263,7 +261,6 @@ impl Oracle {
         for witness in witnesses {
             match witness {
                 Witness::Applied { batch } => changed.extend(self.history.apply(batch)),
-                Witness::Fenced { shard, session } => self.fence_session(now, shard, session),
                 Witness::Ended { shard, session, evicted } => self.end_session(now, shard, session, evicted),
                 other => unreachable!("only clients say {other:?}"),
             }
@@ -298,20 +295,10 @@ impl Oracle {
         }
         // A change across shards is recorded in the middle of its call, which may outlast the lock.
         let guards = if spans_shards { Vec::new() } else { self.locks.exclusive(client) };
-        let (before, seen) = (self.history.current().clone(), self.history.seen_by(client).clone());
+        let before = self.history.current().clone();
         let (print, returned) = Default::default();
-        let change = self.history.record(Change {
-            client,
-            call,
-            op,
-            made,
-            wall,
-            batch,
-            spans_shards,
-            print,
-            guards,
-            returned,
-        });
+        let change =
+            self.history.record(Change { client, call, op, made, wall, batch, print, guards, returned });
         pending.recorded = Some((batch, change.print.subject));
         self.open_modes.record(&before, &change);
         let unnamed = change.op.places().last().and_then(|place| before.entry(place));
@@ -320,48 +307,24 @@ impl Oracle {
         account.losses.on_change(&change, &before, self.history.current());
         self.traffic.note(&change, &before);
         account.last_change = self.stamp;
-        account.front.follow(&seen, self.history.seen_by(client), &change);
-        self.check_fronts(now, if self.history.is_fenced(batch) { &[] } else { &change.print.dirs });
+        account.front.follow(&before, self.history.current(), &change);
+        self.check_fronts(now, &change.print.dirs);
     }
 
     fn check_fronts(&mut self, now: Time, changed_dirs: &[Ino]) {
-        for (&client, account) in &mut self.accounts {
-            account.front.check(now, self.history.seen_by(client), changed_dirs);
+        for account in self.accounts.values_mut() {
+            account.front.check(now, self.history.current(), changed_dirs);
         }
-    }
-
-    fn fence_session(&mut self, now: Time, shard: ShardId, session: SessionId) {
-        let owner = self.accounts.iter_mut().find(|(_, it)| it.sessions.get(&shard) == Some(&session));
-        let Some((&client, account)) =
-            owner.filter(|(client, _)| self.history.fence(shard, session, **client))
-        else {
-            return;
-        };
-        if self
-            .history
-            .unsaved
-            .iter()
-            .any(|it| it.spans_shards && it.client == client && self.history.is_fenced(it.batch))
-        {
-            // A kernel follows a change when its call returns, and that one's never will.
-            account.front.retain_true(self.history.seen_by(client));
-        }
-        let is_used_up = |call: &Pending| call.client != client && now >= call.began + RECALL_TIMEOUT / 2;
-        if self.last_verdict.replace(now).is_some_and(|last| now < last + RECALL_TIMEOUT)
-            || self.calls.values().any(is_used_up)
-        {
-            probe::reached("sim: fenced for a call that had waited for another");
-            account.hurried.push((shard, session));
-        }
-        self.open_modes.fence(client, shard);
-        self.check_cause(client, shard, session);
     }
 
     /// A client loses its session only if it has failed. If a reader has used up its time on another failed
     /// client, half a second of silence is enough, which may begin a renewal before the trouble.
-    fn check_cause(&self, client: ClientId, shard: ShardId, session: SessionId) {
+    fn check_cause(&self, now: Time, client: ClientId, shard: ShardId, session: SessionId) {
         let account = &self.accounts[&client];
-        let enough = if account.hurried.contains(&(shard, session)) { millis(350) } else { secs(2) };
+        let is_used_up = |call: &Pending| call.client != client && now >= call.began + RECALL_TIMEOUT * 4 / 5;
+        let follows_another = self.last_verdict.is_some_and(|last| now < last + RECALL_TIMEOUT);
+        let enough =
+            if follows_another || self.calls.values().any(is_used_up) { millis(350) } else { secs(2) };
         // The verdict may have been held up by an outage, during which no lease was renewed either.
         let renewed = account.renewed.get(&shard).copied().unwrap_or_default();
         let was_unwell = self.health.unwell_for(client, renewed.saturating_sub(secs(8))) >= enough;
@@ -372,17 +335,14 @@ impl Oracle {
 
     fn end_session(&mut self, now: Time, shard: ShardId, session: SessionId, evicted: bool) {
         let before = self.history.current().clone();
-        let was_fenced = self.history.is_fenced(PackId { shard, session, batch: Default::default() });
         let Some(lost) = self.history.end(shard, session) else { return };
         let stamp = self.next_stamp();
         let owner = self.accounts.iter().find(|(_, it)| it.sessions.get(&shard) == Some(&session));
         // Nobody owns a session whose welcome went astray.
         let Some((&client, _)) = owner else { return };
         if evicted {
+            self.check_cause(now, client, shard, session);
             self.last_verdict = Some(now);
-            if !was_fenced {
-                self.check_cause(client, shard, session);
-            }
         }
         let account = self.accounts.get_mut(&client).expect("just seen");
         if evicted {

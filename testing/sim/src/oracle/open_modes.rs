@@ -3,7 +3,7 @@
 //! Modes that conflict must never be allowed together, and none may be refused unless another client had the file open
 //! in a conflicting one at some time during the call.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use deputy_client::{Call, Handle, Position, SetAttr};
 use deputy_proto::{Ino, Mode, OpenMode, ShardId};
@@ -26,8 +26,6 @@ struct Open {
 pub(crate) struct OpenModes {
     files: BTreeMap<Ino, Vec<Open>>,
     pages: BTreeMap<(ClientId, Ino), Pages>,
-    /// Nobody will see what these write.
-    fenced: BTreeSet<(ClientId, ShardId)>,
 }
 
 /// Of a file that a client has opened for stores.
@@ -65,13 +63,8 @@ impl OpenModes {
     }
 
     fn check_allowed(&self, client: ClientId, ino: Ino, mode: OpenMode) {
-        let is_fenced = |client| self.fenced.contains(&(client, ino.origin()));
-        let is_harmless =
-            |rival: &Open| is_fenced(rival.client) && !mode.writes || is_fenced(client) && !rival.mode.writes;
         let mut opens = self.files.get(&ino).into_iter().flatten().filter(|open| open.ended.is_none());
-        if let Some(rival) =
-            opens.find(|it| it.client != client && it.mode.conflicts_with(mode) && !is_harmless(it))
-        {
+        if let Some(rival) = opens.find(|it| it.client != client && it.mode.conflicts_with(mode)) {
             broken!(Fresh, "{client:?} was allowed {mode:?} on {ino} in spite of {rival:?}");
         }
     }
@@ -104,12 +97,7 @@ impl OpenModes {
         }
     }
 
-    pub(crate) fn fence(&mut self, client: ClientId, shard: ShardId) {
-        self.fenced.insert((client, shard));
-    }
-
     pub(crate) fn end_session(&mut self, now: Stamp, client: ClientId, shard: ShardId, lost: &[Change]) {
-        self.fenced.remove(&(client, shard));
         let opens =
             self.files.iter_mut().filter(|(ino, _)| ino.origin() == shard).flat_map(|(_, opens)| opens);
         for open in opens.filter(|open| open.client == client) {

@@ -180,7 +180,7 @@ fn a_renamer_that_alone_cannot_reach_one_shard_holds_nobody_up_for_long() {
 }
 
 #[test]
-fn a_fenced_client_that_is_back_holds_nobody_up_for_the_rest_of_its_lease() {
+fn the_second_holder_to_fail_holds_nobody_up_once_it_is_back() {
     for front_cache in [None, Some(secs(1))] {
         let (mut world, a, b) = cluster_with(sharded(2), |config| config.front_cache = front_cache);
         let reader = world.add_client();
@@ -318,4 +318,85 @@ fn the_lock_of_a_mount_that_alone_lacks_the_store_is_free_on_time() {
             world.audit();
         }
     }
+}
+
+/// The store is away, and the first client has written `d/new`.
+fn stuck_writer() -> (World, ClientId, ClientId) {
+    let (mut world, a, b) = cluster();
+    world.set_store_stalled(true);
+    must(&mut world, a, async |fs| fs.put("d/new", "stuck").await);
+    (world, a, b)
+}
+
+#[test]
+fn leaders_that_pause_in_turn_evict_nobody_while_the_store_is_away() {
+    for moment in (0..20).map(|step| millis(100) * step) {
+        let (mut world, _, b) = stuck_writer();
+        let _listing = world.spawn(b, async |fs| fs.ls("d").await);
+        world.run_for(secs(10) + moment);
+        for _ in 0..6 {
+            let Some(leader) = world.leader(ShardId(0)) else { continue };
+            world.pause(leader);
+            world.run_for(secs(1) + moment);
+            world.resume(leader);
+            world.run_for(millis(300));
+        }
+        world.run_for(secs(20));
+        assert_eq!(evictions(&mut world), 0, "{moment:?}");
+    }
+}
+
+#[test]
+fn a_holder_that_alone_lacks_a_slow_store_is_evicted_on_time() {
+    let (mut world, a, b) = cluster_with(Settings { upload: secs(2), ..Settings::default() }, |_| ());
+    world.set_cut_from_store(a, true);
+    must(&mut world, a, async |fs| fs.put("d/f", "stuck").await);
+    assert_eq!(ls(&mut world, b, "d"), ["old"]);
+}
+
+#[test]
+fn a_waiting_listing_does_not_keep_saved_files_from_being_removed() {
+    let (mut world, _, b) = stuck_writer();
+    let _listing = world.spawn(b, async |fs| fs.ls("d").await);
+    world.run_for(secs(2));
+    let c = world.add_client();
+    let rm = world.spawn(c, async |fs| fs.unlink("d/old").await);
+    assert!(world.run_until(secs(120), |_| rm.is_done()), "still waiting");
+}
+
+#[test]
+fn a_waiting_chmod_does_not_keep_saved_files_from_being_removed() {
+    let (mut world, _, b) = stuck_writer();
+    let _chmod = world.spawn(b, async |fs| fs.chmod("d", 0o777).await);
+    world.run_for(secs(2));
+    let c = world.add_client();
+    let rm = world.spawn(c, async |fs| fs.unlink("d/old").await);
+    assert!(world.run_until(secs(120), |_| rm.is_done()), "still waiting");
+}
+
+#[test]
+fn a_close_does_not_succeed_once_another_mount_has_missed_the_file() {
+    let (mut world, a, reader) = cluster_with(sharded(2), |_| ());
+    let b = world.add_client();
+    let remote = remote_dir(&mut world, (b, a));
+    let (from, path) = (remote.clone(), format!("d/{remote}"));
+    let to = path.clone();
+    must(&mut world, a, async move |fs| fs.rename(&from, &to).await.and(fs.syncfs().await));
+    world.run_for(secs(10));
+    let to = path.clone();
+    let dir = must(&mut world, b, async move |fs| {
+        fs.chmod(&to, 0o755).await.and(fs.touch(&format!("{to}/g")).await).and(fs.syncfs().await)?;
+        Ok(fs.stat(&to).await?.ino)
+    });
+    must(&mut world, a, async |fs| fs.chmod("d", 0o700).await);
+    world.crash_client(a);
+    let listing = world.spawn(reader, async move |fs| fs.ls(&path).await);
+    world.run_for(secs(4));
+    world.isolate(b);
+    let handle = must(&mut world, b, async move |fs| fs.create(place(dir, "out"), true).await);
+    assert_eq!(world.join(listing).unwrap(), ["f", "g"]);
+    let closing = world.spawn(b, async move |fs| fs.append(handle, "x").await.and(fs.close(handle).await));
+    world.run_for(millis(100));
+    readmit(&mut world, b);
+    assert_eq!(world.join(closing), LOST);
 }
