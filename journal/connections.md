@@ -54,7 +54,7 @@ a client looks for another leader: the client core has its own timeouts.
 
 The checker cut a mount off for 0.9 s. It then did nothing until it was evicted 4 s later, and other mounts' `mkdir`s waited as long. We suspected a timeout of 5 s in the dialer, and there is none.
 The cut had begun just as a reader's wait for another mount ran out, so the mount was [fenced](nobody-fails-for-another.md), and then sat out a lease that it could no longer use. Now a client that
-hears that it is fenced waits for its kernel's caches to run out, and says goodbye, which the shard counts as the eviction. In the scenario for this, all were working again 3.5 s after the cut, and now within 2.
+hears that it is fenced waits for its kernel's caches to run out, and says goodbye, which the shard counts as the eviction. In the scenario for this, all were working again 3.5 s after the cut, and now within 2. (Fencing has since been removed, and this with it.)
 Its unsaved work is lost all the same: readers have gone ahead without it.
 
 Looking for that, we found a real gap. TCP doubles its pause between retransmissions, and the client core's new greetings queue behind the lost packet. After a cut of 3.7 s the answer came 3.1 s late, so a mount that was back well within
