@@ -11,8 +11,8 @@ use crate::invalidation::{Invalidation, Queue};
 use crate::moves::{Moves, Progress};
 use crate::names::Names;
 use crate::nodes::{Nodes, Occupants};
-use crate::refresh::Truncate;
 use crate::request::{CallKind, Dentry, FRONT_CACHE, NodeId, Request, Tid};
+use crate::size::Truncate;
 
 /// After any input, and before the next, send an attribute invalidation for each node that
 /// [`poll_stale_attributes`](Self::poll_stale_attributes) gives, and have a thread take the

@@ -37,6 +37,7 @@ mod size;
 
 pub use cache::{KernelCache, Rename, Rmdir};
 pub use invalidation::{Invalidation, Notification};
-pub use refresh::{BeforeGetattr, Raise, Refresh, Truncate};
+pub use refresh::{BeforeGetattr, Raise, Refresh};
 pub use reply::{BeforeRead, Entry, Reply};
 pub use request::{CallKind, Dentry, FRONT_CACHE, NodeId, Request, SLACK, Tid};
+pub use size::Truncate;

@@ -18,8 +18,8 @@ use deputy_proto::{Ino, Instant};
 
 use crate::cache::KernelCache;
 use crate::pages::Pages;
-use crate::request::{FRONT_CACHE, Request, Tid};
-use crate::size::Size;
+use crate::request::{FRONT_CACHE, Request};
+use crate::size::{Size, Truncate};
 
 /// What must happen before a getattr is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,14 +31,6 @@ pub enum BeforeGetattr {
     Refresh {
         must_stat: bool,
     },
-}
-
-/// A truncate that the kernel may not have finished. It allows one at a time for each file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Truncate {
-    Unanswered,
-    /// Until this thread has run, the kernel may have a size that another mount has since changed.
-    Answered(Tid, Instant),
 }
 
 /// The second step, in progress.

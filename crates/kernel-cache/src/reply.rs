@@ -8,8 +8,8 @@ use deputy_proto::{Instant, Kind};
 
 use crate::cache::{Cacheable, KernelCache, Rename};
 use crate::inodes::Caching;
-use crate::refresh::Truncate;
 use crate::request::{Dentry, FRONT_CACHE, NodeId, Request, SLACK};
+use crate::size::Truncate;
 
 /// A reply in the making. Call the methods for what it says, send it, and then call [`sent`](Self::sent).
 #[must_use]

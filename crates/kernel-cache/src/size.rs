@@ -4,6 +4,16 @@
 
 use deputy_proto::Instant;
 
+use crate::request::Tid;
+
+/// A truncate that the kernel may not have finished. It allows one at a time for each file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Truncate {
+    Unanswered,
+    /// Until this thread has run, the kernel may have a size that another mount has since changed.
+    Answered(Tid, Instant),
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Size {
     at_least: u64,
