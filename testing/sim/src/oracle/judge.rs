@@ -119,7 +119,7 @@ impl Oracle {
         let Some(stat) = stat_in(done) else { return };
         let nodes: Vec<_> =
             self.history.since(pending.moment).filter_map(|tree| tree.get(stat.ino)).collect();
-        let is_shared = self.accounts.len() > 1;
+        let is_shared = self.accounts.len() > 1 || self.varies_policy;
         let fits = match stat.attr.kind {
             Kind::Dir if is_shared && shows_the_present(stat, clock.wall(now)) => {
                 self.dir_times.fits_present(pending.client, stat, &nodes)

@@ -124,10 +124,12 @@ pub(crate) struct Oracle {
     pub health: Health,
     /// Only a script makes the servers run out of room, and it knows which calls must fail then.
     pub has_been_full: bool,
+    /// Under some policies, a directory is split even for its only user.
+    varies_policy: bool,
 }
 
 impl Oracle {
-    pub(crate) fn new() -> Oracle {
+    pub(crate) fn new(varies_policy: bool) -> Oracle {
         let (stamp, calls, abandoned, accounts, dir_times, removers, traffic, locks, health) =
             Default::default();
         Oracle {
@@ -144,6 +146,7 @@ impl Oracle {
             open_modes: OpenModes::default(),
             health,
             has_been_full: false,
+            varies_policy,
         }
     }
 
@@ -249,7 +252,10 @@ impl Oracle {
             Witness::Recorded { call, made, batch, spans_shards } => {
                 self.record(now, CallId(call), made, batch, spans_shards, wall)
             }
-            Witness::Joined { shard, session } => drop(self.account(client).sessions.insert(shard, session)),
+            Witness::Joined { shard, session } => {
+                self.account(client).sessions.insert(shard, session);
+                self.open_modes.begin_session(client, shard);
+            }
             Witness::Left { shard } => self.account(client).losses.learn(shard),
             other => unreachable!("only shards say {other:?}"),
         }
