@@ -1,46 +1,49 @@
-//! The client core: a cache of the tree, the rights that keep it true, and the streams that report changes.
+//! The client core: a cache of the tree, the rights that keep it valid, and the streams that report changes.
+//! It touches no socket, file, thread or clock.
 //!
-//! Every call is written as if it never had to wait. It takes what it needs from the cache, and stops at
-//! the first thing that is missing, having asked for it and changed nothing. A stopped call is kept, and is
-//! simply run again from the top whenever anything arrives. The core touches no socket, file, thread or clock.
+//! An operation is written as if it never had to wait. It takes what it needs from the cache, and at the first thing
+//! that is missing it asks for that and returns `WouldBlock`, having changed nothing. The call then sleeps until
+//! what it named happens, and is retried from the top.
+//!
+//! Each module uses only those in the rows above it.
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `api` | Nothing: the types that callers see |
+//! | `runtime` | The current time, the timer, outgoing events, and the queue in which calls sleep |
+//! | `stream` | One session's unsaved batches and handbacks |
+//! | `session` | For each shard: the link to its leader, the lease, inode numbers and the stream. Open queries |
+//! | `cache` | Inodes, the rights on them, and how long the kernel may cache them |
+//! | `handles` | Open files, and their pins and locks |
+//! | `damage` | What evictions have lost, until that is accepted or removed |
+//! | `predict` | Guesses about which rights will be needed next |
+//! | `txn` | Two-phase commits in progress |
+//! | `calls` | Calls that are waiting |
+//! | `writeback` | Nothing: changes the cache and the streams together |
+//! | `reclaim` | When to give back rights that are no longer used |
+//! | `recall` | Recalls that have not been answered |
+//! | `ops` | Nothing: the file system's operations |
+//! | `client` | One of each, and routes inputs to them |
+//!
+//! To follow a create, start at `ops::names::create`. To follow a recall, start at `recall`.
 
-mod acquire;
 mod api;
+mod cache;
+mod calls;
 mod client;
-mod contents;
 mod damage;
-mod dir;
-mod dir_times;
-mod exposure;
-mod files;
-mod habit;
-mod handbacks;
+#[cfg(test)]
+mod fixtures;
 mod handles;
-mod install;
-mod lineage;
-mod link;
-mod locks;
-mod lookup;
-mod loss;
-mod mapped;
-mod names;
-mod narrow;
-mod node;
-mod nodes;
-mod numbers;
-mod open_modes;
-mod read_ahead;
+mod ops;
+mod predict;
 mod recall;
-mod record;
-mod release;
+mod reclaim;
+mod runtime;
 mod session;
-mod space;
 mod stream;
-mod sync;
 mod txn;
-mod unlocks;
-mod upkeep;
-mod waiting;
+mod writeback;
 
 pub use api::*;
 pub use client::Client;

@@ -9,7 +9,7 @@ use deputy_proto::{Ino, Instant, Name};
 const MAX_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a reply may take from the client core into the kernel's cache.
 pub const SLACK: Duration = Duration::from_millis(250);
-/// What the client core must allow for: its [`front_cache`](deputy_client::Config::front_cache).
+/// What the client core must allow for: its [`kernel_ttl`](deputy_client::Config::kernel_ttl).
 pub const FRONT_CACHE: Duration = MAX_TIMEOUT.saturating_add(SLACK);
 
 /// FUSE's node id: the kernel's name for an inode. It is the inode's number, unless it is an alias.

@@ -76,7 +76,7 @@ pub fn run(args: Args) -> Result<()> {
     });
     let config = Config {
         synchronous,
-        front_cache: Some(FRONT_CACHE),
+        kernel_ttl: Some(FRONT_CACHE),
         ..Config::new(cluster.shards, cluster.server_ids(), shorten(label))
     };
     let mount = start(&args, &cluster, config, view.clone())?;

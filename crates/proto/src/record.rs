@@ -166,6 +166,16 @@ pub enum Change {
 }
 
 impl Change {
+    /// The inode that loses a name, if any.
+    pub fn unlinked(&self) -> Option<Ino> {
+        match self {
+            Change::Unlink { removed, .. } | Change::Rename { replaced: Some(removed), .. } => {
+                Some(removed.target.ino)
+            }
+            _ => None,
+        }
+    }
+
     /// Whether this could make the tree take more memory.
     pub fn grows(&self) -> bool {
         match self {

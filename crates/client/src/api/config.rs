@@ -1,4 +1,4 @@
-//! What the core is told from outside.
+//! The core's settings, and the time as it is passed in.
 
 use std::time::Duration;
 
@@ -19,15 +19,15 @@ pub struct Config {
     pub label: String,
     /// Answer no change until it is saved.
     pub synchronous: bool,
-    /// The longest that a cache in front of the core, such as the kernel's, may keep an answer.
+    /// The longest that the kernel may cache attributes and names. `None` if no such cache is in front of the core.
     /// With `Some`, the core sends purges, and keeps a removed inode until it is forgotten.
-    pub front_cache: Option<Duration>,
+    pub kernel_ttl: Option<Duration>,
     /// How long a batch stays open for more records when nobody is waiting for it. In a steady trickle,
     /// the batches that follow it stay open until the next renewal of the lease.
     pub linger: Duration,
-    /// A batch closes when it has this many records.
+    /// A batch is sealed when it has this many records.
     pub batch_records: u32,
-    /// A batch closes when it has this many bytes of contents.
+    /// A batch is sealed when it has this many bytes of contents.
     pub batch_bytes: usize,
     /// Unsaved records allowed for each shard, however little credit a crowded shard gives.
     pub min_backlog_records: u32,
@@ -44,7 +44,7 @@ impl Config {
             servers,
             label,
             synchronous: false,
-            front_cache: None,
+            kernel_ttl: None,
             linger: Duration::from_millis(100),
             batch_records: 1024,
             batch_bytes: 8 << 20,

@@ -23,7 +23,7 @@ pub enum Event {
     /// Store these bytes, end to end, then call `on_uploaded`. Keep trying until it works, and serve
     /// reads of the pack from memory meanwhile.
     Upload { pack: PackId, parts: Vec<Bytes> },
-    /// Make the front cache drop the attributes of `ino` and, if it is a directory, every name in it,
+    /// Make the kernel drop the attributes of `ino` and, if it is a directory, every name in it,
     /// present or absent; then call `on_purged`. Calls go on being answered meanwhile, and the core
     /// stops waiting once those answers have expired by themselves, so a purge may block.
     Purge { id: PurgeId, ino: Ino },
@@ -33,7 +33,7 @@ pub enum Event {
     Refused { server: ServerId, refusal: Refusal },
 }
 
-/// Totals since the client started, and a few levels.
+/// Totals since the client started, and a few gauges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
     /// Creates, mkdirs, symlinks, links, renames, unlinks and rmdirs answered.
@@ -42,8 +42,9 @@ pub struct Counters {
     pub saved_changes: u64,
     /// Round trips that some call had to wait for, syncs aside.
     pub blocking_round_trips: u64,
-    /// Questions put to shards.
-    pub asks: u64,
+    pub queries: u64,
+    /// Times that a waiting call was woken and run again.
+    pub retries: u64,
     pub recalls: u64,
     /// Records that were unsaved when the latest recall arrived.
     pub unsaved_at_last_recall: u64,

@@ -111,7 +111,7 @@ operations! {
     Lock { handle: Handle, lock: deputy_proto::Lock, wait: bool } -> ();
     /// Returns a lock that conflicts with `lock`, if there is one.
     TestLock { handle: Handle, lock: deputy_proto::Lock } -> Option<deputy_proto::Lock>;
-    /// Never waits, and costs nothing if `owner` holds no lock on the file.
+    /// Costs nothing if `owner` holds no lock on the file.
     Unlock { handle: Handle, owner: LockOwner, first: u64, last: u64 } -> ();
     /// Sums over all shards.
     StatFs -> Space;

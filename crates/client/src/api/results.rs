@@ -154,3 +154,25 @@ impl FromDone for LookupResult {
         }
     }
 }
+
+impl Done {
+    /// For a result that is held back: by the time it is returned, the rights behind it may be gone.
+    pub(crate) fn without_ttls(mut self) -> Done {
+        match &mut self {
+            Done::Found(found) | Done::Created(Created { found, .. }) => {
+                (found.ttl, found.stat.ttl) = (Duration::ZERO, Duration::ZERO);
+            }
+            Done::Stat(stat) | Done::Opened(Opened { stat, .. }) => stat.ttl = Duration::ZERO,
+            _ => {}
+        }
+        self
+    }
+
+    /// The handle that must be closed if this result is thrown away.
+    pub(crate) fn opened_file(&self) -> Option<Handle> {
+        match *self {
+            Done::Created(Created { handle, .. }) | Done::Opened(Opened { handle, .. }) => Some(handle),
+            _ => None,
+        }
+    }
+}

@@ -58,9 +58,9 @@ pub(super) fn share(
         let counts = wait_for_all(readers.iter().map(|reader| {
             let source = source.clone();
             reader.start(async move |session| {
-                let before = session.counters().asks;
+                let before = session.counters().queries;
                 session.report(read(&session, root, &source).await);
-                session.counters().asks - before
+                session.counters().queries - before
             })
         }))?;
         Ok(counts.into_iter().sum())

@@ -58,7 +58,7 @@ impl World {
         trace!(self, "{config:?}");
         let clock = Clock::new(&mut self.rng, self.settings.clocks_drift);
         let (known, (processes, callers, alarm, deafness)) =
-            (config.front_cache.map(|_| Vec::new()), Default::default());
+            (config.kernel_ttl.map(|_| Vec::new()), Default::default());
         self.clients.push(Some(Machine {
             core: Client::new(config),
             clock,
@@ -271,10 +271,13 @@ impl World {
 
     /// Gives the core one input, and does what it asks in return.
     fn drive<T>(&mut self, client: ClientId, input: impl FnOnce(&mut Client, Now) -> T) -> T {
-        let time = self.now();
+        let (time, audits_waits) = (self.now(), self.audits_waits);
         let machine = self.machine(client);
         let now = Now { instant: machine.clock.instant(time), wall: machine.clock.wall(time) };
         let output = input(&mut machine.core, now);
+        if audits_waits {
+            machine.core.audit_waits();
+        }
         let events: Vec<_> = std::iter::from_fn(|| machine.core.poll_event()).collect();
         let due = machine.core.deadline().map(|deadline| machine.clock.time_of(deadline).max(time));
         if let Some(due) = due.filter(|due| machine.alarm.is_none_or(|alarm| *due < alarm)) {

@@ -95,6 +95,8 @@ pub struct World {
     events_since_patrol: u64,
     fingerprint: FxHasher,
     is_traced: bool,
+    /// Whether clients look for missed wake-ups after each input. Odd seeds don't, and so run as the product does.
+    audits_waits: bool,
 }
 
 impl World {
@@ -118,6 +120,7 @@ impl World {
             events_since_patrol: 0,
             fingerprint: FxHasher::default(),
             is_traced: std::env::var_os(TRACE_VARIABLE).is_some(),
+            audits_waits: seed.is_multiple_of(2),
             settings,
             rng,
         };

@@ -34,9 +34,9 @@ fn a_shared_directory_is_shown_without_a_question() {
     let (mut world, a, b) = cluster();
     share(&mut world, [a, b]);
     assert_eq!(attr(&mut world, b).nlink, 1);
-    let asks = world.counters(b).asks;
+    let asks = world.counters(b).queries;
     (0..100).for_each(|_| _ = attr(&mut world, b));
-    assert_eq!(world.counters(b).asks, asks);
+    assert_eq!(world.counters(b).queries, asks);
     world.audit();
 }
 

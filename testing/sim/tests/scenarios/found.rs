@@ -262,7 +262,7 @@ fn a_worker_that_is_left_alone_with_the_shared_parent_goes_on_spreading_its_jobs
 #[test]
 fn a_name_that_is_renamed_out_from_under_a_purge_is_purged_at_its_new_place() {
     for skipped in 0..60 {
-        let (mut world, a, b) = cluster_with(sharded(2), |config| config.front_cache = Some(secs(1)));
+        let (mut world, a, b) = cluster_with(sharded(2), |config| config.kernel_ttl = Some(secs(1)));
         let remote = remote_dir(&mut world, (a, b));
         must(&mut world, a, async |fs| fs.chmod("d", 0o755).await);
         let (from, to) = must(&mut world, a, async move |fs| {

@@ -28,7 +28,7 @@ fn any_number_of_programs_may_span_shards_at_once() {
 
 #[test]
 fn any_number_of_names_can_be_given_back_at_once() {
-    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.front_cache = Some(secs(4)));
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.kernel_ttl = Some(secs(4)));
     let dir = must(&mut world, b, async |fs| fs.stat("d").await).ino;
     // Two writers keep the directory split, and old enough for its names to be cached for long.
     for (client, prefix) in [(a, "a"), (b, "b")] {

@@ -16,6 +16,7 @@ mod recall;
 mod replay;
 mod space;
 mod waits;
+mod wakeups;
 
 use std::time::Duration;
 

@@ -12,11 +12,11 @@ fn open(world: &mut World, client: ClientId, mode: OpenMode) -> FsResult<(Handle
 #[test]
 fn a_file_that_one_client_holds_opens_in_any_mode_without_a_question() {
     let (mut world, a, _) = cluster();
-    let asks = world.counters(a).asks;
+    let asks = world.counters(a).queries;
     for mode in [OpenMode::MAP_WRITE, OpenMode::MAP_READ, OpenMode::EXECUTE, OpenMode::WRITE] {
         assert_eq!(open(&mut world, a, mode).unwrap().1, mode);
     }
-    assert_eq!(world.counters(a).asks, asks);
+    assert_eq!(world.counters(a).queries, asks);
 }
 
 #[test]

@@ -195,7 +195,7 @@ fn a_holder_that_has_long_been_deaf_is_evicted_as_soon_as_it_is_needed() {
 /// The kernel could not be purged of them, and each mount in a queue would add its timeouts to the wait.
 #[test]
 fn no_answer_may_be_cached_in_a_directory_where_a_call_is_stuck() {
-    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.front_cache = Some(secs(1)));
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.kernel_ttl = Some(secs(1)));
     must(&mut world, b, async |fs| fs.chmod("d/old", 0o600).await);
     must(&mut world, a, async |fs| fs.chmod("d", 0o755).await);
     world.run_for(secs(3));

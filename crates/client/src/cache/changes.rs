@@ -1,0 +1,129 @@
+//! Applying this client's own changes of names to the cache.
+
+use bytes::Bytes;
+use deputy_namespace::{Effect, effects};
+use deputy_proto::{
+    Attr, Change, Ino, Instant, Kind, Mode, Place, Seq, Settings, ShardId, Target, Timestamp,
+};
+
+use super::Cache;
+use super::contents::Contents;
+use super::dir::Dir;
+use super::node::{Body, Node};
+use crate::runtime::Runtime;
+use crate::stream::Slot;
+
+impl Cache {
+    /// Adds an inode that `record` creates in the open batch of `home`. It is held for writing from the start.
+    pub(crate) fn insert_new(
+        &mut self,
+        now: Instant,
+        target: Target,
+        settings: &Settings,
+        symlink: &Bytes,
+        parent: Ino,
+        (home, seq, record): (ShardId, Seq, Slot),
+    ) {
+        let body = match target.kind {
+            Kind::File => Body::File(Contents::default()),
+            Kind::Dir => Body::Dir(Box::new(Dir::new(Instant::default()))),
+            Kind::Symlink => Body::Symlink(Box::new(symlink.clone())),
+            _ => Body::Special,
+        };
+        let mut node = Node::new(Attr::new(target.kind, settings), body, home, self.next_version(), now);
+        (node.whole, node.parent, node.created_in) = (Some(Mode::Write), Some(parent), seq);
+        node.note_changed(seq, Some(record), now);
+        self.nodes.insert(target.ino, Box::new(node));
+        self.weight_at_most += 1;
+    }
+
+    /// Adds the first name of a new inode.
+    pub(crate) fn insert_entry(
+        &mut self,
+        rt: &mut Runtime,
+        place: &Place,
+        target: Target,
+        time: Timestamp,
+        seq: Seq,
+    ) {
+        let parent = self.node_mut(place.dir);
+        parent.note_changed(seq, None, rt.now());
+        set_entry(parent, &place.name, None, Some(target), time, seq);
+        self.weight_at_most += 1;
+        self.note_place(place, target);
+        rt.waiters_mut().wake_name(place);
+    }
+
+    /// Applies the part of `change` that lies on `shard`, whose batch `seq` reports it. `record` is where, if that
+    /// record can still be amended.
+    pub(crate) fn apply(
+        &mut self,
+        rt: &mut Runtime,
+        change: &Change,
+        shard: ShardId,
+        seq: Seq,
+        record: Option<Slot>,
+    ) {
+        for effect in effects(change) {
+            let ino = effect.subject();
+            let Some(node) = self.nodes.get_mut(&ino).filter(|node| node.home == shard) else { continue };
+            node.note_changed(seq, record.filter(|_| matches!(effect, Effect::Unlinked { .. })), rt.now());
+            match effect {
+                Effect::Entry { place, was, now, time } => {
+                    set_entry(node, &place.name, was, now, time, seq);
+                    self.weight_at_most += usize::from(now.is_some());
+                    rt.waiters_mut().wake_name(place);
+                    continue;
+                }
+                Effect::Linked { time, .. } => node.attr.linked(time),
+                Effect::Unlinked { time, .. } => {
+                    node.attr.unlinked(time);
+                    if node.attr.nlink > 0 {
+                        // The name that is left may be anywhere.
+                        node.parent = None;
+                    }
+                }
+                Effect::Renamed { to, time, .. } => (node.attr.ctime, node.parent) = (time, Some(to)),
+                Effect::Relocated { .. } => {}
+            }
+            rt.waiters_mut().wake_inode(ino);
+        }
+    }
+
+    /// Notes that batch `seq` needs the rights for the part of `change` that lies on `shard`, without applying it.
+    pub(crate) fn note_dependent(&mut self, change: &Change, shard: ShardId, seq: Seq) {
+        for effect in effects(change) {
+            let Some(node) = self.get_mut(effect.subject()).filter(|node| node.home == shard) else {
+                continue;
+            };
+            node.note_dependent(seq);
+            if let Effect::Entry { place, .. } = effect {
+                node.note_dependent_on_name(&place.name, seq);
+            }
+        }
+    }
+}
+
+#[inline]
+fn set_entry(
+    dir: &mut Node,
+    name: &[u8],
+    old: Option<Target>,
+    new: Option<Target>,
+    time: Timestamp,
+    seq: Seq,
+) {
+    // A transaction may have outlasted the right on the name.
+    let is_held = dir.note_dependent_on_name(name, seq);
+    let entries = &mut dir.dir_mut().expect("names are in directories").entries;
+    match new.filter(|_| is_held) {
+        Some(target) => entries.insert(name, target),
+        None => drop(entries.remove(name)),
+    }
+    if let Some(old) = old {
+        dir.attr.entry_removed(old.kind, time);
+    }
+    if let Some(new) = new {
+        dir.attr.entry_added(new.kind, time);
+    }
+}

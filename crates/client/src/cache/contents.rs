@@ -1,0 +1,153 @@
+//! A cached file's contents: extents for the bytes that are in packs, and the dirty bytes that are in none yet.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use deputy_proto::{Edit, Edits, Extent, Extents, PackId};
+
+use crate::api::Piece;
+use crate::stream::PackBuilder;
+
+#[derive(Default)]
+pub(super) struct Contents {
+    /// Never overlaps the bytes in `dirty`.
+    extents: Extents,
+    dirty: Option<Box<Dirty>>,
+}
+
+/// What has been done to the file during the open batch.
+#[derive(Default)]
+struct Dirty {
+    /// Holes that the shard has yet to make. It makes them before it adds the bytes.
+    cleared: Vec<Range<u64>>,
+    /// Disjoint, by offset.
+    bytes: BTreeMap<u64, Bytes>,
+}
+
+impl Contents {
+    pub(super) fn new(extents: Extents) -> Contents {
+        Contents { extents, dirty: None }
+    }
+
+    pub(super) fn into_extents(self) -> Extents {
+        self.extents
+    }
+
+    pub(super) fn write(&mut self, offset: u64, data: Bytes) {
+        let range = offset..offset + data.len() as u64;
+        self.extents.clear(range.clone());
+        let dirty = self.dirty.get_or_insert_default();
+        dirty.cut(&range);
+        dirty.bytes.insert(offset, data);
+    }
+
+    pub(super) fn clear(&mut self, range: Range<u64>) {
+        if !range.is_empty() {
+            self.extents.clear(range.clone());
+            let dirty = self.dirty.get_or_insert_default();
+            dirty.cut(&range);
+            dirty.cleared.push(range);
+        }
+    }
+
+    /// Pieces that cover `range` exactly.
+    pub(super) fn read(&self, range: Range<u64>) -> Vec<Piece> {
+        let packed = self.extents.within(range.clone());
+        let mut found: Vec<(Range<u64>, Piece)> = packed
+            .map(|at| {
+                (at.offset..at.end(), Piece::Packed { pack: at.pack, offset: at.pack_offset, len: at.len })
+            })
+            .collect();
+        for (offset, bytes) in self.dirty.iter().flat_map(|dirty| dirty.touching(&range)) {
+            let (start, end) = (offset.max(range.start), (offset + bytes.len() as u64).min(range.end));
+            found.push((
+                start..end,
+                Piece::Bytes(bytes.slice((start - offset) as usize..(end - offset) as usize)),
+            ));
+        }
+        found.sort_unstable_by_key(|(at, _)| at.start);
+
+        let mut pieces = Vec::with_capacity(found.len());
+        let mut next = range.start;
+        let hole = |from: u64, to: u64| (from < to).then(|| Piece::Zeros((to - from) as u32));
+        for (at, piece) in found {
+            pieces.extend(hole(next, at.start).into_iter().chain([piece]));
+            next = at.end;
+        }
+        pieces.extend(hole(next, range.end));
+        pieces
+    }
+
+    /// Moves the dirty bytes into `pack`, and returns the edits that tell the shard of it.
+    pub(super) fn write_out(&mut self, id: PackId, pack: &mut PackBuilder) -> Edits {
+        let Some(dirty) = self.dirty.take() else { return Edits::new() };
+        let mut edits: Edits =
+            dirty.cleared.iter().map(|range| Edit::Clear { start: range.start, end: range.end }).collect();
+        for (at, bytes) in dirty.bytes {
+            let (added, pack_offset) = (bytes.len() as u32, pack.append(bytes));
+            match edits.last_mut() {
+                Some(Edit::Put { offset, len, .. }) if *offset + u64::from(*len) == at => *len += added,
+                _ => edits.push(Edit::Put { offset: at, len: added, pack_offset }),
+            }
+        }
+        for edit in &edits {
+            if let Edit::Put { offset, len, pack_offset } = *edit {
+                self.extents.put(Extent { offset, len, pack: id, pack_offset });
+            }
+        }
+        edits
+    }
+}
+
+impl Dirty {
+    /// The runs of bytes that overlap `range`, last first.
+    fn touching(&self, range: &Range<u64>) -> impl Iterator<Item = (u64, &Bytes)> {
+        let before_end = self.bytes.range(..range.end).rev().map(|(&offset, bytes)| (offset, bytes));
+        before_end
+            .take_while(|(offset, bytes)| !range.is_empty() && offset + bytes.len() as u64 > range.start)
+    }
+
+    fn cut(&mut self, range: &Range<u64>) {
+        let touched: Vec<(u64, Bytes)> =
+            self.touching(range).map(|(at, bytes)| (at, bytes.clone())).collect();
+        for (offset, bytes) in touched {
+            self.bytes.remove(&offset);
+            if offset < range.start {
+                self.bytes.insert(offset, bytes.slice(..(range.start - offset) as usize));
+            }
+            if range.end < offset + bytes.len() as u64 {
+                self.bytes.insert(range.end, bytes.slice((range.end - offset) as usize..));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{Seq, SessionId};
+
+    use super::*;
+    use crate::fixtures::*;
+
+    const PACK: PackId = PackId { shard: SHARD, session: SessionId(1), batch: Seq(1) };
+
+    #[test]
+    fn overwritten_bytes_are_not_uploaded_and_neighbours_share_an_edit() {
+        let mut contents = Contents::default();
+        contents.write(0, "aaaa".into());
+        contents.write(2, "bbbb".into());
+        let edits = contents.write_out(PACK, &mut PackBuilder::default());
+        assert_eq!(edits[..], [Edit::Put { offset: 0, len: 6, pack_offset: 0 }]);
+    }
+
+    #[test]
+    fn a_read_joins_packed_bytes_dirty_bytes_and_holes() {
+        let mut contents = Contents::default();
+        contents.write(0, "aaaa".into());
+        contents.write_out(PACK, &mut PackBuilder::default());
+        contents.write(3, "bb".into());
+        let packed = Piece::Packed { pack: PACK, offset: 1, len: 2 };
+        assert_eq!(contents.read(1..7), [packed, Piece::Bytes("bb".into()), Piece::Zeros(2)]);
+    }
+}

@@ -1,0 +1,136 @@
+//! A cached directory: the entries that are known, and the rights on names that keep them valid.
+
+use deputy_proto::{Entries, Instant, Mode, NameRange, Seq, Span};
+
+pub(crate) struct Dir {
+    /// All of them under a right on the whole directory. Otherwise exactly those within `name_rights`.
+    pub(super) entries: Entries,
+    /// Disjoint and sorted. Empty under a right to write the whole directory.
+    pub(super) name_rights: Vec<NameRight>,
+    /// Until then, others are taken to be changing it, and `stat` does not ask the shard. See `times`.
+    pub(super) changing_until: Instant,
+    /// Since when this client has held it with no contention. Zero if it created it.
+    pub(super) uncontended_since: Instant,
+    pub(super) was_listed: bool,
+}
+
+/// A right on a range of names.
+#[derive(Clone)]
+pub(crate) struct NameRight {
+    pub(super) range: NameRange,
+    pub(super) mode: Mode,
+    pub(super) used_at: Instant,
+    pub(super) last_batch: Seq,
+    pub(super) kernel_expiry: Instant,
+}
+
+impl NameRight {
+    pub(crate) fn range(&self) -> &NameRange {
+        &self.range
+    }
+
+    pub(crate) fn mode(&self) -> Mode {
+        self.mode
+    }
+
+    pub(crate) fn used_at(&self) -> Instant {
+        self.used_at
+    }
+
+    /// The last batch that depends on it.
+    pub(crate) fn last_batch(&self) -> Seq {
+        self.last_batch
+    }
+
+    /// Until when the kernel may have these names cached.
+    pub(crate) fn kernel_expiry(&self) -> Instant {
+        self.kernel_expiry
+    }
+
+    pub(crate) fn overlaps(&self, span: &Span) -> bool {
+        match span {
+            Span::Whole => true,
+            Span::Names(range) => self.range.overlaps(range),
+        }
+    }
+}
+
+impl Dir {
+    pub(super) fn new(uncontended_since: Instant) -> Dir {
+        Dir {
+            entries: Entries::default(),
+            name_rights: Vec::new(),
+            changing_until: Instant::default(),
+            uncontended_since,
+            was_listed: false,
+        }
+    }
+
+    pub(crate) fn entries(&self) -> &Entries {
+        &self.entries
+    }
+
+    pub(crate) fn was_listed(&self) -> bool {
+        self.was_listed
+    }
+
+    pub(crate) fn right_on(&self, name: &[u8]) -> Option<&NameRight> {
+        self.index_of(name).map(|index| &self.name_rights[index])
+    }
+
+    pub(super) fn right_on_mut(&mut self, name: &[u8]) -> Option<&mut NameRight> {
+        self.index_of(name).map(|index| &mut self.name_rights[index])
+    }
+
+    fn index_of(&self, name: &[u8]) -> Option<usize> {
+        let index = self.name_rights.partition_point(|right| *right.range.end <= *name);
+        self.name_rights.get(index).is_some_and(|right| right.range.contains(name)).then_some(index)
+    }
+
+    /// Adds the entries of a newly granted range. For names that it already holds, the cache is newer than the grant.
+    pub(super) fn merge_range(&mut self, granted: &Entries) {
+        for (name, target) in granted.iter() {
+            if self.index_of(name).is_none() {
+                self.entries.insert(name, target);
+            }
+        }
+    }
+
+    /// The same for a grant of the whole directory.
+    pub(super) fn merge_all(&mut self, granted: Entries) {
+        let own = std::mem::replace(&mut self.entries, granted);
+        for right in &self.name_rights {
+            self.entries.remove_within(&right.range);
+            own.within(&right.range).for_each(|(name, target)| self.entries.insert(name, target));
+        }
+    }
+
+    /// Rights that overlap become one, since releasing either would take the overlap from the other.
+    /// A right to read covers one name, so it is never the wider of two.
+    pub(super) fn add_right(&mut self, range: NameRange, mode: Mode, now: Instant) -> &mut NameRight {
+        let mut new =
+            NameRight { range, mode, used_at: now, last_batch: Seq(0), kernel_expiry: Instant::default() };
+        let first = self.name_rights.partition_point(|right| right.range.end <= new.range.start);
+        let end = self.name_rights.partition_point(|right| right.range.start < new.range.end);
+        for old in self.name_rights.drain(first..end) {
+            new.range.start = new.range.start.min(old.range.start);
+            new.range.end = new.range.end.max(old.range.end);
+            (new.mode, new.last_batch) = (new.mode.max(old.mode), new.last_batch.max(old.last_batch));
+            new.kernel_expiry = new.kernel_expiry.max(old.kernel_expiry);
+        }
+        self.name_rights.insert(first, new);
+        &mut self.name_rights[first]
+    }
+
+    /// Splits the right that covers `name`, so that its part of the range `around` is a right of its own. Returns that.
+    pub(super) fn split_off(&mut self, name: &[u8], around: &NameRange) -> Option<&mut NameRight> {
+        let index = self.index_of(name)?;
+        let old = self.name_rights.remove(index);
+        let NameRange { start, end } = &old.range;
+        let bounds = [start, start.max(&around.start), end.min(&around.end), end];
+        let pieces = bounds.windows(2).filter(|pair| pair[0] < pair[1]);
+        let ranges = pieces.map(|pair| NameRange { start: pair[0].clone(), end: pair[1].clone() });
+        self.name_rights.splice(index..index, ranges.map(|range| NameRight { range, ..old.clone() }));
+        self.right_on_mut(name)
+    }
+}

@@ -1,0 +1,251 @@
+//! The inode cache: every inode on which this client holds some right, and no others.
+//!
+//! What is cached under a right is current for as long as the session's lease lasts, and includes this client's
+//! unsaved changes. Whatever changes an inode or its rights here also wakes the calls that depend on it.
+//!
+//! The cache sends nothing to a shard. `writeback` pairs each change here with its record in a stream.
+
+mod ancestry;
+mod changes;
+mod contents;
+mod dir;
+mod kernel;
+mod node;
+mod rights;
+mod table;
+mod times;
+
+use std::ops::Index;
+use std::time::Duration;
+
+use deputy_proto::{Ino, Instant, Kind, Place, ShardId, Target, Timestamp};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+pub(crate) use self::ancestry::Ancestry;
+pub(crate) use self::dir::{Dir, NameRight};
+pub(crate) use self::node::{Dentry, Node, file_range};
+use self::table::Table;
+use crate::api::{Config, PurgeId};
+use crate::runtime::Runtime;
+
+/// The most relocated directories whose homes are remembered.
+const MAX_HOMES: usize = 1 << 14;
+
+#[derive(Default)]
+pub(crate) struct Cache {
+    nodes: Table,
+    /// At least the sum of the nodes' weights. It is recounted only when it passes `max_weight`.
+    weight_at_most: usize,
+    max_weight: usize,
+    /// Those of `nodes` that have no name left.
+    orphans: FxHashSet<Ino>,
+    /// Those of `nodes` that may have rights on names, and when to look for idle ones next.
+    split_dirs: FxHashMap<Ino, Instant>,
+    last_version: u64,
+
+    /// The longest that the kernel may cache anything. `None` if there is no kernel.
+    kernel_ttl: Option<Duration>,
+    /// For those of `nodes` that have one, the purge in progress that covers all that the kernel has been told.
+    purges: FxHashMap<Ino, PurgeId>,
+    last_purge: u64,
+
+    /// Where some relocated directories have gone. Only a hint: their origins know too.
+    homes: FxHashMap<Ino, ShardId>,
+    ancestry: Ancestry,
+    /// The latest time that has been shown for a directory that may be changing.
+    last_shown_time: Timestamp,
+}
+
+/// For an inode that the caller knows to be cached.
+impl Index<Ino> for Cache {
+    type Output = Node;
+
+    fn index(&self, ino: Ino) -> &Node {
+        &self.nodes[&ino]
+    }
+}
+
+impl Cache {
+    pub(crate) fn new(config: &Config) -> Cache {
+        Cache { max_weight: config.cache_items, kernel_ttl: config.kernel_ttl, ..Cache::default() }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub(crate) fn contains(&self, ino: Ino) -> bool {
+        self.nodes.contains_key(&ino)
+    }
+
+    pub(crate) fn get(&self, ino: Ino) -> Option<&Node> {
+        self.nodes.get(&ino).map(Box::as_ref)
+    }
+
+    pub(crate) fn get_mut(&mut self, ino: Ino) -> Option<&mut Node> {
+        self.nodes.get_mut(&ino).map(Box::as_mut)
+    }
+
+    /// The node, if its rights came from `shard`. A relocated directory's no longer come from its origin.
+    pub(crate) fn get_from(&self, shard: ShardId, ino: Ino) -> Option<&Node> {
+        self.get(ino).filter(|node| node.home == shard)
+    }
+
+    /// For an inode that the caller knows to be cached.
+    pub(crate) fn node_mut(&mut self, ino: Ino) -> &mut Node {
+        self.get_mut(ino).expect("the caller holds a right on it")
+    }
+
+    fn dir_mut(&mut self, ino: Ino) -> Option<&mut Dir> {
+        self.get_mut(ino)?.dir_mut()
+    }
+
+    pub(crate) fn inodes_from(&self, shard: ShardId) -> Vec<Ino> {
+        self.nodes.iter().filter(|(_, node)| node.home == shard).map(|(&ino, _)| ino).collect()
+    }
+
+    /// A version that no `Stat` has had.
+    pub(crate) fn next_version(&mut self) -> u64 {
+        self.last_version += 1;
+        self.last_version
+    }
+
+    /// Drops a node whose rights are gone.
+    pub(crate) fn remove(&mut self, rt: &mut Runtime, ino: Ino) -> Option<Box<Node>> {
+        let node = self.nodes.remove(&ino)?;
+        if node.home != ino.origin() {
+            self.note_home(rt, ino, node.home);
+        }
+        if node.is_dir() {
+            self.split_dirs.remove(&ino);
+        }
+        self.orphans.remove(&ino);
+        self.purges.remove(&ino);
+        rt.waiters_mut().wake_inode(ino);
+        Some(node)
+    }
+
+    /// The shard to ask about `ino`.
+    pub(crate) fn home_of(&self, ino: Ino) -> ShardId {
+        self.get(ino).map(Node::home).or_else(|| self.homes.get(&ino).copied()).unwrap_or(ino.origin())
+    }
+
+    pub(crate) fn note_home(&mut self, rt: &mut Runtime, dir: Ino, home: ShardId) {
+        if self.homes.len() >= MAX_HOMES {
+            self.homes.clear();
+        }
+        self.homes.insert(dir, home);
+        rt.waiters_mut().wake_inode(dir);
+    }
+
+    /// Notes that `target` has been found or put at `place`.
+    pub(crate) fn note_place(&mut self, place: &Place, target: Target) {
+        if target.kind == Kind::Dir {
+            let cached_dirs = self.nodes.iter().filter(|(_, node)| node.is_dir()).map(|(&dir, _)| dir);
+            self.ancestry.insert(target.ino, place, cached_dirs);
+        }
+    }
+
+    /// Notes that `ino`, if it is cached, has been found under a held name in `dir`.
+    pub(crate) fn set_parent(&mut self, rt: &mut Runtime, ino: Ino, dir: Ino) {
+        if self.get_mut(ino).is_some_and(|node| node.parent.replace(dir) != Some(dir)) {
+            rt.waiters_mut().wake_inode(ino);
+        }
+    }
+
+    pub(crate) fn ancestry(&self) -> &Ancestry {
+        &self.ancestry
+    }
+
+    pub(crate) fn forget_place(&mut self, dir: Ino) {
+        self.ancestry.remove(dir);
+    }
+
+    /// Where `ino` was last seen, whether or not it is still cached.
+    pub(crate) fn parent_of(&self, ino: Ino) -> Option<Ino> {
+        self.get(ino).and_then(Node::parent).or_else(|| Some(self.ancestry.place_of(ino)?.dir))
+    }
+
+    /// As much of an inode's path as is known. The root's is empty.
+    pub(crate) fn path_of(&self, mut ino: Ino) -> String {
+        let mut path = String::new();
+        while ino != Ino::ROOT && path.len() < deputy_proto::MAX_LINK_BYTES {
+            let Some(parent) = self.parent_of(ino) else { return format!("<inode {ino}>{path}") };
+            path = match self.name_in(parent, ino) {
+                Some(name) => format!("/{}{path}", name.escape_ascii()),
+                None => format!("/<inode {ino}>{path}"),
+            };
+            ino = parent;
+        }
+        path
+    }
+
+    fn name_in(&self, dir: Ino, ino: Ino) -> Option<&[u8]> {
+        match self.ancestry.place_of(ino) {
+            Some(place) if place.dir == dir => Some(&place.name),
+            _ => self
+                .get(dir)?
+                .dir()?
+                .entries
+                .iter()
+                .find(|(_, target)| target.ino == ino)
+                .map(|(name, _)| name),
+        }
+    }
+}
+
+/// What could be given back.
+impl Cache {
+    /// Keeps an inode that has no name left, for whoever still refers to it.
+    pub(crate) fn add_orphan(&mut self, ino: Ino) {
+        self.orphans.insert(ino);
+    }
+
+    pub(crate) fn is_orphan(&self, ino: Ino) -> bool {
+        self.orphans.contains(&ino)
+    }
+
+    pub(crate) fn orphans(&self) -> impl Iterator<Item = Ino> {
+        self.orphans.iter().copied()
+    }
+
+    /// The directories with rights on names that are due for a check. Each is due again at `next`.
+    pub(crate) fn split_dirs_due(&mut self, now: Instant, next: Instant) -> Vec<Ino> {
+        let mut due = Vec::new();
+        self.split_dirs.retain(|&dir, at| {
+            if *at > now {
+                return true;
+            }
+            *at = next;
+            let is_split = !self.nodes[&dir].name_rights().is_empty();
+            due.extend(is_split.then_some(dir));
+            is_split
+        });
+        due
+    }
+
+    /// If the cache may be over its limit, returns how much weight to shed so that there is room for a while.
+    pub(crate) fn excess_weight(&mut self) -> usize {
+        if self.weight_at_most <= self.max_weight {
+            return 0;
+        }
+        self.recount();
+        self.weight_at_most.saturating_sub(self.max_weight - self.max_weight / 8)
+    }
+
+    /// Call after removing many nodes.
+    pub(crate) fn recount(&mut self) {
+        self.weight_at_most = self.nodes.values().map(|node| node.weight()).sum();
+        self.nodes.shrink_to(2 * self.nodes.len());
+    }
+
+    pub(crate) fn least_recently_used(&self) -> impl Iterator<Item = Ino> + use<> {
+        let mut by_age: Vec<(Instant, Ino)> =
+            self.nodes.iter().map(|(&ino, node)| (node.used_at, ino)).collect();
+        by_age.sort_unstable();
+        by_age.into_iter().map(|(_, ino)| ino)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,332 @@
+//! A cached inode, and the rights that keep it valid.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use deputy_proto::{
+    Attr, Extents, Ino, Instant, Kind, MAX_FILE_BYTES, Mode, OpenMode, PackId, Seq, ShardId, Span, Target,
+    Timestamp,
+};
+
+use super::contents::Contents;
+use super::dir::{Dir, NameRight};
+use crate::api::{Allocation, FsError, Piece, SetAttr, SetTime};
+use crate::stream::{Modification, OpenBatch, Slot};
+
+/// What a name points to. `None` if there is no such name.
+pub(crate) type Dentry = Option<Target>;
+
+pub(crate) struct Node {
+    pub(super) attr: Attr,
+    pub(super) body: Body,
+    pub(super) home: ShardId,
+    /// The right on the whole inode. Only a directory can be cached without one, under rights on names.
+    pub(super) whole: Option<Mode>,
+    /// Moving an inode takes a right on it, so this cannot go stale.
+    pub(super) parent: Option<Ino>,
+    pub(super) version: u64,
+    pub(super) open_elsewhere: OpenMode,
+
+    pub(super) used_at: Instant,
+    pub(super) changed_at: Instant,
+    pub(super) was_downgraded: bool,
+    pub(super) kernel_expiry: Instant,
+    /// A right on it is about to go, so the kernel gets nothing more to cache.
+    pub(super) is_purging: bool,
+
+    /// The batch that created it, if this client did and has held it since. Otherwise zero.
+    pub(super) created_in: Seq,
+    pub(super) last_batch: Seq,
+    /// The last record about it in `last_batch`, if that is of a kind that can be amended while the batch is open.
+    pub(super) last_record: Option<Slot>,
+    /// Whether it has changes of attributes or contents that are in no record yet.
+    pub(super) is_modified: bool,
+}
+
+pub(super) enum Body {
+    File(Contents),
+    Dir(Box<Dir>),
+    Symlink(Box<Bytes>),
+    Special,
+}
+
+impl Node {
+    pub(super) fn new(attr: Attr, body: Body, home: ShardId, version: u64, now: Instant) -> Node {
+        Node {
+            attr,
+            body,
+            home,
+            whole: None,
+            parent: None,
+            version,
+            open_elsewhere: OpenMode::READ,
+            used_at: now,
+            changed_at: Instant::default(),
+            was_downgraded: false,
+            kernel_expiry: Instant::default(),
+            is_purging: false,
+            created_in: Seq(0),
+            last_batch: Seq(0),
+            last_record: None,
+            is_modified: false,
+        }
+    }
+
+    pub(crate) fn attr(&self) -> &Attr {
+        &self.attr
+    }
+
+    pub(crate) fn is_dir(&self) -> bool {
+        self.attr.kind == Kind::Dir
+    }
+
+    pub(crate) fn dir(&self) -> Option<&Dir> {
+        if let Body::Dir(dir) = &self.body { Some(dir) } else { None }
+    }
+
+    pub(super) fn dir_mut(&mut self) -> Option<&mut Dir> {
+        if let Body::Dir(dir) = &mut self.body { Some(dir) } else { None }
+    }
+
+    pub(crate) fn symlink(&self) -> Option<&Bytes> {
+        if let Body::Symlink(target) = &self.body { Some(target) } else { None }
+    }
+
+    /// The shard that keeps it.
+    pub(crate) fn home(&self) -> ShardId {
+        self.home
+    }
+
+    /// A directory's parent. For a file, where it was last found or created, if that is known.
+    pub(crate) fn parent(&self) -> Option<Ino> {
+        self.parent
+    }
+
+    pub(crate) fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The most that other clients may have it open in, as far as that matters under this right.
+    pub(crate) fn open_elsewhere(&self) -> OpenMode {
+        self.open_elsewhere
+    }
+
+    /// The right on the whole inode, if any.
+    pub(crate) fn whole(&self) -> Option<Mode> {
+        self.whole
+    }
+
+    /// Whether the whole inode is held in at least this mode.
+    pub(crate) fn holds(&self, mode: Mode) -> bool {
+        self.whole >= Some(mode)
+    }
+
+    pub(crate) fn name_rights(&self) -> &[NameRight] {
+        self.dir().map_or(&[], |dir| &dir.name_rights)
+    }
+
+    pub(crate) fn name_rights_in<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a NameRight> {
+        self.name_rights().iter().filter(|right| right.overlaps(span))
+    }
+
+    /// Whether this client gave up writing it and then needed it back.
+    pub(crate) fn was_regained(&self) -> bool {
+        self.was_downgraded && self.holds(Mode::Write)
+    }
+
+    pub(crate) fn used_at(&self) -> Instant {
+        self.used_at
+    }
+
+    pub(crate) fn touch(&mut self, now: Instant) {
+        self.used_at = now;
+    }
+
+    /// When this client last changed it, or zero.
+    pub(crate) fn changed_at(&self) -> Instant {
+        self.changed_at
+    }
+
+    pub(crate) fn is_unchanged(&self) -> bool {
+        self.changed_at == Instant::default()
+    }
+
+    /// Until when the kernel may have its attributes, or names in it, cached.
+    pub(crate) fn kernel_expiry(&self) -> Instant {
+        self.kernel_expiry
+    }
+
+    /// Its share of the cache's limit.
+    pub(crate) fn weight(&self) -> usize {
+        1 + self.dir().map_or(0, |dir| dir.entries.len())
+    }
+
+    /// Returns `None` on a miss: no right in at least `mode` covers the name.
+    pub(crate) fn lookup(
+        &mut self,
+        name: &[u8],
+        mode: Mode,
+        now: Instant,
+    ) -> Result<Option<Dentry>, FsError> {
+        let (holds_whole, is_removed) = (self.holds(mode), self.attr.nlink == 0);
+        let dir = self.dir_mut().ok_or(FsError::NotDir)?;
+        if is_removed {
+            return Err(FsError::NotFound);
+        }
+        if !holds_whole {
+            let Some(right) = dir.right_on_mut(name).filter(|right| right.mode >= mode) else {
+                return Ok(None);
+            };
+            right.used_at = now;
+        }
+        Ok(Some(dir.entries.get(name)))
+    }
+
+    /// The directory must be held whole.
+    pub(crate) fn list(&mut self) -> Result<deputy_proto::Entries, FsError> {
+        let dir = self.dir_mut().ok_or(FsError::NotDir)?;
+        dir.was_listed = true;
+        Ok(dir.entries.clone())
+    }
+
+    pub(crate) fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, FsError> {
+        let Body::File(contents) = &self.body else { return Err(FsError::IsDir) };
+        let end = offset.saturating_add(len.into()).min(self.attr.size);
+        Ok(contents.read(offset.min(end)..end))
+    }
+
+    pub(crate) fn require_file(&self) -> Result<(), FsError> {
+        match self.attr.kind {
+            Kind::File => Ok(()),
+            Kind::Dir => Err(FsError::IsDir),
+            _ => Err(FsError::Invalid),
+        }
+    }
+
+    pub(crate) fn into_extents(self) -> Option<Extents> {
+        if let Body::File(contents) = self.body { Some(contents.into_extents()) } else { None }
+    }
+}
+
+/// Changes of attributes and contents, for use inside `Writeback::modify`. One that fails has changed nothing.
+impl Node {
+    pub(crate) fn set_attr(&mut self, set: &SetAttr, time: Timestamp) -> Result<(), FsError> {
+        if let Some(size) = set.size {
+            self.require_file()?;
+            let old_size = std::mem::replace(&mut self.attr.size, file_range(0, size)?.end);
+            self.contents_mut()?.clear(size..old_size);
+            self.attr.mtime = time;
+        }
+        let resolve = |set| if let SetTime::At(at) = set { at } else { time };
+        let attr = &mut self.attr;
+        attr.perm = set.perm.map_or(attr.perm, |perm| perm & 0o7777);
+        attr.uid = set.uid.unwrap_or(attr.uid);
+        attr.gid = set.gid.unwrap_or(attr.gid);
+        attr.atime = set.atime.map_or(attr.atime, resolve);
+        attr.mtime = set.mtime.map_or(attr.mtime, resolve);
+        attr.ctime = time;
+        Ok(())
+    }
+
+    pub(crate) fn write(&mut self, offset: u64, data: Bytes, time: Timestamp) -> Result<(), FsError> {
+        let end = file_range(offset, data.len() as u64)?.end;
+        self.contents_mut()?.write(offset, data);
+        (self.attr.size, self.attr.mtime, self.attr.ctime) = (self.attr.size.max(end), time, time);
+        Ok(())
+    }
+
+    pub(crate) fn allocate(
+        &mut self,
+        range: Range<u64>,
+        how: Allocation,
+        time: Timestamp,
+    ) -> Result<(), FsError> {
+        let size = if how.extend { self.attr.size.max(range.end) } else { self.attr.size };
+        let contents = self.contents_mut()?;
+        if how.zero {
+            contents.clear(range);
+        }
+        if how.zero || size != self.attr.size {
+            (self.attr.size, self.attr.mtime) = (size, time);
+        }
+        self.attr.ctime = time;
+        Ok(())
+    }
+
+    fn contents_mut(&mut self) -> Result<&mut Contents, FsError> {
+        if let Body::File(contents) = &mut self.body { Ok(contents) } else { Err(FsError::IsDir) }
+    }
+}
+
+/// Its ties to the stream of its home shard.
+impl Node {
+    /// The last batch that depends on any right on it. No release of the whole inode may overtake that batch.
+    pub(crate) fn last_batch(&self) -> Seq {
+        self.last_batch
+    }
+
+    pub(crate) fn created_in(&self) -> Seq {
+        self.created_in
+    }
+
+    pub(crate) fn is_modified(&self) -> bool {
+        self.is_modified
+    }
+
+    /// Makes `seq` the last batch that needs a right on it.
+    pub(crate) fn note_dependent(&mut self, seq: Seq) {
+        (self.last_batch, self.last_record) = (seq, None);
+    }
+
+    /// Notes that batch `seq` needs the right on `name`. Returns whether such a right is held.
+    pub(super) fn note_dependent_on_name(&mut self, name: &[u8], seq: Seq) -> bool {
+        let right = self.dir_mut().and_then(|dir| dir.right_on_mut(name));
+        right.map(|right| right.last_batch = seq).is_some() || self.whole.is_some()
+    }
+
+    pub(super) fn note_changed(&mut self, seq: Seq, record: Option<Slot>, now: Instant) {
+        (self.last_batch, self.last_record, self.changed_at) = (seq, record, now);
+    }
+
+    /// Marks it as modified in the open batch `seq`, and returns what that batch must be told.
+    pub(crate) fn note_modified(
+        &mut self,
+        ino: Ino,
+        seq: Seq,
+        written_bytes: usize,
+        now: Instant,
+    ) -> Modification {
+        self.note_changed(seq, self.last_record.filter(|_| self.last_batch == seq), now);
+        Modification {
+            ino,
+            is_dir: self.is_dir(),
+            parent: self.parent.filter(|_| self.attr.nlink <= 1),
+            is_first: !std::mem::replace(&mut self.is_modified, true),
+            written_bytes,
+        }
+    }
+
+    /// Puts its modifications into a record of the open batch, and its dirty bytes into that batch's `pack`.
+    pub(crate) fn write_out(&mut self, ino: Ino, pack: PackId, batch: &mut OpenBatch) {
+        self.is_modified = false;
+        let edits = self.contents_mut().map(|contents| contents.write_out(pack, batch.pack_mut()));
+        batch.write_out(ino, self.last_record.take(), self.attr.settings(), edits.unwrap_or_default());
+    }
+
+    /// For an inode with no name left. Returns the record in the open batch `seq` that may have removed the last one,
+    /// unless something must follow that record.
+    pub(crate) fn prepare_to_drop(&mut self, seq: Seq) -> Option<Slot> {
+        // If it was created in the open batch too, nobody else can know of it, or want its last bytes.
+        self.is_modified &= self.created_in != seq;
+        self.last_record.filter(|_| self.last_batch == seq && !self.is_modified)
+    }
+}
+
+/// Fails if the range would end past the largest size that a file may have.
+pub(crate) fn file_range(offset: u64, len: u64) -> Result<Range<u64>, FsError> {
+    offset
+        .checked_add(len)
+        .filter(|&end| end <= MAX_FILE_BYTES)
+        .map(|end| offset..end)
+        .ok_or(FsError::TooLarge)
+}

@@ -1,0 +1,150 @@
+//! Rights arriving in the cache, and leaving it.
+
+use deputy_proto::{self as proto, Attr, Grant, Ino, Kind, Mode, NameRange, OpenMode, Seq, ShardId, Span};
+
+use super::Cache;
+use super::contents::Contents;
+use super::dir::{Dir, NameRight};
+use super::node::{Body, Node};
+use super::times::with_unsaved_changes;
+use crate::runtime::Runtime;
+
+impl Cache {
+    /// Takes in a grant from `shard`, which had saved this client's batches up to `saved`. It must not have crossed
+    /// a release. Returns whether the inode is newly held whole for writing.
+    pub(crate) fn install(&mut self, rt: &mut Runtime, shard: ShardId, saved: Seq, grant: Grant) -> bool {
+        let Grant { ino, mode, span, attr, body, open_elsewhere } = grant;
+        let (now, version) = (rt.now(), self.next_version());
+        match &span {
+            Span::Names(range) if self.contains(ino) => rt.waiters_mut().wake_names(ino, range),
+            _ => rt.waiters_mut().wake_inode(ino),
+        }
+        self.refresh_split_dir(shard, saved, ino, &attr);
+        let (body, parent, entries) = match body {
+            proto::Body::File(extents) => (Body::File(Contents::new(extents)), None, None),
+            proto::Body::Dir { parent, entries } => {
+                (Body::Dir(Box::new(Dir::new(now))), Some(parent), Some(entries))
+            }
+            proto::Body::Symlink(target) => (Body::Symlink(Box::new(target)), None, None),
+            proto::Body::Special => (Body::Special, None, None),
+        };
+        let new = || Box::new(Node { parent, ..Node::new(attr, body, shard, version, now) });
+        let node = self.nodes.entry(ino).or_insert_with(new);
+        if node.home != shard || node.holds(Mode::Write) {
+            return false;
+        }
+        node.open_elsewhere = open_elsewhere;
+        self.weight_at_most += 1 + entries.as_ref().map_or(0, |entries| entries.len());
+        if attr.nlink == 0 {
+            self.orphans.insert(ino);
+        }
+        // Under a right on the whole, what is cached is complete and at least as new as the grant.
+        let is_complete = node.whole.is_some();
+        if span == Span::Whole {
+            node.whole = Some(mode);
+        }
+        if let (Body::Dir(dir), Some(entries)) = (&mut node.body, entries) {
+            match span {
+                Span::Names(range) => {
+                    if !is_complete {
+                        dir.merge_range(&entries);
+                    }
+                    dir.add_right(range, mode, now);
+                    self.split_dirs.entry(ino).or_insert(now);
+                }
+                Span::Whole if is_complete => {}
+                Span::Whole if dir.name_rights.is_empty() => dir.entries = entries,
+                Span::Whole => {
+                    dir.merge_all(entries);
+                    let subdirs = dir.entries.iter().filter(|(_, target)| target.kind == Kind::Dir).count();
+                    node.attr.nlink = if attr.nlink == 0 { 0 } else { 2 + subdirs as u32 };
+                }
+            }
+        }
+        node.holds(Mode::Write)
+    }
+
+    /// Brings the times and link count of a directory that is held only in part up to date.
+    fn refresh_split_dir(&mut self, shard: ShardId, saved: Seq, ino: Ino, fresh: &Attr) {
+        let Some(node) = self.nodes.get_mut(&ino).filter(|node| node.home == shard && node.whole.is_none())
+        else {
+            return;
+        };
+        if fresh.ctime > node.attr.ctime {
+            self.ancestry.note_shared(ino);
+        }
+        if node.last_batch <= saved {
+            node.attr = *fresh;
+        } else {
+            // The shard had yet to merge this client's latest changes into what it sent.
+            node.attr.ctime = with_unsaved_changes(node.attr.ctime, fresh.ctime);
+            node.attr.mtime = node.attr.ctime;
+        }
+    }
+
+    pub(crate) fn set_open_elsewhere(&mut self, rt: &mut Runtime, ino: Ino, mode: OpenMode) {
+        if let Some(node) = self.get_mut(ino) {
+            node.open_elsewhere = mode;
+            rt.waiters_mut().wake_inode(ino);
+        }
+    }
+
+    pub(crate) fn downgrade(&mut self, rt: &mut Runtime, ino: Ino) {
+        let node = self.node_mut(ino);
+        (node.whole, node.was_downgraded, node.last_record) = (Some(Mode::Read), true, None);
+        rt.waiters_mut().wake_inode(ino);
+    }
+
+    /// Removes the chosen rights on names. Returns each range, and the last batch that depends on the right to it.
+    pub(crate) fn remove_name_rights(
+        &mut self,
+        rt: &mut Runtime,
+        ino: Ino,
+        mut is_chosen: impl FnMut(&Runtime, &NameRight) -> bool,
+    ) -> Vec<(NameRange, Seq)> {
+        let node = self.node_mut(ino);
+        let whole = node.whole;
+        let Some(dir) = node.dir_mut() else { return Vec::new() };
+        let removed: Vec<NameRight> = dir.name_rights.extract_if(.., |right| is_chosen(rt, right)).collect();
+        let forget = |NameRight { range, last_batch, .. }| {
+            if whole.is_none() {
+                dir.entries.remove_within(&range);
+            }
+            rt.waiters_mut().wake_names(ino, &range);
+            // Under a right to write the whole, no batch needs a right on names.
+            (range, if whole == Some(Mode::Write) { Seq(0) } else { last_batch })
+        };
+        removed.into_iter().map(forget).collect()
+    }
+
+    /// Gives up the right on a whole directory and keeps its rights on names. A right to write becomes one on the
+    /// range of all names. If the right was to read, the kernel must have nothing cached under it.
+    pub(crate) fn narrow(&mut self, rt: &mut Runtime, ino: Ino) {
+        let node = self.node_mut(ino);
+        let (whole, last_batch, kernel_expiry) = (node.whole.take(), node.last_batch, node.kernel_expiry);
+        let dir = node.dir_mut().expect("only directories are narrowed");
+        if whole == Some(Mode::Write) {
+            let all = dir.add_right(NameRange::all(), Mode::Write, rt.now());
+            (all.last_batch, all.kernel_expiry) = (last_batch, kernel_expiry);
+        } else {
+            dir.entries = dir.name_rights.iter().flat_map(|right| dir.entries.within(&right.range)).collect();
+        }
+        self.split_dirs.entry(ino).or_insert(rt.now());
+        self.note_changing(rt, ino);
+        self.end_purge(ino, rt.now());
+        rt.waiters_mut().wake_inode(ino);
+    }
+
+    /// Makes the names `around` this `name` a right of their own, which can go back without the rest of their range.
+    /// If it `is_free` of batches that are not ready, it can go back at once. Returns whether it can.
+    pub(crate) fn split_off(&mut self, dir: Ino, name: &[u8], around: &NameRange, is_free: bool) -> bool {
+        let right = self.dir_mut(dir).and_then(|dir| dir.split_off(name, around)).filter(|_| is_free);
+        right.map(|right| right.last_batch = Seq(0)).is_some()
+    }
+
+    /// The directory's rights now come from `home`, where batch `seq` has committed its relocation.
+    pub(crate) fn relocate(&mut self, dir: Ino, home: ShardId, seq: Seq) {
+        let node = self.node_mut(dir);
+        (node.home, node.created_in, node.last_batch) = (home, Seq(0), seq);
+    }
+}

@@ -1,0 +1,74 @@
+//! A directory's times, which programs compare to learn whether its entries have changed.
+//!
+//! Two `stat`s with a change between them never show the same mtime, whatever the clients' clocks say:
+//!
+//! - While names in a directory are held for writing, its true times are not known without asking every
+//!   writer. A client that does not hold all of it then shows the current time, and never the same one twice.
+//! - Each change is stamped later than the times that came with the right to make it.
+
+use std::time::Duration;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Attr, Ino, Instant, Timestamp};
+
+use super::Cache;
+use super::node::Node;
+use crate::runtime::{Runtime, Wait};
+
+/// How long a directory counts as changing before the shard is asked again. Asking is what brings its true
+/// times back.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The least difference between two times. Python compares them as floats, which can't tell nanoseconds apart.
+const STEP_NANOS: i64 = 1000;
+const MAX_EXTRA_NANOS: u128 = 1_000_000;
+
+impl Cache {
+    /// Some client, perhaps this one, may be changing names in `ino`.
+    pub(crate) fn note_changing(&mut self, rt: &mut Runtime, ino: Ino) {
+        if let Some(dir) = self.dir_mut(ino) {
+            dir.changing_until = rt.now() + RECHECK_INTERVAL;
+            rt.waiters_mut().wake(Wait::Inode(ino));
+        }
+    }
+
+    /// The cached attributes of a directory that counts as changing. Any right on it keeps them valid, except for
+    /// the times and the link count.
+    pub(crate) fn attr_if_changing(&self, ino: Ino, now: Instant) -> Option<Attr> {
+        self.get(ino)
+            .filter(|node| node.dir().is_some_and(|dir| now < dir.changing_until))
+            .map(|node| node.attr)
+    }
+
+    /// What to show of a directory that may be changing. To `find` and its like, one link means an unknown number.
+    pub(crate) fn show_as_changing(&mut self, attr: Attr, wall_time: Timestamp) -> Attr {
+        if attr.nlink == 0 || probe::planted(Bug::StaleDirTimes) {
+            return attr;
+        }
+        self.last_shown_time = wall_time.max(after(self.last_shown_time));
+        Attr { nlink: 1, mtime: self.last_shown_time, ctime: self.last_shown_time, ..attr }
+    }
+}
+
+impl Node {
+    /// The time for a change of entries in this directory.
+    pub(crate) fn next_change_time(&self, rt: &Runtime) -> Timestamp {
+        let earliest = after(self.attr.ctime);
+        if earliest <= rt.wall_time() {
+            return rt.wall_time();
+        }
+        // A faster clock stamped the last change. With a fixed step, a change that an eviction loses would have the
+        // same time as the one that takes its place. This one varies, and is small enough for the clock to catch up.
+        let extra = rt.now().since(self.changed_at).as_nanos() / 2 % MAX_EXTRA_NANOS;
+        Timestamp(earliest.0.saturating_add(extra as i64))
+    }
+}
+
+/// The time of a directory with this client's unsaved changes, the last made at `own`. It is never the shard's time,
+/// which stands for the directory without them, and will again if they are lost.
+pub(super) fn with_unsaved_changes(own: Timestamp, saved: Timestamp) -> Timestamp {
+    own.max(Timestamp(saved.0.saturating_add(STEP_NANOS / 2)))
+}
+
+fn after(time: Timestamp) -> Timestamp {
+    Timestamp(time.0.saturating_add(STEP_NANOS))
+}

@@ -1,0 +1,225 @@
+//! Calls that have blocked. There are as many as the caller has in progress.
+
+mod stage;
+mod state;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deputy_proto::{Answer, Ino, Instant, Place, RecallKind, Seq, ShardId};
+
+pub(crate) use self::stage::{InTxn, Stage, SyncPurpose, Syncing};
+pub(crate) use self::state::CallState;
+use crate::api::{Call, CallId, Caller};
+use crate::runtime::{Runtime, Ticket, Wait};
+
+#[derive(Default)]
+pub(crate) struct Calls {
+    /// Exactly those in the runtime's wait queue. A call is in neither while it is being attempted.
+    waiting: BTreeMap<Ticket, Box<PendingCall>>,
+    last_ticket: Ticket,
+}
+
+pub(crate) struct PendingCall {
+    call: Call,
+    state: CallState,
+    is_interrupted: bool,
+    /// Its caller has been answered already.
+    is_abandoned: bool,
+}
+
+impl PendingCall {
+    pub(crate) fn call(&self) -> &Call {
+        &self.call
+    }
+
+    pub(crate) fn state(&self) -> &CallState {
+        &self.state
+    }
+
+    pub(crate) fn parts_mut(&mut self) -> (&Call, &mut CallState) {
+        (&self.call, &mut self.state)
+    }
+
+    /// Whether it has been interrupted, and can be dropped without a trace.
+    pub(crate) fn is_cancellable(&self) -> bool {
+        self.is_interrupted && self.state.has_had_no_effect()
+    }
+
+    pub(crate) fn is_abandoned(&self) -> bool {
+        self.is_abandoned
+    }
+
+    /// If it is queued behind other clients, the directories that the kernel keeps locked for it meanwhile.
+    /// A purge of those would block.
+    pub(crate) fn stalled_in(&self, now: Instant) -> impl Iterator<Item = Ino> {
+        let own = match self.call {
+            Call::List { dir: ino } | Call::SetAttr { ino, .. } => Some(ino),
+            _ => None,
+        };
+        let is_stalled = self.state.is_stalled(now);
+        self.places().map(|place| place.dir).chain(own).filter(move |_| is_stalled)
+    }
+
+    fn places(&self) -> impl Iterator<Item = &Place> {
+        let places = match &self.call {
+            Call::Lookup { place }
+            | Call::Make { place, .. }
+            | Call::Create { place, .. }
+            | Call::Link { place, .. }
+            | Call::Unlink { place }
+            | Call::Rmdir { place } => [Some(place), None],
+            Call::Rename { from, to, .. } => [Some(from), Some(to)],
+            _ => [None, None],
+        };
+        places.into_iter().flatten()
+    }
+}
+
+impl Calls {
+    #[inline]
+    pub(crate) fn begin(&mut self, id: CallId, caller: Caller, call: Call, now: Instant) -> PendingCall {
+        self.last_ticket = self.last_ticket.next();
+        let state = CallState::new(id, self.last_ticket, caller, now);
+        PendingCall { call, state, is_interrupted: false, is_abandoned: false }
+    }
+
+    /// Keeps a call until `wait` happens, or something changes that its last attempt looked at.
+    pub(crate) fn sleep(&mut self, rt: &mut Runtime, mut call: Box<PendingCall>, wait: Wait) {
+        call.state.also_wake_on(wait);
+        let waits = call.state.take_waits();
+        for wait in &waits {
+            if let Wait::Time(at) = *wait {
+                rt.set_timer(at);
+            }
+        }
+        rt.waiters_mut().insert(call.state.ticket(), waits, call.places().cloned().collect());
+        self.waiting.insert(call.state.ticket(), call);
+    }
+
+    /// Takes a call out to attempt it. Also returns what it was waiting for.
+    pub(crate) fn take(&mut self, rt: &mut Runtime, ticket: Ticket) -> (Box<PendingCall>, Vec<Wait>) {
+        (self.waiting.remove(&ticket).expect("it is waiting"), rt.waiters_mut().remove(ticket))
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub(crate) fn tickets(&self) -> Vec<Ticket> {
+        self.waiting.keys().copied().collect()
+    }
+
+    pub(crate) fn contains(&self, ticket: Ticket) -> bool {
+        self.waiting.contains_key(&ticket)
+    }
+
+    pub(crate) fn interrupt(&mut self, rt: &mut Runtime, id: CallId) {
+        if let Some(call) = self.find_mut(id) {
+            call.is_interrupted = true;
+            rt.waiters_mut().wake_call(call.state.ticket());
+        }
+    }
+
+    /// Drops the call if it has had no effect, and otherwise lets it go on without a caller. Returns the directories
+    /// in which it was stalled, or `None` if there is no such call.
+    pub(crate) fn abandon(&mut self, rt: &mut Runtime, id: CallId) -> Option<Vec<Ino>> {
+        let call = self.find_mut(id)?;
+        call.is_abandoned = true;
+        let (ticket, stalled_in) = (call.state.ticket(), call.stalled_in(rt.now()).collect());
+        if call.state.has_had_no_effect() {
+            self.take(rt, ticket);
+        }
+        Some(stalled_in)
+    }
+
+    fn find_mut(&mut self, id: CallId) -> Option<&mut PendingCall> {
+        self.waiting.values_mut().map(Box::as_mut).find(|call| call.state.id() == id && !call.is_abandoned)
+    }
+
+    /// A query of this call has ended. `answer` is what is left of it for the call alone, and the inode it is about.
+    pub(crate) fn on_answer(
+        &mut self,
+        rt: &mut Runtime,
+        ticket: Ticket,
+        waited: Duration,
+        answer: Option<(Ino, Answer)>,
+    ) {
+        let Some(call) = self.waiting.get_mut(&ticket) else { return };
+        call.state.set_waited(waited);
+        answer.into_iter().for_each(|(about, answer)| call.state.push_answer(about, answer));
+        rt.waiters_mut().wake_call(ticket);
+    }
+
+    /// The session's batches after `saved` are lost, with all its rights.
+    pub(crate) fn on_session_end(&mut self, rt: &mut Runtime, shard: ShardId, saved: Option<Seq>) {
+        self.waiting.values_mut().for_each(|call| call.state.on_session_end(shard, saved));
+        rt.waiters_mut().wake_all();
+    }
+
+    /// Whether any of them has needed a right on `ino`.
+    pub(crate) fn needs(&self, ino: Ino) -> bool {
+        self.waiting.values().any(|call| call.state.needs(ino))
+    }
+
+    /// For how long they hold up a recall of `ino` that arrived at `since`.
+    pub(crate) fn hold_on(&self, ino: Ino, kind: RecallKind, since: Instant) -> Duration {
+        self.waiting.values().map(|call| call.state.hold_on(ino, kind, since)).max().unwrap_or_default()
+    }
+
+    pub(crate) fn is_any_stalled_in(&self, dir: Ino, now: Instant) -> bool {
+        self.waiting.values().any(|call| call.stalled_in(now).any(|stalled| stalled == dir))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::*;
+
+    const ID: CallId = CallId(1);
+
+    fn sleeping(prepare: impl FnOnce(&mut CallState)) -> (Calls, Runtime) {
+        let (mut calls, mut rt) = (Calls::default(), Runtime::default());
+        let mut call = calls.begin(ID, Caller::default(), Call::Unlink { place: place(DIR, "a") }, ms(0));
+        prepare(&mut call.state);
+        calls.sleep(&mut rt, Box::new(call), Wait::Upload);
+        (calls, rt)
+    }
+
+    #[test]
+    fn a_right_is_held_against_a_recall_only_while_waiting_for_a_later_inode() {
+        for (held, missing, holds) in [(DIR, FILE, true), (FILE, DIR, false)] {
+            let (calls, _) = sleeping(|state| {
+                state.note_needed(held);
+                state.note_missing(missing);
+            });
+            assert_eq!(!calls.hold_on(held, RecallKind::Revoke, ms(0)).is_zero(), holds);
+            assert!(calls.hold_on(held, RecallKind::Flush, ms(0)).is_zero());
+        }
+    }
+
+    #[test]
+    fn a_call_wakes_when_its_name_changes_whatever_blocked_it() {
+        let (_, rt) = &mut sleeping(|_| ());
+        rt.waiters_mut().wake_name(&place(DIR, "b"));
+        assert!(rt.waiters().oldest_woken().is_none());
+        rt.waiters_mut().wake_name(&place(DIR, "a"));
+        assert!(rt.waiters().oldest_woken().is_some());
+    }
+
+    #[test]
+    fn an_abandoned_call_goes_on_only_if_it_has_had_an_effect() {
+        for has_lock in [false, true] {
+            let (calls, rt) = &mut sleeping(|state| {
+                state.push_answer(FILE, if has_lock { Answer::Conflict(None) } else { Answer::Gone })
+            });
+            assert!(calls.abandon(rt, ID).is_some() && calls.abandon(rt, ID).is_none());
+            assert_eq!((calls.len() == 1, rt.waiters().has_waiter_on(DIR)), (has_lock, has_lock));
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! What a call remembers from one attempt to the next.
+
+use std::time::Duration;
+
+use deputy_proto::{Answer, Glimpse, Ino, Instant, RecallKind, Seq, ShardId};
+use smallvec::SmallVec;
+
+use super::stage::{Stage, SyncPurpose};
+use crate::api::{CallId, Caller, FsError};
+use crate::runtime::{Ticket, Wait};
+
+/// The bounds on how long a waiting call holds up a recall.
+const MIN_HOLD: Duration = Duration::from_millis(250);
+const MAX_HOLD: Duration = Duration::from_secs(2);
+/// A wait for a right that lasts this long is for other clients, and not only for the network.
+const STALLED: Duration = Duration::from_millis(100);
+
+pub(crate) struct CallState {
+    id: CallId,
+    ticket: Ticket,
+    caller: Caller,
+    began: Instant,
+    stage: Stage,
+    /// The inodes on which any attempt has needed a right, which a glimpse could not replace.
+    needed: SmallVec<[Ino; 4]>,
+    /// The inode on which the last attempt lacked a right.
+    missing: Option<Ino>,
+    /// What could change the course of the current attempt, besides the thing that ends up blocking it.
+    waits: SmallVec<[Wait; 4]>,
+    /// Answers that are for this call alone, with the inode that each is about.
+    answers: Vec<(Ino, Answer)>,
+    /// How much of the recall timeout it has spent on holders.
+    waited: Duration,
+    /// The batch that must be saved before it sends its query.
+    barrier: Option<(ShardId, Seq)>,
+    /// The same for a lock that may replace one for writing, in each stream.
+    work_under_lock: Option<Vec<(ShardId, Seq)>>,
+    retries: Retries,
+}
+
+/// Counts and times with which particular operations pace their retries.
+#[derive(Default)]
+pub(crate) struct Retries {
+    /// How often a lookup has restarted, or a lock has been refused; and when to ask for the lock again.
+    pub(crate) count: u32,
+    pub(crate) next_at: Instant,
+    /// Whether a rename holds the first of its two names, and how often it has had to give that up.
+    pub(crate) has_first_name: bool,
+    pub(crate) first_name_losses: u32,
+    /// When it flushed the batches that its transaction would follow.
+    pub(crate) flushed_at: Option<Instant>,
+    /// How many of its transactions were aborted for a recall, and when the last one was.
+    pub(crate) aborts: u32,
+    pub(crate) aborted_at: Instant,
+}
+
+impl CallState {
+    #[inline]
+    pub(super) fn new(id: CallId, ticket: Ticket, caller: Caller, began: Instant) -> CallState {
+        CallState {
+            id,
+            ticket,
+            caller,
+            began,
+            stage: Stage::Acquiring,
+            needed: SmallVec::new(),
+            missing: None,
+            waits: SmallVec::new(),
+            answers: Vec::new(),
+            waited: Duration::ZERO,
+            barrier: None,
+            work_under_lock: None,
+            retries: Retries::default(),
+        }
+    }
+
+    pub(crate) fn id(&self) -> CallId {
+        self.id
+    }
+
+    pub(crate) fn ticket(&self) -> Ticket {
+        self.ticket
+    }
+
+    pub(crate) fn caller(&self) -> Caller {
+        self.caller
+    }
+
+    pub(crate) fn began(&self) -> Instant {
+        self.began
+    }
+
+    pub(crate) fn retries(&mut self) -> &mut Retries {
+        &mut self.retries
+    }
+
+    /// Returns the stage to resume. The attempt must put it back if it blocks in that stage again.
+    pub(crate) fn begin_attempt(&mut self) -> Stage {
+        self.missing = None;
+        std::mem::take(&mut self.stage)
+    }
+
+    pub(crate) fn set_stage(&mut self, stage: Stage) {
+        self.stage = stage;
+    }
+
+    /// If this attempt blocks, `wait` wakes the call too.
+    #[inline]
+    pub(crate) fn also_wake_on(&mut self, wait: Wait) {
+        if !self.waits.contains(&wait) {
+            self.waits.push(wait);
+        }
+    }
+
+    pub(super) fn take_waits(&mut self) -> Vec<Wait> {
+        self.waits.drain(..).collect()
+    }
+
+    #[inline]
+    pub(crate) fn note_needed(&mut self, ino: Ino) {
+        if !self.needed.contains(&ino) {
+            self.needed.push(ino);
+        }
+    }
+
+    pub(super) fn needs(&self, ino: Ino) -> bool {
+        self.needed.contains(&ino)
+    }
+
+    pub(crate) fn note_missing(&mut self, ino: Ino) {
+        self.missing = Some(ino);
+    }
+
+    pub(crate) fn is_missing_a_right(&self) -> bool {
+        self.missing.is_some()
+    }
+
+    pub(super) fn is_stalled(&self, now: Instant) -> bool {
+        self.missing.is_some() && now.since(self.began) >= STALLED
+    }
+
+    /// Raises the time that it has waited for holders to at least `inherited`, and returns it.
+    pub(crate) fn waited_at_least(&mut self, inherited: Duration) -> Duration {
+        self.waited = self.waited.max(inherited);
+        self.waited
+    }
+
+    pub(super) fn set_waited(&mut self, waited: Duration) {
+        self.waited = waited;
+    }
+
+    /// The first barrier that it was offered. A later one could keep moving ahead of a busy client.
+    pub(crate) fn barrier(&mut self, offered: Option<(ShardId, Seq)>) -> Option<(ShardId, Seq)> {
+        self.barrier = self.barrier.or(offered);
+        self.barrier
+    }
+
+    /// The batches that `find` gave the first time, for the same reason.
+    pub(crate) fn work_under_lock(
+        &mut self,
+        find: impl FnOnce() -> Vec<(ShardId, Seq)>,
+    ) -> &[(ShardId, Seq)] {
+        self.work_under_lock.get_or_insert_with(find)
+    }
+
+    /// For how long it keeps its rights on `ino`, if they are recalled at `now` while it waits for another.
+    ///
+    /// It does so only if the other inode comes later in an order that all clients share, so that calls on different
+    /// clients cannot deadlock; and for longer as it ages, so that long queues don't starve it.
+    /// A reader's wait has a promised bound, so it is held up least.
+    pub(super) fn hold_on(&self, ino: Ino, kind: RecallKind, now: Instant) -> Duration {
+        let longest = match kind {
+            RecallKind::Flush => Duration::ZERO,
+            RecallKind::Downgrade => 2 * MIN_HOLD,
+            RecallKind::Revoke => MAX_HOLD,
+        };
+        let holds = self.needs(ino) && Some(ino) < self.missing;
+        if holds { (MIN_HOLD + now.since(self.began)).min(longest) } else { Duration::ZERO }
+    }
+
+    /// For how long its next transaction may hold up a recall. That doubles with each abort, so that a transaction on
+    /// a slow network gets through in the end.
+    pub(crate) fn txn_hold(&self) -> Duration {
+        (MIN_HOLD * (1 << self.retries.aborts.min(8))).min(MAX_HOLD)
+    }
+
+    /// Whether dropping it now would leave no trace.
+    pub(super) fn has_had_no_effect(&self) -> bool {
+        match &self.stage {
+            // That answer means that it has been given a lock.
+            Stage::Acquiring => !self.answers.iter().any(|(_, answer)| *answer == Answer::Conflict(None)),
+            Stage::InTxn(_) => false,
+            Stage::Syncing(sync) => !matches!(sync.purpose, SyncPurpose::Return(_)),
+        }
+    }
+
+    pub(super) fn on_session_end(&mut self, shard: ShardId, saved: Option<Seq>) {
+        self.barrier.take_if(|(of, _)| *of == shard);
+        self.work_under_lock.iter_mut().for_each(|batches| batches.retain(|&(of, _)| of != shard));
+        self.answers.clear();
+        self.stage.on_session_end(shard, saved);
+    }
+}
+
+/// The answers that it has had.
+impl CallState {
+    pub(super) fn push_answer(&mut self, about: Ino, answer: Answer) {
+        self.answers.push((about, answer));
+    }
+
+    pub(crate) fn answers_about(&self, ino: Ino) -> impl Iterator<Item = &Answer> {
+        self.answers.iter().filter(move |(about, _)| *about == ino).map(|(_, answer)| answer)
+    }
+
+    pub(crate) fn has_answers(&self) -> bool {
+        !self.answers.is_empty()
+    }
+
+    pub(crate) fn pop_answer(&mut self) -> Option<Answer> {
+        self.answers.pop().map(|(_, answer)| answer)
+    }
+
+    pub(crate) fn clear_answers(&mut self) {
+        self.answers.clear();
+    }
+
+    pub(crate) fn glimpse(&self, ino: Ino) -> Option<&Glimpse> {
+        self.answers_about(ino)
+            .find_map(|answer| if let Answer::Glimpse(it) = answer { Some(it) } else { None })
+    }
+
+    /// Why the shard has refused a right on `ino`, if it has.
+    pub(crate) fn refusal(&self, ino: Ino) -> Option<FsError> {
+        self.answers_about(ino).find_map(|answer| match answer {
+            Answer::Gone => Some(FsError::Stale),
+            Answer::Exhausted => Some(FsError::Exhausted),
+            _ => None,
+        })
+    }
+}

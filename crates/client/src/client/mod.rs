@@ -1,0 +1,208 @@
+//! The core as its caller sees it: one of each part, and the inputs that drive them.
+
+mod replies;
+mod schedule;
+
+use std::time::Duration;
+
+use deputy_proto::{Ino, Instant, PackId, Reply, ServerId, ShardId};
+
+use crate::api::{Call, CallId, Caller, Config, Counters, Done, Event, FsError, Handle, Now, PurgeId};
+use crate::cache::Cache;
+use crate::calls::Calls;
+use crate::damage::Damage;
+use crate::handles::Handles;
+use crate::predict::{Prefixes, ReadAhead};
+use crate::recall::Recalls;
+use crate::reclaim::Reclaimer;
+use crate::runtime::{OpError, Runtime};
+use crate::session::Sessions;
+use crate::txn::Txns;
+use crate::writeback::Writeback;
+
+/// One recall can cause thousands of purges, so it is looked at again only this often while they complete.
+const PURGE_BATCHING: Duration = Duration::from_millis(2);
+
+/// After any input, drain [`poll_event`](Client::poll_event) and look at [`deadline`](Client::deadline).
+pub struct Client {
+    base: Base,
+    txns: Txns,
+    recalls: Recalls,
+    calls: Calls,
+    damage: Damage,
+    prefixes: Prefixes,
+    read_ahead: ReadAhead,
+    reclaimer: Reclaimer,
+    is_synchronous: bool,
+}
+
+/// The parts that a [`Writeback`] borrows.
+struct Base {
+    rt: Runtime,
+    sessions: Sessions,
+    cache: Cache,
+    handles: Handles,
+}
+
+impl Base {
+    fn writeback(&mut self) -> Writeback<'_> {
+        Writeback {
+            rt: &mut self.rt,
+            sessions: &mut self.sessions,
+            cache: &mut self.cache,
+            handles: &mut self.handles,
+        }
+    }
+}
+
+impl Client {
+    /// Sessions are opened when first needed.
+    pub fn new(config: Config) -> Client {
+        let (sessions, cache) = (Sessions::new(&config), Cache::new(&config));
+        Client {
+            base: Base { rt: Runtime::default(), sessions, cache, handles: Handles::default() },
+            txns: Txns::default(),
+            recalls: Recalls::default(),
+            calls: Calls::default(),
+            damage: Damage::default(),
+            prefixes: Prefixes::default(),
+            read_ahead: ReadAhead::default(),
+            reclaimer: Reclaimer::default(),
+            is_synchronous: config.synchronous,
+        }
+    }
+
+    /// Returns the result if the call could be answered at once. Otherwise an [`Event::Done`] follows.
+    pub fn call(
+        &mut self,
+        now: Now,
+        id: CallId,
+        caller: Caller,
+        call: Call,
+    ) -> Option<Result<Done, FsError>> {
+        self.base.rt.set_now(now);
+        let mut call = self.calls.begin(id, caller, call, now.instant);
+        let result = match self.attempt(&mut call) {
+            Ok(done) => Some(Ok(done)),
+            Err(OpError::Failed(error)) => Some(Err(error)),
+            Err(OpError::WouldBlock(wait)) => {
+                self.calls.sleep(&mut self.base.rt, Box::new(call), wait);
+                None
+            }
+        };
+        self.settle_if_woken();
+        result
+    }
+
+    /// Ends a waiting call with [`FsError::Interrupted`], as soon as it is sure to have had no effect.
+    pub fn interrupt(&mut self, now: Now, id: CallId) {
+        self.base.rt.set_now(now);
+        self.calls.interrupt(&mut self.base.rt, id);
+        self.settle_if_woken();
+    }
+
+    /// Ends a waiting call with [`FsError::Interrupted`] in any case, for a caller that is being killed.
+    /// A change that has begun goes on unseen.
+    pub fn abandon(&mut self, now: Now, id: CallId) {
+        self.base.rt.set_now(now);
+        if let Some(stalled_in) = self.calls.abandon(&mut self.base.rt, id) {
+            stalled_in.into_iter().for_each(|dir| self.base.cache.note_contended(dir, now.instant));
+            self.base.rt.emit(Event::Done { id, result: Err(FsError::Interrupted) });
+            self.settle();
+        }
+    }
+
+    pub fn close(&mut self, now: Now, handle: Handle) {
+        self.base.rt.set_now(now);
+        self.base.writeback().close(handle);
+        self.settle_if_woken();
+    }
+
+    /// The kernel holds no reference to `ino` any more.
+    pub fn forget(&mut self, now: Now, ino: Ino) {
+        self.base.rt.set_now(now);
+        self.base.writeback().release_orphan(ino);
+        self.settle_if_woken();
+    }
+
+    /// Says goodbye to every shard. Sync first: what is unsaved now is abandoned.
+    pub fn shut_down(&mut self, now: Now) {
+        self.base.rt.set_now(now);
+        self.base.sessions.close(&mut self.base.rt);
+    }
+
+    /// Whether every shard has confirmed the goodbye.
+    pub fn is_shut_down(&self) -> bool {
+        self.base.sessions.is_closing() && !self.base.sessions.is_any_open()
+    }
+
+    pub fn on_reply(&mut self, now: Now, server: ServerId, shard: ShardId, reply: Reply) {
+        self.base.rt.set_now(now);
+        if self.base.sessions.has_shard(shard) {
+            self.route_reply(server, shard, reply);
+            self.settle();
+        }
+    }
+
+    pub fn on_disconnect(&mut self, now: Now, server: ServerId) {
+        self.base.rt.set_now(now);
+        for shard in self.base.sessions.shards() {
+            if self.base.sessions.on_disconnect(&mut self.base.rt, server, shard) {
+                self.poll_session(shard);
+            }
+        }
+        self.settle();
+    }
+
+    pub fn on_uploaded(&mut self, now: Now, pack: PackId) {
+        self.base.rt.set_now(now);
+        self.base.sessions[pack.shard].on_uploaded(&mut self.base.rt, pack);
+        self.settle();
+    }
+
+    /// The kernel has dropped everything that the purge covered.
+    pub fn on_purged(&mut self, now: Now, id: PurgeId) {
+        self.base.rt.set_now(now);
+        if !self.base.cache.on_purged(id) {
+            return;
+        }
+        if self.base.cache.has_purges_in_progress() {
+            self.base.rt.set_timer(now.instant + PURGE_BATCHING);
+        } else {
+            self.settle();
+        }
+    }
+
+    pub fn on_timer(&mut self, now: Now) {
+        self.base.rt.set_now(now);
+        self.base.rt.on_timer();
+        self.reclaimer.on_timer(&mut self.base.writeback(), &self.txns, &mut self.prefixes);
+        self.base.sessions.align_renewals(now.instant);
+        self.base.sessions.shards().for_each(|shard| self.poll_session(shard));
+        self.settle();
+    }
+
+    /// When [`on_timer`](Client::on_timer) is next due.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.base.rt.deadline()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.base.rt.poll_event()
+    }
+
+    pub fn set_servers(&mut self, servers: Vec<ServerId>) {
+        self.base.sessions.set_servers(servers);
+    }
+
+    pub fn counters(&self) -> Counters {
+        Counters {
+            unsaved_records: self.base.sessions.unsaved_records() as u64,
+            unsaved_bytes: self.base.sessions.dirty_bytes() as u64,
+            lost_records: self.damage.losses().records,
+            cached_items: self.base.cache.len() as u64,
+            waiting_calls: self.calls.len() as u64,
+            ..self.base.rt.counters()
+        }
+    }
+}

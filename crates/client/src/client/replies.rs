@@ -1,0 +1,116 @@
+//! Routing what a shard says to the parts that it concerns.
+
+use std::time::Duration;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Answer, Ino, Reply, Seq, ServerId, ShardId};
+use rustc_hash::FxHashSet;
+
+use super::Client;
+use crate::api::{Event, Loss};
+use crate::damage::LostWork;
+use crate::recall::Responder;
+use crate::reclaim;
+use crate::session::{Inbound, OpenQuery, Subject};
+
+impl Client {
+    pub(super) fn route_reply(&mut self, server: ServerId, shard: ShardId, reply: Reply) {
+        let Some(inbound) = self.base.sessions.on_reply(&mut self.base.rt, server, shard, reply) else {
+            return;
+        };
+        match inbound {
+            Inbound::Welcome => {
+                self.poll_session(shard);
+                self.reclaimer.set_timer(&mut self.base.rt);
+            }
+            Inbound::TimersChanged => self.poll_session(shard),
+            Inbound::Answer { query, waited, answer } => self.on_answer(query, waited.time, answer),
+            Inbound::Recall(recall) => {
+                Responder::new(self.base.writeback(), &mut self.txns, &self.calls, &mut self.prefixes)
+                    .on_recall(&mut self.recalls, shard, recall);
+            }
+            Inbound::Inquiry(inquiry) => self.recalls.add_inquiry(&mut self.base.rt, shard, inquiry),
+            Inbound::Ended { saved } => {
+                self.drop_session(shard, saved);
+                // Those shards will learn the outcome by themselves, and this cache cannot.
+                while let Some(participant) = self.txns.participant_with_unknown_outcome() {
+                    self.drop_session(participant, None);
+                }
+            }
+        }
+    }
+
+    pub(super) fn poll_session(&mut self, shard: ShardId) {
+        let mut wb = self.base.writeback();
+        let progress = self.recalls.progress(shard, wb.sessions, wb.rt.now());
+        if wb.sessions.poll(wb.rt, shard, progress) {
+            wb.flush(shard);
+        }
+    }
+
+    /// What is true of the inode goes into the cache. What holds only for the call that asked goes to that call.
+    fn on_answer(&mut self, query: OpenQuery, waited: Duration, answer: Answer) {
+        let OpenQuery { shard, owner, subject } = query;
+        let owner = owner.filter(|&owner| self.calls.contains(owner));
+        let ino = match subject {
+            Subject::Right(ino, _) | Subject::Lock(ino, _) => ino,
+            Subject::Numbers | Subject::Space => Ino::first_of(shard),
+        };
+        let wb = &mut self.base.writeback();
+        match (&answer, subject) {
+            // Its caller has gone, and will never unlock it.
+            (Answer::Conflict(None), Subject::Lock(_, Some(lock))) if owner.is_none() => {
+                wb.unlock(ino, lock.owner, lock.first..=lock.last, 0);
+            }
+            (Answer::Glimpse(glimpse), _) if glimpse.is_changing => wb.cache.note_changing(wb.rt, ino),
+            (&Answer::OpenElsewhere(mode), _) => wb.cache.set_open_elsewhere(wb.rt, ino, mode),
+            (&Answer::Moved(home), _) => wb.cache.note_home(wb.rt, ino, home),
+            _ => {}
+        }
+        let for_owner = match answer {
+            Answer::Moved(_) => None,
+            Answer::Granted(grants) => {
+                let is_installed = wb.install_grants(&self.txns, shard, grants);
+                if is_installed {
+                    reclaim::limit_name_rights(wb, &self.txns, ino);
+                }
+                // An empty grant tells the call that its own was of no use.
+                (!is_installed).then(|| Answer::Granted(Vec::new()))
+            }
+            answer => Some(answer),
+        };
+        if let Some(owner) = owner {
+            self.calls.on_answer(wb.rt, owner, waited, for_owner.map(|answer| (ino, answer)));
+        }
+    }
+
+    /// Forgets a session with all its rights. Its batches after `saved` are lost; without `saved`, any may be.
+    fn drop_session(&mut self, shard: ShardId, saved: Option<Seq>) {
+        let wb = &mut self.base.writeback();
+        let stream = wb.sessions.remove(wb.rt, shard, saved);
+        let was_waiting_for_store = stream.oldest_upload().is_some();
+        let lost = LostWork::new(stream.into_unsaved());
+        let (records, paths) = (lost.records(), lost.paths(wb.cache));
+        if !wb.sessions.is_closing() || records > 0 {
+            wb.rt.counters_mut().evictions += 1;
+            wb.rt.emit(Event::Evicted { shard, lost_records: records, paths: paths.clone() });
+        }
+
+        let failed: FxHashSet<Ino> = lost.inodes().chain(wb.handles.on_session_end(shard)).collect();
+        if !probe::planted(Bug::SwallowError) {
+            wb.handles.remember_dirs(|ino| wb.cache.get(ino)?.parent());
+            wb.handles.mark_lost(|ino| failed.contains(&ino));
+            if records > 0 {
+                probe::reached("lost unsaved changes");
+                let (at, is_certain) = (wb.rt.wall_time(), saved.is_some());
+                let loss = Loss { shard, at, records, paths, is_certain, was_waiting_for_store };
+                self.damage.record(&lost, loss, wb.cache);
+            }
+        }
+
+        wb.cache.inodes_from(shard).into_iter().for_each(|ino| wb.discard(ino));
+        self.recalls.on_session_end(shard);
+        self.txns.on_session_end(shard, saved);
+        self.calls.on_session_end(wb.rt, shard, saved);
+    }
+}

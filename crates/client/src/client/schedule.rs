@@ -1,0 +1,99 @@
+//! What follows each input: retrying the calls that it woke, and answering the recalls that it unblocked.
+
+use super::Client;
+use crate::api::{Done, Event, FsError};
+use crate::calls::PendingCall;
+use crate::ops::{self, Attempt};
+use crate::recall::Responder;
+use crate::runtime::{OpError, OpResult, Wait};
+use crate::txn::Phase;
+
+impl Client {
+    /// Calls go before recalls, so that a call always gets to use the right that it waited for.
+    pub(super) fn settle(&mut self) {
+        self.base.writeback().send_due_unlocks();
+        loop {
+            self.retry_woken();
+            if !self.recalls.is_empty() {
+                Responder::new(self.base.writeback(), &mut self.txns, &self.calls, &mut self.prefixes)
+                    .answer_ready(&mut self.recalls);
+            }
+            if self.base.rt.waiters().oldest_woken().is_none() {
+                return;
+            }
+        }
+    }
+
+    /// For inputs that unblock no recall by themselves.
+    #[inline]
+    pub(super) fn settle_if_woken(&mut self) {
+        if self.base.rt.waiters().oldest_woken().is_some() {
+            self.settle();
+        }
+    }
+
+    /// Oldest first.
+    fn retry_woken(&mut self) {
+        while !self.calls.is_empty() {
+            if self.base.sessions.queries().has_room() {
+                self.base.rt.waiters_mut().wake_oldest(Wait::QuerySlot);
+            }
+            let Some(ticket) = self.base.rt.waiters().oldest_woken() else { return };
+            let (call, _) = self.calls.take(&mut self.base.rt, ticket);
+            self.base.rt.counters_mut().retries += 1;
+            // Its program's next call will probably stall there too.
+            let now = self.base.rt.now();
+            call.stalled_in(now).for_each(|dir| self.base.cache.note_contended(dir, now));
+            self.retry(call);
+        }
+    }
+
+    fn retry(&mut self, mut call: Box<PendingCall>) {
+        let result = match self.attempt(&mut call) {
+            Ok(done) => Ok(done),
+            Err(OpError::Failed(error)) => Err(error),
+            Err(OpError::WouldBlock(_)) if self.can_cancel(&call) => Err(FsError::Interrupted),
+            Err(OpError::WouldBlock(wait)) => return self.calls.sleep(&mut self.base.rt, call, wait),
+        };
+        if !call.is_abandoned() {
+            self.base.rt.emit(Event::Done { id: call.state().id(), result });
+        } else if let Some(handle) = result.ok().and_then(|done| done.opened_file()) {
+            self.base.writeback().close(handle);
+        }
+    }
+
+    /// A lock that has been asked for may have been taken, so the answer must be heard first.
+    fn can_cancel(&self, call: &PendingCall) -> bool {
+        call.is_cancellable() && self.base.sessions.queries().find_lock(call.state().ticket()).is_none()
+    }
+
+    #[inline]
+    pub(super) fn attempt(&mut self, call: &mut PendingCall) -> OpResult<Done> {
+        let (call, state) = call.parts_mut();
+        let Client { base, txns, prefixes, read_ahead, recalls, calls, damage, .. } = self;
+        let mut attempt = Attempt::new(state, base.writeback(), txns, prefixes, read_ahead, recalls, calls);
+        ops::run(&mut attempt, damage, call, self.is_synchronous)
+    }
+
+    /// For tests, after an input: retries every sleeping call, and panics if one ends, starts a round trip or
+    /// commits. Such a call has missed a wake-up.
+    ///
+    /// The retries can repair lesser misses without a trace, so tests should also run without this.
+    pub fn audit_waits(&mut self) {
+        if self.deadline().is_some_and(|deadline| deadline <= self.base.rt.now()) {
+            return;
+        }
+        let progress = |client: &Client| {
+            let preparing = client.txns.iter().filter(|txn| txn.phase() == Phase::Preparing).count();
+            (client.calls.len(), client.base.rt.counters().blocking_round_trips, preparing)
+        };
+        for ticket in self.calls.tickets() {
+            let before = progress(self);
+            let (call, waits) = self.calls.take(&mut self.base.rt, ticket);
+            let (id, what) = (call.state().id(), call.call().clone());
+            self.retry(call);
+            assert!(progress(self) == before, "{id:?} {what:?} could go on, but slept on {waits:?}");
+        }
+        self.settle_if_woken();
+    }
+}

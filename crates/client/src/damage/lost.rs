@@ -1,0 +1,73 @@
+//! What was in the unsaved end of a stream, sorted by how it damages the tree.
+
+use deputy_namespace::{Effect, effects};
+use deputy_proto::{Ino, Place, Record};
+use rustc_hash::FxHashSet;
+
+use crate::cache::Cache;
+use crate::stream::Unsaved;
+
+/// How many lost paths an eviction names.
+const PATHS_NAMED: usize = 50;
+
+#[derive(Default)]
+pub(crate) struct LostWork {
+    /// The names that were changed.
+    pub(super) places: Vec<Place>,
+    /// The inodes that those names pointed to, before or after.
+    pub(super) named: Vec<Ino>,
+    /// Those of them that were new.
+    pub(super) created: FxHashSet<Ino>,
+    /// The inodes whose attributes or contents were changed.
+    pub(super) updated: Vec<Ino>,
+    /// The directories of the files among those; `None` for a file whose directories are not known.
+    pub(super) parents: Vec<Option<Ino>>,
+    /// The directories among the updated inodes.
+    pub(super) dirs: Vec<Ino>,
+    records: u64,
+}
+
+impl LostWork {
+    pub(crate) fn new(unsaved: Unsaved) -> LostWork {
+        let mut lost = LostWork { parents: unsaved.parents, dirs: unsaved.dirs, ..LostWork::default() };
+        unsaved.records.iter().for_each(|record| lost.add_record(record));
+        lost.updated.extend(unsaved.modified);
+        lost.records = lost.records.max(lost.updated.len() as u64);
+        lost
+    }
+
+    /// A transaction is not among the losses: its caller is still waiting, or it is safe at its coordinator.
+    fn add_record(&mut self, record: &Record) {
+        match record {
+            Record::Create { place, target, .. } => {
+                self.places.push(place.clone());
+                self.named.push(target.ino);
+                self.created.insert(target.ino);
+            }
+            Record::Update { ino, .. } => self.updated.push(*ino),
+            Record::Change(change) => effects(change).for_each(|effect| match effect {
+                Effect::Entry { place, .. } => self.places.push(place.clone()),
+                _ => self.named.push(effect.subject()),
+            }),
+            _ => return,
+        }
+        self.records += 1;
+    }
+
+    pub(crate) fn records(&self) -> u64 {
+        self.records
+    }
+
+    pub(crate) fn inodes(&self) -> impl Iterator<Item = Ino> {
+        self.named.iter().chain(&self.updated).copied()
+    }
+
+    /// The first few, to show to the user.
+    pub(crate) fn paths(&self, cache: &Cache) -> Vec<String> {
+        let (mut places, mut inodes) = (FxHashSet::default(), self.created.clone());
+        let named = self.places.iter().filter(|place| places.insert((place.dir, &place.name)));
+        let named = named.map(|place| format!("{}/{}", cache.path_of(place.dir), place.name));
+        let updated = self.updated.iter().filter(|&&ino| inodes.insert(ino)).map(|&ino| cache.path_of(ino));
+        named.chain(updated).take(PATHS_NAMED).collect()
+    }
+}

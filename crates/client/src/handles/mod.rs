@@ -1,0 +1,247 @@
+//! Open files and directories, and what the shard has been told of them: pins and advisory locks.
+
+mod mapped;
+mod unlocks;
+
+use deputy_proto::{Ino, LockOwner, Mode, OpenMode, ShardId};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+pub(crate) use self::mapped::MappedFile;
+pub(crate) use self::unlocks::{Unlock, Unlocks};
+use crate::api::{FsError, Handle};
+
+#[derive(Default)]
+pub(crate) struct Handles {
+    descriptors: FxHashMap<Handle, Descriptor>,
+    /// Has an entry for exactly those files that have a descriptor. Directories have none.
+    files: FxHashMap<Ino, OpenFile>,
+    last: u64,
+    /// These may outlive their descriptors.
+    unlocks: Unlocks,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Descriptor {
+    pub(crate) ino: Ino,
+    pub(crate) is_dir: bool,
+    /// The directory in which a file was last seen, for when the cache no longer knows.
+    pub(crate) last_dir: Option<Ino>,
+    /// It is a file's, and was open when the file lost changes or locks. That is final.
+    pub(crate) has_lost: bool,
+}
+
+/// What the descriptors of one file share.
+#[derive(Default)]
+struct OpenFile {
+    modes: SmallVec<[(Handle, OpenMode); 1]>,
+    /// What the shard has been told. With a pin, it keeps the file for this session even if that holds no right on it.
+    pin: Option<OpenMode>,
+    /// Present once a descriptor has allowed stores through a mapping.
+    mapped: Option<Box<MappedFile>>,
+    /// Everyone who may hold a lock on it, and whether they are known to.
+    lockers: Vec<(LockOwner, bool)>,
+    /// The client's work count when the first of them asked.
+    work_before_locks: u64,
+}
+
+/// What the shard must hear after a file's descriptor is closed.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Closed {
+    /// Others remain. If they allow less than the pin says, this is the new pin.
+    Shared {
+        new_pin: Option<OpenMode>,
+    },
+    Last {
+        was_pinned: bool,
+        lock_owners: Vec<LockOwner>,
+        work_before_locks: u64,
+    },
+}
+
+impl OpenFile {
+    /// Of all its descriptors together.
+    fn mode(&self) -> OpenMode {
+        self.modes.iter().fold(OpenMode::READ, |all, &(_, mode)| all.union(mode))
+    }
+
+    /// Returns `mode` if the shard has yet to hear of it.
+    fn set_pin(&mut self, mode: OpenMode) -> Option<OpenMode> {
+        (self.pin.replace(mode) != Some(mode)).then_some(mode)
+    }
+}
+
+impl Handles {
+    pub(crate) fn open_file(&mut self, ino: Ino, last_dir: Option<Ino>, mode: OpenMode) -> Handle {
+        let handle = self.add(Descriptor { ino, is_dir: false, last_dir, has_lost: false });
+        let file = self.files.entry(ino).or_default();
+        file.modes.push((handle, mode));
+        if mode.maps == Some(Mode::Write) {
+            file.mapped.get_or_insert_default();
+        }
+        handle
+    }
+
+    pub(crate) fn open_dir(&mut self, ino: Ino) -> Handle {
+        self.add(Descriptor { ino, is_dir: true, last_dir: None, has_lost: false })
+    }
+
+    fn add(&mut self, descriptor: Descriptor) -> Handle {
+        self.last += 1;
+        self.descriptors.insert(Handle(self.last), descriptor);
+        Handle(self.last)
+    }
+
+    /// Returns `None` unless it was a file's.
+    #[inline]
+    pub(crate) fn close(&mut self, handle: Handle) -> Option<(Ino, Closed)> {
+        let ino = self.descriptors.remove(&handle).filter(|descriptor| !descriptor.is_dir)?.ino;
+        let file = self.files.get_mut(&ino).expect("every open file has an entry");
+        file.modes.retain(|(open, _)| *open != handle);
+        if !file.modes.is_empty() {
+            let new_pin = file.pin.and_then(|pin| file.set_pin(pin.intersection(file.mode())));
+            return Some((ino, Closed::Shared { new_pin }));
+        }
+        let OpenFile { pin, lockers, work_before_locks, .. } = self.files.remove(&ino)?;
+        let lock_owners = lockers.iter().map(|&(owner, _)| owner).collect();
+        Some((ino, Closed::Last { was_pinned: pin.is_some(), lock_owners, work_before_locks }))
+    }
+
+    pub(crate) fn get(&self, handle: Handle) -> Result<Descriptor, FsError> {
+        self.descriptors.get(&handle).copied().ok_or(FsError::BadHandle)
+    }
+
+    /// The inode behind a descriptor that may still be used.
+    pub(crate) fn inode(&self, handle: Handle) -> Result<Ino, FsError> {
+        let descriptor = self.get(handle)?;
+        if descriptor.has_lost { Err(FsError::Lost) } else { Ok(descriptor.ino) }
+    }
+
+    /// Directories never count as open.
+    pub(crate) fn is_open(&self, ino: Ino) -> bool {
+        self.files.contains_key(&ino)
+    }
+
+    pub(crate) fn is_open_for_writing(&self, ino: Ino) -> bool {
+        self.files.get(&ino).is_some_and(|file| file.mode().writes)
+    }
+
+    pub(crate) fn mapped(&mut self, ino: Ino) -> Option<&mut MappedFile> {
+        self.files.get_mut(&ino)?.mapped.as_deref_mut()
+    }
+
+    /// Pins `ino` in the mode in which it is open. Returns that mode, if the shard has yet to hear of it.
+    pub(crate) fn pin(&mut self, ino: Ino) -> Option<OpenMode> {
+        let file = self.files.get_mut(&ino)?;
+        file.set_pin(file.mode())
+    }
+
+    pub(crate) fn may_hold_locks(&self, ino: Ino) -> bool {
+        self.work_before_locks(ino).is_some()
+    }
+
+    /// The client's work count from before the first lock that it may still hold on `ino`.
+    pub(crate) fn work_before_locks(&self, ino: Ino) -> Option<u64> {
+        self.files.get(&ino).filter(|file| !file.lockers.is_empty()).map(|file| file.work_before_locks)
+    }
+
+    pub(crate) fn unlocks(&mut self) -> &mut Unlocks {
+        &mut self.unlocks
+    }
+
+    /// Notes that `owner` has asked for a lock on an open file, or that it `is_granted`.
+    pub(crate) fn note_lock(&mut self, ino: Ino, owner: LockOwner, is_granted: bool, work_count: u64) {
+        let file = self.files.get_mut(&ino).expect("the file is open");
+        if file.lockers.is_empty() {
+            file.work_before_locks = work_count;
+        }
+        match file.lockers.iter_mut().find(|(known, _)| *known == owner) {
+            Some((_, is_held)) => *is_held |= is_granted,
+            None => file.lockers.push((owner, is_granted)),
+        }
+    }
+
+    /// If `owner` may hold a lock on `ino`, returns the client's work count from before the file's first lock.
+    /// With `releases_all`, it holds none from now on.
+    pub(crate) fn note_unlock(&mut self, ino: Ino, owner: LockOwner, releases_all: bool) -> Option<u64> {
+        let file = self.files.get_mut(&ino)?;
+        let index = file.lockers.iter().position(|&(known, _)| known == owner)?;
+        if releases_all {
+            file.lockers.swap_remove(index);
+        }
+        Some(file.work_before_locks)
+    }
+
+    /// The session's pins and locks are gone, and others may since have opened its files in any mode.
+    /// Returns the files that lost a lock.
+    pub(crate) fn on_session_end(&mut self, shard: ShardId) -> Vec<Ino> {
+        self.unlocks.on_session_end(shard);
+        let mut unlocked = Vec::new();
+        for (&ino, file) in self.files.iter_mut().filter(|(ino, _)| ino.origin() == shard) {
+            file.pin = None;
+            file.modes.iter_mut().for_each(|(_, mode)| *mode = OpenMode::READ);
+            if file.lockers.drain(..).any(|(_, is_held)| is_held) {
+                unlocked.push(ino);
+            }
+        }
+        unlocked
+    }
+
+    /// Fails all further use of the descriptors that are open on these files.
+    pub(crate) fn mark_lost(&mut self, is_lost: impl Fn(Ino) -> bool) {
+        for descriptor in self.descriptors.values_mut() {
+            descriptor.has_lost |= !descriptor.is_dir && is_lost(descriptor.ino);
+        }
+    }
+
+    /// Call before the cache forgets where many files are.
+    pub(crate) fn remember_dirs(&mut self, parent_of: impl Fn(Ino) -> Option<Ino>) {
+        for descriptor in self.descriptors.values_mut() {
+            descriptor.last_dir = parent_of(descriptor.ino).or(descriptor.last_dir);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::LockFamily;
+
+    use super::*;
+    use crate::fixtures::*;
+
+    const OWNER: LockOwner = LockOwner { family: LockFamily::Flock, token: 1 };
+
+    #[test]
+    fn a_pin_shrinks_with_each_close_and_the_last_one_ends_all_locks() {
+        let mut handles = Handles::default();
+        let [reader, writer] =
+            [OpenMode::READ, OpenMode::WRITE].map(|mode| handles.open_file(FILE, None, mode));
+        assert_eq!([handles.pin(FILE), handles.pin(FILE)], [Some(OpenMode::WRITE), None]);
+        handles.note_lock(FILE, OWNER, true, 7);
+
+        assert_eq!(handles.close(writer), Some((FILE, Closed::Shared { new_pin: Some(OpenMode::READ) })));
+        let last = Closed::Last { was_pinned: true, lock_owners: vec![OWNER], work_before_locks: 7 };
+        assert_eq!(handles.close(reader), Some((FILE, last)));
+        assert!(!handles.is_open(FILE));
+    }
+
+    #[test]
+    fn an_eviction_loses_only_the_locks_that_were_granted() {
+        for is_granted in [false, true] {
+            let mut handles = Handles::default();
+            handles.open_file(FILE, None, OpenMode::READ);
+            handles.note_lock(FILE, OWNER, is_granted, 0);
+            assert_eq!(handles.on_session_end(SHARD).contains(&FILE), is_granted);
+            assert!(!handles.may_hold_locks(FILE));
+        }
+    }
+
+    #[test]
+    fn a_loss_fails_the_descriptors_that_were_open_and_no_later_one() {
+        let mut handles = Handles::default();
+        let old = handles.open_file(FILE, None, OpenMode::READ);
+        handles.mark_lost(|_| true);
+        let new = handles.open_file(FILE, None, OpenMode::READ);
+        assert_eq!([handles.inode(old), handles.inode(new)], [Err(FsError::Lost), Ok(FILE)]);
+    }
+}

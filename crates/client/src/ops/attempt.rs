@@ -1,0 +1,193 @@
+//! Making sure of a right: finding it in the cache, or sending a query for it.
+
+use std::time::Duration;
+
+use deputy_proto::{Answer, Ino, Instant, Intent, Kind, Mode, Name, NameRange, Place, Query, Span};
+
+use crate::api::{FsError, Stat};
+use crate::cache::{Dentry, Node};
+use crate::calls::{CallState, Calls};
+use crate::predict::{Prefixes, ReadAhead};
+use crate::recall::Recalls;
+use crate::runtime::{OpError, OpResult, Wait};
+use crate::session::Sessions;
+use crate::txn::Txns;
+use crate::writeback::Writeback;
+
+/// A call that has waited this long for holders may be waiting for one that has failed.
+const LONG_WAIT: Duration = Duration::from_secs(1);
+
+/// The parts that an operation under rights works with, borrowed for one attempt.
+pub(crate) struct Attempt<'a> {
+    pub(super) call: &'a mut CallState,
+    pub(super) wb: Writeback<'a>,
+    pub(super) txns: &'a mut Txns,
+    pub(super) prefixes: &'a mut Prefixes,
+    pub(super) read_ahead: &'a mut ReadAhead,
+    pub(super) recalls: &'a Recalls,
+    other_calls: &'a Calls,
+}
+
+impl<'a> Attempt<'a> {
+    #[inline]
+    pub(crate) fn new(
+        call: &'a mut CallState,
+        wb: Writeback<'a>,
+        txns: &'a mut Txns,
+        prefixes: &'a mut Prefixes,
+        read_ahead: &'a mut ReadAhead,
+        recalls: &'a Recalls,
+        other_calls: &'a Calls,
+    ) -> Self {
+        Attempt { call, wb, txns, prefixes, read_ahead, recalls, other_calls }
+    }
+
+    pub(super) fn now(&self) -> Instant {
+        self.wb.rt.now()
+    }
+
+    /// The node, if it is cached. Blocks while its lease has expired, or a transaction has it.
+    #[inline]
+    pub(super) fn cached(&mut self, ino: Ino) -> OpResult<Option<&mut Node>> {
+        self.call.also_wake_on(Wait::Inode(ino));
+        self.usable(ino)
+    }
+
+    /// What `place`, which must be one of the call's own, points to. `None` unless a right in `mode` covers it.
+    #[inline]
+    pub(super) fn cached_entry(&mut self, place: &Place, mode: Mode) -> OpResult<Option<Dentry>> {
+        let now = self.now();
+        let Some(dir) = self.usable(place.dir)? else { return Ok(None) };
+        Ok(dir.lookup(&place.name, mode, now)?)
+    }
+
+    #[inline]
+    fn usable(&mut self, ino: Ino) -> OpResult<Option<&mut Node>> {
+        let now = self.now();
+        let Some(node) = self.wb.cache.get_mut(ino) else { return Ok(None) };
+        self.wb.sessions[node.home()].ensure_lease(now)?;
+        if self.txns.involves(ino) {
+            return Err(Wait::Inode(ino).into());
+        }
+        node.touch(now);
+        Ok(Some(node))
+    }
+
+    /// Makes sure that `place` may be changed, and returns what it points to.
+    pub(super) fn ensure_name(&mut self, place: &Place) -> OpResult<Dentry> {
+        if !place.name.is_entry() {
+            return Err(FsError::Invalid.into());
+        }
+        self.call.note_needed(place.dir);
+        let Some(dentry) = self.cached_entry(place, Mode::Write)? else {
+            let range = self.prefixes.range_for_change(place, self.wb.rt.now());
+            return Err(self.request(place.dir, Intent::Change { name: place.name.clone(), range }));
+        };
+        self.ensure_not_recalled(place.dir, Some(&place.name))?;
+        Ok(dentry)
+    }
+
+    /// Makes sure of a right on the whole inode.
+    pub(super) fn ensure_whole(&mut self, ino: Ino, mode: Mode) -> OpResult<&Node> {
+        self.call.note_needed(ino);
+        if !self.cached(ino)?.is_some_and(|node| node.holds(mode)) {
+            return Err(self.request(ino, Intent::Whole(mode)));
+        }
+        if mode == Mode::Write {
+            self.ensure_not_recalled(ino, None)?;
+        }
+        Ok(&self.wb.cache[ino])
+    }
+
+    /// Makes sure that `dir` stays where it is, and returns its parent.
+    pub(super) fn ensure_anchored(&mut self, dir: Ino) -> OpResult<Ino> {
+        self.call.note_needed(dir);
+        match self.cached(dir)? {
+            Some(node) => Ok(node.parent().ok_or(FsError::NotDir)?),
+            None => Err(self.request(dir, Intent::Anchor)),
+        }
+    }
+
+    fn ensure_not_recalled(&self, ino: Ino, name: Option<&Name>) -> OpResult<()> {
+        let is_blocked = self.recalls.blocks_change(ino, name, || &self.wb.cache[ino]);
+        if is_blocked { Err(Wait::Recall(ino).into()) } else { Ok(()) }
+    }
+
+    /// Sends a query for a right, or joins one that is open, and returns how this attempt ends.
+    pub(super) fn request(&mut self, ino: Ino, intent: Intent) -> OpError {
+        self.try_request(ino, intent).map_or_else(|error| error, OpError::WouldBlock)
+    }
+
+    fn try_request(&mut self, ino: Ino, intent: Intent) -> OpResult<Wait> {
+        if let Some(error) = self.call.refusal(ino) {
+            return Err(error.into());
+        }
+        let (now, shard) = (self.now(), self.wb.cache.home_of(ino));
+        if !self.wb.sessions.has_shard(shard) {
+            return Err(FsError::Stale.into());
+        }
+        self.call.note_missing(ino);
+        self.wb.sessions.ensure_attached(self.wb.rt, shard)?;
+
+        let waited = self.call.waited_at_least(self.wb.sessions.queries().inherited_wait(now));
+        if waited >= LONG_WAIT {
+            // The shard gives up on a silent holder early only while it hears from other clients, so keep renewing.
+            self.wb.sessions[shard].renew_soon(self.wb.rt, now);
+            self.call.also_wake_on(Wait::Lease(shard));
+        }
+        if let Some(open) = self.wb.sessions.queries().find_right(ino, &intent) {
+            return Ok(Wait::Answer(open));
+        }
+        if !self.wb.sessions.queries().has_room() {
+            return Ok(Wait::QuerySlot);
+        }
+        if let Some(span) = self.span_to_await(ino, &intent) {
+            self.wb.ensure_released(shard, ino, &span)?;
+        }
+        let (also, reach) = self.read_ahead.plan(self.wb.cache, ino, &intent);
+        let query =
+            Query::Right { ino, intent, also, reach, seniority: now.since(self.call.began()), waited };
+        Ok(self.wb.sessions.query(self.wb.rt, shard, self.call.ticket(), query))
+    }
+
+    /// A query can overtake the stream, and a grant that crosses a release is of no use. So the query waits until
+    /// the releases in this span are saved.
+    fn span_to_await(&self, ino: Ino, intent: &Intent) -> Option<Span> {
+        let has_crossed_before =
+            self.call.answers_about(ino).any(|answer| matches!(answer, Answer::Granted(_)));
+        Some(match intent {
+            // For a directory that is held in part, a glimpse will do.
+            Intent::Stat if self.wb.cache.contains(ino) => return None,
+            _ if has_crossed_before => Span::Whole,
+            Intent::Lookup { name, .. } | Intent::Change { name, .. } => Span::Names(NameRange::only(name)),
+            Intent::Anchor => Span::Names(NameRange::only(&Name::default())),
+            Intent::Stat | Intent::List | Intent::Whole(_) | Intent::Open(_) => Span::Whole,
+        })
+    }
+
+    /// The attributes of a node that is held whole, for the kernel to cache.
+    #[inline]
+    pub(super) fn stat_for_kernel(&mut self, ino: Ino) -> Stat {
+        let now = self.now();
+        self.wb
+            .cache
+            .stat_for_kernel(ino, now, |node| ttl_limit(self.wb.sessions, self.other_calls, ino, node, now))
+    }
+
+    /// For how long the kernel may cache a held name, which points to an inode of kind `found` or to nothing.
+    #[inline]
+    pub(super) fn name_ttl_for_kernel(&mut self, place: &Place, found: Option<Kind>) -> Duration {
+        let now = self.now();
+        let limit = |dir: &Node| ttl_limit(self.wb.sessions, self.other_calls, place.dir, dir, now);
+        self.wb.cache.name_ttl_for_kernel(place, found, now, limit)
+    }
+}
+
+/// Nothing is cached past the lease, nor in a directory where a stalled call would block a purge.
+fn ttl_limit(sessions: &Sessions, calls: &Calls, ino: Ino, node: &Node, now: Instant) -> Instant {
+    if node.is_dir() && calls.is_any_stalled_in(ino, now) {
+        now
+    } else {
+        sessions[node.home()].lease_expires_at()
+    }
+}

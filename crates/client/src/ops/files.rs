@@ -1,0 +1,134 @@
+//! The operations on one inode's attributes and contents.
+
+use bytes::Bytes;
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Ino, Mode, OpenMode};
+
+use super::attempt::Attempt;
+use super::open_modes::ensure_open_mode;
+use crate::api::{Allocation, FsError, Handle, Opened, Piece, Position, SetAttr, Stat};
+use crate::cache::file_range;
+use crate::damage::Damage;
+use crate::runtime::{OpResult, Wait};
+
+/// Keeps a pack within what its offsets can express, however large a batch is allowed to be.
+const MAX_WRITE_BYTES: usize = 64 << 20;
+
+/// Makes sure that `ino` can be modified now, and returns its size. Given that, `grows` says whether the
+/// modification could add to its extents.
+fn ensure_writable(
+    at: &mut Attempt<'_>,
+    damage: &mut Damage,
+    ino: Ino,
+    handle: Option<Handle>,
+    grows: impl FnOnce(u64) -> bool,
+) -> OpResult<u64> {
+    let node = at.ensure_whole(ino, Mode::Write)?;
+    let (home, is_dir, size) = (node.home(), node.is_dir(), node.attr().size);
+    if damage.exists() {
+        let opened_in = handle.and_then(|handle| at.wb.handles.get(handle).ok()?.last_dir);
+        damage.check_update(ino, is_dir, at.wb.cache.parent_of(ino).or(opened_in))?;
+    }
+    if grows(size) {
+        at.wb.ensure_space(home)?;
+    }
+    at.wb.ensure_credit(home)?;
+    Ok(size)
+}
+
+pub(super) fn set_attr(
+    at: &mut Attempt<'_>,
+    damage: &mut Damage,
+    ino: Ino,
+    handle: Option<Handle>,
+    set: &SetAttr,
+) -> OpResult<Stat> {
+    handle.map(|handle| at.wb.handles.inode(handle)).transpose()?;
+    if set.size.is_some() {
+        ensure_open_mode(at, ino, OpenMode::WRITE)?;
+    }
+    // A shard cannot tell a file that was cut and then extended from one with a hole punched in it.
+    ensure_writable(at, damage, ino, handle, |size| set.size > Some(size))?;
+    at.wb.modify(at.call.id(), ino, 0, |node, time| node.set_attr(set, time))?;
+    Ok(at.stat_for_kernel(ino))
+}
+
+pub(super) fn open(
+    at: &mut Attempt<'_>,
+    damage: &mut Damage,
+    ino: Ino,
+    mode: OpenMode,
+    truncate: bool,
+) -> OpResult<Opened> {
+    let mode = ensure_open_mode(at, ino, mode)?;
+    at.wb.cache[ino].require_file()?;
+    if truncate {
+        set_attr(at, damage, ino, None, &SetAttr { size: Some(0), ..SetAttr::default() })?;
+    }
+    let handle = at.wb.handles.open_file(ino, at.wb.cache.parent_of(ino), mode);
+    Ok(Opened { stat: at.stat_for_kernel(ino), handle, mode })
+}
+
+pub(super) fn read(
+    at: &mut Attempt<'_>,
+    handle: Handle,
+    offset: u64,
+    len: u32,
+    fills_pages: bool,
+) -> OpResult<Vec<Piece>> {
+    let ino = at.wb.handles.inode(handle)?;
+    let pieces = at.ensure_whole(ino, Mode::Read)?.read(offset, len)?;
+    if fills_pages && let Some(mapped) = at.wb.handles.mapped(ino) {
+        mapped.mark_fresh(offset..offset.saturating_add(len.into()));
+    }
+    Ok(pieces)
+}
+
+pub(super) fn write(
+    at: &mut Attempt<'_>,
+    damage: &mut Damage,
+    handle: Handle,
+    position: Position,
+    data: &Bytes,
+) -> OpResult<()> {
+    let ino = at.wb.handles.inode(handle)?;
+    if data.len() > MAX_WRITE_BYTES {
+        return Err(FsError::Invalid.into());
+    }
+    if data.is_empty() {
+        return Ok(());
+    }
+    at.call.also_wake_on(Wait::Inode(ino));
+    at.wb.ensure_buffer_space()?;
+    // The descriptor's own mode has lapsed if this client was evicted.
+    let is_mapped = matches!(position, Position::Mapped(_));
+    let mode = ensure_open_mode(at, ino, if is_mapped { OpenMode::MAP_WRITE } else { OpenMode::WRITE })?;
+    let size = ensure_writable(at, damage, ino, Some(handle), |_| true)?;
+    let offset = if let Position::At(offset) | Position::Mapped(offset) = position { offset } else { size };
+    let range = file_range(offset, data.len() as u64)?;
+
+    let mapped = at.wb.handles.mapped(ino);
+    let is_stale = || mapped.as_ref().is_none_or(|mapped| mapped.is_stale(&range));
+    if is_mapped && (mode.maps.is_none() || is_stale() && !probe::planted(Bug::WriteBackStalePage)) {
+        probe::reached("refused to write a mapped page back");
+        return Err(FsError::StalePage.into());
+    }
+    if let Some(mapped) = mapped {
+        mapped.mark_fresh(range);
+    }
+    Ok(at.wb.modify(at.call.id(), ino, data.len(), |node, time| node.write(offset, data.clone(), time))?)
+}
+
+pub(super) fn allocate(
+    at: &mut Attempt<'_>,
+    damage: &mut Damage,
+    handle: Handle,
+    offset: u64,
+    len: u64,
+    how: Allocation,
+) -> OpResult<()> {
+    let (ino, range) = (at.wb.handles.inode(handle)?, file_range(offset, len)?);
+    ensure_open_mode(at, ino, OpenMode::WRITE)?;
+    ensure_writable(at, damage, ino, Some(handle), |_| true)?;
+    Ok(at.wb.modify(at.call.id(), ino, 0, |node, time| node.allocate(range, how, time))?)
+}

@@ -1,0 +1,98 @@
+//! The operations that only read the namespace. Each answers from the cache, or else from a glimpse.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use deputy_proto::probe;
+use deputy_proto::{Attr, Glimpse, Ino, Intent, Kind, Mode, Place};
+
+use super::attempt::Attempt;
+use crate::api::{Found, FsError, Listing, LookupResult, Stat};
+use crate::runtime::{OpError, OpResult};
+
+/// How often a lookup starts over because the inode that it found has gone in the meantime.
+const MAX_RESTARTS: u32 = 16;
+
+pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResult> {
+    let cached = at.cached_entry(place, Mode::Read)?;
+    let is_held = cached.is_some();
+    let (dentry, glimpsed_attr) = match (cached, at.call.glimpse(place.dir)) {
+        (Some(dentry), _) => (dentry, None),
+        (None, Some(glimpse)) if glimpse.attr.kind != Kind::Dir => return Err(FsError::NotDir.into()),
+        (None, Some(glimpse)) => (glimpse.entries.get(&place.name), glimpse.child),
+        (None, None) => {
+            let creating = at.prefixes.range_for_lookup(place, at.now());
+            return Err(at.request(place.dir, Intent::Lookup { name: place.name.clone(), creating }));
+        }
+    };
+    let Some(target) = dentry else {
+        let ttl = if is_held { at.name_ttl_for_kernel(place, None) } else { Duration::ZERO };
+        return Ok(LookupResult::Absent { ttl });
+    };
+    at.wb.cache.note_place(place, target);
+    at.read_ahead.on_found(place.dir, target.ino);
+    let stat = match glimpsed_attr.filter(|_| !at.wb.cache.contains(target.ino)) {
+        Some(attr) => uncacheable(at, target.ino, attr),
+        None => match stat(at, target.ino) {
+            Err(OpError::Failed(FsError::Stale)) if at.call.retries().count < MAX_RESTARTS => {
+                probe::reached("restarted a lookup");
+                at.call.retries().count += 1;
+                at.call.clear_answers();
+                return lookup(at, place);
+            }
+            stat => stat?,
+        },
+    };
+    if !is_held {
+        return Ok(LookupResult::Found(Found { stat, ttl: Duration::ZERO }));
+    }
+    at.wb.cache.set_parent(at.wb.rt, target.ino, place.dir);
+    Ok(LookupResult::Found(Found { stat, ttl: at.name_ttl_for_kernel(place, Some(target.kind)) }))
+}
+
+pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
+    if at.cached(ino)?.is_some_and(|node| node.holds(Mode::Read)) {
+        return Ok(at.stat_for_kernel(ino));
+    }
+    let attr = match (at.call.glimpse(ino), at.wb.cache.attr_if_changing(ino, at.now())) {
+        (Some(glimpse), _) if !glimpse.is_changing => glimpse.attr,
+        (Some(&Glimpse { attr, .. }), _) | (None, Some(attr)) => {
+            at.wb.cache.show_as_changing(attr, at.wb.rt.wall_time())
+        }
+        (None, None) => return Err(at.request(ino, Intent::Stat)),
+    };
+    Ok(uncacheable(at, ino, attr))
+}
+
+/// For attributes that no right keeps valid.
+fn uncacheable(at: &mut Attempt<'_>, ino: Ino, attr: Attr) -> Stat {
+    Stat { ino, attr, ttl: Duration::ZERO, version: at.wb.cache.next_version() }
+}
+
+pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {
+    let node = at.cached(dir)?;
+    let own_changes = node.as_ref().map(|node| (node.home(), node.last_batch()));
+    if let Some(node) = node.filter(|node| node.holds(Mode::Read)) {
+        let listing = Listing { parent: node.parent().unwrap_or(dir), entries: node.list()? };
+        at.read_ahead.on_listed(dir, listing.entries.len());
+        return Ok(listing);
+    }
+    match at.call.glimpse(dir) {
+        Some(glimpse) if glimpse.attr.kind != Kind::Dir => Err(FsError::NotDir.into()),
+        Some(glimpse) => {
+            at.read_ahead.on_glimpsed(dir, glimpse.entries.len());
+            Ok(Listing { parent: glimpse.parent, entries: glimpse.entries.clone() })
+        }
+        None => {
+            // The shard has the other writers flush. This client must get its own changes there first.
+            if let Some((shard, seq)) = at.call.barrier(own_changes) {
+                at.wb.ensure_saved(shard, seq)?;
+            }
+            Err(at.request(dir, Intent::List))
+        }
+    }
+}
+
+pub(super) fn read_link(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Bytes> {
+    Ok(at.ensure_whole(ino, Mode::Read)?.symlink().ok_or(FsError::Invalid)?.clone())
+}

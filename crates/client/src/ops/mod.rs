@@ -1,0 +1,19 @@
+//! The file system's operations.
+//!
+//! Each first makes sure of everything that it needs, with the `ensure_*` functions, and only then changes anything.
+//! Those return `WouldBlock` if something is missing, so `?` ends the attempt, and the call is later retried from
+//! the top. A call that has had an effect and must still wait moves to a later `Stage` instead.
+
+mod attempt;
+mod dispatch;
+mod files;
+mod locks;
+mod lookup;
+mod names;
+mod open_modes;
+mod stat_fs;
+mod sync;
+mod txn;
+
+pub(crate) use self::attempt::Attempt;
+pub(crate) use self::dispatch::run;

@@ -1,0 +1,325 @@
+//! The operations that create, move and remove names.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use deputy_namespace::effects;
+use deputy_proto::probe;
+use deputy_proto::{
+    Attr, Change, Ino, Kind, MAX_LINK_BYTES, Mode, OpenMode, Place, Removal, Settings, ShardId, Target,
+    Timestamp,
+};
+use smallvec::SmallVec;
+
+use super::attempt::Attempt;
+use super::{files, txn};
+use crate::api::{Caller, Created, Done, Found, FsError, NewInode, Opened, Stat};
+use crate::cache::{Dentry, Node};
+use crate::damage::Damage;
+use crate::runtime::{OpResult, Wait};
+use crate::writeback::record::Creation;
+
+const MAX_LINKS: u32 = 65_000;
+/// How often a rename may lose its first name before it asks for the whole directory.
+const MAX_FIRST_NAME_LOSSES: u32 = 2;
+const SET_GID: u16 = 0o2000;
+/// Deeper than any real tree. It only stops a walk round a cycle that a hostile client has made.
+const MAX_DEPTH: usize = 1 << 16;
+
+pub(super) fn create(
+    at: &mut Attempt<'_>,
+    damage: &mut Damage,
+    place: &Place,
+    perm: u16,
+    exclusive: bool,
+    truncate: bool,
+    mode: OpenMode,
+) -> OpResult<Created> {
+    damage.check_new_entry(place, false)?;
+    let Some(existing) = at.ensure_name(place)? else {
+        let found = create_inode(at, place, perm, &NewInode::File)?;
+        return Ok(Created {
+            found,
+            handle: at.wb.handles.open_file(found.stat.ino, Some(place.dir), mode),
+            mode,
+        });
+    };
+    // Another client created it after the kernel's lookup, so nobody has checked the caller's permission or
+    // followed a symlink. Unless the case is plain, the kernel must look again.
+    let caller = at.call.caller();
+    match existing.kind {
+        _ if exclusive => Err(FsError::Exists.into()),
+        Kind::Dir => Err(FsError::IsDir.into()),
+        Kind::File if may_read_and_write(caller, at.ensure_whole(existing.ino, Mode::Read)?.attr()) => {
+            at.wb.cache.set_parent(at.wb.rt, existing.ino, place.dir);
+            let Opened { stat, handle, mode } = files::open(at, damage, existing.ino, mode, truncate)?;
+            Ok(Created {
+                found: Found { stat, ttl: at.name_ttl_for_kernel(place, Some(Kind::File)) },
+                handle,
+                mode,
+            })
+        }
+        _ => Err(FsError::Stale.into()),
+    }
+}
+
+pub(super) fn make(
+    at: &mut Attempt<'_>,
+    damage: &mut Damage,
+    place: &Place,
+    perm: u16,
+    inode: &NewInode,
+) -> OpResult<Found> {
+    let is_dir = matches!(inode, NewInode::Dir);
+    damage.check_new_entry(place, is_dir)?;
+    if at.ensure_name(place)?.is_some() {
+        return Err(FsError::Exists.into());
+    }
+    if is_dir && is_shared(at, place.dir) {
+        mkdir_and_relocate(at, place, perm)
+    } else {
+        create_inode(at, place, perm, inode)
+    }
+}
+
+/// Whether others seem to create entries in a held directory too: it is split, was only just fetched, or was split a
+/// moment ago. The last case matters because whenever the other clients pause, one gets a shared parent whole.
+fn is_shared(at: &Attempt<'_>, dir: Ino) -> bool {
+    let node = &at.wb.cache[dir];
+    !node.holds(Mode::Write) || node.is_unchanged() || at.prefixes.is_shared_parent(dir)
+}
+
+/// A directory in a shared parent is likely to be the top of one job's tree, so it is moved to spread the load.
+fn mkdir_and_relocate(at: &mut Attempt<'_>, place: &Place, perm: u16) -> OpResult<Found> {
+    // Once it is created the call cannot start over, so its future home must be within reach first.
+    let shard = at.wb.cache[place.dir].home();
+    at.call.also_wake_on(Wait::Inode(place.dir));
+    at.call.also_wake_on(Wait::NumberTaken(shard));
+    let ino = at.wb.sessions.ensure_number(at.wb.rt, shard)?;
+    let home = txn::hashed_home(at.wb.sessions, ino);
+    at.wb.sessions.ensure_attached(at.wb.rt, home)?;
+    at.wb.has_space(home)?;
+    txn::ensure_can_begin(at, &[shard, home], &[])?;
+
+    let found = create_inode(at, place, perm, &NewInode::Dir)?;
+    if !at.wb.cache[place.dir].holds(Mode::Write) {
+        at.prefixes.note_shared_parent(place.dir);
+    }
+    txn::relocate(at, ino, Some(found.into()))?;
+    Ok(found)
+}
+
+/// `place` must be held and free.
+fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode) -> OpResult<Found> {
+    let (kind, size, link) = match inode {
+        NewInode::File => (Kind::File, 0, Bytes::new()),
+        NewInode::Dir => (Kind::Dir, 0, Bytes::new()),
+        NewInode::Symlink(link) if link.len() <= MAX_LINK_BYTES => {
+            (Kind::Symlink, link.len() as u64, link.clone())
+        }
+        NewInode::Symlink(_) | NewInode::Special { kind: Kind::File | Kind::Dir | Kind::Symlink, .. } => {
+            return Err(FsError::Invalid.into());
+        }
+        NewInode::Special { kind, device } => (*kind, *device, Bytes::new()),
+    };
+    let parent = &at.wb.cache[place.dir];
+    let (shard, time, should_relocate) =
+        (parent.home(), parent.next_change_time(at.wb.rt), is_about_to_fill(parent));
+    let settings = initial_settings(at.call.caller(), parent.attr(), kind, perm, size, at.wb.rt.wall_time());
+    at.wb.ensure_space(shard)?;
+    if should_relocate {
+        at.call.also_wake_on(Wait::Inode(place.dir));
+        txn::relocate(at, place.dir, None)?;
+    }
+    at.wb.ensure_credit(shard)?;
+    at.wb.sessions.ensure_number(at.wb.rt, shard)?;
+
+    let ino = at.wb.create(at.call.id(), shard, Creation { place, time, kind, settings, link });
+    at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
+    at.wb.flush_if_full(shard);
+    Ok(Found { stat: at.stat_for_kernel(ino), ttl: at.name_ttl_for_kernel(place, Some(kind)) })
+}
+
+/// Whether this is an empty directory that another client made, and that this one now has to itself.
+fn is_about_to_fill(dir: &Node) -> bool {
+    dir.is_unchanged() && dir.holds(Mode::Write) && dir.dir().is_some_and(|dir| dir.entries().is_empty())
+}
+
+fn initial_settings(
+    caller: Caller,
+    parent: &Attr,
+    kind: Kind,
+    perm: u16,
+    size: u64,
+    time: Timestamp,
+) -> Settings {
+    let inherits_group = parent.perm & SET_GID != 0;
+    let perm = perm & 0o7777 | if inherits_group && kind == Kind::Dir { SET_GID } else { 0 };
+    let gid = if inherits_group { parent.gid } else { caller.gid };
+    Settings { perm, uid: caller.uid, gid, size, atime: time, mtime: time, ctime: time }
+}
+
+fn may_read_and_write(caller: Caller, attr: &Attr) -> bool {
+    let needed = match caller {
+        Caller { uid: 0, .. } => 0,
+        Caller { uid, .. } if uid == attr.uid => 0o600,
+        Caller { gid, .. } if gid == attr.gid => 0o060,
+        _ => 0o066,
+    };
+    attr.perm & needed == needed
+}
+
+pub(super) fn link(at: &mut Attempt<'_>, damage: &mut Damage, ino: Ino, place: &Place) -> OpResult<Found> {
+    damage.check_new_entry(place, false)?;
+    damage.check_source(ino, None)?;
+    if at.ensure_name(place)?.is_some() {
+        return Err(FsError::Exists.into());
+    }
+    let time = change_time(at, place.dir);
+    let node = at.ensure_whole(ino, Mode::Write)?;
+    let (mut attr, version) = (*node.attr(), node.version());
+    match attr.nlink {
+        _ if node.is_dir() => return Err(FsError::NotPermitted.into()),
+        0 => return Err(FsError::NotFound.into()),
+        MAX_LINKS.. => return Err(FsError::TooManyLinks.into()),
+        _ => attr.linked(time),
+    }
+    let found = Found { stat: Stat { ino, attr, ttl: Duration::ZERO, version }, ttl: Duration::ZERO };
+    let change = Change::Link { place: place.clone(), target: Target { ino, kind: attr.kind }, time };
+    make_change(at, damage, change, found)?;
+    at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
+    Ok(found)
+}
+
+pub(super) fn remove(at: &mut Attempt<'_>, damage: &mut Damage, place: &Place, is_dir: bool) -> OpResult<()> {
+    damage.check_removal(place.dir, is_dir)?;
+    let target = at.ensure_name(place)?.ok_or(FsError::NotFound)?;
+    let removed = ensure_removable(at, place.dir, target, is_dir)?;
+    let change = Change::Unlink { place: place.clone(), removed, time: change_time(at, place.dir) };
+    make_change(at, damage, change, ())?;
+    at.read_ahead.on_removed();
+    Ok(())
+}
+
+fn ensure_removable(at: &mut Attempt<'_>, dir: Ino, target: Target, is_dir: bool) -> OpResult<Removal> {
+    if (target.kind == Kind::Dir) != is_dir {
+        return Err(if is_dir { FsError::NotDir } else { FsError::IsDir }.into());
+    }
+    at.read_ahead.on_reached(dir, target.ino);
+    if at.ensure_whole(target.ino, Mode::Write)?.dir().is_some_and(|dir| !dir.entries().is_empty()) {
+        return Err(FsError::NotEmpty.into());
+    }
+    Ok(Removal { target, retained: true })
+}
+
+pub(super) fn rename(
+    at: &mut Attempt<'_>,
+    damage: &mut Damage,
+    from: &Place,
+    to: &Place,
+    replace: bool,
+) -> OpResult<()> {
+    damage.check_new_entry(to, false)?;
+    // All clients take two names in the same order.
+    let (source, existing) = if (from.dir, &from.name) <= (to.dir, &to.name) {
+        ensure_names(at, from, to)?
+    } else {
+        ensure_names(at, to, from).map(|(existing, source)| (source, existing))?
+    };
+    let target = source.ok_or(FsError::NotFound)?;
+    damage.check_source(target.ino, Some(from))?;
+    damage.check_removal(from.dir, target.kind == Kind::Dir)?;
+    match existing {
+        Some(_) if !replace => return Err(FsError::Exists.into()),
+        Some(same) if same.ino == target.ino => return Ok(()),
+        _ => {}
+    }
+    let is_dir = target.kind == Kind::Dir;
+    let moves_dir = is_dir && from.dir != to.dir;
+    if moves_dir {
+        ensure_no_cycle(at, target.ino, from.dir, to.dir)?;
+    }
+    let replaced = existing.map(|old| ensure_removable(at, to.dir, old, is_dir)).transpose()?;
+    let home = at.ensure_whole(target.ino, Mode::Write)?.home();
+    if moves_dir {
+        // If an earlier move on another shard were lost, this one could close a cycle after all.
+        for shard in at.wb.sessions.shards().filter(|&shard| shard != home) {
+            at.wb.ensure_saved(shard, at.wb.stream(shard).last_dir_move())?;
+        }
+    }
+    let time = change_time(at, from.dir).max(change_time(at, to.dir));
+    make_change(at, damage, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time }, ())
+}
+
+/// Holding one name while waiting for another in the same directory could deadlock through the shard's queue, so the
+/// first is not held against a recall. A call that keeps losing it asks for the whole directory, in one query.
+fn ensure_names(at: &mut Attempt<'_>, first: &Place, second: &Place) -> OpResult<(Dentry, Dentry)> {
+    ensure_whole_after_losses(at, first, second)?;
+    let dentry = at.ensure_name(first);
+    let is_missing = dentry.is_err() && at.call.is_missing_a_right();
+    let retries = at.call.retries();
+    if std::mem::replace(&mut retries.has_first_name, dentry.is_ok()) && is_missing {
+        retries.first_name_losses += 1;
+        ensure_whole_after_losses(at, first, second)?;
+    }
+    Ok((dentry?, at.ensure_name(second)?))
+}
+
+fn ensure_whole_after_losses(at: &mut Attempt<'_>, first: &Place, second: &Place) -> OpResult<()> {
+    if first.dir == second.dir && at.call.retries().first_name_losses >= MAX_FIRST_NAME_LOSSES {
+        probe::reached("took a whole directory for a rename");
+        at.ensure_whole(first.dir, Mode::Write)?;
+    }
+    Ok(())
+}
+
+/// Makes sure that `to` is not in or below `moved`, whose parent is `from`.
+fn ensure_no_cycle(at: &mut Attempt<'_>, moved: Ino, from: Ino, to: Ino) -> OpResult<()> {
+    let mut above = to;
+    for _ in 0..MAX_DEPTH {
+        if above == moved {
+            break;
+        }
+        if above == from || above == Ino::ROOT {
+            return Ok(());
+        }
+        above = at.ensure_anchored(above)?;
+    }
+    Err(FsError::Invalid.into())
+}
+
+fn change_time(at: &Attempt<'_>, dir: Ino) -> Timestamp {
+    at.wb.cache[dir].next_change_time(at.wb.rt)
+}
+
+/// Makes a change for which every right is held. If it spans shards, the call blocks in a transaction, and ends with
+/// `result` when that commits.
+#[inline]
+fn make_change(
+    at: &mut Attempt<'_>,
+    damage: &mut Damage,
+    change: Change,
+    result: impl Into<Done>,
+) -> OpResult<()> {
+    let mut shards = SmallVec::<[ShardId; 4]>::new();
+    for home in effects(&change).map(|effect| at.wb.cache.home_of(effect.subject())) {
+        if !shards.contains(&home) {
+            shards.push(home);
+        }
+    }
+    if change.grows() {
+        shards.iter().try_for_each(|&shard| at.wb.ensure_space(shard))?;
+    }
+    shards.iter().try_for_each(|&shard| at.wb.ensure_credit(shard))?;
+    let &[shard] = &shards[..] else {
+        txn::ensure_can_begin(at, &shards, &Vec::from_iter(effects(&change).map(|effect| effect.subject())))?;
+        return Err(txn::begin(at, change, &shards, Some(result.into())).into());
+    };
+    let unlinked = change.unlinked();
+    at.wb.change(at.call.id(), shard, change);
+    if let Some(ino) = unlinked.filter(|&ino| at.wb.on_unlinked(ino)) {
+        damage.on_removed(ino);
+    }
+    at.wb.flush_if_full(shard);
+    Ok(())
+}

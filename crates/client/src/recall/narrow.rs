@@ -1,0 +1,108 @@
+//! Keeping what is saved within others' reach, while unsaved changes wait for the object store.
+//!
+//! One new file ties up the right on its whole directory. So once an upload is slow, the client trades that right
+//! for one on the range of all names. The shard then recalls a name at a time, and gets the whole gap between the
+//! nearest two that waiting records use. So the range never has many more pieces than there are such names.
+
+use deputy_namespace::{Effect, effects};
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Ino, Mode, Name, NameRange, RecallKind, Record, Seq, Span, TxnId};
+
+use super::open::OpenRecall;
+use crate::runtime::Wait;
+use crate::stream::SLOW_UPLOAD;
+use crate::txn::Txns;
+use crate::writeback::Writeback;
+
+/// Does what it can for a recall that is waiting for an upload. Returns whether it has narrowed the right on a whole
+/// directory, which voids every recall of that.
+pub(super) fn try_narrowing(wb: &mut Writeback<'_>, txns: &Txns, open: &mut OpenRecall) -> bool {
+    let (shard, ino, kind) = (open.shard, open.recall.ino, open.recall.kind);
+    let (Some(node), Some(upload)) = (wb.cache.get_from(shard, ino), wb.stream(shard).oldest_upload()) else {
+        return false;
+    };
+    let (is_dir, is_split) = (node.is_dir(), !node.name_rights().is_empty());
+    let is_whole_in_way =
+        node.holds(Mode::Write) || node.holds(Mode::Read) && is_split && kind == RecallKind::Revoke;
+    if wb.rt.now() < upload.began + SLOW_UPLOAD {
+        wb.rt.set_timer(upload.began + SLOW_UPLOAD);
+        return false;
+    }
+    if std::mem::replace(&mut open.has_tried_narrowing, true) || probe::planted(Bug::AnswerBehindStore) {
+        return false;
+    }
+    wb.flush(shard);
+    let uses = Uses::of(ino, wb.stream(shard).unready_records());
+    // The shard can learn their outcomes from the coordinators, and then they need no rights.
+    uses.finishes.iter().for_each(|&txn| wb.append(shard).hand_back(Record::Doubt { txn }));
+
+    let is_free = match &open.recall.span {
+        _ if uses.changes_itself && (!is_dir || is_whole_in_way) => false,
+        _ if !is_dir => {
+            wb.cache.node_mut(ino).note_dependent(Seq(0));
+            true
+        }
+        _ if is_whole_in_way && !txns.changes_whole(ino) => {
+            probe::reached("narrowed a right while an upload was slow");
+            wb.narrow(ino);
+            return true;
+        }
+        Span::Names(range) if !is_whole_in_way => {
+            let gap = uses.gap_around(&range.start);
+            if kind != RecallKind::Flush
+                && wb.cache.split_off(ino, &range.start, gap.as_ref().unwrap_or(range), gap.is_some())
+            {
+                probe::reached("cut a name out of a range");
+            }
+            gap.is_some()
+        }
+        _ => false,
+    };
+    open.flushed.iter_mut().filter(|_| is_free).for_each(|flushed| flushed.under_the_right = Seq(0));
+    // The rest of a range that was split may be changed again, and the recall gets another look.
+    wb.rt.waiters_mut().wake(Wait::Recall(ino));
+    wb.rt.set_timer(wb.rt.now());
+    false
+}
+
+/// What the records that are waiting for the object store do to one inode.
+#[derive(Default)]
+struct Uses {
+    changes_itself: bool,
+    names: Vec<Name>,
+    /// The transactions that they finish, whichever inodes those are about.
+    finishes: Vec<TxnId>,
+}
+
+impl Uses {
+    fn of(ino: Ino, records: impl Iterator<Item = Record>) -> Uses {
+        let mut uses = Uses::default();
+        for record in records {
+            match record {
+                Record::Create { place, .. } if place.dir == ino => uses.names.push(place.name),
+                Record::Create { target, .. } => uses.changes_itself |= target.ino == ino,
+                Record::Update { ino: updated, .. } => uses.changes_itself |= updated == ino,
+                Record::Change(change) | Record::Prepare { change, .. } | Record::Commit { change, .. } => {
+                    effects(&change).filter(|it| it.subject() == ino).for_each(|effect| match effect {
+                        Effect::Entry { place, .. } => uses.names.push(place.name.clone()),
+                        _ => uses.changes_itself = true,
+                    })
+                }
+                Record::Finish { txn, .. } => uses.finishes.push(txn),
+                _ => {}
+            }
+        }
+        uses
+    }
+
+    /// The widest range around `name` in which no name is used. `None` if `name` itself is.
+    fn gap_around(&self, name: &Name) -> Option<NameRange> {
+        let (all, used) = (NameRange::all(), self.names.iter());
+        let below = used.clone().filter(|&it| it < name).max();
+        let above = used.filter(|&it| it >= name).min();
+        (!self.changes_itself && above != Some(name)).then(|| NameRange {
+            start: below.map_or(all.start, |below| NameRange::only(below).end),
+            end: above.cloned().unwrap_or(all.end),
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! The recalls and inquiries that have not been answered.
+
+use deputy_proto::{Ino, Inquiry, Instant, Name, Progress, Recall, RecallKind, Seq, ShardId};
+
+use crate::cache::Node;
+use crate::runtime::{Runtime, Wait};
+use crate::session::Sessions;
+use crate::txn::Txn;
+
+#[derive(Default)]
+pub(crate) struct Recalls {
+    /// Oldest first, and each once, though a shard repeats them after a reconnect.
+    pub(super) open: Vec<OpenRecall>,
+    pub(super) inquiries: Vec<OpenInquiry>,
+}
+
+pub(super) struct OpenInquiry {
+    pub(super) shard: ShardId,
+    pub(super) inquiry: Inquiry,
+    pub(super) since: Instant,
+}
+
+pub(super) struct OpenRecall {
+    pub(super) shard: ShardId,
+    /// Its `also` has only what this client has agreed to give up.
+    pub(super) recall: Recall,
+    pub(super) since: Instant,
+    /// Set once the work that preceded it has been flushed.
+    pub(super) flushed: Option<Flushed>,
+    /// It is waiting for a batch that is not ready.
+    pub(super) awaits_upload: bool,
+    pub(super) has_tried_narrowing: bool,
+}
+
+/// The last batches, as of the first flush for a recall.
+#[derive(Clone, Copy)]
+pub(super) struct Flushed {
+    pub(super) with_any_work: Seq,
+    pub(super) under_the_right: Seq,
+}
+
+impl Recalls {
+    /// Returns false if it is a repeat.
+    pub(super) fn add(&mut self, rt: &mut Runtime, shard: ShardId, recall: Recall) -> bool {
+        if self.open.iter().any(|known| (known.shard, known.recall.id) == (shard, recall.id)) {
+            return false;
+        }
+        rt.waiters_mut().wake(Wait::Recall(recall.ino));
+        let since = rt.now();
+        self.open.push(OpenRecall {
+            shard,
+            recall,
+            since,
+            flushed: None,
+            awaits_upload: false,
+            has_tried_narrowing: false,
+        });
+        true
+    }
+
+    pub(crate) fn add_inquiry(&mut self, rt: &mut Runtime, shard: ShardId, inquiry: Inquiry) {
+        if !self.inquiries.iter().any(|known| (known.shard, known.inquiry) == (shard, inquiry)) {
+            self.inquiries.push(OpenInquiry { shard, inquiry, since: rt.now() });
+            rt.waiters_mut().wake(Wait::Inquiry);
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.open.is_empty() && self.inquiries.is_empty()
+    }
+
+    pub(crate) fn on_session_end(&mut self, shard: ShardId) {
+        self.open.retain(|open| open.shard != shard);
+        self.inquiries.retain(|open| open.shard != shard);
+    }
+
+    /// What a renewal tells `shard`.
+    pub(crate) fn progress(&self, shard: ShardId, sessions: &Sessions, now: Instant) -> Progress {
+        let (stream, open) =
+            (sessions[shard].stream(), || self.open.iter().filter(|open| open.shard == shard));
+        // An inquiry stays open only for an upload, which may be in any stream.
+        let has_inquiry = self.inquiries.iter().any(|open| open.shard == shard);
+        let for_recall = stream.oldest_upload().filter(|_| open().any(|open| open.awaits_upload));
+        if let Some(upload) = for_recall.or_else(|| has_inquiry.then(|| sessions.oldest_upload())?) {
+            Progress::Uploading { age: now.since(upload.began), bytes: upload.bytes }
+        } else if has_inquiry || open().next().is_some() || stream.has_unsaved_recall_ack() {
+            Progress::Answering
+        } else {
+            Progress::Done
+        }
+    }
+
+    /// Whether a change to `ino`, or to `name` in it, would further delay a recall that is waiting for an upload.
+    #[inline]
+    pub(crate) fn blocks_change<'a>(
+        &self,
+        ino: Ino,
+        name: Option<&Name>,
+        node: impl Fn() -> &'a Node,
+    ) -> bool {
+        self.taking(ino).filter(|open| open.awaits_upload).any(|open| match name {
+            Some(name) if node().whole().is_none() => {
+                node().name_rights_in(&open.recall.span).any(|right| right.range().contains(name))
+            }
+            _ => true,
+        })
+    }
+
+    /// When the oldest open recall that takes a right on `ino` arrived.
+    pub(crate) fn recalled_since(&self, ino: Ino) -> Option<Instant> {
+        self.taking(ino).next().map(|open| open.since)
+    }
+
+    /// When `txn` must abort, unless it can commit by then.
+    pub(crate) fn abort_deadline(&self, txn: &Txn) -> Option<Instant> {
+        if self.inquiries.iter().any(|open| open.inquiry.txn == Some(txn.id().number)) {
+            return Some(Instant::default());
+        }
+        txn.inodes().filter_map(|ino| self.recalled_since(ino)).min().map(|since| since + txn.max_hold())
+    }
+
+    /// A flush recall takes nothing that the client wants to keep.
+    fn taking(&self, ino: Ino) -> impl Iterator<Item = &OpenRecall> {
+        self.open.iter().filter(move |open| open.recall.ino == ino && open.recall.kind > RecallKind::Flush)
+    }
+}

@@ -1,0 +1,281 @@
+//! Taking recalls from their arrival to their answer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Ino, Instant, Recall, RecallKind, Record, Seq, ShardId, Span};
+
+use super::give_up::{GiveUp, last_dependent_batch};
+use super::narrow::try_narrowing;
+use super::open::{Flushed, OpenInquiry, OpenRecall, Recalls};
+use crate::cache::Node;
+use crate::calls::Calls;
+use crate::predict::Prefixes;
+use crate::runtime::Wait;
+use crate::txn::{Phase, Txn, Txns};
+use crate::writeback::Writeback;
+
+/// A writer that has left an inode alone for this long gives it to a reader.
+const IDLE: Duration = Duration::from_millis(100);
+/// The same, if it has done that before and then needed it back.
+const IDLE_AGAIN: Duration = Duration::from_secs(1);
+/// A reader on a fast network could ask hundreds of times in [`IDLE`]. So a client that has done no work through
+/// this many recalls counts as idle at once.
+const IDLE_RECALLS: u32 = 16;
+
+pub(crate) struct Responder<'a> {
+    wb: Writeback<'a>,
+    txns: &'a mut Txns,
+    calls: &'a Calls,
+    prefixes: &'a mut Prefixes,
+}
+
+enum Readiness {
+    Blocked,
+    Ready,
+    /// The right has been narrowed, and the shard will recall what it still needs.
+    Void,
+}
+
+impl<'a> Responder<'a> {
+    pub(crate) fn new(
+        wb: Writeback<'a>,
+        txns: &'a mut Txns,
+        calls: &'a Calls,
+        prefixes: &'a mut Prefixes,
+    ) -> Self {
+        Responder { wb, txns, calls, prefixes }
+    }
+
+    pub(crate) fn on_recall(&mut self, recalls: &mut Recalls, shard: ShardId, mut recall: Recall) {
+        let kind = recall.kind;
+        recall.also.retain(|&ino| self.can_spare(shard, ino, kind));
+        if recalls.add(self.wb.rt, shard, recall) {
+            let unsaved = self.wb.stream(shard).unsaved_records() as u64;
+            let counters = self.wb.rt.counters_mut();
+            (counters.recalls, counters.unsaved_at_last_recall) = (counters.recalls + 1, unsaved);
+        }
+    }
+
+    /// Answers every recall and inquiry that nothing holds up any more.
+    pub(crate) fn answer_ready(&mut self, recalls: &mut Recalls) {
+        let mut answered = Vec::new();
+        let mut unexamined = VecDeque::from(std::mem::take(&mut recalls.open));
+        while let Some(mut open) = unexamined.pop_front() {
+            let (shard, ino) = (open.shard, open.recall.ino);
+            match self.prepare(&mut open) {
+                Readiness::Blocked => {
+                    self.wb.sessions[shard].renew_soon(self.wb.rt, open.since);
+                    recalls.open.push(open);
+                    continue;
+                }
+                Readiness::Ready => self.answer(&open),
+                Readiness::Void => {
+                    let is_other = |other: &OpenRecall| (other.shard, other.recall.ino) != (shard, ino);
+                    unexamined.retain(is_other);
+                    recalls.open.retain(is_other);
+                }
+            }
+            self.wb.rt.waiters_mut().wake(Wait::Recall(ino));
+            answered.push(shard);
+        }
+        let inquiries = recalls.inquiries.extract_if(.., |open| self.answer_inquiry(open));
+        answered.extend(inquiries.map(|open| open.shard));
+        answered.into_iter().for_each(|shard| self.wb.flush_handback(shard));
+    }
+
+    /// Returns false if the answer must wait for an upload.
+    fn answer_inquiry(&mut self, &OpenInquiry { shard, inquiry, since }: &OpenInquiry) -> bool {
+        let has_unready_commit =
+            |txn: &Txn| matches!(txn.phase(), Phase::Committing(seq) if !self.wb.stream(shard).is_ready(seq));
+        let must_wait = match inquiry.txn {
+            // The answer must not overtake the commit that the shard asks about.
+            Some(number) => self.txns.iter().any(|txn| txn.id().number == number && has_unready_commit(txn)),
+            // A lock is wanted. It can't move before what was written under it is saved, so a holder that
+            // can't upload is no better than a dead one.
+            None => self.wb.sessions.oldest_upload().is_some_and(|upload| upload.began <= since),
+        };
+        if must_wait {
+            self.wb.sessions[shard].renew_soon(self.wb.rt, since);
+            return false;
+        }
+        self.wb.append(shard).hand_back(Record::RecallAck { recall: inquiry.id, is_complete: false });
+        true
+    }
+
+    /// Starts whatever must happen before the answer, and says whether all of it has.
+    fn prepare(&mut self, open: &mut OpenRecall) -> Readiness {
+        if self.is_held_by_txn(open) {
+            probe::reached("held a recall for a transaction");
+            return Readiness::Blocked;
+        }
+        let now = self.wb.rt.now();
+        let hold = self.calls.hold_on(open.recall.ino, open.recall.kind, open.since);
+        if !hold.is_zero() {
+            probe::reached("held a recall for a waiting call");
+        }
+        if open.since + hold <= now {
+            self.flush_for(open);
+        }
+        let ready_at = (open.since + hold).max(self.purge_for(open));
+        if ready_at > now {
+            self.wb.rt.set_timer(ready_at);
+            return Readiness::Blocked;
+        }
+        open.awaits_upload = !self.wb.stream(open.shard).is_ready(self.batch_to_follow(open));
+        if !open.awaits_upload {
+            Readiness::Ready
+        } else if try_narrowing(&mut self.wb, self.txns, open) {
+            Readiness::Void
+        } else {
+            Readiness::Blocked
+        }
+    }
+
+    /// A transaction that is slow to prepare aborts by itself. One that is slow to commit cannot, so its rights go
+    /// back anyway, and their shard learns the outcome from the coordinator.
+    fn is_held_by_txn(&mut self, open: &OpenRecall) -> bool {
+        let Some(txn) = self.txns.involving_mut(open.recall.ino) else { return false };
+        let deadline = open.since + txn.max_hold();
+        match txn.phase() {
+            // Nothing has happened yet, so there is nothing to flush.
+            Phase::Preparing if open.recall.kind == RecallKind::Flush => false,
+            Phase::Committing(_) if self.wb.rt.now() >= deadline => {
+                if txn.put_in_doubt(open.shard) {
+                    probe::reached("left a transaction in doubt for a recall");
+                    self.wb.append(open.shard).hand_back(Record::Doubt { txn: txn.id() });
+                }
+                false
+            }
+            _ => {
+                self.wb.rt.set_timer(deadline);
+                true
+            }
+        }
+    }
+
+    fn flush_for(&mut self, open: &mut OpenRecall) {
+        if open.flushed.is_none() || self.batch_to_follow(open) == self.wb.stream(open.shard).open_seq() {
+            self.wb.flush(open.shard);
+        }
+        if open.flushed.is_none() {
+            let with_any_work = self.wb.stream(open.shard).last_work();
+            open.flushed = Some(Flushed { with_any_work, under_the_right: self.batch_to_follow(open) });
+        }
+    }
+
+    /// Purges what the kernel has cached under the rights that will go. Returns when all that expires by itself.
+    fn purge_for(&mut self, open: &OpenRecall) -> Instant {
+        let mut latest = Instant::default();
+        for ino in inodes_of(&open.recall) {
+            let Some(node) = self.wb.cache.get(ino) else { continue };
+            let expiry = self.decide(open, ino).kernel_expiry(node, &open.recall.span);
+            if expiry > self.wb.rt.now() {
+                self.wb.cache.begin_purge(self.wb.rt, ino);
+                latest = latest.max(expiry);
+            }
+        }
+        latest
+    }
+
+    /// The last batch that must reach the shard before the answer. For a flush recall that covers what was done under
+    /// the right before the recall came. For the others it covers all that has been done under the right.
+    fn batch_to_follow(&self, open: &OpenRecall) -> Seq {
+        let (recall, stream) = (&open.recall, self.wb.stream(open.shard));
+        if let (RecallKind::Flush, Some(flushed)) = (recall.kind, open.flushed) {
+            return flushed.under_the_right;
+        }
+        let releasing = |span| stream.last_batch_releasing(recall.ino, span);
+        match self.wb.cache.get_from(open.shard, recall.ino) {
+            _ if probe::planted(Bug::AnswerBehindStore) => stream.last_work().max(releasing(&recall.span)),
+            Some(node) => last_dependent_batch(node, recall).max(releasing(&recall.span)),
+            None => releasing(&Span::Whole),
+        }
+    }
+
+    fn answer(&mut self, open: &OpenRecall) {
+        let (now, shard, recall) = (self.wb.rt.now(), open.shard, &open.recall);
+        // Decided all at once, since giving up a directory would change whether its files seem idle.
+        let decisions: Vec<(Ino, GiveUp)> =
+            inodes_of(recall).map(|ino| (ino, self.decide(open, ino))).collect();
+        if !self.wb.cache.contains(recall.ino) {
+            // The shard believes in a right that never arrived, or has not seen it released yet.
+            self.wb.release_uncached(shard, recall.ino);
+        }
+        if let (RecallKind::Revoke, Span::Names(range)) = (recall.kind, &recall.span) {
+            self.prefixes.note_conflict(recall.ino, &range.start, now);
+        }
+        for (ino, give_up) in decisions {
+            match give_up {
+                _ if !self.wb.cache.contains(ino) => {}
+                GiveUp::Nothing => {}
+                GiveUp::Writing => self.wb.downgrade(ino),
+                GiveUp::Names(mode) => {
+                    self.wb
+                        .release_names(ino, |_, right| right.mode() >= mode && right.overlaps(&recall.span));
+                }
+                GiveUp::Everything => self.wb.release(ino),
+            }
+            self.wb.cache.end_purge(ino, now);
+            self.wb.flush_if_full(shard);
+        }
+        let stream = self.wb.append(shard);
+        stream.ack_recall(recall, open.flushed.is_some_and(|flushed| stream.is_ready(flushed.with_any_work)));
+    }
+}
+
+/// Policy: what to give up beyond what the recall demands.
+impl Responder<'_> {
+    fn decide(&self, open: &OpenRecall, ino: Ino) -> GiveUp {
+        let Some(node) = self.wb.cache.get_from(open.shard, ino) else { return GiveUp::Nothing };
+        let (recall, is_target) = (&open.recall, ino == open.recall.ino);
+        let give_up =
+            if is_target { GiveUp::of_target(node, recall) } else { GiveUp::of_whole(node, recall.kind) };
+        let is_in_use = || {
+            self.txns.involves(ino)
+                || self.calls.needs(ino)
+                || !self.wb.stream(open.shard).is_ready(node.last_batch())
+        };
+        let keeps = match recall.kind {
+            // A flush recall must cost the holder nothing: not a right that it is using, nor a purge.
+            RecallKind::Flush => {
+                !self.is_done_writing(node)
+                    || give_up.kernel_expiry(node, &recall.span) > self.wb.rt.now()
+                    || is_in_use()
+            }
+            RecallKind::Downgrade | RecallKind::Revoke => !is_target && is_in_use(),
+        };
+        if keeps { GiveUp::Nothing } else { give_up }
+    }
+
+    /// Whether to give up an inode in a recall's `also`.
+    fn can_spare(&self, shard: ShardId, ino: Ino, kind: RecallKind) -> bool {
+        let Some(node) = self.wb.cache.get_from(shard, ino) else { return false };
+        let is_being_read = || {
+            self.wb.rt.now().since(node.used_at()) < self.idle_after(shard)
+                || self.wb.handles.is_open(ino)
+                || self.wb.rt.waiters().has_waiter_on(ino)
+        };
+        self.is_done_writing(node) && !(kind == RecallKind::Revoke && is_being_read())
+    }
+
+    /// A file counts as busy for as long as its directory is: whoever created it may well remove it.
+    fn is_done_writing(&self, node: &Node) -> bool {
+        let is_idle = |node: &Node| {
+            let idle_after = if node.was_regained() { IDLE_AGAIN } else { self.idle_after(node.home()) };
+            self.wb.rt.now().since(node.changed_at()) >= idle_after
+        };
+        let dir = node.parent().filter(|_| !node.is_dir()).and_then(|parent| self.wb.cache.get(parent));
+        is_idle(node) && dir.is_none_or(is_idle)
+    }
+
+    fn idle_after(&self, shard: ShardId) -> Duration {
+        let has_stopped = self.wb.stream(shard).recalls_since_work() >= IDLE_RECALLS && self.calls.is_empty();
+        if has_stopped { Duration::ZERO } else { IDLE }
+    }
+}
+
+fn inodes_of(recall: &Recall) -> impl Iterator<Item = Ino> {
+    [recall.ino].into_iter().chain(recall.also.iter().copied())
+}

@@ -1,0 +1,131 @@
+//! Giving back, unasked, the rights that are no longer used. That bounds the cache, and lets a directory that
+//! was shared for a while be granted whole again.
+
+use std::time::Duration;
+
+use deputy_proto::probe;
+use deputy_proto::{Ino, Instant};
+
+use crate::cache::NameRight;
+use crate::predict::Prefixes;
+use crate::runtime::Runtime;
+use crate::txn::Txns;
+use crate::writeback::Writeback;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+/// A right on names goes back after this long unused.
+const NAMES_IDLE: Duration = Duration::from_secs(2);
+/// A prefix that is still in use in other directories stays this long. Nobody else wants it.
+const PREFIX_IDLE: Duration = Duration::from_secs(20);
+/// An orphan goes back after this long unused, by when the kernel should have forgotten it.
+const ORPHAN_IDLE: Duration = Duration::from_secs(10);
+/// With more rights on names than this in one directory, the older half goes back at once.
+const MAX_NAME_RIGHTS: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Reclaimer {
+    due: Instant,
+}
+
+impl Reclaimer {
+    pub(crate) fn set_timer(&self, rt: &mut Runtime) {
+        rt.set_timer(self.due.max(rt.now()));
+    }
+
+    pub(crate) fn on_timer(&mut self, wb: &mut Writeback<'_>, txns: &Txns, prefixes: &mut Prefixes) {
+        let now = wb.rt.now();
+        if wb.sessions.is_closing() || !wb.sessions.is_any_open() {
+            return;
+        }
+        if now >= self.due {
+            self.due = now + INTERVAL;
+            prefixes.forget_unused(now, |dir| wb.rt.waiters().has_waiter_on(dir));
+            for dir in wb.cache.split_dirs_due(now, now + NAMES_IDLE / 2) {
+                release_idle_names(wb, txns, prefixes, dir);
+            }
+            release_idle_orphans(wb, txns);
+            shrink_cache(wb, txns);
+        }
+        self.set_timer(wb.rt);
+    }
+}
+
+/// Keeps a client that takes one name after another from piling them up. Call after each grant.
+pub(crate) fn limit_name_rights(wb: &mut Writeback<'_>, txns: &Txns, dir: Ino) {
+    let Some(node) = wb.cache.get(dir).filter(|node| node.name_rights().len() > MAX_NAME_RIGHTS) else {
+        return;
+    };
+    if txns.involves(dir) {
+        return;
+    }
+    let (shard, mut used) = (node.home(), Vec::from_iter(node.name_rights().iter().map(NameRight::used_at)));
+    let (_, &mut cutoff, _) = used.select_nth_unstable(MAX_NAME_RIGHTS / 2);
+    wb.release_names(dir, |rt, right| {
+        right.used_at() < cutoff && right.range().is_single() && !is_referenced(rt, dir, right)
+    });
+    wb.flush_if_full(shard);
+}
+
+/// Whether the kernel or a waiting call depends on it.
+fn is_referenced(rt: &Runtime, dir: Ino, right: &NameRight) -> bool {
+    right.kernel_expiry() > rt.now() || rt.waiters().has_waiter_on_names(dir, right.range())
+}
+
+fn may_release(wb: &Writeback<'_>, txns: &Txns, ino: Ino) -> bool {
+    let node = &wb.cache[ino];
+    node.kernel_expiry() <= wb.rt.now()
+        && wb.stream(node.home()).is_ready(node.last_batch())
+        && !wb.handles.is_open(ino)
+        && !txns.involves(ino)
+        && !wb.rt.waiters().has_waiter_on(ino)
+}
+
+fn release_idle_names(wb: &mut Writeback<'_>, txns: &Txns, prefixes: &Prefixes, dir: Ino) {
+    let (now, node) = (wb.rt.now(), &wb.cache[dir]);
+    let shard = node.home();
+    let is_idle = |right: &NameRight| {
+        let unused_for = now.since(right.used_at());
+        let is_used_elsewhere =
+            || prefixes.last_use(right.range()).is_some_and(|at| now.since(at) < NAMES_IDLE);
+        unused_for >= NAMES_IDLE
+            && (unused_for >= PREFIX_IDLE || !is_used_elsewhere())
+            && wb.stream(shard).is_ready(right.last_batch())
+            && !is_referenced(wb.rt, dir, right)
+    };
+    let idle: Vec<bool> = node.name_rights().iter().map(is_idle).collect();
+    if node.whole().is_none() && !idle.contains(&false) {
+        if may_release(wb, txns, dir) {
+            wb.release(dir);
+        }
+    } else if !txns.involves(dir) {
+        let mut idle = idle.into_iter();
+        wb.release_names(dir, |_, _| idle.next() == Some(true));
+    }
+    wb.flush_if_full(shard);
+}
+
+fn release_idle_orphans(wb: &mut Writeback<'_>, txns: &Txns) {
+    let is_idle =
+        |&ino: &Ino| wb.rt.now().since(wb.cache[ino].used_at()) >= ORPHAN_IDLE && may_release(wb, txns, ino);
+    for ino in wb.cache.orphans().filter(is_idle).collect::<Vec<_>>() {
+        wb.release_orphan(ino);
+    }
+}
+
+/// Releases the least recently used nodes, if the cache is over its limit.
+fn shrink_cache(wb: &mut Writeback<'_>, txns: &Txns) {
+    let mut excess = wb.cache.excess_weight();
+    if excess == 0 {
+        return;
+    }
+    probe::reached("shrank the cache");
+    for ino in wb.cache.least_recently_used() {
+        if excess > 0 && may_release(wb, txns, ino) {
+            let shard = wb.cache[ino].home();
+            excess = excess.saturating_sub(wb.cache[ino].weight());
+            wb.release(ino);
+            wb.flush_if_full(shard);
+        }
+    }
+    wb.cache.recount();
+}

@@ -1,0 +1,75 @@
+//! What every part of the core shares: the time, the timer, outgoing events, counters and wake-ups.
+
+mod wait;
+mod wait_queue;
+
+use std::collections::VecDeque;
+
+use deputy_proto::{Instant, Timestamp};
+
+pub(crate) use self::wait::{OpError, OpResult, Wait};
+pub(crate) use self::wait_queue::{Ticket, WaitQueue};
+use crate::api::{Counters, Event, Now};
+
+#[derive(Default)]
+pub(crate) struct Runtime {
+    /// The time of the input that is being handled.
+    now: Now,
+    deadline: Option<Instant>,
+    events: VecDeque<Event>,
+    waiters: WaitQueue,
+    counters: Counters,
+}
+
+impl Runtime {
+    pub(crate) fn now(&self) -> Instant {
+        self.now.instant
+    }
+
+    pub(crate) fn wall_time(&self) -> Timestamp {
+        self.now.wall
+    }
+
+    pub(crate) fn set_now(&mut self, now: Now) {
+        self.now = now;
+    }
+
+    /// Makes the timer fire no later than `at`. Only the earliest request is kept, so each time that the timer fires,
+    /// every part must ask again for what it still needs.
+    pub(crate) fn set_timer(&mut self, at: Instant) {
+        self.deadline = Some(self.deadline.map_or(at, |deadline| deadline.min(at)));
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    /// Forgets all requests for the timer, and wakes the calls whose time has come.
+    pub(crate) fn on_timer(&mut self) {
+        self.deadline = self.waiters.wake_due(self.now.instant);
+    }
+
+    pub(crate) fn emit(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    pub(crate) fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub(crate) fn waiters(&self) -> &WaitQueue {
+        &self.waiters
+    }
+
+    pub(crate) fn waiters_mut(&mut self) -> &mut WaitQueue {
+        &mut self.waiters
+    }
+
+    pub(crate) fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    pub(crate) fn counters_mut(&mut self) -> &mut Counters {
+        &mut self.counters
+    }
+}

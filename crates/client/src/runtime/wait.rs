@@ -1,0 +1,58 @@
+//! What a call can wait for.
+
+use deputy_proto::{Ino, Instant, QueryId, Seq, ShardId};
+
+use crate::api::FsError;
+
+/// Something that must happen before a call is worth retrying. The part that makes it happen wakes the call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Wait {
+    /// The shard's leader welcomes this client.
+    Attach(ShardId),
+    /// The lease is renewed.
+    Lease(ShardId),
+    /// The shard saves this batch.
+    Saved(ShardId, Seq),
+    /// The shard confirms any batch or handback, or restates the credit and the window.
+    Confirmation(ShardId),
+    /// Any pack reaches the object store.
+    Upload,
+    /// Another call takes the next of the shard's inode numbers.
+    NumberTaken(ShardId),
+    /// The query is answered, or is void because its link has failed.
+    Answer(QueryId),
+    /// There is room for another query.
+    QuerySlot,
+    /// The cached inode changes, a right on it comes or goes, or a transaction on it ends.
+    Inode(Ino),
+    /// A recall of the inode arrives, stops holding up changes, or is answered.
+    Recall(Ino),
+    /// An unlock that was waiting for a batch is sent.
+    Unlock,
+    /// A coordinator asks about a transaction.
+    Inquiry,
+    /// Any transaction ends.
+    TxnEnd,
+    Time(Instant),
+}
+
+/// Why an attempt at an operation did not produce a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum OpError {
+    Failed(FsError),
+    WouldBlock(Wait),
+}
+
+pub(crate) type OpResult<T> = Result<T, OpError>;
+
+impl From<FsError> for OpError {
+    fn from(error: FsError) -> OpError {
+        OpError::Failed(error)
+    }
+}
+
+impl From<Wait> for OpError {
+    fn from(wait: Wait) -> OpError {
+        OpError::WouldBlock(wait)
+    }
+}

@@ -1,0 +1,217 @@
+//! Finding one shard's leader, and noticing when it has gone.
+//!
+//! A client must find a new leader within the recall timeout, however many servers hang. So it soon moves on from
+//! a silent server to the next. It still accepts a late welcome from the first, which may merely be a slow leader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deputy_proto::{Instant, ServerId};
+
+/// How long a server may take over a request that it normally answers at once. It backs off while no server
+/// answers, because many clients that keep reconnecting would only add to an overload.
+const MIN_TIMEOUT: Duration = Duration::from_millis(1000);
+const MAX_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long to wait for a welcome before trying the next server too.
+const HELLO_TIMEOUT: Duration = Duration::from_millis(300);
+/// The backoff between servers while none leads.
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
+
+pub(super) struct Link {
+    server: ServerId,
+    state: LinkState,
+    /// Servers tried since the last welcome.
+    attempts: u32,
+    timeout: Duration,
+    /// Hellos are told apart by when they were sent, so no two may share a time.
+    last_hello: Instant,
+    /// The latest hello to each server that has not replied, since the last welcome.
+    unanswered: Vec<Hello>,
+    /// Since when each server has left hellos unanswered, on this connection or earlier ones.
+    silent_since: BTreeMap<ServerId, Instant>,
+}
+
+struct Hello {
+    server: ServerId,
+    sent: Instant,
+    /// When it was sent, or when the server last said that its answer is delayed.
+    awaited_since: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LinkState {
+    /// Nothing needs this shard.
+    Idle,
+    Backoff {
+        until: Instant,
+    },
+    Connecting {
+        since: Instant,
+    },
+    /// The leader has welcomed this client.
+    Attached {
+        reply_due_since: Option<Instant>,
+    },
+}
+
+impl Link {
+    pub(super) fn new(server: ServerId) -> Link {
+        Link {
+            server,
+            state: LinkState::Idle,
+            attempts: 0,
+            timeout: MIN_TIMEOUT,
+            last_hello: Instant::default(),
+            unanswered: Vec::new(),
+            silent_since: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn server(&self) -> ServerId {
+        self.server
+    }
+
+    pub(super) fn state(&self) -> LinkState {
+        self.state
+    }
+
+    pub(super) fn is_attached(&self) -> bool {
+        matches!(self.state, LinkState::Attached { .. })
+    }
+
+    pub(super) fn is_using(&self, server: ServerId) -> bool {
+        self.server == server
+            && matches!(self.state, LinkState::Connecting { .. } | LinkState::Attached { .. })
+    }
+
+    /// Returns the time to put in a hello, unless the last one to this server may still be answered.
+    pub(super) fn connect(&mut self, now: Instant) -> Option<Instant> {
+        self.state = LinkState::Connecting { since: now };
+        self.silent_since.entry(self.server).or_insert(now);
+        match self.unanswered.iter().find(|hello| hello.server == self.server) {
+            Some(hello) if now < hello.awaited_since + self.timeout => return None,
+            Some(_) => self.lengthen_timeout(),
+            None => {}
+        }
+        self.forget_hello(self.server);
+        self.last_hello = now.max(Instant(self.last_hello.0 + 1));
+        self.unanswered.push(Hello { server: self.server, sent: self.last_hello, awaited_since: now });
+        Some(self.last_hello)
+    }
+
+    pub(super) fn awaits_welcome(&self, server: ServerId, sent: Instant) -> bool {
+        self.unanswered.iter().any(|hello| (hello.server, hello.sent) == (server, sent))
+    }
+
+    pub(super) fn forget_hello(&mut self, server: ServerId) {
+        self.unanswered.retain(|hello| hello.server != server);
+    }
+
+    /// `server` is working on its reply. Another hello would void the welcome that it may be preparing.
+    pub(super) fn on_delayed(&mut self, server: ServerId, now: Instant) {
+        if let Some(hello) = self.unanswered.iter_mut().find(|hello| hello.server == server) {
+            hello.awaited_since = now;
+        }
+        self.silent_since.remove(&server);
+        if self.is_using(server) {
+            self.on_reply();
+        }
+    }
+
+    /// `server` has named `leader`. Returns whether this client is stranded: that leader has been silent for much
+    /// longer than `server` took to answer, so the client's own network is not at fault.
+    pub(super) fn on_not_leader(&mut self, server: ServerId, leader: Option<ServerId>, now: Instant) -> bool {
+        self.forget_hello(server);
+        let Some(round_trip) = self.silent_since.remove(&server).map(|since| now.since(since)) else {
+            return false;
+        };
+        let since = leader.and_then(|leader| self.silent_since.get(&leader));
+        since.is_some_and(|since| now.since(*since) >= HELLO_TIMEOUT / 2 + 2 * round_trip)
+    }
+
+    pub(super) fn attach(&mut self, server: ServerId, welcome_took: Duration) {
+        if welcome_took < HELLO_TIMEOUT {
+            self.reset_timeout();
+        }
+        self.detach();
+        (self.server, self.state, self.attempts) = (server, LinkState::Attached { reply_due_since: None }, 0);
+    }
+
+    /// The session is over, so no hello that named it will be welcomed.
+    pub(super) fn detach(&mut self) {
+        self.unanswered.clear();
+        self.silent_since.clear();
+        self.state = LinkState::Idle;
+    }
+
+    pub(super) fn expect_reply(&mut self, now: Instant) {
+        if let LinkState::Attached { reply_due_since } = &mut self.state {
+            reply_due_since.get_or_insert(now);
+        }
+    }
+
+    pub(super) fn on_reply(&mut self) {
+        if let LinkState::Attached { reply_due_since } = &mut self.state {
+            *reply_due_since = None;
+        }
+    }
+
+    /// When to give up on the server, if it stays silent.
+    pub(super) fn times_out_at(&self) -> Option<Instant> {
+        match self.state {
+            LinkState::Connecting { since } => Some(since + HELLO_TIMEOUT),
+            LinkState::Attached { reply_due_since: Some(since) } => Some(since + self.timeout),
+            _ => None,
+        }
+    }
+
+    /// The server has shown that it is keeping up.
+    pub(super) fn reset_timeout(&mut self) {
+        self.timeout = MIN_TIMEOUT;
+    }
+
+    pub(super) fn lengthen_timeout(&mut self) {
+        self.timeout = (self.timeout * 3 / 2).min(MAX_TIMEOUT);
+    }
+
+    /// Turns to `hint`, or else to the next of `servers`. The first two attempts have no backoff.
+    pub(super) fn fail_over(&mut self, now: Instant, hint: Option<ServerId>, servers: &[ServerId]) {
+        let next = servers.iter().filter(|&&server| server > self.server).min().or(servers.iter().min());
+        self.server = hint.filter(|hint| servers.contains(hint)).or(next.copied()).unwrap_or(self.server);
+        let backoff = self.attempts.checked_sub(2).map(|n| (MIN_BACKOFF * (1 << n.min(8))).min(MAX_BACKOFF));
+        self.attempts = self.attempts.saturating_add(1);
+        self.state = LinkState::Backoff { until: now + backoff.unwrap_or_default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::*;
+
+    const SERVERS: [ServerId; 3] = [ServerId(0), ServerId(1), ServerId(2)];
+
+    #[test]
+    fn a_slow_server_can_still_welcome_a_client_that_has_moved_on() {
+        let mut link = Link::new(SERVERS[0]);
+        let sent = link.connect(ms(0)).unwrap();
+        link.fail_over(ms(300), None, &SERVERS);
+        link.connect(ms(300)).unwrap();
+        assert!(link.is_using(SERVERS[1]) && link.awaits_welcome(SERVERS[0], sent));
+
+        link.fail_over(ms(301), Some(SERVERS[0]), &SERVERS);
+        assert_eq!(link.connect(ms(301)), None, "a second hello would void the first");
+    }
+
+    #[test]
+    fn a_client_is_stranded_only_if_other_servers_answer_it_promptly() {
+        for (answered_at, is_stranded) in [(301, true), (590, false)] {
+            let mut link = Link::new(SERVERS[0]);
+            link.connect(ms(0));
+            link.fail_over(ms(300), None, &SERVERS);
+            link.connect(ms(300));
+            assert_eq!(link.on_not_leader(SERVERS[1], Some(SERVERS[0]), ms(answered_at)), is_stranded);
+        }
+    }
+}

@@ -1,0 +1,339 @@
+//! This client's sessions, one for each shard that it uses. Every request and reply passes through here.
+//!
+//! A session is opened when a call first needs its shard. It outlives links: after a failover the client resumes
+//! it, replays its stream, and sends its queries again. Only the shard ends a session, and then all that was
+//! unsaved in it is lost.
+
+mod lease;
+mod link;
+mod numbers;
+mod queries;
+mod shard_session;
+
+use std::ops::{Index, IndexMut};
+
+use deputy_proto::probe::{self, Witness};
+use deputy_proto::{
+    Answer, Ino, Inquiry, Instant, MAX_LABEL_BYTES, Progress, Query, Recall, Reply, Request, Seq, ServerId,
+    ShardId, Waited,
+};
+
+use self::link::LinkState;
+pub(crate) use self::queries::{OpenQuery, Queries, Subject};
+pub(crate) use self::shard_session::Session;
+use crate::api::{Config, Event};
+use crate::runtime::{OpResult, Runtime, Ticket, Wait};
+use crate::stream::{SLOW_UPLOAD, Stream, Upload};
+
+pub(crate) struct Sessions {
+    /// Indexed by shard.
+    sessions: Vec<Session>,
+    queries: Queries,
+    servers: Vec<ServerId>,
+    label: String,
+    /// How many dirty bytes all streams together may have, and how many while the object store is slow.
+    max_dirty_bytes: usize,
+    max_dirty_bytes_when_slow: usize,
+    /// How many calls have added work to any stream.
+    work_count: u64,
+    is_closing: bool,
+}
+
+/// What is left of a reply for the rest of the client to act on.
+pub(crate) enum Inbound {
+    /// The session has been opened or resumed. It must be polled.
+    Welcome,
+    /// Its link or lease has changed. It must be polled.
+    TimersChanged,
+    Answer {
+        query: OpenQuery,
+        waited: Waited,
+        answer: Answer,
+    },
+    Recall(Recall),
+    Inquiry(Inquiry),
+    /// The shard has ended the session, with this final watermark if it still knows.
+    Ended {
+        saved: Option<Seq>,
+    },
+}
+
+impl Index<ShardId> for Sessions {
+    type Output = Session;
+
+    fn index(&self, shard: ShardId) -> &Session {
+        &self.sessions[usize::from(shard.0)]
+    }
+}
+
+impl IndexMut<ShardId> for Sessions {
+    fn index_mut(&mut self, shard: ShardId) -> &mut Session {
+        &mut self.sessions[usize::from(shard.0)]
+    }
+}
+
+impl Sessions {
+    pub(crate) fn new(config: &Config) -> Sessions {
+        Sessions {
+            sessions: (0..config.shards).map(|shard| Session::new(ShardId(shard), config)).collect(),
+            queries: Queries::default(),
+            servers: config.servers.clone(),
+            label: config.label[..config.label.floor_char_boundary(MAX_LABEL_BYTES)].to_owned(),
+            max_dirty_bytes: config.max_backlog_bytes.max(1),
+            max_dirty_bytes_when_slow: config.batch_bytes,
+            work_count: 0,
+            is_closing: false,
+        }
+    }
+
+    pub(crate) fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + use<> {
+        (0..self.sessions.len() as u16).map(ShardId)
+    }
+
+    pub(crate) fn has_shard(&self, shard: ShardId) -> bool {
+        usize::from(shard.0) < self.sessions.len()
+    }
+
+    pub(crate) fn queries(&self) -> &Queries {
+        &self.queries
+    }
+
+    pub(crate) fn set_servers(&mut self, servers: Vec<ServerId>) {
+        self.servers = servers;
+    }
+
+    pub(crate) fn is_any_open(&self) -> bool {
+        self.sessions.iter().any(|session| session.id().is_some())
+    }
+
+    pub(crate) fn is_closing(&self) -> bool {
+        self.is_closing
+    }
+
+    pub(crate) fn work_count(&self) -> u64 {
+        self.work_count
+    }
+
+    pub(crate) fn count_work(&mut self) -> u64 {
+        self.work_count += 1;
+        self.work_count
+    }
+
+    /// Of all streams.
+    pub(crate) fn oldest_upload(&self) -> Option<Upload> {
+        self.streams().filter_map(Stream::oldest_upload).min_by_key(|upload| upload.began)
+    }
+
+    pub(crate) fn unsaved_records(&self) -> usize {
+        self.streams().map(Stream::unsaved_records).sum()
+    }
+
+    pub(crate) fn dirty_bytes(&self) -> usize {
+        self.streams().map(Stream::dirty_bytes).sum()
+    }
+
+    /// Whether there are more dirty bytes than the object store would take in a moment.
+    pub(crate) fn has_too_many_dirty_bytes(&self, now: Instant) -> bool {
+        let dirty = self.dirty_bytes();
+        let is_slow =
+            || self.streams().filter_map(Stream::oldest_upload).any(|it| now.since(it.began) > SLOW_UPLOAD);
+        dirty >= self.max_dirty_bytes || dirty > self.max_dirty_bytes_when_slow && is_slow()
+    }
+
+    fn streams(&self) -> impl Iterator<Item = &Stream> {
+        self.sessions.iter().map(Session::stream)
+    }
+
+    /// Blocks until requests can be sent to `shard`. Opens a session if there is none.
+    pub(crate) fn ensure_attached(&mut self, rt: &mut Runtime, shard: ShardId) -> OpResult<()> {
+        let session = &mut self.sessions[usize::from(shard.0)];
+        match session.link.state() {
+            LinkState::Attached { .. } => return Ok(()),
+            LinkState::Idle if !self.is_closing => {
+                rt.counters_mut().blocking_round_trips += 1;
+                session.send_hello(rt, &self.label);
+            }
+            _ => {}
+        }
+        Err(Wait::Attach(shard).into())
+    }
+
+    /// Sends a query for a call, and returns what that call must wait for. The link must be attached.
+    pub(crate) fn query(&mut self, rt: &mut Runtime, shard: ShardId, owner: Ticket, query: Query) -> Wait {
+        rt.counters_mut().blocking_round_trips += 1;
+        self.send_query(rt, shard, Some(owner), query)
+    }
+
+    fn send_query(&mut self, rt: &mut Runtime, shard: ShardId, owner: Option<Ticket>, query: Query) -> Wait {
+        rt.counters_mut().queries += 1;
+        let id = self.queries.open(shard, owner, &query);
+        self[shard].send(rt, Request::Query { id, query });
+        Wait::Answer(id)
+    }
+
+    /// Asks for more inode numbers if they are running low.
+    pub(crate) fn refill_numbers(&mut self, rt: &mut Runtime, shard: ShardId) {
+        let session = &self[shard];
+        if session.numbers.is_low()
+            && session.link.is_attached()
+            && self.queries.find_numbers(shard).is_none()
+        {
+            let ranges = self[shard].numbers.begin_refill(rt.now());
+            self.send_query(rt, shard, None, Query::Numbers { ranges });
+        }
+    }
+
+    /// Blocks until there is a number for a new inode on `shard`, and returns it without taking it.
+    pub(crate) fn ensure_number(&mut self, rt: &mut Runtime, shard: ShardId) -> OpResult<Ino> {
+        self.refill_numbers(rt, shard);
+        let refill = || self.queries.find_numbers(shard).map_or(Wait::Attach(shard), Wait::Answer).into();
+        self[shard].numbers.peek().ok_or_else(refill)
+    }
+
+    pub(crate) fn on_reply(
+        &mut self,
+        rt: &mut Runtime,
+        server: ServerId,
+        shard: ShardId,
+        reply: Reply,
+    ) -> Option<Inbound> {
+        let session = &mut self.sessions[usize::from(shard.0)];
+        // The leader owes no reply to the requests that are sent from here, so they bypass `Session::send`.
+        match reply {
+            Reply::Welcome { sent, session: id, saved, lease }
+                if session.link.awaits_welcome(server, sent) =>
+            {
+                session.on_welcome(rt, server, id, sent, lease);
+                session.on_saved(rt, saved);
+                if self.is_closing {
+                    session.send_goodbye(rt)
+                } else {
+                    session.replay(rt)
+                }
+                return Some(Inbound::Welcome);
+            }
+            Reply::Ended { session: id, saved } if session.id() == Some(id) => {
+                if !self.is_closing {
+                    // This lets the shard forget the session, and reuse its unused numbers.
+                    session.send_goodbye(rt);
+                }
+                return Some(Inbound::Ended { saved });
+            }
+            Reply::NotLeader { leader } => {
+                if session.link.on_not_leader(server, leader, rt.now()) {
+                    rt.emit(Event::Send { server, shard, request: Request::Stranded });
+                }
+                return self.leave_server(rt, server, shard, leader).then_some(Inbound::TimersChanged);
+            }
+            Reply::Refused(refusal) => rt.emit(Event::Refused { server, refusal }),
+            Reply::Delayed => session.link.on_delayed(server, rt.now()),
+            Reply::Try { server } => rt.emit(Event::Send { server, shard, request: Request::Ping }),
+            Reply::Pong if session.link.is_attached() => {
+                rt.emit(Event::Send {
+                    server: session.link.server(),
+                    shard,
+                    request: Request::Reached { server },
+                });
+            }
+            _ if session.link.is_attached() && session.link.is_using(server) => {
+                return self.on_leader_reply(rt, shard, reply);
+            }
+            // Left over from an earlier link.
+            _ => {}
+        }
+        None
+    }
+
+    fn on_leader_reply(&mut self, rt: &mut Runtime, shard: ShardId, reply: Reply) -> Option<Inbound> {
+        let session = &mut self.sessions[usize::from(shard.0)];
+        session.link.on_reply();
+        match reply {
+            Reply::Renewed { sent, lease } => {
+                session.on_renewed(rt, sent, lease);
+                return Some(Inbound::TimersChanged);
+            }
+            Reply::Saved { through, credit, window } => {
+                session.on_limits(rt, credit, window);
+                session.on_saved(rt, through);
+            }
+            Reply::HandedBack { through } => session.on_handbacks_saved(rt, through),
+            Reply::Answer { id, saved, waited, answer } => {
+                session.on_saved(rt, saved);
+                match (self.queries.on_answer(rt, id, waited)?, answer) {
+                    (_, Answer::Numbers(range)) => session.numbers.add(range),
+                    (query, answer) => return Some(Inbound::Answer { query, waited, answer }),
+                }
+            }
+            // A goodbye answers these too.
+            Reply::Recall(recall) if !self.is_closing => return Some(Inbound::Recall(recall)),
+            Reply::Inquiry(inquiry) if !self.is_closing => return Some(Inbound::Inquiry(inquiry)),
+            _ => {}
+        }
+        None
+    }
+
+    /// Returns whether the session with `shard` was using that connection. If so it must be polled.
+    pub(crate) fn on_disconnect(&mut self, rt: &mut Runtime, server: ServerId, shard: ShardId) -> bool {
+        self[shard].link.forget_hello(server);
+        self.leave_server(rt, server, shard, None)
+    }
+
+    fn leave_server(
+        &mut self,
+        rt: &mut Runtime,
+        server: ServerId,
+        shard: ShardId,
+        hint: Option<ServerId>,
+    ) -> bool {
+        let link = &mut self.sessions[usize::from(shard.0)].link;
+        let is_in_use = link.is_using(server);
+        if is_in_use {
+            link.fail_over(rt.now(), hint, &self.servers);
+            self.queries.cancel(rt, shard);
+        }
+        is_in_use
+    }
+
+    /// When one renewal is due, brings forward those that are half due. Soon all fall due together, and
+    /// those for one server share a packet.
+    pub(crate) fn align_renewals(&mut self, now: Instant) {
+        if self.sessions.iter().any(|session| session.link.is_attached() && session.lease.renew_at() <= now) {
+            self.sessions.iter_mut().for_each(|session| session.lease.renew_early(now));
+        }
+    }
+
+    /// Does what is due on one session, and sets the timer for what is next. A renewal reports `progress`.
+    /// Returns whether it is time to flush the stream.
+    pub(crate) fn poll(&mut self, rt: &mut Runtime, shard: ShardId, progress: Progress) -> bool {
+        let link = &mut self[shard].link;
+        if link.times_out_at().is_some_and(|at| at <= rt.now()) {
+            probe::reached("gave up on a silent server");
+            if link.is_attached() {
+                link.lengthen_timeout();
+            }
+            let server = link.server();
+            self.leave_server(rt, server, shard, None);
+        }
+        self.sessions[usize::from(shard.0)].poll(rt, &self.label, progress)
+    }
+
+    /// Stops using a session, and returns what is left of its stream. If the shard has not ended the session, its
+    /// lease runs out there in due course.
+    pub(crate) fn remove(&mut self, rt: &mut Runtime, shard: ShardId, saved: Option<Seq>) -> Stream {
+        probe::witness(|| Witness::Left { shard });
+        saved.into_iter().for_each(|saved| self[shard].on_saved(rt, saved));
+        self.queries.cancel(rt, shard);
+        self[shard].reset()
+    }
+
+    /// Says goodbye to every shard: now where the link is attached, and elsewhere once it is.
+    pub(crate) fn close(&mut self, rt: &mut Runtime) {
+        self.is_closing = true;
+        for session in self.sessions.iter_mut().filter(|session| session.link.is_attached()) {
+            session.send_goodbye(rt);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,146 @@
+//! Queries that have been sent and not answered.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deputy_proto::{Ino, Instant, Intent, Lock, MAX_QUERIES, Query, QueryId, ShardId, Waited};
+
+use crate::runtime::{Runtime, Ticket, Wait};
+
+/// The kernel resolves a path with one call for each name. A query that comes this soon after a wait for a failed
+/// holder may belong to the same system call, so it gets only the rest of the recall timeout.
+const PATH_WALK_GAP: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Queries {
+    /// Each was sent on a link that is still attached.
+    open: BTreeMap<QueryId, OpenQuery>,
+    last_id: QueryId,
+    /// The latest wait for a holder that failed: how long it was, and when it ended.
+    last_failure_wait: (Duration, Instant),
+}
+
+pub(crate) struct OpenQuery {
+    pub(crate) shard: ShardId,
+    /// The call that sent it, which may have ended since.
+    pub(crate) owner: Option<Ticket>,
+    pub(crate) subject: Subject,
+}
+
+pub(crate) enum Subject {
+    Right(Ino, Intent),
+    Numbers,
+    /// With the lock, unless the query only tests for it.
+    Lock(Ino, Option<Lock>),
+    Space,
+}
+
+impl Queries {
+    pub(super) fn open(&mut self, shard: ShardId, owner: Option<Ticket>, query: &Query) -> QueryId {
+        let subject = match query {
+            Query::Right { ino, intent, .. } => Subject::Right(*ino, intent.clone()),
+            Query::Numbers { .. } => Subject::Numbers,
+            Query::Lock { ino, lock, test } => Subject::Lock(*ino, (!test).then_some(*lock)),
+            Query::Space => Subject::Space,
+        };
+        self.last_id = self.last_id.next();
+        self.open.insert(self.last_id, OpenQuery { shard, owner, subject });
+        self.last_id
+    }
+
+    pub(super) fn on_answer(&mut self, rt: &mut Runtime, id: QueryId, waited: Waited) -> Option<OpenQuery> {
+        let query = self.open.remove(&id)?;
+        rt.waiters_mut().wake(Wait::Answer(id));
+        if waited.met_failure {
+            self.last_failure_wait = (waited.time, rt.now());
+            // Calls that are waiting for other answers inherit that time too.
+            rt.waiters_mut().wake_all();
+        }
+        Some(query)
+    }
+
+    /// Forgets the queries to `shard`. Calls that still need the answers will ask again.
+    pub(super) fn cancel(&mut self, rt: &mut Runtime, shard: ShardId) {
+        for (id, _) in self.open.extract_if(.., |_, query| query.shard == shard) {
+            rt.waiters_mut().wake(Wait::Answer(id));
+        }
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.open.len() < MAX_QUERIES
+    }
+
+    /// How much of the recall timeout a call that asks now is taken to have used already.
+    pub(crate) fn inherited_wait(&self, now: Instant) -> Duration {
+        let (waited, ended) = self.last_failure_wait;
+        if now.since(ended) < PATH_WALK_GAP { waited } else { Duration::ZERO }
+    }
+
+    /// A query whose grant would serve `intent` too.
+    pub(crate) fn find_right(&self, ino: Ino, intent: &Intent) -> Option<QueryId> {
+        self.find(|query| match (&query.subject, intent) {
+            (Subject::Right(asked, _), _) if *asked != ino => false,
+            (Subject::Right(_, Intent::Lookup { name: asked, .. }), Intent::Lookup { name, .. })
+            | (Subject::Right(_, Intent::Change { name: asked, .. }), Intent::Change { name, .. }) => {
+                asked == name
+            }
+            (Subject::Right(_, asked), _) => asked == intent,
+            _ => false,
+        })
+    }
+
+    pub(super) fn find_numbers(&self, shard: ShardId) -> Option<QueryId> {
+        self.find(|query| query.shard == shard && matches!(query.subject, Subject::Numbers))
+    }
+
+    pub(crate) fn find_lock(&self, owner: Ticket) -> Option<QueryId> {
+        self.find(|query| query.owner == Some(owner) && matches!(query.subject, Subject::Lock(..)))
+    }
+
+    pub(crate) fn sent_by(&self, owner: Ticket) -> impl Iterator<Item = (QueryId, ShardId)> {
+        self.open
+            .iter()
+            .filter(move |(_, query)| query.owner == Some(owner))
+            .map(|(&id, query)| (id, query.shard))
+    }
+
+    fn find(&self, matches: impl Fn(&OpenQuery) -> bool) -> Option<QueryId> {
+        self.open.iter().find(|(_, query)| matches(query)).map(|(&id, _)| id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::*;
+
+    fn change(text: &str, range: deputy_proto::NameRange) -> Intent {
+        Intent::Change { name: name(text), range }
+    }
+
+    fn open(queries: &mut Queries, intent: Intent) -> QueryId {
+        let (also, reach, seniority, waited) = Default::default();
+        queries.open(SHARD, None, &Query::Right { ino: DIR, intent, also, reach, seniority, waited })
+    }
+
+    #[test]
+    fn calls_on_one_name_share_a_query_whatever_range_they_would_like() {
+        let mut queries = Queries::default();
+        let id = open(&mut queries, change("a1", only("a1")));
+        assert_eq!(queries.find_right(DIR, &change("a1", prefix("a"))), Some(id));
+        assert_eq!(queries.find_right(DIR, &change("a2", prefix("a"))), None);
+        assert_eq!(queries.find_right(FILE, &change("a1", only("a1"))), None);
+    }
+
+    #[test]
+    fn a_cancelled_query_wakes_its_waiters_and_its_answer_is_ignored() {
+        let (mut queries, rt) = (Queries::default(), &mut Runtime::default());
+        let id = open(&mut queries, Intent::List);
+        rt.waiters_mut().insert(Ticket::default(), vec![Wait::Answer(id)], Vec::new());
+        queries.cancel(rt, ShardId(1));
+        assert!(rt.waiters().oldest_woken().is_none());
+        queries.cancel(rt, SHARD);
+        assert!(rt.waiters().oldest_woken().is_some());
+        assert!(queries.on_answer(rt, id, Waited::default()).is_none());
+    }
+}

@@ -1,0 +1,269 @@
+//! The session with one shard, or the means to open one.
+
+use std::time::Duration;
+
+use deputy_proto::probe::{self, Bug, Witness};
+use deputy_proto::{Ino, Instant, PackId, Progress, Request, Seq, ServerId, SessionId, ShardId};
+
+use super::lease::Lease;
+use super::link::{Link, LinkState};
+use super::numbers::Numbers;
+use crate::api::{Config, Event};
+use crate::runtime::{OpResult, Runtime, Wait};
+use crate::stream::{Stream, Window};
+
+/// A stream is steady for this long after the timer last sealed a batch, unless a sync comes first.
+const STEADY_FOR: Duration = Duration::from_secs(2);
+
+/// Without an `id` it has no lease, no numbers and nothing in its stream.
+pub(crate) struct Session {
+    shard: ShardId,
+    id: Option<SessionId>,
+    pub(super) link: Link,
+    pub(super) lease: Lease,
+    pub(super) numbers: Numbers,
+    stream: Stream,
+    linger: Duration,
+    /// When to seal the open batch and handback. `None` if nothing has been added since the last flush.
+    flush_at: Option<Instant>,
+    steady_until: Instant,
+}
+
+impl Session {
+    pub(super) fn new(shard: ShardId, config: &Config) -> Session {
+        // Leaders are dealt out to the servers in turn, so this guess is usually right.
+        let leader = config.servers.iter().cycle().nth(usize::from(shard.0)).copied().unwrap_or_default();
+        Session {
+            shard,
+            id: None,
+            link: Link::new(leader),
+            lease: Lease::default(),
+            numbers: Numbers::default(),
+            stream: Stream::new(config),
+            linger: config.linger,
+            flush_at: None,
+            steady_until: Instant::default(),
+        }
+    }
+
+    pub(crate) fn id(&self) -> Option<SessionId> {
+        self.id
+    }
+
+    pub(crate) fn stream(&self) -> &Stream {
+        &self.stream
+    }
+
+    /// The pack of the open batch. There must be a session, as there is wherever a right is held.
+    pub(crate) fn open_pack(&self) -> PackId {
+        let session = self.id.expect("rights come with a session");
+        PackId { shard: self.shard, session, batch: self.stream.open_seq() }
+    }
+
+    /// The stream, to add to. Makes sure that what is added will be flushed in time.
+    #[inline]
+    pub(crate) fn append(&mut self, rt: &mut Runtime) -> &mut Stream {
+        if self.flush_at.is_none() {
+            // A steady trickle shares a packet and a commit with each renewal. So a client that trickles changes to
+            // many shards costs little more than an idle one.
+            let is_steady = self.link.is_attached() && rt.now() < self.steady_until;
+            let at = if is_steady { self.lease.renew_at() } else { rt.now() + self.linger };
+            rt.set_timer(*self.flush_at.insert(at));
+        }
+        &mut self.stream
+    }
+
+    pub(crate) fn needs_flush(&self) -> bool {
+        self.id.is_some() && self.flush_at.is_some()
+    }
+
+    /// Seals the open handback and batch, and sets them on their way. Modified inodes must have been written out.
+    pub(crate) fn flush(&mut self, rt: &mut Runtime) {
+        let pack = self.open_pack();
+        self.flush_at = None;
+        self.stream.seal_handback();
+        let parts = self.stream.seal(rt.now());
+        if !parts.is_empty() {
+            rt.emit(Event::Upload { pack, parts });
+        }
+        self.transmit(rt);
+    }
+
+    pub(crate) fn flush_handback(&mut self, rt: &mut Runtime) {
+        self.stream.seal_handback();
+        self.transmit(rt);
+    }
+
+    /// After a sync, the next batch lingers only briefly again.
+    pub(crate) fn end_steady_flow(&mut self) {
+        self.steady_until = Instant::default();
+    }
+
+    pub(crate) fn on_uploaded(&mut self, rt: &mut Runtime, pack: PackId) {
+        if self.id == Some(pack.session) {
+            self.stream.on_uploaded(pack.batch);
+            self.transmit(rt);
+            rt.waiters_mut().wake(Wait::Upload);
+        }
+    }
+
+    /// Past this, no right from the shard may be used.
+    pub(crate) fn lease_expires_at(&self) -> Instant {
+        self.lease.expires_at()
+    }
+
+    pub(crate) fn ensure_lease(&self, now: Instant) -> OpResult<()> {
+        if now < self.lease.expires_at() { Ok(()) } else { Err(Wait::Lease(self.shard).into()) }
+    }
+
+    /// Brings the next renewal forward, so that the shard hears from this client during a wait that began `since` then.
+    pub(crate) fn renew_soon(&mut self, rt: &mut Runtime, since: Instant) {
+        if self.link.is_attached() {
+            self.lease.renew_soon(rt.now(), since);
+            rt.set_timer(self.lease.renew_at());
+        }
+    }
+
+    /// Takes the number that `Sessions::ensure_number` has returned.
+    pub(crate) fn take_number(&mut self, rt: &mut Runtime) -> Ino {
+        rt.waiters_mut().wake(Wait::NumberTaken(self.shard));
+        self.numbers.take().expect("the caller has made sure of one")
+    }
+
+    pub(super) fn send(&mut self, rt: &mut Runtime, request: Request) {
+        // A query may wait for other clients, so silence after one proves nothing.
+        if !matches!(request, Request::Query { .. }) {
+            self.link.expect_reply(rt.now());
+        }
+        self.link.times_out_at().into_iter().for_each(|at| rt.set_timer(at));
+        rt.emit(Event::Send { server: self.link.server(), shard: self.shard, request });
+    }
+
+    fn transmit(&mut self, rt: &mut Runtime) {
+        while self.link.is_attached()
+            && let Some(request) = self.stream.next_to_send()
+        {
+            self.send(rt, request);
+        }
+    }
+
+    pub(super) fn send_hello(&mut self, rt: &mut Runtime, label: &str) {
+        if let Some(sent) = self.link.connect(rt.now()) {
+            self.send(rt, Request::Hello { sent, resume: self.id, label: label.to_owned() });
+        }
+    }
+
+    pub(super) fn send_goodbye(&mut self, rt: &mut Runtime) {
+        if let Some(session) = self.id {
+            let unused = self.numbers.take_unused();
+            self.lease.expire();
+            self.send(rt, Request::Goodbye { session, unused });
+        }
+    }
+
+    fn send_renewal(&mut self, rt: &mut Runtime, progress: Progress) {
+        if self.lease.begin_renewal(rt.now()) {
+            self.send(rt, Request::Renew { sent: rt.now(), progress, late: self.lease.is_late() });
+        } else {
+            // Other replies may have come since, but the last renewal's is still due.
+            self.link.expect_reply(rt.now());
+        }
+    }
+
+    pub(super) fn on_welcome(
+        &mut self,
+        rt: &mut Runtime,
+        server: ServerId,
+        id: SessionId,
+        sent: Instant,
+        lease: Duration,
+    ) {
+        probe::witness(|| Witness::Joined { shard: self.shard, session: id });
+        self.id = Some(id);
+        self.lease.on_welcome(sent, lease, rt.now());
+        self.link.attach(server, rt.now().since(sent));
+        rt.waiters_mut().wake(Wait::Attach(self.shard));
+        rt.waiters_mut().wake(Wait::Lease(self.shard));
+    }
+
+    pub(super) fn replay(&mut self, rt: &mut Runtime) {
+        if self.stream.rewind() {
+            probe::reached("replayed a stream");
+        }
+        if probe::planted(Bug::ReorderReplay) {
+            self.stream.swap_first_batches();
+        }
+        self.transmit(rt);
+    }
+
+    pub(super) fn on_renewed(&mut self, rt: &mut Runtime, sent: Instant, lease: Duration) {
+        self.lease.on_renewed(sent, lease, rt.now());
+        self.link.reset_timeout();
+        rt.waiters_mut().wake(Wait::Lease(self.shard));
+    }
+
+    pub(super) fn on_saved(&mut self, rt: &mut Runtime, through: Seq) {
+        if through > self.stream.saved() {
+            rt.counters_mut().saved_changes += self.stream.confirm(through);
+            rt.waiters_mut().wake_saved(self.shard, through);
+            rt.waiters_mut().wake(Wait::Confirmation(self.shard));
+        }
+    }
+
+    pub(super) fn on_limits(&mut self, rt: &mut Runtime, credit: u32, window: u32) {
+        if window == 0 && self.stream.window() != Window::Closed {
+            // Calls that were waiting for something else may now fail instead.
+            rt.waiters_mut().wake_all();
+        }
+        self.stream.set_limits(credit, window);
+        rt.waiters_mut().wake(Wait::Confirmation(self.shard));
+    }
+
+    pub(super) fn on_handbacks_saved(&mut self, rt: &mut Runtime, through: Seq) {
+        self.stream.confirm_handbacks(through);
+        rt.waiters_mut().wake(Wait::Confirmation(self.shard));
+    }
+
+    /// Sends the hello or renewal that is due, and sets the timer. Returns whether it is time to flush.
+    pub(super) fn poll(&mut self, rt: &mut Runtime, label: &str, progress: Progress) -> bool {
+        match self.link.state() {
+            LinkState::Backoff { until } if until <= rt.now() => self.send_hello(rt, label),
+            LinkState::Backoff { until } => rt.set_timer(until),
+            LinkState::Attached { .. } => {
+                if self.lease.take_due_renewal(rt.now()) {
+                    self.send_renewal(rt, progress);
+                }
+                rt.set_timer(self.lease.renew_at());
+            }
+            LinkState::Idle | LinkState::Connecting { .. } => {}
+        }
+        self.link.times_out_at().into_iter().for_each(|at| rt.set_timer(at));
+        self.poll_flush(rt, progress)
+    }
+
+    /// After a pause in the stream, the shard must first answer a renewal. If it is not serving, the batch stays here,
+    /// rather than lie in a stalled server's socket and be applied whenever that wakes.
+    fn poll_flush(&mut self, rt: &mut Runtime, progress: Progress) -> bool {
+        let (now, Some(due)) = (rt.now(), self.flush_at) else { return false };
+        if now < due {
+            rt.set_timer(due);
+            return false;
+        }
+        if now < self.steady_until || self.lease.was_confirmed_since(due) {
+            self.steady_until = now + STEADY_FOR;
+            return true;
+        }
+        if self.link.is_attached() && !self.lease.was_requested_since(due) {
+            self.send_renewal(rt, progress);
+        }
+        // Nothing is sent before a welcome, and the contents may as well go to the store meanwhile.
+        !self.link.is_attached()
+    }
+
+    /// Forgets the session, and returns its stream.
+    pub(super) fn reset(&mut self) -> Stream {
+        self.link.detach();
+        (self.id, self.lease, self.numbers, self.flush_at, self.steady_until) = Default::default();
+        self.stream.take()
+    }
+}

@@ -1,0 +1,82 @@
+use std::time::Duration;
+
+use deputy_proto::SessionId;
+
+use super::*;
+use crate::fixtures::*;
+
+const LEASE: Duration = Duration::from_secs(5);
+
+fn sent(rt: &mut Runtime) -> Vec<(u32, Request)> {
+    let request = |event| match event {
+        Event::Send { server, request, .. } => (server.0, request),
+        other => panic!("{other:?}"),
+    };
+    std::iter::from_fn(|| rt.poll_event()).map(request).collect()
+}
+
+fn welcome(sessions: &mut Sessions, rt: &mut Runtime, saved: u64) {
+    let [(server, Request::Hello { sent, .. })] = sent(rt)[..] else { panic!("no hello") };
+    let reply = Reply::Welcome { sent, session: SessionId(1), saved: Seq(saved), lease: LEASE };
+    assert!(matches!(sessions.on_reply(rt, ServerId(server), SHARD, reply), Some(Inbound::Welcome)));
+}
+
+fn attached() -> (Sessions, Runtime) {
+    let (mut sessions, mut rt) = (Sessions::new(&config()), Runtime::default());
+    rt.set_now(at(0));
+    assert_eq!(sessions.ensure_attached(&mut rt, SHARD), Err(Wait::Attach(SHARD).into()));
+    welcome(&mut sessions, &mut rt, 0);
+    (sessions, rt)
+}
+
+#[test]
+fn a_new_leader_gets_the_batches_that_it_has_not_saved() {
+    let (sessions, rt) = &mut attached();
+    for _ in 0..2 {
+        sessions[SHARD].append(rt).push(update(FILE));
+        sessions[SHARD].flush(rt);
+    }
+    assert_eq!(sent(rt).len(), 2);
+
+    sessions.on_reply(rt, ServerId(0), SHARD, Reply::NotLeader { leader: Some(ServerId(2)) });
+    sessions.poll(rt, SHARD, Progress::Done);
+    welcome(sessions, rt, 1);
+    assert!(matches!(&sent(rt)[..], [(2, Request::Batch(batch))] if batch.seq == Seq(2)));
+}
+
+#[test]
+fn only_the_attached_server_can_confirm_a_batch() {
+    let (sessions, rt) = &mut attached();
+    sessions[SHARD].append(rt).push(update(FILE));
+    sessions[SHARD].flush(rt);
+    for (server, saved) in [(1, 0), (0, 1)] {
+        sessions.on_reply(
+            rt,
+            ServerId(server),
+            SHARD,
+            Reply::Saved { through: Seq(1), credit: 9, window: 9 },
+        );
+        assert_eq!(sessions[SHARD].stream().saved(), Seq(saved));
+    }
+}
+
+#[test]
+fn after_a_pause_a_batch_stays_open_until_the_shard_has_answered() {
+    let (sessions, rt) = &mut attached();
+    sessions[SHARD].append(rt).push(update(FILE));
+    assert_eq!(rt.deadline(), Some(ms(100)));
+    rt.set_now(at(100));
+    assert!(!sessions.poll(rt, SHARD, Progress::Done));
+    assert!(matches!(sent(rt)[..], [(0, Request::Renew { .. })]));
+
+    sessions.on_reply(rt, ServerId(0), SHARD, Reply::Renewed { sent: ms(100), lease: LEASE });
+    assert!(sessions.poll(rt, SHARD, Progress::Done));
+}
+
+#[test]
+fn a_goodbye_ends_the_lease_at_once() {
+    let (sessions, rt) = &mut attached();
+    assert_eq!(sessions[SHARD].ensure_lease(ms(1)), Ok(()));
+    sessions.close(rt);
+    assert_eq!(sessions[SHARD].ensure_lease(ms(1)), Err(Wait::Lease(SHARD).into()));
+}

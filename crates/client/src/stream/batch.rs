@@ -1,0 +1,199 @@
+//! One batch: open while it takes records, and then sealed.
+//!
+//! A change of names becomes a record at once, since order matters there. A change of attributes or contents only
+//! marks its inode as modified, and becomes a record when the batch is sealed. So a file that is created, written,
+//! and given its mode and times takes one record, and one that is removed in time uploads no bytes. A batch applies
+//! atomically, so nobody can tell.
+
+use bytes::Bytes;
+use deputy_proto::{
+    Change, Edits, Ino, Instant, MAX_NAME_BYTES, MAX_REQUEST_BYTES, Record, Settings, Span, decode,
+    encode_into,
+};
+
+use super::pack::PackBuilder;
+use super::releases::Releases;
+
+/// The most that a record takes on the wire, its names aside, and the most that an edit takes.
+const RECORD_BYTES: usize = 96;
+const EDIT_BYTES: usize = 24;
+/// Leaves room for the largest operation that can follow a check.
+const MAX_WIRE_BYTES: usize = MAX_REQUEST_BYTES - (1 << 20);
+
+/// A record's index in the open batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Slot(u32);
+
+/// One change to an inode's attributes or contents.
+pub(crate) struct Modification {
+    pub(crate) ino: Ino,
+    pub(crate) is_dir: bool,
+    /// The directory of a file's only name, if that is known.
+    pub(crate) parent: Option<Ino>,
+    /// Whether the inode had no other modifications that are in no record yet.
+    pub(crate) is_first: bool,
+    pub(crate) written_bytes: usize,
+}
+
+/// What must be known about a batch without decoding it.
+#[derive(Default)]
+pub(super) struct Summary {
+    pub(super) namespace_changes: u64,
+    /// The directories of the files that it modifies; `None` for a file whose directories are not known.
+    pub(super) parents: Vec<Option<Ino>>,
+    /// The directories whose own attributes it changes.
+    pub(super) dirs: Vec<Ino>,
+    pub(super) releases: Releases,
+}
+
+#[derive(Default)]
+pub(crate) struct OpenBatch {
+    records: Vec<Record>,
+    /// Inodes that must be written out before it is sealed. Some may have been already.
+    modified: Vec<Ino>,
+    /// The bytes of the files that have been written out.
+    pack: PackBuilder,
+    /// Bytes written, including those that have since been overwritten or removed.
+    written_bytes: usize,
+    /// At least what the records will take on the wire. Zero only while it is empty.
+    wire_bytes: usize,
+    summary: Summary,
+}
+
+pub(super) struct SealedBatch {
+    pub(super) records: Bytes,
+    pub(super) count: usize,
+    pub(super) wire_bytes: usize,
+    /// Present until its pack is durable.
+    pub(super) upload: Option<Upload>,
+    pub(super) summary: Summary,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Upload {
+    pub(crate) bytes: u32,
+    pub(crate) began: Instant,
+}
+
+impl OpenBatch {
+    pub(super) fn len(&self) -> usize {
+        self.records.len() + self.modified.len()
+    }
+
+    pub(super) fn wire_bytes(&self) -> usize {
+        self.wire_bytes
+    }
+
+    pub(super) fn written_bytes(&self) -> usize {
+        self.written_bytes
+    }
+
+    pub(super) fn summary(&self) -> &Summary {
+        &self.summary
+    }
+
+    pub(super) fn is_full(&self, max_records: usize, max_bytes: usize) -> bool {
+        self.len() >= max_records || self.written_bytes >= max_bytes || self.wire_bytes >= MAX_WIRE_BYTES
+    }
+
+    /// Where the next record will go.
+    pub(crate) fn next_slot(&self) -> Slot {
+        Slot(self.records.len() as u32)
+    }
+
+    #[inline]
+    pub(super) fn push(&mut self, record: Record) {
+        let name_bytes = match &record {
+            Record::Create { place, link, .. } => place.name.len() + link.len(),
+            Record::Change(Change::Unlink { place, .. }) => place.name.len(),
+            Record::Update { .. } | Record::Release { span: Span::Whole, .. } => 0,
+            _ => 2 * (MAX_NAME_BYTES + 1),
+        };
+        self.wire_bytes += RECORD_BYTES + name_bytes;
+        self.summary.releases.add_record(&record);
+        self.records.push(record);
+    }
+
+    pub(super) fn count_namespace_change(&mut self) {
+        self.summary.namespace_changes += 1;
+    }
+
+    /// Notes a right that it gives up, though no `Release` in it names that right.
+    pub(crate) fn note_release(&mut self, ino: Ino) {
+        self.summary.releases.add(ino, &Span::Whole);
+    }
+
+    pub(crate) fn note_modified(&mut self, modification: Modification) {
+        let Modification { ino, is_dir, parent, is_first, written_bytes } = modification;
+        self.written_bytes += written_bytes;
+        // A write can add one edit, and cut an earlier one in two.
+        self.wire_bytes += 2 * EDIT_BYTES;
+        if is_first {
+            self.wire_bytes += RECORD_BYTES;
+            self.modified.push(ino);
+            self.summary.dirs.extend(is_dir.then_some(ino));
+        }
+        if !is_dir && self.summary.parents.last() != Some(&parent) {
+            self.summary.parents.push(parent);
+        }
+    }
+
+    pub(crate) fn take_modified(&mut self) -> Vec<Ino> {
+        std::mem::take(&mut self.modified)
+    }
+
+    pub(crate) fn pack_mut(&mut self) -> &mut PackBuilder {
+        &mut self.pack
+    }
+
+    /// Records an inode's modifications. If `last_record` about it is its `Create`, they are folded into that.
+    pub(crate) fn write_out(
+        &mut self,
+        ino: Ino,
+        last_record: Option<Slot>,
+        settings: Settings,
+        edits: Edits,
+    ) {
+        match last_record.map(|slot| &mut self.records[slot.0 as usize]) {
+            Some(Record::Create { settings: old_settings, edits: old_edits, .. }) => {
+                (*old_settings, *old_edits) = (settings, edits);
+            }
+            _ => self.records.push(Record::Update { ino, settings, edits }),
+        }
+    }
+
+    /// If the record in `slot` removes a name, makes it release that name's inode too. Returns whether it could.
+    pub(crate) fn release_with_removal(&mut self, slot: Slot) -> bool {
+        let Record::Change(Change::Unlink { removed, .. } | Change::Rename { replaced: Some(removed), .. }) =
+            &mut self.records[slot.0 as usize]
+        else {
+            return false;
+        };
+        removed.retained = false;
+        self.summary.releases.add(removed.target.ino, &Span::Whole);
+        true
+    }
+
+    /// Also returns the bytes of its pack.
+    pub(super) fn seal(self, now: Instant) -> (SealedBatch, Vec<Bytes>) {
+        let OpenBatch { records, modified, pack, wire_bytes, summary, .. } = self;
+        debug_assert!(modified.is_empty(), "modified inodes are written out first");
+        let mut encoded = Vec::with_capacity(wire_bytes);
+        encode_into(&records, &mut encoded);
+        let upload = (pack.len() > 0).then_some(Upload { bytes: pack.len(), began: now });
+        let sealed =
+            SealedBatch { records: encoded.into(), count: records.len(), wire_bytes, upload, summary };
+        (sealed, pack.into_parts())
+    }
+
+    /// Its records, the inodes that may have modifications in no record, and its summary.
+    pub(super) fn into_parts(self) -> (Vec<Record>, Vec<Ino>, Summary) {
+        (self.records, self.modified, self.summary)
+    }
+}
+
+impl SealedBatch {
+    pub(super) fn decode(&self) -> Vec<Record> {
+        decode(&self.records).expect("this client encoded it")
+    }
+}

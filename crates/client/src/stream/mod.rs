@@ -1,0 +1,367 @@
+//! What one session has yet to get saved: numbered batches of changes, and handbacks in a second lane.
+//!
+//! A batch is *open* while it takes records, then *sealed*. It is *ready* once neither it nor any batch before it
+//! waits for its pack to reach the object store. Only ready batches are sent, in order. Each is kept until the
+//! shard confirms it as *saved*, so that it can be replayed to a new leader.
+
+mod batch;
+mod handbacks;
+mod pack;
+mod releases;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deputy_proto::{Batch, Change, Ino, Instant, Kind, Recall, RecallKind, Record, Request, Seq, Span};
+
+pub(crate) use self::batch::{Modification, OpenBatch, Slot, Upload};
+use self::batch::{SealedBatch, Summary};
+use self::handbacks::Handbacks;
+pub(crate) use self::pack::PackBuilder;
+use self::releases::Releases;
+use crate::api::Config;
+
+/// An upload that has taken longer than this suggests that the object store is in trouble.
+pub(crate) const SLOW_UPLOAD: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Stream {
+    limits: Limits,
+    /// Every batch up to here is saved. `sealed` holds those that follow, and then comes `open`.
+    saved: Seq,
+    sealed: VecDeque<SealedBatch>,
+    open: OpenBatch,
+    handbacks: Handbacks,
+    /// How many of `sealed` have been sent since the last welcome.
+    sent: usize,
+    /// Sums over `sealed`.
+    sealed_records: usize,
+    sealed_wire_bytes: usize,
+    uploading_bytes: usize,
+
+    /// How many unsaved records the shard allows.
+    credit: u32,
+    /// Up to how many unsaved bytes the client may add to the tree. `None` until the shard has said.
+    window: Option<u32>,
+
+    /// The last batch with *work*: anything that a program did, as opposed to releases.
+    last_work: Seq,
+    /// The client's work count as of then.
+    work_count: u64,
+    recalls_since_work: u32,
+    /// The last batch that moves a directory to another parent.
+    last_dir_move: Seq,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Limits {
+    batch_records: usize,
+    batch_bytes: usize,
+    min_credit: u32,
+}
+
+/// Whether the shard has room for a change that makes its tree larger.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Window {
+    Unknown,
+    Open,
+    /// The unsaved batches fill it.
+    Used,
+    /// The servers are full.
+    Closed,
+}
+
+/// What was still unsaved in a stream whose session has ended.
+#[derive(Default)]
+pub(crate) struct Unsaved {
+    pub(crate) records: Vec<Record>,
+    /// Inodes that may have modifications in no record.
+    pub(crate) modified: Vec<Ino>,
+    /// The directories of modified files; `None` for a file whose directories are not known.
+    pub(crate) parents: Vec<Option<Ino>>,
+    /// The directories whose own attributes were modified.
+    pub(crate) dirs: Vec<Ino>,
+}
+
+impl Stream {
+    pub(crate) fn new(config: &Config) -> Stream {
+        let limits = Limits {
+            batch_records: config.batch_records as usize,
+            batch_bytes: config.batch_bytes,
+            min_credit: config.min_backlog_records.max(1),
+        };
+        Stream { limits, ..Stream::default() }
+    }
+
+    /// Leaves an empty stream for the next session.
+    pub(crate) fn take(&mut self) -> Stream {
+        std::mem::replace(self, Stream { limits: self.limits, ..Stream::default() })
+    }
+
+    /// Nothing, unless some work was unsaved.
+    pub(crate) fn into_unsaved(self) -> Unsaved {
+        if !self.has_unsaved_work() {
+            return Unsaved::default();
+        }
+        let (open_records, modified, open_summary) = self.open.into_parts();
+        let mut unsaved = Unsaved { modified, ..Unsaved::default() };
+        let sealed = self.sealed.into_iter().map(|batch| (batch.decode(), batch.summary));
+        for (records, summary) in sealed.chain([(open_records, open_summary)]) {
+            unsaved.records.extend(records);
+            unsaved.parents.extend(summary.parents);
+            unsaved.dirs.extend(summary.dirs);
+        }
+        unsaved
+    }
+}
+
+/// Adding to it.
+impl Stream {
+    pub(crate) fn open_batch(&mut self) -> &mut OpenBatch {
+        &mut self.open
+    }
+
+    /// Adds a record to the open batch, and returns that batch's number.
+    #[inline]
+    pub(crate) fn push(&mut self, record: Record) -> Seq {
+        let seq = self.open_seq();
+        if let Record::Change(Change::Rename { from, to, target, .. }) = &record
+            && target.kind == Kind::Dir
+            && from.dir != to.dir
+        {
+            self.last_dir_move = seq;
+        }
+        self.open.push(record);
+        seq
+    }
+
+    /// Notes that the open batch holds the work of one more call, which brings the client's count to `work_count`.
+    pub(crate) fn note_work(&mut self, work_count: u64, changes_namespace: bool) {
+        (self.last_work, self.recalls_since_work) = (self.open_seq(), 0);
+        self.work_count = work_count;
+        if changes_namespace {
+            self.open.count_namespace_change();
+        }
+    }
+
+    /// Adds a record to the open handback. No batch that is not ready may depend on what it gives up.
+    pub(crate) fn hand_back(&mut self, record: Record) {
+        self.handbacks.push(record);
+    }
+
+    pub(crate) fn ack_recall(&mut self, recall: &Recall, is_complete: bool) {
+        self.recalls_since_work = self.recalls_since_work.saturating_add(1);
+        self.handbacks.push(Record::RecallAck { recall: recall.id, is_complete });
+        if recall.kind > RecallKind::Flush {
+            // On this answer the shard also takes away any conflicting right that the client never knew of.
+            self.handbacks.note_release(recall.ino, &recall.span);
+        }
+    }
+
+    pub(crate) fn seal_handback(&mut self) {
+        self.handbacks.seal(self.ready_through());
+    }
+
+    /// Seals the open batch, unless it is empty, and returns the bytes to upload. Its modified inodes must have been
+    /// written out.
+    pub(crate) fn seal(&mut self, now: Instant) -> Vec<Bytes> {
+        if self.open.wire_bytes() == 0 {
+            return Vec::new();
+        }
+        let (batch, pack) = std::mem::take(&mut self.open).seal(now);
+        self.uploading_bytes += batch.upload.map_or(0, |upload| upload.bytes as usize);
+        self.sealed_records += batch.count;
+        self.sealed_wire_bytes += batch.wire_bytes;
+        self.sealed.push_back(batch);
+        pack
+    }
+}
+
+/// Sending it.
+impl Stream {
+    pub(crate) fn on_uploaded(&mut self, batch: Seq) {
+        let index = batch.0.checked_sub(self.saved.0 + 1);
+        if let Some(upload) = index.and_then(|index| self.sealed.get_mut(index as usize)?.upload.take()) {
+            self.uploading_bytes -= upload.bytes as usize;
+        }
+    }
+
+    pub(crate) fn next_to_send(&mut self) -> Option<Request> {
+        let last_sent = Seq(self.saved.0 + self.sent as u64);
+        if let Some(handback) = self.handbacks.next_to_send(last_sent) {
+            return Some(Request::Handback(handback));
+        }
+        let records = self.sealed.get(self.sent).filter(|batch| batch.upload.is_none())?.records.clone();
+        self.sent += 1;
+        Some(Request::Batch(Batch { seq: last_sent.next(), records }))
+    }
+
+    /// Starts again from the first unsaved batch, after a welcome. Returns whether any will be sent twice.
+    pub(crate) fn rewind(&mut self) -> bool {
+        // The old window was counted from the old watermark. A new one follows every welcome.
+        self.window = None;
+        self.handbacks.rewind();
+        std::mem::take(&mut self.sent) > 0
+    }
+
+    /// Only for a planted bug.
+    pub(crate) fn swap_first_batches(&mut self) {
+        if self.sealed.len() >= 2 && self.uploading_bytes == 0 {
+            self.sealed.swap(0, 1);
+        }
+    }
+
+    /// Drops the batches that the shard has saved, and returns how many namespace changes were in them.
+    pub(crate) fn confirm(&mut self, through: Seq) -> u64 {
+        let mut changes = 0;
+        while let Some(batch) = self.sealed.pop_front_if(|_| self.saved < through) {
+            (self.saved, self.sent) = (self.saved.next(), self.sent.saturating_sub(1));
+            self.sealed_records -= batch.count;
+            self.sealed_wire_bytes -= batch.wire_bytes;
+            changes += batch.summary.namespace_changes;
+        }
+        changes
+    }
+
+    pub(crate) fn confirm_handbacks(&mut self, through: Seq) {
+        self.handbacks.confirm(through);
+    }
+}
+
+/// Flow control.
+impl Stream {
+    pub(crate) fn set_limits(&mut self, credit: u32, window: u32) {
+        (self.credit, self.window) = (credit, Some(window));
+    }
+
+    fn max_unsaved_records(&self) -> usize {
+        self.credit.max(self.limits.min_credit) as usize
+    }
+
+    pub(crate) fn has_credit(&self) -> bool {
+        self.unsaved_records() < self.max_unsaved_records()
+    }
+
+    pub(crate) fn window(&self) -> Window {
+        match self.window {
+            None => Window::Unknown,
+            Some(0) => Window::Closed,
+            Some(bytes) if self.sealed_wire_bytes + self.open.wire_bytes() < bytes as usize => Window::Open,
+            Some(_) => Window::Used,
+        }
+    }
+
+    pub(crate) fn is_batch_full(&self) -> bool {
+        // At most half the credit, so that one batch fills while another is on its way.
+        let max_records = self.limits.batch_records.min(self.max_unsaved_records() / 2);
+        self.open.is_full(max_records, self.limits.batch_bytes)
+    }
+
+    pub(crate) fn is_handback_full(&self) -> bool {
+        self.handbacks.is_full()
+    }
+
+    pub(crate) fn unsaved_records(&self) -> usize {
+        self.sealed_records + self.open.len()
+    }
+
+    /// Bytes of file contents that have not reached the object store.
+    pub(crate) fn dirty_bytes(&self) -> usize {
+        self.uploading_bytes + self.open.written_bytes()
+    }
+}
+
+/// How far it has got.
+impl Stream {
+    pub(crate) fn saved(&self) -> Seq {
+        self.saved
+    }
+
+    pub(crate) fn open_seq(&self) -> Seq {
+        Seq(self.saved.0 + self.sealed.len() as u64 + 1)
+    }
+
+    fn ready_through(&self) -> Seq {
+        let unsent = self.sealed.iter().skip(self.sent).take_while(|batch| batch.upload.is_none()).count();
+        Seq(self.saved.0 + (self.sent + unsent) as u64)
+    }
+
+    pub(crate) fn is_ready(&self, seq: Seq) -> bool {
+        seq <= self.saved || seq <= self.ready_through()
+    }
+
+    pub(crate) fn oldest_upload(&self) -> Option<Upload> {
+        self.sealed.iter().skip(self.sent).find_map(|batch| batch.upload)
+    }
+
+    /// The records of the sealed batches that are not ready.
+    pub(crate) fn unready_records(&self) -> impl Iterator<Item = Record> {
+        self.sealed
+            .iter()
+            .skip((self.ready_through().0 - self.saved.0) as usize)
+            .flat_map(SealedBatch::decode)
+    }
+
+    pub(crate) fn last_work(&self) -> Seq {
+        self.last_work
+    }
+
+    pub(crate) fn has_unsaved_work(&self) -> bool {
+        self.last_work > self.saved
+    }
+
+    pub(crate) fn has_work_since(&self, work_count: u64) -> bool {
+        self.work_count > work_count
+    }
+
+    /// How many recalls have been answered since the last work.
+    pub(crate) fn recalls_since_work(&self) -> u32 {
+        self.recalls_since_work
+    }
+
+    pub(crate) fn last_dir_move(&self) -> Seq {
+        self.last_dir_move
+    }
+
+    pub(crate) fn has_unsaved_unlock(&self) -> bool {
+        self.handbacks.has_unsaved_unlock()
+    }
+
+    pub(crate) fn has_unsaved_recall_ack(&self) -> bool {
+        self.handbacks.has_unsaved_recall_ack()
+    }
+}
+
+/// Releases that are on their way. Until the shard has saved one, what it says about that right may be out of date,
+/// and any grant of it is about to be undone.
+impl Stream {
+    /// Whether either lane has an unsaved release that overlaps `span`.
+    pub(crate) fn is_releasing(&self, ino: Ino, span: &Span) -> bool {
+        self.unsaved_releases().any(|releases| releases.overlap(ino, span))
+    }
+
+    /// The inodes of all unsaved releases.
+    pub(crate) fn releasing(&self) -> impl Iterator<Item = Ino> {
+        self.unsaved_releases().flat_map(Releases::inodes)
+    }
+
+    /// The last unsaved batch that gives up any of `span`, or zero.
+    pub(crate) fn last_batch_releasing(&self, ino: Ino, span: &Span) -> Seq {
+        let found = self.summaries().find(|(_, summary)| summary.releases.overlap(ino, span));
+        found.map_or(Seq(0), |(seq, _)| seq)
+    }
+
+    fn unsaved_releases(&self) -> impl Iterator<Item = &Releases> {
+        self.summaries().map(|(_, summary)| &summary.releases).chain(self.handbacks.unsaved_releases())
+    }
+
+    /// Of the unsaved batches, newest first.
+    fn summaries(&self) -> impl Iterator<Item = (Seq, &Summary)> {
+        let sealed = self.sealed.iter().rev().map(|batch| &batch.summary);
+        (0..=self.open_seq().0).rev().map(Seq).zip([self.open.summary()].into_iter().chain(sealed))
+    }
+}
+
+#[cfg(test)]
+mod tests;

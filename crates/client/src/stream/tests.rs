@@ -1,0 +1,85 @@
+use super::*;
+use crate::fixtures::*;
+
+fn seal_one(stream: &mut Stream, contents: &'static [u8]) {
+    stream.push(update(FILE));
+    stream.note_work(1, true);
+    stream.open_batch().pack_mut().append(Bytes::from_static(contents));
+    stream.seal(ms(0));
+}
+
+fn hand_back_release(stream: &mut Stream) {
+    stream.hand_back(Record::Release { ino: DIR, span: Span::Names(prefix("a")) });
+    stream.seal_handback();
+}
+
+fn send(stream: &mut Stream) -> Vec<String> {
+    let describe = |request| match request {
+        Request::Batch(batch) => format!("batch {}", batch.seq),
+        Request::Handback(handback) => format!("handback {}", handback.batch.seq),
+        other => panic!("{other:?}"),
+    };
+    std::iter::from_fn(|| stream.next_to_send()).map(describe).collect()
+}
+
+#[test]
+fn an_upload_holds_up_later_batches_and_no_handback() {
+    let stream = &mut Stream::new(&config());
+    for contents in [&b""[..], b"data", b""] {
+        seal_one(stream, contents);
+    }
+    hand_back_release(stream);
+    assert_eq!(send(stream), ["batch 1", "handback 1"]);
+    assert!(stream.is_ready(Seq(1)) && !stream.is_ready(Seq(3)));
+    assert_eq!((stream.dirty_bytes(), stream.unready_records().count()), (4, 2));
+
+    stream.on_uploaded(Seq(2));
+    assert_eq!(send(stream), ["batch 2", "batch 3"]);
+    assert_eq!(stream.dirty_bytes(), 0);
+}
+
+#[test]
+fn a_replay_repeats_what_is_unsaved_in_its_first_order() {
+    let stream = &mut Stream::new(&config());
+    seal_one(stream, b"");
+    seal_one(stream, b"");
+    hand_back_release(stream);
+    seal_one(stream, b"");
+    let first = send(stream);
+    assert_eq!(stream.confirm(Seq(1)), 1);
+    assert!(stream.rewind());
+    assert_eq!(send(stream), first[1..]);
+}
+
+#[test]
+fn a_release_counts_until_its_own_lane_is_confirmed() {
+    let stream = &mut Stream::new(&config());
+    seal_one(stream, b"");
+    hand_back_release(stream);
+    stream.confirm(Seq(1));
+    assert!(stream.is_releasing(DIR, &Span::Names(only("ab"))) && stream.is_releasing(DIR, &Span::Whole));
+    assert!(!stream.is_releasing(DIR, &Span::Names(only("b"))));
+    stream.confirm_handbacks(Seq(1));
+    assert!(!stream.is_releasing(DIR, &Span::Whole));
+}
+
+#[test]
+fn credit_and_window_come_back_as_batches_are_saved() {
+    let stream = &mut Stream::new(&Config { min_backlog_records: 1, ..config() });
+    assert_eq!(stream.window(), Window::Unknown);
+    stream.set_limits(2, 100);
+    seal_one(stream, b"");
+    seal_one(stream, b"");
+    assert_eq!((stream.has_credit(), stream.window()), (false, Window::Used));
+    stream.confirm(Seq(1));
+    assert_eq!((stream.has_credit(), stream.window()), (true, Window::Open));
+}
+
+#[test]
+fn releases_alone_are_no_loss() {
+    let stream = &mut Stream::new(&config());
+    stream.push(Record::Release { ino: FILE, span: Span::Whole });
+    assert!(stream.take().into_unsaved().records.is_empty());
+    seal_one(stream, b"");
+    assert_eq!(stream.take().into_unsaved().records, [update(FILE)]);
+}

@@ -1,0 +1,77 @@
+//! Telling the shard that a file has been closed or unlocked.
+
+use std::ops::RangeInclusive;
+
+use deputy_proto::{Ino, LockOwner, Record, Seq, ShardId};
+
+use super::Writeback;
+use crate::api::Handle;
+use crate::handles::{Closed, Unlock};
+use crate::runtime::Wait;
+
+impl Writeback<'_> {
+    pub(crate) fn close(&mut self, handle: Handle) {
+        let Some((ino, closed)) = self.handles.close(handle) else { return };
+        self.rt.waiters_mut().wake_inode(ino);
+        match closed {
+            Closed::Shared { new_pin: None } => {}
+            Closed::Shared { new_pin: Some(mode) } => self.update_pin(ino, Record::Pin { ino, mode }),
+            Closed::Last { was_pinned, lock_owners, work_before_locks } => {
+                for owner in lock_owners {
+                    self.unlock(ino, owner, 0..=u64::MAX, work_before_locks);
+                }
+                if was_pinned {
+                    self.update_pin(ino, Record::Unpin { ino });
+                }
+                // A kernel may still refer to it, and says when it no longer does.
+                if !self.cache.has_kernel() {
+                    self.release_orphan(ino);
+                }
+            }
+        }
+    }
+
+    fn update_pin(&mut self, ino: Ino, record: Record) {
+        self.append(ino.origin()).hand_back(record);
+        self.flush_if_full(ino.origin());
+    }
+
+    /// An unlock must follow whatever was done under the lock, which is all work since the count was `work_before`.
+    pub(crate) fn unlock(
+        &mut self,
+        ino: Ino,
+        owner: LockOwner,
+        bytes: RangeInclusive<u64>,
+        work_before: u64,
+    ) {
+        let after = self.flush_work_since(work_before);
+        self.handles.unlocks().push(Unlock { ino, owner, bytes, after });
+        self.rt.waiters_mut().wake_inode(ino);
+        self.send_due_unlocks();
+    }
+
+    /// Sets the unsaved work since `work_before` on its way, and returns the batches that it ends in.
+    pub(crate) fn flush_work_since(&mut self, work_before: u64) -> Vec<(ShardId, Seq)> {
+        let mut batches = Vec::new();
+        for shard in self.sessions.shards() {
+            let last = self.stream(shard).last_work();
+            if self.stream(shard).has_work_since(work_before) && self.ensure_saved(shard, last).is_err() {
+                batches.push((shard, last));
+            }
+        }
+        batches
+    }
+
+    /// Sends the unlocks that can't overtake anything any more. On its own shard, an unlock goes behind the batch.
+    pub(crate) fn send_due_unlocks(&mut self) {
+        let due = self.handles.unlocks().take_due(|own, (shard, seq)| {
+            let stream = self.sessions[shard].stream();
+            if shard == own { stream.is_ready(seq) } else { seq <= stream.saved() }
+        });
+        for unlock in due {
+            self.append(unlock.ino.origin()).hand_back(unlock.record());
+            self.flush_handback(unlock.ino.origin());
+            self.rt.waiters_mut().wake(Wait::Unlock);
+        }
+    }
+}

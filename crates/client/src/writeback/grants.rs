@@ -1,0 +1,49 @@
+//! Taking granted rights into the cache.
+
+use deputy_proto::probe;
+use deputy_proto::{Body, Grant, Ino, Kind, Mode, ShardId};
+use rustc_hash::FxHashSet;
+
+use super::Writeback;
+use crate::txn::Txns;
+
+impl Writeback<'_> {
+    /// Returns whether the first grant, which is the one that was asked for, could be taken.
+    ///
+    /// A grant is ignored if it crossed a release, or if it may or may not reflect a transaction. The shard then
+    /// believes that this client holds more than it does, which is always safe.
+    pub(crate) fn install_grants(&mut self, txns: &Txns, shard: ShardId, grants: Vec<Grant>) -> bool {
+        let mut grants = grants.into_iter();
+        let Some(first) = grants.next() else { return false };
+        let stream = self.stream(shard);
+        let is_valid = !stream.is_releasing(first.ino, &first.span) && !txns.involves(first.ino);
+        let mut excluded = FxHashSet::<Ino>::default();
+        if grants.len() > 0 {
+            excluded.extend(stream.releasing().chain(txns.inodes().iter().copied()));
+        }
+        if is_valid {
+            let (ino, is_writable_dir) =
+                (first.ino, first.mode == Mode::Write && first.attr.kind == Kind::Dir);
+            self.install(shard, first);
+            if is_writable_dir {
+                self.cache.note_changing(self.rt, ino);
+                self.sessions.refill_numbers(self.rt, shard);
+            }
+        } else {
+            probe::reached("ignored a grant that crossed a release");
+        }
+        grants.filter(|grant| !excluded.contains(&grant.ino)).for_each(|grant| self.install(shard, grant));
+        is_valid
+    }
+
+    fn install(&mut self, shard: ShardId, grant: Grant) {
+        let (ino, saved) = (grant.ino, self.stream(shard).saved());
+        if let (Body::File(extents), Some(mapped)) = (&grant.body, self.handles.mapped(ino)) {
+            mapped.on_regained(extents, grant.attr.size);
+        }
+        if self.cache.install(self.rt, shard, saved, grant) {
+            // The shard would go on counting them against this session's limit.
+            self.release_names(ino, |_, _| true);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Changing the cache and the streams together, so that each shard ends up with what the cache shows.
+//!
+//! The rule throughout: a node remembers the last batch that depends on its rights, and no release overtakes
+//! that batch.
+
+mod files;
+mod grants;
+pub(crate) mod record;
+mod release;
+
+use deputy_proto::{Ino, Seq, ShardId};
+
+use crate::api::FsError;
+use crate::cache::Cache;
+use crate::handles::Handles;
+use crate::runtime::{OpResult, Runtime, Wait};
+use crate::session::Sessions;
+use crate::stream::{Stream, Window};
+
+/// It has no state of its own, and borrows these parts for the length of one input.
+pub(crate) struct Writeback<'a> {
+    pub(crate) rt: &'a mut Runtime,
+    pub(crate) sessions: &'a mut Sessions,
+    pub(crate) cache: &'a mut Cache,
+    pub(crate) handles: &'a mut Handles,
+}
+
+impl Writeback<'_> {
+    pub(crate) fn stream(&self, shard: ShardId) -> &Stream {
+        self.sessions[shard].stream()
+    }
+
+    /// The stream, to add to.
+    pub(crate) fn append(&mut self, shard: ShardId) -> &mut Stream {
+        self.sessions[shard].append(self.rt)
+    }
+
+    /// Puts a node's modifications into a record, if it has any.
+    pub(crate) fn write_out(&mut self, ino: Ino) {
+        if let Some(node) = self.cache.get_mut(ino).filter(|node| node.is_modified()) {
+            let session = &mut self.sessions[node.home()];
+            node.write_out(ino, session.open_pack(), session.append(self.rt).open_batch());
+        }
+    }
+
+    /// Seals the open handback and batch, unless they are empty, and sets them on their way.
+    pub(crate) fn flush(&mut self, shard: ShardId) {
+        if self.sessions[shard].needs_flush() {
+            for ino in self.append(shard).open_batch().take_modified() {
+                self.write_out(ino);
+            }
+            self.sessions[shard].flush(self.rt);
+        }
+    }
+
+    pub(crate) fn flush_handback(&mut self, shard: ShardId) {
+        self.sessions[shard].flush_handback(self.rt);
+    }
+
+    /// Call only between whole operations, since a batch applies atomically.
+    #[inline]
+    pub(crate) fn flush_if_full(&mut self, shard: ShardId) {
+        if self.stream(shard).is_batch_full() {
+            self.flush(shard);
+        } else if self.stream(shard).is_handback_full() {
+            self.flush_handback(shard);
+        }
+    }
+}
+
+/// Back-pressure. Each of these flushes whatever it has to wait for.
+impl Writeback<'_> {
+    /// Blocks until batch `seq` is saved.
+    pub(crate) fn ensure_saved(&mut self, shard: ShardId, seq: Seq) -> OpResult<()> {
+        if seq <= self.stream(shard).saved() {
+            return Ok(());
+        }
+        if seq == self.stream(shard).open_seq() {
+            self.flush(shard);
+        }
+        Err(Wait::Saved(shard, seq).into())
+    }
+
+    /// Blocks until the shard's credit allows another record.
+    pub(crate) fn ensure_credit(&mut self, shard: ShardId) -> OpResult<()> {
+        if !self.stream(shard).has_credit() {
+            // This may be enough, since it folds modifications into the records that created their inodes.
+            self.flush(shard);
+        }
+        if self.stream(shard).has_credit() { Ok(()) } else { Err(Wait::Confirmation(shard).into()) }
+    }
+
+    /// Blocks until there is room for more dirty bytes.
+    pub(crate) fn ensure_buffer_space(&mut self) -> OpResult<()> {
+        if self.sessions.has_too_many_dirty_bytes(self.rt.now()) {
+            // This may be enough, since overwritten and removed bytes count until their batch is sealed.
+            self.sessions.shards().for_each(|shard| self.flush(shard));
+            if self.sessions.has_too_many_dirty_bytes(self.rt.now()) {
+                return Err(Wait::Upload.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Blocks until the shard's window allows adding to its tree. Fails if the servers are full.
+    pub(crate) fn ensure_space(&mut self, shard: ShardId) -> OpResult<()> {
+        if self.has_space(shard)? { Ok(()) } else { Err(FsError::NoSpace.into()) }
+    }
+
+    /// The same, but returns false if they are.
+    pub(crate) fn has_space(&mut self, shard: ShardId) -> OpResult<bool> {
+        match self.stream(shard).window() {
+            Window::Open => return Ok(true),
+            Window::Closed => return Ok(false),
+            Window::Used => self.flush(shard),
+            Window::Unknown => {}
+        }
+        Err(Wait::Confirmation(shard).into())
+    }
+}

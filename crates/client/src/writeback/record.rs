@@ -1,0 +1,91 @@
+//! Making a change in the cache and recording it in the open batch. The caller holds every right that it takes.
+
+use bytes::Bytes;
+use deputy_proto::probe::{self, Witness};
+use deputy_proto::{Change, Edits, Ino, Kind, Place, Record, Settings, ShardId, Target, Timestamp};
+
+use super::Writeback;
+use crate::api::{CallId, FsError};
+use crate::cache::Node;
+
+/// An inode to create, and its first name.
+pub(crate) struct Creation<'a> {
+    pub(crate) place: &'a Place,
+    /// When the name appears.
+    pub(crate) time: Timestamp,
+    pub(crate) kind: Kind,
+    pub(crate) settings: Settings,
+    /// Empty unless it is a symlink.
+    pub(crate) link: Bytes,
+}
+
+impl Writeback<'_> {
+    /// `shard` is the home of the directory, and must have an inode number left.
+    #[inline]
+    pub(crate) fn create(&mut self, call: CallId, shard: ShardId, creation: Creation<'_>) -> Ino {
+        let Creation { place, time, kind, settings, link } = creation;
+        let target = Target { ino: self.sessions[shard].take_number(self.rt), kind };
+        let stream = self.append(shard);
+        let (seq, slot) = (stream.open_seq(), stream.open_batch().next_slot());
+        self.cache.insert_new(self.rt.now(), target, &settings, &link, place.dir, (shard, seq, slot));
+        self.cache.insert_entry(self.rt, place, target, time, seq);
+        let record =
+            Record::Create { place: place.clone(), target, time, settings, edits: Edits::new(), link };
+        self.append(shard).push(record);
+        self.note_work(call, shard, Some(target.ino), true);
+        target.ino
+    }
+
+    /// For a change whose inodes all live on `shard`.
+    #[inline]
+    pub(crate) fn change(&mut self, call: CallId, shard: ShardId, change: Change) {
+        let stream = self.append(shard);
+        let (seq, slot) = (stream.open_seq(), stream.open_batch().next_slot());
+        self.cache.apply(self.rt, &change, shard, seq, Some(slot));
+        self.note_moved(&change);
+        self.append(shard).push(Record::Change(change));
+        self.note_work(call, shard, None, true);
+    }
+
+    /// The part of applying a rename that concerns no one shard.
+    pub(crate) fn note_moved(&mut self, change: &Change) {
+        if let Change::Rename { from, to, target, .. } = change {
+            self.cache.note_place(to, *target);
+            self.cache.carry_ttl(self.rt, from, to);
+        }
+    }
+
+    /// Changes a node's attributes or contents with `edit`, which adds `written_bytes` dirty bytes.
+    #[inline]
+    pub(crate) fn modify(
+        &mut self,
+        call: CallId,
+        ino: Ino,
+        written_bytes: usize,
+        edit: impl FnOnce(&mut Node, Timestamp) -> Result<(), FsError>,
+    ) -> Result<(), FsError> {
+        let node = self.cache.node_mut(ino);
+        edit(node, self.rt.wall_time())?;
+        let shard = node.home();
+        let stream = self.sessions[shard].append(self.rt);
+        let modification = node.note_modified(ino, stream.open_seq(), written_bytes, self.rt.now());
+        stream.open_batch().note_modified(modification);
+        self.rt.waiters_mut().wake_inode(ino);
+        self.note_work(call, shard, None, false);
+        self.flush_if_full(shard);
+        Ok(())
+    }
+
+    #[inline]
+    fn note_work(&mut self, call: CallId, shard: ShardId, made: Option<Ino>, changes_namespace: bool) {
+        probe::witness(|| Witness::Recorded {
+            call: call.0,
+            made,
+            batch: self.sessions[shard].open_pack(),
+            spans_shards: false,
+        });
+        self.rt.counters_mut().changes += u64::from(changes_namespace);
+        let work_count = self.sessions.count_work();
+        self.append(shard).note_work(work_count, changes_namespace);
+    }
+}

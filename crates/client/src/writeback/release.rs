@@ -1,0 +1,138 @@
+//! Giving rights back. Callers see to it that the kernel has nothing cached under them.
+//!
+//! A release goes in a handback, unless a batch that is not ready depends on the right. Then it goes in the open batch.
+
+use deputy_proto::probe;
+use deputy_proto::{Ino, Record, Seq, ShardId, Span};
+
+use super::Writeback;
+use crate::cache::NameRight;
+use crate::runtime::{OpResult, Runtime, Wait};
+
+impl Writeback<'_> {
+    /// Gives up writing and keeps reading. Every batch that depends on the right must be ready.
+    pub(crate) fn downgrade(&mut self, ino: Ino) {
+        if self.handles.is_open_for_writing(ino) {
+            self.pin(ino);
+        }
+        self.cache.downgrade(self.rt, ino);
+        self.append(self.cache[ino].home()).hand_back(Record::Downgrade { ino });
+    }
+
+    /// Trades the right on a whole directory for rights on names.
+    pub(crate) fn narrow(&mut self, dir: Ino) {
+        self.cache.narrow(self.rt, dir);
+        let (shard, ctime) = (self.cache[dir].home(), self.cache[dir].attr().ctime);
+        self.append(shard).hand_back(Record::Narrow { dir, ctime });
+    }
+
+    /// Gives up every right on a node, and drops it. If it is open, every batch that depends on it must be ready.
+    pub(crate) fn release(&mut self, ino: Ino) {
+        self.write_out(ino);
+        // One by one first, which spares the shard a search through every client's ranges.
+        self.release_names(ino, |_, _| true);
+        let (shard, last_batch) = (self.cache[ino].home(), self.cache[ino].last_batch());
+        self.pin(ino);
+        self.record_release(shard, ino, Span::Whole, last_batch);
+        self.discard(ino);
+    }
+
+    /// Gives up the chosen rights on names. The node must be left with some right, or be released next.
+    pub(crate) fn release_names(&mut self, dir: Ino, is_chosen: impl FnMut(&Runtime, &NameRight) -> bool) {
+        for (range, last_batch) in self.cache.remove_name_rights(self.rt, dir, is_chosen) {
+            let shard = self.cache[dir].home();
+            if let Some(seq) = self.record_release(shard, dir, Span::Names(range), last_batch) {
+                self.cache.node_mut(dir).note_dependent(seq);
+            }
+            self.flush_if_full(shard);
+        }
+    }
+
+    /// Releases whatever the shard may believe this client holds on an inode that is not cached.
+    pub(crate) fn release_uncached(&mut self, shard: ShardId, ino: Ino) {
+        self.record_release(
+            shard,
+            ino,
+            Span::Whole,
+            self.stream(shard).last_batch_releasing(ino, &Span::Whole),
+        );
+    }
+
+    /// Returns the batch that the release had to go in, if any.
+    fn record_release(&mut self, shard: ShardId, ino: Ino, span: Span, last_batch: Seq) -> Option<Seq> {
+        let (stream, record) = (self.append(shard), Record::Release { ino, span });
+        if stream.is_ready(last_batch) {
+            stream.hand_back(record);
+            None
+        } else {
+            Some(stream.push(record))
+        }
+    }
+
+    /// If `ino` is open, tells the shard in which mode. Call before giving up the right that kept others out.
+    fn pin(&mut self, ino: Ino) {
+        if let Some(mode) = self.handles.pin(ino) {
+            self.append(ino.origin()).hand_back(Record::Pin { ino, mode });
+        }
+    }
+
+    /// Drops a node whose rights are gone.
+    pub(crate) fn discard(&mut self, ino: Ino) {
+        if let (Some(node), Some(mapped)) = (self.cache.remove(self.rt, ino), self.handles.mapped(ino)) {
+            let size = node.attr().size;
+            node.into_extents().into_iter().for_each(|extents| mapped.on_released(extents, size));
+        }
+    }
+
+    /// Blocks until the shard has saved every release that overlaps `span`.
+    pub(crate) fn ensure_released(&mut self, shard: ShardId, ino: Ino, span: &Span) -> OpResult<()> {
+        let stream = self.stream(shard);
+        if !stream.is_releasing(ino, span) {
+            return Ok(());
+        }
+        probe::reached("held a query behind its own release");
+        if stream.last_batch_releasing(ino, span) == stream.open_seq() {
+            self.flush(shard);
+        } else {
+            self.flush_handback(shard);
+        }
+        Err(Wait::Confirmation(shard).into())
+    }
+}
+
+/// Orphans: inodes that have lost their last name. The shard frees one when its last right and pin have gone.
+impl Writeback<'_> {
+    /// Call after removing a name of `ino`. Returns whether it was the last.
+    pub(crate) fn on_unlinked(&mut self, ino: Ino) -> bool {
+        if self.cache.get(ino).is_none_or(|node| node.attr().nlink > 0) {
+            return false;
+        }
+        if self.cache.has_kernel() || self.handles.is_open(ino) {
+            self.cache.add_orphan(ino);
+        } else {
+            self.release_unlinked(ino);
+        }
+        true
+    }
+
+    /// Does nothing unless `ino` is an orphan that is not open.
+    pub(crate) fn release_orphan(&mut self, ino: Ino) {
+        if self.cache.is_orphan(ino) && !self.handles.is_open(ino) {
+            let shard = self.cache[ino].home();
+            self.release_unlinked(ino);
+            self.flush_if_full(shard);
+        }
+    }
+
+    /// While the removal is still in the open batch, the release needs no record of its own.
+    fn release_unlinked(&mut self, ino: Ino) {
+        let node = self.cache.node_mut(ino);
+        let session = &mut self.sessions[node.home()];
+        let removal = node.prepare_to_drop(session.stream().open_seq());
+        if removal.is_some_and(|slot| session.append(self.rt).open_batch().release_with_removal(slot)) {
+            self.discard(ino);
+        } else {
+            self.release(ino);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! A waiting call is retried when what it waits for happens, and not at every reply.
+
+use super::*;
+
+const CALLS: u64 = 200;
+
+/// Runs `CALLS` programs at once on `client`, and returns how often it retried a waiting call.
+fn retries_of(world: &mut World, client: ClientId, program: impl AsyncFn(Fs, u64) + Copy + 'static) -> u64 {
+    let before = world.counters(client).retries;
+    let tasks: Vec<_> =
+        (0..CALLS).map(|n| world.spawn(client, async move |fs| program(fs, n).await)).collect();
+    tasks.into_iter().for_each(|task| world.join(task));
+    let retries = world.counters(client).retries - before;
+    println!("{retries} retries for {CALLS} calls");
+    retries
+}
+
+#[test]
+fn an_answer_about_one_file_retries_no_call_on_another() {
+    let (mut world, a, b) = cluster();
+    let first = world.run(a, async |fs| {
+        let mut files = Vec::new();
+        for n in 0..CALLS {
+            files.push(fs.touch(&format!("f{n}")).await.unwrap());
+        }
+        fs.syncfs().await.unwrap();
+        files[0]
+    });
+    let open = async move |fs: Fs, n| {
+        let file = fs.open(deputy_proto::Ino(first.0 + n)).await.unwrap();
+        fs.close(file).await.unwrap();
+    };
+    assert!(retries_of(&mut world, b, open) <= 3 * CALLS);
+}
+
+#[test]
+fn a_grant_of_one_name_retries_no_call_on_another() {
+    let (mut world, a, b) = cluster();
+    let dir = must(&mut world, b, async |fs| fs.stat("d").await).ino;
+    let create = async move |fs: Fs, name: String| {
+        fs.make(deputy_sim::place(dir, name), deputy_client::NewInode::File).await.unwrap();
+    };
+    // Two writers, so that the directory is granted a name at a time.
+    for (n, client) in [b, a, b, a, b].into_iter().enumerate() {
+        world.run(client, async move |fs| create(fs, format!("{n}-first")).await);
+    }
+    assert!(retries_of(&mut world, b, async move |fs, n| create(fs, format!("{n}")).await) <= 3 * CALLS);
+}
