@@ -40,13 +40,13 @@ struct Shared {
 struct State {
     agent: Agent,
     waiting: FxHashMap<CallId, Callback>,
-    thread: Thread,
+    wake_up: WakeUp,
     leaving: bool,
 }
 
 /// When the driver's thread will next look at the core.
 #[derive(Clone, Copy, PartialEq)]
-enum Thread {
+enum WakeUp {
     Soon,
     At(Instant),
     Never,
@@ -63,7 +63,7 @@ impl Driver {
     ) -> io::Result<Driver> {
         let mailbox = Mailbox::new(dialer.waker());
         let agent = Agent::new(config, packs, mailbox.address(CLIENT));
-        let state = State { agent, waiting: FxHashMap::default(), thread: Thread::Soon, leaving: false };
+        let state = State { agent, waiting: FxHashMap::default(), wake_up: WakeUp::Soon, leaving: false };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
             said_goodbye: Condvar::new(),
@@ -85,7 +85,7 @@ impl Driver {
         let (call, done) = (operation.into(), |result: CallResult| done(result.map(O::output)));
         let answered = self.with_state(|state, now| match state.agent.call(now, id, caller, call) {
             Some(outcome) => Some((done, outcome)),
-            None if state.thread == Thread::Never => Some((done, Err(FsError::Interrupted))),
+            None if state.wake_up == WakeUp::Never => Some((done, Err(FsError::Interrupted))),
             None => {
                 state.waiting.insert(id, Box::new(done));
                 None
@@ -113,7 +113,7 @@ impl Driver {
         self.with_state(|state, now| state.agent.tell(|core| core.close(now, handle)));
     }
 
-    /// The cache in front of the core holds no reference to `ino` any more.
+    /// The kernel holds no reference to `ino` any more.
     pub fn forget(&self, ino: Ino) {
         self.with_state(|state, now| state.agent.tell(|core| core.forget(now, ino)));
     }
@@ -147,10 +147,10 @@ impl Driver {
         let mut state = shared.lock();
         // Read under the lock, so that the core never sees time go back.
         let result = input(&mut state, now());
-        if let Thread::At(planned) = state.thread
+        if let WakeUp::At(planned) = state.wake_up
             && (state.agent.has_output() || state.agent.core().deadline().is_some_and(|due| due < planned))
         {
-            state.thread = Thread::Soon;
+            state.wake_up = WakeUp::Soon;
             drop(state);
             shared.waker.wake();
         }
@@ -170,7 +170,7 @@ impl Shared {
     }
 
     fn stop(&self) {
-        self.lock().thread = Thread::Never;
+        self.lock().wake_up = WakeUp::Never;
         self.waker.wake();
     }
 
@@ -179,7 +179,7 @@ impl Shared {
         let mut callbacks = Vec::new();
         loop {
             let mut state = self.lock();
-            if state.thread == Thread::Never {
+            if state.wake_up == WakeUp::Never {
                 let abandoned = std::mem::take(&mut state.waiting);
                 drop(state);
                 return abandoned.into_values().for_each(|done| done(Err(FsError::Interrupted)));
@@ -195,7 +195,7 @@ impl Shared {
                 self.said_goodbye.notify_all();
             }
             let deadline = state.agent.core().deadline();
-            state.thread = Thread::At(deadline.unwrap_or(Instant(u64::MAX)));
+            state.wake_up = WakeUp::At(deadline.unwrap_or(Instant(u64::MAX)));
             drop(state);
 
             let mut callbacks = callbacks.drain(..);

@@ -39,8 +39,8 @@ pub fn join(summaries: &[Summary]) -> Verdict {
     // A forwarding note may outlive its directory, but never the other way round.
     let homes: BTreeMap<_, _> = summaries.iter().flat_map(|of| &of.forwards).copied().collect();
     let mut seen = BTreeSet::new();
-    for &Summary { shard, ref guests, .. } in summaries {
-        for &ino in guests.iter().filter(|&&ino| is_settled(ino)) {
+    for &Summary { shard, ref relocated, .. } in summaries {
+        for &ino in relocated.iter().filter(|&&ino| is_settled(ino)) {
             if !seen.insert(ino) {
                 violations.push(Violation::Duplicate { ino, shard });
             } else if homes.get(&ino) != Some(&shard) {

@@ -24,7 +24,7 @@ pub struct Summary {
     pub(crate) outbound: Vec<Outbound>,
     pub(crate) inbound: Vec<Inbound>,
     /// Inodes here whose numbers are another shard's, unless they are removed.
-    pub(crate) guests: Vec<Ino>,
+    pub(crate) relocated: Vec<Ino>,
     pub(crate) forwards: Vec<(Ino, ShardId)>,
     /// Inodes about which other shards' snapshots may rightly disagree with this one.
     pub(crate) unsettled: BTreeSet<Ino>,
@@ -60,7 +60,7 @@ impl Summary {
             violations: Vec::new(),
             outbound: Vec::new(),
             inbound: Vec::new(),
-            guests: Vec::new(),
+            relocated: Vec::new(),
             forwards: tree.forwards().collect(),
             unsettled: moved,
         };
@@ -126,7 +126,7 @@ impl Summary {
             });
         }
         if ino.origin() != self.shard && nlink > 0 {
-            self.guests.push(ino);
+            self.relocated.push(ino);
         }
         for extent in inode.extents() {
             let is_claimed = extent.pack.shard == self.shard && !snapshot.may_yet_claim(extent.pack);

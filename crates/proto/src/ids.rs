@@ -43,7 +43,7 @@ id! {
     Seq(u64)
 }
 id! {
-    /// A client's number for a question. It rises with time and is never reused.
+    /// A client's number for a query. It rises with time and is never reused.
     QueryId(u64)
 }
 id! {

@@ -14,11 +14,11 @@ use crate::{
 
 /// Inode numbers are granted in multiples of this.
 pub const RANGE_SIZE: u64 = 1000;
-/// The most questions that a session may have unanswered.
+/// The most queries that a session may have unanswered.
 pub const MAX_QUERIES: usize = 256;
 /// The most transactions that a session may have prepared at once.
 pub const MAX_PREPARED: usize = 256;
-/// The most inodes that one question may fetch ahead.
+/// The most inodes that one query may fetch ahead.
 pub const MAX_REACH: u32 = 8192;
 /// The longest label that a session may have.
 pub const MAX_LABEL_BYTES: usize = 256;
@@ -80,7 +80,7 @@ impl Batch {
     }
 }
 
-/// Records that give rights back and answer recalls. They have a lane of their own, numbered apart, so that they
+/// Records that give rights back and acknowledge recalls. They have a lane of their own, numbered apart, so that they
 /// can pass batches which are waiting for the object store. No batch that they pass may rely on those rights.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Handback {
@@ -89,22 +89,22 @@ pub struct Handback {
     pub batch: Batch,
 }
 
-/// How long a call has waited for holders to answer recalls.
+/// How long a call has waited for holders to acknowledge recalls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waited {
     pub time: Duration,
-    /// Whether a holder was given up during this question.
+    /// Whether a holder was evicted during this query.
     pub met_failure: bool,
 }
 
 /// How far a client has got with the recalls that it has heard of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
-    /// It owes no answer.
+    /// It owes no acknowledgement.
     #[default]
     Done,
     Answering,
-    /// An answer has to follow a batch whose pack has been on its way to the object store for `age`.
+    /// An acknowledgement has to follow a batch whose pack has been on its way to the object store for `age`.
     Uploading {
         age: Duration,
         bytes: u32,
@@ -113,7 +113,7 @@ pub enum Progress {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
-    /// A right on `ino`. If nobody minds, also up to `reach` inodes in and below `ino` and `also`.
+    /// A right on `ino`. As read-ahead, also on up to `reach` inodes in and below `ino` and `also`, if they are free.
     Right {
         ino: Ino,
         intent: Intent,
@@ -140,7 +140,7 @@ pub enum Query {
 /// From a shard to a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
-    /// The client resends its batches after `saved`, and asks its questions again.
+    /// The client resends its batches after `saved`, and repeats its queries.
     Welcome {
         sent: Instant,
         session: SessionId,

@@ -36,8 +36,8 @@ impl Span {
 
 /// What a client is trying to do. The shard chooses the right that suits.
 ///
-/// The first three may be answered with a [`Glimpse`](crate::Glimpse), which leaves a busy writer
-/// its right. The rest, but for the last, always end in a grant.
+/// `Stat`, `List` and `Lookup` may be answered with a [`Glimpse`](crate::Glimpse), which leaves a busy writer
+/// its right. `Anchor`, `Whole` and `Change` always end in a grant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Intent {
     /// See the attributes.

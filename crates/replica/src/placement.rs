@@ -64,8 +64,8 @@ fn move_a_replica(placements: &mut [Vec<ServerId>], servers: &[ServerId]) -> boo
         return false;
     }
     let movable = placements.iter_mut().filter(|placement| !placement.contains(&to));
-    let seat = movable.flatten().find(|server| **server == from);
-    *seat.expect("the fuller server holds a shard that the emptier one lacks") = to;
+    let slot = movable.flatten().find(|server| **server == from);
+    *slot.expect("the fuller server holds a shard that the emptier one lacks") = to;
     true
 }
 
@@ -77,16 +77,16 @@ fn move_a_lead(placements: &mut [Vec<ServerId>], servers: &[ServerId]) -> bool {
         let mut chains = VecDeque::from([(from, Vec::<(usize, usize)>::new())]);
         while let Some((server, chain)) = chains.pop_front() {
             if led[&server] + 2 <= led[&from] {
-                chain.into_iter().for_each(|(shard, seat)| placements[shard].swap(0, seat));
+                chain.into_iter().for_each(|(shard, slot)| placements[shard].swap(0, slot));
                 return true;
             }
             for (shard, placement) in
                 placements.iter().enumerate().filter(|(_, p)| p.first() == Some(&server))
             {
-                for (seat, &successor) in placement.iter().enumerate() {
+                for (slot, &successor) in placement.iter().enumerate() {
                     if !reached.contains(&successor) {
                         reached.push(successor);
-                        chains.push_back((successor, [chain.as_slice(), &[(shard, seat)]].concat()));
+                        chains.push_back((successor, [chain.as_slice(), &[(shard, slot)]].concat()));
                     }
                 }
             }
@@ -113,9 +113,9 @@ mod tests {
 
     fn assert_even(placements: &[Vec<ServerId>], servers: &[ServerId], slack: usize) {
         for placement in placements {
-            let seats = tally(&[], placement.iter());
-            assert_eq!(seats.len(), servers.len().min(3), "{placement:?}");
-            assert!(placement.iter().all(|server| seats[server] == 1 && servers.contains(server)));
+            let slots = tally(&[], placement.iter());
+            assert_eq!(slots.len(), servers.len().min(3), "{placement:?}");
+            assert!(placement.iter().all(|server| slots[server] == 1 && servers.contains(server)));
         }
         assert!(spread(tally(servers, placements.iter().flatten())) <= slack, "{placements:?}");
         assert!(spread(tally(servers, placements.iter().map(|p| &p[0]))) <= 1, "{placements:?}");

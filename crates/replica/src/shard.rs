@@ -1,4 +1,4 @@
-//! The shard core as a [`Machine`].
+//! The shard core as a [`Machine`]. Wherever this crate calls its machine, the product runs `deputy_shard::Shard`.
 
 use std::error::Error;
 

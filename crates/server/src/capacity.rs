@@ -23,7 +23,7 @@ use tracing::{info, warn};
 
 pub(crate) use self::machine::resident_bytes;
 use self::machine::{Disk, Memory, Pools};
-use self::room::{Needs, ShardSize};
+use self::room::{Footprint, ShardSize};
 pub(crate) use self::trim::Trimmer;
 use crate::settings::Settings;
 
@@ -97,15 +97,15 @@ impl Capacity {
         let shards: Vec<ShardSize> = kept.map(size).collect();
         let resident_bytes = trimmer.trim(shards.iter().map(|shard| shard.tree_bytes).sum(), memory_limit);
         let checkpoint_after_bytes = settings.limits.checkpoint_after_bytes;
-        let needs = Needs { shards, resident_bytes, checkpoint_after_bytes };
-        let room = needs.room(memory_limit, disk_limit, disk.free_bytes());
+        let footprint = Footprint { shards, resident_bytes, checkpoint_after_bytes };
+        let room = footprint.room(memory_limit, disk_limit, disk.free_bytes());
         let was_full = self.room.lock().unwrap().replace(room).is_some_and(|old| old.is_full());
         match (was_full, room.is_full()) {
             (false, true) => warn!(?room, "this server is full, so creates and writes fail"),
             (true, false) => info!(?room, "this server has room again"),
             _ => {}
         }
-        Report { pools: Pools::of(&memory, &disk), headroom: needs.headroom(room) }
+        Report { pools: Pools::of(&memory, &disk), headroom: footprint.headroom(room) }
     }
 
     /// Tells a replica how much room its shard has, and learns its size.

@@ -1,26 +1,29 @@
 //! The server process: everything around the shards' replicas.
 //!
 //! ```text
-//!            lobby: accept, TLS, greeting, role
+//!            acceptor: accept, TLS, greeting, role
 //!              |              |              |
 //!  clients  worker     peer_listener      admin     operators
 //!              \              |              /
-//!               one thread for each shard's replica --> router --> front, peers
+//!               one thread for each shard's replica --> router --> mailboxes, peers
 //! ```
 //!
-//! Those loops use `Shared`, which holds the state and uses none of them. No thread waits for another, except an operator's.
+//! A request goes from a `worker`, through its `feed`, to the shard's thread. The reply comes back through that thread's
+//! `router` and the worker's mailbox.
+//!
+//! All these loops use `Shared`, which holds the state and uses none of them. No thread waits for another, except an operator's.
 //! Shard threads see only decoded messages.
 
+mod acceptor;
 mod admin;
 mod audit;
+mod budget;
 mod capacity;
 mod capacity_watch;
 mod collection;
 pub mod command;
 mod counters;
-mod front;
-mod guests;
-mod lobby;
+mod mailboxes;
 mod membership;
 mod metrics;
 mod peer_listener;
@@ -30,6 +33,7 @@ mod server;
 mod settings;
 mod shared;
 mod status;
+mod thread_limit;
 mod worker;
 
 pub use server::Server;

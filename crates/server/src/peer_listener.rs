@@ -5,14 +5,14 @@ use deputy_proto::ServerId;
 use deputy_replica::ShardInput;
 use tracing::{debug, error};
 
-use crate::guests::Guest;
 use crate::peers::PeerFrame;
 use crate::shared::Shared;
+use crate::thread_limit::ThreadPermit;
 
 const MAX_FRAME_BYTES: usize = 128 << 20;
 
-/// Reads one lane until it ends.
-pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, guest: Guest) {
+/// Reads one link until it ends.
+pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, permit: ThreadPermit) {
     let mut link = BlockingLink::new(link);
     while !shared.is_stopping() && shared.membership.is_peer(peer) {
         let frame = link.try_receive(MAX_FRAME_BYTES);
@@ -21,13 +21,13 @@ pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, guest: Guest) 
             Ok(Some(frame)) => deliver(shared, peer, frame),
             Ok(None) => {}
             Err(reason) => {
-                debug!(%peer, %reason, "a lane from another server has ended");
+                debug!(%peer, %reason, "a link from another server has ended");
                 break;
             }
         }
     }
-    drop(guest);
-    if !shared.guests.has_any(Role::Server(peer)) {
+    drop(permit);
+    if !shared.thread_limit.has_any(Role::Server(peer)) {
         shared.shards.iter().for_each(|shard| shard.on_peer_lost(peer));
     }
 }

@@ -9,7 +9,7 @@ use deputy_replica_host::{Handle, Sink};
 use deputy_shard::{Output, Shard};
 use tracing::warn;
 
-use crate::front::{Front, Replies};
+use crate::mailboxes::{Mailboxes, Replies};
 use crate::peers::{PeerFrame, Peers};
 
 /// This server's replicas, which exist only after their routers do.
@@ -17,7 +17,7 @@ pub(crate) type Siblings = Arc<OnceLock<Vec<Handle<Shard>>>>;
 
 pub(crate) struct Router {
     shard: ShardId,
-    front: Arc<Front>,
+    mailboxes: Arc<Mailboxes>,
     peers: Arc<Peers>,
     siblings: Siblings,
     store: StoreTester,
@@ -29,13 +29,13 @@ pub(crate) struct Router {
 impl Router {
     pub(crate) fn new(
         shard: ShardId,
-        front: Arc<Front>,
+        mailboxes: Arc<Mailboxes>,
         peers: Arc<Peers>,
         siblings: Siblings,
         store: StoreTester,
     ) -> Router {
-        let replies = Replies::new(front.clone());
-        Router { shard, front, peers, siblings, store, replies, frames: Vec::new(), notes: Vec::new() }
+        let replies = Replies::new(mailboxes.clone());
+        Router { shard, mailboxes, peers, siblings, store, replies, frames: Vec::new(), notes: Vec::new() }
     }
 }
 
@@ -76,6 +76,6 @@ impl Sink<Shard> for Router {
     }
 
     fn has_room(&mut self) {
-        self.front.on_room(self.shard);
+        self.mailboxes.on_room(self.shard);
     }
 }

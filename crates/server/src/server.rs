@@ -17,16 +17,17 @@ use deputy_shard::Shard;
 use rustix::process::{Resource, getrlimit};
 use tracing::{info, warn};
 
+use crate::acceptor::Acceptor;
+use crate::budget::Budget;
 use crate::capacity::{self, Capacity};
 use crate::collection::ReplicaSource;
 use crate::counters::Counters;
-use crate::front::{Budget, Front, MAX_CONNECTIONS, MAX_WORKERS};
-use crate::guests::Guests;
-use crate::lobby::Lobby;
+use crate::mailboxes::{MAX_CONNECTIONS, MAX_WORKERS, Mailboxes};
 use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::router::{Router, Siblings};
 use crate::shared::Shared;
+use crate::thread_limit::ThreadLimit;
 use crate::worker::Worker;
 use crate::{Settings, capacity_watch, metrics, status};
 
@@ -84,7 +85,7 @@ impl Server {
         }
         let counters = Arc::new(Counters::default());
         let peers = Peers::new(credentials.clone(), counters.clone());
-        let (front, polls) = Front::new(settings.io_threads.clamp(1, MAX_WORKERS))?;
+        let (mailboxes, polls) = Mailboxes::new(settings.io_threads.clamp(1, MAX_WORKERS))?;
         let siblings = Siblings::default();
         let host = Host::start(
             &settings.data,
@@ -94,7 +95,7 @@ impl Server {
             |shard| shard_config(cluster, shard),
             |shard| {
                 let tester = StoreTester::new(store.clone(), shard, id);
-                Box::new(Router::new(shard, front.clone(), peers.clone(), siblings.clone(), tester))
+                Box::new(Router::new(shard, mailboxes.clone(), peers.clone(), siblings.clone(), tester))
                     as Box<dyn Sink<Shard>>
             },
         )?;
@@ -110,11 +111,11 @@ impl Server {
             credentials,
             shards,
             store,
-            front,
+            mailboxes,
             budget: Budget::new(max_connections, settings.max_buffered_bytes),
             capacity,
             peers,
-            guests: Guests::default(),
+            thread_limit: ThreadLimit::default(),
             membership,
             counters,
             stopping: false.into(),
@@ -124,14 +125,15 @@ impl Server {
         let _collectors =
             cluster.shard_ids().zip(shared.shards.clone()).map(collect).collect::<Result<_, _>>()?;
         let mut server = Server { shared: shared.clone(), threads: Vec::new(), _collectors, host };
-        let lobbies = polls.len().div_ceil(2);
+        let acceptors = polls.len().div_ceil(2);
         for (index, poll) in polls.into_iter().enumerate() {
             let worker = Worker::new(index, poll, shared.clone());
             server.spawn(format!("io-{index}"), || worker.run())?;
         }
-        for index in 0..lobbies {
-            let lobby = Lobby::new(listener.try_clone()?, max_callers.div_ceil(lobbies), shared.clone())?;
-            server.spawn(format!("lobby-{index}"), || lobby.run())?;
+        for index in 0..acceptors {
+            let acceptor =
+                Acceptor::new(listener.try_clone()?, max_callers.div_ceil(acceptors), shared.clone())?;
+            server.spawn(format!("acceptor-{index}"), || acceptor.run())?;
         }
         let (measurer, data) = (shared.clone(), settings.data.clone());
         server.spawn("measure".to_owned(), move || capacity_watch::measure(&measurer, &data))?;

@@ -12,12 +12,13 @@ use deputy_replica::Replica;
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
 
+use crate::budget::Budget;
 use crate::capacity::Capacity;
 use crate::counters::Counters;
-use crate::front::{Budget, Front};
-use crate::guests::Guests;
+use crate::mailboxes::Mailboxes;
 use crate::membership::Membership;
 use crate::peers::Peers;
+use crate::thread_limit::ThreadLimit;
 
 /// How long an operator's call waits for a shard's thread.
 const SHARD_PATIENCE: Duration = Duration::from_secs(2);
@@ -29,11 +30,11 @@ pub(crate) struct Shared {
     /// A replica of every shard. One that is no member holds no data, and sends clients on to the leader.
     pub(crate) shards: Vec<Handle<Shard>>,
     pub(crate) store: Store,
-    pub(crate) front: Arc<Front>,
+    pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) budget: Arc<Budget>,
     pub(crate) capacity: Capacity,
     pub(crate) peers: Arc<Peers>,
-    pub(crate) guests: Guests,
+    pub(crate) thread_limit: ThreadLimit,
     pub(crate) membership: Membership,
     pub(crate) counters: Arc<Counters>,
     pub(crate) stopping: AtomicBool,
@@ -56,7 +57,7 @@ impl Shared {
                 let servers = roster.addresses.keys().copied().collect();
                 shard.with(move |replica| replica.set_servers(servers));
             }
-            self.front.announce(roster);
+            self.mailboxes.announce(roster);
         })
     }
 

@@ -1,6 +1,6 @@
 //! The event loop of one thread and its share of the clients. All TLS, decoding and encoding happens here.
 //!
-//! Requests go to each shard in the order they came, a batch a turn. Replies leave in one write a connection a turn.
+//! Requests go to each shard in the order they came, all together once a turn. Replies leave in one write a connection a turn.
 
 mod connection;
 mod feed;
@@ -19,7 +19,7 @@ use tracing::{debug, warn};
 
 use self::connection::Connection;
 use self::feed::Feed;
-use crate::front::{Mail, conn_id, slot_of};
+use crate::mailboxes::{Mail, conn_id, slot_of};
 use crate::shared::Shared;
 
 const EVENTS_PER_TURN: usize = 512;
@@ -57,8 +57,8 @@ impl Worker {
     }
 
     pub(crate) fn run(mut self) {
-        let front = self.shared.front.clone();
-        let mailbox = front.mailbox(self.index);
+        let mailboxes = self.shared.mailboxes.clone();
+        let mailbox = mailboxes.of(self.index);
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         let mut mail = Vec::new();
         let mut schedule = TickSchedule::new(Instant::now());
@@ -95,12 +95,17 @@ impl Worker {
 
     fn on_mail(&mut self, mail: Mail) {
         match mail {
-            Mail::Client { mut link, who, seat, serial } => {
+            Mail::Client { mut link, who, reservation, serial } => {
                 let slot = self.connections.vacant_key();
                 if let Err(error) = link.register(self.poll.registry(), Token(slot)) {
                     return warn!(%error, "cannot take a client's connection");
                 }
-                self.connections.insert(Connection::new(conn_id(serial, slot, self.index), who, *link, seat));
+                self.connections.insert(Connection::new(
+                    conn_id(serial, slot, self.index),
+                    who,
+                    *link,
+                    reservation,
+                ));
                 self.list_to_read(slot);
                 self.announce(slot);
             }
@@ -109,7 +114,7 @@ impl Worker {
                 (Some(slot), reply) => self.send(slot, &ToClient::Reply(shard, reply)),
                 (None, _) => {}
             },
-            Mail::Room(shard) => self.feeds[usize::from(shard.0)].invited = true,
+            Mail::Room(shard) => self.feeds[usize::from(shard.0)].is_owed_a_turn = true,
             Mail::Roster(roster) => {
                 self.roster = roster;
                 (0..self.connections.capacity()).for_each(|slot| self.announce(slot));
@@ -131,13 +136,13 @@ impl Worker {
     fn send(&mut self, slot: usize, message: &ToClient) {
         self.connections[slot].send(message);
         self.list_to_flush(slot);
-        self.settle(slot);
+        self.charge(slot);
     }
 
     fn release_held(&mut self) {
         for index in 0..self.feeds.len() {
             while self.feeds[index].has_room()
-                && let Some(conn) = self.feeds[index].line.pop_front()
+                && let Some(conn) = self.feeds[index].waiting.pop_front()
             {
                 let slot = slot_of(conn);
                 self.connections[slot].release(ShardId(index as u16), &mut self.feeds[index]);
@@ -157,7 +162,7 @@ impl Worker {
         }
         // The socket may have become writable, and flushing nothing costs no system call.
         self.list_to_flush(slot);
-        self.settle(slot);
+        self.charge(slot);
     }
 
     fn tick(&mut self, slot: usize) {
@@ -172,14 +177,14 @@ impl Worker {
         let Some(connection) = self.connections.get_mut(slot) else { return };
         connection.listed_to_flush = false;
         match connection.flush(&mut self.traffic) {
-            Ok(()) => self.settle(slot),
+            Ok(()) => self.charge(slot),
             Err(error) => self.close(slot, &error),
         }
     }
 
     /// Charges `slot` for what it holds now. If that overdraws the budget, ends the greediest connection.
-    fn settle(&mut self, slot: usize) {
-        self.connections[slot].settle();
+    fn charge(&mut self, slot: usize) {
+        self.connections[slot].charge();
         let Some(share) = self.shared.budget.overdrawn_share() else { return };
         let greediest = self.connections.iter().map(|(slot, each)| (each.charged_bytes(), slot)).max();
         if let Some((bytes, slot)) = greediest.filter(|&(bytes, _)| bytes > share) {
@@ -189,7 +194,7 @@ impl Worker {
             connection.link.drop_input();
             // If it is replies that take the room, the refusal would have to wait behind them.
             match connection.link.flush() {
-                Ok(true) => connection.settle(),
+                Ok(true) => connection.charge(),
                 _ => self.close(slot, &LinkError::Silent),
             }
         }

@@ -241,7 +241,7 @@ impl Leader {
     /// Tells every client at once if that closes or opens its window.
     pub(crate) fn set_headroom(&mut self, headroom: Headroom, state: &State, out: &mut VecDeque<Output>) {
         if self.clients.set_headroom(headroom) {
-            state.sessions().iter().for_each(|(id, session)| self.confirm(id, session.saved(), out));
+            state.sessions().iter().for_each(|(id, session)| self.send_saved(id, session.saved(), out));
         }
     }
 
@@ -389,7 +389,7 @@ impl Leader {
             Event::Attached { conn, session, sent, saved } => {
                 self.on_attached(conn, session, sent, saved, out)
             }
-            Event::Saved { session, through } => self.confirm(session, through, out),
+            Event::Saved { session, through } => self.send_saved(session, through, out),
             Event::Answer { session, query, saved, answer: it } => {
                 self.clients.send(session, answer(query, saved, it), out)
             }
@@ -435,9 +435,9 @@ impl Leader {
         let first_lease = Lease::new(now, self.horizon.limit().map_or(full, |limit| limit.min(full)), full);
         let lease = self.clients.attach(conn, session, first_lease);
         self.horizon.on_promised(lease.promised_until());
-        let lease = lease.greet(now);
+        let lease = lease.on_heard(now);
         self.clients.send(session, Reply::Welcome { sent, session, saved, lease }, out);
-        self.confirm(session, saved, out);
+        self.send_saved(session, saved, out);
         self.arbiter.on_reconnected(session);
 
         for recall in self.arbiter.recalls().messages_to(session) {
@@ -459,7 +459,7 @@ impl Leader {
                 lease.renew(now, limit, &self.horizon, &self.config);
                 self.horizon.on_promised(lease.promised_until());
             }
-            let lease = lease.greet(now);
+            let lease = lease.on_heard(now);
             out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
             // A client that has gone quiet must not keep credit from a time when few others were sending.
             if self.clients.has_excess_credit(session, self.intake.credit(session, self.clients.len())) {
@@ -467,13 +467,13 @@ impl Leader {
                     .sessions()
                     .get(session)
                     .into_iter()
-                    .for_each(|it| self.confirm(session, it.saved(), out));
+                    .for_each(|it| self.send_saved(session, it.saved(), out));
             }
         }
     }
 
-    fn confirm(&mut self, session: SessionId, through: Seq, out: &mut VecDeque<Output>) {
-        self.clients.confirm(session, through, self.intake.credit(session, self.clients.len()), out);
+    fn send_saved(&mut self, session: SessionId, through: Seq, out: &mut VecDeque<Output>) {
+        self.clients.send_saved(session, through, self.intake.credit(session, self.clients.len()), out);
     }
 
     /// Lets the arbiter work, and sends what it has to say.

@@ -1,4 +1,4 @@
-//! The face that a shard shows to the replica around it.
+//! A shard's interface to the replica that runs it: requests and committed entries in, proposals and replies out.
 
 use std::collections::VecDeque;
 

@@ -19,7 +19,7 @@ pub struct Status {
     /// Creates, mkdirs, symlinks, links, renames, unlinks and rmdirs applied.
     pub changes: u64,
     pub records: u64,
-    pub asks: u64,
+    pub queries: u64,
     pub recalls: u64,
     /// Leaves out sessions that expired without ever having asked or sent anything.
     pub evictions: u64,
@@ -65,7 +65,7 @@ impl Status {
             tree_bytes: usage.tree_bytes,
             changes: totals.changes,
             records: totals.records,
-            asks: totals.queries,
+            queries: totals.queries,
             recalls: totals.recalls,
             evictions: totals.evictions,
             sessions: state.sessions().iter().len() as u64,

@@ -28,7 +28,7 @@ pub(crate) struct Reading {
 struct ShardCounts {
     changes: u64,
     records: u64,
-    asks: u64,
+    queries: u64,
     recalls: u64,
     evictions: u64,
 }
@@ -49,7 +49,7 @@ pub(crate) struct ServerFigures {
     changes_by_shard: Vec<u64>,
     busiest_shard_over_mean: f64,
     records_per_change: f64,
-    questions_per_change: f64,
+    queries_per_change: f64,
     recalls_per_change: f64,
     /// Of all replicas together.
     server_cpu_us_per_change: f64,
@@ -74,8 +74,9 @@ impl Servers {
                 tracing::warn!(shard, "no leader told its counters, so the count is not cross-checked");
                 return None;
             };
-            let (changes, records, asks, recalls) = (core.changes, core.records, core.asks, core.recalls);
-            Some(ShardCounts { changes, records, asks, recalls, evictions: core.evictions })
+            let (changes, records, queries, recalls) =
+                (core.changes, core.records, core.queries, core.recalls);
+            Some(ShardCounts { changes, records, queries, recalls, evictions: core.evictions })
         };
         let shards = (0..self.shards).map(counts).collect::<Option<_>>()?;
         let servers = statuses.servers.into_iter().filter_map(|(id, status)| Some((id, status.ok()?)));
@@ -87,7 +88,7 @@ impl Servers {
         let shards = before.shards.iter().zip(&after.shards).map(|(before, after)| ShardCounts {
             changes: after.changes.saturating_sub(before.changes),
             records: after.records.saturating_sub(before.records),
-            asks: after.asks.saturating_sub(before.asks),
+            queries: after.queries.saturating_sub(before.queries),
             recalls: after.recalls.saturating_sub(before.recalls),
             evictions: after.evictions.saturating_sub(before.evictions),
         });
@@ -138,7 +139,7 @@ impl Work {
             changes_by_shard,
             busiest_shard_over_mean: per_change(busiest),
             records_per_change: per_change(self.sum(|shard| shard.records)),
-            questions_per_change: per_change(self.sum(|shard| shard.asks)),
+            queries_per_change: per_change(self.sum(|shard| shard.queries)),
             recalls_per_change: per_change(self.sum(|shard| shard.recalls)),
             server_cpu_us_per_change: per_change(self.cpu.as_micros() as u64),
             server_cores_used: ratio(self.cpu.as_secs_f64(), elapsed.as_secs_f64()),

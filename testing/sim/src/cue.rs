@@ -9,7 +9,7 @@ pub(crate) enum Cue {
     Upload,
     Prepare,
     Decide,
-    Question,
+    Query,
     /// A client has been sent a recall.
     Recall,
     Greeting,
@@ -19,7 +19,7 @@ impl Cue {
     #[rustfmt::skip]
     pub(crate) const ALL: [Cue; 10] = [
         Cue::Change, Cue::Change, Cue::Upload, Cue::Prepare, Cue::Prepare, Cue::Decide, Cue::Decide,
-        Cue::Question, Cue::Recall, Cue::Greeting,
+        Cue::Query, Cue::Recall, Cue::Greeting,
     ];
 
     pub(crate) fn of(request: &Request) -> Option<Cue> {
@@ -30,7 +30,7 @@ impl Cue {
         };
         match request {
             Request::Hello { .. } => Some(Cue::Greeting),
-            Request::Query { .. } => Some(Cue::Question),
+            Request::Query { .. } => Some(Cue::Query),
             Request::Batch(batch) => {
                 decode::<Vec<Record>>(&batch.records).ok()?.into_iter().find_map(of_record)
             }

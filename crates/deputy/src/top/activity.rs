@@ -30,7 +30,7 @@ pub(super) struct Activity {
 
 pub(super) struct ShardActivity {
     pub(super) changes_per_s: f64,
-    pub(super) asks_per_s: f64,
+    pub(super) queries_per_s: f64,
     pub(super) recalls_per_s: f64,
 }
 
@@ -77,7 +77,7 @@ impl Observer {
             let (id, now, before) = (now.id, now.load?, before.load?);
             let activity = ShardActivity {
                 changes_per_s: rate(now.changes, before.changes),
-                asks_per_s: rate(now.asks, before.asks),
+                queries_per_s: rate(now.queries, before.queries),
                 recalls_per_s: rate(now.recalls, before.recalls),
             };
             Some((id, activity))

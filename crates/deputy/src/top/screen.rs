@@ -76,7 +76,7 @@ fn shards(activity: &Activity) -> Table<'_> {
             Some(shard.id.to_string()),
             shard.leader.map(|server| server.to_string()),
             rates.map(|rates| format!("{:.0}", rates.changes_per_s)),
-            rates.map(|rates| format!("{:.0}", rates.asks_per_s)),
+            rates.map(|rates| format!("{:.0}", rates.queries_per_s)),
             rates.map(|rates| format!("{:.0}", rates.recalls_per_s)),
             load.map(|load| load.waiting.to_string()),
             load.map(|load| load.sessions.to_string()),
@@ -84,7 +84,8 @@ fn shards(activity: &Activity) -> Table<'_> {
         ]
         .map(or_dash)
     });
-    let headings = ["SHARD", "LEADER", "CHANGES/S", "ASKS/S", "RECALLS/S", "WAITING", "SESSIONS", "BACKLOG"];
+    let headings =
+        ["SHARD", "LEADER", "CHANGES/S", "QUERIES/S", "RECALLS/S", "WAITING", "SESSIONS", "BACKLOG"];
     table(" Shards ", headings, rows).widths(headings.map(|heading| Fill(heading.len() as u16 + 1)))
 }
 

@@ -82,7 +82,7 @@ fn a_recalled_holder_really_has_its_creates_unsent() {
     // Nothing but a change of leader may let a batch out early.
     assert!(report["spoiled_rounds"].as_u64().unwrap() as usize <= elections() - at_first, "{report:#}");
     assert!(report["unflushed_at_recall"].as_u64().unwrap() >= 50_000, "{report:#}");
-    assert_eq!(report["readers"]["questions_on_reading_again"], 0, "{report:#}");
+    assert_eq!(report["readers"]["queries_on_reading_again"], 0, "{report:#}");
     for walk in ["read", "remove"] {
         assert!(
             report["handover"][walk]["blocking_round_trips_per_file"].as_f64().unwrap() < 0.1,

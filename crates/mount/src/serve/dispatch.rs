@@ -21,7 +21,7 @@ use fuser::{
 
 use super::Mount;
 use super::files::{Opening, Write};
-use super::locks::{LAST_BYTE, Wanted};
+use super::locks::{KernelLock, LAST_BYTE};
 use super::translate::dentry;
 
 /// Without these, answers would be wrong. So they would with `FUSE_ATOMIC_O_TRUNC`: the kernel would have us
@@ -364,8 +364,8 @@ impl Filesystem for Adapter {
         reply: ReplyLock,
     ) {
         let owner = LockOwner { family: LockFamily::Fcntl, token: owner.0 };
-        let wanted = Wanted { owner, kind, first, last, pid: 0 };
-        self.0.test_lock(self.0.origin(request), Handle(file.0), wanted, reply);
+        let requested = KernelLock { owner, kind, first, last, pid: 0 };
+        self.0.test_lock(self.0.origin(request), Handle(file.0), requested, reply);
     }
 
     fn setlk(
@@ -382,8 +382,8 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         let owner = LockOwner { family: LockFamily::Fcntl, token: owner.0 };
-        let wanted = Wanted { owner, kind, first, last, pid };
-        self.0.set_lock(self.0.origin(request), Handle(file.0), wanted, wait, reply);
+        let requested = KernelLock { owner, kind, first, last, pid };
+        self.0.set_lock(self.0.origin(request), Handle(file.0), requested, wait, reply);
     }
 
     fn flock(
@@ -398,7 +398,7 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         let owner = LockOwner { family: LockFamily::Flock, token: owner.0 };
-        let wanted = Wanted { owner, kind, first: 0, last: LAST_BYTE, pid };
-        self.0.set_lock(self.0.origin(request), Handle(file.0), wanted, wait, reply);
+        let requested = KernelLock { owner, kind, first: 0, last: LAST_BYTE, pid };
+        self.0.set_lock(self.0.origin(request), Handle(file.0), requested, wait, reply);
     }
 }

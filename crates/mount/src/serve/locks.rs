@@ -20,7 +20,7 @@ pub(super) const LAST_BYTE: u64 = i64::MAX as u64;
 pub(super) struct Lockers(Mutex<BTreeSet<(Handle, LockOwner)>>);
 
 /// A lock as the kernel describes it.
-pub(super) struct Wanted {
+pub(super) struct KernelLock {
     pub(super) owner: LockOwner,
     pub(super) kind: LockType,
     pub(super) first: u64,
@@ -28,9 +28,9 @@ pub(super) struct Wanted {
     pub(super) pid: u32,
 }
 
-impl Wanted {
+impl KernelLock {
     fn lock(&self) -> Option<Lock> {
-        let Wanted { owner, first, last, pid, .. } = *self;
+        let KernelLock { owner, first, last, pid, .. } = *self;
         let mode = match self.kind {
             LockType::Read => Mode::Read,
             LockType::Write => Mode::Write,
@@ -45,20 +45,26 @@ impl Mount {
         &'static self,
         origin: Origin,
         handle: Handle,
-        wanted: Wanted,
+        requested: KernelLock,
         wait: bool,
         reply: ReplyEmpty,
     ) {
-        let Wanted { owner, first, last, .. } = wanted;
-        let Some(lock) = wanted.lock() else {
+        let KernelLock { owner, first, last, .. } = requested;
+        let Some(lock) = requested.lock() else {
             return self.acknowledge(origin, op::Unlock { handle, owner, first, last }, reply);
         };
         self.lockers.0.lock().insert((handle, owner));
         self.acknowledge(origin, op::Lock { handle, lock, wait }, reply);
     }
 
-    pub(super) fn test_lock(&'static self, origin: Origin, handle: Handle, wanted: Wanted, reply: ReplyLock) {
-        let Some(lock) = wanted.lock() else { return reply.error(Errno::EINVAL) };
+    pub(super) fn test_lock(
+        &'static self,
+        origin: Origin,
+        handle: Handle,
+        requested: KernelLock,
+        reply: ReplyLock,
+    ) {
+        let Some(lock) = requested.lock() else { return reply.error(Errno::EINVAL) };
         self.call(origin, op::TestLock { handle, lock }, |outcome| match outcome {
             Ok(None) => reply.locked(0, 0, LockType::Unlock, 0),
             Ok(Some(Lock { mode, first, last, pid, .. })) => {

@@ -46,7 +46,7 @@ pub(crate) struct Mount {
     pub(crate) driver: Driver,
     pub(crate) cache: &'static Cache,
     pub(crate) placement: Placement,
-    /// The kernel's threads bound them.
+    /// Each has a thread waiting in the kernel, which bounds their number.
     calls: Mutex<FxHashMap<CallId, Pending>>,
     device: OnceLock<Device>,
     device_number: OnceLock<DeviceNumber>,
@@ -63,7 +63,7 @@ struct Origin {
     uid: u32,
     gid: u32,
     request: Request,
-    /// What it is about, if that may be a directory.
+    /// The node that the request is about, if that may be a directory.
     node: Option<NodeId>,
 }
 

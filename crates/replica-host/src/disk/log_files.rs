@@ -1,4 +1,4 @@
-//! The file system as the log engine sees it: the ordinary one, with four of the engine's habits corrected.
+//! The file system as the log engine sees it: the ordinary one, with four of the engine's behaviours corrected.
 //!
 //! A failed sync stops the process with a message that names the file, where the engine would panic.
 //! A full disk is waited out.

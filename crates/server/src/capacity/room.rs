@@ -25,7 +25,7 @@ const DISK_OVERHEAD_BYTES: u64 = MIN_FREE_DISK_BYTES + (160 << 20);
 const LOG_PARTS: u64 = 16;
 const MIN_LOG_BYTES: u64 = 1 << 20;
 
-pub(super) struct Needs {
+pub(super) struct Footprint {
     /// Those that this server keeps.
     pub(super) shards: Vec<ShardSize>,
     pub(super) resident_bytes: u64,
@@ -39,7 +39,7 @@ pub(super) struct ShardSize {
     pub(super) checkpoint_bytes: u64,
 }
 
-impl Needs {
+impl Footprint {
     pub(super) fn room(&self, memory_limit: u64, disk_limit: u64, free_disk_bytes: u64) -> Room {
         let tree_bytes = self.shards.iter().map(|shard| shard.tree_bytes).sum();
         let for_trees = percent(memory_limit, TREE_PERCENT).saturating_sub(tree_bytes);
@@ -94,24 +94,24 @@ mod tests {
 
     const GIB: u64 = 1 << 30;
 
-    fn needs(tree_bytes: u64, checkpoint_bytes: u64, resident_bytes: u64) -> Needs {
+    fn footprint(tree_bytes: u64, checkpoint_bytes: u64, resident_bytes: u64) -> Footprint {
         let shards = vec![ShardSize { tree_bytes, checkpoint_bytes }; 2];
-        Needs { shards, resident_bytes, checkpoint_after_bytes: 64 << 20 }
+        Footprint { shards, resident_bytes, checkpoint_after_bytes: 64 << 20 }
     }
 
     #[test]
     fn memory_is_full_of_trees_or_of_anything_else() {
-        let is_full = |needs: Needs| needs.room(10 * GIB, u64::MAX, u64::MAX).is_full();
-        assert!(!is_full(needs(2 * GIB, 0, 8 * GIB)));
-        assert!(is_full(needs(3 * GIB, 0, 7 * GIB)));
-        assert!(is_full(needs(0, 0, 9 * GIB)));
+        let is_full = |footprint: Footprint| footprint.room(10 * GIB, u64::MAX, u64::MAX).is_full();
+        assert!(!is_full(footprint(2 * GIB, 0, 8 * GIB)));
+        assert!(is_full(footprint(3 * GIB, 0, 7 * GIB)));
+        assert!(is_full(footprint(0, 0, 9 * GIB)));
     }
 
     #[test]
     fn a_disk_keeps_room_for_checkpoints_and_has_some_again_before_the_next_one() {
-        let is_full = |needs: Needs, free| needs.room(u64::MAX, 7 * GIB, free).is_full();
-        assert!(is_full(needs(GIB, 0, 0), 7 * GIB));
-        assert!(!is_full(needs(GIB / 4, GIB, 0), 5 * GIB));
-        assert!(is_full(needs(0, 0, 0), 1 << 20));
+        let is_full = |footprint: Footprint, free| footprint.room(u64::MAX, 7 * GIB, free).is_full();
+        assert!(is_full(footprint(GIB, 0, 0), 7 * GIB));
+        assert!(!is_full(footprint(GIB / 4, GIB, 0), 5 * GIB));
+        assert!(is_full(footprint(0, 0, 0), 1 << 20));
     }
 }

@@ -12,7 +12,7 @@ use deputy_replica::ShardInput;
 use deputy_shard::ConnId;
 
 use super::feed::Feed;
-use crate::front::{Budget, Seat};
+use crate::budget::{Budget, Reservation};
 
 /// A request, and the shard's number before it.
 const MAX_FRAME_BYTES: usize = MAX_REQUEST_BYTES + 3;
@@ -32,9 +32,9 @@ pub(super) struct Connection {
     /// It is on the worker's list of connections to read, or to flush.
     pub(super) listed_to_read: bool,
     pub(super) listed_to_flush: bool,
-    shards: BTreeMap<ShardId, Dealings>,
+    shards: BTreeMap<ShardId, PerShard>,
     held_bytes: usize,
-    seat: Seat,
+    reservation: Reservation,
     stalled_ticks: u8,
     /// Once refused: the ticks left before it is closed.
     lingering: Option<u8>,
@@ -42,7 +42,7 @@ pub(super) struct Connection {
 
 /// What a connection has for one shard.
 #[derive(Default)]
-struct Dealings {
+struct PerShard {
     /// Requests and their weights.
     held: VecDeque<(Request, usize)>,
     /// The shard has been given a request, and so must hear of the connection's end.
@@ -50,7 +50,7 @@ struct Dealings {
 }
 
 impl Connection {
-    pub(super) fn new(id: ConnId, who: Principal, link: Link, seat: Seat) -> Connection {
+    pub(super) fn new(id: ConnId, who: Principal, link: Link, reservation: Reservation) -> Connection {
         Connection {
             id,
             who,
@@ -59,7 +59,7 @@ impl Connection {
             listed_to_flush: false,
             shards: BTreeMap::new(),
             held_bytes: 0,
-            seat,
+            reservation,
             stalled_ticks: 0,
             lingering: None,
         }
@@ -92,14 +92,14 @@ impl Connection {
                 decode(frame).map_err(|error| Refusal::Malformed(error.to_string()))?;
             let bytes = weight(&request, frame.len());
             let feed = feeds.get_mut(usize::from(shard.0)).ok_or(Refusal::NoSuchShard(shard))?;
-            let Dealings { held, is_known } = self.shards.entry(shard).or_default();
-            // If anything is held, this connection is in the feed's line, so the feed is not open.
+            let PerShard { held, is_known } = self.shards.entry(shard).or_default();
+            // If anything is held, this connection is waiting at the feed, so the feed is not open.
             if feed.is_open() {
                 *is_known = true;
                 feed.push(ShardInput::Request { conn: self.id, who: self.who, request }, bytes);
             } else {
                 if held.is_empty() {
-                    feed.line.push_back(self.id);
+                    feed.waiting.push_back(self.id);
                 }
                 held.push_back((request, bytes));
                 self.held_bytes += bytes;
@@ -108,16 +108,16 @@ impl Connection {
         Ok(false)
     }
 
-    /// Takes its turn at `shard`: passes on what is held while there is room, and joins the line again if
+    /// Takes its turn at `shard`: passes on what is held while there is room, and queues up again if
     /// any is left.
     pub(super) fn release(&mut self, shard: ShardId, feed: &mut Feed) {
-        let Some(Dealings { held, is_known }) = self.shards.get_mut(&shard) else { return };
+        let Some(PerShard { held, is_known }) = self.shards.get_mut(&shard) else { return };
         *is_known = true;
         while let Some((request, bytes)) = held.pop_front() {
             self.held_bytes -= bytes;
             feed.push(ShardInput::Request { conn: self.id, who: self.who, request }, bytes);
             if !held.is_empty() && !feed.has_room() {
-                return feed.line.push_back(self.id);
+                return feed.waiting.push_back(self.id);
             }
         }
         held.shrink_to_fit();
@@ -143,10 +143,10 @@ impl Connection {
     /// Drops what is held, and tells each shard that it used. The client will send those requests again.
     pub(super) fn leave_shards(&mut self, feeds: &mut [Feed]) {
         self.held_bytes = 0;
-        for (shard, Dealings { held, is_known }) in std::mem::take(&mut self.shards) {
+        for (shard, PerShard { held, is_known }) in std::mem::take(&mut self.shards) {
             let feed = &mut feeds[usize::from(shard.0)];
             if !held.is_empty() {
-                feed.line.retain(|&conn| conn != self.id);
+                feed.waiting.retain(|&conn| conn != self.id);
             }
             if is_known {
                 feed.push(ShardInput::Disconnect(self.id), size_of::<ShardInput>());
@@ -181,12 +181,12 @@ impl Connection {
     }
 
     /// Brings its part of the budget up to date.
-    pub(super) fn settle(&mut self) {
-        self.seat.charge(self.held_bytes + self.link.unread_bytes() + self.link.queued_bytes());
+    pub(super) fn charge(&mut self) {
+        self.reservation.charge(self.held_bytes + self.link.unread_bytes() + self.link.queued_bytes());
     }
 
     pub(super) fn charged_bytes(&self) -> usize {
-        self.seat.bytes()
+        self.reservation.bytes()
     }
 }
 

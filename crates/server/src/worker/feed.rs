@@ -1,4 +1,4 @@
-//! One worker's way into one shard, and the line that forms there while the shard is full.
+//! Gathers one worker's requests for one shard, and queues the connections that must wait while the shard is full.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -15,24 +15,24 @@ pub(super) struct Feed {
     batch: Vec<ShardInput>,
     batch_bytes: usize,
     /// Connections that have requests held for this shard, each once, in the order they will be served.
-    pub(super) line: VecDeque<ConnId>,
-    /// The shard has had room since this worker last gave it anything. That entitles it to one batch, even if
+    pub(super) waiting: VecDeque<ConnId>,
+    /// The shard has had room since this worker last gave it anything. That entitles it to submit once, even if
     /// a quicker worker has filled the shard again.
-    pub(super) invited: bool,
+    pub(super) is_owed_a_turn: bool,
 }
 
 impl Feed {
     pub(super) fn new(shard: Handle<Shard>) -> Feed {
-        Feed { shard, batch: Vec::new(), batch_bytes: 0, line: VecDeque::new(), invited: false }
+        Feed { shard, batch: Vec::new(), batch_bytes: 0, waiting: VecDeque::new(), is_owed_a_turn: false }
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.invited || !self.shard.is_full()
+        self.is_owed_a_turn || !self.shard.is_full()
     }
 
     /// Whether a new request may go straight in, without passing anyone.
     pub(super) fn is_open(&self) -> bool {
-        self.line.is_empty() && self.has_room()
+        self.waiting.is_empty() && self.has_room()
     }
 
     pub(super) fn push(&mut self, input: ShardInput, bytes: usize) {
@@ -46,7 +46,7 @@ impl Feed {
     pub(super) fn submit(&mut self) {
         if !self.batch.is_empty() {
             self.shard.submit(self.batch.drain(..), mem::take(&mut self.batch_bytes));
-            self.invited = false;
+            self.is_owed_a_turn = false;
         }
     }
 }

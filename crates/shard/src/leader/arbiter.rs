@@ -49,7 +49,7 @@ pub(super) struct Arbiter {
     patience_for_doubts: BTreeMap<TxnId, Duration>,
 }
 
-/// What the arbiter goes by, and where its messages go.
+/// The inputs to one pass of the arbiter, and the messages that the pass produces.
 pub(super) struct Round<'a> {
     pub(super) state: &'a State,
     pub(super) now: Instant,
@@ -186,7 +186,7 @@ impl Arbiter {
         }
         for waiter in self.queues.waiters(ino).filter(|waiter| waiter.flushes().contains(&(holder, id))) {
             match (&mut waiter.stage, how) {
-                // That flush speaks for this inode alone.
+                // The holder has saved its changes to this inode but not all others, so a glimpse can't vouch for a child.
                 (Stage::Flushing(flushes), Closing::Acknowledged { .. }) => {
                     flushes.retain(|&it| it != (holder, id))
                 }
@@ -235,7 +235,7 @@ impl Arbiter {
         self.send_recall(round, holder, Subject::Liveness, Vec::new());
     }
 
-    /// Has a client commit or abort its transaction, for which a participant's callers have only so much `patience`.
+    /// Has a client commit or abort its transaction, which calls on `participant` can wait for only `patience` longer.
     pub(super) fn inquire_about(
         &mut self,
         round: &mut Round<'_>,
@@ -306,7 +306,7 @@ impl Arbiter {
             || !unconfirmed.is_empty() && *entries_before >= proposed
     }
 
-    /// Its part of the next entry.
+    /// The recalls and decisions for the next entry.
     pub(super) fn take_for_entry(&mut self) -> (Vec<NewRecall>, Vec<Decision>) {
         let (mut decisions, mut rights) = (Vec::new(), 0);
         while let Some((ino, waiter, decision)) = self.unlogged.pop_front_if(|_| rights < RIGHTS_PER_ENTRY) {
@@ -377,7 +377,8 @@ impl Arbiter {
             && waiter.intent == Intent::List
             && is_flushing(waiter)
         {
-            // It can't keep writers out for a whole outage, so it will have to stop them all.
+            // A listing keeps new writers out while it waits for a flush. That must not last for a whole outage of the
+            // store, so it queues for a right instead.
             waiter.stage = Stage::Acquiring { has_displaced: false };
         }
         if waiter.pending.is_some() || is_flushing(waiter) {
@@ -412,7 +413,7 @@ impl Arbiter {
             return None;
         }
 
-        // A `stat` of a shared directory is not worth a word with each writer of a name. It shows the present instead.
+        // A `stat` of a shared directory is not worth a recall to each writer of a name. Its mtime is the current time.
         let skips_name_writers =
             waiter.intent == Intent::Stat && !self.chooser.suits_whole(state, asker, ino, Mode::Read);
         let mut holders = state.holders().conflicting(asker, &right);
@@ -554,7 +555,8 @@ impl Arbiter {
         self.is_confirmed(round, ino, waiter).then(|| answers::glimpse(round.state, (ino, inode), waiter))
     }
 
-    /// Whether the state is known to be as new as the query. If not, the waiter is woken when it may be.
+    /// Whether an entry proposed after the query came has been applied. As with Raft's ReadIndex, that shows that no
+    /// other leader has a newer state. If not, the waiter is woken when it may be.
     fn is_confirmed(&mut self, round: &Round<'_>, ino: Ino, waiter: &Waiter) -> bool {
         let is_confirmed = round.applied > waiter.arrived_after;
         if !is_confirmed {

@@ -99,7 +99,7 @@ impl Clients {
     }
 
     /// Tells a session its watermark, and how much it may keep unsaved from there on.
-    pub(super) fn confirm(
+    pub(super) fn send_saved(
         &mut self,
         session: SessionId,
         through: Seq,

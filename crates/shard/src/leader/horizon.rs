@@ -1,8 +1,8 @@
 //! The time by which all leases should end.
 //!
-//! A call that has waited out one holder must not then have a whole lease of another to wait out. So while a recall is
-//! open, leases end when it is due, or soon after they are asked for. The call's next holder may be on any shard, so a
-//! shard tells the others of a recall that is stalled. One that is answered in a millisecond shortens nothing.
+//! A call may wait for one dead holder's lease to end, and then meet a second. The two waits must fit in one timeout.
+//! So while a recall is open, leases end when it is due, or soon after they are asked for. The call's next holder may be
+//! on any shard, so a shard tells the others of a recall that is stalled. One that is acknowledged at once shortens nothing.
 //!
 //! That would be lost on a new leader, which must assume the longest leases. So meanwhile each entry logs a *limit*,
 //! which no lease has passed or will.
@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use deputy_proto::{Instant, ShardId};
 
-/// How long another shard's word counts. It repeats it more often than this, and the call needs a moment to get here.
+/// How long another shard's report of a stall counts. It is repeated more often than this, and the call
+/// needs a moment to get here.
 const BELIEVED_FOR: Duration = Duration::from_millis(600);
 
 /// How far ahead a limit is at least. It leaves room for a short lease, and for the wait until the next entry.

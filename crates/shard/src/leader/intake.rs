@@ -1,6 +1,6 @@
 //! Commands on their way to the log.
 //!
-//! There are two lanes. Locks and small batches have a program waiting behind them, and go first.
+//! There are two lanes, *express* and *bulk*. Locks and small batches have a program waiting behind them, and go first.
 //! Bulk takes what room is left, and each client's share of it is limited by the credit that it is given,
 //! so that the bulk lane too drains in a fraction of a second however many clients there are.
 
@@ -24,8 +24,8 @@ pub(crate) const TOTAL_CREDIT: usize = 1 << 18;
 pub(crate) const MAX_CREDIT: usize = 1 << 16;
 /// Half of this makes a batch of bulk, whatever its records are.
 const STARTING_CREDIT: usize = 256;
-/// How long sending bulk makes a session count as one of the crowd.
-const CROWD_MEMORY: Duration = Duration::from_secs(1);
+/// For how long a session that has sent bulk counts among those that share the total credit.
+const BULK_MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Intake {
@@ -34,9 +34,9 @@ pub(crate) struct Intake {
     bytes: usize,
     /// How many batches each session has in `bulk`. Its later ones must not overtake them.
     in_bulk: FxHashMap<SessionId, usize>,
-    crowd: FxHashSet<SessionId>,
-    previous_crowd: FxHashSet<SessionId>,
-    crowd_since: Instant,
+    bulk_senders: FxHashSet<SessionId>,
+    previous_bulk_senders: FxHashSet<SessionId>,
+    bulk_senders_since: Instant,
 }
 
 impl Intake {
@@ -65,7 +65,7 @@ impl Intake {
         match batch_of(&command).filter(is_bulk) {
             Some(session) => {
                 *self.in_bulk.entry(session).or_default() += 1;
-                self.crowd.insert(session);
+                self.bulk_senders.insert(session);
                 self.bulk.push_back(command);
             }
             None => self.express.push_back(command),
@@ -101,15 +101,16 @@ impl Intake {
     /// Those who are sending bulk share the total. The rest might all start in the same instant, so each
     /// gets only what would be its share then, or enough to be heard from if that is more.
     pub(crate) fn credit(&self, session: SessionId, sessions: usize) -> u32 {
-        let busy_share = TOTAL_CREDIT / self.crowd.len().max(self.previous_crowd.len()).max(1);
-        let is_busy = self.crowd.contains(&session) || self.previous_crowd.contains(&session);
+        let busy_share = TOTAL_CREDIT / self.bulk_senders.len().max(self.previous_bulk_senders.len()).max(1);
+        let is_busy = self.bulk_senders.contains(&session) || self.previous_bulk_senders.contains(&session);
         let share = if is_busy { busy_share } else { (TOTAL_CREDIT / sessions.max(1)).max(STARTING_CREDIT) };
         share.min(busy_share).min(MAX_CREDIT) as u32
     }
 
     pub(crate) fn tick(&mut self, now: Instant) {
-        if now.since(self.crowd_since) >= CROWD_MEMORY {
-            (self.previous_crowd, self.crowd_since) = (std::mem::take(&mut self.crowd), now);
+        if now.since(self.bulk_senders_since) >= BULK_MEMORY {
+            (self.previous_bulk_senders, self.bulk_senders_since) =
+                (std::mem::take(&mut self.bulk_senders), now);
         }
     }
 }
@@ -153,7 +154,7 @@ mod tests {
         assert_eq!(intake.credit(SessionId(1), 4000) as usize, MAX_CREDIT);
         assert_eq!(intake.credit(SessionId(2), 4000) as usize, STARTING_CREDIT);
 
-        (1..=2).for_each(|spells| intake.tick(Instant::default() + spells * CROWD_MEMORY));
+        (1..=2).for_each(|periods| intake.tick(Instant::default() + periods * BULK_MEMORY));
         assert_eq!(intake.credit(SessionId(1), 4000) as usize, STARTING_CREDIT);
     }
 }

@@ -95,9 +95,9 @@ impl Lease {
         }
     }
 
-    /// Returns what is left of the lease. A greeting adds nothing to it: a client that can speak but not
-    /// hear goes on greeting, and must run out of time like any other that is cut off.
-    pub(crate) fn greet(&mut self, now: Instant) -> Duration {
+    /// Returns what is left of the lease. Being heard adds nothing to it: a client that can send but not
+    /// receive goes on sending `Hello`, and must run out of time like any other that is cut off.
+    pub(crate) fn on_heard(&mut self, now: Instant) -> Duration {
         self.heard_at = now;
         if self.standing == Standing::Good {
             lease_within(self.promised_until.since(now))

@@ -1,7 +1,7 @@
 //! The entries that have been proposed and not yet applied, and the renewals that wait for them.
 //!
 //! An entry that commits proves that this replica still led when it was proposed. So renewals are not written to the
-//! log: they ride beside an entry, and are answered when it is applied.
+//! log: each waits for the next entry to be proposed, and is answered when that is applied.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;

@@ -107,7 +107,7 @@ impl Chooser {
         };
         let split = state.holders().split(right.ino);
         let room = split.map_or_else(|| wanted.clone(), |split| split.room(asker, name, wanted));
-        // In a crowd, a range as wide as the directory would be recalled at once.
+        // While other writers wait, a range as wide as the directory would be recalled at once.
         if is_crowded && room.start.is_empty() || self.is_too_full(state, right.ino, &room) {
             return right;
         }

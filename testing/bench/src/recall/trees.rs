@@ -20,8 +20,8 @@ const HANDED_OVER_FILES: usize = 10_000;
 #[derive(Serialize)]
 pub(super) struct Readers {
     sessions: usize,
-    questions_on_first_reading: u64,
-    questions_on_reading_again: u64,
+    queries_on_first_reading: u64,
+    queries_on_reading_again: u64,
     /// From the start of a create in the tree, until every reader has found the new file.
     seconds_until_all_see_a_change: f64,
 }
@@ -54,7 +54,7 @@ pub(super) fn share(
     // Until a writer has gone idle, readers get answers that they may not keep.
     workspace.owner.run(async |session| session.sync().await)?;
     sleep(Duration::from_secs(1));
-    let questions = || -> anyhow::Result<u64> {
+    let queries = || -> anyhow::Result<u64> {
         let counts = wait_for_all(readers.iter().map(|reader| {
             let source = source.clone();
             reader.start(async move |session| {
@@ -65,7 +65,7 @@ pub(super) fn share(
         }))?;
         Ok(counts.into_iter().sum())
     };
-    let (questions_on_first_reading, questions_on_reading_again) = (questions()?, questions()?);
+    let (queries_on_first_reading, queries_on_reading_again) = (queries()?, queries()?);
 
     let began = deputy_driver::now().instant;
     let new = || name(format_args!("new.so"));
@@ -75,8 +75,8 @@ pub(super) fn share(
     let seconds_until_all_see_a_change = seconds(deputy_driver::now().instant.since(began));
     Ok(Readers {
         sessions,
-        questions_on_first_reading,
-        questions_on_reading_again,
+        queries_on_first_reading,
+        queries_on_reading_again,
         seconds_until_all_see_a_change,
     })
 }

@@ -30,7 +30,7 @@ fn every_change_alters_the_mtime_whoever_has_the_slower_clock() {
 }
 
 #[test]
-fn a_shared_directory_is_shown_without_a_question() {
+fn a_shared_directory_is_shown_without_a_query() {
     let (mut world, a, b) = cluster();
     share(&mut world, [a, b]);
     assert_eq!(attr(&mut world, b).nlink, 1);

@@ -7,7 +7,7 @@ use deputy_sim::{Signal, millis, place};
 use super::*;
 
 #[test]
-fn an_interrupt_that_crosses_a_question_about_a_lock_is_not_forgotten() {
+fn an_interrupt_that_crosses_a_query_about_a_lock_is_not_forgotten() {
     let (mut world, a, b) = cluster();
     must(&mut world, a, async |fs| lock_old(&fs, Mode::Write).await);
     for patience in every_moment() {
@@ -115,7 +115,7 @@ fn a_participant_commits_though_the_clients_rights_have_been_cleared_away() {
 
 #[test]
 fn a_file_that_another_has_looked_up_keeps_its_last_write_when_removed() {
-    // A pause of the leader puts the mark and the create that follows it into one log entry.
+    // A pause of the leader puts the acknowledgement of the flush and the create that follows it into one log entry.
     let (mut world, a, b) = cluster_with(Settings::default(), |config| config.batch_records = 3);
     let name = must(&mut world, b, async |fs| fs.locate("d/f").await);
     must(&mut world, a, async |fs| fs.touch("d/busy").await);
@@ -155,7 +155,7 @@ fn a_listing_lacks_none_of_the_listers_changes_while_showing_a_later_one() {
     must(&mut world, a, async move |fs| fs.make(place(dir, "a-early"), NewInode::File).await);
     must(&mut world, b, async |fs| fs.touch("d/b-late").await);
     world.unmount(b);
-    // The question arrives to find its asker the only writer, and another question ahead of it.
+    // The query arrives to find its asker the only writer, and another query ahead of it.
     world.spawn(rival, async move |fs| fs.call(Call::Unlink { place: place(dir, "a-7") }).await);
     world.run_for(millis(50));
     world.reconnect(a);

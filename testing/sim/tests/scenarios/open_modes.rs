@@ -10,7 +10,7 @@ fn open(world: &mut World, client: ClientId, mode: OpenMode) -> FsResult<(Handle
 }
 
 #[test]
-fn a_file_that_one_client_holds_opens_in_any_mode_without_a_question() {
+fn a_file_that_one_client_holds_opens_in_any_mode_without_a_query() {
     let (mut world, a, _) = cluster();
     let asks = world.counters(a).queries;
     for mode in [OpenMode::MAP_WRITE, OpenMode::MAP_READ, OpenMode::EXECUTE, OpenMode::WRITE] {

@@ -11,17 +11,17 @@ use deputy_proto::Refusal;
 const MAX_PER_ROLE: usize = 64;
 
 #[derive(Clone, Default)]
-pub(crate) struct Guests(Arc<Mutex<HashMap<Role, usize>>>);
+pub(crate) struct ThreadLimit(Arc<Mutex<HashMap<Role, usize>>>);
 
-impl Guests {
-    pub(crate) fn enter(&self, role: Role) -> Result<Guest, Refusal> {
+impl ThreadLimit {
+    pub(crate) fn acquire(&self, role: Role) -> Result<ThreadPermit, Refusal> {
         let mut counts = self.0.lock().unwrap();
         let count = counts.entry(role).or_default();
         if *count == MAX_PER_ROLE {
             return Err(Refusal::Limit(format!("{role} has {count} connections to this server already")));
         }
         *count += 1;
-        Ok(Guest { guests: self.clone(), role })
+        Ok(ThreadPermit { thread_limit: self.clone(), role })
     }
 
     pub(crate) fn has_any(&self, role: Role) -> bool {
@@ -30,19 +30,23 @@ impl Guests {
 }
 
 /// Counts as one connection until it is dropped.
-pub(crate) struct Guest {
-    guests: Guests,
+pub(crate) struct ThreadPermit {
+    thread_limit: ThreadLimit,
     role: Role,
 }
 
-impl Guest {
-    pub(crate) fn spawn(self, name: String, serve: impl FnOnce(Guest) + Send + 'static) -> io::Result<()> {
+impl ThreadPermit {
+    pub(crate) fn spawn(
+        self,
+        name: String,
+        serve: impl FnOnce(ThreadPermit) + Send + 'static,
+    ) -> io::Result<()> {
         thread::Builder::new().name(name).spawn(move || serve(self)).map(drop)
     }
 }
 
-impl Drop for Guest {
+impl Drop for ThreadPermit {
     fn drop(&mut self) {
-        self.guests.0.lock().unwrap().entry(self.role).and_modify(|count| *count -= 1);
+        self.thread_limit.0.lock().unwrap().entry(self.role).and_modify(|count| *count -= 1);
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use deputy_proto::Refusal;
 
 /// Bytes are counted in whole units, so that small messages never touch the shared counter.
-/// What a connection may hold uncounted is bounded by the number of seats.
+/// What a connection may hold uncounted is bounded by the number of connections.
 const UNIT_BYTES: usize = 16 << 10;
 
 pub(crate) struct Budget {
@@ -24,10 +24,10 @@ impl Budget {
         Arc::new(Budget { max_connections, max_bytes, connections: 0.into(), bytes: 0.into() })
     }
 
-    pub(crate) fn seat(self: &Arc<Budget>) -> Result<Seat, Refusal> {
+    pub(crate) fn reserve(self: &Arc<Budget>) -> Result<Reservation, Refusal> {
         self.connections
             .fetch_update(Relaxed, Relaxed, |taken| (taken < self.max_connections).then_some(taken + 1))
-            .map(|_| Seat { budget: self.clone(), bytes: 0 })
+            .map(|_| Reservation { budget: self.clone(), bytes: 0 })
             .map_err(|taken| Refusal::Limit(format!("this server has {taken} client connections already")))
     }
 
@@ -50,12 +50,12 @@ impl Budget {
 }
 
 /// One connection's part of the budget, which goes back when it is dropped.
-pub(crate) struct Seat {
+pub(crate) struct Reservation {
     budget: Arc<Budget>,
     bytes: usize,
 }
 
-impl Seat {
+impl Reservation {
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
     }
@@ -69,7 +69,7 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.charge(0);
         self.budget.connections.fetch_sub(1, Relaxed);

@@ -8,7 +8,7 @@ use deputy_proto::{Principal, Reply, ShardId};
 use deputy_shard::ConnId;
 use mio::{Registry, Token, Waker};
 
-use super::budget::Seat;
+use crate::budget::Reservation;
 
 const MAIL: Token = Token(usize::MAX);
 
@@ -16,7 +16,7 @@ pub(crate) enum Mail {
     Client {
         link: Box<Link>,
         who: Principal,
-        seat: Seat,
+        reservation: Reservation,
         serial: u64,
     },
     Reply {

@@ -24,7 +24,7 @@ const REFUSED_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The thread ends soon after this is dropped.
-pub(super) struct Lane(Arc<Queue>);
+pub(super) struct Sender(Arc<Queue>);
 
 struct Queue {
     state: Mutex<State>,
@@ -40,14 +40,14 @@ struct State {
     closed: bool,
 }
 
-impl Lane {
+impl Sender {
     pub(super) fn start(
         name: &'static str,
         peer: ServerId,
         address: &str,
         credentials: &Credentials,
         counters: &Arc<Counters>,
-    ) -> Lane {
+    ) -> Sender {
         let queue =
             Arc::new(Queue { state: Mutex::default(), changed: Condvar::new(), counters: counters.clone() });
         let (own, address, credentials) = (queue.clone(), address.to_owned(), credentials.clone());
@@ -55,7 +55,7 @@ impl Lane {
             .name(format!("{name}-{peer}"))
             .spawn(move || own.run(peer, &address, &credentials))
             .expect("cannot start a thread");
-        Lane(queue)
+        Sender(queue)
     }
 
     pub(super) fn send(&self, frames: impl Iterator<Item = PeerFrame>) {
@@ -83,7 +83,7 @@ impl Lane {
     }
 }
 
-impl Drop for Lane {
+impl Drop for Sender {
     fn drop(&mut self) {
         self.0.state.lock().unwrap().closed = true;
         self.0.changed.notify_one();
@@ -114,7 +114,7 @@ impl Queue {
         }
     }
 
-    /// Sends until the lane is closed or the connection fails.
+    /// Sends until the sender is closed or the connection fails.
     fn pump(&self, mut link: BlockingLink) -> Result<(), LinkError> {
         let mut announced = Roster::default();
         loop {

@@ -1,6 +1,6 @@
 //! Accepting connections, as far as knowing who is calling and what for.
 //!
-//! Strangers get no further than here. Handshakes are dear, so they have threads of their own: when thousands
+//! Nobody gets further than here without a certificate. Handshakes take much CPU, so they have threads of their own: when thousands
 //! of clients come back at once, those that are already in are not held up.
 
 use std::io::{self, ErrorKind};
@@ -18,17 +18,17 @@ use crate::shared::Shared;
 use crate::{admin, peer_listener};
 
 const LISTENER: Token = Token(usize::MAX);
-/// Few, so that a crowd spreads over the lobbies.
+/// Few, so that a burst spreads over the acceptors.
 const ACCEPTS_PER_TURN: usize = 16;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a caller may take to be admitted, or to read why it was not.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// The same while the lobby is full, so that idle strangers can't keep everyone else out.
+/// The same while the acceptor is full, so that idle connections can't keep everyone else out.
 const CROWDED_PATIENCE: Duration = Duration::from_secs(3);
 /// A handshake and a greeting take three or four.
 const MAX_READS: u32 = 256;
 
-pub(crate) struct Lobby {
+pub(crate) struct Acceptor {
     shared: Arc<Shared>,
     listener: TcpListener,
     poll: Poll,
@@ -45,16 +45,16 @@ struct Caller {
     refused: bool,
 }
 
-impl Lobby {
+impl Acceptor {
     pub(crate) fn new(
         listener: std::net::TcpListener,
         capacity: usize,
         shared: Arc<Shared>,
-    ) -> io::Result<Lobby> {
+    ) -> io::Result<Acceptor> {
         let poll = Poll::new()?;
         let mut listener = TcpListener::from_std(listener);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        Ok(Lobby { shared, listener, poll, callers: Slab::new(), capacity, scratch: Scratch::default() })
+        Ok(Acceptor { shared, listener, poll, callers: Slab::new(), capacity, scratch: Scratch::default() })
     }
 
     pub(crate) fn run(mut self) {
@@ -134,20 +134,20 @@ impl Lobby {
         let shared = self.shared.clone();
         match (purpose, self.callers[slot].link.peer()) {
             (Purpose::Sessions, Some((Role::Client, who))) => {
-                let seat = shared.budget.seat()?;
-                shared.front.admit(self.welcome(slot)?, who, seat);
+                let reservation = shared.budget.reserve()?;
+                shared.mailboxes.admit(self.welcome(slot)?, who, reservation);
             }
             (Purpose::Peer, Some((Role::Server(peer), _))) if shared.membership.is_peer(peer) => {
-                let guest = shared.guests.enter(Role::Server(peer))?;
+                let permit = shared.thread_limit.acquire(Role::Server(peer))?;
                 let link = self.welcome(slot)?;
-                guest.spawn(format!("from-{peer}"), move |guest| {
-                    peer_listener::listen(&shared, peer, link, guest)
+                permit.spawn(format!("from-{peer}"), move |permit| {
+                    peer_listener::listen(&shared, peer, link, permit)
                 })?;
             }
             (Purpose::Admin, Some((Role::Admin, _))) => {
-                let guest = shared.guests.enter(Role::Admin)?;
+                let permit = shared.thread_limit.acquire(Role::Admin)?;
                 let link = self.welcome(slot)?;
-                guest.spawn("admin".into(), move |_guest| admin::serve(&shared, link))?;
+                permit.spawn("admin".into(), move |_permit| admin::serve(&shared, link))?;
             }
             _ => return Err(Refusal::Forbidden.into()),
         }

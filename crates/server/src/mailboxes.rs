@@ -2,7 +2,6 @@
 //!
 //! A connection belongs to one worker for life, and its id says which. Replies come through that worker's mailbox.
 
-mod budget;
 mod mailbox;
 
 use std::io;
@@ -14,8 +13,8 @@ use deputy_proto::{Principal, Reply, ShardId};
 use deputy_shard::ConnId;
 use mio::Poll;
 
-pub(crate) use self::budget::{Budget, Seat};
 pub(crate) use self::mailbox::{Mail, Mailbox};
+use crate::budget::Reservation;
 
 pub(crate) const MAX_WORKERS: usize = 1 << WORKER_BITS;
 pub(crate) const MAX_CONNECTIONS: usize = 1 << SLOT_BITS;
@@ -36,48 +35,48 @@ pub(crate) fn slot_of(conn: ConnId) -> usize {
 }
 
 /// The way to reach the workers from other threads.
-pub(crate) struct Front {
-    mailboxes: Vec<Mailbox>,
+pub(crate) struct Mailboxes {
+    by_worker: Vec<Mailbox>,
     admitted: AtomicU64,
 }
 
-impl Front {
+impl Mailboxes {
     /// Also returns what each worker is to wait on.
-    pub(crate) fn new(workers: usize) -> io::Result<(Arc<Front>, Vec<Poll>)> {
+    pub(crate) fn new(workers: usize) -> io::Result<(Arc<Mailboxes>, Vec<Poll>)> {
         let polls = (0..workers).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
-        let mailboxes = polls.iter().map(|poll| Mailbox::new(poll.registry())).collect::<io::Result<_>>()?;
-        Ok((Arc::new(Front { mailboxes, admitted: AtomicU64::new(0) }), polls))
+        let by_worker = polls.iter().map(|poll| Mailbox::new(poll.registry())).collect::<io::Result<_>>()?;
+        Ok((Arc::new(Mailboxes { by_worker, admitted: AtomicU64::new(0) }), polls))
     }
 
-    pub(crate) fn mailbox(&self, worker: usize) -> &Mailbox {
-        &self.mailboxes[worker]
+    pub(crate) fn of(&self, worker: usize) -> &Mailbox {
+        &self.by_worker[worker]
     }
 
     /// Hands over a client that has been greeted.
-    pub(crate) fn admit(&self, link: Link, who: Principal, seat: Seat) {
+    pub(crate) fn admit(&self, link: Link, who: Principal, reservation: Reservation) {
         let serial = self.admitted.fetch_add(1, Relaxed);
-        let mailbox = &self.mailboxes[serial as usize % self.mailboxes.len()];
-        mailbox.post([Mail::Client { link: Box::new(link), who, seat, serial }]);
+        let mailbox = &self.by_worker[serial as usize % self.by_worker.len()];
+        mailbox.post([Mail::Client { link: Box::new(link), who, reservation, serial }]);
     }
 
     pub(crate) fn announce(&self, roster: &Roster) {
-        self.mailboxes.iter().for_each(|mailbox| mailbox.post([Mail::Roster(roster.clone())]));
+        self.by_worker.iter().for_each(|mailbox| mailbox.post([Mail::Roster(roster.clone())]));
     }
 
     pub(crate) fn on_room(&self, shard: ShardId) {
-        self.mailboxes.iter().for_each(|mailbox| mailbox.post([Mail::Room(shard)]));
+        self.by_worker.iter().for_each(|mailbox| mailbox.post([Mail::Room(shard)]));
     }
 }
 
 /// One shard's replies, gathered so that each worker is woken once a round.
 pub(crate) struct Replies {
-    front: Arc<Front>,
+    mailboxes: Arc<Mailboxes>,
     by_worker: Vec<Vec<Mail>>,
 }
 
 impl Replies {
-    pub(crate) fn new(front: Arc<Front>) -> Replies {
-        Replies { by_worker: front.mailboxes.iter().map(|_| Vec::new()).collect(), front }
+    pub(crate) fn new(mailboxes: Arc<Mailboxes>) -> Replies {
+        Replies { by_worker: mailboxes.by_worker.iter().map(|_| Vec::new()).collect(), mailboxes }
     }
 
     pub(crate) fn push(&mut self, conn: ConnId, shard: ShardId, reply: Reply) {
@@ -85,7 +84,7 @@ impl Replies {
     }
 
     pub(crate) fn flush(&mut self) {
-        for (mailbox, mail) in self.front.mailboxes.iter().zip(&mut self.by_worker) {
+        for (mailbox, mail) in self.mailboxes.by_worker.iter().zip(&mut self.by_worker) {
             if !mail.is_empty() {
                 mailbox.post(mail.drain(..));
             }
