@@ -7,7 +7,7 @@ use anyhow::ensure;
 use crate::judge::{History, judge};
 use crate::load::{RecordArgs, record};
 use crate::record::{MILLISECOND, read_faults};
-use crate::trial::{self, TrialArgs};
+use crate::test_run::{self, RunArgs};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -15,7 +15,7 @@ pub struct Args {
     #[command(subcommand)]
     part: Option<Part>,
     #[command(flatten)]
-    trial: TrialArgs,
+    test_run: RunArgs,
 }
 
 #[derive(clap::Subcommand)]
@@ -46,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.part {
         Some(Part::Record(args)) => record(args),
         Some(Part::Judge(args)) => judge_records(&args),
-        None => trial::run(&args.trial),
+        None => test_run::run(&args.test_run),
     }
 }
 

@@ -14,6 +14,6 @@ mod load;
 mod record;
 mod report;
 mod rig;
-mod trial;
+mod test_run;
 
 pub use command::{Args, run};

@@ -1,13 +1,14 @@
 //! Takes calls apart into accesses of registers: a name in a directory, a cell of a file, and so on.
 
+mod links;
+
 use std::fmt;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 
-use super::fate::OpId;
-use super::history::{History, Op};
-use super::links;
+use super::history::History;
+use super::op::{Op, OpId, may_have_had_effect};
 use crate::record::{CELLS, Call, Cell, Entry, Ino, SECOND, Stamp, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -253,13 +254,6 @@ fn found_in(cell: Option<Cell>) -> Found {
         Some(Cell::Holds(stamp)) => Found::Is(stamp.0),
         Some(Cell::Torn) | None => Found::Anything,
     }
-}
-
-/// A call that met an eviction or a dead mount may or may not have happened. A write may be refused half way.
-pub(super) fn may_have_had_effect(op: &Op) -> bool {
-    matches!(op.error, None | Some(Errno::IO))
-        || op.found_mount_dead()
-        || matches!(op.call, Call::Write { .. })
 }
 
 impl fmt::Display for Key {

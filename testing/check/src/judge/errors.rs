@@ -3,7 +3,7 @@
 use rustix::io::Errno;
 
 use super::excuses::Excuses;
-use super::history::Op;
+use super::op::Op;
 use super::round::Round;
 use super::story::{Promise, Violation};
 use crate::record::{Call, Kind, SECOND};

@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::history::History;
+use super::span::Span;
 use crate::record::{Fault, Harm, MILLISECOND, SECOND, Time, Worker};
 
 /// A mount that is away for less than this is back well within the recall timeout, even after TCP has
@@ -14,25 +15,6 @@ const HARMLESS_SILENCE_IN_A_HURRY: i64 = 200 * MILLISECOND;
 const RECOVERY: i64 = 5 * SECOND;
 /// Time to notice that one server is of no use, and to go on without it.
 const FAILOVER: i64 = 10 * SECOND;
-
-/// From the start of a fault until its effects must have ended.
-#[derive(Clone, Copy)]
-pub(super) struct Span {
-    pub from: Time,
-    pub to: Time,
-}
-
-impl Span {
-    /// TCP may take as long again as the fault to try a connection once more.
-    fn after(from: Time, healed: Time) -> Span {
-        let to = if healed == Time::NEVER { healed } else { healed + (healed - from).max(RECOVERY) };
-        Span { from, to }
-    }
-
-    pub(super) fn meets(&self, from: Time, to: Time) -> bool {
-        self.from <= to && from <= self.to
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Excuses {
@@ -53,12 +35,12 @@ impl Excuses {
         let mut last_silence: FxHashMap<Worker, (Time, Time)> = FxHashMap::default();
         for fault in faults {
             let (start, end) = (fault.start(), fault.end());
-            let span = Span::after(start, end);
+            let span = aftermath(start, end);
             match (fault.harm, fault.worker) {
                 (Harm::Servers, _) => excuses.servers.push(span),
                 (Harm::OneServer, _) => {
                     excuses.servers.push(Span { from: start, to: span.to.min(start + FAILOVER) });
-                    excuses.servers.push(Span::after(end, end));
+                    excuses.servers.push(aftermath(end, end));
                 }
                 (Harm::Store, _) => excuses.store.push(span),
                 (Harm::MountKilled, Some(worker)) => {
@@ -79,7 +61,7 @@ impl Excuses {
                         .any(|(other, mount)| other != worker && mount.had_impatient_reader(from, to));
                     let harmless = if is_hurried { HARMLESS_SILENCE_IN_A_HURRY } else { HARMLESS_SILENCE };
                     if silence.1 - silence.0 >= harmless {
-                        excuses.evictable.push((worker, Span::after(silence.0, silence.1)));
+                        excuses.evictable.push((worker, aftermath(silence.0, silence.1)));
                     }
                 }
                 _ => {}
@@ -99,4 +81,11 @@ impl Excuses {
     pub(super) fn may_be_evicted(&self, worker: Worker, from: Time, to: Time) -> bool {
         self.evictable.iter().any(|(victim, span)| *victim == worker && span.meets(from, to))
     }
+}
+
+/// From the start of a fault until its effects must have ended. TCP may take as long again as the fault to try a
+/// connection once more.
+fn aftermath(from: Time, healed: Time) -> Span {
+    let to = if healed == Time::NEVER { healed } else { healed + (healed - from).max(RECOVERY) };
+    Span { from, to }
 }

@@ -6,16 +6,16 @@
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::access::{Key, may_have_had_effect};
-use super::excuses::{Excuses, Span};
-use super::history::{History, Op};
+use super::access::Key;
+use super::births::Births;
+use super::excuses::Excuses;
+use super::history::History;
+use super::op::{Op, OpId, may_have_had_effect};
 use super::prefix;
+use super::span::Span;
 use super::story::{Promise, Violation};
 use super::tree::Tree;
-use crate::record::{Actor, Call, Entry, Ino, Time, Worker};
-
-/// A call's place in its round.
-pub(super) type OpId = usize;
+use crate::record::{Actor, Call, Ino, Time, Worker};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Fate {
@@ -223,44 +223,5 @@ impl<'a> Fates<'a> {
             }
             (violation, keys)
         })
-    }
-}
-
-/// The inodes that were made by `O_EXCL`, `mkdir` or `symlink`.
-pub(super) struct Births(FxHashMap<Ino, Birth>);
-
-pub(super) struct Birth {
-    pub op: OpId,
-    pub at: Entry,
-    /// When somebody first tried to take that name from it.
-    pub named_until: Time,
-    /// The same, or to give it a second name.
-    pub only_name_until: Time,
-}
-
-impl Births {
-    fn new(ops: &[Op]) -> Births {
-        let (mut vacated, mut linked) = (FxHashMap::default(), FxHashMap::default());
-        for op in ops {
-            match op.call {
-                Call::Unlink { at } => _ = vacated.entry(at).or_insert(op.start),
-                Call::Rename { from, to, .. } => {
-                    [from, to].into_iter().for_each(|at| _ = vacated.entry(at).or_insert(op.start));
-                }
-                Call::Link { ino, .. } => _ = linked.entry(ino).or_insert(op.start),
-                _ => {}
-            }
-        }
-        let birth = |(id, op): (OpId, &Op)| {
-            let Call::Create { at, ino: Some(ino), .. } = op.call else { return None };
-            let named_until = vacated.get(&at).copied().unwrap_or(Time::NEVER);
-            let only_name_until = linked.get(&ino).map_or(named_until, |&time| named_until.min(time));
-            Some((ino, Birth { op: id, at, named_until, only_name_until }))
-        };
-        Births(ops.iter().enumerate().filter_map(birth).collect())
-    }
-
-    pub(super) fn get(&self, ino: Ino) -> Option<&Birth> {
-        self.0.get(&ino)
     }
 }

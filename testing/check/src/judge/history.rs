@@ -1,41 +1,16 @@
 //! All records of a run, sorted into rounds, with each call's relation to its actor's syncs.
 
 use std::collections::BTreeMap;
-use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::{fmt, fs, io};
+use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::mount::Mount;
-use crate::record::{Actor, Call, EXTENSION, Event, MILLISECOND, Record, Shards, Time, Worker};
-
-#[derive(Clone, Debug)]
-pub(super) struct Op {
-    pub actor: Actor,
-    event: Event,
-    /// When the actor's next successful `syncfs` ended. By then, the call is either saved or known to be lost.
-    pub settled: Option<Time>,
-    /// When the actor's last successful `syncfs` began.
-    pub last_settled: Time,
-}
-
-impl Deref for Op {
-    type Target = Event;
-    fn deref(&self) -> &Event {
-        &self.event
-    }
-}
-
-impl fmt::Display for Op {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let took = (self.end - self.start) as f64 / MILLISECOND as f64;
-        write!(f, "{took:>9.3} ms  {:<16} {}", self.actor.to_string(), self.call)?;
-        self.error.map_or(Ok(()), |errno| write!(f, " FAILED: {}", io::Error::from(errno)))
-    }
-}
+use super::op::Op;
+use crate::record::{Actor, Call, EXTENSION, Record, Shards, Time, Worker};
 
 pub(crate) struct History {
     /// Each round's calls, by their start.
@@ -136,7 +111,7 @@ impl Part {
             Part { actor, ops: vec![], earlier_births: vec![], mount: Mount::default(), cut_short_at };
         let (mut unsettled, mut last_settled) = (0, Time(0));
         for event in events {
-            let op = Op { actor, event, settled: None, last_settled };
+            let op = Op::new(actor, event, last_settled);
             part.mount.note(&op);
             if op.call == Call::Syncfs && op.error.is_none() {
                 part.ops[unsettled..].iter_mut().for_each(|earlier| earlier.settled = Some(op.end));

@@ -6,17 +6,19 @@
 //! answer ([`register`]). That may settle more fates, and it goes round until nothing more is learnt.
 
 mod access;
+mod births;
 mod errors;
 mod excuses;
 mod fate;
 mod history;
-mod links;
 mod moment;
 mod mount;
 mod mtime;
+mod op;
 mod prefix;
 mod register;
 mod round;
+mod span;
 mod story;
 #[cfg(test)]
 mod tests;
@@ -29,6 +31,10 @@ use rayon::prelude::*;
 
 use self::excuses::Excuses;
 pub(crate) use self::history::History;
+use self::op::Op;
+use self::round::{MOST_STORIES, Round};
+use self::story::Violation;
+use self::verdict::Tally;
 pub(crate) use self::verdict::Verdict;
 use crate::record::Fault;
 
@@ -38,11 +44,31 @@ pub(crate) fn judge(history: &History, faults: Option<&[Fault]>) -> Verdict {
     let mut verdict = Verdict::new(history, faults);
     verdict.violations = unique::check_inode_numbers(history);
     let rounds: Vec<_> =
-        history.rounds.par_iter().map(|(_, ops)| round::judge(history, ops, excuses.as_ref())).collect();
+        history.rounds.par_iter().map(|(_, ops)| judge_round(history, ops, excuses.as_ref())).collect();
     for (violations, tally) in rounds {
         verdict.violations.extend(violations);
         verdict.tally.add(&tally);
     }
     verdict.violations.sort_by_key(|violation| violation.time());
     verdict
+}
+
+fn judge_round(history: &History, ops: &[Op], excuses: Option<&Excuses>) -> (Vec<Violation>, Tally) {
+    let mut round = Round::new(history, ops, excuses);
+    let mut tally = Tally::default();
+    let mut violations = round.explain_every_key();
+    for (mut violation, keys) in round.fates.contradictions().take(MOST_STORIES) {
+        keys.into_iter().for_each(|(id, key)| round.tell_witness(id, key, &mut violation));
+        violations.push(violation);
+    }
+    violations.extend(moment::check_listings(&round).take(MOST_STORIES));
+    violations.extend(mtime::check(&round));
+    for (id, op) in ops.iter().enumerate().filter(|(_, op)| op.end < history.horizon) {
+        violations.extend(unique::check_listing(op));
+        violations.extend(round.check_bytes(op));
+        violations.extend(errors::check(&round, op, excuses));
+        violations.extend(excuses.and_then(|excuses| waits::check(&round, op, excuses, &mut tally)));
+        tally.count(history, op, round.fates.of(id));
+    }
+    (violations, tally)
 }

@@ -6,7 +6,7 @@
 use rustc_hash::FxHashMap;
 
 use super::access::{Effect, Found, Key, Value, listed};
-use super::fate::OpId;
+use super::op::OpId;
 use super::round::Round;
 use super::story::{Promise, Violation};
 use crate::record::{Actor, Ino, Time};

@@ -2,8 +2,8 @@
 
 use rustix::io::Errno;
 
-use super::excuses::Span;
-use super::history::Op;
+use super::op::Op;
+use super::span::Span;
 use crate::record::{Call, MILLISECOND, SECOND, Shards, Time};
 
 /// Two probes in a row that take less than this leave no room for an election between them.

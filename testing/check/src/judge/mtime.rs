@@ -3,7 +3,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::fate::OpId;
+use super::op::OpId;
 use super::round::Round;
 use super::story::{Promise, Violation};
 use crate::record::{Call, Ino};

@@ -3,9 +3,10 @@
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::births::Births;
 use super::excuses::Excuses;
-use super::fate::{Births, OpId};
-use super::history::{History, Op};
+use super::history::History;
+use super::op::{Op, OpId};
 use crate::record::{Actor, Call, Ino, MILLISECOND, Name, Time, Worker};
 
 /// A mount answers nothing between the end of its lease and its eviction, half a second later. So two calls

@@ -11,15 +11,16 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::access::{Access, Effect, Found, Value};
-use super::fate::{Fate, Fates, OpId};
-use super::history::{History, Op};
+use super::fate::{Fate, Fates};
+use super::history::History;
+use super::op::{Op, OpId};
 use crate::record::{Call, Time, Worker};
 
 /// A set of calls under way, or of changes in doubt.
 type Bits = u128;
 const MOST_STATES: usize = 200_000;
 
-pub(super) enum Outcome {
+pub(super) enum SearchResult {
     /// With the changes in doubt that every explanation keeps (`true`) or loses.
     Explained(Vec<(OpId, bool)>),
     /// No order works up to the return of the access with this index.
@@ -71,7 +72,7 @@ struct Pending {
     after: Bits,
 }
 
-pub(super) fn explain(history: &History, ops: &[Op], fates: &Fates, accesses: &[Access]) -> Outcome {
+pub(super) fn explain(history: &History, ops: &[Op], fates: &Fates, accesses: &[Access]) -> SearchResult {
     let (calls, doubts) = describe(history, ops, fates, accesses);
     let mut events = Vec::with_capacity(2 * calls.len());
     for (index, call) in calls.iter().enumerate() {
@@ -89,20 +90,20 @@ pub(super) fn explain(history: &History, ops: &[Op], fates: &Fates, accesses: &[
         }
         if !is_return {
             if !sweep.is_crowded_with(&calls[index]) {
-                let Some(slot) = sweep.begin(calls[index]) else { return Outcome::TooTangled };
+                let Some(slot) = sweep.begin(calls[index]) else { return SearchResult::TooTangled };
                 slot_of[index] = Some(slot);
             }
         } else if slot_of[index].is_some_and(|slot| !sweep.end(slot)) {
-            return Outcome::TooTangled;
+            return SearchResult::TooTangled;
         } else if sweep.states.is_empty() {
-            return Outcome::Unexplained(index);
+            return SearchResult::Unexplained(index);
         } else {
             returned |= calls[index].doubt;
         }
     }
     let ways = sweep.states.iter().fold(Ways::default(), |all, (_, ways)| all.union(*ways));
     let settled = ones((ways.kept ^ ways.lost) & returned);
-    Outcome::Explained(settled.map(|bit| (doubts[bit], ways.kept >> bit & 1 == 1)).collect())
+    SearchResult::Explained(settled.map(|bit| (doubts[bit], ways.kept >> bit & 1 == 1)).collect())
 }
 
 fn describe(history: &History, ops: &[Op], fates: &Fates, accesses: &[Access]) -> (Vec<Pending>, Vec<OpId>) {

@@ -4,17 +4,16 @@ use rustc_hash::FxHashSet;
 
 use super::access::{Access, Found, Key, Registers};
 use super::excuses::Excuses;
-use super::fate::{Fate, Fates, OpId, Proof};
-use super::history::{History, Op};
-use super::register::{Outcome, explain};
+use super::fate::{Fate, Fates, Proof};
+use super::history::History;
+use super::op::{Op, OpId};
+use super::register::{SearchResult, explain};
 use super::story::{Promise, Violation};
 use super::tree::Tree;
-use super::verdict::Tally;
-use super::{errors, moment, mtime, unique, waits};
 use crate::record::{Call, Cell, Time};
 
 /// One bug breaks many keys, and boiling each down takes time.
-const MOST_STORIES: usize = 20;
+pub(super) const MOST_STORIES: usize = 20;
 
 pub(super) struct Round<'a> {
     pub history: &'a History,
@@ -24,38 +23,22 @@ pub(super) struct Round<'a> {
     pub tree: Tree,
 }
 
-pub(super) fn judge(history: &History, ops: &[Op], excuses: Option<&Excuses>) -> (Vec<Violation>, Tally) {
-    let tree = Tree::new(ops);
-    let (registers, fates) = (Registers::new(history, ops), Fates::new(history, ops, &tree, excuses));
-    let mut round = Round { history, ops, registers, fates, tree };
-    let mut tally = Tally::default();
-    let mut violations = round.explain_every_key();
-    for (mut violation, keys) in round.fates.contradictions().take(MOST_STORIES) {
-        keys.into_iter().for_each(|(id, key)| round.tell_witness(id, key, &mut violation));
-        violations.push(violation);
+impl<'a> Round<'a> {
+    pub(super) fn new(history: &'a History, ops: &'a [Op], excuses: Option<&Excuses>) -> Round<'a> {
+        let tree = Tree::new(ops);
+        let (registers, fates) = (Registers::new(history, ops), Fates::new(history, ops, &tree, excuses));
+        Round { history, ops, registers, fates, tree }
     }
-    violations.extend(moment::check_listings(&round).take(MOST_STORIES));
-    violations.extend(mtime::check(&round));
-    for (id, op) in ops.iter().enumerate().filter(|(_, op)| op.end < history.horizon) {
-        violations.extend(unique::check_listing(op));
-        violations.extend(round.check_bytes(op));
-        violations.extend(errors::check(&round, op, excuses));
-        violations.extend(excuses.and_then(|excuses| waits::check(&round, op, excuses, &mut tally)));
-        tally.count(history, op, round.fates.of(id));
-    }
-    (violations, tally)
-}
 
-impl Round<'_> {
     fn accesses(&self, key: Key) -> Vec<Access> {
         self.registers.accesses(key, |id| self.fates.is_kept(id))
     }
 
-    fn explain(&self, accesses: &[Access]) -> Outcome {
+    fn explain(&self, accesses: &[Access]) -> SearchResult {
         explain(self.history, self.ops, &self.fates, accesses)
     }
 
-    fn explain_every_key(&mut self) -> Vec<Violation> {
+    pub(super) fn explain_every_key(&mut self) -> Vec<Violation> {
         let mut violations = Vec::new();
         let mut broken = FxHashSet::default();
         let mut keys: Vec<Key> = self.registers.keys.keys().copied().collect();
@@ -65,10 +48,12 @@ impl Round<'_> {
             for key in keys {
                 let accesses = self.accesses(key);
                 match self.explain(&accesses) {
-                    Outcome::Explained(fates) => learnt.extend(fates.into_iter().map(|fate| (key, fate))),
+                    SearchResult::Explained(fates) => {
+                        learnt.extend(fates.into_iter().map(|fate| (key, fate)))
+                    }
                     _ if !broken.insert(key) || violations.len() >= MOST_STORIES => {}
-                    Outcome::Unexplained(index) => violations.push(self.story(key, accesses, index)),
-                    Outcome::TooTangled => {
+                    SearchResult::Unexplained(index) => violations.push(self.story(key, accesses, index)),
+                    SearchResult::TooTangled => {
                         let claim = format!("too many calls on {key} overlap to try every order");
                         violations.push(Violation::about(
                             Promise::Undecided,
@@ -94,7 +79,7 @@ impl Round<'_> {
         let last = &self.ops[culprit.op];
         let end = if culprit.is_final { Time::NEVER } else { last.end + self.history.uncertainty };
         accesses.retain(|access| self.ops[access.op].start <= end);
-        let still_fails = |accesses: &[Access]| matches!(self.explain(accesses), Outcome::Unexplained(index) if accesses[index].op == culprit.op);
+        let still_fails = |accesses: &[Access]| matches!(self.explain(accesses), SearchResult::Unexplained(index) if accesses[index].op == culprit.op);
         let reads: Vec<OpId> =
             accesses.iter().filter(|a| a.is_read() && a.op != culprit.op).map(|access| access.op).collect();
         let mut size = reads.len();
@@ -155,7 +140,7 @@ impl Round<'_> {
     }
 
     /// Adds the first answer that another mount got on the key after the change.
-    fn tell_witness(&self, id: OpId, key: Key, violation: &mut Violation) {
+    pub(super) fn tell_witness(&self, id: OpId, key: Key, violation: &mut Violation) {
         let change = &self.ops[id];
         let is_witness = |access: &&Access| {
             let op = &self.ops[access.op];
@@ -168,7 +153,7 @@ impl Round<'_> {
     }
 
     /// A write may take several requests, so a reader may meet half of one, and two may mix. Appends may not.
-    fn check_bytes(&self, op: &Op) -> Option<Violation> {
+    pub(super) fn check_bytes(&self, op: &Op) -> Option<Violation> {
         let uncertainty = self.history.uncertainty;
         let overlap = |a: &Op, b: &Op| a.start <= b.end + uncertainty && b.start <= a.end + uncertainty;
         let may_be_torn = |key: Key| {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::history::Op;
+use super::op::Op;
 use crate::record::{Actor, Fault, Harm, SECOND, Time};
 
 const MOST_CALLS: usize = 24;

@@ -3,8 +3,7 @@
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::access::may_have_had_effect;
-use super::history::Op;
+use super::op::{Op, may_have_had_effect};
 use crate::record::{Call, Entry, Ino, Time};
 
 /// Each name that an inode may have had, with the earliest time that it can have had it.

@@ -2,7 +2,8 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::history::{History, Op};
+use super::history::History;
+use super::op::Op;
 use super::story::{Promise, Violation};
 use crate::record::{Call, Cell};
 

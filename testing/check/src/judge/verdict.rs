@@ -6,7 +6,8 @@ use std::fmt;
 use rustix::io::Errno;
 
 use super::fate::{Fate, Proof};
-use super::history::{History, Op};
+use super::history::History;
+use super::op::Op;
 use super::story::Violation;
 use crate::record::{Actor, Call, Fault, SECOND, Time};
 

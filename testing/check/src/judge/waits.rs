@@ -3,9 +3,10 @@
 //! The clock stops only while a service that the call needs is down, or its own mount is. Nothing sets it back:
 //! neither a new leader, nor the failure of one more mount.
 
-use super::excuses::{Excuses, Span};
-use super::history::Op;
+use super::excuses::Excuses;
+use super::op::Op;
 use super::round::Round;
+use super::span::Span;
 use super::story::{Promise, Violation};
 use super::verdict::Tally;
 use crate::record::{Call, Entry, Ino, Name, SECOND, Time};

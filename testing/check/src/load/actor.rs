@@ -10,7 +10,7 @@ use rustix::fs::{Mode, OFlags};
 
 use super::calls::{Answer, Calls, Open, Trouble};
 use super::cue::{Cue, Prompter};
-use super::recorder::{Plan, ROUND};
+use super::plan::{Plan, ROUND};
 use crate::record::{Actor, CELLS, Kind, MILLISECOND, Name, Role, SECOND, Time};
 
 /// How many files an actor keeps open while it does other things, and others remove them.

@@ -3,32 +3,11 @@
 use super::actor::{Acting, Step};
 use super::calls::{Open, Trouble};
 use super::cue::Cue;
+use super::job_tree::{Job, JobDir, JobFile};
 use super::scratch::Scratch;
-use crate::record::{Ino, Kind, Name, Role};
+use crate::record::{Kind, Name, Role};
 
 const MOST_DIRECTORIES: usize = 6;
-
-/// What the actor believes of its tree. It is only a source of sensible calls: visitors change the tree too.
-pub(super) struct Job {
-    /// The first is the top.
-    pub dirs: Vec<JobDir>,
-    pub files: Vec<JobFile>,
-}
-
-pub(super) struct JobDir {
-    pub open: Open,
-    parent: usize,
-    name: Name,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct JobFile {
-    pub dir: usize,
-    pub name: Name,
-    pub ino: Ino,
-    /// Whether it may have another name. Renaming one name of a file onto another does nothing.
-    pub is_linked: bool,
-}
 
 impl Acting {
     pub(super) fn job(&mut self) -> Step {

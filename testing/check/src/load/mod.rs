@@ -18,10 +18,13 @@ mod calls;
 mod contents;
 mod cue;
 mod job;
+mod job_tree;
+mod plan;
 mod probe;
 mod recorder;
 mod scratch;
 mod visit;
 
 pub(crate) use cue::{Cue, Cues};
-pub(crate) use recorder::{Plan, ROUND, RecordArgs, record, start_actor};
+pub(crate) use plan::{Plan, ROUND};
+pub(crate) use recorder::{RecordArgs, record, start_actor};

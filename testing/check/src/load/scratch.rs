@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::actor::{Acting, Step, enter};
 use super::calls::Open;
 use super::cue::Cue;
-use super::job::{Job, JobFile};
+use super::job_tree::{Job, JobFile};
 use crate::record::{Cell, Kind, Name};
 
 /// Everything happens here.

@@ -3,8 +3,9 @@
 
 use rustc_hash::FxHashMap;
 
-use super::access::{Access, Effect, Found, Key, may_have_had_effect};
-use super::history::{History, Op};
+use super::{Access, Effect, Found, Key};
+use crate::judge::history::History;
+use crate::judge::op::{Op, may_have_had_effect};
 use crate::record::{Call, Entry, Ino, Kind};
 
 pub(super) fn accesses(history: &History, ops: &[Op]) -> impl Iterator<Item = (Key, Vec<Access>)> {

@@ -20,15 +20,15 @@ use crate::report::Report;
 use crate::rig::{Rig, Size};
 
 /// How often the last few rounds are judged while the run goes on.
-const GLANCE_EVERY: i64 = 30 * SECOND;
-const ROUNDS_AT_A_GLANCE: i64 = 8;
+const INTERIM_CHECK_EVERY: i64 = 30 * SECOND;
+const ROUNDS_IN_INTERIM_CHECK: i64 = 8;
 /// Once everything is healed, no actor may go this long without an answer.
 const LONGEST_HANG: Duration = Duration::from_secs(60);
 /// With an even seed, so that silent mounts are also evicted with nobody waiting for them.
 const SHORT_RECONNECT_WINDOW: Duration = Duration::from_secs(45);
 
 #[derive(clap::Args)]
-pub(crate) struct TrialArgs {
+pub(crate) struct RunArgs {
     /// Where the cluster runs; its logs and the records stay there
     #[arg(required = true)]
     dir: Option<PathBuf>,
@@ -51,7 +51,7 @@ pub(crate) struct TrialArgs {
     keep_going: bool,
 }
 
-struct Trial {
+struct TestRun {
     dir: PathBuf,
     report: Report,
     plan: Plan,
@@ -65,7 +65,7 @@ struct Trial {
     failures: Vec<String>,
 }
 
-pub(crate) fn run(args: &TrialArgs) -> anyhow::Result<()> {
+pub(crate) fn run(args: &RunArgs) -> anyhow::Result<()> {
     ensure!(
         rustix::process::geteuid().is_root(),
         "only root can make the mounts, disks and networks of a check"
@@ -77,12 +77,12 @@ pub(crate) fn run(args: &TrialArgs) -> anyhow::Result<()> {
     run_in(dir, &report, args).inspect_err(|error| report.keep(format_args!("{error:#}")))
 }
 
-fn run_in(dir: PathBuf, report: &Report, args: &TrialArgs) -> anyhow::Result<()> {
-    let mut trial = Trial::new(dir, report.clone(), args)?;
-    if let Err(error) = trial.conduct(Storms::new(args.seed, args.size, &args.storms)) {
-        trial.failures.push(format!("{error:#}"));
+fn run_in(dir: PathBuf, report: &Report, args: &RunArgs) -> anyhow::Result<()> {
+    let mut test_run = TestRun::new(dir, report.clone(), args)?;
+    if let Err(error) = test_run.conduct(Storms::new(args.seed, args.size, &args.storms)) {
+        test_run.failures.push(format!("{error:#}"));
     }
-    let Trial { dir, rig, injector, mut actors, failures, .. } = trial;
+    let TestRun { dir, rig, injector, mut actors, failures, .. } = test_run;
     actors.iter_mut().for_each(|(_, child)| drop(child.kill()));
     // An actor that hangs in a call can die only once its mount has.
     let remains = rig.stop();
@@ -107,8 +107,8 @@ fn run_in(dir: PathBuf, report: &Report, args: &TrialArgs) -> anyhow::Result<()>
     Ok(())
 }
 
-impl Trial {
-    fn new(dir: PathBuf, report: Report, args: &TrialArgs) -> anyhow::Result<Trial> {
+impl TestRun {
+    fn new(dir: PathBuf, report: Report, args: &RunArgs) -> anyhow::Result<TestRun> {
         let is_interrupted = Arc::new(AtomicBool::new(false));
         for signal in [SIGHUP, SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, is_interrupted.clone())?;
@@ -122,7 +122,7 @@ impl Trial {
 
         let (clock, cues) = (Clock::from_wall_clock(), format!("deputy-check-{}", std::process::id()));
         let injector = Injector::new(&rig, clock, Cues::listen(&cues)?);
-        let TrialArgs { seconds, seed, rate, keep_going, .. } = *args;
+        let RunArgs { seconds, seed, rate, keep_going, .. } = *args;
         let start = clock.now().seconds() as u32 + 1;
         let plan = Plan {
             workers: mounts,
@@ -134,7 +134,7 @@ impl Trial {
             clock_offset: clock.offset,
         };
         let (actors, failures) = Default::default();
-        Ok(Trial { dir, report, plan, clock, rig, injector, actors, keep_going, is_interrupted, failures })
+        Ok(TestRun { dir, report, plan, clock, rig, injector, actors, keep_going, is_interrupted, failures })
     }
 
     fn conduct(&mut self, storms: Storms) -> anyhow::Result<()> {
@@ -177,29 +177,29 @@ impl Trial {
     }
 
     fn weather(&mut self, mut storms: Storms) -> anyhow::Result<()> {
-        let mut glance: Option<JoinHandle<anyhow::Result<Verdict>>> = None;
-        let mut next_glance = self.plan.start() + GLANCE_EVERY;
+        let mut interim_check: Option<JoinHandle<anyhow::Result<Verdict>>> = None;
+        let mut next_check = self.plan.start() + INTERIM_CHECK_EVERY;
         while self.clock.now() < self.plan.end() {
             self.look_after_nodes()?;
             if self.injector.is_calm() {
                 self.injector.begin(storms.draw());
             }
             self.injector.advance(&mut self.rig)?;
-            if let Some(finished) = glance.take_if(|glance| glance.is_finished()) {
+            if let Some(finished) = interim_check.take_if(|check| check.is_finished()) {
                 self.tell_of(&finished.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)?;
             }
-            if glance.is_none() && self.clock.now() >= next_glance {
-                glance = Some(self.glance(next_glance)?);
-                next_glance = self.clock.now() + GLANCE_EVERY;
+            if interim_check.is_none() && self.clock.now() >= next_check {
+                interim_check = Some(self.start_interim_check(next_check)?);
+                next_check = self.clock.now() + INTERIM_CHECK_EVERY;
             }
             sleep(Duration::from_millis(5));
         }
         Ok(())
     }
 
-    fn glance(&self, now: Time) -> anyhow::Result<JoinHandle<anyhow::Result<Verdict>>> {
+    fn start_interim_check(&self, now: Time) -> anyhow::Result<JoinHandle<anyhow::Result<Verdict>>> {
         write_faults(&self.dir.join("faults.jsonl"), &self.injector.log)?;
-        let first_round = ((now - self.plan.start()) / ROUND - ROUNDS_AT_A_GLANCE).max(0) as u32;
+        let first_round = ((now - self.plan.start()) / ROUND - ROUNDS_IN_INTERIM_CHECK).max(0) as u32;
         let (records, faults) = (self.dir.join("records"), self.injector.log.clone());
         Ok(thread::spawn(move || {
             Ok(judge(&History::read(&[records], 0, first_round)?.until(now), Some(&faults)))
