@@ -7,13 +7,14 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Bugs that the checks found](bugs.md)
 - [The black-box checker](check.md), [the simulator](simulator.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
 - [Protocol transcripts](transcripts.md), and the round trips that they show to be wasted
+- [What stopped an engineer new to the code](first-reading.md)
 - [What the benchmarks count](load-generator.md)
 - [The farm at full size](full-size.md): 4,000 processes on 200 machines, and 40,000 on paper
 
 **The protocol**
 - [One way to change the tree](one-way-to-change-the-tree.md): the server never executes a request
-- [Questions go through the log](questions-through-the-log.md), and what replaced that: [a log of decisions](log-of-decisions.md)
-- [A reader marks the writer's stream](read-recall.md)
+- [Queries go through the log](questions-through-the-log.md), and what replaced that: [a log of decisions](log-of-decisions.md)
+- [A reader has the writer flush](read-recall.md)
 - [The times of a shared directory](directory-times.md)
 - [A loss stays until it is dealt with](loss.md), mounts of a subdirectory, and the hour's reconnect window
 - [Waiting and evicting on time, without `EBUSY`](nobody-fails-for-another.md)

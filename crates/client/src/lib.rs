@@ -21,11 +21,11 @@
 //! | `calls` | Calls that are waiting |
 //! | `writeback` | Nothing: changes the cache and the streams together |
 //! | `reclaim` | When to give back rights that are no longer used |
-//! | `recall` | Recalls that have not been answered |
+//! | `recall` | Recalls that have not been acknowledged |
 //! | `ops` | Nothing: the file system's operations |
 //! | `client` | One of each, and routes inputs to them |
 //!
-//! To follow a create, start at `ops::names::create`. To follow a recall, start at `recall`.
+//! To follow a create, start at `ops::names::create`. To follow a recall, start at `recall`. `docs/TRACES.md` does both.
 
 mod api;
 mod cache;

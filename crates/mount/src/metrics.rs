@@ -50,7 +50,7 @@ impl Collector for Figures {
                 "Round trips that a call other than a sync waited for",
                 core.blocking_round_trips,
             ),
-            ("asks", "Queries sent to shards", core.queries),
+            ("queries", "Queries sent to shards", core.queries),
             ("recalls", "Rights that a shard asked to have back", core.recalls),
             ("evictions", "Sessions that were ended against this mount's will", core.evictions),
             ("uploaded_bytes", "Contents sent to the object store", packs.uploaded_bytes),

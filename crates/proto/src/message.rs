@@ -19,7 +19,7 @@ pub const MAX_QUERIES: usize = 256;
 /// The most transactions that a session may have prepared at once.
 pub const MAX_PREPARED: usize = 256;
 /// The most inodes that one query may fetch ahead.
-pub const MAX_REACH: u32 = 8192;
+pub const MAX_PREFETCH: u32 = 8192;
 /// The longest label that a session may have.
 pub const MAX_LABEL_BYTES: usize = 256;
 
@@ -113,14 +113,14 @@ pub enum Progress {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
-    /// A right on `ino`. As read-ahead, also on up to `reach` inodes in and below `ino` and `also`, if they are free.
+    /// A right on `ino`. As read-ahead, also on up to `prefetch` inodes in and below `ino` and `also`, if they are free.
     Right {
         ino: Ino,
         intent: Intent,
         also: Vec<Ino>,
-        reach: u32,
+        prefetch: u32,
         /// How long the call has already waited, as for other rights. It queues as if it had asked that much sooner.
-        seniority: Duration,
+        call_age: Duration,
         /// How much of the recall timeout it has used up, as earlier answers have said.
         waited: Duration,
     },

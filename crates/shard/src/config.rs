@@ -31,7 +31,7 @@ pub struct Policy {
     /// Entries of directories that are read ahead, beyond those that the query asks for.
     pub spare_entries: usize,
     /// The most that a query may jump the queue by, so that a client which lies starves nobody.
-    pub max_seniority: Duration,
+    pub max_call_age: Duration,
     /// The most ranges of inode numbers that one query gets.
     pub max_number_ranges: u32,
     /// What it writes to the log when it takes over.
@@ -46,7 +46,7 @@ impl Default for Policy {
             few_readers: 2,
             few_holders: 4,
             spare_entries: 4096,
-            max_seniority: Duration::from_secs(4),
+            max_call_age: Duration::from_secs(4),
             max_number_ranges: 256,
             limits: Limits::default(),
         }

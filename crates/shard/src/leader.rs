@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use deputy_proto::probe;
 use deputy_proto::{
-    Answer, Instant, Intent, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_REACH, Note, Principal, Progress, Query,
+    Answer, Instant, Intent, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH, Note, Principal, Progress, Query,
     QueryId, RANGE_SIZE, Refusal, Reply, Request, Seq, ServerId, SessionId, ShardId, Space, Waited,
 };
 
@@ -184,9 +184,9 @@ impl Leader {
         let policy = &self.config.policy;
         self.queries = self.queries.saturating_add(1);
         let command = match query {
-            Query::Right { ino, intent, also, reach, seniority, waited } => {
+            Query::Right { ino, intent, also, prefetch, call_age, waited } => {
                 let (wait, stage) = (
-                    Wait::new(self.clock.now(), seniority, policy.max_seniority, waited),
+                    Wait::new(self.clock.now(), call_age, policy.max_call_age, waited),
                     Stage::first_for(&intent),
                 );
                 let (query, arrived_after, pending) = (id, self.pipeline.proposed(), None);
@@ -196,7 +196,7 @@ impl Leader {
                     query,
                     intent,
                     also,
-                    reach,
+                    prefetch,
                     arrived_after,
                     wait,
                     stage,
@@ -507,8 +507,8 @@ fn exceeded_limit(request: &Request, state: &State) -> Option<&'static str> {
         Request::Goodbye { unused, .. } if unused.len() > state.limits().number_grants_per_session => {
             Some("too many unused ranges")
         }
-        Request::Query { query: Query::Right { also, reach, .. }, .. }
-            if *reach > MAX_REACH || also.len() > *reach as usize =>
+        Request::Query { query: Query::Right { also, prefetch, .. }, .. }
+            if *prefetch > MAX_PREFETCH || also.len() > *prefetch as usize =>
         {
             Some("the query reads too far ahead")
         }

@@ -108,7 +108,7 @@ pub(crate) fn draw_policy(rng: &mut Rng) -> Policy {
         few_readers: pick(rng, &[0, usual.few_readers, 100]),
         few_holders: pick(rng, &[0, 1, usual.few_holders]),
         spare_entries: pick(rng, &[0, 5, usual.spare_entries]),
-        max_seniority: pick(rng, &[secs(1), usual.max_seniority, secs(60)]),
+        max_call_age: pick(rng, &[secs(1), usual.max_call_age, secs(60)]),
         max_number_ranges: pick(rng, &[1, 3, usual.max_number_ranges]),
         limits,
     }

@@ -92,9 +92,9 @@ impl Paths {
 
     fn query(&self, query: &Query) -> String {
         match query {
-            Query::Right { ino, intent, reach: 0, .. } => self.intent(*ino, intent),
-            Query::Right { ino, intent, reach, .. } => {
-                format!("{}, reading {reach} ahead", self.intent(*ino, intent))
+            Query::Right { ino, intent, prefetch: 0, .. } => self.intent(*ino, intent),
+            Query::Right { ino, intent, prefetch, .. } => {
+                format!("{}, reading {prefetch} ahead", self.intent(*ino, intent))
             }
             Query::Numbers { .. } => "inode numbers".to_owned(),
             Query::Lock { ino, test: false, .. } => format!("lock {}", self.path(*ino)),

@@ -90,7 +90,7 @@ impl Client {
                 None
             }
         };
-        self.settle_if_woken();
+        self.resume_if_woken();
         result
     }
 
@@ -98,7 +98,7 @@ impl Client {
     pub fn interrupt(&mut self, now: Now, id: CallId) {
         self.base.rt.set_now(now);
         self.calls.interrupt(&mut self.base.rt, id);
-        self.settle_if_woken();
+        self.resume_if_woken();
     }
 
     /// Ends a waiting call with [`FsError::Interrupted`] in any case, for a caller that is being killed.
@@ -108,21 +108,21 @@ impl Client {
         if let Some(stalled_in) = self.calls.abandon(&mut self.base.rt, id) {
             stalled_in.into_iter().for_each(|dir| self.base.cache.note_contended(dir, now.instant));
             self.base.rt.emit(Event::Done { id, result: Err(FsError::Interrupted) });
-            self.settle();
+            self.resume_waiters();
         }
     }
 
     pub fn close(&mut self, now: Now, handle: Handle) {
         self.base.rt.set_now(now);
         self.base.writeback().close(handle);
-        self.settle_if_woken();
+        self.resume_if_woken();
     }
 
     /// The kernel holds no reference to `ino` any more.
     pub fn forget(&mut self, now: Now, ino: Ino) {
         self.base.rt.set_now(now);
         self.base.writeback().release_orphan(ino);
-        self.settle_if_woken();
+        self.resume_if_woken();
     }
 
     /// Says goodbye to every shard. Sync first: what is unsaved now is abandoned.
@@ -140,7 +140,7 @@ impl Client {
         self.base.rt.set_now(now);
         if self.base.sessions.has_shard(shard) {
             self.route_reply(server, shard, reply);
-            self.settle();
+            self.resume_waiters();
         }
     }
 
@@ -151,13 +151,13 @@ impl Client {
                 self.poll_session(shard);
             }
         }
-        self.settle();
+        self.resume_waiters();
     }
 
     pub fn on_uploaded(&mut self, now: Now, pack: PackId) {
         self.base.rt.set_now(now);
         self.base.sessions[pack.shard].on_uploaded(&mut self.base.rt, pack);
-        self.settle();
+        self.resume_waiters();
     }
 
     /// The kernel has dropped everything that the purge covered.
@@ -169,7 +169,7 @@ impl Client {
         if self.base.cache.has_purges_in_progress() {
             self.base.rt.set_timer(now.instant + PURGE_BATCHING);
         } else {
-            self.settle();
+            self.resume_waiters();
         }
     }
 
@@ -179,7 +179,7 @@ impl Client {
         self.reclaimer.on_timer(&mut self.base.writeback(), &self.txns, &mut self.prefixes);
         self.base.sessions.align_renewals(now.instant);
         self.base.sessions.shards().for_each(|shard| self.poll_session(shard));
-        self.settle();
+        self.resume_waiters();
     }
 
     /// When [`on_timer`](Client::on_timer) is next due.

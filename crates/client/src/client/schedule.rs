@@ -1,4 +1,4 @@
-//! What follows each input: retrying the calls that it woke, and answering the recalls that it unblocked.
+//! What follows each input: retrying the calls that it woke, and acknowledging the recalls that it unblocked.
 
 use super::Client;
 use crate::api::{Done, Event, FsError};
@@ -10,13 +10,13 @@ use crate::txn::Phase;
 
 impl Client {
     /// Calls go before recalls, so that a call always gets to use the right that it waited for.
-    pub(super) fn settle(&mut self) {
+    pub(super) fn resume_waiters(&mut self) {
         self.base.writeback().send_due_unlocks();
         loop {
             self.retry_woken();
             if !self.recalls.is_empty() {
                 Responder::new(self.base.writeback(), &mut self.txns, &self.calls, &mut self.prefixes)
-                    .answer_ready(&mut self.recalls);
+                    .acknowledge_ready(&mut self.recalls);
             }
             if self.base.rt.waiters().oldest_woken().is_none() {
                 return;
@@ -26,9 +26,9 @@ impl Client {
 
     /// For inputs that unblock no recall by themselves.
     #[inline]
-    pub(super) fn settle_if_woken(&mut self) {
+    pub(super) fn resume_if_woken(&mut self) {
         if self.base.rt.waiters().oldest_woken().is_some() {
-            self.settle();
+            self.resume_waiters();
         }
     }
 
@@ -94,6 +94,6 @@ impl Client {
             self.retry(call);
             assert!(progress(self) == before, "{id:?} {what:?} could go on, but slept on {waits:?}");
         }
-        self.settle_if_woken();
+        self.resume_if_woken();
     }
 }

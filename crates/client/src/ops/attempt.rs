@@ -81,7 +81,7 @@ impl<'a> Attempt<'a> {
         self.call.note_needed(place.dir);
         let Some(dentry) = self.cached_entry(place, Mode::Write)? else {
             let range = self.prefixes.range_for_change(place, self.wb.rt.now());
-            return Err(self.request(place.dir, Intent::Change { name: place.name.clone(), range }));
+            return Err(self.query(place.dir, Intent::Change { name: place.name.clone(), range }));
         };
         self.ensure_not_recalled(place.dir, Some(&place.name))?;
         Ok(dentry)
@@ -91,7 +91,7 @@ impl<'a> Attempt<'a> {
     pub(super) fn ensure_whole(&mut self, ino: Ino, mode: Mode) -> OpResult<&Node> {
         self.call.note_needed(ino);
         if !self.cached(ino)?.is_some_and(|node| node.holds(mode)) {
-            return Err(self.request(ino, Intent::Whole(mode)));
+            return Err(self.query(ino, Intent::Whole(mode)));
         }
         if mode == Mode::Write {
             self.ensure_not_recalled(ino, None)?;
@@ -104,7 +104,7 @@ impl<'a> Attempt<'a> {
         self.call.note_needed(dir);
         match self.cached(dir)? {
             Some(node) => Ok(node.parent().ok_or(FsError::NotDir)?),
-            None => Err(self.request(dir, Intent::Anchor)),
+            None => Err(self.query(dir, Intent::Anchor)),
         }
     }
 
@@ -114,11 +114,11 @@ impl<'a> Attempt<'a> {
     }
 
     /// Sends a query for a right, or joins one that is open, and returns how this attempt ends.
-    pub(super) fn request(&mut self, ino: Ino, intent: Intent) -> OpError {
-        self.try_request(ino, intent).map_or_else(|error| error, OpError::WouldBlock)
+    pub(super) fn query(&mut self, ino: Ino, intent: Intent) -> OpError {
+        self.try_query(ino, intent).map_or_else(|error| error, OpError::WouldBlock)
     }
 
-    fn try_request(&mut self, ino: Ino, intent: Intent) -> OpResult<Wait> {
+    fn try_query(&mut self, ino: Ino, intent: Intent) -> OpResult<Wait> {
         if let Some(error) = self.call.refusal(ino) {
             return Err(error.into());
         }
@@ -144,9 +144,9 @@ impl<'a> Attempt<'a> {
         if let Some(span) = self.span_to_await(ino, &intent) {
             self.wb.ensure_released(shard, ino, &span)?;
         }
-        let (also, reach) = self.read_ahead.plan(self.wb.cache, ino, &intent);
+        let (also, prefetch) = self.read_ahead.plan(self.wb.cache, ino, &intent);
         let query =
-            Query::Right { ino, intent, also, reach, seniority: now.since(self.call.began()), waited };
+            Query::Right { ino, intent, also, prefetch, call_age: now.since(self.call.began()), waited };
         Ok(self.wb.sessions.query(self.wb.rt, shard, self.call.ticket(), query))
     }
 

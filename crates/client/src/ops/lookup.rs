@@ -22,7 +22,7 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
         (None, Some(glimpse)) => (glimpse.entries.get(&place.name), glimpse.child),
         (None, None) => {
             let creating = at.prefixes.range_for_lookup(place, at.now());
-            return Err(at.request(place.dir, Intent::Lookup { name: place.name.clone(), creating }));
+            return Err(at.query(place.dir, Intent::Lookup { name: place.name.clone(), creating }));
         }
     };
     let Some(target) = dentry else {
@@ -59,7 +59,7 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
         (Some(&Glimpse { attr, .. }), _) | (None, Some(attr)) => {
             at.wb.cache.show_as_changing(attr, at.wb.rt.wall_time())
         }
-        (None, None) => return Err(at.request(ino, Intent::Stat)),
+        (None, None) => return Err(at.query(ino, Intent::Stat)),
     };
     Ok(uncacheable(at, ino, attr))
 }
@@ -88,7 +88,7 @@ pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {
             if let Some((shard, seq)) = at.call.barrier(own_changes) {
                 at.wb.ensure_saved(shard, seq)?;
             }
-            Err(at.request(dir, Intent::List))
+            Err(at.query(dir, Intent::List))
         }
     }
 }

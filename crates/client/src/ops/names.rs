@@ -91,7 +91,7 @@ fn is_shared(at: &Attempt<'_>, dir: Ino) -> bool {
 
 /// A directory in a shared parent is likely to be the top of one job's tree, so it is moved to spread the load.
 fn mkdir_and_relocate(at: &mut Attempt<'_>, place: &Place, perm: u16) -> OpResult<Found> {
-    // Once it is created the call cannot start over, so its future home must be within reach first.
+    // Once it is created the call cannot start over, so it must first have a session with the shard that it will move to.
     let shard = at.wb.cache[place.dir].home();
     at.call.also_wake_on(Wait::Inode(place.dir));
     at.call.also_wake_on(Wait::NumberTaken(shard));

@@ -37,6 +37,6 @@ pub(super) fn ensure_open_mode(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -
             Err(FsError::TextBusy.into())
         }
         (1, true) if at.now() < grace_ends => Err(Wait::Time(grace_ends).into()),
-        _ => Err(at.request(ino, Intent::Open(mode))),
+        _ => Err(at.query(ino, Intent::Open(mode))),
     }
 }

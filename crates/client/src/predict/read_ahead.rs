@@ -4,7 +4,7 @@
 //! quickly while what was fetched gets used, and what is fetched in vain is never more than a constant times what
 //! was not. Removals have a window of their own, for rights to write.
 
-use deputy_proto::{Ino, Intent, MAX_REACH, Mode};
+use deputy_proto::{Ino, Intent, MAX_PREFETCH, Mode};
 
 use crate::cache::{Cache, Dir};
 
@@ -46,11 +46,11 @@ impl ReadAhead {
     }
 
     pub(crate) fn on_removed(&mut self) {
-        self.remove_window = (self.remove_window + 1).min(MAX_REACH);
+        self.remove_window = (self.remove_window + 1).min(MAX_PREFETCH);
     }
 
     fn on_visited(&mut self, entries: usize) {
-        self.read_window = (self.read_window + entries.min(MAX_REACH as usize) as u32).min(MAX_REACH);
+        self.read_window = (self.read_window + entries.min(MAX_PREFETCH as usize) as u32).min(MAX_PREFETCH);
     }
 
     /// The `also` and `reach` for a query about `ino`. Only directories that were listed count as being walked.
@@ -68,11 +68,14 @@ impl ReadAhead {
             }
             _ => return (Vec::new(), 0),
         };
-        let reach = (*window * FETCH_FACTOR).min(MAX_REACH);
+        let prefetch = (*window * FETCH_FACTOR).min(MAX_PREFETCH);
         *window /= 2;
         let all = siblings.into_iter().flat_map(|dir| dir.entries().iter()).map(|(_, target)| target.ino);
-        let later = all.skip_while(|&sibling| reach > 0 && sibling != ino).skip(1).take(reach as usize);
-        (later.filter(|&sibling| !cache.get(sibling).is_some_and(|node| node.holds(mode))).collect(), reach)
+        let later = all.skip_while(|&sibling| prefetch > 0 && sibling != ino).skip(1).take(prefetch as usize);
+        (
+            later.filter(|&sibling| !cache.get(sibling).is_some_and(|node| node.holds(mode))).collect(),
+            prefetch,
+        )
     }
 
     fn if_listed<'a>(&self, cache: &'a Cache, ino: Ino) -> Option<&'a Dir> {
@@ -94,7 +97,7 @@ impl ReadAhead {
         let has_entry = |&dir: &Ino| {
             let entries =
                 cache.get(dir).and_then(|node| node.dir()).into_iter().flat_map(|dir| dir.entries().iter());
-            entries.take(MAX_REACH as usize).any(|(_, target)| target.ino == ino)
+            entries.take(MAX_PREFETCH as usize).any(|(_, target)| target.ino == ino)
         };
         std::iter::successors(Some(self.last_listed), above).take(MAX_CLIMB).find(has_entry)
     }

@@ -1,4 +1,4 @@
-//! Answering recalls.
+//! Acknowledging recalls.
 //!
 //! The client goes on serving under a recalled right until the moment that it gives it up. Before that moment:
 //!

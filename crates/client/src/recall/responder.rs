@@ -1,4 +1,4 @@
-//! Taking recalls from their arrival to their answer.
+//! Taking recalls from their arrival to their acknowledgement.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -58,9 +58,9 @@ impl<'a> Responder<'a> {
         }
     }
 
-    /// Answers every recall and inquiry that nothing holds up any more.
-    pub(crate) fn answer_ready(&mut self, recalls: &mut Recalls) {
-        let mut answered = Vec::new();
+    /// Acknowledges every recall and inquiry that nothing holds up any more.
+    pub(crate) fn acknowledge_ready(&mut self, recalls: &mut Recalls) {
+        let mut acknowledged = Vec::new();
         let mut unexamined = VecDeque::from(std::mem::take(&mut recalls.open));
         while let Some(mut open) = unexamined.pop_front() {
             let (shard, ino) = (open.shard, open.recall.ino);
@@ -70,7 +70,7 @@ impl<'a> Responder<'a> {
                     recalls.open.push(open);
                     continue;
                 }
-                Readiness::Ready => self.answer(&open),
+                Readiness::Ready => self.acknowledge(&open),
                 Readiness::Void => {
                     let is_other = |other: &OpenRecall| (other.shard, other.recall.ino) != (shard, ino);
                     unexamined.retain(is_other);
@@ -78,19 +78,19 @@ impl<'a> Responder<'a> {
                 }
             }
             self.wb.rt.waiters_mut().wake(Wait::Recall(ino));
-            answered.push(shard);
+            acknowledged.push(shard);
         }
-        let inquiries = recalls.inquiries.extract_if(.., |open| self.answer_inquiry(open));
-        answered.extend(inquiries.map(|open| open.shard));
-        answered.into_iter().for_each(|shard| self.wb.flush_handback(shard));
+        let inquiries = recalls.inquiries.extract_if(.., |open| self.acknowledge_inquiry(open));
+        acknowledged.extend(inquiries.map(|open| open.shard));
+        acknowledged.into_iter().for_each(|shard| self.wb.flush_handback(shard));
     }
 
-    /// Returns false if the answer must wait for an upload.
-    fn answer_inquiry(&mut self, &OpenInquiry { shard, inquiry, since }: &OpenInquiry) -> bool {
+    /// Returns false if the acknowledgement must wait for an upload.
+    fn acknowledge_inquiry(&mut self, &OpenInquiry { shard, inquiry, since }: &OpenInquiry) -> bool {
         let has_unready_commit =
             |txn: &Txn| matches!(txn.phase(), Phase::Committing(seq) if !self.wb.stream(shard).is_ready(seq));
         let must_wait = match inquiry.txn {
-            // The answer must not overtake the commit that the shard asks about.
+            // The acknowledgement must not overtake the commit that the shard asks about.
             Some(number) => self.txns.iter().any(|txn| txn.id().number == number && has_unready_commit(txn)),
             // A lock is wanted. It can't move before what was written under it is saved, so a holder that
             // can't upload is no better than a dead one.
@@ -104,7 +104,7 @@ impl<'a> Responder<'a> {
         true
     }
 
-    /// Starts whatever must happen before the answer, and says whether all of it has.
+    /// Starts whatever must happen before the acknowledgement, and says whether all of it has.
     fn prepare(&mut self, open: &mut OpenRecall) -> Readiness {
         if self.is_held_by_txn(open) {
             probe::reached("held a recall for a transaction");
@@ -179,7 +179,7 @@ impl<'a> Responder<'a> {
         latest
     }
 
-    /// The last batch that must reach the shard before the answer. For a flush recall that covers what was done under
+    /// The last batch that must reach the shard before the acknowledgement. For a flush recall that covers what was done under
     /// the right before the recall came. For the others it covers all that has been done under the right.
     fn batch_to_follow(&self, open: &OpenRecall) -> Seq {
         let (recall, stream) = (&open.recall, self.wb.stream(open.shard));
@@ -194,7 +194,7 @@ impl<'a> Responder<'a> {
         }
     }
 
-    fn answer(&mut self, open: &OpenRecall) {
+    fn acknowledge(&mut self, open: &OpenRecall) {
         let (now, shard, recall) = (self.wb.rt.now(), open.shard, &open.recall);
         // Decided all at once, since giving up a directory would change whether its files seem idle.
         let decisions: Vec<(Ino, GiveUp)> =

@@ -119,8 +119,8 @@ mod tests {
     }
 
     fn open(queries: &mut Queries, intent: Intent) -> QueryId {
-        let (also, reach, seniority, waited) = Default::default();
-        queries.open(SHARD, None, &Query::Right { ino: DIR, intent, also, reach, seniority, waited })
+        let (also, prefetch, call_age, waited) = Default::default();
+        queries.open(SHARD, None, &Query::Right { ino: DIR, intent, also, prefetch, call_age, waited })
     }
 
     #[test]

@@ -77,7 +77,8 @@ impl Session {
         self.id.is_some() && self.flush_at.is_some()
     }
 
-    /// Seals the open handback and batch, and sets them on their way. Modified inodes must have been written out.
+    /// Seals the open handback and batch, starts the upload, and sends what needs none.
+    /// Modified inodes must have been written out.
     pub(crate) fn flush(&mut self, rt: &mut Runtime) {
         let pack = self.open_pack();
         self.flush_at = None;

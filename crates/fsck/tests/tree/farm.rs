@@ -72,8 +72,8 @@ impl Farm {
                 ino: Ino::ROOT,
                 intent: Intent::Whole(Mode::Write),
                 also: Vec::new(),
-                reach: 0,
-                seniority: Default::default(),
+                prefetch: 0,
+                call_age: Default::default(),
                 waited: Default::default(),
             },
         );

@@ -120,8 +120,8 @@ fn a_client_that_asks_and_never_reads_is_dropped() {
             ino: Ino::ROOT,
             intent: Intent::List,
             also: Vec::new(),
-            reach: 0,
-            seniority: Default::default(),
+            prefetch: 0,
+            call_age: Default::default(),
             waited: Default::default(),
         };
         let request = Request::Query { id: QueryId(id), query };

@@ -89,8 +89,8 @@ impl Writer {
             ino: Ino::ROOT,
             intent: Intent::Whole(Mode::Write),
             also: Vec::new(),
-            reach: 0,
-            seniority: Default::default(),
+            prefetch: 0,
+            call_age: Default::default(),
             waited: Default::default(),
         };
         assert!(matches!(wire.ask(right), Answer::Granted(_)));

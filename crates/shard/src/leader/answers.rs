@@ -28,9 +28,9 @@ pub(super) fn named_child(state: &State, dir: Ino, intent: &Intent) -> Option<Ta
 }
 
 /// The inodes of this shard that the waiter will probably want after `ino`, in the order in which `find`, `tar` and
-/// `rm` visit them. Their directories have at most `spare_entries` more entries than the waiter's reach.
+/// `rm` visit them. Their directories have at most `spare_entries` more entries than the waiter asks for.
 pub(super) fn read_ahead(state: &State, ino: Ino, waiter: &Waiter, spare_entries: usize) -> Vec<Ino> {
-    let mut entries_left = waiter.reach as usize + spare_entries;
+    let mut entries_left = waiter.prefetch as usize + spare_entries;
     let mut affordable = |ino| {
         entries_left =
             entries_left.checked_sub(state.tree().get(ino)?.dir().map_or(0, |dir| dir.entries.len()))?;
@@ -39,7 +39,7 @@ pub(super) fn read_ahead(state: &State, ino: Ino, waiter: &Waiter, spare_entries
     let child = named_child(state, ino, &waiter.intent).map(|child| child.ino);
     let mut next = Vec::from_iter(child.and_then(&mut affordable));
     let mut stack = Vec::from_iter(waiter.also.iter().rev().copied().chain([ino]));
-    for _ in 0..waiter.reach {
+    for _ in 0..waiter.prefetch {
         let Some(visited) = stack.pop() else { break };
         if visited != ino && Some(visited) != child {
             let Some(visited) = affordable(visited) else { continue };
@@ -47,7 +47,7 @@ pub(super) fn read_ahead(state: &State, ino: Ino, waiter: &Waiter, spare_entries
         }
         if let Some(dir) = state.tree().get(visited).and_then(Inode::dir) {
             let first = stack.len();
-            stack.extend(dir.entries.iter().take(waiter.reach as usize).map(|(_, target)| target.ino));
+            stack.extend(dir.entries.iter().take(waiter.prefetch as usize).map(|(_, target)| target.ino));
             stack[first..].reverse();
         }
     }

@@ -21,9 +21,9 @@ pub(super) struct Waiter {
     pub(super) session: SessionId,
     pub(super) query: QueryId,
     pub(super) intent: Intent,
-    /// What to read ahead: up to `reach` inodes, in and below this one and `also`.
+    /// What to read ahead: up to `prefetch` inodes, in and below this one and `also`.
     pub(super) also: Vec<Ino>,
-    pub(super) reach: u32,
+    pub(super) prefetch: u32,
     /// How many entries had been proposed when it came. Once a later one commits, this replica is known to have
     /// still been the leader then.
     pub(super) arrived_after: u64,
@@ -84,15 +84,15 @@ pub(super) struct Wait {
 }
 
 impl Wait {
-    pub(super) fn new(now: Instant, seniority: Duration, max_seniority: Duration, time: Duration) -> Wait {
+    pub(super) fn new(now: Instant, call_age: Duration, max_call_age: Duration, time: Duration) -> Wait {
         let ago =
             |span: Duration| Instant(now.0.saturating_sub(span.as_nanos().try_into().unwrap_or(u64::MAX)));
         let waited = Waited { time, met_failure: false };
         Wait {
-            rank: ago(seniority.min(max_seniority)),
+            rank: ago(call_age.min(max_call_age)),
             queued_at: now,
             waited,
-            counted_until: ago(seniority.saturating_sub(time)),
+            counted_until: ago(call_age.saturating_sub(time)),
         }
     }
 
@@ -213,16 +213,16 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    fn waiter(session: u32, seniority: Duration) -> Waiter {
+    fn waiter(session: u32, call_age: Duration) -> Waiter {
         Waiter {
             id: WaiterId(0),
             session: SessionId(session),
             query: QueryId(0),
             intent: Intent::List,
             also: Vec::new(),
-            reach: 0,
+            prefetch: 0,
             arrived_after: 0,
-            wait: Wait::new(Instant(0) + 100 * SECOND, seniority, 4 * SECOND, Duration::ZERO),
+            wait: Wait::new(Instant(0) + 100 * SECOND, call_age, 4 * SECOND, Duration::ZERO),
             stage: Stage::Glimpsing,
             pending: None,
         }

@@ -107,8 +107,8 @@ impl Rig {
             ino,
             intent,
             also: Vec::new(),
-            reach: 0,
-            seniority: Default::default(),
+            prefetch: 0,
+            call_age: Default::default(),
             waited: Default::default(),
         };
         self.send(client, Request::Query { id: QueryId(0), query })

@@ -103,8 +103,8 @@ impl Arena {
                 ino,
                 intent: Intent::Whole(Mode::Write),
                 also: Vec::new(),
-                reach: 0,
-                seniority: Default::default(),
+                prefetch: 0,
+                call_age: Default::default(),
                 waited: Default::default(),
             };
             self.send(shard, client, Request::Query { id: QueryId(0), query });

@@ -90,8 +90,8 @@ impl Forge<'_, '_> {
             ino: self.ino()?,
             intent,
             also,
-            reach: self.number()? as u32,
-            seniority: self.span()?,
+            prefetch: self.number()? as u32,
+            call_age: self.span()?,
             waited: self.span()?,
         })
     }

@@ -87,8 +87,8 @@ fn trap_18_a_create_with_a_number_outside_the_range_is_refused() {
             ino: Ino::ROOT,
             intent: Intent::Whole(Mode::Write),
             also: vec![],
-            reach: 0,
-            seniority: Default::default(),
+            prefetch: 0,
+            call_age: Default::default(),
             waited: Default::default(),
         },
     });
