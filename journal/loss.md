@@ -48,6 +48,17 @@ A `system.*` extended attribute avoids that check, but a mount that answers `get
 So each mount listens on a Unix socket named for its device number, which `statx` gives without asking the mount. The peer's uid decides who may
 accept. The price: a container that has the mount but not the host's `/run/deputy-mounts` can't ask.
 
+## A loss outlives its mount
+
+The same review killed a mount that had an open loss, ran `deputy up`, and wrote p/DONE alone. Now each mount keeps a file in `/run`, named for
+the cluster, the mount point and the subdirectory. It holds the open losses, and goes only when the mount leaves with everything saved.
+A reboot clears `/run`, and ends the jobs too. The marks are not kept: there can be a million, and the next mount simply counts everything as damaged.
+
+A file without a loss in it means a crash, and nobody knows whether work was unsaved. Counting that as a loss is the only answer that is safe for a job
+which goes by paths. But then `deputy up` would bring back a mount that takes no change, where its job is to restart what is dead, and `deputy check`
+would have to allow `EIO` after every kill. So whoever mounts is warned, and `--loss-after-crash` makes it a loss. The systemd unit, which restarts
+a mount with nobody looking, sets that. A mount that is killed between learning of a loss and writing the file counts as one that crashed.
+
 ## Mounts of a subdirectory
 
 The mount could translate the kernel's root node to another inode, in every place that maps nodes to inodes. Instead it makes the whole file system out

@@ -4,7 +4,9 @@
 
 use std::collections::VecDeque;
 
-use deputy_client::{Call, CallId, Caller, Client, Config, Done, Event, FsError, Now, Piece, PurgeId};
+use deputy_client::{
+    Call, CallId, Caller, Client, Config, Done, Event, FsError, Losses, Now, Piece, PurgeId,
+};
 use deputy_packs::Packs;
 use deputy_proto::{Ino, Refusal, Request, ServerId, ShardId};
 use rustc_hash::FxHashMap;
@@ -20,6 +22,7 @@ pub type CallResult = Result<Done, FsError>;
 pub enum Notice {
     Purge { id: PurgeId, ino: Ino },
     Evicted { shard: ShardId, lost_records: u64, paths: Vec<String> },
+    Losses(Losses),
     Refused { server: ServerId, refusal: Refusal },
 }
 
@@ -123,6 +126,7 @@ impl Agent {
                 Event::Evicted { shard, lost_records, paths } => {
                     Output::Notice(Notice::Evicted { shard, lost_records, paths })
                 }
+                Event::Losses(losses) => Output::Notice(Notice::Losses(losses)),
                 Event::Refused { server, refusal } => Output::Notice(Notice::Refused { server, refusal }),
             };
             self.outputs.push_back(output);

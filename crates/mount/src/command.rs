@@ -20,6 +20,7 @@ use tracing::{error, info, warn};
 
 use crate::cache::{Cache, now};
 use crate::kernel::{Connection, Device, Restrictions, Transport, choose_transport, clear_dead_mount};
+use crate::ledger::Ledger;
 use crate::serve::{Adapter, Mount};
 use crate::view::View;
 use crate::{control, metrics};
@@ -58,6 +59,9 @@ pub struct Args {
     /// How long umount and SIGTERM wait for pending changes to be saved
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
     save_timeout: Duration,
+    /// If the last mount here ended without saving, start with a loss, as after an eviction
+    #[arg(long)]
+    loss_after_crash: bool,
     /// Serve Prometheus metrics at this address
     #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<String>,
@@ -70,6 +74,8 @@ pub fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     let (transport, synchronous, caveat) = plan(&args);
+    let ledger = Ledger::load(cluster.id, view.clone(), !synchronous, args.loss_after_crash)?;
+    let ledger: &'static Ledger = Box::leak(Box::new(ledger));
 
     let label = args.label.clone().unwrap_or_else(|| {
         format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), path.display())
@@ -77,12 +83,13 @@ pub fn run(args: Args) -> Result<()> {
     let config = Config {
         synchronous,
         kernel_ttl: Some(FRONT_CACHE),
+        inherits_loss: ledger.inherits_loss(),
         ..Config::new(cluster.shards, cluster.server_ids(), shorten(label))
     };
-    let mount = start(&args, &cluster, config, view.clone())?;
+    let mount = start(&args, &cluster, config, view.clone(), ledger)?;
     let (mut connection, session) = Connection::open(transport, args.restrictions, Adapter(mount))?;
     mount.connect(Device::new(session.as_fd().try_clone_to_owned()?), connection.device());
-    control::serve(connection.device(), mount.driver.clone(), view.clone())?;
+    control::serve(connection.device(), mount.driver.clone(), ledger)?;
     mount.cache.start_invalidating(session.notifier(), &mount.driver)?;
     if !args.no_follow
         && let Err(error) = mount.placement.start(session.as_fd().try_clone_to_owned()?)
@@ -101,10 +108,12 @@ pub fn run(args: Args) -> Result<()> {
         narrow(&mut connection, subdir, &stopped).inspect_err(|_| drop(mount.leave()))?;
     }
     clear_dead_mount(path)?;
-    let attachment = connection.attach(path)?;
+    ledger.open()?;
+    let attachment = connection.attach(path).inspect_err(|_| ledger.abandon())?;
     info!(path = %path.display(), ?transport, synchronous, "mounted");
-    let news: Vec<_> =
-        caveat.as_deref().map(NotifyState::Status).into_iter().chain([NotifyState::Ready]).collect();
+    let warning = ledger.warning().inspect(|warning| warn!("{warning}"));
+    let statuses = caveat.iter().chain(&warning).map(|status| NotifyState::Status(status));
+    let news: Vec<_> = statuses.chain([NotifyState::Ready]).collect();
     if let Err(error) = sd_notify::notify(&news) {
         warn!(%error, "cannot report readiness to NOTIFY_SOCKET");
     }
@@ -113,6 +122,7 @@ pub fn run(args: Args) -> Result<()> {
     let saved = mount.leave();
     let detached = attachment.detach();
     saved.map_err(|loss| anyhow!("{}: {loss}", path.display()))?;
+    ledger.close()?;
     served.context("the kernel's connection failed")?;
     detached.inspect(|()| info!(path = %path.display(), "unmounted; everything is saved"))
 }
@@ -152,7 +162,13 @@ fn plan(args: &Args) -> (Transport, bool, Option<String>) {
 }
 
 /// Talks to no server yet.
-fn start(args: &Args, cluster: &Cluster, config: Config, view: View) -> Result<&'static Mount> {
+fn start(
+    args: &Args,
+    cluster: &Cluster,
+    config: Config,
+    view: View,
+    ledger: &'static Ledger,
+) -> Result<&'static Mount> {
     let path = args.credentials.clone().unwrap_or(cluster.client_credentials());
     let credentials = Credentials::load(&path)?;
     let role = credentials.role();
@@ -162,7 +178,8 @@ fn start(args: &Args, cluster: &Cluster, config: Config, view: View) -> Result<&
     let packs = Packs::new(Store::open(cluster)?, (args.cache_mib as usize) << 20);
 
     let cache: &'static Cache = Box::leak(Box::default());
-    let driver = Driver::start(config, dialer, packs.clone(), move |notice| heed(cache, &view, notice))?;
+    let driver =
+        Driver::start(config, dialer, packs.clone(), move |notice| heed(cache, &view, ledger, notice))?;
     let mount: &'static Mount = Box::leak(Box::new(Mount::new(driver, cache, args.save_timeout)));
     if let Some(address) = &args.metrics {
         deputy_net::serve_metrics(address.as_str(), metrics::page(mount, packs))
@@ -171,7 +188,7 @@ fn start(args: &Args, cluster: &Cluster, config: Config, view: View) -> Result<&
     Ok(mount)
 }
 
-fn heed(cache: &Cache, view: &View, notice: Notice) {
+fn heed(cache: &Cache, view: &View, ledger: &Ledger, notice: Notice) {
     match notice {
         Notice::Purge { id, ino } => cache.with(|cache| cache.purge(now(), id, ino)),
         Notice::Evicted { shard, lost_records, paths } => {
@@ -187,6 +204,7 @@ fn heed(cache: &Cache, view: &View, notice: Notice) {
                 ),
             }
         }
+        Notice::Losses(losses) => ledger.update(&losses),
         Notice::Refused { server, refusal } => error!(%server, %refusal, "a server refused this mount"),
     }
 }

@@ -7,15 +7,17 @@
 //! - [`cache`] invalidates the kernel's caches before a right goes back, as `deputy-kernel-cache` decides.
 //! - [`placement`] keeps the serving thread on its caller's core, which makes a job several times faster.
 //!
-//! Commands such as `deputy loss` reach a running mount through [`control`].
+//! Commands such as `deputy loss` reach a running mount through [`control`]. The [`ledger`] passes its losses on to the next.
 
 mod cache;
 mod command;
 mod control;
 mod kernel;
+mod ledger;
 pub mod loss;
 mod metrics;
 mod placement;
+mod report;
 mod serve;
 mod task;
 mod view;

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 
-use crate::control::{self, LossReport, Request};
+use crate::control::{self, Request};
+use crate::report::LossReport;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,7 +29,7 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         print(&report, &mut out)?;
     }
-    if report.evictions == 0 {
+    if !report.is_open() {
         return Ok(());
     }
     if !args.accept {
@@ -45,8 +46,17 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn print(report: &LossReport, out: &mut impl Write) -> io::Result<()> {
-    if report.evictions == 0 {
+    if !report.is_open() {
         return writeln!(out, "Nothing is lost.");
+    }
+    if report.follows_crash {
+        writeln!(
+            out,
+            "An earlier mount here ended without saving. Whatever had not been synced may be lost."
+        )?;
+    }
+    if report.evictions == 0 {
+        return Ok(());
     }
     let (changes, evictions) =
         (counted(report.changes, "unsaved change"), counted(report.evictions, "eviction"));

@@ -272,6 +272,7 @@ impl Cluster {
                     self.log(node, &format!("evicted, and lost [{}]", paths.join(" ")))
                 }
                 Event::Refused { refusal, .. } => self.log(node, &format!("refused: {refusal}")),
+                Event::Losses(_) => {}
                 Event::Purge { .. } => unreachable!("there is no cache in front of the core"),
             }
         }

@@ -5,6 +5,7 @@ use deputy_proto::{Ino, PackId, Refusal, Request, ServerId, ShardId};
 
 use super::args::CallId;
 use super::error::FsError;
+use super::loss::Losses;
 use super::results::Done;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,6 +30,8 @@ pub enum Event {
     Purge { id: PurgeId, ino: Ino },
     /// A session was ended against this client's will. `paths` names some of what was lost.
     Evicted { shard: ShardId, lost_records: u64, paths: Vec<String> },
+    /// A loss has been added, or all have been dealt with. These are open now.
+    Losses(Losses),
     /// A server closed the connection and said why. The core tries again by itself.
     Refused { server: ServerId, refusal: Refusal },
 }

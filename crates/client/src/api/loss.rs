@@ -29,4 +29,11 @@ pub struct Losses {
     pub records: u64,
     /// The first few.
     pub described: Vec<Loss>,
+    /// Whether the loss that the client started with is open too. The other fields leave it out.
+    pub is_inherited: bool,
+}
+
+impl Losses {
+    /// Further losses are only counted.
+    pub const MAX_DESCRIBED: usize = 64;
 }

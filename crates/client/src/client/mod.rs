@@ -64,7 +64,7 @@ impl Client {
             txns: Txns::default(),
             recalls: Recalls::default(),
             calls: Calls::default(),
-            damage: Damage::default(),
+            damage: Damage::new(config.inherits_loss),
             prefixes: Prefixes::default(),
             read_ahead: ReadAhead::default(),
             reclaimer: Reclaimer::default(),
@@ -188,7 +188,7 @@ impl Client {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.base.rt.poll_event()
+        self.damage.poll_news().map(Event::Losses).or_else(|| self.base.rt.poll_event())
     }
 
     pub fn set_servers(&mut self, servers: Vec<ServerId>) {
@@ -199,7 +199,7 @@ impl Client {
         Counters {
             unsaved_records: self.base.sessions.unsaved_records() as u64,
             unsaved_bytes: self.base.sessions.dirty_bytes() as u64,
-            lost_records: self.damage.losses().records,
+            lost_records: self.damage.losses().records.max(self.damage.exists().into()),
             cached_items: self.base.cache.len() as u64,
             waiting_calls: self.calls.len() as u64,
             ..self.base.rt.counters()

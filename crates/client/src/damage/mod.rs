@@ -19,8 +19,6 @@ use crate::cache::Cache;
 
 /// With more marks and names than this, they are dropped, and everything counts as damaged.
 const MAX_MARKS: usize = 1 << 20;
-/// Further losses are only counted.
-const MAX_DESCRIBED: usize = 64;
 
 /// Any mark fails `fsync` on the inode, and keeps it from getting a new name. Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,15 +50,29 @@ pub(crate) struct Damage {
     failed_fsyncs: FxHashSet<Ino>,
     /// Whether `syncfs` has.
     has_failed_syncfs: bool,
+    /// Whether `losses` has changed since it was last polled.
+    has_news: bool,
 }
 
 impl Damage {
+    pub(crate) fn new(inherits_loss: bool) -> Damage {
+        Damage {
+            losses: Losses { is_inherited: inherits_loss, ..Losses::default() },
+            everywhere: inherits_loss.then_some(Mark::Damaged),
+            ..Damage::default()
+        }
+    }
+
+    pub(crate) fn poll_news(&mut self) -> Option<Losses> {
+        std::mem::take(&mut self.has_news).then(|| self.losses.clone())
+    }
+
     pub(crate) fn losses(&self) -> &Losses {
         &self.losses
     }
 
     pub(crate) fn exists(&self) -> bool {
-        self.losses.count > 0
+        self.losses.count > 0 || self.losses.is_inherited
     }
 
     /// Marks what `lost` has damaged, and the directories above it. Call before the cache drops the session's inodes.
@@ -114,8 +126,9 @@ impl Damage {
         losses.latest.0 += 1;
         losses.count += 1;
         losses.records += loss.records;
-        losses.described.extend((losses.described.len() < MAX_DESCRIBED).then_some(loss));
+        losses.described.extend((losses.described.len() < Losses::MAX_DESCRIBED).then_some(loss));
         self.remains.extend(remains);
+        self.has_news = true;
         (self.is_reported, self.failed_fsyncs, self.has_failed_syncfs) = Default::default();
         if self.marks.len() + self.names.len() > MAX_MARKS {
             (self.marks, self.names, self.remains, self.incomplete_dirs) = Default::default();
@@ -243,6 +256,7 @@ impl Damage {
     fn clear(&mut self) {
         *self = Damage {
             losses: Losses { latest: self.losses.latest, ..Losses::default() },
+            has_news: true,
             ..Damage::default()
         };
     }
@@ -264,7 +278,10 @@ mod tests {
             damage.add(loss, inodes());
             assert!(damage.marks.len().max(damage.remains.len()) <= MAX_MARKS);
         }
-        assert_eq!((damage.losses.described.len(), damage.losses.records), (MAX_DESCRIBED, 100 * each));
+        assert_eq!(
+            (damage.losses.described.len(), damage.losses.records),
+            (Losses::MAX_DESCRIBED, 100 * each)
+        );
 
         damage.report();
         (0..100 * each).for_each(|ino| damage.on_removed(Ino(ino)));

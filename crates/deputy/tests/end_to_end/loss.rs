@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::{fs, io};
 
-use deputy_local::Node;
+use deputy_local::{Condition, Node, Signal};
 use rustix::io::Errno;
 
 use crate::harness::{
@@ -125,4 +125,61 @@ fn the_command_needs_no_server_and_only_root_may_accept() {
     assert!(accept_loss(&mount).contains(&lost));
     succeed(&mut loss(&mount));
     assert!(fail(&mut loss(&cluster.scratch())).contains("not on a running Deputy mount"));
+}
+
+#[test]
+fn a_loss_outlives_its_mount_until_it_is_dealt_with() {
+    let cluster = cluster_with("mkdir p q");
+    let mount = cluster.mount(0);
+    let restart = |signal| {
+        cluster.signal(&[Node::Mount(0)], signal, Condition::Dead);
+        cluster.up_command().output().map(|up| String::from_utf8(up.stderr).unwrap()).unwrap()
+    };
+    lose(&cluster, 0, "echo 1 >p/part1");
+    for signal in [Signal::KILL, Signal::TERM, Signal::KILL] {
+        let said = restart(signal);
+        assert_refused(&mount, "echo >p/DONE");
+        assert_lost(syncfs(&mount));
+        assert!(said.contains("deputy loss"), "{said}");
+        assert!(fail(&mut loss(&mount)).contains(&mount.join("p/part1").display().to_string()));
+    }
+    assert!(list(&cluster.mount(1).join("p")).is_empty());
+    accept_loss(&mount);
+    // A call that has waited is answered after the mount has noted what came before.
+    bash(&mount, "echo 1 >p/part1; sync -f .");
+    restart(Signal::KILL);
+    syncfs(&mount).unwrap();
+}
+
+#[test]
+fn a_loss_that_has_ended_by_itself_is_not_passed_on() {
+    let cluster = cluster_with("mkdir p");
+    lose(&cluster, 0, "echo 1 >p/part1");
+    bash(&cluster.mount(0), "sync -f . || rm -r p; sync -f .");
+    cluster.kill(&[Node::Mount(0)]);
+    cluster.revive();
+    syncfs(&cluster.mount(0)).unwrap();
+}
+
+#[test]
+fn the_mount_after_a_crash_says_so_and_can_count_it_as_a_loss() {
+    let cluster = cluster_with("mkdir p");
+    let (mount, node) = (cluster.mount(0), Node::Mount(0));
+    for (signal, is_crash) in [(Signal::KILL, true), (Signal::TERM, false)] {
+        cluster.signal(&[node], signal, Condition::Dead);
+        let said = String::from_utf8(cluster.up_command().output().unwrap().stderr).unwrap();
+        assert_eq!(said.contains("ended without saving"), is_crash, "{said}");
+        syncfs(&mount).unwrap();
+    }
+
+    fs::write(mount.join("p/part1"), "1").unwrap();
+    cluster.kill(&[node]);
+    let mut command = cluster.command("mount --loss-after-crash");
+    command.arg(&mount);
+    cluster.start(node, command);
+    eventually("it is mounted", || cluster.log(node).contains("mounted"));
+    assert_refused(&mount, "echo >p/DONE");
+    assert_lost(syncfs(&mount));
+    assert!(accept_loss(&mount).contains("ended without saving"));
+    bash(&mount, "echo 1 >p/part1; sync -f .");
 }

@@ -23,32 +23,10 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Answered with a [`LossReport`].
+    /// Answered with a [`LossReport`](crate::report::LossReport).
     ShowLoss,
     /// `seen` is a report's `latest`.
     AcceptLoss { seen: u64 },
-}
-
-/// What a mount has lost, and nobody has dealt with.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct LossReport {
-    /// The number of the mount's latest loss, dealt with or not.
-    pub(crate) latest: u64,
-    pub(crate) evictions: u64,
-    pub(crate) changes: u64,
-    /// The first few of those evictions.
-    pub(crate) losses: Vec<Loss>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Loss {
-    /// When the mount learnt of it, as in RFC 3339.
-    pub(crate) time: String,
-    pub(crate) shard: u16,
-    pub(crate) why: String,
-    pub(crate) changes: u64,
-    /// Some of what was changed. Only root and the mount's owner are told.
-    pub(crate) paths: Vec<String>,
 }
 
 /// Asks the mount that `path` is on.

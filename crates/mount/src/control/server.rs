@@ -17,9 +17,10 @@ use rustix::process::geteuid;
 use serde_json::{Value, to_value};
 use tracing::{debug, warn};
 
-use super::{Loss, LossReport, Request, SOCKETS, socket_of};
-use crate::kernel::{DeviceNumber, system_time};
-use crate::view::View;
+use super::{Request, SOCKETS, socket_of};
+use crate::kernel::DeviceNumber;
+use crate::ledger::Ledger;
+use crate::report::LossReport;
 
 /// The kernel numbers its requests from 2, and leaving uses 0.
 const OWN_CALL: CallId = CallId(1);
@@ -29,14 +30,14 @@ const TURN: Duration = Duration::from_secs(2);
 
 struct Server {
     driver: Driver,
-    view: View,
+    ledger: &'static Ledger,
 }
 
 /// The socket is left behind at the end, since another mount may have the device's number by then.
-pub(crate) fn serve(device: DeviceNumber, driver: Driver, view: View) -> Result<()> {
+pub(crate) fn serve(device: DeviceNumber, driver: Driver, ledger: &'static Ledger) -> Result<()> {
     let socket = socket_of(device);
     let listener = listen(&socket).with_context(|| format!("cannot listen at {}", socket.display()))?;
-    let server = Server { driver, view };
+    let server = Server { driver, ledger };
     thread::Builder::new().name("control".into()).spawn(move || {
         loop {
             match listener.accept() {
@@ -86,21 +87,11 @@ impl Server {
     }
 
     fn show_loss(&self, with_paths: bool) -> LossReport {
-        let losses = self.call(op::ShowLoss {}).expect("it cannot fail");
-        let describe = |loss: &deputy_client::Loss| Loss {
-            time: humantime::format_rfc3339_seconds(system_time(loss.at).max(std::time::UNIX_EPOCH))
-                .to_string(),
-            shard: loss.shard.0,
-            why: why(loss),
-            changes: loss.records,
-            paths: loss.paths.iter().filter(|_| with_paths).map(|path| self.view.local_path(path)).collect(),
-        };
-        LossReport {
-            latest: losses.latest.0,
-            evictions: losses.count,
-            changes: losses.records,
-            losses: losses.described.iter().map(describe).collect(),
+        let mut report = self.ledger.report(&self.call(op::ShowLoss {}).expect("it cannot fail"));
+        if !with_paths {
+            report.losses.iter_mut().for_each(|loss| loss.paths.clear());
         }
+        report
     }
 
     /// For calls that never wait.
@@ -108,17 +99,5 @@ impl Server {
         let (sender, receiver) = mpsc::sync_channel(1);
         self.driver.call(OWN_CALL, Caller::default(), call, move |outcome| drop(sender.send(outcome)));
         receiver.recv().expect("every call is answered")
-    }
-}
-
-fn why(loss: &deputy_client::Loss) -> String {
-    let what = match loss.is_certain {
-        true => format!("shard {} evicted this mount", loss.shard),
-        false => format!("the session with shard {} ended, with no word of how much was saved", loss.shard),
-    };
-    if loss.was_waiting_for_store {
-        format!("{what}, while contents waited for the object store")
-    } else {
-        what
     }
 }

@@ -140,6 +140,7 @@ impl Scheduler {
                 self.verdict.errors += 1;
                 self.verdict.note(format!("refused by server {server}: {refusal}"));
             }
+            PoolEvent::Notice(Notice::Losses(_)) => {}
             PoolEvent::Notice(Notice::Purge { .. }) => unreachable!("these clients have no cache in front"),
         }
     }

@@ -330,6 +330,7 @@ impl World {
                 self.agenda.after(delay, Event::Client(client, ClientEvent::Purged(id)));
             }
             Evicted { .. } => trace!(self, "{client:?} {event:?}"),
+            Losses(_) => {}
             Refused { server, refusal } => broken!(Fair, "server {server} refused {client:?}: {refusal}"),
         }
     }
