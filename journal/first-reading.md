@@ -12,6 +12,7 @@ once, and traced a create and a recall. The two paths are now in [docs/TRACES.md
 | "Answer" meant both a shard's reply to a query and a client's to a recall | The second is an acknowledgement, in the documents and in `client/src/recall/responder.rs` |
 | A query's `reach` is read-ahead, but `leader/reach.rs` is about the network. Its `seniority` is an age | `prefetch`, `call_age` |
 | A query was also a question, an ask and a request | Query, also in the metrics, `deputy top` and the benchmarks' reports |
+| "Greeting" meant both a link's first frame and a session's `Hello` | The shard's comments say `Hello` |
 | `settle` meant charging a budget in the server, and resuming calls in the client | `charge`, `resume_waiters` |
 | `Lease::greet` ran at every renewal. The driver's `Thread` was a time. The intake's "crowd" was not the arbiter's | `on_heard`, `WakeUp`, `bulk_senders` |
 | Riddles: "the entry that it rides beside", "that flush speaks for this inode alone", "not worth a word with each writer", "if nobody minds" | Saying what happens |
@@ -21,5 +22,6 @@ Every file that a document names was checked to exist, and the table of crates a
 
 **Left as it is.** "Flush" is a kind of recall, the ordinary verb, and FUSE's name for `close`; each is the field's own word, so the glossary says so.
 `Event`, `Handle`, `Reply` and `Config` each name a type in several crates. `Arbiter::advance` is the hardest step of either path: a hundred lines,
-in which the common case is not set apart from the rare ones. The comments off these two paths were searched for known words, but not read.
+in which the common case is not set apart from the rare ones. Off these two paths, the comments of `shard`, `proto`, `namespace`, `packs` and the
+operator's tools were read too, and about ten reworded. The rest were only searched for known words.
 Older entries of this journal keep the words of their time, such as question for query and mark for a flush recall.

@@ -21,7 +21,7 @@ pub struct Findings {
     pub entries: u64,
     pub packs: u64,
     pub replicas: u64,
-    /// Inodes that were checked only within each shard, because they were on the move.
+    /// Inodes that were checked only within each shard, because they were being renamed or relocated.
     pub unsettled: usize,
     pub violations: Vec<Violation>,
     pub victims: Vec<Entry>,

@@ -11,7 +11,7 @@ use crate::{Entry, Summary, Violation};
 #[derive(Clone, Debug)]
 pub struct Verdict {
     pub violations: Vec<Violation>,
-    /// Inodes that were checked only within each shard, because they were on the move.
+    /// Inodes that were checked only within each shard, because they were being renamed or relocated.
     pub unsettled: usize,
 }
 

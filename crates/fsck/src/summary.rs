@@ -19,7 +19,7 @@ pub struct Summary {
     pub shard: ShardId,
     pub inodes: u64,
     pub entries: u64,
-    /// Those that are plain from this shard alone.
+    /// Those that can be seen from this shard alone.
     pub violations: Vec<Violation>,
     pub(crate) outbound: Vec<Outbound>,
     pub(crate) inbound: Vec<Inbound>,

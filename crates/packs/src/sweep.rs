@@ -143,7 +143,7 @@ impl Sweeper {
     }
 }
 
-/// Those of `packs` that can no longer be claimed, with the blocks that files use.
+/// Those of `packs` that no batch can point a file into any more, with the blocks that files use.
 fn mark(
     snapshot: impl ShardSnapshot,
     packs: impl Iterator<Item = (PackId, u64)>,

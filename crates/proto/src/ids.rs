@@ -35,7 +35,7 @@ id! {
     ServerId(u32)
 }
 id! {
-    /// One client's standing with one shard. The shard numbers them from 1 and never reuses a number.
+    /// One client's session with one shard. The shard numbers them from 1 and never reuses a number.
     SessionId(u32)
 }
 id! {

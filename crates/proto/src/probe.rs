@@ -97,7 +97,7 @@ impl Bug {
     ];
 }
 
-/// A core's word on when something took effect. It tells the simulator which order of events to check.
+/// A core's report of when something took effect. It tells the simulator which order of events to check.
 #[derive(Clone, Copy, Debug)]
 pub enum Witness {
     /// A client has a new session.

@@ -10,7 +10,7 @@ use crate::limits::Limits;
 pub struct Config {
     pub id: ShardId,
     pub shards: u16,
-    /// How long a holder has to answer a recall. Leases are a tenth shorter.
+    /// How long a holder has to acknowledge a recall. Leases are a tenth shorter.
     pub recall_timeout: Duration,
     /// How long a silent session lasts if nobody needs what it holds.
     pub reconnect_window: Duration,

@@ -19,7 +19,8 @@ const MAX_STEP: Duration = Duration::from_millis(200);
 /// The most silence allowed to a session that has nothing to lose, or whose place may be needed.
 const SHORT_WINDOW: Duration = Duration::from_secs(45);
 
-/// The time that a holder gets however long a call has waited for others, and the silence that costs it that.
+/// The least time that a holder gets for a recall, however long the call has already waited for others.
+/// It is also for how long a holder may be silent before it is taken not to be working on one.
 pub(crate) fn least_patience(recall_timeout: Duration) -> Duration {
     recall_timeout / 10
 }

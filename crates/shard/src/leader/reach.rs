@@ -1,6 +1,6 @@
 //! Whether clients can reach the leader. Raft only notices whether servers can.
 //!
-//! A client that gets no answer from the leader greets another server. If that one names the same leader, the client
+//! A client that gets no answer from the leader says `Hello` to another server. If that one names the same leader, the client
 //! tells it that it is *stranded*. The leader counts the clients that it serves, and if they are fewer it transfers
 //! leadership. Before a transfer for any lesser reason, it has its clients ping the successor.
 
@@ -66,7 +66,7 @@ pub(crate) struct Audience {
     pings: BTreeMap<ServerId, Pings>,
 }
 
-/// An inquiry into whether clients reach one server.
+/// A poll of whether clients reach one server.
 struct Pings {
     began_at: Instant,
     asked_at: Option<Instant>,
@@ -87,7 +87,7 @@ impl Audience {
 
     pub(crate) fn on_request(&mut self, now: Instant, conn: ConnId, request: &Request) {
         let heard_at = self.heard_at.entry(conn).or_insert(now);
-        // A client that can speak but not hear goes on greeting.
+        // A client that can send but not receive goes on sending `Hello`.
         if !matches!(request, Request::Hello { .. }) {
             *heard_at = now;
         }

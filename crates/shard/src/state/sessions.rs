@@ -143,7 +143,7 @@ impl Sessions {
         Some(session)
     }
 
-    /// Whether it was never used, as when a greeting timed out, or sessions are half way to a limit.
+    /// Whether it was never used, as when its `Hello` timed out, or sessions are half way to a limit.
     pub(crate) fn is_dispensable(&self, id: SessionId, limits: &Limits) -> bool {
         self.get(id).is_some_and(|session| {
             !session.is_used

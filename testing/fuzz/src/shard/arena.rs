@@ -28,7 +28,7 @@ pub(crate) fn config(id: ShardId) -> Config {
 pub(crate) struct Arena {
     pub(super) leaders: [Shard; SHARDS],
     followers: [Shard; SHARDS],
-    pub(super) seats: [[Seat; CLIENTS]; SHARDS],
+    pub(super) clients: [[ClientState; CLIENTS]; SHARDS],
     /// Every number that an inode may have been given, oldest first.
     pub(super) tried: Vec<Ino>,
     now: Instant,
@@ -40,13 +40,13 @@ pub(crate) struct Arena {
 
 /// One client's standing with one shard.
 #[derive(Clone, Default)]
-pub(super) struct Seat {
+pub(super) struct ClientState {
     pub(super) session: Option<SessionId>,
     pub(super) sent: Seq,
     pub(super) handed_back: Seq,
     pub(super) numbers: Range<Ino>,
     pub(super) recalls: Vec<RecallId>,
-    must_greet: bool,
+    must_say_hello: bool,
 }
 
 #[derive(Default)]
@@ -63,24 +63,24 @@ impl Arena {
         let mut arena = Arena {
             leaders: shards(),
             followers: shards(),
-            seats: Default::default(),
+            clients: Default::default(),
             tried: vec![Ino::ROOT],
             now: Instant::default(),
             has_transacted: false,
             transcript: Transcript::default(),
         };
         arena.leaders.iter_mut().for_each(|leader| leader.lead(arena.now, 0));
-        arena.seats.as_flattened_mut().iter_mut().for_each(|seat| seat.must_greet = true);
+        arena.clients.as_flattened_mut().iter_mut().for_each(|state| state.must_say_hello = true);
         arena.commit();
         arena.obtain(0, 0, &[Ino::ROOT]);
         for (depth, name) in [b"a", b"b"].into_iter().enumerate() {
-            let (ino, time) = (arena.seats[0][0].numbers.start, Timestamp(0));
+            let (ino, time) = (arena.clients[0][0].numbers.start, Timestamp(0));
             let place = Place { dir: arena.tried[depth], name: Name::new(name).unwrap() };
             let settings =
                 Settings { perm: 0o755, uid: 0, gid: 0, size: 0, atime: time, mtime: time, ctime: time };
             let (target, edits, link) = (Target { ino, kind: Kind::Dir }, Default::default(), Bytes::new());
             arena.stream(0, 0, &[Record::Create { place, target, time, settings, edits, link }]);
-            arena.seats[0][0].numbers.start = ino.next();
+            arena.clients[0][0].numbers.start = ino.next();
             arena.tried.push(ino);
         }
         arena.commit();
@@ -111,7 +111,7 @@ impl Arena {
         }
         self.commit();
         for other in (0..CLIENTS).filter(|&other| other != client) {
-            let recalls = self.seats[shard][other].recalls.drain(..);
+            let recalls = self.clients[shard][other].recalls.drain(..);
             let answers: Vec<_> =
                 recalls.map(|recall| Record::RecallAck { recall, is_complete: true }).collect();
             if !answers.is_empty() {
@@ -122,8 +122,8 @@ impl Arena {
     }
 
     fn stream(&mut self, shard: usize, client: usize, records: &[Record]) {
-        let seq = self.seats[shard][client].sent.next();
-        self.seats[shard][client].sent = seq;
+        let seq = self.clients[shard][client].sent.next();
+        self.clients[shard][client].sent = seq;
         self.send(shard, client, Request::Batch(Batch { seq, records: encode(records).into() }));
     }
 
@@ -142,7 +142,7 @@ impl Arena {
 
     pub(super) fn reconnect(&mut self, shard: usize, client: usize) {
         self.leaders[shard].on_disconnect(ConnId(client as u64));
-        self.seats[shard][client].must_greet = true;
+        self.clients[shard][client].must_say_hello = true;
     }
 
     /// The follower takes over, and the old leader restarts from a checkpoint.
@@ -151,7 +151,7 @@ impl Arena {
         let restarted = Shard::restore(config(ShardId(shard as u16)), checkpoint);
         self.leaders[shard] = std::mem::replace(&mut self.followers[shard], restarted);
         self.leaders[shard].lead(self.now, 0);
-        self.seats[shard].iter_mut().for_each(|seat| seat.must_greet = true);
+        self.clients[shard].iter_mut().for_each(|state| state.must_say_hello = true);
     }
 
     /// Runs until nothing more happens. Clients that were thrown out come back, so that the fight goes on.
@@ -160,10 +160,10 @@ impl Arena {
         while std::mem::take(&mut is_busy) {
             for shard in 0..SHARDS {
                 for client in 0..CLIENTS {
-                    let seat = &mut self.seats[shard][client];
-                    if std::mem::take(&mut seat.must_greet) {
+                    let state = &mut self.clients[shard][client];
+                    if std::mem::take(&mut state.must_say_hello) {
                         let hello =
-                            Request::Hello { sent: self.now, resume: seat.session, label: String::new() };
+                            Request::Hello { sent: self.now, resume: state.session, label: String::new() };
                         self.send(shard, client, hello);
                     }
                 }
@@ -190,11 +190,11 @@ impl Arena {
     }
 
     fn on_reply(&mut self, shard: usize, client: usize, reply: Reply) {
-        let seat = &mut self.seats[shard][client];
+        let state = &mut self.clients[shard][client];
         match &reply {
             &Reply::Welcome { session, saved, .. } => {
-                seat.sent = saved;
-                if seat.session.replace(session) != Some(session) {
+                state.sent = saved;
+                if state.session.replace(session) != Some(session) {
                     self.send(
                         shard,
                         client,
@@ -202,11 +202,11 @@ impl Arena {
                     );
                 }
             }
-            Reply::Answer { answer: Answer::Numbers(numbers), .. } => seat.numbers = numbers.clone(),
-            Reply::Recall(recall) => seat.recalls.push(recall.id),
-            Reply::Inquiry(inquiry) => seat.recalls.push(inquiry.id),
-            &Reply::HandedBack { through } => seat.handed_back = seat.handed_back.max(through),
-            Reply::Ended { .. } => *seat = Seat { must_greet: true, ..Seat::default() },
+            Reply::Answer { answer: Answer::Numbers(numbers), .. } => state.numbers = numbers.clone(),
+            Reply::Recall(recall) => state.recalls.push(recall.id),
+            Reply::Inquiry(inquiry) => state.recalls.push(inquiry.id),
+            &Reply::HandedBack { through } => state.handed_back = state.handed_back.max(through),
+            Reply::Ended { .. } => *state = ClientState { must_say_hello: true, ..ClientState::default() },
             Reply::Refused(_) | Reply::NotLeader { .. } => self.reconnect(shard, client),
             Reply::Answer { .. } | Reply::Renewed { .. } | Reply::Saved { .. } => {}
             Reply::Try { .. } | Reply::Pong | Reply::Delayed => {}

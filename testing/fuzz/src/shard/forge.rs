@@ -9,7 +9,7 @@ use deputy_proto::{
     Request, Seq, SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId, encode,
 };
 
-use super::arena::{Arena, Seat};
+use super::arena::{Arena, ClientState};
 
 const NAMES: [&[u8]; 12] =
     [b"a", b"b", b"c", b"ab", b"ac", b"b\xff", b"\xff", &[0xff; 255], b"", b"..", b"a/", b"a\0"];
@@ -45,7 +45,7 @@ impl Forge<'_, '_> {
                 Request::Hello { sent: Instant(self.number()?), resume, label: "x".repeat(self.pick(300)?) }
             }
             _ => {
-                let Seat { numbers, .. } = self.seat().clone();
+                let ClientState { numbers, .. } = self.state().clone();
                 let start = Ino(numbers.start.0.wrapping_add(self.number()?).wrapping_sub(2));
                 Request::Goodbye { session: self.session()?, unused: vec![start..numbers.end; self.pick(3)?] }
             }
@@ -105,7 +105,7 @@ impl Forge<'_, '_> {
         if !self.is_lying()? {
             records.retain(Record::only_gives_back);
         }
-        let Seat { sent, handed_back, .. } = *self.seat();
+        let ClientState { sent, handed_back, .. } = *self.state();
         let (after, seq) = if self.is_lying()? {
             (Seq(self.number()?), Seq(self.number()?))
         } else {
@@ -121,9 +121,9 @@ impl Forge<'_, '_> {
         if self.pick(4)? < 3 {
             self.arena.obtain(self.shard, self.client, &self.named);
         }
-        let next = self.seat().sent.next();
+        let next = self.state().sent.next();
         let seq = if self.is_lying()? { Seq(self.number()?) } else { next };
-        self.seat().sent = next;
+        self.state().sent = next;
         Ok(Batch { seq, records: encode(&records).into() })
     }
 
@@ -132,8 +132,8 @@ impl Forge<'_, '_> {
         self.has_transacted |= choice >= 21;
         Ok(match choice {
             0..=6 => {
-                let fresh = self.seat().numbers.start;
-                self.seat().numbers.start = fresh.next();
+                let fresh = self.state().numbers.start;
+                self.state().numbers.start = fresh.next();
                 self.arena.tried.push(fresh);
                 let target =
                     Target { ino: if self.is_lying()? { self.ino()? } else { fresh }, kind: self.kind()? };
@@ -151,7 +151,7 @@ impl Forge<'_, '_> {
                 Record::Release { ino: self.ino()?, span }
             }
             16 | 17 => Record::RecallAck {
-                recall: RecallId(self.seat().recalls.pop().map_or(1, |id| id.0)),
+                recall: RecallId(self.state().recalls.pop().map_or(1, |id| id.0)),
                 is_complete: self.flag()?,
             },
             18 => Record::Pin { ino: self.ino()?, mode: self.open_mode()? },
@@ -273,7 +273,7 @@ impl Forge<'_, '_> {
     }
 
     fn txn(&mut self) -> Result<TxnId> {
-        let there = self.arena.seats[1 - self.shard][self.client].session;
+        let there = self.arena.clients[1 - self.shard][self.client].session;
         let session = if self.is_lying()? { self.session()? } else { there.unwrap_or_default() };
         Ok(TxnId { coordinator: self.other_shard()?, session, number: self.pick(2)? as u64 })
     }
@@ -283,7 +283,7 @@ impl Forge<'_, '_> {
     }
 
     fn session(&mut self) -> Result<SessionId> {
-        let own = self.seat().session.unwrap_or_default();
+        let own = self.state().session.unwrap_or_default();
         Ok(if self.flag()? { SessionId(self.number()? as u32) } else { own })
     }
 
@@ -331,7 +331,7 @@ impl Forge<'_, '_> {
         self.choices.choose_index(count)
     }
 
-    fn seat(&mut self) -> &mut Seat {
-        &mut self.arena.seats[self.shard][self.client]
+    fn state(&mut self) -> &mut ClientState {
+        &mut self.arena.clients[self.shard][self.client]
     }
 }

@@ -41,11 +41,11 @@ fn trap_24_no_work_rests_on_what_only_another_client_could_replay() {
     for moment in every_moment().map(|moment| moment * 3) {
         let (mut world, a, b) = cluster();
         must(&mut world, a, async |fs| fs.mkdir("d/new").await);
-        let guest = world.spawn(b, async |fs| fs.touch("d/new/f").await);
+        let creator = world.spawn(b, async |fs| fs.touch("d/new/f").await);
         world.run_for(moment);
         world.crash_client(a);
         restart_servers(&mut world);
-        let made = world.join(guest);
+        let made = world.join(creator);
         assert_eq!(syncfs(&mut world, b), Ok(()));
         assert_eq!(world.run(b, async |fs| fs.stat("d/new/f").await).map(|stat| stat.ino), made);
         world.audit();
