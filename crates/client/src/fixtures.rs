@@ -1,11 +1,18 @@
 //! Values for the unit tests.
 
+use std::time::Duration;
+
 use deputy_proto::{
-    Attr, Body, Edits, Grant, Ino, Instant, Kind, Mode, Name, NameRange, OpenMode, Place, Record, ServerId,
-    Settings, ShardId, Span, Target, Timestamp,
+    Answer, Attr, Body, Edits, Grant, Ino, Instant, Kind, Mode, Name, NameRange, OpenMode, Place, Record,
+    Reply, Request, Seq, ServerId, SessionId, Settings, ShardId, Span, Target, Timestamp, Waited,
 };
 
-use crate::api::{Config, Now};
+use crate::api::{Config, Event, Now};
+use crate::cache::Cache;
+use crate::handles::Handles;
+use crate::runtime::Runtime;
+use crate::session::Sessions;
+use crate::writeback::Writeback;
 
 pub(crate) const SHARD: ShardId = ShardId(0);
 pub(crate) const DIR: Ino = Ino(2);
@@ -63,4 +70,63 @@ pub(crate) fn dir_grant(mode: Mode, span: Span, names: &[&str]) -> Grant {
 pub(crate) fn file_grant(mode: Mode) -> Grant {
     let (attr, body) = (Attr::new(Kind::File, &settings()), Body::File(Default::default()));
     Grant { ino: FILE, mode, span: Span::Whole, attr, body, open_elsewhere: OpenMode::READ }
+}
+
+/// What a [`Writeback`] needs, with a session on [`SHARD`] that has inode numbers and one grant.
+pub(crate) struct Rig {
+    rt: Runtime,
+    sessions: Sessions,
+    cache: Cache,
+    handles: Handles,
+}
+
+impl Rig {
+    pub(crate) fn holding(grant: Grant) -> Rig {
+        let (mut rt, mut sessions, mut cache) =
+            (Runtime::default(), Sessions::new(&config()), Cache::new(&config()));
+        rt.set_now(at(0));
+        let _ = sessions.ensure_attached(&mut rt, SHARD);
+        while let Some(Event::Send { server, request, .. }) = rt.poll_event() {
+            let (saved, waited) = (Seq(0), Waited::default());
+            let reply = match request {
+                Request::Hello { sent, .. } => {
+                    Reply::Welcome { sent, session: SessionId(1), saved, lease: Duration::from_secs(60) }
+                }
+                Request::Query { id, .. } => {
+                    Reply::Answer { id, saved, waited, answer: Answer::Numbers(Ino(100)..Ino(9000)) }
+                }
+                other => panic!("{other:?}"),
+            };
+            sessions.on_reply(&mut rt, server, SHARD, reply);
+            sessions.refill_numbers(&mut rt, SHARD);
+        }
+        cache.install(&mut rt, SHARD, Seq(0), grant);
+        Rig { rt, sessions, cache, handles: Handles::default() }
+    }
+
+    pub(crate) fn writeback(&mut self) -> Writeback<'_> {
+        Writeback {
+            rt: &mut self.rt,
+            sessions: &mut self.sessions,
+            cache: &mut self.cache,
+            handles: &mut self.handles,
+        }
+    }
+}
+
+/// Takes the events, and describes each upload, batch and handback by its size or its kinds of record.
+pub(crate) fn outgoing(rt: &mut Runtime) -> Vec<String> {
+    let kinds = |batch: deputy_proto::Batch| {
+        let kind = |record| format!("{record:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+        batch.decode().unwrap().into_iter().map(kind).collect::<Vec<String>>().join(" ")
+    };
+    let describe = |event| match event {
+        Event::Upload { parts, .. } => format!("upload {}", parts.concat().len()),
+        Event::Send { request: Request::Batch(batch), .. } => format!("batch {}", kinds(batch)),
+        Event::Send { request: Request::Handback(handback), .. } => {
+            format!("handback {}", kinds(handback.batch))
+        }
+        other => panic!("{other:?}"),
+    };
+    std::iter::from_fn(|| rt.poll_event()).map(describe).collect()
 }

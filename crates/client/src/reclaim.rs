@@ -129,3 +129,28 @@ fn shrink_cache(wb: &mut Writeback<'_>, txns: &Txns) {
     }
     wb.cache.recount();
 }
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{Mode, Seq, Span};
+
+    use super::*;
+    use crate::fixtures::*;
+    use crate::runtime::Ticket;
+
+    #[test]
+    fn an_idle_name_goes_back_unless_a_call_is_waiting_with_it() {
+        let mut rig = Rig::holding(dir_grant(Mode::Write, Span::Names(only("idle")), &[]));
+        let (wb, mut reclaimer) = (&mut rig.writeback(), Reclaimer::default());
+        wb.cache.install(wb.rt, SHARD, Seq(0), dir_grant(Mode::Write, Span::Names(only("wanted")), &[]));
+        wb.rt.waiters_mut().insert(Ticket::default(), Vec::new(), vec![place(DIR, "wanted")]);
+        let mut held_at = |wb: &mut Writeback<'_>, millis| {
+            wb.rt.set_now(at(millis));
+            reclaimer.on_timer(wb, &Txns::default(), &mut Prefixes::default());
+            wb.cache.get(DIR).map(|dir| dir.name_rights().len())
+        };
+        assert_eq!([held_at(wb, 1000), held_at(wb, 2000)], [Some(2), Some(1)]);
+        wb.rt.waiters_mut().remove(Ticket::default());
+        assert_eq!(held_at(wb, 3000), None);
+    }
+}

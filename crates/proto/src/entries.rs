@@ -22,7 +22,7 @@ pub struct Entries {
     len: usize,
 }
 
-/// A leaf, and the head of its first name. With that at hand, a search visits no leaves but the last few.
+/// A leaf, and the first eight bytes of its first name. With those at hand, a search visits no leaves but the last few.
 #[derive(Clone)]
 struct Branch {
     head: Head,

@@ -92,7 +92,7 @@ impl Ino {
 /// The object that holds the file contents written in one batch.
 ///
 /// Only that batch can make a file point into it. So once the batch is applied, or can no longer be,
-/// the part of the pack that is in use only ever shrinks: collection needs no lock and no count.
+/// the part of the pack that is in use only ever shrinks: garbage collection needs no lock and no reference count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PackId {
     pub shard: ShardId,
@@ -100,7 +100,7 @@ pub struct PackId {
     pub batch: Seq,
 }
 
-/// A change that spans shards. Its fate is decided in the stream of `session` at `coordinator`.
+/// A change that spans shards. Its outcome is decided in the stream of `session` at `coordinator`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId {
     pub coordinator: ShardId,

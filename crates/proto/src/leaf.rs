@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The entries are in order of name and take `size` bytes. Each has a `start` among them, for bisecting.
-//! A leaf is seldom in the processor's cache, and this way it costs one wait for memory.
+//! A leaf is seldom in the processor's cache, and with this layout it costs one memory stall.
 
 use std::hint::black_box;
 use std::iter::repeat_n;

@@ -26,6 +26,6 @@ pub struct Lock {
     pub mode: Mode,
     pub first: u64,
     pub last: u64,
-    /// Shown to whoever asks what is in the way.
+    /// Reported by `F_GETLK`.
     pub pid: u32,
 }

@@ -26,13 +26,13 @@ pub const MAX_LABEL_BYTES: usize = 256;
 /// From a client to a shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// Opens a session, or resumes one. `sent` comes back in the reply, and starts the lease.
+    /// Opens a session, or resumes one. The reply echoes `sent`, from which the client counts its lease.
     Hello {
         sent: Instant,
         resume: Option<SessionId>,
         label: String,
     },
-    /// `late` says that the last answer took seconds to reach the client.
+    /// Renews the lease. `late` says that the last reply took seconds to reach the client.
     Renew {
         sent: Instant,
         progress: Progress,
@@ -40,12 +40,14 @@ pub enum Request {
     },
     Batch(Batch),
     Handback(Handback),
-    /// Outside the stream, since it may have to wait. Forgotten at the next `Hello`; safe to repeat.
+    /// It travels outside the stream, since it may wait for other clients. The shard drops it at the next `Hello`,
+    /// and it is safe to send again.
     Query {
         id: QueryId,
         query: Query,
     },
-    /// Ends a session, or lets an ended one be forgotten. No program has seen the `unused` numbers.
+    /// Ends a session, or acknowledges that it has ended, so that the shard can forget it.
+    /// No program has seen the `unused` inode numbers, so they may be issued again.
     Goodbye {
         session: SessionId,
         unused: Vec<Range<Ino>>,
@@ -60,7 +62,7 @@ pub enum Request {
     },
 }
 
-/// Records that apply together.
+/// Records that apply atomically.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub seq: Seq,
@@ -97,18 +99,16 @@ pub struct Waited {
     pub met_failure: bool,
 }
 
-/// How far a client has got with the recalls that it has heard of.
+/// How far a client has got with the recalls that it has received.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
     /// It owes no acknowledgement.
     #[default]
     Done,
+    /// It is working on one, or its acknowledgement is not saved yet.
     Answering,
     /// An acknowledgement has to follow a batch whose pack has been on its way to the object store for `age`.
-    Uploading {
-        age: Duration,
-        bytes: u32,
-    },
+    Uploading { age: Duration, bytes: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,21 +119,16 @@ pub enum Query {
         intent: Intent,
         also: Vec<Ino>,
         prefetch: u32,
-        /// How long the call has already waited, as for other rights. It queues as if it had asked that much sooner.
+        /// The call may have waited for other rights already. It queues as if it had asked that much sooner.
         call_age: Duration,
-        /// How much of the recall timeout it has used up, as earlier answers have said.
+        /// How much of the recall timeout the call has used up, according to earlier answers.
         waited: Duration,
     },
-    /// This many more ranges of inode numbers.
-    Numbers {
-        ranges: u32,
-    },
-    /// Takes a lock if it is free or, with `test`, only looks. Never waits.
-    Lock {
-        ino: Ino,
-        lock: Lock,
-        test: bool,
-    },
+    /// Asks for this many more ranges of inode numbers.
+    Numbers { ranges: u32 },
+    /// Takes an advisory lock if it is free or, with `test`, only reports a conflict.
+    Lock { ino: Ino, lock: Lock, test: bool },
+    /// Asks for what `statfs` shows.
     Space,
 }
 
@@ -172,7 +167,7 @@ pub enum Reply {
     },
     Recall(Recall),
     Inquiry(Inquiry),
-    /// The session is over. `saved` is its final watermark, unless that was forgotten long ago.
+    /// The session is over. `saved` is its final watermark, unless the shard has forgotten the session.
     Ended {
         session: SessionId,
         saved: Option<Seq>,
@@ -181,7 +176,7 @@ pub enum Reply {
     NotLeader {
         leader: Option<ServerId>,
     },
-    /// The connection is closed after this. The session is not harmed.
+    /// The connection is closed after this. The session survives.
     Refused(Refusal),
     /// The leader would transfer leadership to `server`, if its clients can reach that. The client pings it.
     Try {
@@ -194,25 +189,25 @@ pub enum Reply {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
-    /// The right that was asked for, then any that were fetched ahead.
+    /// The right that was asked for, then any that were prefetched.
     Granted(Vec<Grant>),
     Glimpse(Glimpse),
-    /// The pins of all other sessions.
+    /// How other sessions have the file open, according to their pins.
     OpenElsewhere(OpenMode),
-    /// The directory lives on that shard now.
+    /// The directory has been relocated to that shard.
     Moved(ShardId),
     /// There is no such inode, and never will be again.
     Gone,
-
     /// The session has reached a limit on what it may hold.
     Exhausted,
     Numbers(Range<Ino>),
-    /// The lock in the way, if any.
+    /// The conflicting lock. With `None` the lock has been taken, unless the query was only a test.
     Conflict(Option<Lock>),
     Space(Space),
 }
 
-/// An inode as it was at some moment after it was asked for. It answers that call and may not be cached.
+/// An inode as it was at some moment after the query was sent. It comes with no right, so it serves that one call
+/// and may not be cached.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Glimpse {
     pub attr: Attr,
@@ -223,7 +218,7 @@ pub struct Glimpse {
     pub parent: Ino,
     /// All entries for a listing; the one, if it exists, for a lookup.
     pub entries: Entries,
-    /// For a lookup, the entry's inode, if this shard can vouch for it too.
+    /// For a lookup, the attributes of the entry's inode, if this shard knows them to be current.
     pub child: Option<Attr>,
 }
 
@@ -277,7 +272,7 @@ pub enum Refusal {
     Overstepped(String),
 }
 
-/// From one shard to another. Notes may be lost, repeated or reordered; senders repeat them until heard.
+/// From one shard to another. Notes may be lost, repeated or reordered; senders repeat them until they are acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Note {
     /// From a coordinator to a participant.
@@ -290,6 +285,6 @@ pub enum Note {
     Removed { dir: Ino },
     /// The origin has stopped forwarding.
     Unforwarded { dir: Ino },
-    /// A recall is stalled, and its holder will be given up `within` this long. Leases should end by then.
+    /// A recall is stalled, and the shard will give up on its holder `within` this long. Leases should end by then.
     Stalled { within: Duration },
 }

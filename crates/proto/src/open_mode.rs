@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Mode;
 
-/// What one descriptor allows, or several together. The default only reads, and is in nobody's way.
+/// What one descriptor allows, or several together. The default only reads, and conflicts with nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenMode {
     pub writes: bool,

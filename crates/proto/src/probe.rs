@@ -14,15 +14,15 @@ pub enum Bug {
     ReorderReplay,
     /// Fresh: a shard answers a reader without recalling the writer.
     SkipRecall,
-    /// Fresh: a client shows the times that it last heard of for a directory that others are changing.
+    /// Fresh: a client shows cached times for a directory that others are changing.
     StaleDirTimes,
-    /// Fresh: a client takes no notice of how others have a file open.
+    /// Fresh: a client ignores how others have a file open.
     IgnoreOpenModes,
     /// Fresh: a client writes a mapped page back over what another has written since it was read.
     WriteBackStalePage,
     /// Loud: an evicted client forgets what it lost.
     SwallowError,
-    /// Loud: the first call that fails for a loss uses it up.
+    /// Loud: a loss fails one call and is then forgotten.
     ReportLossOnce,
     /// Unique: a shard hands out again the numbers of a client that it evicted.
     ReuseRange,
@@ -105,6 +105,7 @@ pub enum Witness {
     /// A client has stopped using its session.
     Left { shard: ShardId },
     /// The change that a call asked for stands or falls with `batch`. `made` is its new inode, if any.
+    /// If it `spans_shards`, even its own client sees it only once it is saved.
     Recorded { call: u64, made: Option<Ino>, batch: PackId, spans_shards: bool },
     /// A replica has applied a batch.
     Applied { batch: PackId },

@@ -14,7 +14,7 @@ pub const MAX_LINK_BYTES: usize = 4095;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
-    /// A new inode and its first name. The session holds the inode for writing from birth.
+    /// A new inode and its first name. The session holds the inode for writing from the start.
     /// `settings` and `edits` are as of the end of the batch; `time` is when the name appeared.
     Create {
         place: Place,
@@ -46,17 +46,17 @@ pub enum Record {
     /// [every name](crate::NameRange::all), which can then go back a name at a time. Open recalls of `dir` are void.
     Narrow {
         dir: Ino,
-        /// The latest that the client may have shown. Others' changes must be stamped later.
+        /// The latest ctime that the client may have shown. Others' changes must be stamped later.
         ctime: Timestamp,
     },
-    /// Completes a recall. It follows all that was done under the recalled right and, if `is_complete`, all else
-    /// that the client had done when it heard the recall.
+    /// Acknowledges a recall. It follows all that was done under the recalled right and, if `is_complete`, everything
+    /// else that the client had done when it received the recall.
     RecallAck {
         recall: RecallId,
         is_complete: bool,
     },
-    /// Keeps `ino`, which is open here, alive after its rights are released, and has others respect `mode`.
-    /// It replaces an earlier pin. To add to one takes a right on the file.
+    /// Says that the client has `ino` open in `mode`. The inode then outlives its last name and right, and other clients
+    /// may not open it in a conflicting mode. It replaces an earlier pin. Widening one takes a right on the file.
     Pin {
         ino: Ino,
         mode: OpenMode,
@@ -84,11 +84,11 @@ pub enum Record {
         change: Change,
         participants: Vec<ShardId>,
     },
-    /// Tells a participant to learn the fate from the coordinator, since the rights can't be kept any longer.
+    /// Tells a participant to learn the outcome from the coordinator, since the rights can't be kept any longer.
     Doubt {
         txn: TxnId,
     },
-    /// Tells a participant the fate, so that later records can build on it without waiting.
+    /// Tells a participant the outcome, so that later records can build on it without waiting.
     Finish {
         txn: TxnId,
         committed: bool,
@@ -112,7 +112,7 @@ impl Record {
         }
     }
 
-    /// Whether it changes no file, and so may go in a [`Handback`](crate::Handback).
+    /// Whether it changes nothing in the tree, and so may go in a [`Handback`](crate::Handback).
     pub fn only_gives_back(&self) -> bool {
         match self {
             Record::Downgrade { .. }

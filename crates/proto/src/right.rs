@@ -1,4 +1,5 @@
-//! Rights: what a client may answer by itself, how it asks for one, and how it is asked to give one up.
+//! Rights: what lets a client serve calls from its cache, how it asks for one, and how one is recalled.
+//! CephFS calls them capabilities, and NFS delegations.
 //!
 //! Rights on an inode form a two-level lock. Between different sessions:
 //!
@@ -9,7 +10,7 @@
 //! | read names    |            | conflict    |             | if overlap  |
 //! | write names   | conflict   | conflict    | if overlap  | if overlap  |
 //!
-//! So any right at all on a directory fixes its permissions, its parent and its existence.
+//! So while a client has any right at all on a directory, no other can remove it, move it or change its permissions.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -40,20 +41,20 @@ impl Span {
 /// its right. `Anchor`, `Whole` and `Change` always end in a grant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Intent {
-    /// See the attributes.
+    /// Read the attributes.
     Stat,
-    /// See every entry.
+    /// Read every entry.
     List,
-    /// See one entry. A client that expects to create the name says which `creating` range would
+    /// Read one entry. A client that expects to create the name says which `creating` range would
     /// serve it, and so spares the create a second round trip.
     Lookup { name: Name, creating: Option<NameRange> },
-    /// Keep a directory where it is, without disturbing those who write names in it.
+    /// Keep a directory from being moved, as a rename's check for cycles needs, without recalling rights on its names.
     Anchor,
     /// Hold the whole inode.
     Whole(Mode),
-    /// Make, replace or remove one entry. The client could use all of `range`, which contains `name`.
+    /// Create, replace or remove one entry. The client could use all of `range`, which contains `name`.
     Change { name: Name, range: NameRange },
-    /// Learn whether those whose pins conflict with this mode still have the file open.
+    /// Learn whether the clients whose pins conflict with this mode still have the file open.
     /// The answer is [`Answer::OpenElsewhere`](crate::Answer::OpenElsewhere).
     Open(OpenMode),
 }
@@ -66,7 +67,8 @@ pub struct Grant {
     pub span: Span,
     pub attr: Attr,
     pub body: Body,
-    /// The pins of all other sessions. While this right lasts, they gain no mode that conflicts with one it allows.
+    /// How other sessions have it open, according to their pins. While this right lasts, they can add no mode that
+    /// conflicts with one that the right allows.
     pub open_elsewhere: OpenMode,
 }
 
@@ -94,14 +96,14 @@ pub enum RecallKind {
     Revoke,
 }
 
-/// The holder replies with [`Record::RecallAck`](crate::Record::RecallAck), after every batch that relies on the right.
+/// The holder replies with [`Record::RecallAck`](crate::Record::RecallAck), after every batch that depends on the right.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recall {
     pub id: RecallId,
     pub ino: Ino,
     pub span: Span,
     pub kind: RecallKind,
-    /// Inodes that the asker is likely to want next. The holder gives up those that it is done with.
+    /// Inodes that the waiting client is likely to want next. The holder gives up those that it is done with.
     pub also: Vec<Ino>,
 }
 

@@ -121,7 +121,7 @@ impl Cache {
         !self.purges.is_empty()
     }
 
-    /// Lets the kernel cache `ino` again, now that a recall has been answered.
+    /// Lets the kernel cache `ino` again, now that a recall has been acknowledged.
     pub(crate) fn end_purge(&mut self, ino: Ino, now: Instant) {
         self.purges.remove(&ino);
         if self.get_mut(ino).is_some_and(|node| std::mem::take(&mut node.is_purging)) {

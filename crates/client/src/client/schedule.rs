@@ -97,3 +97,26 @@ impl Client {
         self.resume_if_woken();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use deputy_proto::{Reply, Seq, ServerId, SessionId};
+
+    use super::*;
+    use crate::api::{Call, CallId, Caller};
+    use crate::fixtures::*;
+
+    #[test]
+    #[should_panic(expected = "could go on, but slept on [Inode(Ino(3)), Attach(ShardId(0))]")]
+    fn the_audit_finds_a_call_that_has_not_been_retried() {
+        let mut client = Client::new(config());
+        client.call(at(0), CallId(1), Caller::default(), Call::GetAttr { ino: FILE });
+        client.audit_waits();
+        let lease = Duration::from_secs(5);
+        let welcome = Reply::Welcome { sent: ms(0), session: SessionId(1), saved: Seq(0), lease };
+        client.base.sessions.on_reply(&mut client.base.rt, ServerId(0), SHARD, welcome);
+        client.audit_waits();
+    }
+}

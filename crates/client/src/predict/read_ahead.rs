@@ -102,3 +102,23 @@ impl ReadAhead {
         std::iter::successors(Some(self.last_listed), above).take(MAX_CLIMB).find(has_entry)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::Span;
+
+    use super::*;
+    use crate::fixtures::*;
+
+    #[test]
+    fn only_a_listing_starts_it_and_each_miss_halves_it() {
+        let mut rig = Rig::holding(dir_grant(Mode::Read, Span::Whole, &["a"]));
+        let (cache, mut read_ahead) = (rig.writeback().cache, ReadAhead::default());
+        read_ahead.on_found(DIR, FILE);
+        assert_eq!(read_ahead.plan(cache, FILE, &Intent::Stat).1, 0);
+
+        cache.node_mut(DIR).list().unwrap();
+        read_ahead.on_listed(DIR, 7);
+        assert_eq!([(); 3].map(|()| read_ahead.plan(cache, FILE, &Intent::Stat).1), [32, 16, 8]);
+    }
+}

@@ -17,3 +17,6 @@ mod responder;
 
 pub(crate) use self::open::Recalls;
 pub(crate) use self::responder::Responder;
+
+#[cfg(test)]
+mod tests;

@@ -1,4 +1,4 @@
-//! The recalls and inquiries that have not been answered.
+//! The recalls and inquiries that have not been acknowledged.
 
 use deputy_proto::{Ino, Inquiry, Instant, Name, Progress, Recall, RecallKind, Seq, ShardId};
 

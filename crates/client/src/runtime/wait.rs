@@ -25,7 +25,7 @@ pub(crate) enum Wait {
     QuerySlot,
     /// The cached inode changes, a right on it comes or goes, or a transaction on it ends.
     Inode(Ino),
-    /// A recall of the inode arrives, stops holding up changes, or is answered.
+    /// A recall of the inode arrives, stops holding up changes, or is acknowledged.
     Recall(Ino),
     /// An unlock that was waiting for a batch is sent.
     Unlock,

@@ -8,7 +8,7 @@ use deputy_proto::Instant;
 
 const RENEWALS_PER_LEASE: u32 = 5;
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
-/// While a recall is unanswered, renewals report the client's progress this often.
+/// While a recall is open, renewals report the client's progress this often.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// A reply that takes this long marks the client as failing, until one comes sooner.
 const LATE: Duration = Duration::from_millis(1800);
@@ -19,10 +19,10 @@ pub(super) struct Lease {
     renewal_interval: Duration,
     /// Means nothing unless the link is attached.
     renew_at: Instant,
-    /// When the latest renewal was sent, and when the latest one that has been answered was.
+    /// When the latest renewal was sent, and when the latest one that got a reply was.
     last_sent: Instant,
     last_confirmed: Instant,
-    /// Whether that answer was [`LATE`].
+    /// Whether that reply was [`LATE`].
     is_late: bool,
 }
 
@@ -76,7 +76,7 @@ impl Lease {
         is_due
     }
 
-    /// Returns false while the last renewal is unanswered: a client that hears no replies must not keep its
+    /// Returns false while the last renewal has no reply: a client that hears no replies must not keep its
     /// session alive.
     pub(super) fn begin_renewal(&mut self, now: Instant) -> bool {
         let may_send = self.last_confirmed >= self.last_sent;

@@ -264,7 +264,7 @@ impl Sessions {
                     (query, answer) => return Some(Inbound::Answer { query, waited, answer }),
                 }
             }
-            // A goodbye answers these too.
+            // A client that is closing ignores these, since its goodbye releases everything.
             Reply::Recall(recall) if !self.is_closing => return Some(Inbound::Recall(recall)),
             Reply::Inquiry(inquiry) if !self.is_closing => return Some(Inbound::Inquiry(inquiry)),
             _ => {}

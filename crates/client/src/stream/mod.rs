@@ -154,7 +154,7 @@ impl Stream {
         self.recalls_since_work = self.recalls_since_work.saturating_add(1);
         self.handbacks.push(Record::RecallAck { recall: recall.id, is_complete });
         if recall.kind > RecallKind::Flush {
-            // On this answer the shard also takes away any conflicting right that the client never knew of.
+            // On this acknowledgement the shard also takes away any conflicting right that the client never knew of.
             self.handbacks.note_release(recall.ino, &recall.span);
         }
     }
@@ -315,7 +315,7 @@ impl Stream {
         self.work_count > work_count
     }
 
-    /// How many recalls have been answered since the last work.
+    /// How many recalls have been acknowledged since the last work.
     pub(crate) fn recalls_since_work(&self) -> u32 {
         self.recalls_since_work
     }

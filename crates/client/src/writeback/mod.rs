@@ -118,3 +118,6 @@ impl Writeback<'_> {
         Err(Wait::Confirmation(shard).into())
     }
 }
+
+#[cfg(test)]
+mod tests;

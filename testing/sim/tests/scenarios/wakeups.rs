@@ -2,7 +2,8 @@
 
 use super::*;
 
-const CALLS: u64 = 200;
+/// More than may have a query open at once.
+const CALLS: u64 = 2 * deputy_proto::MAX_QUERIES as u64;
 
 /// Runs `CALLS` programs at once on `client`, and returns how often it retried a waiting call.
 fn retries_of(world: &mut World, client: ClientId, program: impl AsyncFn(Fs, u64) + Copy + 'static) -> u64 {
@@ -10,9 +11,7 @@ fn retries_of(world: &mut World, client: ClientId, program: impl AsyncFn(Fs, u64
     let tasks: Vec<_> =
         (0..CALLS).map(|n| world.spawn(client, async move |fs| program(fs, n).await)).collect();
     tasks.into_iter().for_each(|task| world.join(task));
-    let retries = world.counters(client).retries - before;
-    println!("{retries} retries for {CALLS} calls");
-    retries
+    world.counters(client).retries - before
 }
 
 #[test]
@@ -30,7 +29,8 @@ fn an_answer_about_one_file_retries_no_call_on_another() {
         let file = fs.open(deputy_proto::Ino(first.0 + n)).await.unwrap();
         fs.close(file).await.unwrap();
     };
-    assert!(retries_of(&mut world, b, open) <= 3 * CALLS);
+    let retries = retries_of(&mut world, b, open);
+    assert!(retries <= 3 * CALLS, "{retries} retries");
 }
 
 #[test]
@@ -44,5 +44,6 @@ fn a_grant_of_one_name_retries_no_call_on_another() {
     for (n, client) in [b, a, b, a, b].into_iter().enumerate() {
         world.run(client, async move |fs| create(fs, format!("{n}-first")).await);
     }
-    assert!(retries_of(&mut world, b, async move |fs, n| create(fs, format!("{n}")).await) <= 3 * CALLS);
+    let retries = retries_of(&mut world, b, async move |fs, n| create(fs, format!("{n}")).await);
+    assert!(retries <= 3 * CALLS, "{retries} retries");
 }

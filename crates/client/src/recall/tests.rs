@@ -1,0 +1,51 @@
+use deputy_proto::{Mode, Progress, Recall, RecallId, RecallKind, Span};
+
+use super::*;
+use crate::api::{CallId, SetAttr};
+use crate::calls::Calls;
+use crate::fixtures::*;
+use crate::predict::Prefixes;
+use crate::txn::Txns;
+
+/// Delivers a recall of [`FILE`] twice, as after a reconnect, and acknowledges it if that is possible.
+fn recall(rig: &mut Rig, kind: RecallKind) -> Recalls {
+    let (mut recalls, txns, calls, prefixes) =
+        (Recalls::default(), &mut Txns::default(), Calls::default(), &mut Prefixes::default());
+    let mut responder = Responder::new(rig.writeback(), txns, &calls, prefixes);
+    for _ in 0..2 {
+        let recall = Recall { id: RecallId(1), ino: FILE, span: Span::Whole, kind, also: Vec::new() };
+        responder.on_recall(&mut recalls, SHARD, recall);
+    }
+    responder.acknowledge_ready(&mut recalls);
+    recalls
+}
+
+#[test]
+fn a_flush_recall_leaves_a_busy_writer_its_right_and_downgrades_an_idle_one() {
+    for (millis, handback) in [(10, "handback RecallAck"), (500, "handback Downgrade RecallAck")] {
+        let mut rig = Rig::holding(file_grant(Mode::Write));
+        rig.writeback()
+            .modify(CallId(0), FILE, 0, |node, time| node.set_attr(&SetAttr::default(), time))
+            .unwrap();
+        rig.writeback().rt.set_now(at(millis));
+        assert!(recall(&mut rig, RecallKind::Flush).is_empty());
+        assert_eq!(outgoing(rig.writeback().rt), ["batch Update", handback]);
+    }
+}
+
+#[test]
+fn a_recall_that_waits_for_an_upload_blocks_further_changes_and_says_why() {
+    let mut rig = Rig::holding(file_grant(Mode::Write));
+    rig.writeback().modify(CallId(0), FILE, 4, |node, time| node.write(0, "data".into(), time)).unwrap();
+    let (recalls, wb) = (recall(&mut rig, RecallKind::Revoke), rig.writeback());
+    assert_eq!(outgoing(wb.rt), ["upload 4"]);
+    assert!(recalls.blocks_change(FILE, None, || &wb.cache[FILE]));
+    assert!(matches!(recalls.progress(SHARD, wb.sessions, ms(0)), Progress::Uploading { bytes: 4, .. }));
+}
+
+#[test]
+fn a_right_that_never_arrived_is_released_all_the_same() {
+    let mut rig = Rig::holding(dir_grant(Mode::Read, Span::Whole, &[]));
+    recall(&mut rig, RecallKind::Revoke);
+    assert_eq!(outgoing(rig.writeback().rt), ["handback Release RecallAck"]);
+}

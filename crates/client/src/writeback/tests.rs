@@ -1,0 +1,90 @@
+use deputy_proto::{Change, Kind, LockFamily, LockOwner, Mode, OpenMode, Removal, Span, Timestamp};
+
+use super::record::Creation;
+use super::*;
+use crate::api::CallId;
+use crate::fixtures::*;
+use crate::txn::Txns;
+
+const CALL: CallId = CallId(0);
+
+fn rig() -> Rig {
+    Rig::holding(dir_grant(Mode::Write, Span::Whole, &[]))
+}
+
+/// Creates `a`, with four bytes.
+fn put(wb: &mut Writeback<'_>) -> Ino {
+    let (place, link) = (&place(DIR, "a"), Default::default());
+    let ino = wb.create(
+        CALL,
+        SHARD,
+        Creation { place, time: Timestamp(1), kind: Kind::File, settings: settings(), link },
+    );
+    wb.modify(CALL, ino, 4, |node, time| node.write(0, "data".into(), time)).unwrap();
+    ino
+}
+
+fn finish_upload(wb: &mut Writeback<'_>) {
+    let pack = deputy_proto::PackId { batch: Seq(1), ..wb.sessions[SHARD].open_pack() };
+    wb.sessions[SHARD].on_uploaded(wb.rt, pack);
+}
+
+#[test]
+fn a_new_file_and_its_contents_are_one_record_which_follows_its_pack() {
+    let mut rig = rig();
+    let wb = &mut rig.writeback();
+    put(wb);
+    wb.flush(SHARD);
+    assert_eq!(outgoing(wb.rt), ["upload 4"]);
+    finish_upload(wb);
+    assert_eq!(outgoing(wb.rt), ["batch Create"]);
+}
+
+#[test]
+fn a_file_removed_within_its_batch_needs_no_upload_and_no_release() {
+    let mut rig = rig();
+    let wb = &mut rig.writeback();
+    let ino = put(wb);
+    let removed = Removal { target: file(ino), retained: true };
+    wb.change(CALL, SHARD, Change::Unlink { place: place(DIR, "a"), removed, time: Timestamp(2) });
+    assert!(wb.on_unlinked(ino) && !wb.cache.contains(ino));
+    wb.flush(SHARD);
+    assert_eq!(outgoing(wb.rt), ["batch Create Change"]);
+}
+
+#[test]
+fn a_release_overtakes_an_upload_only_if_that_batch_does_not_need_the_right() {
+    let mut rig = rig();
+    let wb = &mut rig.writeback();
+    wb.install_grants(&Txns::default(), SHARD, vec![file_grant(Mode::Read)]);
+    wb.handles.open_file(FILE, None, OpenMode::READ);
+    let written = put(wb);
+    wb.flush(SHARD);
+    [FILE, written].into_iter().for_each(|ino| wb.release(ino));
+    wb.flush(SHARD);
+    assert_eq!(outgoing(wb.rt), ["upload 4", "handback Pin Release"]);
+    finish_upload(wb);
+    assert_eq!(outgoing(wb.rt), ["batch Create", "batch Release"]);
+}
+
+#[test]
+fn a_grant_that_crosses_a_release_is_ignored() {
+    let mut rig = Rig::holding(file_grant(Mode::Read));
+    let wb = &mut rig.writeback();
+    wb.release(FILE);
+    assert!(!wb.install_grants(&Txns::default(), SHARD, vec![file_grant(Mode::Write)]));
+    assert!(!wb.cache.contains(FILE));
+}
+
+#[test]
+fn an_unlock_follows_what_was_written_under_the_lock() {
+    let mut rig = rig();
+    let wb = &mut rig.writeback();
+    let (owner, work_before) = (LockOwner { family: LockFamily::Flock, token: 1 }, wb.sessions.work_count());
+    put(wb);
+    wb.unlock(FILE, owner, 0..=u64::MAX, work_before);
+    assert_eq!(outgoing(wb.rt), ["upload 4"]);
+    finish_upload(wb);
+    wb.send_due_unlocks();
+    assert_eq!(outgoing(wb.rt), ["batch Create", "handback Unlock"]);
+}
