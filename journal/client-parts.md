@@ -38,4 +38,4 @@ sooner; they were not examined one by one.
 
 **Did behaviour change?** The protocol transcripts are the same. The simulator's traces are not, since calls wake at other moments.
 
-**Speed.** One core against a stub shard, on a loop of creates, writes, attribute changes, lookups, renames and removals, takes 4.7% more instructions than before, as counted by cachegrind.
+**Speed.** One core against a stub shard, on a loop of creates, writes, attribute changes, lookups, renames and removals, takes 5% more instructions than before, as counted by cachegrind.
