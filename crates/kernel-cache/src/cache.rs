@@ -187,9 +187,9 @@ impl KernelCache {
         self.names.end_rename(self.ino(to.parent), &to.name);
     }
 
-    /// A request has come through `handle`, so its `open` has finished dropping pages.
+    /// A read, or the getattr before one, has come through `handle`, so its `open` has finished dropping pages.
     pub fn handle_used(&mut self, ino: Ino, handle: Handle) {
-        self.inodes.open_has_returned(ino, handle);
+        self.inodes.read_through(ino, handle);
     }
 
     /// Undoes [`Reply::open_reader`](crate::Reply::open_reader).
@@ -243,7 +243,7 @@ impl KernelCache {
             purges,
             nodes: self.nodes.begin_invalidation(ino),
             names: self.names.take(ino, now),
-            to_drop: self.inodes.begin_invalidation(now, ino, self.nodes.is_directory(ino)),
+            to_drop: self.inodes.begin_invalidation(now, ino),
         })
     }
 

@@ -14,7 +14,7 @@ use crate::size::Size;
 #[derive(Default)]
 pub(crate) struct Inodes {
     all: FxHashMap<Ino, Inode>,
-    /// Files that have been invalidated. The kernel may discard the reply to a request that began before then.
+    /// Inodes that have been invalidated. The kernel may discard the reply to a request that began before then.
     discards_until: FxHashMap<Ino, Instant>,
 }
 
@@ -28,7 +28,9 @@ struct Inode {
     file: Option<File>,
     /// Open descriptors that can read or map the pages.
     readers: u32,
-    /// One of those was open at an eviction, so each read must ask whether it has failed for good.
+    /// The file has been read through a descriptor, and written, while it had readers.
+    read_and_written: (bool, bool),
+    /// One of the readers was open at an eviction, so each read must ask whether it has failed for good.
     was_open_at_eviction: bool,
 }
 
@@ -48,8 +50,11 @@ impl Inode {
             let access = (attr.perm, attr.uid, attr.gid);
             let new = || File { version: *version, size: Size::new(attr.size), access, has_access: true };
             let file = self.file.get_or_insert_with(new);
-            file.size.offered(now, attr.size);
             file.has_access &= file.access == access;
+            if *version < file.version {
+                return file.size.widen(attr.size);
+            }
+            file.size.offered(now, attr.size);
             (file.version, file.access) = (*version, access);
         }
     }
@@ -106,9 +111,8 @@ impl Inodes {
             inode.pages = Pages::Dropping { version: stat.version, by: DroppedBy::Invalidation };
             return Caching::NeedsInvalidation;
         }
-        // A file's must not seem trusted under some later right, when its size may have changed.
-        let lifetime = if stat.attr.kind == Kind::File { timeout + SLACK } else { FRONT_CACHE };
-        inode.attributes_until = inode.attributes_until.max(now + lifetime);
+        // They must not seem trusted under some later right, when they may have changed.
+        inode.attributes_until = inode.attributes_until.max(now + timeout + SLACK);
         Caching::Allowed
     }
 
@@ -171,6 +175,11 @@ impl Inodes {
             && Defence::NoTimeoutAfterInvalidation.is_on()
     }
 
+    /// The timeout in a reply has begun later than was noted.
+    pub(crate) fn replied_late(&mut self, now: Instant, ino: Ino) {
+        self.all.get_mut(&ino).into_iter().for_each(|inode| inode.attributes_until = now + FRONT_CACHE);
+    }
+
     pub(crate) fn has_stale_pages(&self, ino: Ino) -> bool {
         self.all.get(&ino).is_some_and(Inode::has_stale_pages)
     }
@@ -182,15 +191,31 @@ impl Inodes {
         inode.pages.open(stat.version, handle)
     }
 
-    pub(crate) fn open_has_returned(&mut self, ino: Ino, handle: Handle) {
+    pub(crate) fn read_through(&mut self, ino: Ino, handle: Handle) {
         if let Some(inode) = self.all.get_mut(&ino) {
             inode.pages.dropped_by(DroppedBy::Open(handle));
+            inode.read_and_written.0 = true;
+        }
+    }
+
+    pub(crate) fn written(&mut self, ino: Ino, end: u64) {
+        if let Some(inode) = self.all.get_mut(&ino) {
+            inode.file.iter_mut().for_each(|file| file.size.written(end));
+            inode.read_and_written.1 |= inode.readers > 0;
+        }
+    }
+
+    /// A page that is dropped and read again while a write is on its way lacks that write. The kernel mends this when it
+    /// next sees a new mtime, unless it is the reply to a setattr that brings it.
+    pub(crate) fn distrust_written_pages(&mut self, ino: Ino) {
+        if let Some(inode) = self.all.get_mut(&ino).filter(|inode| inode.read_and_written == (true, true)) {
+            (inode.pages, inode.read_and_written) = (Pages::Stale, (false, false));
         }
     }
 
     pub(crate) fn close_reader(&mut self, ino: Ino, handle: Handle) {
-        self.open_has_returned(ino, handle);
         if let Some(inode) = self.all.get_mut(&ino) {
+            inode.pages.dropped_by(DroppedBy::Open(handle));
             inode.readers = inode.readers.saturating_sub(1);
             inode.was_open_at_eviction &= inode.readers > 0;
         }
@@ -206,13 +231,13 @@ impl Inodes {
         self.all.values_mut().for_each(|inode| inode.was_open_at_eviction = inode.readers > 0);
     }
 
-    pub(crate) fn begin_invalidation(&mut self, now: Instant, ino: Ino, is_dir: bool) -> ToDrop {
+    pub(crate) fn begin_invalidation(&mut self, now: Instant, ino: Ino) -> ToDrop {
         let Some(inode) = self.all.get_mut(&ino) else { return ToDrop::default() };
-        // Attributes that the kernel does not trust are left alone, since their size may be out of date.
+        // Attributes that the kernel does not trust are left alone, since they may be out of date.
         let attributes =
             std::mem::take(&mut inode.attributes_until) > now || !Defence::SpareUntrustedAttributes.is_on();
         let must_drop = matches!(inode.pages, Pages::Dropping { by: DroppedBy::Invalidation, .. });
-        if (attributes || must_drop) && !is_dir {
+        if attributes || must_drop {
             self.discards_until.insert(ino, Instant(u64::MAX));
         }
         ToDrop { attributes, pages: (must_drop || attributes && inode.readers > 0).then_some(inode.pages) }

@@ -43,15 +43,18 @@ impl Invalidation {
         self.names.sort_unstable();
         self.names.dedup();
         let Invalidation { nodes, names, to_drop, .. } = &*self;
-        nodes.iter().flat_map(move |&(node, _)| {
-            let inode = match to_drop.pages {
+        let inodes =
+            nodes.iter().filter(|_| Defence::InvalidateInodes.is_on()).filter_map(|&(node, _)| match to_drop
+                .pages
+            {
                 Some(_) => Some(Notification::AttributesAndPages(node)),
                 None => to_drop.attributes.then_some(Notification::Attributes(node)),
-            };
-            let names = names.iter().filter(|_| Defence::InvalidateNames.is_on());
-            let inode = inode.filter(|_| Defence::InvalidateInodes.is_on());
-            names.map(move |name| Notification::ExpireEntry(node, name)).chain(inode)
-        })
+            });
+        let nodes = nodes.iter().filter(|_| Defence::InvalidateNames.is_on());
+        // The dentries come last. They can block until the attributes have changed, and it is too late to touch those.
+        inodes.chain(
+            nodes.flat_map(|&(node, _)| names.iter().map(move |name| Notification::ExpireEntry(node, name))),
+        )
     }
 }
 

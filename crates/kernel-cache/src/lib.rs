@@ -15,7 +15,7 @@
 //!   [`SLACK`] shorter than allowed, and a reply that took longer than that is invalidated at once.
 //! - **A write, a truncate or another reply overtakes a getattr.** The kernel then discards that reply, and goes on with
 //!   the size and pages that it had. So it is given those by other means first: see `refresh.rs`.
-//! - **An invalidation does the same,** to a getattr that may be for a permission check. So a file is invalidated only while
+//! - **An invalidation does the same,** to a getattr that may be for a permission check. So an inode is invalidated only while
 //!   the kernel has its true attributes, which is after a reply with a timeout. And a reply that the last invalidation
 //!   may have overtaken gets no timeout.
 //! - **This mount changes a directory just after a reply about it to another thread:** see `dir_replies.rs`.

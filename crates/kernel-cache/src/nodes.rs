@@ -102,10 +102,6 @@ impl Nodes {
         self.location(node).is_some_and(|location| location.dentries().any(|other| other == dentry))
     }
 
-    pub(crate) fn is_directory(&self, ino: Ino) -> bool {
-        ino == Ino::ROOT || self.of(ino).any(|node| self.all.contains_key(&node))
-    }
-
     /// Whether this mount has renamed a directory into or out of `node` since `then`.
     pub(crate) fn has_rename_since(&self, node: NodeId, then: Instant) -> bool {
         self.all.get(&node).is_some_and(|node| node.renamed_at > then)

@@ -14,6 +14,7 @@
 //! The first step needs a descriptor, so it is only for reads and seeks. A `stat` that would need it waits for the truncate instead.
 
 use deputy_client::Stat;
+use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Instant};
 
 use crate::cache::KernelCache;
@@ -64,7 +65,7 @@ impl KernelCache {
         stat: &Stat,
         for_read: bool,
     ) -> BeforeGetattr {
-        let Some(size) = self.inodes.size(stat.ino) else {
+        let Some(size) = self.inodes.size(stat.ino).filter(|_| Defence::RefreshBeforeGetattr.is_on()) else {
             return BeforeGetattr::Nothing;
         };
         let truncate = self.truncate_of(stat.ino);
@@ -134,7 +135,7 @@ impl KernelCache {
 
     /// A write or an allocation is about to succeed, and the kernel believes that it ends at `end`.
     pub fn written(&mut self, ino: Ino, end: u64) {
-        self.inodes.size_mut(ino).into_iter().for_each(|size| size.written(end));
+        self.inodes.written(ino, end);
     }
 
     /// A read into the page cache is about to get less than it asked for.

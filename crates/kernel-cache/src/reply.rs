@@ -107,6 +107,9 @@ impl Reply<'_> {
         if is_truncate && self.cache.is_being_raised(stat.ino) {
             return None;
         }
+        if Defence::DistrustPagesAfterSetattr.is_on() {
+            self.cache.inodes.distrust_written_pages(stat.ino);
+        }
         let had_true_size = self.cache.inodes.has_true_size(stat);
         let timeout = self.attributes(node, stat);
         self.cache.inodes.attributes_set(stat.ino, is_truncate);
@@ -149,12 +152,17 @@ impl Reply<'_> {
 
     /// `now` must be read after the kernel has taken the reply.
     pub fn sent(self, now: Instant) {
-        let (cache, cacheable) = (self.cache, Cacheable { until: self.now + FRONT_CACHE, ..self.cacheable });
+        let (cache, cacheable) = (self.cache, Cacheable { until: now + FRONT_CACHE, ..self.cacheable });
         cache.last_replies.insert(self.request.thread, cacheable);
         if now.since(self.now) > SLACK && Defence::RetractLateReplies.is_on() {
             // Invalidating a dentry here could deadlock. But a dentry is useless without its directory's attributes.
             cacheable.parent.into_iter().for_each(|dir| cache.names.mark_stale(dir, now + FRONT_CACHE));
             cache.stale_attributes.extend(cacheable.inodes().flat_map(|ino| cache.nodes.of(ino)));
+            // That misses an inode which the kernel has yet to make, and a reply which it never discards.
+            if let Some(ino) = cacheable.attributes {
+                cache.inodes.replied_late(now, ino);
+                cache.queue.push(ino, None);
+            }
         }
     }
 

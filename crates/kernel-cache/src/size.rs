@@ -54,8 +54,13 @@ impl Size {
         if size < self.latest.max(self.written_to) {
             self.shrank_at = Some(now);
         }
-        (self.at_least, self.at_most) = (self.at_least.min(size), self.at_most.max(size));
+        self.widen(size);
         (self.latest, self.written_to) = (size, 0);
+    }
+
+    /// The same, for a reply that is older than one already seen, and so says nothing of the file's size now.
+    pub(crate) fn widen(&mut self, size: u64) {
+        (self.at_least, self.at_most) = (self.at_least.min(size), self.at_most.max(size));
     }
 
     /// The latest offer was the reply to a truncate, which the kernel always takes.

@@ -117,6 +117,52 @@ fn a_late_reply_is_retracted_and_its_directory_is_unusable_until_the_dentry_has_
 }
 
 #[test]
+fn a_late_entry_is_invalidated_again_once_the_kernel_has_made_its_inode() {
+    let mut mount = Mount::default();
+    let request = mount.request();
+    let mut reply = mount.cache.reply(mount.now, request);
+    reply.entry(dentry(ROOT, "f"), &Found { stat: file(0), ttl: Duration::ZERO });
+    mount.now += 2 * FRONT_CACHE;
+    reply.sent(mount.now);
+    assert_eq!(mount.invalidate(), (vec![THREAD], vec!["Attributes(NodeId(10))".into()]));
+}
+
+#[test]
+fn a_directorys_attributes_are_invalidated_before_its_dentries_and_then_get_no_timeout_for_a_while() {
+    let mut mount = Mount::default();
+    let getattr = |reply: &mut Reply<'_>| reply.getattr(ROOT, &stat(Ino::ROOT, Kind::Dir, 0));
+    mount.reply(getattr);
+    mount.lookup(ROOT, "f", file(0));
+    assert_eq!(mount.purge(Ino::ROOT).1, ["Attributes(NodeId(1))", r#"ExpireEntry(NodeId(1), "f")"#]);
+    assert_eq!(mount.reply(getattr), Some(Duration::ZERO));
+}
+
+#[test]
+fn a_setattr_does_not_hide_a_write_that_a_read_may_have_overtaken() {
+    let mut mount = Mount::default();
+    mount.lookup(ROOT, "f", file(0));
+    mount.reply(|reply| reply.open_reader(&file(0), Handle(1)));
+    let setattr = |reply: &mut Reply<'_>| reply.setattr(NodeId::of(FILE), &file(0), false);
+    mount.cache.written(FILE, 0);
+    assert!(mount.reply(setattr) > Some(Duration::ZERO));
+    mount.cache.handle_used(FILE, Handle(1));
+    assert_eq!(mount.reply(setattr), Some(Duration::ZERO));
+    assert_eq!(mount.invalidate().1, ["AttributesAndPages(NodeId(10))"]);
+}
+
+#[test]
+fn an_older_reply_that_is_sent_later_is_not_taken_for_a_truncation() {
+    let sized = |size, version| Stat { attr: Attr { size, ..file(0).attr }, ..file(version) };
+    let mut mount = Mount::default();
+    mount.lookup(ROOT, "f", sized(3, 0));
+    let request = mount.request();
+    mount.cache.before_getattr(mount.now, request, &sized(5, 1), true);
+    let refresh = mount.cache.begin_refresh(&sized(5, 1));
+    mount.lookup(ROOT, "f", sized(3, 0));
+    assert_eq!(mount.cache.pages_dropped(mount.now, refresh).size, 5);
+}
+
+#[test]
 fn a_file_is_not_invalidated_again_until_the_kernel_is_sure_to_have_its_size() {
     let mut mount = Mount::default();
     mount.lookup(ROOT, "f", file(0));

@@ -58,6 +58,8 @@ pub enum Defence {
     DistrustUntilOpenReturns,
     NoTimeoutOverStalePages,
     AlterMtime,
+    DistrustPagesAfterSetattr,
+    RefreshBeforeGetattr,
     DistrustFailedWrites,
     AskAfterEviction,
     ListRenamesInProgress,
@@ -70,6 +72,19 @@ pub enum Defence {
 }
 
 impl Defence {
+    #[rustfmt::skip]
+    pub const ALL: &[Defence] = {
+        use Defence::*;
+        &[
+            InvalidateNames, InvalidateInodes, NoTimeoutAfterPurge, AwaitRecipients,
+            ShortenTimeouts, RetractLateReplies, HoldGetattrOverStaleNames, SpareUntrustedAttributes,
+            NoTimeoutAfterInvalidation, DropPagesAtOpen, DistrustUntilOpenReturns, NoTimeoutOverStalePages,
+            AlterMtime, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
+            ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
+            NoMoveIntoItself, LookAgainAfterRename, RefreshBeforeGetattr, DistrustPagesAfterSetattr,
+        ]
+    };
+
     #[inline(always)]
     pub fn is_on(self) -> bool {
         !planted(Bug::Without(self))
@@ -77,7 +92,7 @@ impl Defence {
 }
 
 impl Bug {
-    /// Those that can be planted by name.
+    /// But for [`Bug::Without`].
     pub const ALL: &[Bug] = &[
         Bug::AnswerBeforeSync,
         Bug::ReorderReplay,
@@ -134,7 +149,7 @@ mod hooks {
     use std::cell::{Cell, RefCell};
     use std::collections::BTreeMap;
 
-    use super::{Bug, Witness};
+    use super::{Bug, Defence, Witness};
 
     thread_local! {
         static PLANTED: Cell<Option<Bug>> = Cell::new(from_environment());
@@ -144,7 +159,11 @@ mod hooks {
 
     fn from_environment() -> Option<Bug> {
         let name = std::env::var("DEPUTY_PLANTED_BUG").ok()?;
-        Bug::ALL.iter().copied().find(|bug| format!("{bug:?}") == name)
+        Bug::ALL
+            .iter()
+            .copied()
+            .chain(Defence::ALL.iter().copied().map(Bug::Without))
+            .find(|bug| format!("{bug:?}") == name)
     }
 
     /// Whether `bug` is on: for this thread by [`plant`], or else by `DEPUTY_PLANTED_BUG=<variant>`.
