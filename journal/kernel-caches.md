@@ -3,7 +3,7 @@
 **Problem.** With no caching, each component of each path costs a lookup and a getattr. With caching, the kernel answers by itself
 after a right has gone. Expiring a name blocks on the directory's lock, and `INC_EPOCH`, which does not, detaches bind mounts.
 
-**Choice.** Timeouts of at most a second; a ledger of the names handed out; expire-only invalidation from a pool of threads; and if
+**Choice.** Timeouts of at most a second; a list of the dentries that the kernel has cached; expire-only invalidation from a pool of threads; and if
 that blocks, the core waits the timeout out. With three programs looking names up without a break, the first change from another
 mount took 34 to 88 ms, later ones under 20 ms but for three of 40 to 69 ms (load average about 60 on 32 cores). In a scripted
 deadlock the purge blocked for 1.32 s and the handover went ahead. Two mounts that both cache a directory and create in it at
@@ -19,11 +19,11 @@ the same instant pay that once.
   That is now only a fallback: [the kernel discards replies for other reasons too](discarded-attributes.md).
 - **A purge is such an invalidation too**, which we overlooked until a read gave EOF (see bugs.md). We can't know what is in flight, so
   we make the loss harmless: a file is invalidated only if the kernel trusts its attributes, for then it has the true size. That needs
-  every answer with a timeout to be filed, so a file's attributes get none for 250 ms after an invalidation. A descriptor opened
+  every answer with a timeout to be cached, so attributes get none for 250 ms after an invalidation. A descriptor opened
   in that time used to bypass the page cache, which [now makes it refuse mappings](open-modes.md).
 - **`open` drops pages at its own pace.** A second opener that is told to keep them could read old ones, so they count as stale
   until the first opener is heard from again.
-- **A rename moves a name's timeout.** The core carries the exposure over, and the ledger lists the new name from the moment that the rename begins.
+- **A rename moves a name's timeout.** The core carries the exposure over, and the mount lists the new name from the moment that the rename begins.
 - **A name is useless without its directory's attributes**, which can be expired without blocking. If we were paused between choosing
   a timeout and sending it, the attributes are expired at once, and getattrs of the directory wait until the name has run out.
 
@@ -31,7 +31,7 @@ Writes on write-only and append descriptors bypass the page cache. It would put 
 
 Each of these was switched off in turn, and a test failed: purging; expiring rather than removing; noting renamed names; the changed
 mtime; asking about descriptors that were open at an eviction. The last two needed stronger tests first. No test fails without the wait
-for recipients, and none reaches the late reply: both races are too narrow to hit from outside.
+for recipients, and none reaches the late reply: both races are too narrow to hit from outside. [The model](kernel-model.md) hits both.
 
 ## What is left
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use crate::mount::{Mix, run_program};
 use crate::network::ClientId;
 use crate::settings::draw_client;
 use crate::time::millis;
@@ -16,13 +17,15 @@ use crate::world::World;
 pub(crate) struct Crew {
     rng: Rng,
     workloads: Vec<Workload>,
+    /// If set, the clients are mounts, and run these programs instead.
+    mounts: Option<Mix>,
     rest: Duration,
     stop: Rc<Cell<bool>>,
 }
 
 impl Crew {
-    pub(crate) fn new(rng: Rng, workloads: Vec<Workload>, rest: Duration) -> Crew {
-        Crew { rng, workloads, rest, stop: Rc::default() }
+    pub(crate) fn new(rng: Rng, workloads: Vec<Workload>, mounts: Option<Mix>, rest: Duration) -> Crew {
+        Crew { rng, workloads, mounts, rest, stop: Rc::default() }
     }
 
     /// Tells every program to end.
@@ -32,7 +35,9 @@ impl Crew {
 
     /// Adds a client, and sets its processes to work.
     pub(crate) fn hire(&mut self, world: &mut World) {
-        let client = world.add_client_with(|config| draw_client(&mut self.rng, config));
+        let adjust = |config: &mut _| draw_client(&mut self.rng, config);
+        let client =
+            if self.mounts.is_some() { world.add_mount(adjust) } else { world.add_client_with(adjust) };
         for _ in 0..self.rng.usize(1..=3) {
             self.start(world, client, 20..160, self.rest);
         }
@@ -49,6 +54,11 @@ impl Crew {
 
     fn start(&mut self, world: &mut World, client: ClientId, budgets: Range<u32>, rest: Duration) {
         let (rng, budget, stop) = (self.rng.fork(), self.rng.u32(budgets), Rc::clone(&self.stop));
+        if let Some(mix) = self.mounts {
+            return world.spawn_thread(client, async move |thread| {
+                run_program(thread, mix, 2 * budget, rest, stop).await
+            });
+        }
         let workload = self.workloads[self.rng.usize(..self.workloads.len())];
         world.spawn_as(client, self.rng.u32(..3), async move |fs| {
             Worker { fs, rng, client: client.0, budget, rest, stop }.run(workload).await;

@@ -22,6 +22,7 @@
 mod crew;
 mod cue;
 mod drill;
+mod mount;
 mod nemesis;
 mod network;
 mod oracle;
@@ -36,7 +37,7 @@ mod world;
 pub use network::{ClientId, Node};
 pub use oracle::Promise;
 pub use process::{Fs, FsResult, Signal, place};
-pub use run::{Summary, run_seed, run_seeds, try_seed};
+pub use run::{Summary, has_mounts, run_seed, run_seeds, try_seed};
 pub use settings::Settings;
 pub use time::{Time, millis, secs};
 pub use world::{Damage, Task, World};

@@ -19,15 +19,19 @@ struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Count only the seeds whose programs go through the model of the kernel.
+    #[arg(long)]
+    mounts: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
 }
 
 fn main() -> ExitCode {
-    let Args { first, count, threads } = Args::parse();
+    let Args { first, count, mounts, threads } = Args::parse();
     let threads = threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
-    let summary = deputy_sim::run_seeds(first..first.saturating_add(count), threads);
+    let seeds = (first..=u64::MAX).filter(|&seed| !mounts || deputy_sim::has_mounts(seed));
+    let summary = deputy_sim::run_seeds(seeds.take(count as usize), threads);
     println!("{:>9} {:>12}  path", "seeds", "times");
     for (path, (seeds, times)) in &summary.reached {
         println!("{seeds:>9} {times:>12}  {path}");

@@ -34,6 +34,8 @@ pub(crate) enum Syscall {
     },
     Close(Handle),
     Sleep(Duration),
+    /// It ends even if the client is paused.
+    SleepInKernel(Duration),
 }
 
 #[derive(Default)]
@@ -91,6 +93,10 @@ impl Fs {
 
     pub async fn sleep(&self, span: Duration) {
         let _ = self.syscall(Syscall::Sleep(span)).await;
+    }
+
+    pub(crate) async fn sleep_in_kernel(&self, span: Duration) {
+        let _ = self.syscall(Syscall::SleepInKernel(span)).await;
     }
 
     pub async fn close(&self, handle: Handle) -> FsResult<()> {

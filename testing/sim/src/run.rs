@@ -1,21 +1,25 @@
 //! One seed's run: a cluster, its workloads and its faults, all drawn from the seed, and then the audit.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use deputy_proto::probe;
 use fastrand::Rng;
 
 use crate::crew::Crew;
 use crate::drill::Drill;
+use crate::mount::Mix;
 use crate::nemesis::Nemesis;
 use crate::settings::Settings;
 use crate::time::{millis, secs};
 use crate::workload::Workload;
 use crate::world::World;
+
+/// Whether a seed's programs go through a model of the kernel, and not straight to the client core.
+pub fn has_mounts(seed: u64) -> bool {
+    seed % 4 == 3
+}
 
 /// Panics if a promise is broken. Returns the run's fingerprint, which depends on nothing but the seed.
 pub fn run_seed(seed: u64) -> u64 {
@@ -23,7 +27,8 @@ pub fn run_seed(seed: u64) -> u64 {
     let (world_seed, mut settings) = (rng.u64(..), Settings::draw(&mut rng));
     let workloads = (0..rng.u8(1..=6)).map(|_| Workload::ALL[rng.usize(..Workload::ALL.len())]).collect();
     let (span, rest) = [(secs(3), millis(200)), (secs(15), secs(6)), (secs(30), secs(16))][rng.usize(..3)];
-    let mut crew = Crew::new(rng.fork(), workloads, rest);
+    let mounts = has_mounts(seed).then(|| Mix::draw(&mut rng));
+    let mut crew = Crew::new(rng.fork(), workloads, mounts, rest);
     let clients = if rng.u8(..8) == 0 { rng.u8(1..=12) } else { rng.u8(2..=4) };
     // A client that is alone must show directories' true times, and only the usual policy lets it know them.
     settings.varies_policy &= clients > 1;
@@ -55,11 +60,11 @@ pub struct Summary {
 }
 
 /// Runs every one of `seeds`.
-pub fn run_seeds(seeds: Range<u64>, threads: usize) -> Summary {
-    let (next, summary) = (AtomicU64::new(seeds.start), Mutex::new(Summary::default()));
+pub fn run_seeds(seeds: impl Iterator<Item = u64> + Send, threads: usize) -> Summary {
+    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
     let work = || {
-        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
-        {
+        let next = || seeds.lock().expect("nothing panics under the lock").next();
+        while let Some(seed) = next() {
             let outcome = try_seed(seed);
             let mut summary = summary.lock().expect("nothing panics under the lock");
             summary.failures.extend(outcome.err().map(|story| (seed, story)));

@@ -1,12 +1,16 @@
 //! Random runs. To run more, or others: `cargo run -p deputy-sim -- --first 2000 --count 100000`.
 
-use deputy_proto::probe::{self, Bug};
-use deputy_sim::{Promise, run_seed, run_seeds, try_seed};
+use deputy_proto::probe::{self, Bug, Defence};
+use deputy_sim::{Promise, has_mounts, run_seed, run_seeds, try_seed};
+
+fn seeds(with_mounts: bool) -> impl Iterator<Item = u64> {
+    (0..u64::MAX).filter(move |&seed| has_mounts(seed) == with_mounts)
+}
 
 #[test]
 fn two_thousand_seeds_break_no_promise() {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
-    let summary = run_seeds(0..2000, threads);
+    let summary = run_seeds(seeds(false).take(2000).chain(seeds(true).take(300)), threads);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 }
 
@@ -22,7 +26,7 @@ fn a_seed_replays_exactly() {
 fn assert_caught(bug: Bug, promise: Promise) {
     probe::plant(Some(bug));
     let is_caught = |seed| try_seed(seed).is_err_and(|story| story.starts_with(&format!("{promise:?}:")));
-    assert!((0..2000).any(is_caught), "no seed caught {bug:?}");
+    assert!(seeds(false).take(5000).any(is_caught), "no seed caught {bug:?}");
 }
 
 #[test]
@@ -98,4 +102,38 @@ fn a_saved_file_that_waits_for_the_store_is_caught() {
 #[test]
 fn a_replica_that_goes_by_its_own_limits_is_caught() {
     assert_caught(Bug::ApplyOwnLimits, Promise::Tidy);
+}
+
+/// Leaves out each of `defences` in turn. Some seed with mounts must then fail that passes with it.
+fn assert_needed(defences: impl Iterator<Item = Defence>) {
+    for defence in defences.filter(|defence| !NOT_TESTED.contains(defence)) {
+        let fails_with = |bug, seed| {
+            probe::plant(bug);
+            try_seed(seed).is_err_and(|story| story.starts_with("Fresh:") || story.starts_with("Loud:"))
+        };
+        let is_caught = |seed| fails_with(Some(Bug::Without(defence)), seed) && !fails_with(None, seed);
+        assert!(seeds(true).take(10_000).any(is_caught), "no seed needs {defence:?}");
+    }
+}
+
+/// Seeds that need these are too rare for a test, or unknown: see `journal/kernel-model.md`.
+const NOT_TESTED: &[Defence] = &[
+    Defence::NoTimeoutAfterInvalidation,
+    Defence::DistrustUntilOpenReturns,
+    Defence::ListRenamesInProgress,
+    Defence::HoldGetattrOverStaleNames,
+    Defence::NoMoveIntoItself,
+    Defence::AlterMtime,
+    Defence::DistrustPagesAfterSetattr,
+    Defence::NoMoveDuringRename,
+    Defence::LookAgainAfterRename,
+];
+
+#[test]
+fn a_mount_without_any_one_of_its_defences_is_caught() {
+    std::thread::scope(|scope| {
+        for first in 0..4 {
+            scope.spawn(move || assert_needed(Defence::ALL.iter().copied().skip(first).step_by(4)));
+        }
+    });
 }

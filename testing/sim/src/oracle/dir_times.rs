@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use deputy_client::Stat;
-use deputy_proto::{Ino, Name, Target, Timestamp};
+use deputy_proto::{Attr, Ino, Name, Target, Timestamp};
 use rpds::RedBlackTreeMap;
 
 use super::tree::Node;
@@ -27,15 +27,15 @@ pub(crate) fn shows_the_present(stat: &Stat, wall: Timestamp) -> bool {
 }
 
 impl DirTimes {
-    /// Whether `stat` describes one of `states`, which the directory was in during the call.
-    pub(crate) fn fits(&mut self, stat: &Stat, states: &[&Node]) -> bool {
-        let states: Vec<_> = states.iter().filter(|state| state.has(&stat.attr)).collect();
+    /// Whether `attr` describes one of `states`, which the directory was in during the call.
+    pub(crate) fn fits(&mut self, ino: Ino, attr: &Attr, states: &[&Node]) -> bool {
+        let states: Vec<_> = states.iter().filter(|state| state.has(attr)).collect();
         // A program may set the same time as often as it likes.
         if states.iter().any(|state| state.mtime.is_some()) {
             return true;
         }
         let entries = || states.iter().map(|state| state.entries.clone()).collect();
-        let shown = self.shown.entry((stat.ino, stat.attr.mtime)).or_insert_with(entries);
+        let shown = self.shown.entry((ino, attr.mtime)).or_insert_with(entries);
         shown.retain(|entries| states.iter().any(|state| state.entries == *entries));
         !shown.is_empty()
     }

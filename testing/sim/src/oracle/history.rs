@@ -18,7 +18,7 @@ use crate::network::ClientId;
 pub(crate) struct Stamp(pub u64);
 
 /// A place in the history.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Moment(usize);
 
 #[derive(Clone, Debug)]

@@ -124,7 +124,7 @@ impl Oracle {
             Kind::Dir if is_shared && shows_the_present(stat, clock.wall(now)) => {
                 self.dir_times.fits_present(pending.client, stat, &nodes)
             }
-            Kind::Dir => self.dir_times.fits(stat, &nodes),
+            Kind::Dir => self.dir_times.fits(stat.ino, &stat.attr, &nodes),
             _ => nodes.iter().any(|node| node.has(&stat.attr)),
         };
         if !fits {

@@ -13,6 +13,7 @@ mod judge;
 mod locks;
 mod losses;
 mod open_modes;
+mod sightings;
 mod tree;
 mod waits;
 
@@ -26,6 +27,7 @@ use deputy_shard::Shard;
 
 pub(crate) use answers::lists;
 pub(crate) use health::{PATROL, RECALL_TIMEOUT};
+pub(crate) use sightings::{Gap, Sighting, Since};
 pub(crate) use tree::Tree;
 
 use crate::network::ClientId;

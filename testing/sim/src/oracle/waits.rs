@@ -21,7 +21,15 @@ const MARGIN: Duration = secs(1);
 
 fn is_read(call: &Call) -> bool {
     use Call::*;
-    matches!(call, Lookup { .. } | GetAttr { .. } | ReadLink { .. } | List { .. } | Open { .. } | Read { .. })
+    matches!(
+        call,
+        Lookup { .. }
+            | GetAttr { .. }
+            | ReadLink { .. }
+            | List { .. }
+            | Open { mode: deputy_proto::OpenMode { writes: false, .. }, .. }
+            | Read { .. }
+    )
 }
 
 impl Oracle {

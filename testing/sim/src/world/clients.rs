@@ -10,6 +10,7 @@ use deputy_proto::{Ino, MAX_REQUEST_BYTES, Reply, ServerId, ShardId, decode, enc
 
 use super::{ClientEvent, Event, World, trace};
 use crate::cue::Cue;
+use crate::mount::Mount;
 use crate::network::{ClientId, Packet};
 use crate::oracle::broken;
 use crate::process::{Fs, FsResult, Process, Signal, Syscall};
@@ -25,7 +26,9 @@ pub(super) struct Machine {
     /// When the earliest timer on the agenda is due.
     alarm: Option<Time>,
     /// What a front cache has been told of, and so may come to forget.
-    known: Option<Vec<Ino>>,
+    pub known: Option<Vec<Ino>>,
+    /// The kernel in front of it, if its programs use one.
+    pub mount: Option<Rc<Mount>>,
     /// The replies that it fails to act on.
     pub deafness: Option<fn(&Reply) -> bool>,
 }
@@ -66,6 +69,7 @@ impl World {
             callers,
             alarm,
             known,
+            mount: None,
             deafness,
         }));
         id
@@ -154,7 +158,11 @@ impl World {
             ClientEvent::Timer if machine.alarm.take_if(|alarm| *alarm <= now).is_some() => {
                 self.drive(client, |core, now| core.on_timer(now));
             }
-            ClientEvent::Resume { process } => self.resume_process(client, process),
+            ClientEvent::Resume { process } => {
+                self.set_mount_time(client);
+                self.resume_process(client, process);
+                self.obey_mount(client);
+            }
             ClientEvent::Interrupt(id, signal) if self.oracle.interrupt(id, signal) => {
                 trace!(self, "{client:?} {id:?} gets {signal:?}");
                 self.drive(client, |core, now| match signal {
@@ -205,6 +213,10 @@ impl World {
                 return self.call(client, index, caller, call, signal);
             }
             Some(Syscall::Sleep(span)) => span,
+            Some(Syscall::SleepInKernel(span)) => {
+                process.respond(Ok(Done::Unit));
+                return self.agenda.after(span, Event::Kernel(client, index));
+            }
             Some(Syscall::Close(handle)) => {
                 trace!(self, "{client:?} closes {handle:?}");
                 self.oracle.close(self.now(), client, handle);
@@ -231,9 +243,16 @@ impl World {
         if let Some((patience, signal)) = signal {
             self.agenda.after(patience, Event::Client(client, ClientEvent::Interrupt(id, signal)));
         }
-        if let Some(result) = self.drive(client, |core, now| core.call(now, id, caller, call)) {
+        let (result, events) = self.feed(client, |core, now| core.call(now, id, caller, call));
+        // A result that is returned at once was decided before any purge that the call led to.
+        let (purges, others): (Vec<_>, Vec<_>) = events
+            .into_iter()
+            .partition(|event| result.is_some() && matches!(event, deputy_client::Event::Purge { .. }));
+        others.into_iter().for_each(|event| self.obey(client, event));
+        if let Some(result) = result {
             self.finish(client, id, result);
         }
+        purges.into_iter().for_each(|event| self.obey(client, event));
     }
 
     fn finish(&mut self, client: ClientId, id: CallId, mut result: FsResult<Done>) {
@@ -270,7 +289,17 @@ impl World {
     }
 
     /// Gives the core one input, and does what it asks in return.
-    fn drive<T>(&mut self, client: ClientId, input: impl FnOnce(&mut Client, Now) -> T) -> T {
+    pub(super) fn drive<T>(&mut self, client: ClientId, input: impl FnOnce(&mut Client, Now) -> T) -> T {
+        let (output, events) = self.feed(client, input);
+        events.into_iter().for_each(|event| self.obey(client, event));
+        output
+    }
+
+    fn feed<T>(
+        &mut self,
+        client: ClientId,
+        input: impl FnOnce(&mut Client, Now) -> T,
+    ) -> (T, Vec<deputy_client::Event>) {
         let (time, audits_waits) = (self.now(), self.audits_waits);
         let machine = self.machine(client);
         let now = Now { instant: machine.clock.instant(time), wall: machine.clock.wall(time) };
@@ -297,8 +326,7 @@ impl World {
                 self.store.begin_upload(client, *pack, parts);
             }
         }
-        events.into_iter().for_each(|event| self.obey(client, event));
-        output
+        (output, events)
     }
 
     fn obey(&mut self, client: ClientId, event: deputy_client::Event) {
@@ -325,11 +353,18 @@ impl World {
             Purge { id, ino } => {
                 trace!(self, "{client:?} purges {ino}");
                 self.oracle.front(client).begin_purge(id, ino);
+                if let Some(mount) = &self.machine(client).mount {
+                    mount.purge(id, ino);
+                    return self.obey_mount(client);
+                }
                 let is_blocked = self.rng.u32(..100) < self.settings.blocked_purges;
                 let delay = if is_blocked { secs(20) } else { any_span(&mut self.rng, millis(20)) };
                 self.agenda.after(delay, Event::Client(client, ClientEvent::Purged(id)));
             }
-            Evicted { .. } => trace!(self, "{client:?} {event:?}"),
+            Evicted { .. } => {
+                trace!(self, "{client:?} {event:?}");
+                self.machine(client).mount.iter().for_each(|mount| mount.evicted());
+            }
             Losses(_) => {}
             Refused { server, refusal } => broken!(Fair, "server {server} refused {client:?}: {refusal}"),
         }

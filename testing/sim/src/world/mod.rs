@@ -6,6 +6,7 @@
 mod audit;
 mod clients;
 mod faults;
+mod mounts;
 mod servers;
 
 use std::collections::BTreeMap;
@@ -38,6 +39,8 @@ const MAX_EVENTS_PER_PATROL: u64 = 1_000_000;
 enum Event {
     Deliver(PipeId),
     Client(ClientId, ClientEvent),
+    /// Resumes a process on a mount. Its kernel runs on while the client is paused.
+    Kernel(ClientId, usize),
     /// Void if the server has restarted since `life`.
     Replica {
         server: ServerId,
@@ -199,6 +202,9 @@ impl World {
             Event::Deliver(pipe) => self.network.ends(pipe).1,
             Event::Client(client, _) => client.into(),
             Event::Replica { server, .. } => server.into(),
+            Event::Kernel(client, process) => {
+                return self.on_client_event(client, ClientEvent::Resume { process });
+            }
             Event::Patrol => return self.patrol(),
             Event::Collect => return self.collect_somewhere(),
         };
@@ -211,7 +217,7 @@ impl World {
             Event::Replica { server, life, shard, event } => {
                 self.on_replica_event(server, life, shard, event)
             }
-            Event::Patrol | Event::Collect => unreachable!("those belong to no node"),
+            Event::Kernel(..) | Event::Patrol | Event::Collect => unreachable!("those belong to no node"),
         }
     }
 

@@ -1,0 +1,336 @@
+//! The model kernel's system calls on names.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use deputy_client::{FsError, SetAttr};
+use deputy_kernel_cache::FRONT_CACHE;
+use deputy_proto::{Name, Place, probe};
+
+use super::daemon::EntryReply;
+use super::thread::{MAX_PREEMPTION, Thread};
+use super::vfs::{AttrReply, Cause, Dentry, Inode, Update};
+use crate::oracle::{Gap, Sighting};
+use crate::process::FsResult;
+use crate::time::millis;
+
+/// Long enough for an invalidation that is preempted at every step.
+const RETRACTION_TIME: Duration = millis(400);
+
+/// The names that lead from `start` to a directory, and one name in that.
+#[derive(Clone)]
+pub(super) struct Path {
+    pub start: Rc<Dentry>,
+    pub dirs: Vec<Name>,
+    pub name: Name,
+}
+
+/// How a name is looked up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lookup {
+    Walking,
+    /// The caller has locked the directory.
+    Locked,
+    /// The same, in order to make or replace the name. The kernel trusts no dentry for that.
+    Target,
+}
+
+impl Thread {
+    pub(super) async fn stat(&mut self, inode: &Inode) -> FsResult<()> {
+        let is_cached = {
+            let cached = inode.attributes.borrow();
+            cached.until > self.now() && !cached.is_modified
+        };
+        let attr = if is_cached { inode.attr() } else { self.refresh(inode, None).await?.0.attr };
+        let gap = inode.gap(self.now()).filter(|_| is_cached);
+        self.relies_on_but_for(gap, Sighting::Stat(inode.ino, attr));
+        Ok(())
+    }
+
+    pub(super) async fn check_permission(&mut self, inode: &Inode) -> FsResult<()> {
+        let is_cached = inode.attributes.borrow().until > self.now();
+        let update = if is_cached { Update::Cached } else { self.refresh(inode, None).await?.1 };
+        // The kernel goes on with the attributes that it has, even if it has discarded the reply that it asked for.
+        let gap = (update == Update::Discarded(Cause::Thread))
+            .then_some(Gap::Permissions)
+            .or(inode.gap(self.now()));
+        self.relies_on_but_for(gap, Sighting::Permissions(inode.ino, inode.attr()));
+        Ok(())
+    }
+
+    pub(super) async fn refresh(
+        &mut self,
+        inode: &Inode,
+        handle: Option<deputy_client::Handle>,
+    ) -> FsResult<(AttrReply, Update)> {
+        let sent = self.mount.vfs.attr_version();
+        let reply = self.fuse_getattr(inode.node, handle).await?;
+        Ok((reply, self.cache_attributes(inode, &reply, sent).await))
+    }
+
+    pub(super) async fn cache_attributes(&mut self, inode: &Inode, reply: &AttrReply, sent: u64) -> Update {
+        let update = self.mount.vfs.update(self.now(), inode, reply, sent);
+        if !matches!(update, Update::Discarded(_)) {
+            self.note_if_late(inode);
+        }
+        match update {
+            Update::CachedOverOldPage
+                if inode.page.borrow().is_some() || inode.page_lock.try_exclusive().is_none() =>
+            {
+                self.drop_page(inode).await;
+            }
+            Update::Discarded(Cause::Purge) => probe::reached("mount: an invalidation overtook a reply"),
+            _ => {}
+        }
+        update
+    }
+
+    /// The daemon takes a late reply back, but can't before this thread has cached it.
+    fn note_if_late(&self, inode: &Inode) {
+        if self.was_answered_late {
+            inode.attributes.borrow_mut().gap = Some((Gap::LateReply, self.now() + RETRACTION_TIME));
+        }
+    }
+
+    /// The directory that holds the last name of `path`.
+    pub(super) async fn walk(&mut self, path: &Path) -> FsResult<Rc<Dentry>> {
+        let mut dir = Rc::clone(&path.start);
+        for name in &path.dirs {
+            self.check_permission(dir.inode()).await?;
+            dir = self.find(&dir, name, Lookup::Walking).await?;
+        }
+        self.check_permission(dir.inode()).await?;
+        Ok(dir)
+    }
+
+    pub(super) async fn resolve(&mut self, path: &Path) -> FsResult<Rc<Dentry>> {
+        let dir = self.walk(path).await?;
+        self.find(&dir, &path.name, Lookup::Walking).await
+    }
+
+    /// A positive dentry.
+    async fn find(&mut self, dir: &Rc<Dentry>, name: &Name, how: Lookup) -> FsResult<Rc<Dentry>> {
+        Some(self.lookup(dir, name, how).await?)
+            .filter(|dentry| dentry.inode.is_some())
+            .ok_or(FsError::NotFound)
+    }
+
+    pub(super) async fn lookup(
+        &mut self,
+        dir: &Rc<Dentry>,
+        name: &Name,
+        how: Lookup,
+    ) -> FsResult<Rc<Dentry>> {
+        if self.rng.u8(..4) == 0 {
+            self.preempt().await;
+        }
+        let dentry = self.lookup_dentry(dir, name, how).await?;
+        let place = Place { dir: dir.inode().ino, name: name.clone() };
+        self.relies_on(Sighting::Entry(place, dentry.inode.as_ref().map(|inode| inode.ino)));
+        Ok(dentry)
+    }
+
+    async fn lookup_dentry(&mut self, dir: &Rc<Dentry>, name: &Name, how: Lookup) -> FsResult<Rc<Dentry>> {
+        let (vfs, key) = (&Rc::clone(&self.mount).vfs, dir.child_key(name));
+        let mut shared_lock = None;
+        loop {
+            if let Some(dentry) = vfs.dentry(&key) {
+                if self.revalidate(&dentry, how).await {
+                    return Ok(dentry);
+                }
+                vfs.unlink(&dentry);
+            } else if how == Lookup::Walking && shared_lock.is_none() {
+                shared_lock = Some(self.wait_for(|| dir.inode().lock.try_shared()).await);
+            } else if dir.inode().is_dead.get() {
+                return Err(FsError::NotFound);
+            } else if vfs.in_lookup.borrow_mut().insert(key.clone()) {
+                break;
+            } else {
+                self.wait_for(|| (!vfs.in_lookup.borrow().contains(&key)).then_some(())).await;
+            }
+        }
+        let sent = vfs.attr_version();
+        let dentry = match self.fuse_lookup(&key).await {
+            Ok(reply) => self.instantiate(dir, name, &reply, sent).await,
+            Err(error) => Err(error),
+        };
+        vfs.in_lookup.borrow_mut().remove(&key);
+        dentry
+    }
+
+    /// It takes no lock.
+    async fn revalidate(&mut self, dentry: &Dentry, how: Lookup) -> bool {
+        if dentry.until.get() > self.now() && !self.is_retrying && how != Lookup::Target {
+            probe::reached("mount: used a cached dentry");
+            return true;
+        }
+        let (vfs, Some(inode)) = (&Rc::clone(&self.mount).vfs, &dentry.inode) else { return false };
+        let sent = vfs.attr_version();
+        let key = dentry.key();
+        let Ok(EntryReply { found: Some(found), timeout }) = self.fuse_lookup(&key).await else {
+            return false;
+        };
+        if found.node != inode.node {
+            vfs.forget(found.node);
+            self.unplaced = Some(found.node);
+            return false;
+        }
+        // A rename may have moved it meanwhile.
+        self.unplaced = (dentry.key() != key).then_some(found.node);
+        dentry.until.set(self.now() + timeout);
+        self.cache_attributes(&vfs.get_inode(&found), &found, sent).await;
+        true
+    }
+
+    /// Caches an entry. A directory that the kernel has elsewhere is moved here, if it can be.
+    pub(super) async fn instantiate(
+        &mut self,
+        dir: &Rc<Dentry>,
+        name: &Name,
+        reply: &EntryReply,
+        sent: u64,
+    ) -> FsResult<Rc<Dentry>> {
+        let vfs = &Rc::clone(&self.mount).vfs;
+        let inode = reply.found.map(|found| vfs.get_inode(&found));
+        let dentry = match inode.as_ref().and_then(|inode| inode.dentry.borrow().upgrade()) {
+            Some(elsewhere) => self.check_move(&elsewhere, dir, sent).map(|()| elsewhere),
+            None => Ok(Rc::new(Dentry {
+                place: None.into(),
+                inode: inode.clone(),
+                until: Cell::default(),
+                placed: Cell::default(),
+            })),
+        };
+        if let Ok(dentry) = &dentry {
+            inode
+                .iter()
+                .filter(|inode| inode.is_dir())
+                .for_each(|inode| drop(inode.dentry.replace(Rc::downgrade(dentry))));
+            dentry.until.set(self.now() + reply.timeout);
+            vfs.link(dentry, dir, name);
+        }
+        if let (Some(inode), Some(found)) = (&inode, &reply.found) {
+            self.cache_attributes(inode, found, sent).await;
+        }
+        dentry
+    }
+
+    fn check_move(&mut self, moved: &Rc<Dentry>, to: &Rc<Dentry>, sent: u64) -> FsResult<()> {
+        let from = moved.parent().expect("no lookup finds the root");
+        if to.is_within(moved) {
+            self.relies_on_but_for(to.has_moved_since(sent).then_some(Gap::Move), Sighting::Eloop);
+            return Err(FsError::Invalid);
+        }
+        if Rc::ptr_eq(&from, to) {
+            return Ok(());
+        }
+        if self.mount.vfs.rename_lock.try_exclusive().is_some() && from.inode().lock.try_shared().is_some() {
+            // This reply may be older than the one that put it there.
+            self.mount
+                .misplaced
+                .borrow_mut()
+                .extend((moved.placed.get() > sent).then_some(moved.inode().node));
+            probe::reached("mount: followed another's move of a directory");
+            return Ok(());
+        }
+        probe::reached("mount: could not follow another's move of a directory");
+        let node = moved.inode().node;
+        self.unplaced = Some(node);
+        let is_contended = self.mount.entries_sent.borrow().get(&node).is_some_and(|threads| {
+            threads.iter().any(|(&other, &at)| other != self.id && at + MAX_PREEMPTION >= self.began)
+        });
+        self.has_lost_a_move |=
+            is_contended || moved.placed.get() > sent || self.mount.misplaced.borrow().contains(&node);
+        if self.is_retrying {
+            self.relies_on_but_for(self.has_lost_a_move.then_some(Gap::Move), Sighting::SecondEstale);
+        }
+        Err(FsError::Stale)
+    }
+
+    pub(super) async fn set_attr(&mut self, inode: &Inode, set: SetAttr) -> FsResult<()> {
+        let (vfs, _lock) = (&Rc::clone(&self.mount).vfs, self.lock(&inode.lock).await);
+        inode.attributes.borrow_mut().is_size_unstable = set.size.is_some();
+        let sent = vfs.attr_version();
+        let reply = self.fuse_setattr(inode.node, set).await;
+        let (old_size, now) = (inode.attr().size, self.now());
+        if let Ok(reply) = &reply {
+            // Nothing makes the kernel discard this reply, not even a newer one.
+            let is_overtaken = inode.attributes.borrow().thread_version > sent;
+            let gap = is_overtaken.then_some((Gap::ReadAfterSetattr, now + FRONT_CACHE));
+            vfs.modify(inode, |it| {
+                (it.attr, it.until, it.is_modified, it.gap) = (reply.attr, now + reply.timeout, false, gap)
+            });
+            self.note_if_late(inode);
+        }
+        if inode.attr().size != old_size {
+            self.drop_page(inode).await;
+        }
+        inode.attributes.borrow_mut().is_size_unstable = false;
+        reply.map(drop)
+    }
+
+    pub(super) async fn mkdir(&mut self, path: &Path) -> FsResult<()> {
+        let dir = self.walk(path).await?;
+        let _lock = self.lock(&dir.inode().lock).await;
+        if self.lookup(&dir, &path.name, Lookup::Target).await?.inode.is_some() {
+            return Err(FsError::Exists);
+        }
+        let reply = self.fuse_mkdir(dir.child_key(&path.name)).await?;
+        self.mount.vfs.entries_changed(dir.inode());
+        self.instantiate(&dir, &path.name, &reply, u64::MAX).await.map(drop)
+    }
+
+    /// `unlink` or `rmdir`.
+    pub(super) async fn remove(&mut self, path: &Path) -> FsResult<()> {
+        let dir = self.walk(path).await?;
+        let _lock = self.lock(&dir.inode().lock).await;
+        let victim = self.find(&dir, &path.name, Lookup::Locked).await?;
+        let _victim_lock = self.lock(&victim.inode().lock).await;
+        self.fuse_remove(&dir.child_key(&path.name), victim.inode().is_dir()).await?;
+        self.mount.vfs.entries_changed(dir.inode());
+        self.removed(&victim);
+        Ok(())
+    }
+
+    fn removed(&self, victim: &Rc<Dentry>) {
+        let Some(inode) = &victim.inode else { return };
+        self.mount.vfs.modify(inode, |cached| cached.is_modified = true);
+        inode.is_dead.set(inode.is_dir());
+        self.mount.vfs.unlink(victim);
+    }
+
+    pub(super) async fn rename_path(&mut self, from: &Path, to: &Path) -> FsResult<()> {
+        let (vfs, old_dir, new_dir) =
+            (&Rc::clone(&self.mount).vfs, self.walk(from).await?, self.walk(to).await?);
+        let mut locks = Vec::new();
+        if Rc::ptr_eq(&old_dir, &new_dir) {
+            locks.push(self.lock(&old_dir.inode().lock).await);
+        } else {
+            locks.push(self.lock(&vfs.rename_lock).await);
+            let lock_both =
+                || Some([old_dir.inode().lock.try_exclusive()?, new_dir.inode().lock.try_exclusive()?]);
+            locks.extend(self.wait_for(lock_both).await);
+        }
+        let source = self.find(&old_dir, &from.name, Lookup::Locked).await?;
+        let target = self.lookup(&new_dir, &to.name, Lookup::Target).await?;
+        if new_dir.is_within(&source) || old_dir.is_within(&target) {
+            return Err(FsError::Invalid);
+        }
+        if target.inode.as_ref().is_some_and(|inode| Rc::ptr_eq(inode, source.inode())) {
+            return Ok(());
+        }
+        if let Some(replaced) = &target.inode {
+            locks.push(self.lock(&replaced.lock).await);
+        }
+        if source.inode().is_dir() && !Rc::ptr_eq(&old_dir, &new_dir) {
+            self.check_permission(source.inode()).await?;
+        }
+        self.fuse_rename(old_dir.child_key(&from.name), new_dir.child_key(&to.name)).await?;
+        [&old_dir, &new_dir].into_iter().for_each(|dir| vfs.entries_changed(dir.inode()));
+        self.removed(&target);
+        // With the time that it has left.
+        vfs.link(&source, &new_dir, &to.name);
+        Ok(())
+    }
+}
