@@ -50,6 +50,10 @@ Now the client keeps an unlock until it can overtake nothing on any shard, and a
 Holding back the answer only for a waiting *unlock* would have missed the commonest case, a holder that is stuck in `fsync` before it unlocks. The price: a mount that alone lacks the
 store is evicted if any of its locks is wanted, even one under which it wrote nothing.
 
+Waiting for another shard brought the same question again: is that shard down, or is the holder cut off from it? A lock can't be handed over in doubt as a transaction's rights are, so this does take a probe between
+shards. They already tell each other of stalled recalls, so it is one note in return (`shard/src/leader/peer_watch.rs`). On paper there was also an unlock that names its batches, for the next holder to wait on. It would
+evict nobody needlessly, but puts new state in the log that somebody has to collect.
+
 ## One timeout for the whole call
 
 Deadlines are in the log now. That leaves two holders that fail in turn: the second has just renewed, and its lease has 4.5 s to run.
@@ -87,6 +91,8 @@ holder dies, since leases last half a second at the end. A mount whose round tri
 - That all waiting should carry over from call to call, as a path is walked. A nonstop lister of a busy directory would then soon have no time left, and fence any writer that paused. Only a wait that ended
   in a failure carries over.
 - That waits for live holders need not be counted at all. In one seed a rename held a reader for 1.6 s, its mount died, and the total was 6.1 s. They count within a call now, and a reader is held half a second at most.
+- That the rest of the walk is quick. Two mounts lost the store, and a reader took 9.6 s: the second one narrowed its right after half a second, and by then the first wait was forgotten. It is now carried
+  for up to 2 s. And an upload counted as under way for a whole second, which put one seed over 6 s. That is half a second now, if the leader's own writes are quick.
 - That narrowing is invisible. The holder had shown an mtime that the shard had not seen, another client with a slower clock changed a name, and the merged time was the old one. `Narrow` carries the time.
 - That silence is the holder's fault. In one seed the leader became unreachable just as a call ran short of time, and it fenced a healthy client. It now fences only while it hears others.
 - That one good write shows the store to be up. It may have come back a moment ago, with the holder's next try still to come. It takes two.

@@ -109,6 +109,8 @@ pub enum Progress {
     Answering,
     /// An acknowledgement has to follow a batch whose pack has been on its way to the object store for `age`.
     Uploading { age: Duration, bytes: u32 },
+    /// An inquiry that came `age` ago waits for a sign of life from another `shard`, which has work to save.
+    AwaitingShard { shard: ShardId, age: Duration },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -287,4 +289,6 @@ pub enum Note {
     Unforwarded { dir: Ino },
     /// A recall is stalled, and the shard will give up on its holder `within` this long. Leases should end by then.
     Stalled { within: Duration },
+    /// The answer to that, from a shard that can commit.
+    Serving,
 }

@@ -108,7 +108,7 @@ pub struct Recall {
 }
 
 /// Asks a session to show that it is alive, since somebody is waiting for its lock or its transaction. It is answered
-/// like a recall: for a lock, once the uploads that were under way have ended.
+/// like a recall: for a lock, once the client has shown that it can save its work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inquiry {
     pub id: RecallId,

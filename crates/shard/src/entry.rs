@@ -124,8 +124,8 @@ pub(crate) enum Command {
         session: SessionId,
         reason: EvictionReason,
     },
-    /// The session is waiting for the object store, which may be down. A new leader must hear it before judging it.
-    AwaitsStore {
+    /// The session is waiting for the object store or another shard, which may be down. A new leader must hear it before judging it.
+    AwaitsOutage {
         session: SessionId,
     },
     /// The session is waiting for the object store, which is down. Nobody waits for the `abandoned` recalls any more.

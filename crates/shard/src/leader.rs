@@ -17,6 +17,7 @@ mod clients;
 mod horizon;
 mod intake;
 mod lease;
+mod peer_watch;
 mod pipeline;
 mod policy;
 mod queues;
@@ -97,7 +98,7 @@ impl Leader {
             clients: Clients::inherit(leases, headroom),
             audience: Audience::new(now, &config),
             arbiter,
-            watchdog: Watchdog::new(config, start),
+            watchdog: Watchdog::new(config, state.tree().shard(), start),
             intake,
             pipeline: Pipeline::default(),
             horizon: Horizon::inherit(state.tree().shard(), start, longest, state.lease_limit()),
@@ -248,6 +249,7 @@ impl Leader {
     pub(crate) fn on_note(&mut self, from: ShardId, note: Note) {
         match note {
             Note::Stalled { within } => self.horizon.on_stall(from, self.clock.now(), within),
+            Note::Serving => self.watchdog.on_peer_serving(from, self.clock.now()),
             _ if self.intake.is_full() => {}
             _ => self.intake.push(Command::Note { from, note }),
         }
@@ -297,7 +299,10 @@ impl Leader {
         out.extend(others.map(|to| Output::Note { to, note: Note::Stalled { within } }));
     }
 
+    /// This goes by the lease clock, so a shard that can't commit is silent.
     fn repeat_notes(&self, state: &State, out: &mut VecDeque<Output>) {
+        let stalled = self.horizon.stalled_shards().filter(|&shard| shard != state.tree().shard());
+        out.extend(stalled.map(|to| Output::Note { to, note: Note::Serving }));
         for to in (0..self.config.shards).map(ShardId) {
             let doubts = state
                 .txns()

@@ -297,9 +297,9 @@ impl State {
                 });
             }
             Command::Evict { session, reason } => self.evict(session, reason, events),
-            Command::AwaitsStore { session } => self.recalls.note_awaits_store(session),
+            Command::AwaitsOutage { session } => self.recalls.note_awaits_outage(session),
             Command::Extend { session, deadline, abandoned } => {
-                probe::reached("extended a recall while the store was down");
+                probe::reached("extended a recall through an outage");
                 self.recalls.extend(session, self.time, deadline);
                 events.push(|| Event::Extended { session, deadline });
                 abandoned.into_iter().for_each(|id| self.void_recall(session, id, events));

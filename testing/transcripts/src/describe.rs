@@ -73,6 +73,7 @@ impl Paths {
                     Progress::Done => "renew".to_owned(),
                     Progress::Answering => "renew, still answering a recall".to_owned(),
                     Progress::Uploading { age, .. } => format!("renew, uploading for {}", span(*age)),
+                    Progress::AwaitingShard { shard, .. } => format!("renew, waiting for shard{shard}"),
                 };
                 return (Detail::Renewals, text);
             }
@@ -223,6 +224,7 @@ impl Paths {
             Note::Decided { committed, .. } => format!("decided: {}", fate(committed)),
             Note::Finished { .. } => "finished".to_owned(),
             Note::Stalled { .. } => "a recall is stalled".to_owned(),
+            Note::Serving => "serving".to_owned(),
             Note::InDoubt { .. } => "in doubt".to_owned(),
             Note::Removed { dir } => format!("{} is removed", self.path(dir)),
             Note::Unforwarded { dir } => format!("no longer forwarding {}", self.path(dir)),

@@ -11,6 +11,7 @@
 //! each recall through these steps.
 
 mod give_up;
+mod inquiry;
 mod narrow;
 mod open;
 mod responder;

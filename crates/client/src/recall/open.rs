@@ -2,6 +2,7 @@
 
 use deputy_proto::{Ino, Inquiry, Instant, Name, Progress, Recall, RecallKind, Seq, ShardId};
 
+use super::inquiry::OpenInquiry;
 use crate::cache::Node;
 use crate::runtime::{Runtime, Wait};
 use crate::session::Sessions;
@@ -12,12 +13,6 @@ pub(crate) struct Recalls {
     /// Oldest first, and each once, though a shard repeats them after a reconnect.
     pub(super) open: Vec<OpenRecall>,
     pub(super) inquiries: Vec<OpenInquiry>,
-}
-
-pub(super) struct OpenInquiry {
-    pub(super) shard: ShardId,
-    pub(super) inquiry: Inquiry,
-    pub(super) since: Instant,
 }
 
 pub(super) struct OpenRecall {
@@ -78,12 +73,12 @@ impl Recalls {
     pub(crate) fn progress(&self, shard: ShardId, sessions: &Sessions, now: Instant) -> Progress {
         let (stream, open) =
             (sessions[shard].stream(), || self.open.iter().filter(|open| open.shard == shard));
-        // An inquiry stays open only for an upload, which may be in any stream.
-        let has_inquiry = self.inquiries.iter().any(|open| open.shard == shard);
-        let for_recall = stream.oldest_upload().filter(|_| open().any(|open| open.awaits_upload));
-        if let Some(upload) = for_recall.or_else(|| has_inquiry.then(|| sessions.oldest_upload())?) {
-            Progress::Uploading { age: now.since(upload.began), bytes: upload.bytes }
-        } else if has_inquiry || open().next().is_some() || stream.has_unsaved_recall_ack() {
+        let mut inquiries = self.inquiries.iter().filter(|open| open.shard == shard);
+        if let Some(upload) = stream.oldest_upload().filter(|_| open().any(|open| open.awaits_upload)) {
+            upload.progress(now)
+        } else if let Some(holdup) = inquiries.find_map(|open| open.holdup(sessions, now)) {
+            holdup
+        } else if open().next().is_some() || stream.has_unsaved_recall_ack() {
             Progress::Answering
         } else {
             Progress::Done

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Ino, Instant, Recall, RecallKind, Record, Seq, ShardId, Span};
+use deputy_proto::{Ino, Instant, Progress, Recall, RecallKind, Record, Seq, ShardId, Span};
 
 use super::give_up::{GiveUp, last_dependent_batch};
+use super::inquiry::OpenInquiry;
 use super::narrow::try_narrowing;
-use super::open::{Flushed, OpenInquiry, OpenRecall, Recalls};
+use super::open::{Flushed, OpenRecall, Recalls};
 use crate::cache::Node;
 use crate::calls::Calls;
 use crate::predict::Prefixes;
@@ -85,18 +86,20 @@ impl<'a> Responder<'a> {
         acknowledged.into_iter().for_each(|shard| self.wb.flush_handback(shard));
     }
 
-    /// Returns false if the acknowledgement must wait for an upload.
-    fn acknowledge_inquiry(&mut self, &OpenInquiry { shard, inquiry, since }: &OpenInquiry) -> bool {
+    /// Returns false if the acknowledgement must wait.
+    fn acknowledge_inquiry(&mut self, open: &OpenInquiry) -> bool {
+        let OpenInquiry { shard, inquiry, since } = *open;
         let has_unready_commit =
             |txn: &Txn| matches!(txn.phase(), Phase::Committing(seq) if !self.wb.stream(shard).is_ready(seq));
-        let must_wait = match inquiry.txn {
-            // The acknowledgement must not overtake the commit that the shard asks about.
-            Some(number) => self.txns.iter().any(|txn| txn.id().number == number && has_unready_commit(txn)),
-            // A lock is wanted. It can't move before what was written under it is saved, so a holder that
-            // can't upload is no better than a dead one.
-            None => self.wb.sessions.oldest_upload().is_some_and(|upload| upload.began <= since),
-        };
-        if must_wait {
+        // The acknowledgement must not overtake the commit that the shard asks about.
+        let may_overtake =
+            |number| !self.txns.iter().any(|txn| txn.id().number == number && has_unready_commit(txn));
+        if !inquiry.txn.is_some_and(may_overtake)
+            && let Some(holdup) = open.holdup(self.wb.sessions, self.wb.rt.now())
+        {
+            if let Progress::AwaitingShard { shard, .. } = holdup {
+                self.wb.sessions[shard].renew_soon(self.wb.rt, since);
+            }
             self.wb.sessions[shard].renew_soon(self.wb.rt, since);
             return false;
         }

@@ -10,14 +10,17 @@ use crate::runtime::{Runtime, Ticket, Wait};
 /// The kernel resolves a path with one call for each name. A query that comes this soon after a wait for a failed
 /// holder may belong to the same system call, so it gets only the rest of the recall timeout.
 const PATH_WALK_GAP: Duration = Duration::from_millis(250);
+/// The walk may meet slow holders next, and those waits are no gap. But it is taken to be over after this long.
+const MAX_PATH_WALK: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Queries {
     /// Each was sent on a link that is still attached.
     open: BTreeMap<QueryId, OpenQuery>,
     last_id: QueryId,
-    /// The latest wait for a holder that failed: how long it was, and when it ended.
+    /// The latest wait for a holder that failed, with those that went on from it: how long it was, and when it ended.
     last_failure_wait: (Duration, Instant),
+    last_failure_at: Instant,
 }
 
 pub(crate) struct OpenQuery {
@@ -52,6 +55,12 @@ impl Queries {
         let query = self.open.remove(&id)?;
         rt.waiters_mut().wake(Wait::Answer(id));
         if waited.met_failure {
+            self.last_failure_at = rt.now();
+        }
+        let goes_on = !self.last_failure_wait.0.is_zero()
+            && waited.time >= self.last_failure_wait.0 + PATH_WALK_GAP / 2
+            && rt.now().since(self.last_failure_at) < MAX_PATH_WALK;
+        if waited.met_failure || goes_on {
             self.last_failure_wait = (waited.time, rt.now());
             // Calls that are waiting for other answers inherit that time too.
             rt.waiters_mut().wake_all();

@@ -113,6 +113,11 @@ impl Session {
         self.lease.expires_at()
     }
 
+    /// Whether the shard has answered a renewal that was sent from `time` on.
+    pub(crate) fn was_confirmed_since(&self, time: Instant) -> bool {
+        self.lease.was_confirmed_since(time)
+    }
+
     pub(crate) fn ensure_lease(&self, now: Instant) -> OpResult<()> {
         if now < self.lease.expires_at() { Ok(()) } else { Err(Wait::Lease(self.shard).into()) }
     }

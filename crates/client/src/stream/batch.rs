@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use deputy_proto::{
-    Change, Edits, Ino, Instant, MAX_NAME_BYTES, MAX_REQUEST_BYTES, Record, Settings, Span, decode,
+    Change, Edits, Ino, Instant, MAX_NAME_BYTES, MAX_REQUEST_BYTES, Progress, Record, Settings, Span, decode,
     encode_into,
 };
 
@@ -73,6 +73,12 @@ pub(super) struct SealedBatch {
 pub(crate) struct Upload {
     pub(crate) bytes: u32,
     pub(crate) began: Instant,
+}
+
+impl Upload {
+    pub(crate) fn progress(self, now: Instant) -> Progress {
+        Progress::Uploading { age: now.since(self.began), bytes: self.bytes }
+    }
 }
 
 impl OpenBatch {

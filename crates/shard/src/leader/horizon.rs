@@ -57,6 +57,10 @@ impl Horizon {
         !self.stalls.is_empty() || self.limit().is_some()
     }
 
+    pub(super) fn stalled_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.stalls.keys().copied()
+    }
+
     pub(super) fn on_stall(&mut self, shard: ShardId, now: Instant, within: Duration) {
         self.stalls.insert(shard, Stall { due: now + within, heard_at: now });
     }

@@ -74,6 +74,11 @@ impl StoreWatch {
         }
     }
 
+    /// For how long an upload counts as under way whatever the store's health. A quick store makes that shorter.
+    pub(crate) fn allowance(&self, now: Instant) -> Duration {
+        self.latest_at(now).map_or(SLOW_WRITE, |test| (2 * test.took).clamp(SLOW_WRITE / 2, SLOW_WRITE))
+    }
+
     fn latest_at(&self, time: Instant) -> Option<Test> {
         self.latest.filter(|test| time.since(test.ended) < BELIEVED_FOR)
     }

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Instant, Progress, SessionId};
+use deputy_proto::{Instant, Progress, SessionId, ShardId};
 use rustc_hash::FxHashMap;
 
 use super::intake::Intake;
 use super::lease::{Lease, least_patience};
+use super::peer_watch::PeerWatch;
 use super::recalls::{Deadlines, Recalls};
 use super::store_watch::{SLOW_WRITE, StoreHealth, StoreWatch};
 use crate::config::Config;
@@ -26,13 +27,15 @@ pub(super) struct Watchdog {
     /// When any client last renewed.
     reached_at: Instant,
     store: StoreWatch,
+    peers: PeerWatch,
     /// Sessions that something has just been done about, and when.
     recent: FxHashMap<SessionId, Instant>,
 }
 
 impl Watchdog {
-    pub(super) fn new(config: Config, now: Instant) -> Watchdog {
+    pub(super) fn new(config: Config, shard: ShardId, now: Instant) -> Watchdog {
         Watchdog {
+            peers: PeerWatch::new(shard, config.shards, now),
             config,
             leading_since: now,
             reached_at: now,
@@ -41,7 +44,7 @@ impl Watchdog {
         }
     }
 
-    /// Returns how much more time to give the session's recalls, if it is waiting for a store that is down or slow.
+    /// Returns how much more time to give the session's recalls, if what it is waiting for is down or slow.
     pub(super) fn on_renewal(
         &mut self,
         now: Instant,
@@ -49,11 +52,16 @@ impl Watchdog {
         progress: Progress,
     ) -> Option<Duration> {
         self.reached_at = now;
-        let Progress::Uploading { age, .. } = progress else { return None };
-        let more = match self.store.health(now, age) {
-            StoreHealth::Down => self.config.recall_timeout,
-            StoreHealth::Slow => self.config.recall_timeout / 5,
-            StoreHealth::Up | StoreHealth::Unknown => return None,
+        let more = match progress {
+            Progress::Uploading { age, .. } => match self.store.health(now, age) {
+                StoreHealth::Down => self.config.recall_timeout,
+                StoreHealth::Slow => self.config.recall_timeout / 5,
+                StoreHealth::Up | StoreHealth::Unknown => return None,
+            },
+            Progress::AwaitingShard { shard, age } if self.peers.is_down(shard, now, age) => {
+                self.config.recall_timeout
+            }
+            _ => return None,
         };
         self.is_due(now, session).then_some(more)
     }
@@ -64,6 +72,10 @@ impl Watchdog {
 
     pub(super) fn on_store_tested(&mut self, now: Instant, has_succeeded: bool) {
         self.store.on_tested(now, has_succeeded);
+    }
+
+    pub(super) fn on_peer_serving(&mut self, shard: ShardId, now: Instant) {
+        self.peers.on_serving(shard, now);
     }
 
     /// Says yes only every so often for one session.
@@ -114,10 +126,10 @@ impl Watchdog {
         intake: &mut Intake,
         out: &mut VecDeque<Output>,
     ) -> bool {
-        let is_logged = state.recalls().to(session).any(|(_, recall)| recall.awaits_store);
+        let is_logged = state.recalls().to(session).any(|(_, recall)| recall.awaits_outage);
         if self.may_await_outage(now, lease, out) {
             if !is_logged && self.is_due(now, session) {
-                intake.push(Command::AwaitsStore { session });
+                intake.push(Command::AwaitsOutage { session });
             }
             return true;
         }
@@ -126,12 +138,15 @@ impl Watchdog {
             || intake.has_bulk_from(session) && now < deadlines.latest + self.config.recall_timeout
     }
 
-    /// Whether the holder is waiting for a store that is not known to be up. This has the store tested.
+    /// Whether the holder is waiting for a store or a shard that is not known to be up. This has the store tested.
     fn may_await_outage(&mut self, now: Instant, lease: &Lease, out: &mut VecDeque<Output>) -> bool {
         match lease.progress_within(now, self.config.recall_timeout / 4) {
             Some(Progress::Uploading { age, bytes }) if age >= SLOW_WRITE / 2 => {
                 out.extend(self.store.begin_test(now).then_some(Output::TestStore { bytes }));
                 self.store.health(now, age) != StoreHealth::Up
+            }
+            Some(Progress::AwaitingShard { shard, age }) if age >= SLOW_WRITE / 2 => {
+                self.peers.may_be_down(shard, now)
             }
             _ => false,
         }
@@ -140,7 +155,8 @@ impl Watchdog {
     fn is_at_work(&self, now: Instant, lease: &Lease) -> bool {
         match lease.progress_within(now, least_patience(self.config.recall_timeout)) {
             Some(Progress::Answering) => true,
-            Some(Progress::Uploading { age, .. }) => age < SLOW_WRITE,
+            Some(Progress::Uploading { age, .. }) => age < self.store.allowance(now),
+            Some(Progress::AwaitingShard { age, .. }) => age < SLOW_WRITE,
             Some(Progress::Done) | None => false,
         }
     }

@@ -21,8 +21,8 @@ pub(crate) struct OpenRecall {
     /// When its clock last started.
     pub(crate) since: Instant,
     pub(crate) deadline: Instant,
-    /// Whether its holder has said that it is waiting for the object store.
-    pub(crate) awaits_store: bool,
+    /// Whether its holder has said that it is waiting for the object store or another shard.
+    pub(crate) awaits_outage: bool,
 }
 
 impl Recalls {
@@ -51,7 +51,7 @@ impl Recalls {
     pub(super) fn open(&mut self, NewRecall { holder, id, subject, deadline }: NewRecall, now: Instant) {
         self.open.insert(
             (holder, id),
-            OpenRecall { subject, opened: now, since: now, deadline, awaits_store: false },
+            OpenRecall { subject, opened: now, since: now, deadline, awaits_outage: false },
         );
     }
 
@@ -63,8 +63,8 @@ impl Recalls {
         self.open.extract_if(all_to(holder), |_, _| true).for_each(drop);
     }
 
-    pub(super) fn note_awaits_store(&mut self, holder: SessionId) {
-        self.open.range_mut(all_to(holder)).for_each(|(_, recall)| recall.awaits_store = true);
+    pub(super) fn note_awaits_outage(&mut self, holder: SessionId) {
+        self.open.range_mut(all_to(holder)).for_each(|(_, recall)| recall.awaits_outage = true);
     }
 
     pub(super) fn extend(&mut self, holder: SessionId, now: Instant, deadline: Instant) {

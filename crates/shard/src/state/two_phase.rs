@@ -125,7 +125,7 @@ impl State {
                 }
                 Note::Unforwarded { dir }
             }
-            Note::Stalled { .. } => return,
+            Note::Stalled { .. } | Note::Serving => return,
             Note::Unforwarded { dir } => return self.txns.withdraw(from, Note::Removed { dir }),
             Note::Decided { .. } | Note::InDoubt { .. } => return,
         };

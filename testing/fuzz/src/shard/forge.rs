@@ -33,9 +33,10 @@ impl Forge<'_, '_> {
             12 | 13 => Request::Handback(self.handback()?),
             14..=20 => Request::Query { id: QueryId(self.number()?), query: self.query()? },
             21 => {
-                let progress = match self.pick(3)? {
+                let progress = match self.pick(4)? {
                     0 => Progress::Done,
                     1 => Progress::Answering,
+                    3 => Progress::AwaitingShard { shard: ShardId(self.pick(4)? as u16), age: self.span()? },
                     _ => Progress::Uploading { age: self.span()?, bytes: self.number()? as u32 },
                 };
                 Request::Renew { sent: Instant(self.number()?), progress, late: self.flag()? }

@@ -291,10 +291,13 @@ fn wait_for_a_writers_lock(
     (world, a, waiter)
 }
 
+/// Of the store, and of shard 1.
+const OUTAGES: [fn(&mut World, ClientId); 2] =
+    [|world, _| world.set_store_stalled(true), |world, _| (3..6).for_each(|it| world.pause(ServerId(it)))];
+
 #[test]
 fn what_was_written_under_a_lock_on_any_shard_is_saved_before_the_lock_moves() {
-    let store_outage: fn(&mut World, ClientId) = |world, _| world.set_store_stalled(true);
-    let shard_outage: fn(&mut World, ClientId) = |world, _| (3..6).for_each(|it| world.pause(ServerId(it)));
+    let [store_outage, shard_outage] = OUTAGES;
     for (shard, outage) in [(0, store_outage), (1, store_outage), (1, shard_outage)] {
         for then in [Then::Unlock, Then::Close, Then::Downgrade] {
             let (mut world, _, waiter) = wait_for_a_writers_lock(shard, then, outage);
@@ -399,4 +402,48 @@ fn a_close_does_not_succeed_once_another_mount_has_missed_the_file() {
     world.run_for(millis(100));
     readmit(&mut world, b);
     assert_eq!(world.join(closing), LOST);
+}
+
+#[test]
+fn the_lock_of_a_mount_that_alone_cannot_reach_the_other_shard_is_free_on_time() {
+    for then in [Then::Unlock, Then::Close, Then::Downgrade, Then::Sync] {
+        let cut = |world: &mut World, holder| (3..6).for_each(|it| world.cut(holder, ServerId(it)));
+        let (mut world, _, waiter) = wait_for_a_writers_lock(1, then, cut);
+        assert!(world.run_until(millis(5500), |_| waiter.is_done()), "{then:?}");
+        world.heal();
+        assert_eq!(world.join(waiter), Ok(()));
+        world.audit();
+    }
+}
+
+#[test]
+fn new_leaders_evict_no_lock_holder_that_waits_for_an_outage() {
+    for (outage, term) in OUTAGES.into_iter().flat_map(|it| [(it, millis(400)), (it, secs(2))]) {
+        let (mut world, _, waiter) = wait_for_a_writers_lock(1, Then::Unlock, outage);
+        for _ in 0..30 {
+            assert!(!world.run_until(term, |_| waiter.is_done()), "{term:?}");
+            world.rotate_leader(ShardId(0));
+        }
+        world.heal();
+        assert_eq!((world.join(waiter), evictions(&mut world)), (Ok(()), 0));
+        world.audit();
+    }
+}
+
+#[test]
+fn holders_that_lose_the_store_in_turn_share_one_recall_timeout() {
+    let (mut world, a, reader) = cluster();
+    // Its upload begins only when the reader gets to it.
+    let b = world.add_client_with(|config| config.linger = secs(60));
+    let dir = must(&mut world, b, async |fs| {
+        let dir = fs.mkdir("d/e").await?;
+        fs.put("d/e/f", "saved").await.and(fs.syncfs().await).map(|()| dir)
+    });
+    world.run_for(secs(5));
+    [a, b].into_iter().for_each(|holder| world.set_cut_from_store(holder, true));
+    must(&mut world, a, async |fs| fs.put("d/new", "stuck").await.and(fs.chmod("d", 0o700).await));
+    let (began, listing) = (world.now(), world.spawn(reader, async |fs| fs.ls("d/e").await));
+    must(&mut world, b, async move |fs| fs.append(fs.create(place(dir, "new"), true).await?, "stuck").await);
+    assert_eq!(world.join(listing).unwrap(), ["f"]);
+    assert!(world.now() - began < millis(5800), "the reader took {:?}", world.now() - began);
 }
