@@ -148,7 +148,11 @@ impl Cache {
 
     /// Notes that `ino`, if it is cached, has been found under a held name in `dir`.
     pub(crate) fn set_parent(&mut self, rt: &mut Runtime, ino: Ino, dir: Ino) {
-        if self.get_mut(ino).is_some_and(|node| node.parent.replace(dir) != Some(dir)) {
+        let Some(node) = self.get_mut(ino) else { return };
+        let old = node.parent.replace(dir);
+        // Calls that wait to open a file by different names would wake each other for ever.
+        let is_another_name = old.is_some() && !node.is_dir() && node.attr().nlink > 1;
+        if old != Some(dir) && !is_another_name {
             rt.waiters_mut().wake_inode(ino);
         }
     }

@@ -47,3 +47,22 @@ fn a_grant_of_one_name_retries_no_call_on_another() {
     let retries = retries_of(&mut world, b, async move |fs, n| create(fs, format!("{n}")).await);
     assert!(retries <= 3 * CALLS, "{retries} retries");
 }
+
+#[test]
+fn waiting_opens_of_one_file_by_two_names_do_not_wake_each_other_for_ever() {
+    let (mut world, a, b) = cluster();
+    let dirs = must(&mut world, a, async |fs| {
+        let (dir, other) = (fs.stat("d").await?.ino, fs.mkdir("d/e").await?);
+        fs.link("d/old", "d/e/old").await.and(fs.syncfs().await).map(|()| [dir, other])
+    });
+    world.run_for(secs(1));
+    must(&mut world, b, async |fs| fs.cat("d/old").await);
+    must(&mut world, a, async |fs| fs.touch("d/mine").await.and(fs.touch("d/e/mine").await));
+    world.pause(b);
+    let opens = dirs.map(|dir| {
+        let (place, mode) = (deputy_sim::place(dir, "old"), deputy_proto::OpenMode::WRITE);
+        let call = Call::Create { place, perm: 0o666, exclusive: false, truncate: true, mode };
+        world.spawn(a, async move |fs| fs.call(call).await.map(drop))
+    });
+    assert_eq!(opens.map(|open| world.join(open)), [Ok(()); 2]);
+}
