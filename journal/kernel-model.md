@@ -78,5 +78,5 @@ A change to the mount should not make these numbers grow.
 
 The numbers above are from before the client was split into parts and fencing was removed. Then, three of 10,000 seeds with mounts failed,
 outside `kernel-cache`. In one, the client core lost track of a moved name's timeout: the rename was across shards, and one session was
-evicted between its commit and its return. In two, a reader waited more than six seconds. Since then 3,000 seeds have passed, which
-does not show that either is cured.
+evicted between its commit and its return. In two, a reader waited more than six seconds. Since then, two of 8,000 have failed:
+in 28683 a lookup waits too long, and in 20379 a healthy client is evicted. Neither cause is known.
