@@ -121,6 +121,10 @@ impl Agent {
                     self.packs.upload(pack, parts, move || address.post(Stored::Uploaded(pack)));
                     continue;
                 }
+                Event::Expedite { shard, session } => {
+                    self.packs.expedite(shard, session);
+                    continue;
+                }
                 Event::Send { server, shard, request } => Output::Send { server, shard, request },
                 Event::Purge { id, ino } => Output::Notice(Notice::Purge { id, ino }),
                 Event::Evicted { shard, lost_records, paths } => {

@@ -4,18 +4,20 @@
 //! with no lock held; it must not block either. Nothing fails because the store is away or full: it waits.
 //! Callers bound what waits here, by their backlog of unsaved bytes and their calls in progress.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deputy_proto::PackId;
+use deputy_proto::{PackId, Seq, SessionId, ShardId};
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared, try_join_all};
+use futures_util::future::{BoxFuture, Shared, select, try_join_all};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::Store;
 use crate::cache::{Ahead, Cache};
@@ -29,6 +31,8 @@ pub const DEFAULT_CACHE_BYTES: usize = 256 << 20;
 /// Uploads beyond this many wait their turn, and so do fetches.
 const MAX_UPLOADS: usize = 48;
 const MAX_FETCHES: usize = 64;
+/// Those that another client is waiting for have a queue of their own.
+const MAX_URGENT_UPLOADS: usize = 48;
 /// Compacted packs whose headers are remembered.
 const MAX_LAYOUTS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
@@ -70,6 +74,7 @@ impl Packs {
     pub fn new(store: Store, cache_bytes: usize) -> Packs {
         let state = State {
             uploading: FxHashMap::default(),
+            queued: BTreeMap::new(),
             fetching: FxHashMap::default(),
             cache: Cache::new(cache_bytes),
             layouts: LruCache::new(MAX_LAYOUTS),
@@ -79,6 +84,7 @@ impl Packs {
             objects: store.objects.clone(),
             runtime: store.runtime().handle().clone(),
             upload_turns: Semaphore::new(MAX_UPLOADS),
+            urgent_turns: Semaphore::new(MAX_URGENT_UPLOADS),
             fetch_turns: Semaphore::new(MAX_FETCHES),
             outage: Outage::default(),
             state: Mutex::new(state),
@@ -89,11 +95,25 @@ impl Packs {
     /// Stores `parts`, end to end, and calls `done` once they are durable. They can be read at once.
     pub fn upload(&self, pack: PackId, parts: Vec<Bytes>, done: impl FnOnce() + Send + 'static) {
         let (inner, parts) = (self.inner.clone(), Arc::new(Parts::new(parts)));
-        inner.state.lock().uploading.insert(pack, parts.clone());
+        let (is_urgent, mut state) = (Arc::new(Notify::new()), self.inner.state.lock());
+        state.uploading.insert(pack, parts.clone());
+        state.queued.insert(pack, is_urgent.clone());
+        drop(state);
         self.inner.runtime.spawn(async move {
-            inner.upload(pack, parts).await;
+            inner.upload(pack, parts, &is_urgent).await;
             done();
         });
+    }
+
+    /// Lets one session's uploads overtake the others that are waiting their turn.
+    pub fn expedite(&self, shard: ShardId, session: SessionId) {
+        let all = PackId { shard, session, batch: Seq(0) }..=PackId { shard, session, batch: Seq(u64::MAX) };
+        self.inner
+            .state
+            .lock()
+            .queued
+            .extract_if(all, |_, _| true)
+            .for_each(|(_, is_urgent)| is_urgent.notify_one());
     }
 
     /// Calls `done` with exactly `len` bytes from `offset`: before returning, if they are in memory.
@@ -142,6 +162,7 @@ struct Inner {
     objects: Arc<Objects>,
     runtime: Handle,
     upload_turns: Semaphore,
+    urgent_turns: Semaphore,
     fetch_turns: Semaphore,
     outage: Outage,
     state: Mutex<State>,
@@ -149,6 +170,8 @@ struct Inner {
 
 struct State {
     uploading: FxHashMap<PackId, Arc<Parts>>,
+    /// The uploads that are waiting in the ordinary queue, each with the signal that moves it to the urgent one.
+    queued: BTreeMap<PackId, Arc<Notify>>,
     /// An attempt leaves here before anyone learns its result, so whoever tries again starts a new one.
     fetching: FxHashMap<ChunkId, Fetch>,
     cache: Cache,
@@ -162,9 +185,13 @@ struct Fetch {
 }
 
 impl Inner {
-    async fn upload(&self, pack: PackId, parts: Arc<Parts>) {
+    async fn upload(&self, pack: PackId, parts: Arc<Parts>, is_urgent: &Notify) {
         // Encoding makes a copy, so wait for a permit first. That bounds how many packs are in memory twice.
-        let _turn = self.upload_turns.acquire().await;
+        let urgent_turn = is_urgent.notified().then(|()| self.urgent_turns.acquire());
+        let _turn = select(pin!(self.upload_turns.acquire()), pin!(urgent_turn))
+            .map(|either| either.factor_first().0)
+            .await;
+        self.state.lock().queued.remove(&pack);
         let len = u32::try_from(parts.len()).expect("a batch's contents are far below 4 GiB");
         let (layout, seed, mut contents) =
             (Layout::whole(len), self.objects.checksum_seed(pack), parts.reader());

@@ -264,6 +264,7 @@ impl Cluster {
                         Message::Request { from: client, conn, to: shard, request },
                     );
                 }
+                Event::Expedite { .. } => {}
                 Event::Upload { pack, parts } => {
                     self.packs.insert(pack, parts.concat().into());
                     self.send(node, Node::Store, Message::Upload { from: client, pack });

@@ -1,7 +1,7 @@
 //! What the core asks of its surroundings.
 
 use bytes::Bytes;
-use deputy_proto::{Ino, PackId, Refusal, Request, ServerId, ShardId};
+use deputy_proto::{Ino, PackId, Refusal, Request, ServerId, SessionId, ShardId};
 
 use super::args::CallId;
 use super::error::FsError;
@@ -24,6 +24,8 @@ pub enum Event {
     /// Store these bytes, end to end, then call `on_uploaded`. Keep trying until it works, and serve
     /// reads of the pack from memory meanwhile.
     Upload { pack: PackId, parts: Vec<Bytes> },
+    /// Another client is waiting for this session's uploads, so those that are queued should go first.
+    Expedite { shard: ShardId, session: SessionId },
     /// Make the kernel drop the attributes of `ino` and, if it is a directory, every name in it,
     /// present or absent; then call `on_purged`. Calls go on being answered meanwhile, and the core
     /// stops waiting once those answers have expired by themselves, so a purge may block.

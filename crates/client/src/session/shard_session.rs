@@ -168,6 +168,9 @@ impl Session {
     }
 
     fn send_renewal(&mut self, rt: &mut Runtime, progress: Progress) {
+        if let (Progress::Uploading { .. }, Some(session)) = (progress, self.id) {
+            rt.emit(Event::Expedite { shard: self.shard, session });
+        }
         if self.lease.begin_renewal(rt.now()) {
             self.send(rt, Request::Renew { sent: rt.now(), progress, late: self.lease.is_late() });
         } else {

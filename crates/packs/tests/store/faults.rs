@@ -3,6 +3,7 @@
 use deputy_cluster::{Cluster, ClusterId};
 use deputy_packs::format::{Damage, SLOT_BYTES};
 use deputy_packs::{DEFAULT_CACHE_BYTES, Depth, Fault, Packs, ReadError, Store, Sweeper};
+use deputy_proto::{PackId, ShardId};
 
 use crate::site::{MIB, SHARD, Shard, Site, eventually, pack, read, start_read, start_upload, wait};
 
@@ -92,4 +93,21 @@ fn one_pack_under_the_name_of_another_is_refused(site: Site) {
     site.tamper(pack(1), |object| first = object.clone());
     site.tamper(pack(2), |object| *object = first);
     assert_eq!(read(&site.client(), pack(2), 0, 100), Err(ReadError::Damaged));
+}
+
+#[test]
+fn an_upload_that_somebody_waits_for_overtakes_the_queue() {
+    let (site, clogged) = (Site::directory(), ShardId(77));
+    let writer = site.client();
+    site.write(pack(1), 10);
+    let shard_dir = site.root().join(site.name(pack(1))).parent().unwrap().to_owned();
+    std::fs::write(shard_dir.with_file_name(clogged.to_string()), "not a directory").unwrap();
+    let _stuck: Vec<_> =
+        (1..100).map(|batch| start_upload(&writer, PackId { shard: clogged, ..pack(batch) }, 10)).collect();
+    eventually(|| writer.counters().retries >= 200);
+    let upload = start_upload(&writer, pack(2), 10);
+    eventually(|| writer.counters().retries >= 400);
+    assert!(upload.try_recv().is_err());
+    writer.expedite(SHARD, pack(2).session);
+    wait(upload);
 }

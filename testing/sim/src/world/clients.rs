@@ -333,6 +333,7 @@ impl World {
         use deputy_client::Event::*;
         match event {
             Done { id, result } => self.finish(client, id, result),
+            Expedite { .. } => {}
             Send { server, shard, request } => {
                 if let Some(cue) = self.cue.and_then(|_| Cue::of(&request)) {
                     self.give_cue(client, cue);
