@@ -30,7 +30,7 @@ mod watchdog;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::probe;
+use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Answer, Instant, Intent, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH, Note, Principal, Progress, Query,
     QueryId, RANGE_SIZE, Refusal, Reply, Request, Seq, ServerId, SessionId, ShardId, Space, Waited,
@@ -81,7 +81,8 @@ impl Leader {
     pub(crate) fn new(now: Instant, era: u64, config: Config, headroom: Headroom, state: &State) -> Leader {
         let (start, arbiter) = (state.time(), Arbiter::new(&config, state));
         let full = state.leases_end(start).max(start + config.recall_timeout);
-        let longest = state.lease_limit().unwrap_or(full);
+        let limit = state.lease_limit().filter(|_| !probe::planted(Bug::RestartRecallTimeout));
+        let longest = limit.unwrap_or(full);
         let leases = state.sessions().iter().map(|(id, _)| {
             let spared_until = arbiter.recalls().deadlines(id).map_or(full, |it| it.latest);
             (id, Lease::new(start, spared_until.min(longest), spared_until))
@@ -101,7 +102,7 @@ impl Leader {
             watchdog: Watchdog::new(config, state.tree().shard(), start),
             intake,
             pipeline: Pipeline::default(),
-            horizon: Horizon::inherit(state.tree().shard(), start, longest, state.lease_limit()),
+            horizon: Horizon::inherit(state.tree().shard(), start, longest, limit),
             is_clock_due: false,
             notes_sent_at: start,
             queries: 0,
@@ -274,6 +275,7 @@ impl Leader {
         let now = self.advance_clock(now);
         self.intake.tick(now);
         self.arbiter.tick(state, now);
+        self.arbiter.note_silences(now, |holder| self.clients.presence(holder, now).unwrap_or_default().1);
         self.horizon.tick(now, self.arbiter.recalls().next_deadline());
         self.watchdog.tick(
             now,

@@ -31,6 +31,7 @@ use crate::state::{Closing, State};
 
 /// The most rights that are granted in one entry, give or take one grant.
 const RIGHTS_PER_ENTRY: usize = 1 << 15;
+const LONG_SILENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Arbiter {
     recall_timeout: Duration,
@@ -208,6 +209,15 @@ impl Arbiter {
         }
         self.queues.drop_session(session);
         self.queues.wake_all();
+    }
+
+    /// A holder that has been silent for long counts as having failed, even if it comes back before it is evicted.
+    pub(super) fn note_silences(&mut self, now: Instant, silence_of: impl Fn(SessionId) -> Duration) {
+        for (holder, ino) in self.recalls.older_than(now, LONG_SILENCE) {
+            if silence_of(holder) >= LONG_SILENCE {
+                self.queues.waiters(ino).for_each(|waiter| waiter.wait.note_failure());
+            }
+        }
     }
 
     pub(super) fn on_extended(&mut self, holder: SessionId, now: Instant, deadline: Instant) {

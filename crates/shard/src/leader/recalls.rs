@@ -135,6 +135,14 @@ impl Recalls {
         self.open.values().map(|recall| recall.due).min()
     }
 
+    /// The holder and the inode of each recall of a right that has been open for `age`.
+    pub(super) fn older_than(&self, now: Instant, age: Duration) -> impl Iterator<Item = (SessionId, Ino)> {
+        self.open.iter().filter_map(move |(&(holder, _), recall)| match recall.subject {
+            Subject::Right { ino, .. } if now.since(recall.opened) >= age => Some((holder, ino)),
+            _ => None,
+        })
+    }
+
     /// How long until the first stalled recall is due.
     pub(super) fn stalled_for(&self, now: Instant) -> Option<Duration> {
         self.open

@@ -330,7 +330,11 @@ impl Oracle {
     fn check_cause(&self, now: Time, client: ClientId, shard: ShardId, session: SessionId) {
         let account = &self.accounts[&client];
         let is_used_up = |call: &Pending| call.client != client && now >= call.began + RECALL_TIMEOUT * 4 / 5;
-        let follows_another = self.last_verdict.is_some_and(|last| now < last + RECALL_TIMEOUT);
+        let lately = now.saturating_sub(RECALL_TIMEOUT);
+        let has_failed =
+            |&other: &ClientId| other != client && self.health.unwell_for(other, lately) >= secs(3);
+        let follows_another =
+            self.last_verdict.is_some_and(|last| last > lately) || self.accounts.keys().any(has_failed);
         let enough =
             if follows_another || self.calls.values().any(is_used_up) { millis(350) } else { secs(2) };
         // The verdict may have been held up by an outage, during which no lease was renewed either.

@@ -447,3 +447,19 @@ fn holders_that_lose_the_store_in_turn_share_one_recall_timeout() {
     assert_eq!(world.join(listing).unwrap(), ["f"]);
     assert!(world.now() - began < millis(5800), "the reader took {:?}", world.now() - began);
 }
+
+#[test]
+fn a_wait_for_a_holder_that_came_back_counts_against_the_next_on_the_path() {
+    let (mut world, a, reader) = cluster();
+    let b = world.add_client();
+    must(&mut world, b, async |fs| fs.mkdir("d/e").await.and(fs.touch("d/e/f").await).and(fs.syncfs().await));
+    world.run_for(secs(5));
+    must(&mut world, a, async |fs| fs.chmod("d", 0o700).await);
+    world.pause(a);
+    let (began, listing) = (world.now(), world.spawn(reader, async |fs| fs.ls("d/e").await));
+    world.run_for(millis(3500));
+    world.crash_client(b);
+    world.resume(a);
+    assert_eq!(world.join(listing).unwrap(), ["f"]);
+    assert!(world.now() - began < millis(5200), "it took {:?}", world.now() - began);
+}
