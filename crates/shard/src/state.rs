@@ -214,7 +214,7 @@ impl State {
         }
         let Totals { changes, records, grants, evictions, .. } = self.totals;
         let sessions = self.sessions.iter().len() as u64;
-        self.verdicts.record([changes, records, grants, evictions, sessions, self.tree.usage().inodes]);
+        self.verdicts.record([changes, records, grants, evictions, sessions]);
         Ok(())
     }
 
