@@ -274,8 +274,17 @@ impl Arbiter {
         self.queues.wake_all();
         for ino in self.queues.inodes() {
             let mut queue = self.queues.take(ino);
+            let mut awaited_ahead = BTreeSet::new();
             for waiter in &mut queue {
-                let awaited = self.awaited_recalls(state, ino, waiter);
+                let mut awaited = self.awaited_recalls(state, ino, waiter);
+                awaited_ahead.extend(awaited.iter().copied());
+                if awaited.is_empty()
+                    && waiter.pending.is_none()
+                    && matches!(waiter.stage, Stage::Acquiring { .. })
+                {
+                    // No holder is in its way, so it is behind other waiters, and waits for whatever they do.
+                    awaited.extend(&awaited_ahead);
+                }
                 if let Some(since) = awaited.iter().map(|&(holder, id)| self.recalls.since(holder, id)).min()
                 {
                     waiter.wait.charge(since, now);
