@@ -6,7 +6,7 @@ use super::excuses::Excuses;
 use super::op::Op;
 use super::round::Round;
 use super::story::{Promise, Violation};
-use crate::record::{Call, Kind, SECOND};
+use crate::record::{Call, Kind, SECOND, Time};
 
 /// After this long, a file that was looked up but not opened may be gone.
 const LOOKUP_LIFETIME: i64 = 10 * SECOND;
@@ -53,6 +53,9 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
                 "ESTALE, though the directory was neither removed nor lost",
             )
         }
+        (Errno::IO, call) if call.is_read() && !may_have_lost_its_file(round, op) => {
+            (false, "EIO from reading what this mount had neither changed nor locked")
+        }
         (Errno::IO, _) => (was_evicted(), "EIO on a mount that was never away long enough to be evicted"),
         (Errno::CANCELED, Call::AcceptLoss) => {
             (was_killed(), "`deputy loss --accept` failed on a live mount")
@@ -61,4 +64,20 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
         _ => (false, "an error that nothing in the documents allows"),
     };
     (!is_allowed).then(|| Violation::about(Promise::NothingFails, claim, op))
+}
+
+/// Reading always works, except through a descriptor of a file that lost changes or locks.
+fn may_have_lost_its_file(round: &Round, read: &Op) -> bool {
+    let (Call::Read { file, .. } | Call::ReadLog { file, .. } | Call::Stat { file, .. }) = read.call else {
+        return false;
+    };
+    let mut earlier =
+        round.ops.iter().filter(|op| op.actor.worker == read.actor.worker && op.start <= read.end);
+    // Removing or replacing one of its names changes its link count.
+    let is_its_name = |at| round.tree.names(file, Time::NEVER).any(|name| name == at);
+    earlier.any(|op| {
+        op.call == Call::Lock { file }
+            || op.call.subject() == Some(file)
+            || op.call.entries().any(is_its_name)
+    })
 }

@@ -33,7 +33,7 @@ impl Excuses {
         faults.sort_by_key(|fault| fault.start());
         // Short silences that follow each other closely count as one long one.
         let mut last_silence: FxHashMap<Worker, (Time, Time)> = FxHashMap::default();
-        for fault in faults {
+        for fault in &faults {
             let (start, end) = (fault.start(), fault.end());
             let span = aftermath(start, end);
             match (fault.harm, fault.worker) {
@@ -56,9 +56,16 @@ impl Excuses {
                         (start, end)
                     };
                     let (from, to) = (start - history.uncertainty, end + history.uncertainty);
-                    let is_hurried = history
-                        .mounts()
-                        .any(|(other, mount)| other != worker && mount.had_impatient_reader(from, to));
+                    // A wait for the servers or the store uses up nothing of the timeout.
+                    let follows_another = faults.iter().any(|other| {
+                        matches!(other.harm, Harm::MountKilled | Harm::MountSilenced)
+                            && other.worker != Some(worker)
+                            && aftermath(other.start(), other.end()).meets(from, to)
+                    });
+                    let is_hurried = follows_another
+                        && history
+                            .mounts()
+                            .any(|(other, mount)| other != worker && mount.had_impatient_reader(from, to));
                     let harmless = if is_hurried { HARMLESS_SILENCE_IN_A_HURRY } else { HARMLESS_SILENCE };
                     if silence.1 - silence.0 >= harmless {
                         excuses.evictable.push((worker, aftermath(silence.0, silence.1)));

@@ -73,7 +73,9 @@ impl<'a> Fates<'a> {
                     && Span { from, to: until }.meets(removal.start, removal.end)
                     && damaged.any(|ino| tree.was_ever_within(ino, dir, until))
             };
-            !(mount.may_have_started_afresh(from, until)
+            // Past the horizon, another process may have done either and not have recorded it yet.
+            !(until >= history.horizon
+                || mount.may_have_started_afresh(from, until)
                 || mount.may_have_reported(from, until) && removals.iter().any(is_cleared_by))
         };
         fates.apply_syncs(&births, speaks_for);

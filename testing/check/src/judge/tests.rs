@@ -407,7 +407,8 @@ fn only_a_long_silence_of_the_mount_itself_excuses_an_eviction() {
 #[test]
 fn a_short_silence_excuses_an_eviction_only_as_a_readers_time_runs_out() {
     let broken = |call, victim, second, seconds| {
-        let waiting = Script::new().event(B, call, None, 5000).at_second(second);
+        let first_failure = Script::new().fault(Harm::MountKilled, Some(9), 1.0);
+        let waiting = first_failure.event(B, call, None, 5000).at_second(second);
         waiting.fault(Harm::MountSilenced, Some(victim), seconds).at_second(7).evicted(A).broken()
     };
     assert_eq!(broken(list(&[]), A, 5, 0.6), HELD);
@@ -415,6 +416,30 @@ fn a_short_silence_excuses_an_eviction_only_as_a_readers_time_runs_out() {
     assert_eq!(broken(list(&[]), A, 2, 0.6), [NothingFails]);
     assert_eq!(broken(list(&[]), C, 5, 0.6), [NothingFails]);
     assert_eq!(broken(Call::Syncfs, A, 5, 0.6), [NothingFails]);
+
+    let outage = Script::new().fault(Harm::Servers, None, 5.0).event(B, list(&[]), None, 5000).at_second(5);
+    assert_eq!(
+        outage.fault(Harm::MountSilenced, Some(A), 0.6).at_second(7).evicted(A).broken(),
+        [NothingFails]
+    );
+}
+
+#[test]
+fn after_an_eviction_only_reads_of_what_the_mount_changed_may_fail() {
+    let broken = |script: Script, call| {
+        script
+            .fault(Harm::MountSilenced, Some(A), 6.0)
+            .at_second(8)
+            .fails(A, call, Errno::IO)
+            .evicted(A)
+            .broken()
+    };
+    let theirs = || Script::new().ok(B, create(0, 10)).syncs(B);
+    assert_eq!(broken(theirs().ok(A, write(1, None)), read(Cell::Empty)), HELD);
+    assert_eq!(broken(theirs().ok(A, Call::Unlink { at: at(0) }), read(Cell::Empty)), HELD);
+    assert_eq!(broken(theirs(), read(Cell::Empty)), [NothingFails]);
+    assert_eq!(broken(created(), list(&[])), [NothingFails]);
+    assert_eq!(broken(created(), Call::Lookup { at: at(0), ino: None }), [NothingFails]);
 }
 
 #[test]
@@ -568,6 +593,13 @@ fn an_old_eviction_fails_calls_in_a_new_tree_only_until_a_syncfs_succeeds() {
     let evicted = || Script::new().fault(Harm::MountSilenced, Some(A), 6.0).at_second(100);
     assert_eq!(evicted().fails(A, Call::Fsync { ino: DIR }, Errno::IO).broken(), HELD);
     assert_eq!(evicted().syncs(A).fails(A, Call::Fsync { ino: DIR }, Errno::IO).broken(), [NothingFails]);
+}
+
+#[test]
+fn a_sync_proves_nothing_while_another_process_may_have_accepted_a_loss_unrecorded() {
+    let script = || created().misses(B, 0).later().reports(A2).later().syncs(A);
+    assert_ne!(script().broken(), HELD);
+    assert_eq!(Script { unfinished: Some(A), ..script() }.broken(), HELD);
 }
 
 #[test]
