@@ -33,6 +33,20 @@ pub(super) fn handle_of(call: &Call) -> Option<Handle> {
     }
 }
 
+/// Whether the call may make the tree take more room.
+fn may_add(call: &Call) -> bool {
+    match call {
+        Call::Make { .. }
+        | Call::Create { .. }
+        | Call::Link { .. }
+        | Call::Write { .. }
+        | Call::Allocate { .. } => true,
+        Call::Rename { from, to, .. } => to.name.len() > from.name.len(),
+        Call::SetAttr { set, .. } => set.size.is_some_and(|size| size > 0),
+        _ => false,
+    }
+}
+
 impl Oracle {
     /// `clock` is the client's. The pieces of a read must have been fetched and joined.
     pub(crate) fn end(&mut self, now: Time, clock: &Clock, id: CallId, result: &FsResult<Done>) {
@@ -241,8 +255,7 @@ impl Oracle {
                     || self.open_modes.may_be_stale(*client, op.inos()[0])
             }
             (FsError::Interrupted, _) => pending.signal.is_some(),
-            (FsError::NoSpace, _) => self.has_been_full,
-
+            (FsError::NoSpace, call) => may_add(call) && pending.began < self.full_until,
             (FsError::Locked, Call::Lock { lock, wait: false, .. }) => self.may_be_locked(pending, lock),
             _ => self.history.since(pending.moment).any(|tree| fits_failure(tree, op, error, is_pinned)),
         };

@@ -124,8 +124,8 @@ pub(crate) struct Oracle {
     /// When a session was last evicted.
     last_verdict: Option<Time>,
     pub health: Health,
-    /// Only a script makes the servers run out of room, and it knows which calls must fail then.
-    pub has_been_full: bool,
+    /// Until when a call may hear that the servers are full. Only a script fills them, and it knows which calls must fail.
+    full_until: Time,
     /// Under some policies, a directory is split even for its only user.
     varies_policy: bool,
 }
@@ -147,7 +147,7 @@ impl Oracle {
             locks,
             open_modes: OpenModes::default(),
             health,
-            has_been_full: false,
+            full_until: Time::ZERO,
             varies_policy,
         }
     }
@@ -319,6 +319,10 @@ impl Oracle {
         self.check_fronts(now, &change.print.dirs);
     }
 
+    pub(crate) fn note_headroom(&mut self, now: Time, is_full: bool) {
+        self.full_until = if is_full { Time::MAX } else { self.full_until.min(now + secs(1)) };
+    }
+
     fn check_fronts(&mut self, now: Time, changed_dirs: &[Ino]) {
         for account in self.accounts.values_mut() {
             account.front.check(now, self.history.current(), changed_dirs);
@@ -329,12 +333,16 @@ impl Oracle {
     /// client, half a second of silence is enough, which may begin a renewal before the trouble.
     fn check_cause(&self, now: Time, client: ClientId, shard: ShardId, session: SessionId) {
         let account = &self.accounts[&client];
-        let is_used_up = |call: &Pending| call.client != client && now >= call.began + RECALL_TIMEOUT * 4 / 5;
+        let is_used_up = |call: &Pending| {
+            // These may wait for as long as they like, so they hurry nobody.
+            let is_patient = matches!(call.op.call, Call::Lock { .. } | Call::Fsync { .. } | Call::SyncAll);
+            call.client != client && !is_patient && now >= call.began + RECALL_TIMEOUT * 4 / 5
+        };
         let lately = now.saturating_sub(RECALL_TIMEOUT);
         let has_failed =
             |&other: &ClientId| other != client && self.health.unwell_for(other, lately) >= secs(3);
-        let follows_another =
-            self.last_verdict.is_some_and(|last| last > lately) || self.accounts.keys().any(has_failed);
+        let follows_another = self.last_verdict.is_some_and(|last| now < last + secs(2))
+            || self.accounts.keys().any(has_failed);
         let enough =
             if follows_another || self.calls.values().any(is_used_up) { millis(350) } else { secs(2) };
         // The verdict may have been held up by an outage, during which no lease was renewed either.

@@ -210,7 +210,7 @@ impl World {
     /// Tells every replica that is running how much room there is.
     pub fn set_headroom(&mut self, headroom: Headroom) {
         trace!(self, "FAULT {headroom:?}");
-        self.oracle.has_been_full |= headroom.room_bytes == 0;
+        self.oracle.note_headroom(self.now(), headroom.room_bytes == 0);
         for server in self.servers() {
             for shard in self.shards() {
                 if self.replica(server, shard).is_some() {
