@@ -26,7 +26,7 @@ fn a_seed_replays_exactly() {
 fn assert_caught(bug: Bug, promise: Promise) {
     probe::plant(Some(bug));
     let is_caught = |seed| try_seed(seed).is_err_and(|story| story.starts_with(&format!("{promise:?}:")));
-    assert!(seeds(false).take(5000).any(is_caught), "no seed caught {bug:?}");
+    assert!(seeds(false).take(2000).any(is_caught), "no seed caught {bug:?}");
 }
 
 #[test]
