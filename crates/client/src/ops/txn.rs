@@ -7,11 +7,9 @@
 //! the commit, the transaction is then aborted, and its call starts over. After it, the rights go back all the
 //! same, and their shard learns the outcome from the coordinator.
 
-use std::hash::{DefaultHasher, Hasher};
-
 use deputy_namespace::effects;
 use deputy_proto::probe::{self, Witness};
-use deputy_proto::{Change, Ino, Record, Seq, ShardId, TxnId};
+use deputy_proto::{Change, Ino, Record, Seq, ShardId, TxnId, stable_hash};
 
 use super::attempt::Attempt;
 use super::sync;
@@ -26,9 +24,7 @@ use crate::writeback::Writeback;
 /// Where a directory goes if it is relocated.
 pub(super) fn hashed_home(sessions: &Sessions, dir: Ino) -> ShardId {
     // A client's numbers come at regular intervals, so this takes a hash that mixes well.
-    let mut hasher = DefaultHasher::new();
-    hasher.write_u64(dir.0);
-    ShardId((hasher.finish() % sessions.shards().len() as u64) as u16)
+    ShardId((stable_hash(&dir.0.to_le_bytes()) % sessions.shards().len() as u64) as u16)
 }
 
 /// Moves an empty directory that is held whole to its hashed home, unless it is there or that shard is full.
