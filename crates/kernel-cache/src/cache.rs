@@ -11,7 +11,7 @@ use crate::invalidation::{Invalidation, Queue};
 use crate::moves::{Moves, Progress};
 use crate::names::Names;
 use crate::nodes::{Nodes, Occupants};
-use crate::request::{CallKind, Dentry, FRONT_CACHE, NodeId, Request, Tid};
+use crate::request::{CallKind, Dentry, KERNEL_TTL, NodeId, Request, Tid};
 use crate::size::Truncate;
 
 /// After any input, and before the next, send an attribute invalidation for each node that
@@ -164,7 +164,7 @@ impl KernelCache {
             return Err(error);
         }
         self.moves.begin_rename(&from, &to);
-        self.nodes.cached_until(to.parent, now + FRONT_CACHE);
+        self.nodes.cached_until(to.parent, now + KERNEL_TTL);
         self.names.begin_rename(self.ino(to.parent), to.name.clone());
         Ok(Rename { from, to, source, target, thread: request.thread })
     }
@@ -256,7 +256,7 @@ impl KernelCache {
     /// Now and then, drops the notes of whatever has timed out.
     pub(crate) fn sweep(&mut self, now: Instant) {
         if now >= self.next_sweep {
-            self.next_sweep = now + FRONT_CACHE;
+            self.next_sweep = now + KERNEL_TTL;
             self.names.sweep(now);
             self.inodes.sweep(now);
             self.moves.sweep(now);

@@ -6,7 +6,7 @@
 use deputy_proto::{Ino, Instant};
 use rustc_hash::FxHashMap;
 
-use crate::request::{FRONT_CACHE, Tid};
+use crate::request::{KERNEL_TTL, Tid};
 
 #[derive(Default)]
 pub(crate) struct DirReplies(FxHashMap<Ino, Dir>);
@@ -33,13 +33,13 @@ impl DirReplies {
         let dir = self.0.entry(ino).or_default();
         dir.recipients =
             if dir.has_no_recipient_but(thread) { Recipients::One(thread) } else { Recipients::Several };
-        dir.forget_at = now + FRONT_CACHE;
+        dir.forget_at = now + KERNEL_TTL;
     }
 
     /// Returns whether the directory must be invalidated.
     pub(crate) fn changed(&mut self, now: Instant, ino: Ino, thread: Tid) -> bool {
         let changed =
-            Dir { recipients: Recipients::None, changed_at: Some(now), forget_at: now + FRONT_CACHE };
+            Dir { recipients: Recipients::None, changed_at: Some(now), forget_at: now + KERNEL_TTL };
         self.0.insert(ino, changed).is_some_and(|dir| !dir.has_no_recipient_but(thread))
     }
 

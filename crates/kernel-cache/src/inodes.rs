@@ -8,7 +8,7 @@ use deputy_proto::{Ino, Instant, Kind};
 use rustc_hash::FxHashMap;
 
 use crate::pages::{DroppedBy, Pages};
-use crate::request::{FRONT_CACHE, SLACK};
+use crate::request::{KERNEL_TTL, SLACK};
 use crate::size::Size;
 
 #[derive(Default)]
@@ -177,7 +177,7 @@ impl Inodes {
 
     /// The timeout in a reply has begun later than was noted.
     pub(crate) fn replied_late(&mut self, now: Instant, ino: Ino) {
-        self.all.get_mut(&ino).into_iter().for_each(|inode| inode.attributes_until = now + FRONT_CACHE);
+        self.all.get_mut(&ino).into_iter().for_each(|inode| inode.attributes_until = now + KERNEL_TTL);
     }
 
     pub(crate) fn has_stale_pages(&self, ino: Ino) -> bool {
@@ -253,6 +253,6 @@ impl Inodes {
     }
 
     pub(crate) fn sweep(&mut self, now: Instant) {
-        self.discards_until.retain(|_, until| now.since(*until) < FRONT_CACHE);
+        self.discards_until.retain(|_, until| now.since(*until) < KERNEL_TTL);
     }
 }

@@ -39,5 +39,5 @@ pub use cache::{KernelCache, Rename, Rmdir};
 pub use invalidation::{Invalidation, Notification};
 pub use refresh::{BeforeGetattr, Raise, Refresh};
 pub use reply::{BeforeRead, Entry, Reply};
-pub use request::{CallKind, Dentry, FRONT_CACHE, NodeId, Request, SLACK, Tid};
+pub use request::{CallKind, Dentry, KERNEL_TTL, NodeId, Request, SLACK, Tid};
 pub use size::Truncate;

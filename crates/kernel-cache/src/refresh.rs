@@ -19,7 +19,7 @@ use deputy_proto::{Ino, Instant};
 
 use crate::cache::KernelCache;
 use crate::pages::Pages;
-use crate::request::{FRONT_CACHE, Request};
+use crate::request::{KERNEL_TTL, Request};
 use crate::size::{Size, Truncate};
 
 /// What must happen before a getattr is answered.
@@ -145,6 +145,6 @@ impl KernelCache {
 
     pub(crate) fn sweep_truncates(&mut self, now: Instant) {
         self.truncates
-            .retain(|_, it| !matches!(*it, Truncate::Answered(_, at) if now.since(at) > FRONT_CACHE));
+            .retain(|_, it| !matches!(*it, Truncate::Answered(_, at) if now.since(at) > KERNEL_TTL));
     }
 }

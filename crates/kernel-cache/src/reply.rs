@@ -8,7 +8,7 @@ use deputy_proto::{Instant, Kind};
 
 use crate::cache::{Cacheable, KernelCache, Rename};
 use crate::inodes::Caching;
-use crate::request::{Dentry, FRONT_CACHE, NodeId, Request, SLACK};
+use crate::request::{Dentry, KERNEL_TTL, NodeId, Request, SLACK};
 use crate::size::Truncate;
 
 /// A reply in the making. Call the methods for what it says, send it, and then call [`sent`](Self::sent).
@@ -127,13 +127,13 @@ impl Reply<'_> {
         let is_dir = stat.attr.kind == Kind::Dir;
         let is_withheld = names.may_be_stale(stat.ino, now)
             || inodes.may_discard(stat.ino, self.request.began)
-            || is_dir && !nodes.describe(node, now, now + FRONT_CACHE)
+            || is_dir && !nodes.describe(node, now, now + KERNEL_TTL)
             || is_dir && dir_replies.has_changed_since(stat.ino, self.request.began);
         let timeout = if is_withheld { Duration::ZERO } else { self.timeout(stat.ttl) };
         if !timeout.is_zero() {
             self.cacheable.attributes = Some(stat.ino);
             if is_dir {
-                self.cache.nodes.cached_until(node, now + FRONT_CACHE);
+                self.cache.nodes.cached_until(node, now + KERNEL_TTL);
                 self.cache.dir_replies.sent(now, stat.ino, self.request.thread);
             }
         }
@@ -152,11 +152,11 @@ impl Reply<'_> {
 
     /// `now` must be read after the kernel has taken the reply.
     pub fn sent(self, now: Instant) {
-        let (cache, cacheable) = (self.cache, Cacheable { until: now + FRONT_CACHE, ..self.cacheable });
+        let (cache, cacheable) = (self.cache, Cacheable { until: now + KERNEL_TTL, ..self.cacheable });
         cache.last_replies.insert(self.request.thread, cacheable);
         if now.since(self.now) > SLACK && Defence::RetractLateReplies.is_on() {
             // Invalidating a dentry here could deadlock. But a dentry is useless without its directory's attributes.
-            cacheable.parent.into_iter().for_each(|dir| cache.names.mark_stale(dir, now + FRONT_CACHE));
+            cacheable.parent.into_iter().for_each(|dir| cache.names.mark_stale(dir, now + KERNEL_TTL));
             cache.stale_attributes.extend(cacheable.inodes().flat_map(|ino| cache.nodes.of(ino)));
             // That misses an inode which the kernel has yet to make, and a reply which it never discards.
             if let Some(ino) = cacheable.attributes {
@@ -176,7 +176,7 @@ impl Reply<'_> {
     }
 
     fn list(&mut self, dentry: Dentry) {
-        let (dir, until) = (self.cache.ino(dentry.parent), self.now + FRONT_CACHE);
+        let (dir, until) = (self.cache.ino(dentry.parent), self.now + KERNEL_TTL);
         self.cache.nodes.cached_until(dentry.parent, until);
         self.cache.names.add(dir, dentry.name, until);
         self.cacheable.parent = Some(dir);
@@ -186,6 +186,6 @@ impl Reply<'_> {
     fn timeout(&self, ttl: Duration) -> Duration {
         let spent = self.now.since(self.request.began) + SLACK;
         let spent = if Defence::ShortenTimeouts.is_on() { spent } else { Duration::ZERO };
-        if self.may_be_cached { ttl.min(FRONT_CACHE).saturating_sub(spent) } else { Duration::ZERO }
+        if self.may_be_cached { ttl.min(KERNEL_TTL).saturating_sub(spent) } else { Duration::ZERO }
     }
 }

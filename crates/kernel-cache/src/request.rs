@@ -10,7 +10,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a reply may take from the client core into the kernel's cache.
 pub const SLACK: Duration = Duration::from_millis(250);
 /// What the client core must allow for: its [`kernel_ttl`](deputy_client::Config::kernel_ttl).
-pub const FRONT_CACHE: Duration = MAX_TIMEOUT.saturating_add(SLACK);
+pub const KERNEL_TTL: Duration = MAX_TIMEOUT.saturating_add(SLACK);
 
 /// FUSE's node id: the kernel's name for an inode. It is the inode's number, unless it is an alias.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -57,7 +57,7 @@ pub struct Request {
 impl Request {
     /// Whether all that the kernel had cached when it began has timed out.
     pub fn has_outlived_caches(self, now: Instant) -> bool {
-        now.since(self.began) > FRONT_CACHE
+        now.since(self.began) > KERNEL_TTL
     }
 }
 

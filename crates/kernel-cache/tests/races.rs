@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use deputy_client::{Found, FsError, Handle, PurgeId, Stat};
 use deputy_kernel_cache::{
-    CallKind, Dentry, Entry, FRONT_CACHE, KernelCache, NodeId, Reply, Request, SLACK, Tid,
+    CallKind, Dentry, Entry, KERNEL_TTL, KernelCache, NodeId, Reply, Request, SLACK, Tid,
 };
 use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
 
@@ -21,7 +21,7 @@ fn stat(ino: Ino, kind: Kind, version: u64) -> Stat {
     let time = Timestamp::default();
     let attr =
         Attr { kind, perm: 0, uid: 0, gid: 0, nlink: 1, size: 0, atime: time, mtime: time, ctime: time };
-    Stat { ino, attr, ttl: FRONT_CACHE, version }
+    Stat { ino, attr, ttl: KERNEL_TTL, version }
 }
 
 fn file(version: u64) -> Stat {
@@ -56,7 +56,7 @@ impl Mount {
     fn lookup(&mut self, parent: NodeId, name: &str, stat: Stat) -> Entry {
         let request = self.request();
         self.cache.call_ended(self.now, request, Some(parent), CallKind::PathWalk, None);
-        self.reply_to(request, |reply| reply.entry(dentry(parent, name), &Found { stat, ttl: FRONT_CACHE }))
+        self.reply_to(request, |reply| reply.entry(dentry(parent, name), &Found { stat, ttl: KERNEL_TTL }))
     }
 
     fn lookup_dir(&mut self, parent: NodeId, name: &str, ino: u64) -> NodeId {
@@ -81,10 +81,10 @@ impl Mount {
 #[test]
 fn a_purge_invalidates_what_has_not_timed_out_after_waiting_for_its_recipient() {
     let mut mount = Mount::default();
-    mount.reply(|reply| reply.negative_entry(dentry(ROOT, "old"), FRONT_CACHE));
-    mount.now += FRONT_CACHE;
+    mount.reply(|reply| reply.negative_entry(dentry(ROOT, "old"), KERNEL_TTL));
+    mount.now += KERNEL_TTL;
     let entry = mount.lookup(ROOT, "f", file(0));
-    assert_eq!([entry.entry_timeout, entry.attr_timeout], [FRONT_CACHE - SLACK; 2]);
+    assert_eq!([entry.entry_timeout, entry.attr_timeout], [KERNEL_TTL - SLACK; 2]);
     assert_eq!(mount.purge(Ino::ROOT), (vec![THREAD], vec![r#"ExpireEntry(NodeId(1), "f")"#.into()]));
     assert_eq!(mount.purge(FILE), (vec![THREAD], vec!["Attributes(NodeId(10))".into()]));
     assert_eq!(mount.purge(Ino::ROOT).1, [""; 0]);
@@ -95,7 +95,7 @@ fn a_reply_that_a_purge_has_overtaken_gets_no_timeout() {
     let mut mount = Mount::default();
     let request = mount.request();
     mount.purge(Ino::ROOT);
-    let absent = |reply: &mut Reply<'_>| reply.negative_entry(dentry(ROOT, "f"), FRONT_CACHE);
+    let absent = |reply: &mut Reply<'_>| reply.negative_entry(dentry(ROOT, "f"), KERNEL_TTL);
     assert_eq!(mount.reply_to(request, absent), Duration::ZERO);
     assert!(mount.reply(absent) > Duration::ZERO);
 }
@@ -105,14 +105,14 @@ fn a_late_reply_is_retracted_and_its_directory_is_unusable_until_the_dentry_has_
     let mut mount = Mount::default();
     let request = mount.request();
     let mut reply = mount.cache.reply(mount.now, request);
-    reply.negative_entry(dentry(ROOT, "f"), FRONT_CACHE);
+    reply.negative_entry(dentry(ROOT, "f"), KERNEL_TTL);
     mount.now += 2 * SLACK;
     reply.sent(mount.now);
     assert_eq!(mount.cache.poll_stale_attributes(), Some(ROOT));
 
     let getattr = |reply: &mut Reply<'_>| reply.getattr(ROOT, &stat(Ino::ROOT, Kind::Dir, 0));
     assert_eq!(mount.reply(getattr), None);
-    mount.now += FRONT_CACHE;
+    mount.now += KERNEL_TTL;
     assert!(mount.reply(getattr).is_some());
 }
 
@@ -122,7 +122,7 @@ fn a_late_entry_is_invalidated_again_once_the_kernel_has_made_its_inode() {
     let request = mount.request();
     let mut reply = mount.cache.reply(mount.now, request);
     reply.entry(dentry(ROOT, "f"), &Found { stat: file(0), ttl: Duration::ZERO });
-    mount.now += 2 * FRONT_CACHE;
+    mount.now += 2 * KERNEL_TTL;
     reply.sent(mount.now);
     assert_eq!(mount.invalidate(), (vec![THREAD], vec!["Attributes(NodeId(10))".into()]));
 }
@@ -204,7 +204,7 @@ fn a_purge_meets_the_new_name_of_a_rename_however_long_that_has_waited() {
     let mut mount = Mount::default();
     let (dir, request) = (mount.lookup_dir(ROOT, "d", 2), mount.request());
     let rename = mount.cache.begin_rename(mount.now, request, dentry(ROOT, "f"), dentry(dir, "f")).unwrap();
-    mount.now += 10 * FRONT_CACHE;
+    mount.now += 10 * KERNEL_TTL;
     assert_eq!(mount.purge(Ino::ROOT).1, [""; 0]);
     assert_eq!(mount.purge(Ino(2)).1, [r#"ExpireEntry(NodeId(2), "f")"#]);
     assert!(mount.cache.end_rename(mount.now, rename, false).is_none());

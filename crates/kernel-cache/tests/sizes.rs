@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use deputy_client::{Found, Handle, Stat};
 use deputy_kernel_cache::BeforeGetattr::{self, AwaitTruncate, Nothing, Refresh};
-use deputy_kernel_cache::{Dentry, FRONT_CACHE, KernelCache, NodeId, Reply, Request, Tid};
+use deputy_kernel_cache::{Dentry, KERNEL_TTL, KernelCache, NodeId, Reply, Request, Tid};
 use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
 
 const FILE: Ino = Ino(10);
@@ -14,7 +14,7 @@ const WRITER: Tid = Tid(2);
 fn file(version: u64, size: u64) -> Stat {
     let (kind, time) = (Kind::File, Timestamp::default());
     let attr = Attr { kind, perm: 0, uid: 0, gid: 0, nlink: 1, size, atime: time, mtime: time, ctime: time };
-    Stat { ino: FILE, attr, ttl: FRONT_CACHE, version }
+    Stat { ino: FILE, attr, ttl: KERNEL_TTL, version }
 }
 
 struct Mount {
@@ -27,7 +27,7 @@ impl Mount {
     fn new() -> Mount {
         let mut mount = Mount { cache: KernelCache::default(), now: Instant::default() };
         let dentry = Dentry { parent: NodeId::of(Ino::ROOT), name: Name::new(b"f").unwrap() };
-        mount.reply(READER, |reply| reply.entry(dentry, &Found { stat: file(0, 200), ttl: FRONT_CACHE }));
+        mount.reply(READER, |reply| reply.entry(dentry, &Found { stat: file(0, 200), ttl: KERNEL_TTL }));
         mount.reply(READER, |reply| reply.open_reader(&file(0, 200), Handle(1)));
         mount
     }

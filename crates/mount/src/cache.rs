@@ -8,9 +8,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use deputy_driver::Driver;
-use deputy_kernel_cache::{
-    FRONT_CACHE, Invalidation, KernelCache, NodeId, Notification, Reply, Request, Tid,
-};
+use deputy_kernel_cache::{Invalidation, KERNEL_TTL, KernelCache, NodeId, Notification, Reply, Request, Tid};
 use deputy_proto::{Ino, Instant};
 use fuser::{INodeNo, Notifier};
 use parking_lot::{Condvar, Mutex};
@@ -73,7 +71,7 @@ impl Cache {
 
     /// Waits until `thread` has acted on the reply that it was last sent.
     pub(crate) fn await_recipient(&self, thread: Tid) {
-        await_recipients(&[thread], now() + FRONT_CACHE);
+        await_recipients(&[thread], now() + KERNEL_TTL);
     }
 
     fn notify(&self, notification: Notification<'_>) -> io::Result<()> {
@@ -115,7 +113,7 @@ impl Cache {
             }
             if let Err(error) = self.invalidate(&mut invalidation) {
                 tracing::debug!(ino = %invalidation.ino, %error, "cannot invalidate; waiting for the timeouts instead");
-                thread::sleep(FRONT_CACHE);
+                thread::sleep(KERNEL_TTL);
             }
             invalidation.purges.iter().for_each(|&id| driver.purged(id));
             self.core.lock().invalidated(now(), invalidation);
@@ -137,7 +135,7 @@ impl Cache {
 
     fn invalidate(&self, invalidation: &mut Invalidation) -> io::Result<()> {
         let began = now();
-        await_recipients(&invalidation.recipients, began + FRONT_CACHE);
+        await_recipients(&invalidation.recipients, began + KERNEL_TTL);
         let waited = now().since(began);
         invalidation.notifications().try_for_each(|notification| self.notify(notification))?;
         tracing::debug!(ino = %invalidation.ino, ?waited, total = ?now().since(began), "invalidated");

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use deputy_client::Config;
 use deputy_cluster::{Cluster, ClusterOption};
 use deputy_driver::{Driver, Notice};
-use deputy_kernel_cache::{FRONT_CACHE, KernelCache};
+use deputy_kernel_cache::{KERNEL_TTL, KernelCache};
 use deputy_net::{Credentials, Dialer, Role};
 use deputy_packs::{Packs, Store};
 use sd_notify::NotifyState;
@@ -82,7 +82,7 @@ pub fn run(args: Args) -> Result<()> {
     });
     let config = Config {
         synchronous,
-        kernel_ttl: Some(FRONT_CACHE),
+        kernel_ttl: Some(KERNEL_TTL),
         inherits_loss: ledger.inherits_loss(),
         ..Config::new(cluster.shards, cluster.server_ids(), shorten(label))
     };

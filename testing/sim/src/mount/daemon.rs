@@ -10,7 +10,7 @@ use deputy_client::{
     op,
 };
 use deputy_kernel_cache::{
-    BeforeGetattr, CallKind, Dentry, FRONT_CACHE, KernelCache, NodeId, Notification, Reply, Request, SLACK,
+    BeforeGetattr, CallKind, Dentry, KERNEL_TTL, KernelCache, NodeId, Notification, Reply, Request, SLACK,
     Tid, Truncate,
 };
 use deputy_proto::{Ino, OpenMode, Place, probe};
@@ -444,7 +444,7 @@ impl Thread {
     }
 
     async fn await_recipients(&self, mut threads: Vec<Tid>) {
-        let deadline = self.now() + FRONT_CACHE;
+        let deadline = self.now() + KERNEL_TTL;
         self.wait_for(|| {
             threads.retain(|thread| self.mount.woken.borrow().contains(thread));
             (threads.is_empty() || self.now() >= deadline).then_some(())

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use deputy_client::{FsError, SetAttr};
-use deputy_kernel_cache::FRONT_CACHE;
+use deputy_kernel_cache::KERNEL_TTL;
 use deputy_proto::{Name, Place, probe};
 
 use super::daemon::EntryReply;
@@ -257,7 +257,7 @@ impl Thread {
         if let Ok(reply) = &reply {
             // Nothing makes the kernel discard this reply, not even a newer one.
             let is_overtaken = inode.attributes.borrow().thread_version > sent;
-            let gap = is_overtaken.then_some((Gap::ReadAfterSetattr, now + FRONT_CACHE));
+            let gap = is_overtaken.then_some((Gap::ReadAfterSetattr, now + KERNEL_TTL));
             vfs.modify(inode, |it| {
                 (it.attr, it.until, it.is_modified, it.gap) = (reply.attr, now + reply.timeout, false, gap)
             });

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use deputy_client::Config;
-use deputy_kernel_cache::{FRONT_CACHE, Tid};
+use deputy_kernel_cache::{KERNEL_TTL, Tid};
 
 use super::{ClientEvent, World, trace};
 use crate::mount::{Mount, Output, Thread, serve_job};
@@ -13,7 +13,7 @@ impl World {
     pub(crate) fn add_mount(&mut self, adjust: impl FnOnce(&mut Config)) -> ClientId {
         let client = self.add_client_with(|config| {
             adjust(config);
-            config.kernel_ttl = Some(FRONT_CACHE);
+            config.kernel_ttl = Some(KERNEL_TTL);
         });
         let machine = self.machine(client);
         (machine.known, machine.mount) = (None, Some(Rc::new(Mount::new())));
