@@ -34,3 +34,7 @@ A world with one client keeps the usual policy. The oracle demands a directory's
 
 **Messages** did not change: all 15 [transcripts](transcripts.md) are the same, but for the numbers of recalls after an election.
 A query that needs a recall costs two commits as before, one for the acknowledgement and one for the grant, though the first used to be for the query.
+
+**Speed**, against c8da5ff, in turn, three runs each on an idle 32-core machine. With 4,000 writers in one directory, the servers' CPU for a change fell from 18 to 9.6 µs, and the
+rate rose from 557,000 to 587,000 a second. The farm fell to 0.86 (2.04 to 2.24 million against 2.36 to 2.49). A later series, once the client [woke its calls one by one](client-parts.md), gave 0.94.
+Both series include the work on the promises, and we did not find out which change costs what.

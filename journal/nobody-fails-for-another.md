@@ -86,6 +86,21 @@ holder dies, since leases last half a second at the end. A mount whose round tri
 - A store that took 2 s over a write counted as down, so a holder that alone lacked it was extended for ever. A slow store now excuses an upload for twice as long as the leader's own took.
 - One waiting `ls` or `chmod` kept every `rm` out of a directory. While the store is down, writers overtake those who are stalled.
 
+## Overload
+
+With `scripts/bench-case farm --contents --sessions 4000`, which saturates the store, 125 to 161 calls a run had failed with `EBUSY`. Without `EBUSY` it was worse: 43 to 62 healthy sessions
+were evicted in each of three runs. Their packs waited many seconds for one of their process's 48 turns to upload, while the leader's single test write passed. We had assumed that the leader's write and the holder's see the same store.
+Excusing a queued upload would have made the reader wait for the whole queue. Instead, uploads that a recall waits for move to a queue of their own. Three runs then had no eviction and no failed call.
+That is the load generator, whose sessions share one queue. We have not run it with thousands of real mounts.
+
+## What is still too slow
+
+`deputy check` ran on four-core virtual machines, up to three clusters on each. After fencing went, 6 of 27 runs of 480 s had a read of 6.1 to 8.8 s. Every second lease had ended in time; what failed was the call's account of its wait.
+A writer that queued behind another waiter was charged nothing, and with that fixed 45 runs of 240 s had two such reads. A wait for a holder that came back was not carried on; now it is, if the holder was silent for a second.
+[SEMANTICS.md](../docs/SEMANTICS.md#how-long-a-reader-waits) lists what remains. Adding up waits has needed one special case after another. A deadline that starts with the system call would need none, but a mount is not told where a path walk begins.
+
+The simulator misses some of these, because its reader's clock stops for 8 s after any fault of a server. With 2 s, 1,500 seeds pass, and the scenario of the slow store fails at 7.3 s.
+
 ## Wrong guesses
 
 - That all waiting should carry over from call to call, as a path is walked. A nonstop lister of a busy directory would then soon have no time left, and fence any writer that paused. Only a wait that ended
