@@ -209,3 +209,19 @@ Two to four checks at once on each of eight four-core machines, some beside busy
 - A `stat` or `read` uses the old size while another process on its mount truncates or writes the file ([above](#a-failure-whose-output-was-lost)).
 - Once, a directory kept its mtime after an `unlink` on the same mount. An `fstat` had been under way across the `unlink`, and the kernel seems to have
   cached its answer afterwards. 11,936 tries in a loop did not repeat it.
+
+### After fencing went
+
+Release builds, one to three checks at once on each four-core machine. Some rounds had only storms that hit mounts. No final verdict had a wrong answer.
+
+| Code | Runs | Clean | Longest read |
+|---|---|---|---|
+| 4eefa82 | 27 of 200 s, 27 of 480 s | 46 | 8.8 s |
+| d64e84c, with extra logging | 45 of 240 s | 38 | 6.6 s |
+| 3ee5ee2 | 45 of 300 s | 41 | 6.3 s |
+
+The bound is still not kept. Most of what is left has three mounts failing in turn. Once, one dead mount and a change of leader were enough (6.6 s): the new leader
+had promised that mount a whole lease.
+
+Two mistakes were the judge's. While a run goes on, it believed a `syncfs` though another process had not yet recorded its `deputy loss --accept`, and raised
+a false alarm in 2 of 27 runs. And a first rule on `EIO` from reads forgot that removing one name of a file changes the file.
