@@ -97,6 +97,7 @@ That is the load generator, whose sessions share one queue. We have not run it w
 
 `deputy check` ran on four-core virtual machines, up to three clusters on each. After fencing went, 6 of 27 runs of 480 s had a read of 6.1 to 8.8 s. Every second lease had ended in time; what failed was the call's account of its wait.
 A writer that queued behind another waiter was charged nothing, and with that fixed 45 runs of 240 s had two such reads. A wait for a holder that came back was not carried on; now it is, if the holder was silent for a second.
+At 3ee5ee2, 4 of 45 runs of 300 s still had a read of over 6 s, the longest 6.3 s, each with several mounts failing. No run had a wrong answer.
 [SEMANTICS.md](../docs/SEMANTICS.md#how-long-a-reader-waits) lists what remains. Adding up waits has needed one special case after another. A deadline that starts with the system call would need none, but a mount is not told where a path walk begins.
 
 The simulator misses some of these, because its reader's clock stops for 8 s after any fault of a server. With 2 s, 1,500 seeds pass, and the scenario of the slow store fails at 7.3 s.
