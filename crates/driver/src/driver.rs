@@ -8,7 +8,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, thread};
 
-use deputy_client::{CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, PurgeId};
+use deputy_client::{Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, PurgeId};
 use deputy_net::{ClientKey, DialEvent, Dialer, Waker};
 use deputy_packs::Packs;
 use deputy_proto::{Ino, Instant};
@@ -82,18 +82,29 @@ impl Driver {
         operation: O,
         done: impl FnOnce(Result<O::Output, FsError>) + Send + 'static,
     ) {
-        let (call, done) = (operation.into(), |result: CallResult| done(result.map(O::output)));
-        let answered = self.with_state(|state, now| match state.agent.call(now, id, caller, call) {
-            Some(outcome) => Some((done, outcome)),
-            None if state.wake_up == WakeUp::Never => Some((done, Err(FsError::Interrupted))),
-            None => {
-                state.waiting.insert(id, Box::new(done));
-                None
-            }
-        });
-        if let Some((done, outcome)) = answered {
+        let mut done = Some(|result: CallResult| done(result.map(O::output)));
+        let later = || done.take().expect("it is taken once");
+        if let (Some(outcome), Some(done)) = (self.try_call(id, caller, operation.into(), later), done) {
             done(outcome);
         }
+    }
+
+    /// Returns the result if the call is answered at once. Otherwise `later` makes the callback that will get it.
+    pub fn try_call<F: FnOnce(CallResult) + Send + 'static>(
+        &self,
+        id: CallId,
+        caller: Caller,
+        call: Call,
+        later: impl FnOnce() -> F,
+    ) -> Option<CallResult> {
+        self.with_state(|state, now| match state.agent.call(now, id, caller, call) {
+            Some(outcome) => Some(outcome),
+            None if state.wake_up == WakeUp::Never => Some(Err(FsError::Interrupted)),
+            None => {
+                state.waiting.insert(id, Box::new(later()));
+                None
+            }
+        })
     }
 
     /// Ends a waiting call with [`FsError::Interrupted`], if it has had no effect yet.

@@ -11,7 +11,7 @@ use crate::invalidation::{Invalidation, Queue};
 use crate::moves::{Moves, Progress};
 use crate::names::Names;
 use crate::nodes::{Nodes, Occupants};
-use crate::request::{CallKind, Dentry, KERNEL_TTL, NodeId, Request, Tid};
+use crate::request::{CallKind, Dentry, KERNEL_TTL, NodeId, Request, SLACK, Tid};
 use crate::size::Truncate;
 
 /// After any input, and before the next, send an attribute invalidation for each node that
@@ -42,6 +42,8 @@ pub(crate) struct Cacheable {
     pub(crate) parent: Option<Ino>,
     pub(crate) attributes: Option<Ino>,
     pub(crate) until: Instant,
+    /// When it was made, until the kernel has taken it.
+    pub(crate) unsent: Option<Instant>,
 }
 
 impl Cacheable {
@@ -84,7 +86,13 @@ impl KernelCache {
 
     /// Whether the kernel must be kept from using the dentries under `node`.
     pub fn has_stale_names(&self, now: Instant, node: NodeId) -> bool {
-        self.nodes.is_stale(node, now) || self.names.may_be_stale(self.ino(node), now)
+        let dir = self.ino(node);
+        let is_late = |reply: &Cacheable| {
+            reply.parent == Some(dir) && reply.unsent.is_some_and(|made| now.since(made) > SLACK)
+        };
+        self.nodes.is_stale(node, now)
+            || self.names.may_be_stale(dir, now)
+            || self.last_replies.values().any(is_late)
     }
 
     /// The client core has ended a call, which was about `node` if that may be a directory. To be told before the kernel is.
@@ -262,7 +270,7 @@ impl KernelCache {
             self.moves.sweep(now);
             self.dir_replies.sweep(now);
             self.sweep_truncates(now);
-            self.last_replies.retain(|_, reply| reply.until > now);
+            self.last_replies.retain(|_, reply| reply.until > now || reply.unsent.is_some());
         }
     }
 }

@@ -38,6 +38,6 @@ mod size;
 pub use cache::{KernelCache, Rename, Rmdir};
 pub use invalidation::{Invalidation, Notification};
 pub use refresh::{BeforeGetattr, Raise, Refresh};
-pub use reply::{BeforeRead, Entry, Reply};
+pub use reply::{BeforeRead, Entry, Reply, Sending};
 pub use request::{CallKind, Dentry, KERNEL_TTL, NodeId, Request, SLACK, Tid};
 pub use size::Truncate;

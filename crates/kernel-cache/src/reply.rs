@@ -8,16 +8,24 @@ use deputy_proto::{Instant, Kind};
 
 use crate::cache::{Cacheable, KernelCache, Rename};
 use crate::inodes::Caching;
-use crate::request::{Dentry, KERNEL_TTL, NodeId, Request, SLACK};
+use crate::request::{Dentry, KERNEL_TTL, NodeId, Request, SLACK, Tid};
 use crate::size::Truncate;
 
-/// A reply in the making. Call the methods for what it says, send it, and then call [`sent`](Self::sent).
+/// A reply in the making. Call the methods for what it says, then [`finish`](Self::finish) and send it.
 #[must_use]
 pub struct Reply<'a> {
     cache: &'a mut KernelCache,
     request: Request,
     now: Instant,
     may_be_cached: bool,
+    cacheable: Cacheable,
+}
+
+/// A reply on its way to the kernel, for [`KernelCache::sent`].
+#[must_use]
+pub struct Sending {
+    thread: Tid,
+    made: Instant,
     cacheable: Cacheable,
 }
 
@@ -45,6 +53,28 @@ impl KernelCache {
         // An invalidation could not wait for a thread that we can't see.
         let may_be_cached = !is_overtaken && request.thread.is_visible();
         Reply { cache: self, request, now, may_be_cached, cacheable: Cacheable::default() }
+    }
+
+    /// When the reply was made that `thread` has yet to be sent.
+    pub fn unsent_reply(&self, thread: Tid) -> Option<Instant> {
+        self.last_replies.get(&thread)?.unsent
+    }
+
+    /// `now` must be read after the kernel has taken the reply.
+    pub fn sent(&mut self, now: Instant, Sending { thread, made, cacheable }: Sending) {
+        if let Some(last) = self.last_replies.get_mut(&thread).filter(|last| last.unsent == Some(made)) {
+            (last.until, last.unsent) = (now + KERNEL_TTL, None);
+        }
+        if now.since(made) > SLACK && Defence::RetractLateReplies.is_on() {
+            // Invalidating a dentry here could deadlock. But a dentry is useless without its directory's attributes.
+            cacheable.parent.into_iter().for_each(|dir| self.names.mark_stale(dir, now + KERNEL_TTL));
+            self.stale_attributes.extend(cacheable.inodes().flat_map(|ino| self.nodes.of(ino)));
+            // That misses an inode which the kernel has yet to make, and a reply which it never discards.
+            if let Some(ino) = cacheable.attributes {
+                self.inodes.replied_late(now, ino);
+                self.queue.push(ino, None);
+            }
+        }
     }
 }
 
@@ -150,20 +180,10 @@ impl Reply<'_> {
         self.cache.inodes.open_reader(stat, handle) || !Defence::DropPagesAtOpen.is_on()
     }
 
-    /// `now` must be read after the kernel has taken the reply.
-    pub fn sent(self, now: Instant) {
-        let (cache, cacheable) = (self.cache, Cacheable { until: now + KERNEL_TTL, ..self.cacheable });
-        cache.last_replies.insert(self.request.thread, cacheable);
-        if now.since(self.now) > SLACK && Defence::RetractLateReplies.is_on() {
-            // Invalidating a dentry here could deadlock. But a dentry is useless without its directory's attributes.
-            cacheable.parent.into_iter().for_each(|dir| cache.names.mark_stale(dir, now + KERNEL_TTL));
-            cache.stale_attributes.extend(cacheable.inodes().flat_map(|ino| cache.nodes.of(ino)));
-            // That misses an inode which the kernel has yet to make, and a reply which it never discards.
-            if let Some(ino) = cacheable.attributes {
-                cache.inodes.replied_late(now, ino);
-                cache.queue.push(ino, None);
-            }
-        }
+    pub fn finish(self) -> Sending {
+        let cacheable = Cacheable { until: self.now + KERNEL_TTL, unsent: Some(self.now), ..self.cacheable };
+        self.cache.last_replies.insert(self.request.thread, cacheable);
+        Sending { thread: self.request.thread, made: self.now, cacheable }
     }
 
     fn dentry(&mut self, dentry: Dentry, ttl: Duration) -> Duration {

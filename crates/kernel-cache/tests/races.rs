@@ -44,7 +44,8 @@ impl Mount {
     fn reply_to<T>(&mut self, request: Request, say: impl FnOnce(&mut Reply<'_>) -> T) -> T {
         let mut reply = self.cache.reply(self.now, request);
         let said = say(&mut reply);
-        reply.sent(self.now);
+        let sending = reply.finish();
+        self.cache.sent(self.now, sending);
         said
     }
 
@@ -107,7 +108,8 @@ fn a_late_reply_is_retracted_and_its_directory_is_unusable_until_the_dentry_has_
     let mut reply = mount.cache.reply(mount.now, request);
     reply.negative_entry(dentry(ROOT, "f"), KERNEL_TTL);
     mount.now += 2 * SLACK;
-    reply.sent(mount.now);
+    let sending = reply.finish();
+    mount.cache.sent(mount.now, sending);
     assert_eq!(mount.cache.poll_stale_attributes(), Some(ROOT));
 
     let getattr = |reply: &mut Reply<'_>| reply.getattr(ROOT, &stat(Ino::ROOT, Kind::Dir, 0));
@@ -123,7 +125,8 @@ fn a_late_entry_is_invalidated_again_once_the_kernel_has_made_its_inode() {
     let mut reply = mount.cache.reply(mount.now, request);
     reply.entry(dentry(ROOT, "f"), &Found { stat: file(0), ttl: Duration::ZERO });
     mount.now += 2 * KERNEL_TTL;
-    reply.sent(mount.now);
+    let sending = reply.finish();
+    mount.cache.sent(mount.now, sending);
     assert_eq!(mount.invalidate(), (vec![THREAD], vec!["Attributes(NodeId(10))".into()]));
 }
 

@@ -41,7 +41,8 @@ impl Mount {
         let request = self.request(thread);
         let mut reply = self.cache.reply(self.now, request);
         let said = say(&mut reply);
-        reply.sent(self.now);
+        let sending = reply.finish();
+        self.cache.sent(self.now, sending);
         said
     }
 

@@ -2,7 +2,7 @@
 
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use deputy_client::Config;
 use deputy_cluster::{Cluster, ClusterOption};
 use deputy_driver::{Driver, Notice};
-use deputy_kernel_cache::{KERNEL_TTL, KernelCache};
+use deputy_kernel_cache::KERNEL_TTL;
 use deputy_net::{Credentials, Dialer, Role};
 use deputy_packs::{Packs, Store};
 use sd_notify::NotifyState;
@@ -18,10 +18,9 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::{error, info, warn};
 
-use crate::cache::{Cache, now};
-use crate::kernel::{Connection, Device, Restrictions, Transport, choose_transport, clear_dead_mount};
+use crate::kernel::{Connection, Restrictions, Transport, choose_transport, clear_dead_mount};
 use crate::ledger::Ledger;
-use crate::serve::{Adapter, Mount};
+use crate::serve::{Adapter, Departure, Linux, Mount};
 use crate::view::View;
 use crate::{control, metrics};
 
@@ -87,12 +86,13 @@ pub fn run(args: Args) -> Result<()> {
         ..Config::new(cluster.shards, cluster.server_ids(), shorten(label))
     };
     let mount = start(&args, &cluster, config, view.clone(), ledger)?;
-    let (mut connection, session) = Connection::open(transport, args.restrictions, Adapter(mount))?;
-    mount.connect(Device::new(session.as_fd().try_clone_to_owned()?), connection.device());
-    control::serve(connection.device(), mount.driver.clone(), ledger)?;
-    mount.cache.start_invalidating(session.notifier(), &mount.driver)?;
+    let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, args.save_timeout)));
+    let (mut connection, session) =
+        Connection::open(transport, args.restrictions, Adapter { server: mount, departure })?;
+    mount.host().connect(&session, connection.device())?;
+    control::serve(connection.device(), mount.host().driver.clone(), ledger)?;
     if !args.no_follow
-        && let Err(error) = mount.placement.start(session.as_fd().try_clone_to_owned()?)
+        && let Err(error) = mount.host().placement.start(session.as_fd().try_clone_to_owned()?)
     {
         warn!(%error, "cannot follow programs to their cores, so each request will be slower");
     }
@@ -105,7 +105,7 @@ pub fn run(args: Args) -> Result<()> {
         stop.send(Ok(()))
     })?;
     if let Some(subdir) = view.subdir() {
-        narrow(&mut connection, subdir, &stopped).inspect_err(|_| drop(mount.leave()))?;
+        narrow(&mut connection, subdir, &stopped).inspect_err(|_| drop(departure.leave()))?;
     }
     clear_dead_mount(path)?;
     ledger.open()?;
@@ -119,7 +119,7 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     let served = stopped.recv()?;
-    let saved = mount.leave();
+    let saved = departure.leave();
     let detached = attachment.detach();
     saved.map_err(|loss| anyhow!("{}: {loss}", path.display()))?;
     ledger.close()?;
@@ -177,10 +177,11 @@ fn start(
     let dialer = Dialer::new(&credentials, addresses, cluster.added_round_trip)?;
     let packs = Packs::new(Store::open(cluster)?, (args.cache_mib as usize) << 20);
 
-    let cache: &'static Cache = Box::leak(Box::default());
+    let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
     let driver =
-        Driver::start(config, dialer, packs.clone(), move |notice| heed(cache, &view, ledger, notice))?;
-    let mount: &'static Mount = Box::leak(Box::new(Mount::new(driver, cache, args.save_timeout)));
+        Driver::start(config, dialer, packs.clone(), move |notice| heed(slot.wait(), &view, ledger, notice))?;
+    let host = Linux::new(driver, slot)?;
+    let mount = slot.get_or_init(|| Mount::new(host));
     if let Some(address) = &args.metrics {
         deputy_net::serve_metrics(address.as_str(), metrics::page(mount, packs))
             .with_context(|| format!("--metrics {address}"))?;
@@ -188,11 +189,11 @@ fn start(
     Ok(mount)
 }
 
-fn heed(cache: &Cache, view: &View, ledger: &Ledger, notice: Notice) {
+fn heed(mount: &Mount, view: &View, ledger: &Ledger, notice: Notice) {
     match notice {
-        Notice::Purge { id, ino } => cache.with(|cache| cache.purge(now(), id, ino)),
+        Notice::Purge { id, ino } => mount.purge(id, ino),
         Notice::Evicted { shard, lost_records, paths } => {
-            cache.with(KernelCache::evicted);
+            mount.evicted();
             match lost_records {
                 0 => warn!(%shard, "evicted; no change was lost"),
                 _ => error!(

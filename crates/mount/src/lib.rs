@@ -1,15 +1,13 @@
 //! `deputy mount`: the client core behind the kernel's FUSE interface.
 //!
-//! The core decides everything about the tree. What is left here is the kernel:
+//! The client core decides everything about the tree, and `deputy-serve` what to tell the kernel. What is left here is I/O:
 //!
 //! - [`kernel`] gets a connection over which `syncfs` arrives, and cleans it up however we die.
-//! - [`serve`] turns each request into calls on the core. No thread waits for a call.
-//! - [`cache`] invalidates the kernel's caches before a right goes back, as `deputy-kernel-cache` decides.
+//! - [`serve`] hosts `deputy-serve`: it reads requests, sends replies and notifications, and runs tasks.
 //! - [`placement`] keeps the serving thread on its caller's core, which makes a job several times faster.
 //!
 //! Commands such as `deputy loss` reach a running mount through [`control`]. The [`ledger`] passes its losses on to the next.
 
-mod cache;
 mod command;
 mod control;
 mod kernel;

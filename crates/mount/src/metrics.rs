@@ -35,13 +35,13 @@ impl fmt::Debug for Figures {
 
 impl Collector for Figures {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let (core, packs) = (self.mount.driver.counters(), self.packs.counters());
+        let (core, packs) = (self.mount.host().driver.counters(), self.packs.counters());
         let totals = [
-            ("requests", "Requests from the kernel", self.mount.placement.requests()),
+            ("requests", "Requests from the kernel", self.mount.host().placement.requests()),
             (
                 "purges",
                 "Inodes purged from the kernel's caches",
-                self.mount.cache.with(|cache| cache.purges()),
+                self.mount.inspect_cache(|cache| cache.purges()),
             ),
             ("changes", "Namespace changes answered", core.changes),
             ("saved_changes", "Namespace changes that a shard has confirmed", core.saved_changes),
@@ -74,7 +74,7 @@ impl Collector for Figures {
             (
                 "kernel_inodes",
                 "Inodes that the kernel refers to",
-                self.mount.cache.with(|cache| cache.inodes()) as u64,
+                self.mount.inspect_cache(|cache| cache.inodes()) as u64,
             ),
         ];
         for (name, help, total) in totals {

@@ -3,7 +3,7 @@
 use std::fs::{self, DirEntry};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deputy_kernel_cache::Tid;
 use deputy_proto::Ino;
@@ -28,6 +28,20 @@ const HARMLESS: [i32; 8] = [
     libc::SIGTTIN,
     libc::SIGTTOU,
 ];
+
+/// A thread that has run for this long since its reply was sent has put it into the kernel's cache.
+const CACHING_TIME: Duration = Duration::from_millis(1);
+const POLL_INTERVAL: Duration = Duration::from_micros(200);
+
+/// Sending a reply wakes its thread. Once that sleeps again, or has run for a while, it has cached the reply.
+pub(crate) fn await_recipients(threads: &[Tid], patience: Duration) {
+    let (tasks, began) = (threads.iter().map(|&thread| Task::from(thread)), Instant::now());
+    let mut busy: Vec<_> = tasks.filter_map(|task| Some((task, task.busy_time()?))).collect();
+    while !busy.is_empty() && began.elapsed() < patience {
+        std::thread::sleep(POLL_INTERVAL);
+        busy.retain(|&(task, before)| task.busy_time().is_some_and(|time| time < before + CACHING_TIME));
+    }
+}
 
 impl From<Tid> for Task {
     fn from(thread: Tid) -> Task {

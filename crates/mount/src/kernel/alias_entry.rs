@@ -4,9 +4,8 @@ use std::fs::File;
 use std::io::Write;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use deputy_client::{CallId, Stat};
-use deputy_kernel_cache::Entry;
-use fuser::{Errno, ReplyEntry};
+use deputy_serve::{AttrReply, EntryReply};
+use fuser::{Errno, ReplyEntry, RequestId};
 use tracing::subscriber::{NoSubscriber, with_default};
 
 use super::attr::BLOCK_BYTES;
@@ -29,10 +28,10 @@ impl Device {
         Device(device.into())
     }
 
-    /// `stat` is a directory's.
-    pub(crate) fn reply(&self, id: CallId, entry: Entry, stat: &Stat, reply: ReplyEntry) {
-        let (Entry { node, attr_timeout: attr_ttl, entry_timeout: name_ttl }, Stat { ino, attr, .. }) =
-            (entry, stat);
+    /// `entry` is a directory's.
+    pub(crate) fn reply(&self, id: RequestId, entry: EntryReply, reply: ReplyEntry) {
+        let EntryReply { node, timeout: name_ttl, attributes: AttrReply { ino, attr, timeout: attr_ttl } } =
+            entry;
         let times = [attr.atime.0, attr.mtime.0, attr.ctime.0];
         let (errno, generation, device, flags) = (0, 0, 0, 0);
         let mut bytes = Vec::with_capacity(REPLY_BYTES as usize);

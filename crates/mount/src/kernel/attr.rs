@@ -2,8 +2,9 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use deputy_client::{SetTime, Stat};
+use deputy_client::SetTime;
 use deputy_proto::{Kind, Timestamp};
+use deputy_serve::AttrReply;
 use fuser::{FileAttr, FileType, INodeNo, TimeOrNow};
 
 /// The size of write that programs are advised to make. Each costs a request.
@@ -28,12 +29,11 @@ pub(crate) const NO_INODE: FileAttr = FileAttr {
     flags: 0,
 };
 
-pub(crate) fn file_attr(stat: &Stat) -> FileAttr {
-    let attr = &stat.attr;
+pub(crate) fn file_attr(AttrReply { ino, attr, .. }: &AttrReply) -> FileAttr {
     let is_device = matches!(attr.kind, Kind::CharDevice | Kind::BlockDevice);
     let (size, rdev) = if is_device { (0, attr.size as u32) } else { (attr.size, 0) };
     FileAttr {
-        ino: INodeNo(stat.ino.0),
+        ino: INodeNo(ino.0),
         size,
         blocks: size.div_ceil(512),
         atime: system_time(attr.atime),

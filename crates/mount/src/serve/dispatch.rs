@@ -9,20 +9,40 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use deputy_client::{CallId, Handle, NewInode, op};
-use deputy_kernel_cache::NodeId;
-use deputy_proto::{Ino, Kind, LockFamily, LockOwner};
-use fuser::{
-    Errno, FallocateFlags, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, LockType,
-    Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty,
-    ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr,
-    WriteFlags,
+use deputy_client::{Allocation, CallId, Caller, Handle, NewInode, op};
+use deputy_kernel_cache::{Dentry, NodeId, Tid};
+use deputy_proto::{Ino, Kind, LockFamily, LockOwner, Name};
+use deputy_serve::{
+    Cacheable, DirEntry, EntryReply, LAST_BYTE, LockRequest, LookupReply, Opening, Origin, Result,
+    SetAttrRequest, WriteRequest,
 };
+use fuser::{
+    Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags, KernelConfig,
+    LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
+    ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId,
+    SecurityContext, SetAttr, WriteFlags,
+};
+use futures_util::FutureExt;
 
-use super::Mount;
-use super::files::{Opening, Write};
-use super::locks::{KernelLock, LAST_BYTE};
-use super::translate::dentry;
+use super::host::Mount;
+use super::leaving::Departure;
+use super::replies::{
+    Refuse, add_entry, send_absent, send_attr, send_conflict, send_created, send_entry, send_opened,
+    send_pieces, send_statfs,
+};
+use super::tasks::run;
+use crate::kernel::set_time;
+use crate::task::Task;
+
+/// The value of a result, or else fails the request and returns.
+macro_rules! or_refuse {
+    ($result:expr, $reply:ident) => {
+        match $result {
+            Ok(value) => value,
+            Err(errno) => return $reply.error(errno),
+        }
+    };
+}
 
 /// Without these, answers would be wrong. So they would with `FUSE_ATOMIC_O_TRUNC`: the kernel would have us
 /// truncate a file first, and only then see that it is a running program.
@@ -41,9 +61,79 @@ const MAX_WRITE_BYTES: u32 = 1 << 20;
 /// Read-ahead that waits for the store must not hold up other files'.
 const MAX_BACKGROUND_REQUESTS: u16 = 1024;
 
-pub(crate) struct Adapter(pub(crate) &'static Mount);
+pub(crate) struct Adapter {
+    pub(crate) server: &'static Mount,
+    pub(crate) departure: &'static Departure,
+}
+
+fn answer<R: Refuse, T>(
+    reply: R,
+    work: impl Future<Output = Result<T>> + Send + 'static,
+    send: impl FnOnce(R, T) + Send + 'static,
+) {
+    run(work.map(|outcome| match outcome {
+        Ok(value) => send(reply, value),
+        Err(errno) => reply.refuse(errno),
+    }));
+}
+
+fn acknowledge(reply: ReplyEmpty, work: impl Future<Output = Result<()>> + Send + 'static) {
+    answer(reply, work, |reply, ()| reply.ok());
+}
+
+fn dentry(dir: INodeNo, name: &OsStr) -> Result<Dentry, Errno> {
+    Ok(Dentry { parent: NodeId(dir.0), name: Name::new(name.as_bytes()).ok_or(Errno::ENAMETOOLONG)? })
+}
+
+fn handle(file: FileHandle) -> Handle {
+    Handle(file.0)
+}
+
+fn lock_mode(kind: LockType) -> Option<deputy_proto::Mode> {
+    match kind {
+        LockType::Read => Some(deputy_proto::Mode::Read),
+        LockType::Write => Some(deputy_proto::Mode::Write),
+        LockType::Unlock => None,
+    }
+}
 
 impl Adapter {
+    fn begin(&self, request: &Request) -> (&'static Mount, Origin) {
+        self.server.host().placement.note(Task(request.pid()));
+        // Missing only on idmapped mounts, which we don't allow.
+        let caller =
+            Caller { uid: request.uid().unwrap_or(u32::MAX), gid: request.gid().unwrap_or(u32::MAX) };
+        (self.server, self.server.origin(CallId(request.request_id().0), caller, Tid(request.pid())))
+    }
+
+    fn answer_cacheable<R: Refuse, T: Send + 'static>(
+        &self,
+        reply: R,
+        work: impl Future<Output = Result<Cacheable<T>>> + Send + 'static,
+        send: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        let server = self.server;
+        run(async move {
+            match work.await {
+                Ok(Cacheable { reply: value, receipt }) => {
+                    send(reply, value);
+                    server.sent(receipt).await;
+                }
+                Err(errno) => reply.refuse(errno),
+            }
+        });
+    }
+
+    fn answer_entry(
+        &self,
+        request: &Request,
+        reply: ReplyEntry,
+        work: impl Future<Output = Result<Cacheable<EntryReply>>> + Send + 'static,
+    ) {
+        let (device, id) = (self.server.host().device(), request.request_id());
+        self.answer_cacheable(reply, work, move |reply, entry| send_entry(device, id, reply, entry));
+    }
+
     fn make(
         &self,
         request: &Request,
@@ -54,7 +144,8 @@ impl Adapter {
         reply: ReplyEntry,
     ) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        self.0.make(self.0.origin(request), dentry, |place| op::Make { place, perm, inode }, reply);
+        let (server, origin) = self.begin(request);
+        self.answer_entry(request, reply, server.make(origin, dentry, perm, inode));
     }
 }
 
@@ -73,26 +164,33 @@ impl Filesystem for Adapter {
 
     /// On `fuseblk`, `umount` waits for this. The main thread reports the outcome.
     fn destroy(&self) {
-        let _ = self.0.leave();
+        let _ = self.departure.leave();
     }
 
     /// The kernel tells us once. `EAGAIN` makes fuser ask again, in case a fatal signal follows.
     fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
-        self.0.interrupt(CallId(id.0));
+        // fuser is about to start the thread that asks again.
+        self.server.host().placement.stop_following();
+        self.server.interrupt(CallId(id.0));
         Err(Errno::EAGAIN)
     }
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        self.0.lookup(self.0.origin(request), dentry, reply);
+        let ((server, origin), id) = (self.begin(request), request.request_id());
+        self.answer_cacheable(reply, server.lookup(origin, dentry), move |reply, found| match found {
+            LookupReply::Found(entry) => send_entry(server.host().device(), id, reply, entry),
+            LookupReply::Absent { timeout } => send_absent(reply, timeout),
+        });
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        self.0.forget(NodeId(ino.0), lookups);
+        run(self.server.forget(NodeId(ino.0), lookups));
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
-        self.0.getattr(self.0.origin(request), NodeId(ino.0), file.map(|file| Handle(file.0)), reply);
+        let (server, origin) = self.begin(request);
+        self.answer_cacheable(reply, server.getattr(origin, NodeId(ino.0), file.map(handle)), send_attr);
     }
 
     fn setattr(
@@ -104,15 +202,24 @@ impl Filesystem for Adapter {
         drop_privileges: bool,
         reply: ReplyAttr,
     ) {
-        let handle = file.map(|file| Handle(file.0));
-        self.0.setattr(self.0.origin(request), NodeId(ino.0), handle, changes, drop_privileges, reply);
+        let set = deputy_client::SetAttr {
+            perm: changes.mode.map(|mode| mode.bits()),
+            uid: changes.uid,
+            gid: changes.gid,
+            size: changes.size,
+            atime: changes.atime.map(set_time),
+            mtime: changes.mtime.map(set_time),
+        };
+        // An empty change is how `chown(-1, -1)` arrives, and the kernel's own wish to drop privileges.
+        let drops_privileges = drop_privileges || changes == SetAttr::default();
+        let change = SetAttrRequest { node: NodeId(ino.0), handle: file.map(handle), set, drops_privileges };
+        let (server, origin) = self.begin(request);
+        self.answer_cacheable(reply, server.setattr(origin, change), send_attr);
     }
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
-        self.0.call(self.0.origin(request), op::ReadLink { ino: Ino(ino.0) }, |outcome| match outcome {
-            Ok(target) => reply.data(&target),
-            Err(errno) => reply.error(errno),
-        });
+        let (server, origin) = self.begin(request);
+        answer(reply, server.readlink(origin, Ino(ino.0)), |reply, target| reply.data(&target));
     }
 
     fn mknod(
@@ -169,21 +276,20 @@ impl Filesystem for Adapter {
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        self.0.make(self.0.origin(request), dentry, |place| op::Link { ino: Ino(ino.0), place }, reply);
+        let (server, origin) = self.begin(request);
+        self.answer_entry(request, reply, server.link(origin, Ino(ino.0), dentry));
     }
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        self.0.acknowledge(
-            self.0.origin(request).about(NodeId(dir.0)),
-            op::Unlink { place: self.0.place(&dentry) },
-            reply,
-        );
+        let (server, origin) = self.begin(request);
+        acknowledge(reply, server.unlink(origin, dentry));
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        self.0.rmdir(self.0.origin(request), dentry, reply);
+        let (server, origin) = self.begin(request);
+        acknowledge(reply, server.rmdir(origin, dentry));
     }
 
     fn rename(
@@ -199,7 +305,13 @@ impl Filesystem for Adapter {
     ) {
         let from = or_refuse!(dentry(dir, name), reply);
         let to = or_refuse!(dentry(new_dir, new_name), reply);
-        self.0.rename(self.0.origin(request), from, to, flags, reply);
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return reply.error(Errno::EINVAL);
+        }
+        let (server, origin) = self.begin(request);
+        self.answer_cacheable(reply, server.rename(origin, from, to, flags.is_empty()), |reply, ()| {
+            reply.ok()
+        });
     }
 
     fn create(
@@ -216,7 +328,12 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        self.0.create(self.0.origin(request), dentry, mode.bits(), Opening { flags }, reply);
+        let (server, origin) = self.begin(request);
+        self.answer_cacheable(
+            reply,
+            server.create(origin, dentry, mode.bits(), Opening(flags.0)),
+            send_created,
+        );
     }
 
     fn open(
@@ -227,7 +344,8 @@ impl Filesystem for Adapter {
         _drop_privileges: bool,
         reply: ReplyOpen,
     ) {
-        self.0.open(self.0.origin(request), Ino(ino.0), Opening { flags }, reply);
+        let (server, origin) = self.begin(request);
+        self.answer_cacheable(reply, server.open(origin, Ino(ino.0), Opening(flags.0)), send_opened);
     }
 
     fn read(
@@ -242,8 +360,9 @@ impl Filesystem for Adapter {
         reply: ReplyData,
     ) {
         // Only a read that bypasses the page cache is any one process's.
-        let call = op::Read { handle: Handle(file.0), offset, len, fills_pages: owner.is_none() };
-        self.0.read(self.0.origin(request), Ino(ino.0), call, reply);
+        let call = op::Read { handle: handle(file), offset, len, fills_pages: owner.is_none() };
+        let (server, origin) = self.begin(request);
+        answer(reply, server.read(origin, Ino(ino.0), call), send_pieces);
     }
 
     fn write(
@@ -258,9 +377,17 @@ impl Filesystem for Adapter {
         _: Option<fuser::LockOwner>,
         reply: ReplyWrite,
     ) {
-        let data = Bytes::copy_from_slice(data);
-        let write = Write { ino: Ino(ino.0), handle: Handle(file.0), offset, data, how, flags };
-        self.0.write(self.0.origin(request), write, reply);
+        let write = WriteRequest {
+            ino: Ino(ino.0),
+            handle: handle(file),
+            offset,
+            data: Bytes::copy_from_slice(data),
+            flags: Opening(flags.0),
+            is_mapped_page: how.contains(WriteFlags::FUSE_WRITE_CACHE),
+            drops_privileges: how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
+        };
+        let ((server, origin), len) = (self.begin(request), data.len() as u32);
+        answer(reply, server.write(origin, write), move |reply, ()| reply.written(len));
     }
 
     fn fallocate(
@@ -273,14 +400,17 @@ impl Filesystem for Adapter {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        self.0.allocate(
-            self.0.origin(request),
-            Ino(ino.0),
-            Handle(file.0),
-            offset..offset + len,
-            mode,
-            reply,
-        );
+        if !FallocateFlags::all().contains(mode) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        let how = Allocation {
+            extend: !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
+            zero: mode
+                .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
+        };
+        let ((server, origin), call) =
+            (self.begin(request), op::Allocate { handle: handle(file), offset, len, how });
+        acknowledge(reply, server.allocate(origin, Ino(ino.0), call));
     }
 
     fn flush(
@@ -291,7 +421,8 @@ impl Filesystem for Adapter {
         owner: fuser::LockOwner,
         reply: ReplyEmpty,
     ) {
-        self.0.flush(self.0.origin(request), Handle(file.0), owner.0, reply);
+        let (server, origin) = self.begin(request);
+        acknowledge(reply, server.flush(origin, handle(file), owner.0));
     }
 
     fn release(
@@ -304,14 +435,13 @@ impl Filesystem for Adapter {
         _flush: bool,
         reply: ReplyEmpty,
     ) {
-        self.0.release_locks(self.0.origin(request), Handle(file.0));
-        self.0.close(Ino(ino.0), Handle(file.0), flags);
-        reply.ok();
+        let (server, origin) = self.begin(request);
+        acknowledge(reply, server.release(origin, Ino(ino.0), handle(file), Opening(flags.0)).map(Ok));
     }
 
-    /// `fdatasync` saves the name and the attributes too.
     fn fsync(&self, request: &Request, _: INodeNo, file: FileHandle, _data_only: bool, reply: ReplyEmpty) {
-        self.0.acknowledge(self.0.origin(request), op::Fsync { handle: Handle(file.0) }, reply);
+        let (server, origin) = self.begin(request);
+        acknowledge(reply, server.fsync(origin, handle(file)));
     }
 
     fn fsyncdir(
@@ -326,30 +456,43 @@ impl Filesystem for Adapter {
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.0.acknowledge(self.0.origin(request), op::SyncAll {}, reply);
+        let (server, origin) = self.begin(request);
+        acknowledge(reply, server.syncfs(origin));
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.0.opendir(self.0.origin(request), NodeId(dir.0), reply);
+        let (server, origin) = self.begin(request);
+        answer(reply, server.opendir(origin, NodeId(dir.0)), |reply, handle| {
+            reply.opened(FileHandle(handle.0), FopenFlags::empty())
+        });
     }
 
-    fn readdir(&self, request: &Request, dir: INodeNo, file: FileHandle, offset: u64, reply: ReplyDirectory) {
-        self.0.readdir(
-            self.0.origin(request),
-            self.0.cache.ino(NodeId(dir.0)),
-            Handle(file.0),
-            offset,
-            reply,
-        );
+    fn readdir(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        file: FileHandle,
+        offset: u64,
+        mut reply: ReplyDirectory,
+    ) {
+        let (server, origin) = self.begin(request);
+        run(async move {
+            let add = |entry: DirEntry<'_>| add_entry(&mut reply, entry);
+            match server.readdir(origin, NodeId(dir.0), handle(file), offset, add).await {
+                Ok(()) => reply.ok(),
+                Err(errno) => reply.refuse(errno),
+            }
+        });
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, file: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.0.closedir(Handle(file.0));
+        self.server.releasedir(handle(file));
         reply.ok();
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.0.statfs(self.0.origin(request), reply);
+        let (server, origin) = self.begin(request);
+        answer(reply, server.statfs(origin), send_statfs);
     }
 
     fn getlk(
@@ -364,8 +507,9 @@ impl Filesystem for Adapter {
         reply: ReplyLock,
     ) {
         let owner = LockOwner { family: LockFamily::Fcntl, token: owner.0 };
-        let requested = KernelLock { owner, kind, first, last, pid: 0 };
-        self.0.test_lock(self.0.origin(request), Handle(file.0), requested, reply);
+        let lock = LockRequest { handle: handle(file), owner, mode: lock_mode(kind), first, last, pid: 0 };
+        let (server, origin) = self.begin(request);
+        answer(reply, server.test_lock(origin, lock), send_conflict);
     }
 
     fn setlk(
@@ -382,8 +526,9 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         let owner = LockOwner { family: LockFamily::Fcntl, token: owner.0 };
-        let requested = KernelLock { owner, kind, first, last, pid };
-        self.0.set_lock(self.0.origin(request), Handle(file.0), requested, wait, reply);
+        let lock = LockRequest { handle: handle(file), owner, mode: lock_mode(kind), first, last, pid };
+        let (server, origin) = self.begin(request);
+        acknowledge(reply, server.set_lock(origin, lock, wait));
     }
 
     fn flock(
@@ -398,7 +543,15 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         let owner = LockOwner { family: LockFamily::Flock, token: owner.0 };
-        let requested = KernelLock { owner, kind, first: 0, last: LAST_BYTE, pid };
-        self.0.set_lock(self.0.origin(request), Handle(file.0), requested, wait, reply);
+        let lock = LockRequest {
+            handle: handle(file),
+            owner,
+            mode: lock_mode(kind),
+            first: 0,
+            last: LAST_BYTE,
+            pid,
+        };
+        let (server, origin) = self.begin(request);
+        acknowledge(reply, server.set_lock(origin, lock, wait));
     }
 }

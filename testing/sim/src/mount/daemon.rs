@@ -390,7 +390,8 @@ impl Thread {
         } else if self.rng.u8(..64) == 0 {
             self.fs.sleep(SLACK * self.rng.u32(..8) / 8).await;
         }
-        reply.sent(self.now());
+        let sending = reply.finish();
+        cache.sent(self.now(), sending);
         self.obey(&mut cache);
         said
     }

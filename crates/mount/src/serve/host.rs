@@ -1,0 +1,191 @@
+//! The real clock, client and kernel behind a [`Server`].
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, PurgeId};
+use deputy_driver::Driver;
+use deputy_kernel_cache::{KERNEL_TTL, NodeId, Notification, Tid};
+use deputy_proto::{Ino, Instant};
+use deputy_serve::{Callers, ClientCore, Errno, Job, Kernel, OwnStat, Result, Runtime, Server};
+use fuser::{Filesystem, INodeNo, Notifier, Session};
+use futures_channel::oneshot;
+use futures_timer::Delay;
+use rustix::fs::{AtFlags, Statx, StatxFlags, statx};
+
+use super::tasks::{Pool, run};
+use crate::kernel::{Device, DeviceNumber};
+use crate::placement::Placement;
+use crate::task::{Task, await_recipients};
+
+/// What one mount's threads share. It lives as long as the process.
+pub(crate) type Mount = Server<Linux>;
+
+pub(crate) struct Linux {
+    pub(crate) driver: Driver,
+    pub(crate) placement: Placement,
+    mount: &'static OnceLock<Mount>,
+    pool: Arc<Pool>,
+    channel: OnceLock<Arc<Channel>>,
+}
+
+/// The ways to reach the kernel.
+struct Channel {
+    device: Device,
+    number: DeviceNumber,
+    notifier: Notifier,
+}
+
+impl Linux {
+    /// `mount` is where the server will be put that this is the host of.
+    pub(crate) fn new(driver: Driver, mount: &'static OnceLock<Mount>) -> io::Result<Linux> {
+        // The first timer starts a thread, which must not inherit the serving thread's placement.
+        drop(Delay::new(Duration::ZERO));
+        Ok(Linux {
+            driver,
+            placement: Placement::default(),
+            mount,
+            pool: Pool::start()?,
+            channel: OnceLock::new(),
+        })
+    }
+
+    pub(crate) fn connect(&self, session: &Session<impl Filesystem>, number: DeviceNumber) -> io::Result<()> {
+        let device = Device::new(session.as_fd().try_clone_to_owned()?);
+        self.channel.get_or_init(|| Arc::new(Channel { device, number, notifier: session.notifier() }));
+        Ok(())
+    }
+
+    pub(super) fn device(&self) -> &Device {
+        &self.channel.wait().device
+    }
+
+    /// For an operation that may block in the kernel.
+    async fn unblock<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Channel) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let channel = Arc::clone(self.channel.wait());
+        self.pool.unblock(move || work(&channel)).await.map_err(errno)
+    }
+}
+
+fn errno(error: io::Error) -> Errno {
+    Errno::from_io_error(&error).unwrap_or(Errno::IO)
+}
+
+impl Runtime for Linux {
+    fn now(&self) -> Instant {
+        deputy_driver::now().instant
+    }
+
+    async fn sleep(&self, span: Duration) {
+        Delay::new(span).await;
+    }
+
+    fn start(&self, job: Job) {
+        run(self.mount.wait().run(job));
+    }
+}
+
+impl ClientCore for Linux {
+    async fn call(&self, id: CallId, caller: Caller, call: Call) -> Result<Done, FsError> {
+        let mut answer = None;
+        let later = || {
+            let (sender, receiver) = oneshot::channel();
+            answer = Some(receiver);
+            |outcome| drop(sender.send(outcome))
+        };
+        if let Some(outcome) = self.driver.try_call(id, caller, call, later) {
+            return outcome;
+        }
+        answer.expect("the call waits").await.expect("every call is answered")
+    }
+
+    fn interrupt(&self, id: CallId) {
+        self.driver.interrupt(id);
+    }
+
+    fn abandon(&self, id: CallId) {
+        self.driver.abandon(id);
+    }
+
+    fn close(&self, handle: Handle) {
+        self.driver.close(handle);
+    }
+
+    fn forget(&self, ino: Ino) {
+        self.driver.forget(ino);
+    }
+
+    fn on_purged(&self, id: PurgeId) {
+        self.driver.purged(id);
+    }
+}
+
+impl Kernel for Linux {
+    async fn notify(&self, notification: Notification<'_>) -> Result<()> {
+        match notification {
+            Notification::Attributes(node) => {
+                self.channel.wait().notifier.inval_inode(INodeNo(node.0), -1, 0).map_err(errno)
+            }
+            Notification::AttributesAndPages(node) => {
+                self.unblock(move |channel| channel.notifier.inval_inode(INodeNo(node.0), 0, 0)).await
+            }
+            Notification::ExpireEntry(parent, name) => {
+                let (parent, name) = (INodeNo(parent.0), OsStr::from_bytes(name).to_owned());
+                self.unblock(move |channel| channel.notifier.expire_entry(parent, &name)).await
+            }
+        }
+    }
+
+    async fn raise_size(&self, node: NodeId, size: u64) -> Result<()> {
+        self.unblock(move |channel| channel.device.raise_size(node, size)).await
+    }
+
+    async fn stat_open_file(&self, thread: Tid, ino: Ino) -> Result<OwnStat> {
+        self.unblock(move |channel| {
+            let file = Task::from(thread).find_open_file(channel.number, ino).ok_or(Errno::BADF)?;
+            let stat = |how| statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS);
+            let (answered, cached) = (stat(AtFlags::STATX_FORCE_SYNC)?, stat(AtFlags::STATX_DONT_SYNC)?);
+            if cached.stx_ino != ino.0 {
+                // The program closed its descriptor as we looked, and used the number again.
+                return Err(Errno::BADF.into());
+            }
+            let access = |file: &Statx| (file.stx_mode, file.stx_uid, file.stx_gid);
+            Ok(OwnStat {
+                has_taken_access: access(&answered) == access(&cached),
+                cached_size: cached.stx_size,
+            })
+        })
+        .await
+    }
+}
+
+impl Callers for Linux {
+    fn is_dying(&self, thread: Tid) -> bool {
+        Task::from(thread).is_dying()
+    }
+
+    fn is_exiting(&self, thread: Tid) -> bool {
+        Task::from(thread).is_exiting()
+    }
+
+    fn may_keep_privileges(&self, thread: Tid, uid: u32) -> bool {
+        Task::from(thread).may_keep_privileges(uid)
+    }
+
+    fn may_keep_setgid(&self, thread: Tid, uid: u32, gid: u32) -> bool {
+        Task::from(thread).may_keep_setgid(uid, gid)
+    }
+
+    async fn await_recipients(&self, threads: Vec<Tid>) {
+        if !threads.is_empty() {
+            self.pool.unblock(move || await_recipients(&threads, KERNEL_TTL)).await;
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! The client core's errors, in the kernel's words.
+
+use deputy_client::FsError;
+pub use rustix::io::Errno;
+
+pub type Result<T, E = Errno> = std::result::Result<T, E>;
+
+pub(crate) fn errno(error: FsError, is_lock: bool) -> Errno {
+    match error {
+        FsError::NotFound => Errno::NOENT,
+        FsError::Exists => Errno::EXIST,
+        FsError::NotDir => Errno::NOTDIR,
+        FsError::IsDir => Errno::ISDIR,
+        FsError::NotEmpty => Errno::NOTEMPTY,
+        FsError::Invalid => Errno::INVAL,
+        FsError::NotPermitted => Errno::PERM,
+        FsError::TooManyLinks => Errno::MLINK,
+        FsError::TooLarge => Errno::FBIG,
+        FsError::BadHandle => Errno::BADF,
+        FsError::Stale => Errno::STALE,
+        FsError::Locked => Errno::AGAIN,
+        FsError::Interrupted => Errno::INTR,
+        FsError::Exhausted if is_lock => Errno::NOLCK,
+        FsError::Exhausted | FsError::NoSpace => Errno::NOSPC,
+        FsError::TextBusy => Errno::TXTBSY,
+        FsError::Lost | FsError::StalePage | FsError::Unreadable => Errno::IO,
+    }
+}

@@ -1,0 +1,50 @@
+//! The replies that the kernel may cache.
+
+use std::time::Duration;
+
+use deputy_client::Handle;
+use deputy_kernel_cache::{NodeId, Sending};
+use deputy_proto::{Attr, Ino};
+
+/// Send the `reply`, and then hand the `receipt` to [`Server::sent`](crate::Server::sent).
+#[must_use]
+pub struct Cacheable<T> {
+    pub reply: T,
+    pub receipt: Receipt,
+}
+
+#[must_use]
+pub struct Receipt(pub(crate) Sending);
+
+/// `struct fuse_attr_out`
+#[derive(Clone, Copy, Debug)]
+pub struct AttrReply {
+    pub ino: Ino,
+    pub attr: Attr,
+    pub timeout: Duration,
+}
+
+/// `struct fuse_entry_out`
+#[derive(Clone, Copy, Debug)]
+pub struct EntryReply {
+    pub node: NodeId,
+    /// For the name.
+    pub timeout: Duration,
+    pub attributes: AttrReply,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum LookupReply {
+    Found(EntryReply),
+    Absent { timeout: Duration },
+}
+
+/// `struct fuse_open_out`
+#[derive(Clone, Copy, Debug)]
+pub struct OpenReply {
+    pub handle: Handle,
+    /// `FOPEN_DIRECT_IO`
+    pub is_direct: bool,
+    /// `FOPEN_KEEP_CACHE`
+    pub keeps_pages: bool,
+}

@@ -1,0 +1,180 @@
+//! Opening, reading and writing files.
+//!
+//! Every write reaches the client core before it returns: the kernel's writeback cache would hide data from a
+//! recall. Reads use the page cache, unless the descriptor must not be mapped.
+
+use bytes::Bytes;
+use deputy_client::{Created, Handle, Opened, Piece, Position, Stat, op};
+use deputy_kernel_cache::{Dentry, Reply};
+use deputy_proto::{Ino, OpenMode};
+
+use super::names::entry_reply;
+use super::{Origin, Server};
+use crate::errno::Result;
+use crate::host::Host;
+use crate::reply::{Cacheable, EntryReply, OpenReply};
+
+/// The kernel's `__FMODE_EXEC`, which it leaves among the flags.
+const FOR_EXEC: i32 = 0x20;
+
+/// How a program asked for a file to be opened: the flags of `open`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opening(pub i32);
+
+impl Opening {
+    fn has(self, flag: i32) -> bool {
+        self.0 & flag != 0
+    }
+
+    fn can_read(self) -> bool {
+        self.0 & libc::O_ACCMODE != libc::O_WRONLY
+    }
+
+    fn mode(self) -> OpenMode {
+        match self.0 & libc::O_ACCMODE {
+            libc::O_RDONLY if self.has(FOR_EXEC) => OpenMode::EXECUTE,
+            libc::O_RDONLY => OpenMode::MAP_READ,
+            // An append must come whole, and only the core knows where it lands.
+            libc::O_RDWR if !self.has(libc::O_APPEND) => OpenMode::MAP_WRITE,
+            // Through the page cache, a write would be split at the first page that it only partly fills.
+            _ => OpenMode::WRITE,
+        }
+    }
+
+    /// Notes the new descriptor, which the core has opened in `mode`, and chooses how the kernel is to treat it.
+    fn admit(self, cache: &mut Reply<'_>, stat: &Stat, handle: Handle, mode: OpenMode) -> OpenReply {
+        OpenReply {
+            handle,
+            // The kernel refuses shared mappings of a descriptor that bypasses its cache.
+            is_direct: mode.maps.is_none() && !mode.executes,
+            keeps_pages: !self.can_read() || cache.open_reader(stat, handle),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct WriteRequest {
+    pub ino: Ino,
+    pub handle: Handle,
+    pub offset: u64,
+    pub data: Bytes,
+    /// The descriptor's flags as they are now.
+    pub flags: Opening,
+    /// `FUSE_WRITE_CACHE`
+    pub is_mapped_page: bool,
+    /// `FUSE_WRITE_KILL_SUIDGID`
+    pub drops_privileges: bool,
+}
+
+impl<H: Host> Server<H> {
+    pub async fn open(&self, origin: Origin, ino: Ino, opening: Opening) -> Result<Cacheable<OpenReply>> {
+        let Opened { stat, handle, mode } = self.call(origin, op::Open { ino, mode: opening.mode() }).await?;
+        Ok(self.reply(origin, |cache| opening.admit(cache, &stat, handle, mode)).await)
+    }
+
+    /// If another mount has just made the name, `ESTALE` has the kernel look again and check permissions.
+    pub async fn create(
+        &self,
+        origin: Origin,
+        dentry: Dentry,
+        perm: u16,
+        opening: Opening,
+    ) -> Result<Cacheable<(OpenReply, EntryReply)>> {
+        let (exclusive, truncate) = (opening.has(libc::O_EXCL), opening.has(libc::O_TRUNC));
+        let call = op::Create { place: self.place(&dentry), perm, exclusive, truncate, mode: opening.mode() };
+        let Created { found, handle, mode } = self.call(origin.about(dentry.parent), call).await?;
+        let say = |cache: &mut Reply<'_>| {
+            (opening.admit(cache, &found.stat, handle, mode), entry_reply(cache, dentry, &found))
+        };
+        Ok(self.reply(origin, say).await)
+    }
+
+    /// The last descriptor of an open file has been closed.
+    pub async fn release(&self, origin: Origin, ino: Ino, handle: Handle, opening: Opening) {
+        self.release_locks(origin, handle).await;
+        if opening.can_read() {
+            self.with(|cache| cache.close_reader(ino, handle)).await;
+        }
+        self.host.close(handle);
+    }
+
+    pub async fn read(&self, origin: Origin, ino: Ino, call: op::Read) -> Result<Vec<Piece>> {
+        let op::Read { handle, offset, len, fills_pages } = call;
+        self.with(|cache| cache.handle_used(ino, handle)).await;
+        let pieces = self.call(origin, call).await?;
+        let got: u64 = pieces.iter().map(length).sum();
+        if fills_pages && got < len.into() {
+            self.with(|cache| cache.read_short(ino, offset + got)).await;
+        }
+        Ok(pieces)
+    }
+
+    /// Of all the data, or none.
+    pub async fn write(&self, origin: Origin, write: WriteRequest) -> Result<()> {
+        let WriteRequest { ino, offset, is_mapped_page, .. } = write;
+        let len = write.data.len() as u64;
+        let outcome = self.write_through(origin, write).await;
+        match outcome {
+            Ok(()) if is_mapped_page => {}
+            Ok(()) => {
+                self.pace_write(ino).await;
+                self.with(|cache| cache.written(ino, offset + len)).await;
+            }
+            Err(errno) => {
+                if is_mapped_page {
+                    // The program may never call msync.
+                    tracing::error!(%ino, offset, len, %errno, "stores through a mapping are lost");
+                }
+                self.with(|cache| cache.write_failed(ino)).await;
+            }
+        }
+        outcome
+    }
+
+    async fn write_through(&self, origin: Origin, write: WriteRequest) -> Result<()> {
+        let WriteRequest { ino, handle, offset, data, flags, is_mapped_page, drops_privileges } = write;
+        let position = match is_mapped_page {
+            true => Position::Mapped(offset),
+            false if flags.has(libc::O_APPEND) => Position::End,
+            false => Position::At(offset),
+        };
+        if drops_privileges {
+            self.drop_privileges(origin, ino).await?;
+        }
+        self.call(origin, op::Write { handle, position, data }).await?;
+        // The kernel sends no fsync after a write that bypasses its cache. O_SYNC includes this bit.
+        if flags.has(libc::O_DSYNC) && !is_mapped_page {
+            self.fsync(origin, handle).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn allocate(&self, origin: Origin, ino: Ino, call: op::Allocate) -> Result<()> {
+        let op::Allocate { offset, len, how, .. } = call;
+        // Unlike a write, this request has no flag for it, and the kernel goes by the mode that it has cached.
+        if !self.host.may_keep_privileges(origin.request.thread, origin.caller.uid) {
+            self.drop_privileges(origin, ino).await?;
+        }
+        self.call(origin, call).await?;
+        if how.extend {
+            self.with(|cache| cache.written(ino, offset + len)).await;
+        }
+        Ok(())
+    }
+
+    /// Of a file or a directory. `fdatasync` saves the name and the attributes too.
+    pub async fn fsync(&self, origin: Origin, handle: Handle) -> Result<()> {
+        self.call(origin, op::Fsync { handle }).await
+    }
+
+    pub async fn syncfs(&self, origin: Origin) -> Result<()> {
+        self.call(origin, op::SyncAll {}).await
+    }
+}
+
+fn length(piece: &Piece) -> u64 {
+    match *piece {
+        Piece::Bytes(ref bytes) => bytes.len() as u64,
+        Piece::Zeros(len) | Piece::Packed { len, .. } => len.into(),
+    }
+}

@@ -1,0 +1,97 @@
+//! Looking names up, making them and moving them.
+
+use bytes::Bytes;
+use deputy_client::{Found, LookupResult, NewInode, op};
+use deputy_kernel_cache::{Dentry, Entry, NodeId, Reply};
+use deputy_proto::Ino;
+
+use super::attributes::attr_reply;
+use super::{Origin, Server};
+use crate::errno::{Result, errno};
+use crate::host::Host;
+use crate::reply::{Cacheable, EntryReply, LookupReply};
+
+pub(super) fn entry_reply(cache: &mut Reply<'_>, dentry: Dentry, found: &Found) -> EntryReply {
+    let Entry { node, entry_timeout, attr_timeout } = cache.entry(dentry, found);
+    EntryReply { node, timeout: entry_timeout, attributes: attr_reply(&found.stat, attr_timeout) }
+}
+
+impl<H: Host> Server<H> {
+    pub async fn lookup(&self, mut origin: Origin, dentry: Dentry) -> Result<Cacheable<LookupReply>> {
+        loop {
+            let result =
+                self.call(origin.about(dentry.parent), op::Lookup { place: self.place(&dentry) }).await?;
+            let say = |cache: &mut Reply<'_>| match result {
+                _ if cache.must_look_again(dentry.parent) => None,
+                LookupResult::Found(found) => {
+                    Some(LookupReply::Found(entry_reply(cache, dentry.clone(), &found)))
+                }
+                LookupResult::Absent { ttl } => {
+                    Some(LookupReply::Absent { timeout: cache.negative_entry(dentry.clone(), ttl) })
+                }
+            };
+            if let Some(reply) = self.try_reply(origin, say).await {
+                return Ok(reply);
+            }
+            origin.request.began = self.host.now();
+        }
+    }
+
+    pub async fn forget(&self, node: NodeId, lookups: u64) {
+        // Under the lock, so that no reply can give the kernel the inode again in between.
+        self.with(|cache| cache.forget(node, lookups).into_iter().for_each(|ino| self.host.forget(ino)))
+            .await;
+    }
+
+    pub async fn readlink(&self, origin: Origin, ino: Ino) -> Result<Bytes> {
+        self.call(origin, op::ReadLink { ino }).await
+    }
+
+    /// `mknod`, `mkdir` or `symlink`.
+    pub async fn make(
+        &self,
+        origin: Origin,
+        dentry: Dentry,
+        perm: u16,
+        inode: NewInode,
+    ) -> Result<Cacheable<EntryReply>> {
+        let call = op::Make { place: self.place(&dentry), perm, inode };
+        let found = self.call(origin.about(dentry.parent), call).await?;
+        Ok(self.reply(origin, |cache| entry_reply(cache, dentry, &found)).await)
+    }
+
+    pub async fn link(&self, origin: Origin, ino: Ino, dentry: Dentry) -> Result<Cacheable<EntryReply>> {
+        let found =
+            self.call(origin.about(dentry.parent), op::Link { ino, place: self.place(&dentry) }).await?;
+        Ok(self.reply(origin, |cache| entry_reply(cache, dentry, &found)).await)
+    }
+
+    pub async fn unlink(&self, origin: Origin, dentry: Dentry) -> Result<()> {
+        self.call(origin.about(dentry.parent), op::Unlink { place: self.place(&dentry) }).await
+    }
+
+    pub async fn rmdir(&self, origin: Origin, dentry: Dentry) -> Result<()> {
+        let rmdir = self.inspect_cache(|cache| cache.begin_rmdir(&dentry));
+        self.call(origin.about(dentry.parent), op::Rmdir { place: self.place(&dentry) }).await?;
+        self.with(|cache| cache.rmdir_succeeded(self.host.now(), rmdir)).await;
+        Ok(())
+    }
+
+    /// Without `replace`, fails if `to` exists.
+    pub async fn rename(
+        &self,
+        origin: Origin,
+        from: Dentry,
+        to: Dentry,
+        replace: bool,
+    ) -> Result<Cacheable<()>> {
+        let call = op::Rename { from: self.place(&from), to: self.place(&to), replace };
+        let origin = origin.about(from.parent);
+        let rename = self.with(|cache| cache.begin_rename(self.host.now(), origin.request, from, to)).await;
+        let rename = rename.map_err(|error| errno(error, false))?;
+        let outcome = self.call(origin, call).await;
+        let rename = self.with(|cache| cache.end_rename(self.host.now(), rename, outcome.is_ok())).await;
+        outcome?;
+        Ok(self.reply(origin, |cache| cache.renamed(rename.expect("a rename that worked is returned"))).await)
+    }
+}
