@@ -18,6 +18,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The times of a shared directory](directory-times.md)
 - [A loss stays until it is dealt with](loss.md), mounts of a subdirectory, and the hour's reconnect window
 - [Waiting and evicting on time, without `EBUSY`](nobody-fails-for-another.md)
+- [A slow upload is not the holder's failure](slow-uploads.md)
 - [Spreading directories over shards](spreading-over-shards.md)
 - [Taking back half a batch](whole-batches.md)
 - [A client's parts, and waking a call by what it waits for](client-parts.md)

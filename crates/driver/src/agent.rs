@@ -121,6 +121,10 @@ impl Agent {
                     self.packs.upload(pack, parts, move || address.post(Stored::Uploaded(pack)));
                     continue;
                 }
+                Event::UploadAgain { pack } => {
+                    self.packs.upload_again(pack);
+                    continue;
+                }
                 Event::Expedite { shard, session } => {
                     self.packs.expedite(shard, session);
                     continue;

@@ -57,6 +57,7 @@ impl Collector for Figures {
             ("fetched_bytes", "Contents read from the object store", packs.fetched_bytes),
             ("blocking_fetches", "Fetches that a read waited for", packs.blocking_fetches),
             ("store_retries", "Attempts that found the object store away or full", packs.retries),
+            ("store_repeats", "Slow calls to the object store that were made again", packs.repeats),
             ("damaged_reads", "Reads that met a damaged pack", packs.damaged_reads),
         ];
         let levels = [

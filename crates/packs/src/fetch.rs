@@ -72,7 +72,7 @@ pub(crate) async fn chunk(
     if let Some(chunk) = chunk.filter(Chunk::is_intact) {
         return Ok(chunk);
     }
-    // This repeats only if the pack is rewritten between two requests. Each rewrite halves it, so that ends.
+    // This repeats only if the pack is rewritten between two requests. Compactions halve it and late uploads are few, so that ends.
     loop {
         let (current, header) = self::layout(objects, id.pack).await?;
         let (chunk, slice) = chunk_under(objects, id, layout.insert(Arc::new(current))).await?;

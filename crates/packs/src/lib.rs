@@ -11,6 +11,7 @@ mod collector;
 mod directory;
 mod fetch;
 pub mod format;
+mod hedge;
 mod http;
 mod packs;
 mod parts;

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_proto::{PackId, Seq, SessionId, ShardId};
-use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared, select, try_join_all};
+use futures_util::future::{BoxFuture, Shared, ready, select, try_join_all};
+use futures_util::{FutureExt, StreamExt, stream};
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -23,6 +24,7 @@ use crate::Store;
 use crate::cache::{Ahead, Cache};
 use crate::fetch::{self, CHUNK_BLOCKS, Chunk, ChunkId, Failure};
 use crate::format::{BLOCK_BYTES, Block, Layout, blocks_of};
+use crate::hedge::Hedge;
 use crate::parts::{Parts, join};
 use crate::retry::Outage;
 use crate::store::Objects;
@@ -31,8 +33,10 @@ pub const DEFAULT_CACHE_BYTES: usize = 256 << 20;
 /// Uploads beyond this many wait their turn, and so do fetches.
 const MAX_UPLOADS: usize = 48;
 const MAX_FETCHES: usize = 64;
-/// Those that another client is waiting for have a queue of their own.
+/// Those that another client is waiting for have a queue of their own, which repeats share.
 const MAX_URGENT_UPLOADS: usize = 48;
+/// An upload that has only just had its turn was slow for want of that, and is not repeated.
+const REPEAT_AFTER: Duration = Duration::from_millis(200);
 /// Compacted packs whose headers are remembered.
 const MAX_LAYOUTS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
@@ -58,6 +62,8 @@ pub struct Counters {
     pub blocking_fetches: u64,
     /// Attempts that failed because the store was away or full.
     pub retries: u64,
+    /// Slow uploads and fetches that were made again beside the first.
+    pub repeats: u64,
     pub damaged_reads: u64,
     pub pending_uploads: u64,
     pub cached_bytes: u64,
@@ -86,6 +92,7 @@ impl Packs {
             upload_turns: Semaphore::new(MAX_UPLOADS),
             urgent_turns: Semaphore::new(MAX_URGENT_UPLOADS),
             fetch_turns: Semaphore::new(MAX_FETCHES),
+            hedge: Hedge::new(),
             outage: Outage::default(),
             state: Mutex::new(state),
         };
@@ -94,15 +101,24 @@ impl Packs {
 
     /// Stores `parts`, end to end, and calls `done` once they are durable. They can be read at once.
     pub fn upload(&self, pack: PackId, parts: Vec<Bytes>, done: impl FnOnce() + Send + 'static) {
-        let (inner, parts) = (self.inner.clone(), Arc::new(Parts::new(parts)));
+        let upload = Arc::new(Upload { parts: Parts::new(parts), repeat: Notify::new() });
+        let inner = self.inner.clone();
         let (is_urgent, mut state) = (Arc::new(Notify::new()), self.inner.state.lock());
-        state.uploading.insert(pack, parts.clone());
+        state.uploading.insert(pack, upload.clone());
         state.queued.insert(pack, is_urgent.clone());
         drop(state);
         self.inner.runtime.spawn(async move {
-            inner.upload(pack, parts, &is_urgent).await;
+            inner.upload(pack, &upload, &is_urgent).await;
             done();
         });
+    }
+
+    /// Writes a pack that is still uploading once more, beside the first try. Whichever ends first counts.
+    ///
+    /// The other may land at any later time, even after the collector has compacted or deleted the pack. It has the
+    /// same bytes, so it only brings garbage back.
+    pub fn upload_again(&self, pack: PackId) {
+        self.inner.state.lock().uploading.get(&pack).iter().for_each(|upload| upload.repeat.notify_waiters());
     }
 
     /// Lets one session's uploads overtake the others that are waiting their turn.
@@ -141,9 +157,9 @@ impl Packs {
     /// `len` bytes from `offset`, if they are in memory.
     pub fn read_cached(&self, pack: PackId, offset: u32, len: u32) -> Option<Bytes> {
         let mut state = self.inner.state.lock();
-        if let Some(parts) = state.uploading.get(&pack).cloned() {
+        if let Some(upload) = state.uploading.get(&pack).cloned() {
             drop(state);
-            return parts.read(offset, len);
+            return upload.parts.read(offset, len);
         }
         let chunks: Option<Vec<_>> =
             chunks_of(pack, offset, len).map(|id| self.inner.cached(&mut state, id)).collect();
@@ -154,7 +170,8 @@ impl Packs {
     pub fn counters(&self) -> Counters {
         let state = self.inner.state.lock();
         let (pending_uploads, cached_bytes) = (state.uploading.len() as u64, state.cache.bytes() as u64);
-        Counters { pending_uploads, cached_bytes, ..state.counters }
+        let repeats = state.counters.repeats + self.inner.hedge.repeats();
+        Counters { repeats, pending_uploads, cached_bytes, ..state.counters }
     }
 }
 
@@ -164,12 +181,13 @@ struct Inner {
     upload_turns: Semaphore,
     urgent_turns: Semaphore,
     fetch_turns: Semaphore,
+    hedge: Hedge,
     outage: Outage,
     state: Mutex<State>,
 }
 
 struct State {
-    uploading: FxHashMap<PackId, Arc<Parts>>,
+    uploading: FxHashMap<PackId, Arc<Upload>>,
     /// The uploads that are waiting in the ordinary queue, each with the signal that moves it to the urgent one.
     queued: BTreeMap<PackId, Arc<Notify>>,
     /// An attempt leaves here before anyone learns its result, so whoever tries again starts a new one.
@@ -179,13 +197,18 @@ struct State {
     counters: Counters,
 }
 
+struct Upload {
+    parts: Parts,
+    repeat: Notify,
+}
+
 struct Fetch {
     result: Shared<BoxFuture<'static, Result<Arc<Chunk>, Failure>>>,
     is_awaited: bool,
 }
 
 impl Inner {
-    async fn upload(&self, pack: PackId, parts: Arc<Parts>, is_urgent: &Notify) {
+    async fn upload(&self, pack: PackId, Upload { parts, repeat }: &Upload, is_urgent: &Notify) {
         // Encoding makes a copy, so wait for a permit first. That bounds how many packs are in memory twice.
         let urgent_turn = is_urgent.notified().then(|()| self.urgent_turns.acquire());
         let _turn = select(pin!(self.upload_turns.acquire()), pin!(urgent_turn))
@@ -200,11 +223,7 @@ impl Inner {
         let stored: Vec<Bytes> =
             ids.clone().map(|id| layout.encode_blocks(seed, id.blocks(), &mut contents).into()).collect();
         let object: Vec<Bytes> = [layout.header(seed).into()].into_iter().chain(stored.clone()).collect();
-        for failures in 0.. {
-            let Err(error) = self.objects.put(pack, object.clone()).await else { break };
-            self.state.lock().counters.retries += 1;
-            self.outage.wait(failures, &error).await;
-        }
+        select(pin!(self.put(pack, &object)), pin!(self.put_again(pack, &object, repeat))).await;
         let chunks: Vec<_> = ids
             .zip(stored)
             .map(|(id, stored)| (id, Chunk::decode(&self.objects, id, &layout, stored)))
@@ -214,6 +233,26 @@ impl Inner {
         state.uploading.remove(&pack);
         state.counters.uploads += 1;
         state.counters.uploaded_bytes += u64::from(len);
+    }
+
+    async fn put(&self, pack: PackId, object: &[Bytes]) {
+        for failures in 0.. {
+            let Err(error) = self.objects.put(pack, object.to_vec()).await else { break };
+            self.state.lock().counters.retries += 1;
+            self.outage.wait(failures, &error).await;
+        }
+    }
+
+    /// Tries once each time that it is `asked`, if there is a free turn. Returns when one of those tries has worked.
+    async fn put_again(&self, pack: PackId, object: &[Bytes], asked: &Notify) {
+        tokio::time::sleep(REPEAT_AFTER).await;
+        let try_once = |()| async {
+            let Ok(_turn) = self.urgent_turns.try_acquire() else { return false };
+            self.state.lock().counters.repeats += 1;
+            self.objects.put(pack, object.to_vec()).await.is_ok()
+        };
+        let requests = stream::repeat(()).then(|()| asked.notified()).boxed();
+        requests.map(try_once).buffer_unordered(MAX_URGENT_UPLOADS).boxed().any(ready).await;
     }
 
     fn cached(self: &Arc<Inner>, state: &mut State, id: ChunkId) -> Option<Arc<Chunk>> {
@@ -238,7 +277,7 @@ impl Inner {
                 Err(Failure::Store(error)) => error,
                 // The first miss may have been a read-ahead's, from before the pack was written, or have come
                 // just before the store did. Only a miss between two good probes counts.
-                Err(Failure::NotFound) => match self.objects.probe().await {
+                Err(Failure::NotFound) => match self.hedge.run(|| self.objects.probe()).await {
                     Ok(()) if was_missing => return Err(ReadError::Gone),
                     Ok(()) => {
                         was_missing = true;
@@ -285,8 +324,11 @@ impl Inner {
 
     async fn fetch(self: Arc<Inner>, id: ChunkId, window: u32) -> Result<Arc<Chunk>, Failure> {
         let _turn = self.fetch_turns.acquire().await;
-        let mut layout = self.state.lock().layouts.get(&id.pack).cloned();
-        let result = fetch::chunk(&self.objects, id, &mut layout).await.map(Arc::new);
+        let read = || async {
+            let mut layout = self.state.lock().layouts.get(&id.pack).cloned();
+            (fetch::chunk(&self.objects, id, &mut layout).await.map(Arc::new), layout)
+        };
+        let (result, layout) = self.hedge.run(read).await;
         if let Some(damage) = fetch::damage_in(id, &result) {
             tracing::error!(object = %self.objects.path(id.pack), %damage, "a pack is damaged");
         }

@@ -142,6 +142,15 @@ impl Objects {
         })
     }
 
+    /// The same for an object that the collector may delete before it is in place, which is no failure.
+    pub(crate) async fn put_garbage(&self, pack: PackId, bytes: Bytes) -> Result<(), StoreError> {
+        let Backend::Directory(directory) = &self.backend else { return self.put(pack, vec![bytes]).await };
+        match in_thread(directory, move |it| it.put(pack, &[bytes])).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => self.name_in_error(result),
+        }
+    }
+
     /// As much of `range` as the object has. `None` if it was not found, which proves nothing unless a probe shows that the store is there.
     pub(crate) async fn get(&self, pack: PackId, range: Range<u64>) -> Result<Option<Slice>, StoreError> {
         self.name_in_error(match &self.backend {

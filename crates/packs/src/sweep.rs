@@ -3,7 +3,8 @@
 //! A pack is touched only if the snapshot shows that its batch is applied or never will be. From then on the
 //! part of it that files use can only shrink. So *any* snapshot of committed state will do, however old, and
 //! collectors need not exclude each other: a deposed leader's, paused for an hour, still deletes only what is
-//! dead and keeps everything that is live. At worst it brings garbage back for the next round.
+//! dead and keeps everything that is live. At worst it brings garbage back for the next round. So does an
+//! upload that was sent twice, if the slower write lands after a round.
 
 use std::time::{Duration, Instant};
 

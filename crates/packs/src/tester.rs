@@ -25,7 +25,7 @@ impl StoreTester {
         let (objects, name) = (self.store.objects.clone(), self.name);
         self.store.runtime().spawn(async move {
             let filler = Bytes::from(vec![0; bytes.min(MAX_TEST_BYTES) as usize]);
-            let written = objects.in_time(objects.put(name, vec![filler])).await.flatten();
+            let written = objects.in_time(objects.put_garbage(name, filler)).await.flatten();
             done(written.is_ok());
             let _ = objects.in_time(objects.delete(name.shard, vec![pack_name(name)])).await;
         });

@@ -187,6 +187,11 @@ pub enum Reply {
     Pong,
     /// This server still leads, but its log is slow. What the client has sent will be answered.
     Delayed,
+    /// The leader has written to the object store in less time than this. If a recall waits for an older upload,
+    /// the client sends that again beside the first.
+    Overtaken {
+        older_than: Duration,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

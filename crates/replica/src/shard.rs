@@ -3,7 +3,7 @@
 use std::error::Error;
 
 use deputy_proto::{Instant, Note, Principal, Request, ServerId, ShardId};
-use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot};
+use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot, StoreTest};
 
 use crate::machine::Machine;
 
@@ -12,7 +12,7 @@ pub enum ShardInput {
     Request { conn: ConnId, who: Principal, request: Request },
     Note { from: ShardId, note: Note },
     Disconnect(ConnId),
-    StoreTested { has_succeeded: bool },
+    StoreTested { test: StoreTest, has_passed: bool },
 }
 
 impl Machine for Shard {
@@ -85,7 +85,7 @@ impl Machine for Shard {
         match input {
             ShardInput::Request { conn, who, request } => self.on_request(now, conn, who, request),
             ShardInput::Note { from, note } => self.on_note(now, from, note),
-            ShardInput::StoreTested { has_succeeded } => self.on_store_tested(now, has_succeeded),
+            ShardInput::StoreTested { test, has_passed } => self.on_store_tested(now, test, has_passed),
             ShardInput::Disconnect(conn) => self.on_disconnect(conn),
         }
     }

@@ -48,10 +48,10 @@ impl Sink<Shard> for Router {
         match output {
             Output::Reply { conn, reply } => self.replies.push(conn, self.shard, reply),
             Output::Note { to, note } => self.notes.push((to, note)),
-            Output::TestStore { bytes } => {
+            Output::TestStore(test) => {
                 let (siblings, index) = (self.siblings.clone(), usize::from(self.shard.0));
-                self.store.test(bytes, move |has_succeeded| {
-                    siblings.wait()[index].submit([ShardInput::StoreTested { has_succeeded }], 0);
+                self.store.test(test.bytes, move |has_passed| {
+                    siblings.wait()[index].submit([ShardInput::StoreTested { test, has_passed }], 0);
                 });
             }
             Output::Evicted { session, label, reason } => {

@@ -50,7 +50,7 @@ pub use self::space::Headroom;
 use self::watchdog::Watchdog;
 use crate::config::Config;
 use crate::entry::{AuditId, Command, Entry, Mark};
-use crate::output::{ConnId, EvictionReason, Output};
+use crate::output::{ConnId, EvictionReason, Output, StoreTest};
 use crate::state::{Event, Events, State};
 
 /// While anything waits for the log's time to move on, an entry is proposed at least this often.
@@ -235,9 +235,17 @@ impl Leader {
         Some(Command::Extend { session, deadline, abandoned })
     }
 
-    pub(crate) fn on_store_tested(&mut self, now: Instant, has_succeeded: bool) {
+    pub(crate) fn on_store_tested(
+        &mut self,
+        now: Instant,
+        test: StoreTest,
+        has_passed: bool,
+        out: &mut VecDeque<Output>,
+    ) {
         let now = self.advance_clock(now);
-        self.watchdog.on_store_tested(now, has_succeeded);
+        for (holder, older_than) in self.watchdog.on_store_tested(now, test, has_passed) {
+            self.clients.send(holder, Reply::Overtaken { older_than }, out);
+        }
     }
 
     /// Tells every client at once if that closes or opens its window.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use deputy_proto::{Note, Reply, SessionId, ShardId};
+use deputy_proto::{Instant, Note, Reply, SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// A client's connection. A server process never uses the same number twice.
@@ -15,11 +15,19 @@ pub enum Output {
     Reply { conn: ConnId, reply: Reply },
     /// For the leader of another shard. It may be dropped: the shard repeats it until it is heard.
     Note { to: ShardId, note: Note },
-    /// Write an object of this size to the object store and delete it, then call
+    /// Write an object to the object store and delete it, then call
     /// [`on_store_tested`](crate::Shard::on_store_tested).
-    TestStore { bytes: u32 },
+    TestStore(StoreTest),
     /// For the operator's log.
     Evicted { session: SessionId, label: String, reason: EvictionReason },
+}
+
+/// One write to the object store, to see whether it works. Several may be under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreTest {
+    pub bytes: u32,
+    /// By the lease clock.
+    pub(crate) began: Instant,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

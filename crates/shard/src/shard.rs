@@ -12,7 +12,7 @@ use crate::audit::{Audits, Capture, marks_in};
 use crate::config::Config;
 use crate::entry::{AuditId, Entry, Mark};
 use crate::leader::{Headroom, Leader, Reachability, Stranded};
-use crate::output::{ConnId, Output};
+use crate::output::{ConnId, Output, StoreTest};
 use crate::state::{ApplyError, Events, Snapshot, State};
 use crate::status::{self, Leftovers, SessionStatus, Status};
 
@@ -90,9 +90,9 @@ impl Shard {
     }
 
     /// Ends an [`Output::TestStore`].
-    pub fn on_store_tested(&mut self, now: Instant, has_succeeded: bool) {
+    pub fn on_store_tested(&mut self, now: Instant, test: StoreTest, has_passed: bool) {
         if let Some(leader) = &mut self.leader {
-            leader.on_store_tested(now, has_succeeded);
+            leader.on_store_tested(now, test, has_passed, &mut self.outputs);
         }
     }
 

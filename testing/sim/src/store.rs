@@ -1,6 +1,7 @@
 //! The object store, and the collector that works on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::Piece;
@@ -27,6 +28,11 @@ impl Pack {
 #[derive(Default)]
 pub(crate) struct Store {
     packs: BTreeMap<PackId, Pack>,
+    /// The bytes of each pack that is being written, and how many writes of it are under way.
+    writes: BTreeMap<PackId, (Bytes, usize)>,
+    /// How long the next writes take, whoever makes them.
+    pub script: VecDeque<Duration>,
+    pub repeats: usize,
     pub is_stalled: bool,
     /// The clients that alone can't reach it.
     pub cut_off: Vec<ClientId>,
@@ -35,14 +41,27 @@ pub(crate) struct Store {
 impl Store {
     pub(crate) fn begin_upload(&mut self, client: ClientId, id: PackId, parts: &[Bytes]) {
         let bytes = Bytes::from(parts.concat());
+        self.writes.insert(id, (bytes.clone(), 1));
         let pack = Pack { kept: vec![true; bytes.len()], bytes, uploader: Some(client) };
         if self.packs.insert(id, pack).is_some() {
             broken!(Unique, "{id:?} was written twice");
         }
     }
 
-    pub(crate) fn end_upload(&mut self, id: PackId) {
-        self.packs.get_mut(&id).expect("only durable packs are collected").uploader = None;
+    pub(crate) fn repeat_upload(&mut self, id: PackId) {
+        self.repeats += 1;
+        self.writes.get_mut(&id).expect("only an upload that is under way is repeated").1 += 1;
+    }
+
+    /// Returns whether this write was the first to end. A later one undoes whatever the collector has done since.
+    pub(crate) fn end_write(&mut self, id: PackId) -> bool {
+        let (is_first, (bytes, under_way)) =
+            (self.is_uploading(id), self.writes.remove(&id).expect("it began"));
+        self.writes.extend((under_way > 1).then(|| (id, (bytes.clone(), under_way - 1))));
+        if self.packs.insert(id, Pack { kept: vec![true; bytes.len()], bytes, uploader: None }).is_none() {
+            probe::reached("sim: a late write brought a collected pack back");
+        }
+        is_first
     }
 
     pub(crate) fn is_uploading(&self, id: PackId) -> bool {

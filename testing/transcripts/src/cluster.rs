@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use deputy_client::{Call, CallId, Caller, Client, Done, Event, FsError, Handle, Now, Piece};
 use deputy_proto::{Ino, Instant, Note, PackId, Principal, Reply, Request, ServerId, ShardId, Timestamp};
-use deputy_shard::{ConnId, Output, Shard};
+use deputy_shard::{ConnId, Output, Shard, StoreTest};
 
 use crate::describe::Paths;
 use crate::network::{ClientName, Network, Node};
@@ -22,7 +22,7 @@ enum Message {
     Note { from: ShardId, to: ShardId, note: Note },
     Upload { from: ClientName, pack: PackId },
     Uploaded { to: ClientName, pack: PackId },
-    TestStore { from: ShardId },
+    TestStore { from: ShardId, test: StoreTest },
 }
 
 struct Mount {
@@ -204,8 +204,8 @@ impl Cluster {
                 self.send(Node::Store, Node::Client(from), Message::Uploaded { to: from, pack });
             }
             Message::Uploaded { to, pack } => self.drive_client(to, |core, now| core.on_uploaded(now, pack)),
-            Message::TestStore { from } => {
-                self.drive_shard(from, |core, now| core.on_store_tested(now, true))
+            Message::TestStore { from, test } => {
+                self.drive_shard(from, |core, now| core.on_store_tested(now, test, true))
             }
         }
     }
@@ -265,6 +265,9 @@ impl Cluster {
                     );
                 }
                 Event::Expedite { .. } => {}
+                Event::UploadAgain { pack } => {
+                    self.send(node, Node::Store, Message::Upload { from: client, pack })
+                }
                 Event::Upload { pack, parts } => {
                     self.packs.insert(pack, parts.concat().into());
                     self.send(node, Node::Store, Message::Upload { from: client, pack });
@@ -298,7 +301,9 @@ impl Cluster {
                 Output::Note { to, note } => {
                     self.send(node, Node::Shard(to), Message::Note { from: shard, to, note })
                 }
-                Output::TestStore { .. } => self.send(node, Node::Store, Message::TestStore { from: shard }),
+                Output::TestStore(test) => {
+                    self.send(node, Node::Store, Message::TestStore { from: shard, test })
+                }
                 Output::Evicted { label, reason, .. } => {
                     self.log(node, &format!("evicted {label}: {reason}"))
                 }

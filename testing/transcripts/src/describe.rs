@@ -183,6 +183,7 @@ impl Paths {
                 None => format!("inquiry {}: are you alive?", inquiry.id.number()),
                 Some(_) => format!("inquiry {}: commit now or never", inquiry.id.number()),
             },
+            Reply::Overtaken { .. } => "upload again".to_owned(),
             Reply::Ended { saved: Some(saved), .. } => format!("session ended, saved through batch {saved}"),
             other => format!("{other:?}"),
         };

@@ -24,6 +24,8 @@ pub enum Event {
     /// Store these bytes, end to end, then call `on_uploaded`. Keep trying until it works, and serve
     /// reads of the pack from memory meanwhile.
     Upload { pack: PackId, parts: Vec<Bytes> },
+    /// Write a pack that is still uploading once more, beside the first try. Call `on_uploaded` when either has worked.
+    UploadAgain { pack: PackId },
     /// Another client is waiting for this session's uploads, so those that are queued should go first.
     Expedite { shard: ShardId, session: SessionId },
     /// Make the kernel drop the attributes of `ino` and, if it is a directory, every name in it,

@@ -30,6 +30,11 @@ impl Client {
                     .on_recall(&mut self.recalls, shard, recall);
             }
             Inbound::Inquiry(inquiry) => self.recalls.add_inquiry(&mut self.base.rt, shard, inquiry),
+            Inbound::Overtaken(older_than) => {
+                for awaited in self.base.sessions.shards().filter(|&it| self.recalls.may_await(shard, it)) {
+                    self.base.sessions[awaited].repeat_uploads(&mut self.base.rt, older_than);
+                }
+            }
             Inbound::Ended { saved } => {
                 self.drop_session(shard, saved);
                 // Those shards will learn the outcome by themselves, and this cache cannot.

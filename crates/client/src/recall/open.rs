@@ -85,6 +85,12 @@ impl Recalls {
         }
     }
 
+    /// Whether what `asker` has asked for may be waiting for uploads in the stream of `shard`.
+    pub(crate) fn may_await(&self, asker: ShardId, shard: ShardId) -> bool {
+        self.inquiries.iter().any(|open| open.shard == asker)
+            || asker == shard && self.open.iter().any(|open| open.shard == asker && open.awaits_upload)
+    }
+
     /// Whether a change to `ino`, or to `name` in it, would further delay a recall that is waiting for an upload.
     #[inline]
     pub(crate) fn blocks_change<'a>(

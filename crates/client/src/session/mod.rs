@@ -11,6 +11,7 @@ mod queries;
 mod shard_session;
 
 use std::ops::{Index, IndexMut};
+use std::time::Duration;
 
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{
@@ -52,6 +53,8 @@ pub(crate) enum Inbound {
     },
     Recall(Recall),
     Inquiry(Inquiry),
+    /// The shard's leader has overtaken the uploads that are older than this.
+    Overtaken(Duration),
     /// The shard has ended the session, with this final watermark if it still knows.
     Ended {
         saved: Option<Seq>,
@@ -264,6 +267,7 @@ impl Sessions {
                     (query, answer) => return Some(Inbound::Answer { query, waited, answer }),
                 }
             }
+            Reply::Overtaken { older_than } => return Some(Inbound::Overtaken(older_than)),
             // A client that is closing ignores these, since its goodbye releases everything.
             Reply::Recall(recall) if !self.is_closing => return Some(Inbound::Recall(recall)),
             Reply::Inquiry(inquiry) if !self.is_closing => return Some(Inbound::Inquiry(inquiry)),

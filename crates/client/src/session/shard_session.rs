@@ -14,6 +14,8 @@ use crate::stream::{Stream, Window};
 
 /// A stream is steady for this long after the timer last sealed a batch, unless a sync comes first.
 const STEADY_FOR: Duration = Duration::from_secs(2);
+/// The most uploads that are repeated at a time. If more are slow, this client's own link is probably the cause.
+const MAX_REPEATS: usize = 2;
 
 /// Without an `id` it has no lease, no numbers and nothing in its stream.
 pub(crate) struct Session {
@@ -105,6 +107,16 @@ impl Session {
             self.stream.on_uploaded(pack.batch);
             self.transmit(rt);
             rt.waiters_mut().wake(Wait::Upload);
+        }
+    }
+
+    /// Sends the oldest uploads again, if they are `older_than` this.
+    pub(crate) fn repeat_uploads(&self, rt: &mut Runtime, older_than: Duration) {
+        let (now, Some(session)) = (rt.now(), self.id) else { return };
+        let slow = self.stream.uploads().take_while(|(_, upload)| now.since(upload.began) >= older_than);
+        for (batch, _) in slow.take(MAX_REPEATS) {
+            probe::reached("repeated a slow upload");
+            rt.emit(Event::UploadAgain { pack: PackId { shard: self.shard, session, batch } });
         }
     }
 

@@ -291,8 +291,14 @@ impl Stream {
         seq <= self.saved || seq <= self.ready_through()
     }
 
+    /// Those that are under way, oldest first, each with its batch.
+    pub(crate) fn uploads(&self) -> impl Iterator<Item = (Seq, Upload)> {
+        let unsent = self.sealed.iter().enumerate().skip(self.sent);
+        unsent.filter_map(|(index, batch)| Some((Seq(self.saved.0 + 1 + index as u64), batch.upload?)))
+    }
+
     pub(crate) fn oldest_upload(&self) -> Option<Upload> {
-        self.sealed.iter().skip(self.sent).find_map(|batch| batch.upload)
+        self.uploads().next().map(|(_, upload)| upload)
     }
 
     /// The records of the sealed batches that are not ready.

@@ -295,3 +295,50 @@ fn a_store_that_is_mounted_over_again_and_again_loses_nothing() {
     assert!(retries(&cluster, 0) > 0.0, "no write met the cover");
     succeed(&mut cluster.command("fsck"));
 }
+
+/// Preloaded into a mount, this holds up the first `fsync` of a file after `hang` has appeared in the directory
+/// `FLAGS`. It renames that to `hung`, and waits until it is removed.
+const ONE_LATE_SYNC: &str = r#"
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int fd) {
+    struct stat file;
+    int flags = open(getenv("FLAGS"), O_DIRECTORY);
+    if (fstat(fd, &file) == 0 && S_ISREG(file.st_mode) && renameat(flags, "hang", flags, "hung") == 0)
+        while (faccessat(flags, "hung", F_OK, 0) == 0) usleep(10000);
+    close(flags);
+    return syscall(SYS_fsync, fd);
+}
+"#;
+
+#[test]
+fn an_upload_that_hangs_is_sent_again_and_may_land_after_its_pack_is_compacted() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1 --no-start");
+    let (scratch, environment) = (cluster.scratch(), cluster.layout.environment_file(Node::Mount(0)));
+    fs::write(scratch.join("late.c"), ONE_LATE_SYNC).unwrap();
+    bash(&scratch, "cc -shared -fPIC -o late.so late.c");
+    fs::create_dir_all(environment.parent().unwrap()).unwrap();
+    fs::write(environment, format!("LD_PRELOAD={0}/late.so\nFLAGS={0}\n", scratch.display())).unwrap();
+    cluster.revive();
+    let [written, read] = [0, 1].map(|mount| cluster.mount(mount).join("f"));
+    fs::write(scratch.join("hang"), "").unwrap();
+    File::create(&written).unwrap().write_all(&contents(MIB, 1)).unwrap();
+    eventually("the upload hangs", || scratch.join("hung").exists());
+
+    check(&read, MIB, 1);
+    syncfs(&cluster.mount(0)).unwrap();
+
+    let is_whole = |pack: &PathBuf| fs::metadata(pack).is_ok_and(|it| it.len() > MIB as u64);
+    File::options().write(true).open(&written).unwrap().set_len(KIB as u64).unwrap();
+    eventually("only the first write is whole", || {
+        packs(&cluster).iter().filter(|it| is_whole(it)).count() == 1
+    });
+    fs::remove_file(scratch.join("hung")).unwrap();
+    eventually("it has landed, and is compacted in its turn", || stored_bytes(&cluster) < 64 * KIB);
+    assert!(fs::read(read).unwrap() == contents(MIB, 1)[..KIB]);
+    succeed(&mut cluster.command("fsck"));
+}

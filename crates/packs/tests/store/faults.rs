@@ -10,6 +10,7 @@ use crate::site::{MIB, SHARD, Shard, Site, eventually, pack, read, start_read, s
 crate::on_both_stores!(
     uploads_and_reads_wait_out_an_outage,
     a_store_that_was_never_created_takes_nothing,
+    writes_of_one_pack_side_by_side_leave_it_whole,
     a_flipped_bit_spoils_one_block_until_it_is_repaired,
     a_pack_cut_short_is_damaged_and_not_gone,
     one_pack_under_the_name_of_another_is_refused,
@@ -45,6 +46,24 @@ fn what_garage_has_confirmed_survives_its_being_killed_under_load() {
     uploads.into_iter().for_each(wait);
     let reader = site.client();
     (1..=60).for_each(|batch| assert_eq!(read(&reader, pack(batch), 0, MIB + 1), Ok(())));
+}
+
+fn writes_of_one_pack_side_by_side_leave_it_whole(mut site: Site) {
+    let writer = site.client();
+    site.take_away();
+    let uploads: Vec<_> = (1..=8).map(|batch| start_upload(&writer, pack(batch), 2 * MIB)).collect();
+    let repeat_all = || (1..=8).for_each(|batch| writer.upload_again(pack(batch)));
+    eventually(|| {
+        repeat_all();
+        writer.counters().repeats >= 8
+    });
+    site.bring_back();
+    eventually(|| {
+        repeat_all();
+        writer.counters().pending_uploads == 0
+    });
+    uploads.into_iter().for_each(wait);
+    (1..=8).for_each(|batch| assert_eq!(read(&site.client(), pack(batch), 0, 2 * MIB), Ok(())));
 }
 
 fn a_store_that_was_never_created_takes_nothing(site: Site) {
@@ -110,4 +129,19 @@ fn an_upload_that_somebody_waits_for_overtakes_the_queue() {
     assert!(upload.try_recv().is_err());
     writer.expedite(SHARD, pack(2).session);
     wait(upload);
+}
+
+#[test]
+fn a_fetch_that_hangs_is_made_again() {
+    let site = Site::directory();
+    site.write(pack(1), 10);
+    let object = site.root().join(site.name(pack(1)));
+    let (aside, reader) = (object.with_extension("aside"), site.client());
+    std::fs::rename(&object, &aside).unwrap();
+    // Opening it waits for a writer, and none comes.
+    rustix::fs::mkfifoat(rustix::fs::CWD, &object, rustix::fs::Mode::RWXU).unwrap();
+    let fetch = start_read(&reader, pack(1), 0, 10);
+    eventually(|| reader.counters().repeats > 0);
+    std::fs::rename(&aside, &object).unwrap();
+    assert_eq!(wait(fetch), Ok(()));
 }

@@ -1,121 +1,224 @@
-//! Whether the object store is up, as this server sees it.
+//! Whose fault it is that an upload is slow, as this server sees it.
 //!
-//! A holder that can't answer a recall until an upload ends is not to blame if the store is down, or as slow, for
-//! everybody. So while a holder says that it is uploading, the leader has its host write an object of the same size.
+//! While a recall waits for a slow upload, the leader has its host write objects of the same size. One that began
+//! later than the upload and ends sooner has *overtaken* it. That tells three cases apart:
+//!
+//! - Nothing overtakes it. The store is down, slow or saturated for everybody. The holder gets more time, and sends
+//!   nothing twice.
+//! - Something does. Every store answers a few calls very late, so the holder is told to send its pack again.
+//! - That keeps happening. The holder alone lacks the store.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use deputy_proto::Instant;
+use deputy_proto::{Instant, SessionId};
 
-/// A store that takes this long over one write is slow.
-pub(crate) const SLOW_WRITE: Duration = Duration::from_secs(1);
-/// One that has not answered in this long is down, unless it was nearly as slow before.
+use crate::output::StoreTest;
+
+/// A write that has taken this long is slow. It is also the head start that an upload has over a test.
+const SLOW_WRITE: Duration = Duration::from_millis(250);
+/// A store that has taken no write for this long is down, unless it was nearly as slow before.
 const STALLED_WRITE: Duration = Duration::from_millis(2500);
-/// The pause between two tests, in which a client tries again too.
-const TEST_INTERVAL: Duration = Duration::from_millis(700);
-const BELIEVED_FOR: Duration = Duration::from_millis(2800);
+const TEST_INTERVAL: Duration = Duration::from_millis(300);
+/// How many tests must overtake an upload before its holder is blamed. So many may also be under way at once.
+const WITNESSES: usize = 3;
+/// For how long a holder's report counts, and a failed test.
+const BELIEVED_FOR: Duration = Duration::from_secs(2);
+/// So that no claim of a client's overflows a sum.
+const MAX_AGE: Duration = Duration::from_secs(1 << 20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum StoreHealth {
-    /// The upload in question should have ended by now.
-    Up,
-    /// It works, but our own write took so long that the upload may well be under way still.
-    Slow,
-    Down,
-    Unknown,
+pub(super) enum Verdict {
+    /// Our own writes do no better.
+    StoreIsSlow,
+    /// The upload may yet end, or one of its repeats.
+    Undecided,
+    Overtaken,
 }
 
 #[derive(Default)]
-pub(crate) struct StoreWatch {
-    /// When the test that is under way began.
-    testing_since: Option<Instant>,
-    latest: Option<Test>,
+pub(super) struct StoreWatch {
+    /// What each holder is waiting for.
+    uploads: BTreeMap<SessionId, Upload>,
+    /// Oldest first.
+    under_way: Vec<StoreTest>,
+    next_test_at: Instant,
+    /// The latest tests since the store was last down, in the order in which they ended, and how long each took.
+    passed: VecDeque<(StoreTest, Duration)>,
+    /// When the latest test failed, if it did.
+    failed_at: Option<Instant>,
 }
 
-#[derive(Clone, Copy)]
-struct Test {
-    ended: Instant,
-    took: Duration,
-    /// How many in a row have succeeded. One is not enough, since the store may only just have come back.
-    successes: u8,
+struct Upload {
+    bytes: u32,
+    reported_at: Instant,
+    /// As of then.
+    age: Duration,
+}
+
+impl Upload {
+    /// Whether it had been slow for `span` at `time`.
+    fn was_slow_for(&self, span: Duration, time: Instant) -> bool {
+        time + self.age >= self.reported_at + SLOW_WRITE + span
+    }
+
+    /// If `test` passes. A store that is nearly full may take a smaller object.
+    fn is_overtaken_by(&self, test: &StoreTest) -> bool {
+        self.was_slow_for(Duration::ZERO, test.began) && test.bytes >= self.bytes
+    }
 }
 
 impl StoreWatch {
-    /// Whether to begin a test now. If so, [`on_tested`](Self::on_tested) must follow.
-    pub(crate) fn begin_test(&mut self, now: Instant) -> bool {
-        let is_due = self.testing_since.is_none()
-            && self.latest.is_none_or(|test| now.since(test.ended) >= TEST_INTERVAL);
-        self.testing_since = self.testing_since.or(is_due.then_some(now));
-        is_due
+    /// `holder` says that a recall waits for an upload of `bytes`, which has been under way for `age`.
+    pub(super) fn note_upload(&mut self, now: Instant, holder: SessionId, age: Duration, bytes: u32) {
+        self.uploads.insert(holder, Upload { bytes, reported_at: now, age: age.min(MAX_AGE) });
     }
 
-    pub(crate) fn on_tested(&mut self, now: Instant, has_succeeded: bool) {
-        if let Some(began) = self.testing_since.take() {
-            let took = now.since(began);
-            // One that took much longer than the last may have sat out an outage.
-            let before = self.latest_at(began).filter(|test| took < SLOW_WRITE.max(2 * test.took));
-            let successes =
-                if has_succeeded { before.map_or(0, |test| test.successes).saturating_add(1) } else { 0 };
-            self.latest = Some(Test { ended: now, took, successes });
+    pub(super) fn forget(&mut self, holder: SessionId) {
+        self.uploads.remove(&holder);
+    }
+
+    /// Returns a test to begin, for which [`on_tested`](Self::on_tested) must follow.
+    pub(super) fn tick(&mut self, now: Instant) -> Option<StoreTest> {
+        self.uploads.retain(|_, upload| now.since(upload.reported_at) < BELIEVED_FOR);
+        if self.uploads.is_empty() && self.under_way.is_empty() {
+            self.passed.clear();
         }
-    }
-
-    /// What to make of an upload that has been under way for `age`.
-    pub(crate) fn health(&self, now: Instant, age: Duration) -> StoreHealth {
-        let began = self.testing_since.unwrap_or(now);
-        let (latest, testing_for) = (self.latest_at(began), now.since(began));
-        let usual = latest.filter(|test| test.successes > 0).map_or(Duration::ZERO, |test| test.took);
-        match latest {
-            _ if testing_for >= STALLED_WRITE.max(2 * usual) => StoreHealth::Down,
-            Some(Test { successes: 0, .. }) => StoreHealth::Down,
-            Some(_) if usual >= SLOW_WRITE && age < 2 * usual => StoreHealth::Slow,
-            Some(Test { successes: 2.., .. }) if testing_for < SLOW_WRITE.max(2 * usual) => StoreHealth::Up,
-            _ => StoreHealth::Unknown,
+        if now < self.next_test_at || self.under_way.len() >= WITNESSES {
+            return None;
         }
+        let slow = self.uploads.values().filter(|upload| upload.was_slow_for(Duration::ZERO, now));
+        let test = StoreTest { began: now, bytes: slow.map(|upload| upload.bytes).max()? };
+        self.next_test_at = now + TEST_INTERVAL;
+        self.under_way.push(test);
+        Some(test)
     }
 
-    /// For how long an upload counts as under way whatever the store's health. A quick store makes that shorter.
-    pub(crate) fn allowance(&self, now: Instant) -> Duration {
-        self.latest_at(now).map_or(SLOW_WRITE, |test| (2 * test.took).clamp(SLOW_WRITE / 2, SLOW_WRITE))
+    /// Returns the holders that `test` has overtaken, each with the age of the uploads that it should repeat.
+    pub(super) fn on_tested(
+        &mut self,
+        now: Instant,
+        test: StoreTest,
+        has_passed: bool,
+    ) -> Vec<(SessionId, Duration)> {
+        let Some(index) = self.under_way.iter().position(|&it| it == test) else { return Vec::new() };
+        if !has_passed || self.is_down(now) {
+            self.passed.clear();
+        }
+        self.under_way.remove(index);
+        self.failed_at = (!has_passed).then_some(now);
+        if !has_passed {
+            return Vec::new();
+        }
+        let took = now.since(test.began);
+        self.passed.push_back((test, took));
+        self.passed.drain(..self.passed.len().saturating_sub(WITNESSES));
+        let overtaken = self.uploads.iter().filter(|(_, upload)| upload.is_overtaken_by(&test));
+        overtaken.map(|(&holder, _)| (holder, took + SLOW_WRITE / 2)).collect()
     }
 
-    fn latest_at(&self, time: Instant) -> Option<Test> {
-        self.latest.filter(|test| time.since(test.ended) < BELIEVED_FOR)
+    /// `None` unless `holder` is waiting for an upload.
+    pub(super) fn verdict(&self, now: Instant, holder: SessionId) -> Option<Verdict> {
+        let upload = self.uploads.get(&holder)?;
+        Some(match self.passed.iter().filter(|(test, _)| upload.is_overtaken_by(test)).count() {
+            _ if self.is_down(now) => Verdict::StoreIsSlow,
+            0 if self.stuck_for(now) >= SLOW_WRITE => Verdict::StoreIsSlow,
+            // On a slow store, a repeat takes as long again as the test that asked for it.
+            WITNESSES if upload.was_slow_for(2 * self.usual_time(), now) => Verdict::Overtaken,
+            _ => Verdict::Undecided,
+        })
+    }
+
+    pub(super) fn is_down(&self, now: Instant) -> bool {
+        self.failed_at.is_some_and(|at| now.since(at) < BELIEVED_FOR)
+            || self.stuck_for(now) >= STALLED_WRITE.max(2 * self.usual_time())
+    }
+
+    /// The age of the oldest test that is under way, and that no later one has overtaken.
+    fn stuck_for(&self, now: Instant) -> Duration {
+        let is_leading = |test: &&StoreTest| self.passed.iter().all(|(other, _)| other.began < test.began);
+        self.under_way.iter().find(is_leading).map_or(Duration::ZERO, |test| now.since(test.began))
+    }
+
+    /// The median of the latest tests.
+    fn usual_time(&self) -> Duration {
+        let mut times = Vec::from_iter(self.passed.iter().map(|&(_, took)| took));
+        times.sort();
+        times.get(times.len() / 2).copied().unwrap_or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::StoreHealth::*;
+    use super::Verdict::*;
     use super::*;
 
-    const AGE: Duration = Duration::from_secs(10);
+    const HOLDER: SessionId = SessionId(1);
 
-    fn at(millis: u64) -> Instant {
-        Instant(0) + Duration::from_millis(millis)
-    }
-
-    #[test]
-    fn a_store_is_up_once_two_writes_have_succeeded() {
-        let mut watch = StoreWatch::default();
-        assert!(watch.begin_test(at(0)) && !watch.begin_test(at(900)));
-        assert_eq!([2400, 2500].map(|now| watch.health(at(now), AGE)), [Unknown, Down]);
-        watch.on_tested(at(2600), false);
-        assert_eq!(watch.health(at(2600), AGE), Down);
-        assert!(!watch.begin_test(at(2700)) && watch.begin_test(at(3300)));
-        watch.on_tested(at(3310), true);
-        assert!(watch.health(at(3310), AGE) == Unknown && watch.begin_test(at(4010)));
-        watch.on_tested(at(4020), true);
-        assert_eq!([4020, 7000].map(|now| watch.health(at(now), AGE)), [Up, Unknown]);
-    }
-
-    #[test]
-    fn a_slow_store_excuses_only_an_upload_that_is_not_much_slower() {
-        let mut watch = StoreWatch::default();
-        for began in [0, 3000] {
-            assert!(watch.begin_test(at(began)));
-            watch.on_tested(at(began + 2000), true);
+    /// Follows an upload that begins at zero and never ends, for 10 s. A test that begins at some millisecond ends at
+    /// the one that `store` gives, and may fail. Returns when the verdict changed, and when repeats were asked for.
+    fn follow(store: impl Fn(u64) -> (u64, bool)) -> (Vec<(u64, Verdict)>, Vec<u64>) {
+        let (mut watch, mut tests, mut verdicts, mut repeats) =
+            (StoreWatch::default(), vec![], vec![], vec![]);
+        for millis in (0..10_000).step_by(50) {
+            let age = Duration::from_millis(millis);
+            let now = Instant(0) + age;
+            watch.note_upload(now, HOLDER, age, 100);
+            for (test, (_, has_passed)) in tests.extract_if(.., |(_, (end, _))| *end <= millis) {
+                repeats.extend(watch.on_tested(now, test, has_passed).iter().map(|_| millis));
+            }
+            tests.extend(watch.tick(now).map(|test| (test, store(millis))));
+            verdicts.push((millis, watch.verdict(now, HOLDER).unwrap()));
         }
-        assert_eq!([3, 4].map(|age| watch.health(at(5000), Duration::from_secs(age))), [Slow, Up]);
+        verdicts.dedup_by_key(|&mut (_, verdict)| verdict);
+        (verdicts, repeats)
+    }
+
+    #[test]
+    fn on_a_quick_store_a_holder_is_asked_to_repeat_before_it_is_blamed() {
+        let (verdicts, repeats) = follow(|began| (began + 50, true));
+        assert_eq!(verdicts, [(0, Undecided), (900, Overtaken)]);
+        assert_eq!(repeats[..3], [300, 600, 900]);
+    }
+
+    #[test]
+    fn one_late_test_does_not_make_the_store_look_down() {
+        let (verdicts, _) = follow(|began| (began + if began == 250 { 6000 } else { 50 }, true));
+        assert_eq!(verdicts, [(0, Undecided), (500, StoreIsSlow), (600, Undecided), (1200, Overtaken)]);
+    }
+
+    #[test]
+    fn on_a_slow_store_one_repeat_has_time_to_end() {
+        let (verdicts, repeats) = follow(|began| (began + 2000, true));
+        assert_eq!(verdicts, [(0, Undecided), (500, StoreIsSlow), (2250, Undecided), (4250, Overtaken)]);
+        assert_eq!(repeats[0], 2250);
+    }
+
+    #[test]
+    fn a_store_that_hangs_or_fails_blames_nobody_and_is_sent_nothing_twice() {
+        for store in [|_| (u64::MAX, true), |began| (began + 250, false)] {
+            assert_eq!(follow(store), (vec![(0, Undecided), (500, StoreIsSlow)], vec![]));
+        }
+    }
+
+    #[test]
+    fn a_store_that_hangs_after_two_tests_is_down() {
+        let (verdicts, _) = follow(|began| (if began < 800 { began + 50 } else { u64::MAX }, true));
+        assert_eq!(verdicts, [(0, Undecided), (3350, StoreIsSlow)]);
+    }
+
+    #[test]
+    fn tests_that_sat_out_an_outage_blame_nobody() {
+        let (verdicts, _) = follow(|began| (began.max(6000) + 50, true));
+        assert_eq!(verdicts[1..], [(500, StoreIsSlow), (6050, Undecided), (6400, Overtaken)]);
+    }
+
+    #[test]
+    fn a_smaller_object_overtakes_nothing() {
+        let (mut watch, now) = (StoreWatch::default(), Instant(0) + STALLED_WRITE);
+        watch.note_upload(now, HOLDER, STALLED_WRITE, 1);
+        let test = watch.tick(now).unwrap();
+        watch.note_upload(now, HOLDER.next(), STALLED_WRITE, 2);
+        assert_eq!(watch.on_tested(now, test, true), [(HOLDER, SLOW_WRITE / 2)]);
     }
 }

@@ -10,16 +10,18 @@ use super::intake::Intake;
 use super::lease::{Lease, least_patience};
 use super::peer_watch::PeerWatch;
 use super::recalls::{Deadlines, Recalls};
-use super::store_watch::{SLOW_WRITE, StoreHealth, StoreWatch};
+use super::store_watch::{StoreWatch, Verdict};
 use crate::config::Config;
 use crate::entry::Command;
-use crate::output::Output;
+use crate::output::{Output, StoreTest};
 use crate::state::State;
 
 /// How long live clients may take to find a new leader. Until then, their silence is not held against them.
 const REGROUPING: Duration = Duration::from_millis(1500);
 /// The pause before a session is extended or inquired after again.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// For how long a holder that waits for an upload or for another shard counts as at work.
+const BRIEF_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct Watchdog {
     config: Config,
@@ -52,12 +54,15 @@ impl Watchdog {
         progress: Progress,
     ) -> Option<Duration> {
         self.reached_at = now;
+        match progress {
+            Progress::Uploading { age, bytes } => self.store.note_upload(now, session, age, bytes),
+            _ => self.store.forget(session),
+        }
         let more = match progress {
-            Progress::Uploading { age, .. } => match self.store.health(now, age) {
-                StoreHealth::Down => self.config.recall_timeout,
-                StoreHealth::Slow => self.config.recall_timeout / 5,
-                StoreHealth::Up | StoreHealth::Unknown => return None,
-            },
+            Progress::Uploading { .. } if self.store.is_down(now) => self.config.recall_timeout,
+            Progress::Uploading { .. } if self.store.verdict(now, session) == Some(Verdict::StoreIsSlow) => {
+                self.config.recall_timeout / 5
+            }
             Progress::AwaitingShard { shard, age } if self.peers.is_down(shard, now, age) => {
                 self.config.recall_timeout
             }
@@ -67,11 +72,16 @@ impl Watchdog {
     }
 
     pub(super) fn is_store_down(&self, now: Instant) -> bool {
-        self.store.health(now, Duration::ZERO) == StoreHealth::Down
+        self.store.is_down(now)
     }
 
-    pub(super) fn on_store_tested(&mut self, now: Instant, has_succeeded: bool) {
-        self.store.on_tested(now, has_succeeded);
+    pub(super) fn on_store_tested(
+        &mut self,
+        now: Instant,
+        test: StoreTest,
+        has_passed: bool,
+    ) -> Vec<(SessionId, Duration)> {
+        self.store.on_tested(now, test, has_passed)
     }
 
     pub(super) fn on_peer_serving(&mut self, shard: ShardId, now: Instant) {
@@ -95,12 +105,15 @@ impl Watchdog {
         out: &mut VecDeque<Output>,
     ) {
         self.recent.retain(|_, at| now.since(*at) < REPEAT_INTERVAL);
+        out.extend(self.store.tick(now).map(Output::TestStore));
         for (session, lease) in leases {
             let deadlines = recalls.deadlines(session);
             let is_excused =
-                deadlines.is_some_and(|it| self.is_excused(now, (session, lease), it, state, intake, out));
+                deadlines.is_some_and(|it| self.is_excused(now, (session, lease), it, state, intake));
+            // Its lease may run out while the verdict is open, since that costs it only time.
+            let keeps_lease = is_excused && self.store.verdict(now, session) != Some(Verdict::Undecided);
             let is_at_fault =
-                |_: &Instant| !is_excused && !self.is_regrouping(now) && !self.is_at_work(now, lease);
+                |_: &Instant| !keeps_lease && !self.is_regrouping(now) && !self.is_at_work(now, lease);
             lease.set_due(deadlines.map(|it| it.due).filter(is_at_fault));
             let is_dispensable = || state.sessions().is_dispensable(session, state.limits());
             if !is_excused
@@ -124,10 +137,9 @@ impl Watchdog {
         deadlines: Deadlines,
         state: &State,
         intake: &mut Intake,
-        out: &mut VecDeque<Output>,
     ) -> bool {
         let is_logged = state.recalls().to(session).any(|(_, recall)| recall.awaits_outage);
-        if self.may_await_outage(now, lease, out) {
+        if self.may_await_outage(now, session, lease) {
             if !is_logged && self.is_due(now, session) {
                 intake.push(Command::AwaitsOutage { session });
             }
@@ -138,14 +150,13 @@ impl Watchdog {
             || intake.has_bulk_from(session) && now < deadlines.latest + self.config.recall_timeout
     }
 
-    /// Whether the holder is waiting for a store or a shard that is not known to be up. This has the store tested.
-    fn may_await_outage(&mut self, now: Instant, lease: &Lease, out: &mut VecDeque<Output>) -> bool {
+    /// Whether the holder is waiting for a store or a shard that is not known to be up.
+    fn may_await_outage(&self, now: Instant, session: SessionId, lease: &Lease) -> bool {
         match lease.progress_within(now, self.config.recall_timeout / 4) {
-            Some(Progress::Uploading { age, bytes }) if age >= SLOW_WRITE / 2 => {
-                out.extend(self.store.begin_test(now).then_some(Output::TestStore { bytes }));
-                self.store.health(now, age) != StoreHealth::Up
+            Some(Progress::Uploading { .. }) => {
+                self.store.verdict(now, session).is_some_and(|verdict| verdict != Verdict::Overtaken)
             }
-            Some(Progress::AwaitingShard { shard, age }) if age >= SLOW_WRITE / 2 => {
+            Some(Progress::AwaitingShard { shard, age }) if age >= BRIEF_WAIT / 2 => {
                 self.peers.may_be_down(shard, now)
             }
             _ => false,
@@ -155,8 +166,8 @@ impl Watchdog {
     fn is_at_work(&self, now: Instant, lease: &Lease) -> bool {
         match lease.progress_within(now, least_patience(self.config.recall_timeout)) {
             Some(Progress::Answering) => true,
-            Some(Progress::Uploading { age, .. }) => age < self.store.allowance(now),
-            Some(Progress::AwaitingShard { age, .. }) => age < SLOW_WRITE,
+            Some(Progress::Uploading { age, .. }) => age < BRIEF_WAIT / 2,
+            Some(Progress::AwaitingShard { age, .. }) => age < BRIEF_WAIT,
             Some(Progress::Done) | None => false,
         }
     }

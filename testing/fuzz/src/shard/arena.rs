@@ -179,8 +179,8 @@ impl Arena {
                         Output::Note { to, note } => {
                             self.leaders[usize::from(to.0)].on_note(self.now, ShardId(shard as u16), note);
                         }
-                        Output::TestStore { bytes } => {
-                            self.leaders[shard].on_store_tested(self.now, bytes % 2 == 0)
+                        Output::TestStore(test) => {
+                            self.leaders[shard].on_store_tested(self.now, test, test.bytes % 2 == 0)
                         }
                         Output::Evicted { .. } => {}
                     }
@@ -209,7 +209,7 @@ impl Arena {
             Reply::Ended { .. } => *state = ClientState { must_say_hello: true, ..ClientState::default() },
             Reply::Refused(_) | Reply::NotLeader { .. } => self.reconnect(shard, client),
             Reply::Answer { .. } | Reply::Renewed { .. } | Reply::Saved { .. } => {}
-            Reply::Try { .. } | Reply::Pong | Reply::Delayed => {}
+            Reply::Try { .. } | Reply::Pong | Reply::Delayed | Reply::Overtaken { .. } => {}
         }
         self.transcript.frames.push(encode(&ToClient::Reply(ShardId(shard as u16), reply)));
     }

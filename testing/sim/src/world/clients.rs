@@ -150,7 +150,9 @@ impl World {
             if self.store.is_stalled || self.store.cut_off.contains(&client) {
                 return self.agenda.after(millis(self.rng.u64(50..400)), Event::Client(client, event));
             }
-            self.store.end_upload(pack);
+            if !self.store.end_write(pack) {
+                return;
+            }
         }
         let now = self.now();
         let Some(machine) = &mut self.clients[client.0] else { return };
@@ -322,8 +324,10 @@ impl World {
         }
         // A read may point into a pack that the same input went on to close.
         for event in &events {
-            if let deputy_client::Event::Upload { pack, parts } = event {
-                self.store.begin_upload(client, *pack, parts);
+            match event {
+                deputy_client::Event::Upload { pack, parts } => self.store.begin_upload(client, *pack, parts),
+                deputy_client::Event::UploadAgain { pack } => self.store.repeat_upload(*pack),
+                _ => {}
             }
         }
         (output, events)
@@ -346,9 +350,9 @@ impl World {
                 }
                 self.send(pipe, frame);
             }
-            Upload { pack, .. } => {
+            Upload { pack, .. } | UploadAgain { pack } => {
                 self.give_cue(client, Cue::Upload);
-                let delay = self.about(self.settings.upload);
+                let delay = self.store_delay();
                 self.agenda.after(delay, Event::Client(client, ClientEvent::Uploaded(pack)));
             }
             Purge { id, ino } => {

@@ -89,6 +89,11 @@ impl World {
         self.note_troubles();
     }
 
+    /// Sets how long each of the next writes to the store takes, whoever makes it.
+    pub fn script_store(&mut self, times: impl IntoIterator<Item = Duration>) {
+        self.store.script = times.into_iter().collect();
+    }
+
     /// Stalls the uploads of one client alone.
     pub fn set_cut_from_store(&mut self, client: ClientId, is_cut: bool) {
         trace!(self, "FAULT {client:?} cut from the store: {is_cut}");

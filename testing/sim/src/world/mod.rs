@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use deputy_client::{CallId, PurgeId};
 use deputy_proto::{PackId, ServerId, ShardId};
+use deputy_shard::StoreTest;
 use fastrand::Rng;
 use rustc_hash::FxHasher;
 
@@ -64,7 +65,7 @@ enum ReplicaEvent {
     Work,
     Logged,
     Finished,
-    StoreTested,
+    StoreTested(StoreTest),
 }
 
 macro_rules! trace {
@@ -149,6 +150,11 @@ impl World {
     /// How many packs the object store holds.
     pub fn packs(&self) -> usize {
         self.store.durable().count()
+    }
+
+    /// How often a pack has been sent again beside an earlier write.
+    pub fn repeated_uploads(&self) -> usize {
+        self.store.repeats
     }
 
     /// A hash of every packet delivered so far, and when.
@@ -245,6 +251,11 @@ impl World {
         let up = Vec::from_iter(self.clients().into_iter().filter(|&client| self.is_up(client)));
         self.oracle.check_waits(self.now(), |client| up.contains(&client));
         self.agenda.after(PATROL, Event::Patrol);
+    }
+
+    /// How long one write to the store takes.
+    fn store_delay(&mut self) -> Duration {
+        self.store.script.pop_front().unwrap_or_else(|| self.about(self.settings.upload))
     }
 
     /// Up to twice `mean`.

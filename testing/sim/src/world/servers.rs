@@ -292,7 +292,7 @@ impl World {
     pub(super) fn on_replica_event(&mut self, id: ServerId, life: u32, shard: ShardId, event: ReplicaEvent) {
         let (time, is_stalled) = (self.now(), self.store.is_stalled);
         // A store that is down may hang or refuse.
-        if matches!(event, ReplicaEvent::StoreTested) && is_stalled && self.rng.u8(..4) > 0 {
+        if matches!(event, ReplicaEvent::StoreTested(_)) && is_stalled && self.rng.u8(..4) > 0 {
             return self.agenda.after(millis(400), Event::Replica { server: id, life, shard, event });
         }
         let server = self.server(id);
@@ -305,8 +305,8 @@ impl World {
                 return self.work(id, shard);
             }
             ReplicaEvent::Work => return,
-            ReplicaEvent::StoreTested => {
-                hosted.replica.machine_mut().on_store_tested(server.clock.instant(time), !is_stalled);
+            ReplicaEvent::StoreTested(test) => {
+                hosted.replica.machine_mut().on_store_tested(server.clock.instant(time), test, !is_stalled);
                 false
             }
             ReplicaEvent::Logged => {
@@ -405,9 +405,9 @@ impl World {
             Output::Reply { conn, reply } => {
                 self.send(PipeId(conn.0 as usize).reverse(), encode(&(shard, reply)))
             }
-            Output::TestStore { .. } => {
-                let due = self.now() + self.about(self.settings.upload);
-                self.plan(server, shard, due, ReplicaEvent::StoreTested);
+            Output::TestStore(test) => {
+                let due = self.now() + self.store_delay();
+                self.plan(server, shard, due, ReplicaEvent::StoreTested(test));
             }
             Output::Note { .. } if self.loses_notes => {}
             Output::Note { to, note } => {

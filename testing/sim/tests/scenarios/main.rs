@@ -14,6 +14,7 @@ mod ordering;
 mod outages;
 mod recall;
 mod replay;
+mod slow_store;
 mod space;
 mod waits;
 mod wakeups;

@@ -1,0 +1,50 @@
+# A slow upload is not the holder's failure
+
+**Problem.** Object stores have long tails. When 2% of the store's calls took 6 s, healthy writers were evicted: the leader's own test write was
+one of the other 98%, so the store was "up" and the holder was to blame. With a patience of 2 s in place of 5, that would only get commoner.
+And a reader whose fetch was one of the 2% waited 6 s with nothing failing.
+
+## Who sends it again, and who decides
+
+Only the chosen way was built. The others were given up on paper, each for the case beside it.
+
+| Option | The case against it |
+|---|---|
+| Send the pack through the leader | It would even save a mount that has lost the store. But packs of 8 MB would share a connection with renewals and recalls, and on a saturated store every slow pack would cross the network twice more. |
+| The client repeats after half a second | On a saturated store every awaited upload is slow, and would be sent two or three times. |
+| The same, unless its recent uploads were slow too | A mount that uploads now and then knows nothing recent. And after an outage all its recent uploads were slow, so it would hold back just when the leader starts to blame it. |
+| The same, from a budget of tokens | An empty budget is an eviction. |
+| **The leader asks for it** | Chosen. It was writing test objects anyway. |
+
+The leader asks when a write of its own, no smaller, began a quarter of a second later than the upload and has ended first. It has *overtaken* the upload.
+That compares orders and not times, so it needs no idea of how fast the store should be. A store that is slow or queues for everybody overtakes
+nothing, and gets nothing twice. And one party both asks for repeats and lays the blame, so nobody is blamed for a repeat that it held back.
+
+A holder is blamed after three such tests, when its patience has run out, and when a repeat has had as long as the tests took. While nothing overtakes it and the
+leader's own write is slow, its patience starts again. Up to three tests run side by side. With one at a time, a test that met the tail made the store look down, and
+two tests on a store of 2 s took 7 s.
+
+In the simulator (`scenarios/slow_store.rs`; writes take 5 ms, or 6 s if late), a reader of the new file waits under 0.5 s if the upload is late,
+under 0.9 s if a test or a repeat is late too, and under 1.3 s with three late writes. On a store where each write takes 0.3 to 4 s, it waits for one write, and none is repeated.
+
+**What it costs.** A mount whose own link needs more than the patience for one pack looks like one that has lost the store, and the repeats don't help it.
+A client repeats only its two oldest uploads at a time for that reason.
+
+## Two writes of one pack
+
+They have the same bytes, and each replaces the object atomically. The slower may land at any later time. If the collector has deleted the pack, it is
+garbage again, and if it has compacted it, the whole pack is a superset; the next rounds deal with both. Readers already coped with a pack that is rewritten
+under them, and a request that timed out could already land late. In a directory, each write has its own temporary file, which the collector removes only with a dead pack.
+The simulator lets late writes land, and `contents::an_upload_that_hangs_is_sent_again_and_may_land_after_its_pack_is_compacted` does on real processes.
+
+## Reads
+
+No leader knows of a fetch, so `packs/src/hedge.rs` decides alone. It asks again after 0.4 s, then after twice as long each time, with eight repeats at most in a process. It doesn't
+while the latest fetch took half as long or more. Holding back wrongly costs only time here, so the option that failed for uploads will do. The simulator's fetches take no time, so only
+tests of the `packs` crate cover this.
+
+## Found on the way
+
+- A test's object is garbage from the start, so in a directory the collector could remove its temporary file during a slow write. The test then failed, and the store counted as down.
+- One test served all holders, with the size of whichever asked first. It now has the size of the largest.
+- The first version kept the time at which an upload began. On a new shard that can be before the lease clock's zero, so the first test came too early and a reader waited 0.65 s.

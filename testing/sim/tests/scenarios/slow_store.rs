@@ -1,0 +1,80 @@
+//! A slow upload is not its holder's failure, unless the leader's own writes keep overtaking it and its repeats.
+
+use deputy_sim::millis;
+
+use super::*;
+
+const QUICK: Duration = millis(5);
+const LATE: Duration = secs(6);
+
+/// The first client writes `d/new`, and the second reads it at once. Returns for how long that waited.
+fn read_a_new_file(world: &mut World, (writer, reader): (ClientId, ClientId)) -> Duration {
+    must(world, writer, async |fs| fs.put("d/new", "new").await);
+    let began = world.now();
+    assert_eq!(must(world, reader, async |fs| fs.cat("d/new").await), "new");
+    world.now() - began
+}
+
+#[test]
+fn a_long_tail_costs_a_reader_little_whichever_writes_it_hits() {
+    // The upload comes first. Then the leader's tests and the repeats take turns.
+    for (late, limit) in
+        [(&[0][..], 500), (&[0, 1], 900), (&[0, 2], 900), (&[0, 1, 3], 1300), (&[0, 2, 4], 1300)]
+    {
+        let (mut world, a, b) = cluster();
+        world.script_store((0..8).map(|nth| if late.contains(&nth) { LATE } else { QUICK }));
+        let waited = read_a_new_file(&mut world, (a, b));
+        assert!(waited < millis(limit), "{late:?}: {waited:?}");
+        assert_eq!(evictions(&mut world), 0);
+        world.audit();
+    }
+}
+
+#[test]
+fn the_holder_of_a_wanted_lock_repeats_an_upload_to_any_shard() {
+    let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+    let path = format!("{}/new", remote_dir(&mut world, (a, b)));
+    let theirs = must(&mut world, b, async |fs| open_old(&fs).await);
+    world.run_for(secs(10));
+    world.script_store([LATE]);
+    must(&mut world, a, async move |fs| {
+        let locked = lock_old(&fs, Mode::Write).await?;
+        fs.put(&path, "under the lock").await.and(fs.close(locked).await)
+    });
+    let waiter = world.spawn(b, async move |fs| fs.call(flock(theirs, Mode::Write, true)).await);
+    assert!(world.run_until(secs(1), |_| waiter.is_done()));
+    assert_eq!(evictions(&mut world), 0);
+    world.audit();
+}
+
+#[test]
+fn a_first_write_that_lands_after_its_pack_was_collected_is_collected_again() {
+    let (mut world, a, b) = cluster();
+    world.script_store([secs(60)]);
+    read_a_new_file(&mut world, (a, b));
+    must(&mut world, b, async |fs| fs.unlink("d/new").await.and(fs.syncfs().await));
+    for packs in [1, 2, 1] {
+        world.await_that(&format!("the store had {packs} packs"), |world| world.packs() == packs);
+    }
+    world.audit();
+}
+
+#[test]
+fn a_store_that_is_slow_for_everybody_evicts_nobody_and_gets_nothing_twice() {
+    for each_write in [millis(300), secs(1), secs(2), secs(4)] {
+        let (mut world, a, b) = cluster();
+        world.script_store([each_write; 100]);
+        let waited = read_a_new_file(&mut world, (a, b));
+        assert!(waited < each_write + millis(100), "{each_write:?}: {waited:?}");
+        assert_eq!((evictions(&mut world), world.repeated_uploads()), (0, 0));
+    }
+}
+
+#[test]
+fn a_late_write_to_a_store_that_takes_two_seconds_is_repeated_in_time() {
+    let (mut world, a, b) = cluster();
+    world.script_store([secs(60)].into_iter().chain([secs(2); 100]));
+    let waited = read_a_new_file(&mut world, (a, b));
+    assert!(waited < secs(5), "{waited:?}");
+    assert_eq!(evictions(&mut world), 0);
+}
