@@ -15,7 +15,7 @@
 //! | `session` | For each shard: the link to its leader, the lease, inode numbers and the stream. Open queries |
 //! | `cache` | Inodes, the rights on them, and how long the kernel may cache them |
 //! | `handles` | Open files, and their pins and locks |
-//! | `damage` | What evictions have lost, until that is accepted or removed |
+//! | `loss` | What has been lost, until that is accepted |
 //! | `predict` | Guesses about which rights will be needed next |
 //! | `txn` | Two-phase commits in progress |
 //! | `calls` | Calls that are waiting |
@@ -31,10 +31,10 @@ mod api;
 mod cache;
 mod calls;
 mod client;
-mod damage;
 #[cfg(test)]
 mod fixtures;
 mod handles;
+mod loss;
 mod ops;
 mod predict;
 mod recall;

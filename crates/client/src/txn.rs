@@ -113,7 +113,9 @@ impl Txns {
         all.any(|effect| effect.subject() == dir && !matches!(effect, Effect::Entry { .. }))
     }
 
-    pub(crate) fn on_session_end(&mut self, shard: ShardId, saved: Option<Seq>) {
+    /// Returns how many are left with an unknown outcome.
+    pub(crate) fn on_session_end(&mut self, shard: ShardId, saved: Option<Seq>) -> u64 {
+        let mut unknown = 0;
         for txn in &mut self.open {
             txn.participants
                 .iter_mut()
@@ -122,12 +124,16 @@ impl Txns {
             if shard == txn.id.coordinator {
                 txn.phase = Phase::Ended(match (txn.phase, saved) {
                     (Phase::Ended(outcome), _) => outcome,
-                    (Phase::Committing(_), None) => Outcome::Unknown,
+                    (Phase::Committing(_), None) => {
+                        unknown += 1;
+                        Outcome::Unknown
+                    }
                     (Phase::Committing(seq), Some(saved)) if seq <= saved => Outcome::Committed,
                     _ => Outcome::Aborted,
                 });
             }
         }
+        unknown
     }
 
     /// A participant in a transaction whose outcome this client will never learn. What it has cached from that shard

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use deputy_client::{
-    Call, CallId, Caller, Client, Config, Done, Event, FsError, Losses, Now, Piece, PurgeId,
+    Call, CallId, Caller, Client, Config, Done, Event, FsError, Loss, Losses, Now, Piece, PurgeId,
 };
 use deputy_packs::Packs;
 use deputy_proto::{Ino, Refusal, Request, ServerId, ShardId};
@@ -21,7 +21,7 @@ pub type CallResult = Result<Done, FsError>;
 #[derive(Clone, Debug)]
 pub enum Notice {
     Purge { id: PurgeId, ino: Ino },
-    Evicted { shard: ShardId, lost_records: u64, paths: Vec<String> },
+    Evicted { shard: ShardId, loss: Option<Loss> },
     Losses(Losses),
     Refused { server: ServerId, refusal: Refusal },
 }
@@ -131,9 +131,7 @@ impl Agent {
                 }
                 Event::Send { server, shard, request } => Output::Send { server, shard, request },
                 Event::Purge { id, ino } => Output::Notice(Notice::Purge { id, ino }),
-                Event::Evicted { shard, lost_records, paths } => {
-                    Output::Notice(Notice::Evicted { shard, lost_records, paths })
-                }
+                Event::Evicted { shard, loss } => Output::Notice(Notice::Evicted { shard, loss }),
                 Event::Losses(losses) => Output::Notice(Notice::Losses(losses)),
                 Event::Refused { server, refusal } => Output::Notice(Notice::Refused { server, refusal }),
             };

@@ -192,15 +192,16 @@ fn start(
 fn heed(mount: &Mount, view: &View, ledger: &Ledger, notice: Notice) {
     match notice {
         Notice::Purge { id, ino } => mount.purge(id, ino),
-        Notice::Evicted { shard, lost_records, paths } => {
+        Notice::Evicted { shard, loss } => {
             mount.evicted();
-            match lost_records {
-                0 => warn!(%shard, "evicted; no change was lost"),
-                _ => error!(
+            match loss {
+                None => warn!(%shard, "evicted; no change was lost"),
+                Some(loss) => error!(
                     %shard,
-                    lost_records,
-                    paths = ?Vec::from_iter(paths.iter().map(|path| view.local_path(path))),
-                    "evicted; unsaved changes are lost, and syncs fail until that is accepted: see `deputy loss {}`",
+                    lost_records = loss.changes,
+                    lost_locks = loss.locks,
+                    paths = ?Vec::from_iter(loss.paths.iter().map(|path| view.local_path(path))),
+                    "evicted; locks or unsaved changes are lost, and changes and syncs fail until that is accepted: see `deputy loss {}`",
                     view.mountpoint().display()
                 ),
             }

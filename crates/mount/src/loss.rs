@@ -12,7 +12,7 @@ use crate::report::LossReport;
 pub struct Args {
     /// Where the file system is mounted
     mountpoint: PathBuf,
-    /// Let syncs succeed again, without what is shown as lost; for root and the mount's owner
+    /// Let changes and syncs succeed again, without what is shown as lost; for root and the mount's owner
     #[arg(long)]
     accept: bool,
     /// Print one JSON object
@@ -34,13 +34,13 @@ pub fn run(args: Args) -> Result<()> {
     }
     if !args.accept {
         bail!(
-            "syncs on this mount fail until you stop the jobs that lost work, and run `deputy loss {} --accept`",
+            "changes and syncs on this mount fail until you stop its jobs, and run `deputy loss {} --accept`",
             args.mountpoint.display()
         );
     }
     control::ask::<()>(&args.mountpoint, &Request::AcceptLoss { seen: report.latest })?;
     if !args.json {
-        writeln!(out, "Accepted. Syncs succeed again, and speak for none of this.")?;
+        writeln!(out, "Accepted. Changes and syncs succeed again, and speak for none of this.")?;
     }
     Ok(())
 }
@@ -55,18 +55,23 @@ fn print(report: &LossReport, out: &mut impl Write) -> io::Result<()> {
             "An earlier mount here ended without saving. Whatever had not been synced may be lost."
         )?;
     }
-    if report.evictions == 0 {
+    if report.count == 0 {
         return Ok(());
     }
-    let (changes, evictions) =
-        (counted(report.changes, "unsaved change"), counted(report.evictions, "eviction"));
-    writeln!(out, "This mount has lost {changes}, in {evictions}.")?;
+    let (times, changes) = (counted(report.count, "time"), counted(report.changes, "unsaved change"));
+    writeln!(out, "This mount has lost work {times}, with {changes} in all.")?;
     for loss in &report.losses {
+        let locks = format!("the locks on {}", counted(loss.locks, "file"));
+        let what = match (loss.changes, loss.locks) {
+            (0, _) => locks,
+            (changes, 0) => counted(changes, "change"),
+            (changes, _) => format!("{} and {locks}", counted(changes, "change")),
+        };
         let among = if loss.paths.is_empty() { "" } else { ", among them:" };
-        writeln!(out, "{}: {}. It lost {}{among}", loss.time, loss.why, counted(loss.changes, "change"))?;
+        writeln!(out, "{}: {}. It lost {what}{among}", loss.time, loss.why)?;
         loss.paths.iter().try_for_each(|path| writeln!(out, "    {path}"))?;
     }
-    match report.evictions.saturating_sub(report.losses.len() as u64) {
+    match report.count.saturating_sub(report.losses.len() as u64) {
         0 => Ok(()),
         more => writeln!(out, "The mount's log has the other {more}."),
     }

@@ -5,14 +5,14 @@ use serde::{Deserialize, Serialize};
 use crate::Mode;
 
 /// The two families do not see each other's locks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockFamily {
     Flock,
     Fcntl,
 }
 
 /// Whose lock it is, within one session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LockOwner {
     pub family: LockFamily,
     /// The kernel's token for the process or the open file.

@@ -24,6 +24,14 @@ pub enum Bug {
     SwallowError,
     /// Loud: a loss fails one call and is then forgotten.
     ReportLossOnce,
+    /// Loud: a client that has lost work still removes files.
+    RemoveAfterLoss,
+    /// Loud: a lock that ends with its session is no loss.
+    ForgetLostLocks,
+    /// Loud: stores through a mapping that can't be written back are no loss.
+    ForgetRefusedStores,
+    /// A client is refused without cause: an eviction that lost nothing is a loss.
+    LoseAtEveryEviction,
     /// Unique: a shard hands out again the numbers of a client that it evicted.
     ReuseRange,
     /// Time: a leader stays although no client reaches it.
@@ -102,6 +110,10 @@ impl Bug {
         Bug::WriteBackStalePage,
         Bug::SwallowError,
         Bug::ReportLossOnce,
+        Bug::RemoveAfterLoss,
+        Bug::ForgetLostLocks,
+        Bug::ForgetRefusedStores,
+        Bug::LoseAtEveryEviction,
         Bug::ReuseRange,
         Bug::KeepUnreachableLeader,
         Bug::KeepDeadVoter,

@@ -70,6 +70,26 @@ fn a_loss_that_is_reported_only_once_is_caught() {
 }
 
 #[test]
+fn a_removal_after_a_loss_is_caught() {
+    assert_caught(Bug::RemoveAfterLoss, Promise::Loud);
+}
+
+#[test]
+fn a_lost_lock_that_is_no_loss_is_caught() {
+    assert_caught(Bug::ForgetLostLocks, Promise::Loud);
+}
+
+#[test]
+fn a_refused_write_back_that_is_no_loss_is_caught() {
+    assert_caught(Bug::ForgetRefusedStores, Promise::Loud);
+}
+
+#[test]
+fn a_loss_without_cause_is_caught() {
+    assert_caught(Bug::LoseAtEveryEviction, Promise::Fair);
+}
+
+#[test]
 fn a_leader_that_stays_out_of_reach_is_caught() {
     assert_caught(Bug::KeepUnreachableLeader, Promise::Progress);
 }

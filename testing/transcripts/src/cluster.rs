@@ -272,7 +272,8 @@ impl Cluster {
                     self.packs.insert(pack, parts.concat().into());
                     self.send(node, Node::Store, Message::Upload { from: client, pack });
                 }
-                Event::Evicted { paths, .. } => {
+                Event::Evicted { loss, .. } => {
+                    let paths = loss.map(|loss| loss.paths).unwrap_or_default();
                     self.log(node, &format!("evicted, and lost [{}]", paths.join(" ")))
                 }
                 Event::Refused { refusal, .. } => self.log(node, &format!("refused: {refusal}")),

@@ -19,7 +19,7 @@ pub struct Config {
     pub label: String,
     /// Answer no change until it is saved.
     pub synchronous: bool,
-    /// Start with a loss that an earlier client left open. Everything counts as damaged until it is accepted.
+    /// Start with a loss that an earlier client left open. It must be accepted like any other.
     pub inherits_loss: bool,
     /// The longest that the kernel may cache attributes and names. `None` if no such cache is in front of the core.
     /// With `Some`, the core sends purges, and keeps a removed inode until it is forgotten.

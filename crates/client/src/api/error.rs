@@ -56,7 +56,7 @@ pub enum FsError {
     #[error("the session has reached a limit")]
     Exhausted,
     /// `EIO`
-    #[error("unsaved changes were lost when the session was evicted")]
+    #[error("work has been lost")]
     Lost,
     /// `EIO`. Only whoever fetches a [`Piece::Packed`](crate::Piece::Packed) can find this out.
     #[error("the file's contents are damaged or missing in the object store")]

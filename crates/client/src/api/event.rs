@@ -5,7 +5,7 @@ use deputy_proto::{Ino, PackId, Refusal, Request, ServerId, SessionId, ShardId};
 
 use super::args::CallId;
 use super::error::FsError;
-use super::loss::Losses;
+use super::loss::{Loss, Losses};
 use super::results::Done;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,9 +32,9 @@ pub enum Event {
     /// present or absent; then call `on_purged`. Calls go on being answered meanwhile, and the core
     /// stops waiting once those answers have expired by themselves, so a purge may block.
     Purge { id: PurgeId, ino: Ino },
-    /// A session was ended against this client's will. `paths` names some of what was lost.
-    Evicted { shard: ShardId, lost_records: u64, paths: Vec<String> },
-    /// A loss has been added, or all have been dealt with. These are open now.
+    /// A session was ended against this client's will, with or without a loss.
+    Evicted { shard: ShardId, loss: Option<Loss> },
+    /// A loss has been added, or all have been accepted. These are open now.
     Losses(Losses),
     /// A server closed the connection and said why. The core tries again by itself.
     Refused { server: ServerId, refusal: Refusal },
@@ -56,7 +56,7 @@ pub struct Counters {
     /// Records that were unsaved when the latest recall arrived.
     pub unsaved_at_last_recall: u64,
     pub evictions: u64,
-    /// Lost, and not yet accepted or removed.
+    /// Lost, and not yet accepted. At least 1 while there is any loss.
     pub lost_records: u64,
     pub unsaved_records: u64,
     pub unsaved_bytes: u64,

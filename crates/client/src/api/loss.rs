@@ -1,32 +1,45 @@
-//! How a client describes the unsaved changes that it lost when a session was evicted.
+//! How a client describes the work that it has lost.
 
 use deputy_proto::{ShardId, Timestamp};
+
+use super::error::FsError;
 
 /// Numbers a client's losses, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LossId(pub u64);
 
-/// What was lost with one session.
+/// What was lost at one time.
 #[derive(Clone, Debug)]
 pub struct Loss {
-    pub shard: ShardId,
+    pub cause: LossCause,
     /// When the client learnt of it.
     pub at: Timestamp,
-    pub records: u64,
-    /// Some of the paths that were changed, from the root.
+    pub changes: u64,
+    /// On how many files it lost locks.
+    pub locks: u64,
+    /// Some of the paths that were changed or locked, from the root.
     pub paths: Vec<String>,
-    /// False if the shard could not say how much it had saved.
-    pub is_certain: bool,
-    pub was_waiting_for_store: bool,
 }
 
-/// The losses that have been neither accepted nor removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LossCause {
+    Eviction {
+        shard: ShardId,
+        /// False if the shard could not say how much it had saved.
+        is_certain: bool,
+        was_waiting_for_store: bool,
+    },
+    /// Stores through a mapping could not be written back, for this reason.
+    WriteBack(FsError),
+}
+
+/// The losses that have not been accepted.
 #[derive(Clone, Debug, Default)]
 pub struct Losses {
     /// What to pass to `AcceptLoss`.
     pub latest: LossId,
     pub count: u64,
-    pub records: u64,
+    pub changes: u64,
     /// The first few.
     pub described: Vec<Loss>,
     /// Whether the loss that the client started with is open too. The other fields leave it out.
@@ -36,4 +49,18 @@ pub struct Losses {
 impl Losses {
     /// Further losses are only counted.
     pub const MAX_DESCRIBED: usize = 64;
+
+    /// Whether every change and every sync fails.
+    pub fn is_open(&self) -> bool {
+        self.count > 0 || self.is_inherited
+    }
+}
+
+/// What would be lost if the client crashed now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stakes {
+    /// It has answered a change that is not saved, holds a lock, or has a file open that may be mapped for writing.
+    pub is_dirty: bool,
+    /// It has a loss that has not been accepted.
+    pub has_loss: bool,
 }

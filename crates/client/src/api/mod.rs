@@ -12,6 +12,6 @@ pub use args::{Allocation, CallId, Caller, Handle, NewInode, Position, SetAttr, 
 pub use config::{Config, Now};
 pub use error::FsError;
 pub use event::{Counters, Event, PurgeId};
-pub use loss::{Loss, LossId, Losses};
+pub use loss::{Loss, LossCause, LossId, Losses, Stakes};
 pub use op::{Call, Operation};
 pub use results::{Created, Done, Found, Listing, LookupResult, Opened, Piece, Stat};

@@ -104,7 +104,7 @@ operations! {
     SyncAll -> ();
     /// Never waits.
     ShowLoss -> Losses;
-    /// Lets syncs succeed again. Never waits. Fails, and accepts nothing, if there is a loss later than `seen`.
+    /// Lets changes and syncs succeed again. Never waits. Fails, and accepts nothing, if there is a loss later than `seen`.
     AcceptLoss { seen: LossId } -> ();
 
     /// With `wait`, goes on until the lock is taken or the call is interrupted.

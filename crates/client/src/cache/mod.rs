@@ -5,7 +5,6 @@
 //!
 //! The cache sends nothing to a shard. `writeback` pairs each change here with its record in a stream.
 
-mod ancestry;
 mod changes;
 mod contents;
 mod dir;
@@ -21,7 +20,6 @@ use std::time::Duration;
 use deputy_proto::{Ino, Instant, Kind, Place, ShardId, Target, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::dir::{Dir, NameRight};
 pub(crate) use self::node::{Dentry, Node, file_range};
 use self::table::Table;
@@ -30,6 +28,8 @@ use crate::runtime::Runtime;
 
 /// The most relocated directories whose homes are remembered.
 const MAX_HOMES: usize = 1 << 14;
+/// The most directories whose places are remembered.
+const MAX_PLACES: usize = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct Cache {
@@ -51,7 +51,8 @@ pub(crate) struct Cache {
 
     /// Where some relocated directories have gone. Only a hint: their origins know too.
     homes: FxHashMap<Ino, ShardId>,
-    ancestry: Ancestry,
+    /// Where some directories were last seen. Only for naming what is lost, when no shard may be there to ask.
+    places: FxHashMap<Ino, Place>,
     /// The latest time that has been shown for a directory that may be changing.
     last_shown_time: Timestamp,
 }
@@ -140,9 +141,11 @@ impl Cache {
 
     /// Notes that `target` has been found or put at `place`.
     pub(crate) fn note_place(&mut self, place: &Place, target: Target) {
-        if target.kind == Kind::Dir {
-            let cached_dirs = self.nodes.iter().filter(|(_, node)| node.is_dir()).map(|(&dir, _)| dir);
-            self.ancestry.insert(target.ino, place, cached_dirs);
+        if target.kind == Kind::Dir && self.places.get(&target.ino) != Some(place) {
+            if self.places.len() >= MAX_PLACES {
+                self.places.clear();
+            }
+            self.places.insert(target.ino, place.clone());
         }
     }
 
@@ -157,17 +160,9 @@ impl Cache {
         }
     }
 
-    pub(crate) fn ancestry(&self) -> &Ancestry {
-        &self.ancestry
-    }
-
-    pub(crate) fn forget_place(&mut self, dir: Ino) {
-        self.ancestry.remove(dir);
-    }
-
     /// Where `ino` was last seen, whether or not it is still cached.
-    pub(crate) fn parent_of(&self, ino: Ino) -> Option<Ino> {
-        self.get(ino).and_then(Node::parent).or_else(|| Some(self.ancestry.place_of(ino)?.dir))
+    fn parent_of(&self, ino: Ino) -> Option<Ino> {
+        self.get(ino).and_then(Node::parent).or_else(|| Some(self.places.get(&ino)?.dir))
     }
 
     /// As much of an inode's path as is known. The root's is empty.
@@ -185,7 +180,7 @@ impl Cache {
     }
 
     fn name_in(&self, dir: Ino, ino: Ino) -> Option<&[u8]> {
-        match self.ancestry.place_of(ino) {
+        match self.places.get(&ino) {
             Some(place) if place.dir == dir => Some(&place.name),
             _ => self
                 .get(dir)?

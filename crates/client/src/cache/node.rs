@@ -297,13 +297,7 @@ impl Node {
         now: Instant,
     ) -> Modification {
         self.note_changed(seq, self.last_record.filter(|_| self.last_batch == seq), now);
-        Modification {
-            ino,
-            is_dir: self.is_dir(),
-            parent: self.parent.filter(|_| self.attr.nlink <= 1),
-            is_first: !std::mem::replace(&mut self.is_modified, true),
-            written_bytes,
-        }
+        Modification { ino, is_first: !std::mem::replace(&mut self.is_modified, true), written_bytes }
     }
 
     /// Puts its modifications into a record of the open batch, and its dirty bytes into that batch's `pack`.

@@ -70,9 +70,6 @@ impl Cache {
         else {
             return;
         };
-        if fresh.ctime > node.attr.ctime {
-            self.ancestry.note_shared(ino);
-        }
         if node.last_batch <= saved {
             node.attr = *fresh;
         } else {

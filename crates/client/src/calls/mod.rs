@@ -156,7 +156,7 @@ impl Calls {
     }
 
     /// The session's batches after `saved` are lost, with all its rights.
-    pub(crate) fn on_session_end(&mut self, rt: &mut Runtime, shard: ShardId, saved: Option<Seq>) {
+    pub(crate) fn on_session_end(&mut self, rt: &mut Runtime, shard: ShardId, saved: Seq) {
         self.waiting.values_mut().for_each(|call| call.state.on_session_end(shard, saved));
         rt.waiters_mut().wake_all();
     }

@@ -29,10 +29,8 @@ pub(crate) struct Syncing {
     pub(crate) purpose: SyncPurpose,
     /// The batches that it has not seen saved yet.
     pub(crate) awaited: Vec<(ShardId, Seq)>,
-    /// Whether any of them has been lost.
+    /// Whether it has met a loss. Accepting that meanwhile does not take the error away.
     pub(crate) has_lost: bool,
-    /// Whether it has met damage that fails it. Accepting that meanwhile does not take the error away.
-    pub(crate) is_damaged: bool,
 }
 
 pub(crate) enum SyncPurpose {
@@ -44,16 +42,16 @@ pub(crate) enum SyncPurpose {
 
 impl Stage {
     /// The session's batches after `saved` are lost, and their numbers will be used again.
-    pub(super) fn on_session_end(&mut self, shard: ShardId, saved: Option<Seq>) {
+    pub(super) fn on_session_end(&mut self, shard: ShardId, saved: Seq) {
         match self {
             Stage::Acquiring => {}
             Stage::InTxn(txn) => {
                 let work = txn.work.take_if(|(of, _)| *of == shard);
-                txn.has_lost_work |= work.is_some_and(|(_, seq)| saved < Some(seq));
+                txn.has_lost_work |= work.is_some_and(|(_, seq)| saved < seq);
             }
             Stage::Syncing(sync) => {
                 for (_, seq) in sync.awaited.extract_if(.., |&mut (of, _)| of == shard) {
-                    sync.has_lost |= saved < Some(seq) && !probe::planted(Bug::SwallowError);
+                    sync.has_lost |= saved < seq && !probe::planted(Bug::SwallowError);
                 }
             }
         }

@@ -194,7 +194,7 @@ impl CallState {
         }
     }
 
-    pub(super) fn on_session_end(&mut self, shard: ShardId, saved: Option<Seq>) {
+    pub(super) fn on_session_end(&mut self, shard: ShardId, saved: Seq) {
         self.barrier.take_if(|(of, _)| *of == shard);
         self.work_under_lock.iter_mut().for_each(|batches| batches.retain(|&(of, _)| of != shard));
         self.answers.clear();

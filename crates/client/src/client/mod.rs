@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use deputy_proto::{Ino, Instant, PackId, Reply, ServerId, ShardId};
 
-use crate::api::{Call, CallId, Caller, Config, Counters, Done, Event, FsError, Handle, Now, PurgeId};
+use crate::api::{
+    Call, CallId, Caller, Config, Counters, Done, Event, FsError, Handle, Now, PurgeId, Stakes,
+};
 use crate::cache::Cache;
 use crate::calls::Calls;
-use crate::damage::Damage;
 use crate::handles::Handles;
+use crate::loss::OpenLosses;
 use crate::predict::{Prefixes, ReadAhead};
 use crate::recall::Recalls;
 use crate::reclaim::Reclaimer;
@@ -29,7 +31,7 @@ pub struct Client {
     txns: Txns,
     recalls: Recalls,
     calls: Calls,
-    damage: Damage,
+    losses: OpenLosses,
     prefixes: Prefixes,
     read_ahead: ReadAhead,
     reclaimer: Reclaimer,
@@ -64,7 +66,7 @@ impl Client {
             txns: Txns::default(),
             recalls: Recalls::default(),
             calls: Calls::default(),
-            damage: Damage::new(config.inherits_loss),
+            losses: OpenLosses::new(config.inherits_loss),
             prefixes: Prefixes::default(),
             read_ahead: ReadAhead::default(),
             reclaimer: Reclaimer::default(),
@@ -188,18 +190,27 @@ impl Client {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.damage.poll_news().map(Event::Losses).or_else(|| self.base.rt.poll_event())
+        self.losses.poll_news().map(Event::Losses).or_else(|| self.base.rt.poll_event())
     }
 
     pub fn set_servers(&mut self, servers: Vec<ServerId>) {
         self.base.sessions.set_servers(servers);
     }
 
+    /// Current after every input, before any of its events has been polled.
+    pub fn stakes(&self) -> Stakes {
+        let Base { sessions, handles, .. } = &self.base;
+        let is_dirty = !self.is_synchronous && sessions.has_unsaved_work()
+            || handles.may_have_stores()
+            || handles.held_locks().at_stake(|shard| sessions[shard].lease_expires_at()).next().is_some();
+        Stakes { is_dirty, has_loss: self.losses.any() }
+    }
+
     pub fn counters(&self) -> Counters {
         Counters {
             unsaved_records: self.base.sessions.unsaved_records() as u64,
             unsaved_bytes: self.base.sessions.dirty_bytes() as u64,
-            lost_records: self.damage.losses().records.max(self.damage.exists().into()),
+            lost_records: self.losses.get().changes.max(self.losses.any().into()),
             cached_items: self.base.cache.len() as u64,
             waiting_calls: self.calls.len() as u64,
             ..self.base.rt.counters()

@@ -7,8 +7,8 @@ use deputy_proto::{Answer, Ino, Reply, Seq, ServerId, ShardId};
 use rustc_hash::FxHashSet;
 
 use super::Client;
-use crate::api::{Event, Loss};
-use crate::damage::LostWork;
+use crate::api::{Event, Loss, LossCause};
+use crate::loss::LostWork;
 use crate::recall::Responder;
 use crate::reclaim;
 use crate::session::{Inbound, OpenQuery, Subject};
@@ -92,30 +92,35 @@ impl Client {
     /// Forgets a session with all its rights. Its batches after `saved` are lost; without `saved`, any may be.
     fn drop_session(&mut self, shard: ShardId, saved: Option<Seq>) {
         let wb = &mut self.base.writeback();
-        let stream = wb.sessions.remove(wb.rt, shard, saved);
-        let was_waiting_for_store = stream.oldest_upload().is_some();
-        let lost = LostWork::new(stream.into_unsaved());
-        let (records, paths) = (lost.records(), lost.paths(wb.cache));
-        if !wb.sessions.is_closing() || records > 0 {
-            wb.rt.counters_mut().evictions += 1;
-            wb.rt.emit(Event::Evicted { shard, lost_records: records, paths: paths.clone() });
+        let mut unlocked = wb.handles.on_session_end(shard, wb.sessions[shard].lease_expires_at());
+        if probe::planted(Bug::ForgetLostLocks) {
+            unlocked.clear();
         }
-
-        let failed: FxHashSet<Ino> = lost.inodes().chain(wb.handles.on_session_end(shard)).collect();
-        if !probe::planted(Bug::SwallowError) {
-            wb.handles.remember_dirs(|ino| wb.cache.get(ino)?.parent());
+        let stream = wb.sessions.remove(wb.rt, shard, saved);
+        let (known_saved, was_waiting_for_store) = (stream.saved(), stream.oldest_upload().is_some());
+        let lost = LostWork::new(stream.into_unsaved());
+        let loss = Loss {
+            cause: LossCause::Eviction { shard, is_certain: saved.is_some(), was_waiting_for_store },
+            at: wb.rt.wall_time(),
+            changes: lost.records() + self.txns.on_session_end(shard, saved),
+            locks: unlocked.len() as u64,
+            paths: lost.paths(wb.cache, &unlocked),
+        };
+        let loss = Some(loss)
+            .filter(|loss| loss.changes + loss.locks > 0 || probe::planted(Bug::LoseAtEveryEviction));
+        if !wb.sessions.is_closing() || loss.as_ref().is_some_and(|loss| loss.changes > 0) {
+            wb.rt.counters_mut().evictions += 1;
+            wb.rt.emit(Event::Evicted { shard, loss: loss.clone() });
+        }
+        if let Some(loss) = loss.filter(|_| !probe::planted(Bug::SwallowError)) {
+            probe::reached(if loss.changes > 0 { "lost unsaved changes" } else { "lost only locks" });
+            let failed: FxHashSet<Ino> = lost.inodes().chain(unlocked).collect();
             wb.handles.mark_lost(|ino| failed.contains(&ino));
-            if records > 0 {
-                probe::reached("lost unsaved changes");
-                let (at, is_certain) = (wb.rt.wall_time(), saved.is_some());
-                let loss = Loss { shard, at, records, paths, is_certain, was_waiting_for_store };
-                self.damage.record(&lost, loss, wb.cache);
-            }
+            self.losses.add(wb.rt, loss);
         }
 
         wb.cache.inodes_from(shard).into_iter().for_each(|ino| wb.discard(ino));
         self.recalls.on_session_end(shard);
-        self.txns.on_session_end(shard, saved);
-        self.calls.on_session_end(wb.rt, shard, saved);
+        self.calls.on_session_end(wb.rt, shard, known_saved);
     }
 }

@@ -70,9 +70,10 @@ impl Client {
     #[inline]
     pub(super) fn attempt(&mut self, call: &mut PendingCall) -> OpResult<Done> {
         let (call, state) = call.parts_mut();
-        let Client { base, txns, prefixes, read_ahead, recalls, calls, damage, .. } = self;
-        let mut attempt = Attempt::new(state, base.writeback(), txns, prefixes, read_ahead, recalls, calls);
-        ops::run(&mut attempt, damage, call, self.is_synchronous)
+        let Client { base, txns, prefixes, read_ahead, recalls, calls, losses, .. } = self;
+        let mut attempt =
+            Attempt::new(state, base.writeback(), losses, txns, prefixes, read_ahead, recalls, calls);
+        ops::run(&mut attempt, call, self.is_synchronous)
     }
 
     /// For tests, after an input: retries every sleeping call, and panics if one ends, starts a round trip or

@@ -1,12 +1,14 @@
 //! Open files and directories, and what the shard has been told of them: pins and advisory locks.
 
+mod held_locks;
 mod mapped;
 mod unlocks;
 
-use deputy_proto::{Ino, LockOwner, Mode, OpenMode, ShardId};
-use rustc_hash::FxHashMap;
+use deputy_proto::{Ino, Instant, LockOwner, Mode, OpenMode, ShardId};
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+pub(crate) use self::held_locks::HeldLocks;
 pub(crate) use self::mapped::MappedFile;
 pub(crate) use self::unlocks::{Unlock, Unlocks};
 use crate::api::{FsError, Handle};
@@ -17,7 +19,10 @@ pub(crate) struct Handles {
     /// Has an entry for exactly those files that have a descriptor. Directories have none.
     files: FxHashMap<Ino, OpenFile>,
     last: u64,
-    /// These may outlive their descriptors.
+    /// How many of `descriptors` allow stores through a mapping.
+    storing: usize,
+    /// These two may outlive their descriptors.
+    held_locks: HeldLocks,
     unlocks: Unlocks,
 }
 
@@ -25,8 +30,8 @@ pub(crate) struct Handles {
 pub(crate) struct Descriptor {
     pub(crate) ino: Ino,
     pub(crate) is_dir: bool,
-    /// The directory in which a file was last seen, for when the cache no longer knows.
-    pub(crate) last_dir: Option<Ino>,
+    /// Whether it allows stores through a mapping.
+    may_store: bool,
     /// It is a file's, and was open when the file lost changes or locks. That is final.
     pub(crate) has_lost: bool,
 }
@@ -39,8 +44,8 @@ struct OpenFile {
     pin: Option<OpenMode>,
     /// Present once a descriptor has allowed stores through a mapping.
     mapped: Option<Box<MappedFile>>,
-    /// Everyone who may hold a lock on it, and whether they are known to.
-    lockers: Vec<(LockOwner, bool)>,
+    /// Everyone who may hold a lock on it.
+    lockers: Vec<LockOwner>,
     /// The client's work count when the first of them asked.
     work_before_locks: u64,
 }
@@ -72,18 +77,20 @@ impl OpenFile {
 }
 
 impl Handles {
-    pub(crate) fn open_file(&mut self, ino: Ino, last_dir: Option<Ino>, mode: OpenMode) -> Handle {
-        let handle = self.add(Descriptor { ino, is_dir: false, last_dir, has_lost: false });
+    pub(crate) fn open_file(&mut self, ino: Ino, mode: OpenMode) -> Handle {
+        let may_store = mode.maps == Some(Mode::Write);
+        let handle = self.add(Descriptor { ino, is_dir: false, may_store, has_lost: false });
         let file = self.files.entry(ino).or_default();
         file.modes.push((handle, mode));
-        if mode.maps == Some(Mode::Write) {
+        if may_store {
+            self.storing += 1;
             file.mapped.get_or_insert_default();
         }
         handle
     }
 
     pub(crate) fn open_dir(&mut self, ino: Ino) -> Handle {
-        self.add(Descriptor { ino, is_dir: true, last_dir: None, has_lost: false })
+        self.add(Descriptor { ino, is_dir: true, may_store: false, has_lost: false })
     }
 
     fn add(&mut self, descriptor: Descriptor) -> Handle {
@@ -95,15 +102,15 @@ impl Handles {
     /// Returns `None` unless it was a file's.
     #[inline]
     pub(crate) fn close(&mut self, handle: Handle) -> Option<(Ino, Closed)> {
-        let ino = self.descriptors.remove(&handle).filter(|descriptor| !descriptor.is_dir)?.ino;
+        let Descriptor { ino, may_store, .. } = self.descriptors.remove(&handle).filter(|it| !it.is_dir)?;
+        self.storing -= usize::from(may_store);
         let file = self.files.get_mut(&ino).expect("every open file has an entry");
         file.modes.retain(|(open, _)| *open != handle);
         if !file.modes.is_empty() {
             let new_pin = file.pin.and_then(|pin| file.set_pin(pin.intersection(file.mode())));
             return Some((ino, Closed::Shared { new_pin }));
         }
-        let OpenFile { pin, lockers, work_before_locks, .. } = self.files.remove(&ino)?;
-        let lock_owners = lockers.iter().map(|&(owner, _)| owner).collect();
+        let OpenFile { pin, lockers: lock_owners, work_before_locks, .. } = self.files.remove(&ino)?;
         Some((ino, Closed::Last { was_pinned: pin.is_some(), lock_owners, work_before_locks }))
     }
 
@@ -130,6 +137,11 @@ impl Handles {
         self.files.get_mut(&ino)?.mapped.as_deref_mut()
     }
 
+    /// Whether the kernel may have stores through a mapping that it has not written back.
+    pub(crate) fn may_have_stores(&self) -> bool {
+        self.storing > 0
+    }
+
     /// Pins `ino` in the mode in which it is open. Returns that mode, if the shard has yet to hear of it.
     pub(crate) fn pin(&mut self, ino: Ino) -> Option<OpenMode> {
         let file = self.files.get_mut(&ino)?;
@@ -145,19 +157,26 @@ impl Handles {
         self.files.get(&ino).filter(|file| !file.lockers.is_empty()).map(|file| file.work_before_locks)
     }
 
+    pub(crate) fn held_locks(&self) -> &HeldLocks {
+        &self.held_locks
+    }
+
+    pub(crate) fn held_locks_mut(&mut self) -> &mut HeldLocks {
+        &mut self.held_locks
+    }
+
     pub(crate) fn unlocks(&mut self) -> &mut Unlocks {
         &mut self.unlocks
     }
 
-    /// Notes that `owner` has asked for a lock on an open file, or that it `is_granted`.
-    pub(crate) fn note_lock(&mut self, ino: Ino, owner: LockOwner, is_granted: bool, work_count: u64) {
+    /// Notes that `owner` has asked for a lock on an open file, or has been given one.
+    pub(crate) fn note_lock(&mut self, ino: Ino, owner: LockOwner, work_count: u64) {
         let file = self.files.get_mut(&ino).expect("the file is open");
         if file.lockers.is_empty() {
             file.work_before_locks = work_count;
         }
-        match file.lockers.iter_mut().find(|(known, _)| *known == owner) {
-            Some((_, is_held)) => *is_held |= is_granted,
-            None => file.lockers.push((owner, is_granted)),
+        if !file.lockers.contains(&owner) {
+            file.lockers.push(owner);
         }
     }
 
@@ -165,7 +184,7 @@ impl Handles {
     /// With `releases_all`, it holds none from now on.
     pub(crate) fn note_unlock(&mut self, ino: Ino, owner: LockOwner, releases_all: bool) -> Option<u64> {
         let file = self.files.get_mut(&ino)?;
-        let index = file.lockers.iter().position(|&(known, _)| known == owner)?;
+        let index = file.lockers.iter().position(|&known| known == owner)?;
         if releases_all {
             file.lockers.swap_remove(index);
         }
@@ -174,30 +193,20 @@ impl Handles {
 
     /// The session's pins and locks are gone, and others may since have opened its files in any mode.
     /// Returns the files that lost a lock.
-    pub(crate) fn on_session_end(&mut self, shard: ShardId) -> Vec<Ino> {
+    pub(crate) fn on_session_end(&mut self, shard: ShardId, lease_end: Instant) -> FxHashSet<Ino> {
         self.unlocks.on_session_end(shard);
-        let mut unlocked = Vec::new();
-        for (&ino, file) in self.files.iter_mut().filter(|(ino, _)| ino.origin() == shard) {
+        for (_, file) in self.files.iter_mut().filter(|(ino, _)| ino.origin() == shard) {
             file.pin = None;
             file.modes.iter_mut().for_each(|(_, mode)| *mode = OpenMode::READ);
-            if file.lockers.drain(..).any(|(_, is_held)| is_held) {
-                unlocked.push(ino);
-            }
+            file.lockers.clear();
         }
-        unlocked
+        self.held_locks.on_session_end(shard, lease_end)
     }
 
     /// Fails all further use of the descriptors that are open on these files.
     pub(crate) fn mark_lost(&mut self, is_lost: impl Fn(Ino) -> bool) {
         for descriptor in self.descriptors.values_mut() {
             descriptor.has_lost |= !descriptor.is_dir && is_lost(descriptor.ino);
-        }
-    }
-
-    /// Call before the cache forgets where many files are.
-    pub(crate) fn remember_dirs(&mut self, parent_of: impl Fn(Ino) -> Option<Ino>) {
-        for descriptor in self.descriptors.values_mut() {
-            descriptor.last_dir = parent_of(descriptor.ino).or(descriptor.last_dir);
         }
     }
 }
@@ -214,10 +223,9 @@ mod tests {
     #[test]
     fn a_pin_shrinks_with_each_close_and_the_last_one_ends_all_locks() {
         let mut handles = Handles::default();
-        let [reader, writer] =
-            [OpenMode::READ, OpenMode::WRITE].map(|mode| handles.open_file(FILE, None, mode));
+        let [reader, writer] = [OpenMode::READ, OpenMode::WRITE].map(|mode| handles.open_file(FILE, mode));
         assert_eq!([handles.pin(FILE), handles.pin(FILE)], [Some(OpenMode::WRITE), None]);
-        handles.note_lock(FILE, OWNER, true, 7);
+        handles.note_lock(FILE, OWNER, 7);
 
         assert_eq!(handles.close(writer), Some((FILE, Closed::Shared { new_pin: Some(OpenMode::READ) })));
         let last = Closed::Last { was_pinned: true, lock_owners: vec![OWNER], work_before_locks: 7 };
@@ -229,9 +237,12 @@ mod tests {
     fn an_eviction_loses_only_the_locks_that_were_granted() {
         for is_granted in [false, true] {
             let mut handles = Handles::default();
-            handles.open_file(FILE, None, OpenMode::READ);
-            handles.note_lock(FILE, OWNER, is_granted, 0);
-            assert_eq!(handles.on_session_end(SHARD).contains(&FILE), is_granted);
+            handles.open_file(FILE, OpenMode::READ);
+            handles.note_lock(FILE, OWNER, 0);
+            if is_granted {
+                handles.held_locks_mut().take(FILE, OWNER, 0..=u64::MAX);
+            }
+            assert_eq!(handles.on_session_end(SHARD, ms(0)).contains(&FILE), is_granted);
             assert!(!handles.may_hold_locks(FILE));
         }
     }
@@ -239,9 +250,9 @@ mod tests {
     #[test]
     fn a_loss_fails_the_descriptors_that_were_open_and_no_later_one() {
         let mut handles = Handles::default();
-        let old = handles.open_file(FILE, None, OpenMode::READ);
+        let old = handles.open_file(FILE, OpenMode::READ);
         handles.mark_lost(|_| true);
-        let new = handles.open_file(FILE, None, OpenMode::READ);
+        let new = handles.open_file(FILE, OpenMode::READ);
         assert_eq!([handles.inode(old), handles.inode(new)], [Err(FsError::Lost), Ok(FILE)]);
     }
 }

@@ -7,6 +7,7 @@ use deputy_proto::{Answer, Ino, Instant, Intent, Kind, Mode, Name, NameRange, Pl
 use crate::api::{FsError, Stat};
 use crate::cache::{Dentry, Node};
 use crate::calls::{CallState, Calls};
+use crate::loss::OpenLosses;
 use crate::predict::{Prefixes, ReadAhead};
 use crate::recall::Recalls;
 use crate::runtime::{OpError, OpResult, Wait};
@@ -21,6 +22,7 @@ const LONG_WAIT: Duration = Duration::from_secs(1);
 pub(crate) struct Attempt<'a> {
     pub(super) call: &'a mut CallState,
     pub(super) wb: Writeback<'a>,
+    pub(super) losses: &'a mut OpenLosses,
     pub(super) txns: &'a mut Txns,
     pub(super) prefixes: &'a mut Prefixes,
     pub(super) read_ahead: &'a mut ReadAhead,
@@ -30,16 +32,18 @@ pub(crate) struct Attempt<'a> {
 
 impl<'a> Attempt<'a> {
     #[inline]
+    #[expect(clippy::too_many_arguments, reason = "one for each part")]
     pub(crate) fn new(
         call: &'a mut CallState,
         wb: Writeback<'a>,
+        losses: &'a mut OpenLosses,
         txns: &'a mut Txns,
         prefixes: &'a mut Prefixes,
         read_ahead: &'a mut ReadAhead,
         recalls: &'a Recalls,
         other_calls: &'a Calls,
     ) -> Self {
-        Attempt { call, wb, txns, prefixes, read_ahead, recalls, other_calls }
+        Attempt { call, wb, losses, txns, prefixes, read_ahead, recalls, other_calls }
     }
 
     pub(super) fn now(&self) -> Instant {

@@ -6,9 +6,8 @@ use deputy_proto::{Ino, Mode, OpenMode};
 
 use super::attempt::Attempt;
 use super::open_modes::ensure_open_mode;
-use crate::api::{Allocation, FsError, Handle, Opened, Piece, Position, SetAttr, Stat};
+use crate::api::{Allocation, FsError, Handle, Loss, LossCause, Opened, Piece, Position, SetAttr, Stat};
 use crate::cache::file_range;
-use crate::damage::Damage;
 use crate::runtime::{OpResult, Wait};
 
 /// Keeps a pack within what its offsets can express, however large a batch is allowed to be.
@@ -16,19 +15,9 @@ const MAX_WRITE_BYTES: usize = 64 << 20;
 
 /// Makes sure that `ino` can be modified now, and returns its size. Given that, `grows` says whether the
 /// modification could add to its extents.
-fn ensure_writable(
-    at: &mut Attempt<'_>,
-    damage: &mut Damage,
-    ino: Ino,
-    handle: Option<Handle>,
-    grows: impl FnOnce(u64) -> bool,
-) -> OpResult<u64> {
+fn ensure_writable(at: &mut Attempt<'_>, ino: Ino, grows: impl FnOnce(u64) -> bool) -> OpResult<u64> {
     let node = at.ensure_whole(ino, Mode::Write)?;
-    let (home, is_dir, size) = (node.home(), node.is_dir(), node.attr().size);
-    if damage.exists() {
-        let opened_in = handle.and_then(|handle| at.wb.handles.get(handle).ok()?.last_dir);
-        damage.check_update(ino, is_dir, at.wb.cache.parent_of(ino).or(opened_in))?;
-    }
+    let (home, size) = (node.home(), node.attr().size);
     if grows(size) {
         at.wb.ensure_space(home)?;
     }
@@ -38,7 +27,6 @@ fn ensure_writable(
 
 pub(super) fn set_attr(
     at: &mut Attempt<'_>,
-    damage: &mut Damage,
     ino: Ino,
     handle: Option<Handle>,
     set: &SetAttr,
@@ -48,24 +36,18 @@ pub(super) fn set_attr(
         ensure_open_mode(at, ino, OpenMode::WRITE)?;
     }
     // A shard cannot tell a file that was cut and then extended from one with a hole punched in it.
-    ensure_writable(at, damage, ino, handle, |size| set.size > Some(size))?;
+    ensure_writable(at, ino, |size| set.size > Some(size))?;
     at.wb.modify(at.call.id(), ino, 0, |node, time| node.set_attr(set, time))?;
     Ok(at.stat_for_kernel(ino))
 }
 
-pub(super) fn open(
-    at: &mut Attempt<'_>,
-    damage: &mut Damage,
-    ino: Ino,
-    mode: OpenMode,
-    truncate: bool,
-) -> OpResult<Opened> {
+pub(super) fn open(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode, truncate: bool) -> OpResult<Opened> {
     let mode = ensure_open_mode(at, ino, mode)?;
     at.wb.cache[ino].require_file()?;
     if truncate {
-        set_attr(at, damage, ino, None, &SetAttr { size: Some(0), ..SetAttr::default() })?;
+        set_attr(at, ino, None, &SetAttr { size: Some(0), ..SetAttr::default() })?;
     }
-    let handle = at.wb.handles.open_file(ino, at.wb.cache.parent_of(ino), mode);
+    let handle = at.wb.handles.open_file(ino, mode);
     Ok(Opened { stat: at.stat_for_kernel(ino), handle, mode })
 }
 
@@ -84,13 +66,7 @@ pub(super) fn read(
     Ok(pieces)
 }
 
-pub(super) fn write(
-    at: &mut Attempt<'_>,
-    damage: &mut Damage,
-    handle: Handle,
-    position: Position,
-    data: &Bytes,
-) -> OpResult<()> {
+pub(super) fn write(at: &mut Attempt<'_>, handle: Handle, position: Position, data: &Bytes) -> OpResult<()> {
     let ino = at.wb.handles.inode(handle)?;
     if data.len() > MAX_WRITE_BYTES {
         return Err(FsError::Invalid.into());
@@ -103,7 +79,7 @@ pub(super) fn write(
     // The descriptor's own mode has lapsed if this client was evicted.
     let is_mapped = matches!(position, Position::Mapped(_));
     let mode = ensure_open_mode(at, ino, if is_mapped { OpenMode::MAP_WRITE } else { OpenMode::WRITE })?;
-    let size = ensure_writable(at, damage, ino, Some(handle), |_| true)?;
+    let size = ensure_writable(at, ino, |_| true)?;
     let offset = if let Position::At(offset) | Position::Mapped(offset) = position { offset } else { size };
     let range = file_range(offset, data.len() as u64)?;
 
@@ -119,9 +95,20 @@ pub(super) fn write(
     Ok(at.wb.modify(at.call.id(), ino, data.len(), |node, time| node.write(offset, data.clone(), time))?)
 }
 
+/// The kernel has dropped stores that it could not write back, and the program that made them may never hear of it.
+pub(super) fn lose_stores(at: &mut Attempt<'_>, handle: Handle, refusal: FsError) {
+    let Some(open) = at.wb.handles.get(handle).ok().filter(|_| !probe::planted(Bug::ForgetRefusedStores))
+    else {
+        return;
+    };
+    probe::reached("lost stores through a mapping");
+    at.wb.handles.mark_lost(|ino| ino == open.ino);
+    let (cause, paths) = (LossCause::WriteBack(refusal), vec![at.wb.cache.path_of(open.ino)]);
+    at.losses.add(at.wb.rt, Loss { cause, at: at.wb.rt.wall_time(), changes: 1, locks: 0, paths });
+}
+
 pub(super) fn allocate(
     at: &mut Attempt<'_>,
-    damage: &mut Damage,
     handle: Handle,
     offset: u64,
     len: u64,
@@ -129,6 +116,6 @@ pub(super) fn allocate(
 ) -> OpResult<()> {
     let (ino, range) = (at.wb.handles.inode(handle)?, file_range(offset, len)?);
     ensure_open_mode(at, ino, OpenMode::WRITE)?;
-    ensure_writable(at, damage, ino, Some(handle), |_| true)?;
+    ensure_writable(at, ino, |_| true)?;
     Ok(at.wb.modify(at.call.id(), ino, 0, |node, time| node.allocate(range, how, time))?)
 }

@@ -67,7 +67,8 @@ fn ask_shard(
             return Err(FsError::Exhausted.into());
         };
         if !test && conflict.is_none() {
-            wb.handles.note_lock(ino, lock.owner, true, work_count);
+            wb.handles.note_lock(ino, lock.owner, work_count);
+            wb.handles.held_locks_mut().take(ino, lock.owner, lock.first..=lock.last);
         }
         return Ok(conflict);
     }
@@ -88,7 +89,7 @@ fn ask_shard(
             let written = call.work_under_lock(|| wb.flush_work_since(work_before));
             written.iter().try_for_each(|&(shard, seq)| wb.ensure_saved(shard, seq))?;
         }
-        wb.handles.note_lock(ino, lock.owner, false, work_count);
+        wb.handles.note_lock(ino, lock.owner, work_count);
     }
     Err(wb.sessions.query(wb.rt, shard, call.ticket(), Query::Lock { ino, lock, test }).into())
 }

@@ -15,7 +15,6 @@ use super::attempt::Attempt;
 use super::{files, txn};
 use crate::api::{Caller, Created, Done, Found, FsError, NewInode, Opened, Stat};
 use crate::cache::{Dentry, Node};
-use crate::damage::Damage;
 use crate::runtime::{OpResult, Wait};
 use crate::writeback::record::Creation;
 
@@ -28,21 +27,15 @@ const MAX_DEPTH: usize = 1 << 16;
 
 pub(super) fn create(
     at: &mut Attempt<'_>,
-    damage: &mut Damage,
     place: &Place,
     perm: u16,
     exclusive: bool,
     truncate: bool,
     mode: OpenMode,
 ) -> OpResult<Created> {
-    damage.check_new_entry(place, false)?;
     let Some(existing) = at.ensure_name(place)? else {
         let found = create_inode(at, place, perm, &NewInode::File)?;
-        return Ok(Created {
-            found,
-            handle: at.wb.handles.open_file(found.stat.ino, Some(place.dir), mode),
-            mode,
-        });
+        return Ok(Created { found, handle: at.wb.handles.open_file(found.stat.ino, mode), mode });
     };
     // Another client created it after the kernel's lookup, so nobody has checked the caller's permission or
     // followed a symlink. Unless the case is plain, the kernel must look again.
@@ -52,7 +45,7 @@ pub(super) fn create(
         Kind::Dir => Err(FsError::IsDir.into()),
         Kind::File if may_read_and_write(caller, at.ensure_whole(existing.ino, Mode::Read)?.attr()) => {
             at.wb.cache.set_parent(at.wb.rt, existing.ino, place.dir);
-            let Opened { stat, handle, mode } = files::open(at, damage, existing.ino, mode, truncate)?;
+            let Opened { stat, handle, mode } = files::open(at, existing.ino, mode, truncate)?;
             Ok(Created {
                 found: Found { stat, ttl: at.name_ttl_for_kernel(place, Some(Kind::File)) },
                 handle,
@@ -63,15 +56,8 @@ pub(super) fn create(
     }
 }
 
-pub(super) fn make(
-    at: &mut Attempt<'_>,
-    damage: &mut Damage,
-    place: &Place,
-    perm: u16,
-    inode: &NewInode,
-) -> OpResult<Found> {
+pub(super) fn make(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode) -> OpResult<Found> {
     let is_dir = matches!(inode, NewInode::Dir);
-    damage.check_new_entry(place, is_dir)?;
     if at.ensure_name(place)?.is_some() {
         return Err(FsError::Exists.into());
     }
@@ -169,9 +155,7 @@ fn may_read_and_write(caller: Caller, attr: &Attr) -> bool {
     attr.perm & needed == needed
 }
 
-pub(super) fn link(at: &mut Attempt<'_>, damage: &mut Damage, ino: Ino, place: &Place) -> OpResult<Found> {
-    damage.check_new_entry(place, false)?;
-    damage.check_source(ino, None)?;
+pub(super) fn link(at: &mut Attempt<'_>, ino: Ino, place: &Place) -> OpResult<Found> {
     if at.ensure_name(place)?.is_some() {
         return Err(FsError::Exists.into());
     }
@@ -186,17 +170,16 @@ pub(super) fn link(at: &mut Attempt<'_>, damage: &mut Damage, ino: Ino, place: &
     }
     let found = Found { stat: Stat { ino, attr, ttl: Duration::ZERO, version }, ttl: Duration::ZERO };
     let change = Change::Link { place: place.clone(), target: Target { ino, kind: attr.kind }, time };
-    make_change(at, damage, change, found)?;
+    make_change(at, change, found)?;
     at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
     Ok(found)
 }
 
-pub(super) fn remove(at: &mut Attempt<'_>, damage: &mut Damage, place: &Place, is_dir: bool) -> OpResult<()> {
-    damage.check_removal(place.dir, is_dir)?;
+pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool) -> OpResult<()> {
     let target = at.ensure_name(place)?.ok_or(FsError::NotFound)?;
     let removed = ensure_removable(at, place.dir, target, is_dir)?;
     let change = Change::Unlink { place: place.clone(), removed, time: change_time(at, place.dir) };
-    make_change(at, damage, change, ())?;
+    make_change(at, change, ())?;
     at.read_ahead.on_removed();
     Ok(())
 }
@@ -212,14 +195,7 @@ fn ensure_removable(at: &mut Attempt<'_>, dir: Ino, target: Target, is_dir: bool
     Ok(Removal { target, retained: true })
 }
 
-pub(super) fn rename(
-    at: &mut Attempt<'_>,
-    damage: &mut Damage,
-    from: &Place,
-    to: &Place,
-    replace: bool,
-) -> OpResult<()> {
-    damage.check_new_entry(to, false)?;
+pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, replace: bool) -> OpResult<()> {
     // All clients take two names in the same order.
     let (source, existing) = if (from.dir, &from.name) <= (to.dir, &to.name) {
         ensure_names(at, from, to)?
@@ -227,8 +203,6 @@ pub(super) fn rename(
         ensure_names(at, to, from).map(|(existing, source)| (source, existing))?
     };
     let target = source.ok_or(FsError::NotFound)?;
-    damage.check_source(target.ino, Some(from))?;
-    damage.check_removal(from.dir, target.kind == Kind::Dir)?;
     match existing {
         Some(_) if !replace => return Err(FsError::Exists.into()),
         Some(same) if same.ino == target.ino => return Ok(()),
@@ -248,7 +222,7 @@ pub(super) fn rename(
         }
     }
     let time = change_time(at, from.dir).max(change_time(at, to.dir));
-    make_change(at, damage, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time }, ())
+    make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time }, ())
 }
 
 /// Holding one name while waiting for another in the same directory could deadlock through the shard's queue, so the
@@ -295,12 +269,7 @@ fn change_time(at: &Attempt<'_>, dir: Ino) -> Timestamp {
 /// Makes a change for which every right is held. If it spans shards, the call blocks in a transaction, and ends with
 /// `result` when that commits.
 #[inline]
-fn make_change(
-    at: &mut Attempt<'_>,
-    damage: &mut Damage,
-    change: Change,
-    result: impl Into<Done>,
-) -> OpResult<()> {
+fn make_change(at: &mut Attempt<'_>, change: Change, result: impl Into<Done>) -> OpResult<()> {
     let mut shards = SmallVec::<[ShardId; 4]>::new();
     for home in effects(&change).map(|effect| at.wb.cache.home_of(effect.subject())) {
         if !shards.contains(&home) {
@@ -317,8 +286,8 @@ fn make_change(
     };
     let unlinked = change.unlinked();
     at.wb.change(at.call.id(), shard, change);
-    if let Some(ino) = unlinked.filter(|&ino| at.wb.on_unlinked(ino)) {
-        damage.on_removed(ino);
+    if let Some(ino) = unlinked {
+        at.wb.on_unlinked(ino);
     }
     at.wb.flush_if_full(shard);
     Ok(())

@@ -1,58 +1,39 @@
-//! Waiting until changes are saved, and failing if they were lost.
+//! Waiting until changes are saved, and failing if anything is lost.
 //!
 //! Even an `fsync` waits for every stream. A directory's files may live on any shard, and a stream with
-//! nothing unsaved costs nothing.
+//! nothing unsaved costs nothing. A sync that is bound to fail waits too, and so saves all that it can.
 
 use deputy_proto::probe::{self, Bug};
 
+use super::attempt::Attempt;
 use super::locks::ensure_locks_valid;
-use crate::api::{Done, FsError, Handle};
+use crate::api::{Done, Handle};
 use crate::calls::{CallState, Stage, SyncPurpose, Syncing};
-use crate::damage::Damage;
 use crate::runtime::{OpResult, Wait};
 use crate::writeback::Writeback;
 
 /// `fsync`, or without a handle `syncfs`.
-pub(super) fn sync(
-    call: &mut CallState,
-    wb: &mut Writeback<'_>,
-    damage: &mut Damage,
-    handle: Option<Handle>,
-) -> OpResult<()> {
-    if let Some(handle) = handle {
-        let ino = wb.handles.get(handle)?.ino;
-        ensure_locks_valid(wb, ino).inspect_err(|_| call.also_wake_on(Wait::Inode(ino)))?;
-    }
-    begin(call, wb, damage, handle.map_or(SyncPurpose::SyncAll, SyncPurpose::Fsync)).map(drop)
+pub(super) fn sync(at: &mut Attempt<'_>, handle: Option<Handle>) -> OpResult<()> {
+    handle.map(|handle| at.wb.handles.get(handle)).transpose()?;
+    begin(at, handle.map_or(SyncPurpose::SyncAll, SyncPurpose::Fsync)).map(drop)
 }
 
-pub(super) fn return_when_saved(
-    call: &mut CallState,
-    wb: &mut Writeback<'_>,
-    damage: &mut Damage,
-    result: Done,
-) -> OpResult<Done> {
-    begin(call, wb, damage, SyncPurpose::Return(result.without_ttls()))
+pub(super) fn return_when_saved(at: &mut Attempt<'_>, result: Done) -> OpResult<Done> {
+    begin(at, SyncPurpose::Return(result.without_ttls()))
 }
 
-fn begin(
-    call: &mut CallState,
-    wb: &mut Writeback<'_>,
-    damage: &mut Damage,
-    purpose: SyncPurpose,
-) -> OpResult<Done> {
+fn begin(at: &mut Attempt<'_>, purpose: SyncPurpose) -> OpResult<Done> {
+    let wb = &mut at.wb;
     wb.sessions.shards().for_each(|shard| wb.sessions[shard].end_steady_flow());
     let awaited = wb.sessions.shards().map(|shard| (shard, wb.stream(shard).last_work())).collect();
-    resume(call, wb, damage, Box::new(Syncing { purpose, awaited, has_lost: false, is_damaged: false }))
+    resume(at, Box::new(Syncing { purpose, awaited, has_lost: false }))
 }
 
-pub(super) fn resume(
-    call: &mut CallState,
-    wb: &mut Writeback<'_>,
-    damage: &mut Damage,
-    mut sync: Box<Syncing>,
-) -> OpResult<Done> {
-    sync.is_damaged |= meets_damage(wb, damage, &sync.purpose);
+pub(super) fn resume(at: &mut Attempt<'_>, mut sync: Box<Syncing>) -> OpResult<Done> {
+    let Attempt { call, wb, losses, .. } = at;
+    // A change that has been made already speaks only for itself.
+    let speaks_for_all = !matches!(sync.purpose, SyncPurpose::Return(_));
+    sync.has_lost |= speaks_for_all && losses.any();
     sync.awaited.retain(|&(shard, seq)| wb.ensure_saved(shard, seq).is_err());
     if let Some(&(shard, seq)) = sync.awaited.first().filter(|_| !probe::planted(Bug::AnswerBeforeSync)) {
         // It must see each one saved at once. A session that ends later may not say how much it had saved.
@@ -60,33 +41,23 @@ pub(super) fn resume(
         call.set_stage(Stage::Syncing(sync));
         return Err(Wait::Saved(shard, seq).into());
     }
-    if sync.is_damaged {
-        let ino = match sync.purpose {
-            SyncPurpose::Fsync(handle) => Some(wb.handles.get(handle)?.ino),
-            _ => None,
-        };
-        return Err(damage.fail_sync(ino).into());
+    if speaks_for_all
+        && !sync.has_lost
+        && let Err(blocked) = wb.ensure_no_lock_lost()
+    {
+        call.set_stage(Stage::Syncing(sync));
+        return Err(blocked);
     }
     let (has_lost, result) = match sync.purpose {
         SyncPurpose::SyncAll => (sync.has_lost, Done::Unit),
-        SyncPurpose::Fsync(handle) => (wb.handles.get(handle)?.has_lost, Done::Unit),
+        SyncPurpose::Fsync(handle) => (sync.has_lost || wb.handles.get(handle)?.has_lost, Done::Unit),
         SyncPurpose::Return(result) => (sync.has_lost, result),
     };
     if has_lost {
         result.opened_file().into_iter().for_each(|handle| wb.close(handle));
-        return Err(FsError::Lost.into());
+        return Err(losses.report().into());
     }
     Ok(result)
-}
-
-fn meets_damage(wb: &Writeback<'_>, damage: &Damage, purpose: &SyncPurpose) -> bool {
-    match *purpose {
-        SyncPurpose::SyncAll => damage.exists(),
-        SyncPurpose::Fsync(handle) => wb.handles.get(handle).is_ok_and(|open| {
-            damage.fails_fsync(open.ino, open.is_dir, wb.cache.parent_of(open.ino).or(open.last_dir))
-        }),
-        SyncPurpose::Return(_) => false,
-    }
 }
 
 /// What `close` returns: an error if the file has lost changes or locks.

@@ -15,7 +15,6 @@ use super::attempt::Attempt;
 use super::sync;
 use crate::api::{Done, FsError};
 use crate::calls::{InTxn, Stage};
-use crate::damage::Damage;
 use crate::runtime::{OpResult, Wait};
 use crate::session::Sessions;
 use crate::txn::{Outcome, Phase, Txn};
@@ -99,7 +98,7 @@ pub(super) fn begin(at: &mut Attempt<'_>, change: Change, shards: &[ShardId], re
 }
 
 /// Returns the call's result, or `None` if the call is to start over.
-pub(super) fn resume(at: &mut Attempt<'_>, damage: &mut Damage, stage: Box<InTxn>) -> OpResult<Option<Done>> {
+pub(super) fn resume(at: &mut Attempt<'_>, stage: Box<InTxn>) -> OpResult<Option<Done>> {
     let outcome = match advance(at, stage.id) {
         Ok(outcome) => outcome,
         Err(blocked) => {
@@ -113,7 +112,7 @@ pub(super) fn resume(at: &mut Attempt<'_>, damage: &mut Damage, stage: Box<InTxn
         return Err(FsError::Lost.into());
     }
     let committed = outcome == Outcome::Committed;
-    finish(at, damage, &txn, committed);
+    finish(at, &txn, committed);
     at.call.retries().flushed_at = None;
     if stage.has_lost_work {
         probe::reached("lost a directory while relocating it");
@@ -124,7 +123,7 @@ pub(super) fn resume(at: &mut Attempt<'_>, damage: &mut Damage, stage: Box<InTxn
         (Some(result), Some((shard, _)))
             if !committed && at.wb.sessions[shard].ensure_lease(at.now()).is_err() =>
         {
-            sync::return_when_saved(at.call, &mut at.wb, damage, result).map(Some)
+            sync::return_when_saved(at, result).map(Some)
         }
         // A directory that could not be relocated is as good where it is.
         (result, _) => Ok(result.filter(|_| committed || matches!(txn.change(), Change::Relocate { .. }))),
@@ -140,6 +139,7 @@ fn advance(at: &mut Attempt<'_>, id: TxnId) -> OpResult<Outcome> {
             return at.wb.ensure_saved(id.coordinator, seq).map(|()| Outcome::Committed);
         }
         (Phase::Preparing, None) => return Ok(Outcome::Aborted),
+        (Phase::Preparing, _) if at.losses.any() => return Ok(Outcome::Aborted),
         (Phase::Preparing, Some(prepares)) => prepares,
     };
     let now = at.wb.rt.now();
@@ -185,7 +185,7 @@ fn push_step(wb: &mut Writeback<'_>, shard: ShardId, change: &Change, step: Reco
 }
 
 /// Tells the participants the outcome. After a commit, brings the cache up to date wherever its session has lasted.
-fn finish(at: &mut Attempt<'_>, damage: &mut Damage, txn: &Txn, committed: bool) {
+fn finish(at: &mut Attempt<'_>, txn: &Txn, committed: bool) {
     for shard in txn.live_participants() {
         let seq = push_step(&mut at.wb, shard, txn.change(), Record::Finish { txn: txn.id(), committed });
         if committed {
@@ -195,7 +195,7 @@ fn finish(at: &mut Attempt<'_>, damage: &mut Damage, txn: &Txn, committed: bool)
     match *txn.change() {
         _ if !committed => probe::reached("aborted a transaction"),
         Change::Relocate { dir, home, .. } => finish_relocation(&mut at.wb, txn, dir, home),
-        _ => finish_change(at, damage, txn),
+        _ => finish_change(at, txn),
     }
     // So that no later write can join the batch, and keep it and these rights waiting for the object store.
     txn.live_participants().for_each(|shard| at.wb.flush(shard));
@@ -213,7 +213,7 @@ fn finish_relocation(wb: &mut Writeback<'_>, txn: &Txn, dir: Ino, home: ShardId)
     }
 }
 
-fn finish_change(at: &mut Attempt<'_>, damage: &mut Damage, txn: &Txn) {
+fn finish_change(at: &mut Attempt<'_>, txn: &Txn) {
     let (wb, change) = (&mut at.wb, txn.change());
     if let Phase::Committing(seq) = txn.phase() {
         wb.cache.apply(wb.rt, change, txn.id().coordinator, seq, None);
@@ -222,8 +222,8 @@ fn finish_change(at: &mut Attempt<'_>, damage: &mut Damage, txn: &Txn) {
     if let Change::Link { place, .. } = change {
         at.prefixes.note_created(wb.cache, place, wb.rt.now());
     }
-    if let Some(ino) = change.unlinked().filter(|&ino| wb.on_unlinked(ino)) {
-        damage.on_removed(ino);
+    if let Some(ino) = change.unlinked() {
+        wb.on_unlinked(ino);
     }
     let counters = wb.rt.counters_mut();
     counters.changes += 1;

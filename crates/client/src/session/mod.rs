@@ -127,6 +127,10 @@ impl Sessions {
         self.streams().filter_map(Stream::oldest_upload).min_by_key(|upload| upload.began)
     }
 
+    pub(crate) fn has_unsaved_work(&self) -> bool {
+        self.streams().any(Stream::has_unsaved_work)
+    }
+
     pub(crate) fn unsaved_records(&self) -> usize {
         self.streams().map(Stream::unsaved_records).sum()
     }

@@ -27,9 +27,6 @@ pub(crate) struct Slot(u32);
 /// One change to an inode's attributes or contents.
 pub(crate) struct Modification {
     pub(crate) ino: Ino,
-    pub(crate) is_dir: bool,
-    /// The directory of a file's only name, if that is known.
-    pub(crate) parent: Option<Ino>,
     /// Whether the inode had no other modifications that are in no record yet.
     pub(crate) is_first: bool,
     pub(crate) written_bytes: usize,
@@ -39,10 +36,6 @@ pub(crate) struct Modification {
 #[derive(Default)]
 pub(super) struct Summary {
     pub(super) namespace_changes: u64,
-    /// The directories of the files that it modifies; `None` for a file whose directories are not known.
-    pub(super) parents: Vec<Option<Ino>>,
-    /// The directories whose own attributes it changes.
-    pub(super) dirs: Vec<Ino>,
     pub(super) releases: Releases,
 }
 
@@ -130,17 +123,13 @@ impl OpenBatch {
     }
 
     pub(crate) fn note_modified(&mut self, modification: Modification) {
-        let Modification { ino, is_dir, parent, is_first, written_bytes } = modification;
+        let Modification { ino, is_first, written_bytes } = modification;
         self.written_bytes += written_bytes;
         // A write can add one edit, and cut an earlier one in two.
         self.wire_bytes += 2 * EDIT_BYTES;
         if is_first {
             self.wire_bytes += RECORD_BYTES;
             self.modified.push(ino);
-            self.summary.dirs.extend(is_dir.then_some(ino));
-        }
-        if !is_dir && self.summary.parents.last() != Some(&parent) {
-            self.summary.parents.push(parent);
         }
     }
 
@@ -192,9 +181,9 @@ impl OpenBatch {
         (sealed, pack.into_parts())
     }
 
-    /// Its records, the inodes that may have modifications in no record, and its summary.
-    pub(super) fn into_parts(self) -> (Vec<Record>, Vec<Ino>, Summary) {
-        (self.records, self.modified, self.summary)
+    /// Its records, and the inodes that may have modifications in no record.
+    pub(super) fn into_parts(self) -> (Vec<Record>, Vec<Ino>) {
+        (self.records, self.modified)
     }
 }
 

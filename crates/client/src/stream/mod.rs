@@ -78,10 +78,6 @@ pub(crate) struct Unsaved {
     pub(crate) records: Vec<Record>,
     /// Inodes that may have modifications in no record.
     pub(crate) modified: Vec<Ino>,
-    /// The directories of modified files; `None` for a file whose directories are not known.
-    pub(crate) parents: Vec<Option<Ino>>,
-    /// The directories whose own attributes were modified.
-    pub(crate) dirs: Vec<Ino>,
 }
 
 impl Stream {
@@ -104,15 +100,8 @@ impl Stream {
         if !self.has_unsaved_work() {
             return Unsaved::default();
         }
-        let (open_records, modified, open_summary) = self.open.into_parts();
-        let mut unsaved = Unsaved { modified, ..Unsaved::default() };
-        let sealed = self.sealed.into_iter().map(|batch| (batch.decode(), batch.summary));
-        for (records, summary) in sealed.chain([(open_records, open_summary)]) {
-            unsaved.records.extend(records);
-            unsaved.parents.extend(summary.parents);
-            unsaved.dirs.extend(summary.dirs);
-        }
-        unsaved
+        let (open, modified) = self.open.into_parts();
+        Unsaved { records: self.sealed.iter().flat_map(SealedBatch::decode).chain(open).collect(), modified }
     }
 }
 

@@ -7,7 +7,7 @@ use deputy_proto::{Ino, LockOwner, Record, Seq, ShardId};
 use super::Writeback;
 use crate::api::Handle;
 use crate::handles::{Closed, Unlock};
-use crate::runtime::Wait;
+use crate::runtime::{OpResult, Wait};
 
 impl Writeback<'_> {
     pub(crate) fn close(&mut self, handle: Handle) {
@@ -44,10 +44,18 @@ impl Writeback<'_> {
         bytes: RangeInclusive<u64>,
         work_before: u64,
     ) {
+        let lease_end = self.sessions[ino.origin()].lease_expires_at();
+        self.handles.held_locks_mut().let_go((ino, owner), bytes.clone(), self.rt.now(), lease_end);
         let after = self.flush_work_since(work_before);
         self.handles.unlocks().push(Unlock { ino, owner, bytes, after });
         self.rt.waiters_mut().wake_inode(ino);
         self.send_due_unlocks();
+    }
+
+    /// Blocks while a lock that a program has relied on may have ended without this client's knowing.
+    pub(crate) fn ensure_no_lock_lost(&self) -> OpResult<()> {
+        let mut files = self.handles.held_locks().at_stake(|shard| self.sessions[shard].lease_expires_at());
+        files.try_for_each(|ino| self.sessions[ino.origin()].ensure_lease(self.rt.now()))
     }
 
     /// Sets the unsaved work since `work_before` on its way, and returns the batches that it ends in.

@@ -102,17 +102,16 @@ impl Writeback<'_> {
 
 /// Orphans: inodes that have lost their last name. The shard frees one when its last right and pin have gone.
 impl Writeback<'_> {
-    /// Call after removing a name of `ino`. Returns whether it was the last.
-    pub(crate) fn on_unlinked(&mut self, ino: Ino) -> bool {
+    /// Call after removing a name of `ino`.
+    pub(crate) fn on_unlinked(&mut self, ino: Ino) {
         if self.cache.get(ino).is_none_or(|node| node.attr().nlink > 0) {
-            return false;
+            return;
         }
         if self.cache.has_kernel() || self.handles.is_open(ino) {
             self.cache.add_orphan(ino);
         } else {
             self.release_unlinked(ino);
         }
-        true
     }
 
     /// Does nothing unless `ino` is an orphan that is not open.

@@ -47,7 +47,8 @@ fn a_file_removed_within_its_batch_needs_no_upload_and_no_release() {
     let ino = put(wb);
     let removed = Removal { target: file(ino), retained: true };
     wb.change(CALL, SHARD, Change::Unlink { place: place(DIR, "a"), removed, time: Timestamp(2) });
-    assert!(wb.on_unlinked(ino) && !wb.cache.contains(ino));
+    wb.on_unlinked(ino);
+    assert!(!wb.cache.contains(ino));
     wb.flush(SHARD);
     assert_eq!(outgoing(wb.rt), ["batch Create Change"]);
 }
@@ -57,7 +58,7 @@ fn a_release_overtakes_an_upload_only_if_that_batch_does_not_need_the_right() {
     let mut rig = rig();
     let wb = &mut rig.writeback();
     wb.install_grants(&Txns::default(), SHARD, vec![file_grant(Mode::Read)]);
-    wb.handles.open_file(FILE, None, OpenMode::READ);
+    wb.handles.open_file(FILE, OpenMode::READ);
     let written = put(wb);
     wb.flush(SHARD);
     [FILE, written].into_iter().for_each(|ino| wb.release(ino));

@@ -1,11 +1,14 @@
-//! A loss stays until it is dealt with, whoever has been told of it.
+//! After a loss a mount is read-only until that is accepted, whoever has been told of it.
 
+use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::{fs, io};
 
 use deputy_local::{Condition, Node, Signal};
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
 use rustix::io::Errno;
 
 use crate::harness::{
@@ -43,7 +46,8 @@ fn one_job_does_not_use_up_the_error_of_another() {
     for dir in ["a", "b", "a", "."] {
         assert_lost(fsync(&mount.join(dir)));
     }
-    bash(&mount, "echo innocent >c/g; sync c/f c/g c");
+    assert_lost(fsync(&mount.join("c/f")));
+    assert_eq!(bash(&mount, "ls c; flock c/f cat c/f"), "f\nsaved\n");
 
     assert!(cluster.metric(Node::Mount(0), "deputy_mount_lost_records") >= 2.0);
     assert!(cluster.log(Node::Mount(0)).contains(&format!("deputy loss {}", mount.display())));
@@ -54,17 +58,42 @@ fn one_job_does_not_use_up_the_error_of_another() {
 }
 
 #[test]
-fn a_job_that_lost_a_part_cannot_say_that_it_is_done() {
-    let cluster = cluster_with("mkdir -p p q/sub jobs");
+fn a_job_that_lost_a_part_has_no_way_to_say_that_it_is_done() {
+    let cluster = cluster_with("mkdir -p p/status p/sub p/empty shared; echo running >p/state; touch p/LOCK");
     let mount = cluster.mount(0);
-    lose(&cluster, 0, "echo 1 >p/part1; echo 1 >q/sub/x; mkdir jobs/r; echo 1 >jobs/r/part1");
-    assert_lost(syncfs(&mount));
-    for dir in ["p", "q", "jobs/r"] {
-        let script = format!("mkdir -p {dir} && echo >{dir}/DONE && sync {dir}/DONE");
-        assert_refused(&mount, &script);
+    // Both mounts use this directory, a name at a time.
+    for name in 0..6 {
+        bash(&cluster.mount(name % 2), &format!("touch shared/{name}; sync shared"));
     }
-    assert_lost(fs::rename(mount.join("p"), mount.join("published")));
-    assert_eq!(bash(&cluster.mount(1), "find . -name DONE"), "");
+    let tree = || bash(&cluster.mount(1), "find . -printf '%p %m %s\\n' | sort");
+    let before = tree();
+    lose(&cluster, 0, "echo 1 >p/sub/part1; echo 1 >shared/part");
+    let signals = [
+        "mkdir p/DONE",
+        "echo >p/status/DONE",
+        "echo >p/DONE",
+        "echo >shared/DONE",
+        "ln -s x p/DONE",
+        "ln p/state shared/DONE",
+        "mv p published",
+        "mv shared/0 shared/DONE",
+        "rm p/LOCK",
+        "rmdir p/empty",
+        "echo done >p/state",
+        "echo done >>p/state",
+        "chmod 400 p/state",
+        "chmod 700 p",
+        "sync p/state",
+        "sync p/status",
+    ];
+    // The second time, another job's syncfs has failed.
+    for _ in 0..2 {
+        signals.iter().for_each(|script| assert_refused(&mount, script));
+        assert_lost(syncfs(&mount));
+    }
+    assert_eq!(tree(), before);
+    accept_loss(&mount);
+    bash(&mount, "rm -r p; sync -f .");
 }
 
 #[track_caller]
@@ -73,31 +102,35 @@ fn assert_refused(dir: &Path, script: &str) {
     assert!(said.contains("Input/output"), "{script}: {said}");
 }
 
-#[test]
-fn a_job_that_lost_a_part_can_neither_overwrite_nor_remove_a_marker() {
-    let cluster = cluster_with("mkdir p other; echo running >p/state; touch p/LOCK");
-    let mount = cluster.mount(0);
-    lose(&cluster, 0, "echo 1 >p/part1; echo 1 >other/f");
-    let changes = ["echo done >p/state", "echo done >>p/state", "chmod 400 p/state", "touch -c p/state"];
-    assert_lost(fsync(&mount.join("other")));
-    for script in changes.iter().chain(&["rm p/LOCK"; 2]) {
-        assert_refused(&mount, script);
-    }
-    assert_lost(syncfs(&mount));
-    changes.iter().for_each(|script| assert_refused(&mount, script));
-    assert_eq!(bash(&cluster.mount(1), "ls p; cat p/state"), "LOCK\nstate\nrunning\n");
+/// Has mount 0 evicted, and waits until it has heard.
+fn evict(cluster: &TestCluster) {
+    let evictions = || cluster.metric(Node::Mount(0), "deputy_mount_evictions_total");
+    let before = evictions();
+    succeed(&mut cluster.command("evict --label mount-0"));
+    eventually("the mount has heard", || evictions() > before);
 }
 
 #[test]
-fn a_loss_ends_when_it_is_reported_and_all_its_damage_is_removed() {
-    let cluster = cluster_with("mkdir -p a/sub b; echo old >a/old");
+fn a_lost_lock_is_a_loss_and_an_eviction_that_lost_nothing_is_none() {
+    let cluster = cluster_with("mkdir p; touch p/LOCK");
     let mount = cluster.mount(0);
-    lose(&cluster, 0, "echo new >>a/old; mkdir a/sub/new; echo 1 >a/sub/new/f; echo 1 >b/f");
+    let file = File::options().write(true).open(mount.join("p/LOCK")).unwrap();
+    let set_lock = |kind| {
+        let bytes = libc::flock { l_type: kind as i16, l_whence: 0, l_start: 5, l_len: 10, l_pid: 0 };
+        fcntl(&file, FcntlArg::F_OFD_SETLK(&bytes)).unwrap();
+    };
+    set_lock(libc::F_WRLCK);
+    set_lock(libc::F_UNLCK);
+    evict(&cluster);
+    bash(&mount, "touch p/first p/LOCK; sync -f .");
+    file.sync_all().unwrap();
+
+    set_lock(libc::F_WRLCK);
+    evict(&cluster);
+    assert_refused(&mount, "touch p/DONE");
     assert_lost(syncfs(&mount));
-    bash(&mount, "rm -r a");
-    assert_lost(syncfs(&mount));
-    bash(&mount, "rm -r b; mkdir a; echo 1 >a/f; sync -f .");
-    succeed(&mut loss(&mount));
+    assert!(accept_loss(&mount).contains(&mount.join("p/LOCK").display().to_string()));
+    bash(&mount, "touch p/DONE; sync -f .");
 }
 
 #[test]
@@ -128,7 +161,7 @@ fn the_command_needs_no_server_and_only_root_may_accept() {
 }
 
 #[test]
-fn a_loss_outlives_its_mount_until_it_is_dealt_with() {
+fn a_loss_outlives_its_mount_until_it_is_accepted() {
     let cluster = cluster_with("mkdir p q");
     let mount = cluster.mount(0);
     let restart = |signal| {
@@ -149,16 +182,6 @@ fn a_loss_outlives_its_mount_until_it_is_dealt_with() {
     bash(&mount, "echo 1 >p/part1; sync -f .");
     restart(Signal::KILL);
     syncfs(&mount).unwrap();
-}
-
-#[test]
-fn a_loss_that_has_ended_by_itself_is_not_passed_on() {
-    let cluster = cluster_with("mkdir p");
-    lose(&cluster, 0, "echo 1 >p/part1");
-    bash(&cluster.mount(0), "sync -f . || rm -r p; sync -f .");
-    cluster.kill(&[Node::Mount(0)]);
-    cluster.revive();
-    syncfs(&cluster.mount(0)).unwrap();
 }
 
 #[test]

@@ -12,16 +12,16 @@ use rustix::io::Errno;
 use rustix::mm::{self, MapFlags, MsyncFlags, ProtFlags};
 
 use crate::coherence::{assert_no_eviction, shared_directory};
-use crate::harness::{TestCluster, bash, eventually, fail, succeed, syncfs};
+use crate::harness::{TestCluster, accept_loss, bash, eventually, fail, succeed, syncfs};
 
 const PAGE: usize = 4096;
 
 /// A shared mapping of a file's first two pages.
-struct Mapping(*mut u8);
+pub(crate) struct Mapping(*mut u8);
 
 #[expect(unsafe_code, reason = "a mapping that others change has no safe form")]
 impl Mapping {
-    fn new(file: &File, access: ProtFlags) -> Result<Mapping, Errno> {
+    pub(crate) fn new(file: &File, access: ProtFlags) -> Result<Mapping, Errno> {
         // SAFETY: the kernel chooses the address.
         unsafe { mm::mmap(std::ptr::null_mut(), 2 * PAGE, access, MapFlags::SHARED, file, 0) }
             .map(|start| Mapping(start.cast()))
@@ -33,13 +33,13 @@ impl Mapping {
         unsafe { self.0.add(offset).read_volatile() }
     }
 
-    fn store(&self, offset: usize, byte: u8) {
+    pub(crate) fn store(&self, offset: usize, byte: u8) {
         assert!(offset < 2 * PAGE);
         // SAFETY: within the mapping.
         unsafe { self.0.add(offset).write_volatile(byte) }
     }
 
-    fn sync(&self) -> Result<(), Errno> {
+    pub(crate) fn sync(&self) -> Result<(), Errno> {
         // SAFETY: exactly the mapping.
         unsafe { mm::msync(self.0.cast(), 2 * PAGE, MsyncFlags::SYNC) }
     }
@@ -53,7 +53,7 @@ impl Drop for Mapping {
     }
 }
 
-fn open_both_ways(path: &Path) -> File {
+pub(crate) fn open_both_ways(path: &Path) -> File {
     File::options().read(true).write(true).open(path).unwrap()
 }
 
@@ -113,8 +113,11 @@ fn stores_through_a_mapping_reach_another_mounts_reads() {
 fn a_stale_mapped_page_does_not_undo_another_mounts_write() {
     let cluster = TestCluster::up("--mounts 2");
     let [here, there] = shared_file(&cluster);
-    let file = open_both_ways(&here);
-    let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
+    let map = || {
+        let file = open_both_ways(&here);
+        (Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap(), file)
+    };
+    let (mut mapping, mut file) = map();
     let writer = File::options().write(true).open(&there).unwrap();
     for round in 1..=20 {
         mapping.store(0, round);
@@ -124,6 +127,15 @@ fn a_stale_mapped_page_does_not_undo_another_mounts_write() {
         let bytes = fs::read(&there).unwrap();
         assert_eq!(bytes[100], round);
         assert!(synced == Err(Errno::IO) || synced.is_ok() && bytes[..2] == [round; 2], "{synced:?}");
+        if synced.is_err() {
+            drop((mapping, file));
+            assert!(accept_loss(&cluster.mount(0)).contains("stores through a mapping"));
+            (mapping, file) = map();
+            // The mapping must be behind again.
+            writer.write_all_at(&[0], 100).unwrap();
+            mapping.load(0);
+            writer.write_all_at(&[round], 100).unwrap();
+        }
 
         // A read brings the mapping up to date. And a write to one page is no harm to another.
         file.read_exact_at(&mut [0], 0).unwrap();

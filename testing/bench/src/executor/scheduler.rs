@@ -131,7 +131,8 @@ impl Scheduler {
                 self.state(client).result = Some(result);
                 self.woken.push_back(client);
             }
-            PoolEvent::Notice(Notice::Evicted { shard, lost_records, .. }) => {
+            PoolEvent::Notice(Notice::Evicted { shard, loss }) => {
+                let lost_records = loss.map_or(0, |loss| loss.changes);
                 self.state(client).evicted = true;
                 self.verdict.evictions += 1;
                 self.verdict.note(format!("evicted from shard {shard}, losing {lost_records} records"));

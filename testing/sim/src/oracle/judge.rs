@@ -9,7 +9,8 @@ use super::answers::{fits_change, fits_failure, fits_success, stat_in, target_of
 use super::dir_times::shows_the_present;
 use super::front::Fact;
 use super::health::RECALL_TIMEOUT;
-use super::losses::covers;
+use super::history::Change;
+use super::losses::is_write_back;
 use super::open_modes::mode_of;
 use super::{Descriptor, Oracle, Pending, broken};
 use crate::process::{FsResult, Signal};
@@ -31,6 +32,20 @@ pub(super) fn handle_of(call: &Call) -> Option<Handle> {
         | Call::Unlock { handle, .. } => Some(handle),
         _ => None,
     }
+}
+
+/// Whether a sync of `ino`, or of everything, speaks for `change`.
+fn covers(ino: Option<Ino>, change: &Change) -> bool {
+    let print = &change.print;
+    ino.is_none_or(|ino| print.dirs.contains(&ino) || [print.subject, print.home].contains(&Some(ino)))
+}
+
+/// Every change and every sync is. So is accepting less than all.
+fn is_refused_after_loss(call: &Call) -> bool {
+    use Call::*;
+    matches!(call, Make { .. } | Create { .. } | Link { .. } | Unlink { .. } | Rmdir { .. } | Rename { .. })
+        || matches!(call, SetAttr { .. } | Write { .. } | Allocate { .. })
+        || matches!(call, Fsync { .. } | SyncAll | AcceptLoss { .. })
 }
 
 /// Whether the call may make the tree take more room.
@@ -60,6 +75,9 @@ impl Oracle {
         let done = match result {
             Ok(done) => done,
             Err(FsError::Interrupted) if pending.signal == Some(Signal::Kill) => {
+                if let (Call::Lock { .. }, Some(ino)) = (&pending.op.call, pending.op.open) {
+                    self.account(pending.client).losses.lock(ino, true);
+                }
                 return drop(self.abandoned.insert(id, pending));
             }
             Err(error) => return self.judge_failure(now, &pending, *error),
@@ -83,12 +101,15 @@ impl Oracle {
         // A synchronous client opens a file some time before it says so.
         let evicted = self.account(pending.client).evicted.get(&ino.origin());
         let unpinned = evicted.is_some_and(|&evicted| evicted > pending.stamp);
+        let has_met_loss = self.account(pending.client).losses.was_open_since(pending.stamp)
+            && matches!(done, Done::Created(_));
         let open = Descriptor {
             ino,
             is_dir: matches!(done, Done::OpenedDir(_)),
             opened: stamp,
             unpinned,
             doomed: None,
+            has_met_loss,
         };
         if self.account(pending.client).descriptors.insert(handle, open).is_some() {
             broken!(Unique, "{handle:?} was given out while it was open");
@@ -204,13 +225,14 @@ impl Oracle {
             broken!(Saved, "{op:?} succeeded before any shard had applied {change:?}");
         }
         if let Some(account) = self.accounts.get(client) {
-            account.losses.check_success(op, *stamp, self.history.current());
+            account.losses.check_sync(op, *stamp);
         }
     }
 
     fn judge_lock(&mut self, pending: &Pending, lock: &Lock) {
         let (client, ino) = (pending.client, pending.op.inos()[0]);
         self.locks.take(client, ino, lock);
+        self.account(client).losses.lock(ino, false);
         let mut guarded =
             self.history.unsaved.iter().filter(|it| it.guards.contains(&(ino, lock.owner.family)));
         if let Some(change) = guarded.find(|change| change.client != client) {
@@ -239,10 +261,10 @@ impl Oracle {
             lingers || account.descriptors.values().any(|open| !open.is_dir && pins(open))
         };
         let fits = match (error, &op.call) {
-            (FsError::Lost, _) => {
-                let is_gone = op.open.is_some_and(|ino| self.history.current().is_removed(ino));
-                let has_cause = !account.losses.is_empty() || account.has_locked || is_gone;
-                account.evicted.values().any(|&evicted| has_cause || evicted > pending.stamp)
+            (FsError::Lost, call) => {
+                is_refused_after_loss(call) && account.losses.was_open_since(pending.stamp)
+                    || !matches!(call, Call::Unlock { .. })
+                        && self.descriptor(pending).is_some_and(|open| open.has_met_loss)
             }
             _ if pending.recorded.is_some() => false,
             (FsError::TextBusy, Call::Create { place, .. }) => {
@@ -266,8 +288,12 @@ impl Oracle {
                 "{client:?} {op:?} failed with {error:?}, but was recorded in {recorded:?}, and {state}"
             );
         }
-        if error == FsError::Lost {
-            self.account(*client).losses.report(op);
+        if is_write_back(&op.call) && error != FsError::Interrupted {
+            let (stamp, account) = (self.next_stamp(), self.account(*client));
+            account.losses.refuse_write_back(stamp, op);
+            for open in account.descriptors.values_mut().filter(|open| Some(open.ino) == op.open) {
+                open.doomed.get_or_insert(stamp);
+            }
         }
     }
 

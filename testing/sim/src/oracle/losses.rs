@@ -1,243 +1,178 @@
-//! What evictions have cost one client, and whether it owns up to each loss until that is dealt with.
+//! What one client has lost, and whether it is read-only exactly from then until that is accepted.
 //!
-//! A lost change stays open until the client has shown it and been told to accept what it showed, or until some call
-//! has failed for it and the client has removed what it damaged. No other call, of any process, closes it.
+//! The oracle works out for itself what is lost. A client must own up to all of that, may declare no loss without a
+//! cause, and may fail a call only for a loss that it has declared.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_client::{Call, LossId, NewInode};
-use deputy_proto::{Ino, Kind, Place, ShardId};
+use deputy_client::{Call, LossId, Position};
+use deputy_proto::{Ino, ShardId};
 
 use super::broken;
 use super::history::{Change, Stamp};
-use super::tree::{Op, Tree};
-use crate::network::ClientId;
+use super::tree::Op;
+use crate::time::{Time, secs};
 
-/// Who has done what to directories.
-#[derive(Default)]
-pub(crate) struct Traffic {
-    /// Who has changed the entries of each.
-    writers: BTreeMap<Ino, BTreeSet<ClientId>>,
-    /// Who has moved each to another parent.
-    movers: BTreeMap<Ino, BTreeSet<ClientId>>,
-}
-
-impl Traffic {
-    pub(crate) fn note(&mut self, change: &Change, before: &Tree) {
-        for &dir in &change.print.dirs {
-            self.writers.entry(dir).or_default().insert(change.client);
-        }
-        if let Call::Rename { from, to, .. } = &change.op.call
-            && let Some(moved) = before.entry(from).filter(|_| from.dir != to.dir)
-        {
-            self.movers.entry(moved.ino).or_default().insert(change.client);
-        }
-    }
-
-    fn is_shared(&self, dir: Ino, client: ClientId) -> bool {
-        has_other(self.writers.get(&dir), client)
-    }
-
-    /// The directories above `dir`, as far as no other client can have changed that behind this one's back.
-    fn ancestors(&self, tree: &Tree, mut dir: Ino, client: ClientId) -> BTreeSet<Ino> {
-        let mut above = BTreeSet::from([Ino::ROOT]);
-        while let Some(node) = tree.get(dir).filter(|_| !has_other(self.movers.get(&dir), client))
-            && above.insert(node.parent)
-        {
-            dir = node.parent;
-        }
-        above
-    }
-}
-
-fn has_other(clients: Option<&BTreeSet<ClientId>>, client: ClientId) -> bool {
-    clients.is_some_and(|clients| clients.iter().any(|&other| other != client))
-}
-
-/// A lost change that has not been dealt with.
-struct Open {
-    change: Change,
-    shard: ShardId,
-    /// The directories that it was made in, and those above them.
-    dirs: BTreeSet<Ino>,
-    above: BTreeSet<Ino>,
-    /// Those of both in which other clients have made changes too.
-    shared: BTreeSet<Ino>,
-    /// What the client has yet to remove.
-    remains: BTreeSet<Ino>,
-    /// Whether the client has stopped using the session. Until then, it cannot be expected to refuse anything.
-    is_known: bool,
-    is_reported: bool,
-    /// The syncs that have failed since it was known: what each was on, or `None` for all.
-    failed_syncs: BTreeSet<Option<Ino>>,
+/// Something that is surely lost, and has not been accepted.
+struct Owed {
+    what: String,
+    /// From when no sync may succeed.
+    since: Stamp,
+    /// The shard whose word the client has yet to hear. Until then it can't be expected to refuse changes.
+    unheard: Option<ShardId>,
     /// The first answer that showed it.
     shown_as: Option<LossId>,
 }
 
-impl Open {
-    fn damages(&self, ino: Ino) -> bool {
-        covers(Some(ino), &self.change) || self.dirs.contains(&ino) || self.above.contains(&ino)
-    }
-
-    /// Whether a job that made the change may have meant something in `dir` to say that it is done.
-    fn taints(&self, dir: Ino) -> bool {
-        (self.dirs.contains(&dir) || self.above.contains(&dir)) && !self.shared.contains(&dir)
-    }
-
-    fn has_failed_sync_of(&self, dir: Ino) -> bool {
-        self.failed_syncs.contains(&None) || self.failed_syncs.contains(&Some(dir))
-    }
-
-    fn refuses(&self, place: &Place, is_new_dir: bool) -> bool {
-        self.taints(place.dir) && (!is_new_dir || self.dirs.contains(&place.dir))
-            || !self.change.print.dirs.is_empty() && self.change.op.places().contains(&place)
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Losses {
-    open: Vec<Open>,
-    has_any: bool,
+    owed: Vec<Owed>,
+    /// The shards whose sessions the client has stopped using, and those that have ended one with something in it.
+    left: BTreeSet<ShardId>,
+    costly: BTreeSet<ShardId>,
+    /// When it last let go of a lock on each shard.
+    let_go: BTreeMap<ShardId, Time>,
+    /// The open files that it has locked, and whether by a call whose caller was killed before the answer.
+    locked: BTreeMap<Ino, bool>,
+    /// When it last learnt of something that is, or for all it can tell may be, a loss.
+    cause: Option<Time>,
+
+    /// What the client itself has said, and when it last went back to having no loss.
+    declared: deputy_client::Losses,
+    cleared: Stamp,
 }
 
-/// Whether a sync of `ino`, or of everything, speaks for `change`.
-pub(crate) fn covers(ino: Option<Ino>, change: &Change) -> bool {
-    let print = &change.print;
-    ino.is_none_or(|ino| print.dirs.contains(&ino) || [print.subject, print.home].contains(&Some(ino)))
+pub(super) fn is_write_back(call: &Call) -> bool {
+    matches!(call, Call::Write { position: Position::Mapped(_), .. })
 }
 
+/// What is lost.
 impl Losses {
-    pub(crate) fn is_empty(&self) -> bool {
-        !self.has_any
-    }
-
-    /// `tree` still has the changes.
-    pub(crate) fn lose(&mut self, shard: ShardId, changes: Vec<Change>, tree: &Tree, traffic: &Traffic) {
-        self.has_any |= !changes.is_empty();
-        let born = BTreeSet::from_iter(changes.iter().filter_map(|change| change.made));
-        // A call that has not returned is told by its own result.
-        for change in changes.into_iter().filter(|change| change.returned.is_some()) {
-            let (print, client) = (&change.print, change.client);
-            let updated = print.subject.filter(|_| print.dirs.is_empty());
-            let is_dir = |&ino: &Ino| tree.get(ino).is_some_and(|node| node.kind == Kind::Dir);
-            let dirs = BTreeSet::from_iter(
-                print.dirs.iter().copied().chain(print.home).chain(updated.filter(is_dir)),
-            );
-            let above =
-                BTreeSet::from_iter(dirs.iter().flat_map(|&dir| traffic.ancestors(tree, dir, client)));
-            let shared: BTreeSet<Ino> =
-                dirs.union(&above).copied().filter(|&dir| traffic.is_shared(dir, client)).collect();
-            let home = print.home.filter(|home| !shared.contains(home));
-            let damaged = print.dirs.iter().copied().chain(updated).chain(home);
-            let remains = damaged.filter(|ino| !born.contains(ino)).collect();
-            let (is_known, is_reported, failed_syncs, shown_as) = Default::default();
-            self.open.push(Open {
-                change,
-                shard,
-                dirs,
-                above,
-                shared,
-                remains,
-                is_known,
-                is_reported,
-                failed_syncs,
-                shown_as,
-            });
+    /// A session has ended with `changes` unsaved, and with locks on the files `unlocked`.
+    pub(crate) fn end_session(&mut self, now: Stamp, shard: ShardId, changes: &[Change], unlocked: &[Ino]) {
+        // A client that has given a session up by itself has declared all that it had not seen saved.
+        if self.left.contains(&shard) {
+            return;
+        }
+        self.costly.extend((!changes.is_empty() || !unlocked.is_empty()).then_some(shard));
+        // A call that has not returned is told by its own result, or starts over.
+        let answered = changes.iter().find(|change| change.returned.is_some());
+        if let Some(change) = answered {
+            self.owe(format!("{change:?}"), change.returned.unwrap_or(now), Some(shard));
+        }
+        if let Some(ino) = unlocked.first() {
+            self.owe(format!("a lock on {ino}"), now, Some(shard));
         }
     }
 
-    pub(crate) fn learn(&mut self, shard: ShardId) {
-        self.open.iter_mut().for_each(|lost| lost.is_known |= lost.shard == shard);
+    pub(crate) fn refuse_write_back(&mut self, now: Stamp, op: &Op) {
+        self.owe(format!("the stores of {op:?}"), now, None);
     }
 
-    /// `op` has failed for a loss.
-    pub(crate) fn report(&mut self, op: &Op) {
-        let is_sync = matches!(op.call, Call::Fsync { .. } | Call::SyncAll);
-        for lost in self.open.iter_mut().filter(|lost| lost.is_known) {
-            lost.is_reported = true;
-            lost.failed_syncs.extend(is_sync.then_some(op.open));
+    fn owe(&mut self, what: String, since: Stamp, unheard: Option<ShardId>) {
+        self.owed.push(Owed { what, since, unheard, shown_as: None });
+    }
+
+    pub(crate) fn join(&mut self, shard: ShardId) {
+        self.left.remove(&shard);
+    }
+
+    /// The client has stopped using a session, whose lease was last `renewed` then.
+    pub(crate) fn leave(&mut self, now: Time, shard: ShardId, renewed: Time) {
+        self.left.insert(shard);
+        self.owed.iter_mut().for_each(|owed| _ = owed.unheard.take_if(|of| *of == shard));
+        // It can't tell whether a lock that it let go past the lease had been taken away by then.
+        let was_late = self.let_go.remove(&shard).is_some_and(|at| at + secs(1) >= renewed);
+        let unseen = self.locked.extract_if(.., |ino, _| ino.origin() == shard).filter(|it| it.1).count();
+        if self.costly.remove(&shard) || was_late || unseen > 0 {
+            self.cause = Some(now);
         }
-        self.close_if_removed();
     }
 
-    fn close_if_removed(&mut self) {
-        if self.known().all(|lost| lost.is_reported && lost.remains.is_empty()) {
-            self.open.retain(|lost| !lost.is_known);
+    /// The client hears that a session has ended, but not how much of it was saved.
+    pub(crate) fn doubt(&mut self, now: Time) {
+        self.cause = Some(now);
+    }
+
+    pub(crate) fn lock(&mut self, ino: Ino, is_unseen: bool) {
+        *self.locked.entry(ino).or_default() |= is_unseen;
+    }
+
+    pub(crate) fn unlock(&mut self, now: Time, ino: Ino) {
+        self.let_go.extend(self.locked.contains_key(&ino).then_some((ino.origin(), now)));
+    }
+
+    /// The client has closed its last descriptor of `ino`.
+    pub(crate) fn close(&mut self, now: Time, ino: Ino) {
+        self.unlock(now, ino);
+        self.locked.remove(&ino);
+    }
+}
+
+/// What the client says and does.
+impl Losses {
+    /// `calls` are those that it has in progress. Returns whether it has declared a new loss.
+    pub(crate) fn declare<'a>(
+        &mut self,
+        (now, stamp): (Time, Stamp),
+        losses: deputy_client::Losses,
+        mut calls: impl Iterator<Item = &'a Call>,
+    ) -> bool {
+        let is_new = losses.latest != self.declared.latest;
+        if !losses.is_open() {
+            if is_new || !calls.any(|call| matches!(call, Call::AcceptLoss { .. })) {
+                broken!(Loud, "a loss has ended that nobody accepted: {:?}", self.declared);
+            }
+            self.cleared = stamp;
+        } else if self.cause != Some(now) && !calls.any(is_write_back) {
+            broken!(Fair, "nothing was lost, and the client declares {losses:?}");
         }
+        self.declared = losses;
+        is_new
     }
 
-    fn known(&self) -> impl Iterator<Item = &Open> {
-        self.open.iter().filter(|lost| lost.is_known)
+    /// Whether a call that `began` then has met a loss.
+    pub(crate) fn was_open_since(&self, began: Stamp) -> bool {
+        self.declared.is_open() || self.cleared > began
+    }
+
+    fn known(&mut self) -> impl Iterator<Item = &mut Owed> {
+        self.owed.iter_mut().filter(|owed| owed.unheard.is_none())
     }
 
     pub(crate) fn show(&mut self, shown: &deputy_client::Losses) {
-        for lost in self.open.iter_mut().filter(|lost| lost.is_known) {
-            if shown.count == 0 {
-                broken!(Loud, "nothing is shown as lost, though {:?} is", lost.change);
+        for owed in self.known() {
+            if !shown.is_open() {
+                broken!(Loud, "nothing is shown as lost, though {} is", owed.what);
             }
-            lost.shown_as.get_or_insert(shown.latest);
+            owed.shown_as.get_or_insert(shown.latest);
         }
     }
 
     pub(crate) fn accept(&mut self, seen: LossId) {
-        if let Some(unseen) = self.known().find(|lost| lost.shown_as.is_none_or(|shown| shown.0 > seen.0)) {
-            broken!(Loud, "accepting {seen:?} succeeded, and it did not show {:?}", unseen.change);
+        if let Some(unseen) = self.known().find(|owed| owed.shown_as.is_none_or(|shown| shown.0 > seen.0)) {
+            broken!(Loud, "accepting {seen:?} succeeded, and it did not show {}", unseen.what);
         }
-        self.open.retain(|lost| !lost.is_known);
+        self.owed.retain(|owed| owed.unheard.is_some());
     }
 
-    /// `sync`, which began at `began`, has succeeded.
-    pub(crate) fn check_success(&self, sync: &Op, began: Stamp, tree: &Tree) {
-        let home = sync.open.and_then(|ino| tree.get(ino)?.home);
-        for lost in self.open.iter().filter(|lost| lost.change.returned < Some(began)) {
-            if sync.open.is_none_or(|ino| lost.damages(ino)) || home.is_some_and(|dir| lost.taints(dir)) {
-                broken!(Loud, "{sync:?} succeeded, and nobody has dealt with the loss of {:?}", lost.change);
-            }
+    /// `sync`, which `began` then, has succeeded.
+    pub(crate) fn check_sync(&self, sync: &Op, began: Stamp) {
+        if let Some(owed) = self.owed.iter().find(|owed| owed.since < began) {
+            broken!(Loud, "{sync:?} succeeded, and nobody has accepted the loss of {}", owed.what);
         }
-    }
-
-    /// `later` must not follow a lost change in the same directory, shared or not, before a sync has reported that.
-    /// The same goes for the files of a private directory above it.
-    fn check_no_hole(&self, later: &Change, before: &Tree) {
-        let is_about_file = |dir: Ino| {
-            let places = later.op.places().into_iter().filter(|place| place.dir == dir);
-            places.filter_map(|place| before.entry(place)).any(|target| target.kind != Kind::Dir)
-        };
-        for &dir in later.print.dirs.iter().chain(&later.print.home) {
-            let has_hole = |lost: &Open| lost.dirs.contains(&dir) || lost.taints(dir) && is_about_file(dir);
-            if let Some(lost) = self.known().find(|lost| has_hole(lost) && !lost.has_failed_sync_of(dir)) {
-                broken!(Loud, "{later:?} was made before a sync had reported the loss of {:?}", lost.change);
-            }
+        if self.was_open_since(began) {
+            broken!(Loud, "{sync:?} succeeded, though it had met a loss");
         }
     }
 
-    /// The client has made `later`, which must neither follow a hole nor publish what is damaged.
-    pub(crate) fn on_change(&mut self, later: &Change, before: &Tree, after: &Tree) {
-        self.check_no_hole(later, before);
-        let (call, places) = (&later.op.call, later.op.places());
-        let entered = places.last().filter(|_| !later.print.dirs.is_empty()).zip(later.print.subject);
-        let is_new_dir = matches!(call, Call::Make { inode: NewInode::Dir, .. });
-        if let Some((place, ino)) = entered
-            && let Some(lost) = self.known().find(|lost| lost.refuses(place, is_new_dir) || lost.damages(ino))
-        {
-            broken!(Loud, "{later:?} was made, and nobody has dealt with the loss of {:?}", lost.change);
+    /// The client has made `change`.
+    pub(crate) fn check_change(&mut self, change: &Change) {
+        if let Some(owed) = self.known().next() {
+            broken!(Loud, "{change:?} was made, and nobody has accepted the loss of {}", owed.what);
         }
-        let is_file = |&ino: &Ino| before.get(ino).is_some_and(|node| node.kind != Kind::Dir);
-        if let Some(file) = later.print.subject.filter(|_| later.print.dirs.is_empty()).filter(is_file)
-            && let Some(lost) = self
-                .known()
-                .find(|lost| lost.damages(file) || later.print.home.is_some_and(|dir| lost.taints(dir)))
-        {
-            broken!(
-                Loud,
-                "{later:?} changed a file, and nobody has dealt with the loss of {:?}",
-                lost.change
-            );
-        }
-        let unnamed = places.last().and_then(|place| before.entry(place));
-        if let Some(removed) = unnamed.filter(|old| after.is_removed(old.ino)) {
-            self.open.iter_mut().for_each(|lost| _ = lost.remains.remove(&removed.ino));
-            self.close_if_removed();
+        if self.declared.is_open() {
+            broken!(Loud, "{change:?} was made, and nobody has accepted {:?}", self.declared);
         }
     }
 }

@@ -38,7 +38,7 @@ use front::Front;
 use health::Health;
 use history::{Change, History, Moment, Stamp};
 use locks::Locks;
-use losses::{Losses, Traffic};
+use losses::Losses;
 use open_modes::OpenModes;
 use tree::Op;
 
@@ -87,6 +87,8 @@ struct Descriptor {
     unpinned: bool,
     /// When the file lost changes or locks.
     doomed: Option<Stamp>,
+    /// Whether the client has declared a loss since, and may count the file in that.
+    has_met_loss: bool,
 }
 
 /// What the oracle knows of one client.
@@ -104,7 +106,6 @@ struct Account {
     losses: Losses,
     /// When each shard last evicted it.
     evicted: BTreeMap<ShardId, Stamp>,
-    has_locked: bool,
     last_change: Stamp,
 }
 
@@ -118,7 +119,6 @@ pub(crate) struct Oracle {
     dir_times: DirTimes,
     /// Who last removed a name of each inode.
     removers: BTreeMap<Ino, ClientId>,
-    traffic: Traffic,
     locks: Locks,
     open_modes: OpenModes,
     /// When a session was last evicted.
@@ -132,8 +132,7 @@ pub(crate) struct Oracle {
 
 impl Oracle {
     pub(crate) fn new(varies_policy: bool) -> Oracle {
-        let (stamp, calls, abandoned, accounts, dir_times, removers, traffic, locks, health) =
-            Default::default();
+        let (stamp, calls, abandoned, accounts, dir_times, removers, locks, health) = Default::default();
         Oracle {
             last_verdict: None,
             stamp,
@@ -143,7 +142,6 @@ impl Oracle {
             accounts,
             dir_times,
             removers,
-            traffic,
             locks,
             open_modes: OpenModes::default(),
             health,
@@ -177,11 +175,11 @@ impl Oracle {
         let open = judge::handle_of(call).map(|handle| self.account(client).descriptors[&handle].ino);
         match (call, open) {
             (Call::Lock { lock, .. }, Some(ino)) => {
-                self.account(client).has_locked = true;
                 self.locks.ask(client, ino, lock);
             }
             (&Call::Unlock { owner, first, last, .. }, Some(ino)) => {
                 self.locks.unlock(now, client, ino, owner, (first, last));
+                self.account(client).losses.unlock(now, ino);
             }
             _ => {}
         }
@@ -213,6 +211,7 @@ impl Oracle {
         let was_last = descriptors.values().all(|open| open.ino != ino);
         if was_last {
             self.locks.close(now, client, ino);
+            self.account(client).losses.close(now, ino);
         }
         self.open_modes.close(stamp, client, ino, handle, was_last);
     }
@@ -248,6 +247,19 @@ impl Oracle {
         self.account(client).renewed.insert(shard, now);
     }
 
+    /// `client` hears that a session has ended, but not how much of it was saved.
+    pub(crate) fn note_doubt(&mut self, now: Time, client: ClientId) {
+        self.account(client).losses.doubt(now);
+    }
+
+    /// `client` says that these are its open losses now.
+    pub(crate) fn note_losses(&mut self, now: Time, client: ClientId, losses: deputy_client::Losses) {
+        let (stamp, account) = (self.next_stamp(), self.accounts.entry(client).or_default());
+        let calls = self.calls.values().filter(|it| it.client == client).map(|it| &it.op.call);
+        let is_new = account.losses.declare((now, stamp), losses, calls);
+        account.descriptors.values_mut().for_each(|open| open.has_met_loss |= is_new && !open.is_dir);
+    }
+
     /// Takes in what a client has done, at the time of day `wall`.
     pub(crate) fn witness_client(&mut self, now: Time, client: ClientId, wall: Timestamp, witness: Witness) {
         match witness {
@@ -256,9 +268,13 @@ impl Oracle {
             }
             Witness::Joined { shard, session } => {
                 self.account(client).sessions.insert(shard, session);
+                self.account(client).losses.join(shard);
                 self.open_modes.begin_session(client, shard);
             }
-            Witness::Left { shard } => self.account(client).losses.learn(shard),
+            Witness::Left { shard } => {
+                let account = self.account(client);
+                account.losses.leave(now, shard, account.renewed.get(&shard).copied().unwrap_or_default());
+            }
             other => unreachable!("only shards say {other:?}"),
         }
     }
@@ -312,8 +328,7 @@ impl Oracle {
         let unnamed = change.op.places().last().and_then(|place| before.entry(place));
         self.removers.extend(unnamed.filter(|_| !change.print.dirs.is_empty()).map(|old| (old.ino, client)));
         let account = self.accounts.entry(client).or_default();
-        account.losses.on_change(&change, &before, self.history.current());
-        self.traffic.note(&change, &before);
+        account.losses.check_change(&change);
         account.last_change = self.stamp;
         account.front.follow(&before, self.history.current(), &change);
         self.check_fronts(now, &change.print.dirs);
@@ -354,7 +369,6 @@ impl Oracle {
     }
 
     fn end_session(&mut self, now: Time, shard: ShardId, session: SessionId, evicted: bool) {
-        let before = self.history.current().clone();
         let Some(lost) = self.history.end(shard, session) else { return };
         let stamp = self.next_stamp();
         let owner = self.accounts.iter().find(|(_, it)| it.sessions.get(&shard) == Some(&session));
@@ -377,6 +391,7 @@ impl Oracle {
         }
         self.open_modes.end_session(stamp, client, shard, &lost);
         let mut doomed = self.locks.end(client, shard);
+        account.losses.end_session(stamp, shard, &lost, &doomed);
         for change in self.history.unsaved.iter_mut().filter(|change| change.client == client) {
             change.guards.retain(|(ino, _)| ino.origin() != shard);
         }
@@ -391,7 +406,6 @@ impl Oracle {
                 calls.entry(change.call).and_modify(|pending| pending.recorded = None);
             }
         }
-        account.losses.lose(shard, lost, &before, &self.traffic);
         self.check_fronts(now, &[]);
     }
 }

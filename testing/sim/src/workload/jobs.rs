@@ -44,8 +44,9 @@ impl Worker {
                 self.fs.call(Call::Rename { from: temp, to: name, replace: true }).await?;
             }
         }
-        // A job that has failed cleans up.
-        if self.fs.syncfs().await.is_ok() && self.one_in(3) {
+        let synced = self.fs.syncfs().await;
+        // A job that has failed is cleaned up.
+        if self.recover(synced).await.is_ok() && self.one_in(3) {
             Ok(())
         } else {
             self.remove_tree(top, dirs[0]).await

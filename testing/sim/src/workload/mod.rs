@@ -71,7 +71,7 @@ pub(crate) struct Worker {
 impl Worker {
     pub(crate) async fn run(mut self, workload: Workload) {
         while self.goes_on().await {
-            let _ = match workload {
+            let result = match workload {
                 Workload::Scramble => self.scramble(false).await,
                 Workload::PrivateScramble => self.scramble(true).await,
                 Workload::Job => self.job().await,
@@ -83,6 +83,7 @@ impl Worker {
                 Workload::Watcher => self.watch().await,
                 Workload::Walker => self.walk().await,
             };
+            let _ = self.recover(result).await;
         }
     }
 
@@ -138,10 +139,13 @@ impl Worker {
         self.dir(place(Ino::ROOT, name)).await
     }
 
-    /// Now and then, looks at a loss and accepts it, after a while in which there may be another.
+    /// As a farm's agent does, looks at a loss and accepts it, after a while in which there may be another. It stops
+    /// no job first, and is sometimes late, so that calls of every kind meet the loss.
     async fn recover<T>(&mut self, result: FsResult<T>) -> FsResult<T> {
-        if matches!(result, Err(FsError::Lost)) && self.one_in(4) {
-            let _ = self.fs.syncfs().await;
+        if matches!(result, Err(FsError::Lost)) && self.one_in(2) {
+            if self.one_in(3) {
+                let _ = self.fs.syncfs().await;
+            }
             let seen = self.fs.losses().await?.latest;
             self.goes_on().await;
             self.fs.call(Call::AcceptLoss { seen }).await?;

@@ -198,6 +198,7 @@ impl World {
             Reply::Welcome { .. } | Reply::Renewed { .. } => {
                 self.oracle.note_renewal(self.now(), client, shard)
             }
+            Reply::Ended { saved: None, .. } => self.oracle.note_doubt(self.now(), client),
             Reply::Recall(_) => self.give_cue(client, Cue::Recall),
             _ => {}
         }
@@ -370,7 +371,7 @@ impl World {
                 trace!(self, "{client:?} {event:?}");
                 self.machine(client).mount.iter().for_each(|mount| mount.evicted());
             }
-            Losses(_) => {}
+            Losses(losses) => self.oracle.note_losses(self.now(), client, losses),
             Refused { server, refusal } => broken!(Fair, "server {server} refused {client:?}: {refusal}"),
         }
     }

@@ -7,6 +7,10 @@ use super::*;
 #[test]
 fn trap_31_a_loss_is_reported_by_the_file_its_directory_and_syncfs() {
     let (mut world, a, b) = cluster_with(Settings::default(), |config| config.cache_items = 16);
+    must(&mut world, b, async |fs| fs.mkdir("filler").await.and(touch_many(&fs, "filler/f", 100).await));
+    must(&mut world, a, async |fs| {
+        fs.chmod("d", 0o777).await.and(fs.chmod("d/old", 0o666).await).and(fs.syncfs().await)
+    });
     let (kept, listing) = lose(&mut world, (a, b), async |fs| {
         let closed = fs.open(fs.stat("d/old").await?.ino).await?;
         fs.append(closed, "more").await.and(fs.close(closed).await)?;
@@ -14,7 +18,9 @@ fn trap_31_a_loss_is_reported_by_the_file_its_directory_and_syncfs() {
     });
     assert_eq!(listing, ["old"]);
     must(&mut world, a, async move |fs| {
-        fs.mkdir("filler").await.and(touch_many(&fs, "filler/f", 100).await)?;
+        for name in fs.ls("filler").await? {
+            fs.stat(&format!("filler/{name}")).await?;
+        }
         assert_eq!((fs.fsync(kept).await, fs.fsync(kept).await, fs.close(kept).await), (LOST, LOST, LOST));
         let reopened = fs.open(fs.stat("d/old").await?.ino).await?;
         assert_eq!(fs.fsync(reopened).await, LOST);

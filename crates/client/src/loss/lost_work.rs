@@ -1,4 +1,4 @@
-//! What was in the unsaved end of a stream, sorted by how it damages the tree.
+//! What was in the unsaved end of a stream.
 
 use deputy_namespace::{Effect, effects};
 use deputy_proto::{Ino, Place, Record};
@@ -13,23 +13,19 @@ const PATHS_NAMED: usize = 50;
 #[derive(Default)]
 pub(crate) struct LostWork {
     /// The names that were changed.
-    pub(super) places: Vec<Place>,
+    places: Vec<Place>,
     /// The inodes that those names pointed to, before or after.
-    pub(super) named: Vec<Ino>,
+    named: Vec<Ino>,
     /// Those of them that were new.
-    pub(super) created: FxHashSet<Ino>,
+    created: FxHashSet<Ino>,
     /// The inodes whose attributes or contents were changed.
-    pub(super) updated: Vec<Ino>,
-    /// The directories of the files among those; `None` for a file whose directories are not known.
-    pub(super) parents: Vec<Option<Ino>>,
-    /// The directories among the updated inodes.
-    pub(super) dirs: Vec<Ino>,
+    updated: Vec<Ino>,
     records: u64,
 }
 
 impl LostWork {
     pub(crate) fn new(unsaved: Unsaved) -> LostWork {
-        let mut lost = LostWork { parents: unsaved.parents, dirs: unsaved.dirs, ..LostWork::default() };
+        let mut lost = LostWork::default();
         unsaved.records.iter().for_each(|record| lost.add_record(record));
         lost.updated.extend(unsaved.modified);
         lost.records = lost.records.max(lost.updated.len() as u64);
@@ -62,12 +58,12 @@ impl LostWork {
         self.named.iter().chain(&self.updated).copied()
     }
 
-    /// The first few, to show to the user.
-    pub(crate) fn paths(&self, cache: &Cache) -> Vec<String> {
+    /// The first few of its paths and those of `unlocked`, to show to the user.
+    pub(crate) fn paths(&self, cache: &Cache, unlocked: &FxHashSet<Ino>) -> Vec<String> {
         let (mut places, mut inodes) = (FxHashSet::default(), self.created.clone());
         let named = self.places.iter().filter(|place| places.insert((place.dir, &place.name)));
         let named = named.map(|place| format!("{}/{}", cache.path_of(place.dir), place.name));
-        let updated = self.updated.iter().filter(|&&ino| inodes.insert(ino)).map(|&ino| cache.path_of(ino));
-        named.chain(updated).take(PATHS_NAMED).collect()
+        let others = self.updated.iter().chain(unlocked).filter(|&&ino| inodes.insert(ino));
+        named.chain(others.map(|&ino| cache.path_of(ino))).take(PATHS_NAMED).collect()
     }
 }

@@ -1,0 +1,87 @@
+//! The losses that nobody has accepted. While there is one, every change and every sync fails.
+//!
+//! A client can tell neither its jobs apart, nor which change means "done". So it lets no change through, and no
+//! error is ever used up.
+
+mod lost_work;
+
+use deputy_proto::probe::{self, Bug};
+
+pub(crate) use self::lost_work::LostWork;
+use crate::api::{FsError, Loss, LossId, Losses};
+use crate::runtime::Runtime;
+
+#[derive(Default)]
+pub(crate) struct OpenLosses {
+    losses: Losses,
+    /// Whether `losses` has changed since it was last polled.
+    has_news: bool,
+}
+
+impl OpenLosses {
+    pub(crate) fn new(inherits_loss: bool) -> OpenLosses {
+        OpenLosses { losses: Losses { is_inherited: inherits_loss, ..Losses::default() }, has_news: false }
+    }
+
+    pub(crate) fn poll_news(&mut self) -> Option<Losses> {
+        std::mem::take(&mut self.has_news).then(|| self.losses.clone())
+    }
+
+    pub(crate) fn get(&self) -> &Losses {
+        &self.losses
+    }
+
+    pub(crate) fn any(&self) -> bool {
+        self.losses.is_open()
+    }
+
+    /// Wakes every call, so that none that is waiting now outlasts the loss without having met it.
+    pub(crate) fn add(&mut self, rt: &mut Runtime, loss: Loss) {
+        let losses = &mut self.losses;
+        losses.latest.0 += 1;
+        losses.count += 1;
+        losses.changes += loss.changes;
+        losses.described.extend((losses.described.len() < Losses::MAX_DESCRIBED).then_some(loss));
+        self.has_news = true;
+        rt.waiters_mut().wake_all();
+    }
+
+    /// The error for a call that a loss fails.
+    pub(crate) fn report(&mut self) -> FsError {
+        if probe::planted(Bug::ReportLossOnce) {
+            self.clear();
+        }
+        FsError::Lost
+    }
+
+    /// Fails, and accepts nothing, if there is a loss that came after `seen`.
+    pub(crate) fn accept(&mut self, seen: LossId) -> Result<(), FsError> {
+        if self.any() && seen != self.losses.latest {
+            return Err(FsError::Lost);
+        }
+        self.clear();
+        Ok(())
+    }
+
+    fn clear(&mut self) {
+        self.has_news |= self.any();
+        self.losses = Losses { latest: self.losses.latest, ..Losses::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::LossCause;
+
+    #[test]
+    fn endless_losses_take_bounded_memory_and_all_are_counted() {
+        let (mut open, rt) = (OpenLosses::default(), &mut Runtime::default());
+        let cause = LossCause::WriteBack(FsError::NoSpace);
+        let loss = Loss { cause, at: rt.wall_time(), changes: 2, locks: 0, paths: Vec::new() };
+        (0..100).for_each(|_| open.add(rt, loss.clone()));
+        assert_eq!((open.get().described.len(), open.get().changes), (Losses::MAX_DESCRIBED, 200));
+        assert_eq!((open.accept(LossId(99)), open.any()), (Err(FsError::Lost), true));
+        assert_eq!((open.accept(LossId(100)), open.any()), (Ok(()), false));
+    }
+}
