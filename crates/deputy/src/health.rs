@@ -170,7 +170,7 @@ impl Health {
                 |server: &&ServerId| members.is_short_of_voters() && members.placement.contains(server);
             let without_vote: Vec<_> = members.learners.iter().filter(has_no_vote).collect();
             for server in &without_vote {
-                let advice = "The others may restart meanwhile, but the shard waits while either is down";
+                let advice = "The others may restart meanwhile, one at a time. If both do, they wait for it";
                 self.report(
                     format!("server {server} has no vote until it is up and has caught up"),
                     Some(id),
@@ -248,12 +248,13 @@ pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
     Some(match waiting {
         Waiting::CatchingUp { .. } | Waiting::Fetching { .. } => return None,
         Waiting::Election => "Bring the other servers back, or restore the network between them",
-        Waiting::Peers { .. } => "Bring back what it waits for. If that can't be done: deputy override",
+        Waiting::Peers { .. } => {
+            "Bring that server back with the disk that it has. If that can't be done: deputy override"
+        }
         Waiting::Damaged | Waiting::Lost { .. } => "If no better disk can be found: deputy override",
         Waiting::Unformed => "Start the other servers. Only in a new cluster, start each with --form",
-        Waiting::Diverged => "Nothing else will make it serve again",
-        Waiting::Stopped { .. } => {
-            "If other replicas serve, start this server on an empty disk. If none does, keep every disk"
+        Waiting::Diverged | Waiting::Stopped { .. } => {
+            "Keep its disk, which may have the only right copy. See \"When replicas disagree\" in OPERATIONS.md"
         }
         Waiting::Disk => "Free some space on that disk, or replace it: a server may start with an empty one",
     })

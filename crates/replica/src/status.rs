@@ -79,7 +79,7 @@ pub enum Waiting {
     },
     /// Every copy is blank or damaged.
     Damaged,
-    /// Entries were committed that no replica holds any more.
+    /// Entries were committed that no voter holds any more.
     Lost {
         committed_index: u64,
     },
@@ -92,7 +92,7 @@ pub enum Waiting {
         bytes: u64,
         total_bytes: u64,
     },
-    /// The others were told to go on without it, and its history is no longer theirs.
+    /// The others went on without changes that it has committed, so its history is no longer theirs.
     Diverged,
     /// A log write has been outstanding for seconds.
     Disk,
@@ -138,7 +138,7 @@ impl fmt::Display for Waiting {
             Waiting::Lost { committed_index } => {
                 write!(
                     f,
-                    "entry {committed_index} was saved, but no replica holds it now; restore a disk that does"
+                    "entry {committed_index} was saved, but no voter holds it now; restore a disk that does"
                 )
             }
             Waiting::CatchingUp { index, goal } => write!(f, "catching up: at entry {index} of {goal}"),
@@ -146,10 +146,7 @@ impl fmt::Display for Waiting {
                 write!(f, "fetching a checkpoint from server {from}: {bytes} of {total_bytes} bytes")
             }
             Waiting::Diverged => {
-                write!(
-                    f,
-                    "it holds changes that an override gave up; stop it, move its data aside, and start it blank"
-                )
+                write!(f, "it holds saved changes that the other replicas have gone on without")
             }
             Waiting::Stopped { index, why } => {
                 write!(f, "entry {index} cannot be applied, so this replica has stopped: {why}")
