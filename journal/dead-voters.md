@@ -17,8 +17,7 @@ of a second stopped every shard until an operator "accepted data loss", although
 
 - *It remembers three voters.* The other survivor tells it of the demotion. If that one is silent too, it waits, as before.
 - *It remembers two, and the third has rejoined since.* Both had to store the promotion, so the other tells it, and it waits for the third.
-- *Both survivors restart.* Neither can vouch for its disk. With both disks intact they wait 3 s for the learner and then go on. If either disk
-  is blank or damaged they wait for the learner without end, as before.
+- *Both survivors restart.* Neither can vouch for its disk, so they wait for the learner: see below.
 - *The dead server returns just as it is being demoted.* It could commit that entry together with the leader, and if the leader then lost its disk,
   the only copy would be on a server that can't be elected. So a voter that is being demoted is sent no entries.
 - *It is being promoted again.* I had thought this case covered: a leader of fewer than three voters synced a promotion before sending it. That survives the leader's crash, but
@@ -27,10 +26,31 @@ of a second stopped every shard until an operator "accepted data loss", although
   Seed 1464 then found the same wait by way of a second learner that held the promotion. A proposed voter's log now counts only if it holds that proposal itself.
   After that, 4,000 seeds of each chaos test passed.
 
-Taking out the 3 s, the rule on bad disks, or either rule on withholding entries fails one test in `crates/replica/tests/protocol/absence.rs`.
+Taking out either rule on withholding entries fails one test in `crates/replica/tests/protocol/absence.rs`.
 
-**What it costs.** Two things are worse than before, and no rule can tell them from the cases that we want to survive.
+## When both survivors restart
 
-- *Both* survivors are restored from copies made while the third had no vote, and the third, which has rejoined and holds more, is silent
-  just then. They go on from the old copies. From inside, that is a power cut beside a dead server.
+At first they waited 3 s for the learner and then went on, unless a disk was blank or damaged. I knew what that risked, and wrote it down as a cost: from inside,
+two old copies beside a silent server look just like a power cut beside a dead one. Then it was done on real processes. Both were restored from backups made while the third had no vote;
+the third had rejoined, held a saved file, and was paused. They went on without the file and reused its inode number, and `status` advised starting the third on a blank disk.
+
+No rule can tell the two cases apart, so the only choice is which to get wrong. Waiting costs an operator's override after a double failure. Going on breaks two promises in silence. Now they wait.
+That also made the rule shorter, with no timer and no case for bad disks: **unless current voters include someone from every majority, hear from every server that votes or is meant to.**
+
+| Neighbouring case | What happens |
+|---|---|
+| Restored in turn, the third having rejoined | The second tells the first of the promotion, which writes it down and tells it back. Both wait |
+| Restored in turn, the second before the first has caught up | This was a second hole. The first lowered its floor to the second's new report, thereby became current, and vouched for it. Now a floor falls only on reports that satisfy the rule |
+| One disk from before the demotion, one from after | They go by the later membership, and wait |
+| Backups from the start of a move, with five servers | A third hole, even with three voters: the leaver had been cut off, and the only good disk was the newcomer's. Hence the *placement*, and not just the learners of a shard that is short of voters |
+| The learner answers, was never promoted, and knows of a commit that both have lost | The shard waits and says that no voter holds that entry |
+| An override passes the third over | It stands aside. `status` says to keep its disk, and it no longer discards its data when it hears that the shard has moved away |
+
+The simulator's drill `restore_both_voters` does this under load, with any number of servers and shards. The planted bug `ForgetLearner` is the old rule without its 3 s.
+
+**What it costs.**
+
+- With one server dead, a power cut on the other two needs that server, or an override. So does one during a move to a server that has not been started.
+- If every server that the restored disks name is out of date, nobody is left to object: all three were restored, or two were, from before a whole move that the third slept through.
+  A running server that knows better says so, but it is not waited for. Waiting for the whole cluster would close that for the second case, and would make one dead server stop every shard after a power cut.
 - A server that was only cut off for over 15 s can't stand in for a second that fails before it has been promoted again.

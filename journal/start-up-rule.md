@@ -20,7 +20,7 @@ is an argument from size, not a measurement. The rule is `crates/replica/src/sta
 
 "A leader that the others confirm" and "all peers" turned out to be one rule: hear from someone in every majority that
 you could have been part of. For one of three voters that is both others, leader or no leader. **So with one server dead, a
-second that restarts waits**, says for whom, and needs `deputy override` or the dead one's return, unless the dead one has [lost its vote](dead-voters.md) by then. A newcomer needs only a
+second that restarts waits**, says for whom, and needs `deputy override` or the dead one's return, unless the dead one has [lost its vote](dead-voters.md) by then and the third has kept running. A newcomer needs only a
 current majority, so a dead server can be replaced.
 
 **Incarnations.** Each start draws a random *incarnation*, and every message names the sender's and the addressee's. A leader that sees a new

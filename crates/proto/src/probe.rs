@@ -40,6 +40,8 @@ pub enum Bug {
     KeepDeadVoter,
     /// Saved, and so Fresh: a replica that restarts gives up on a silent voter, though no majority has agreed to that.
     ForgetSilentVoter,
+    /// Saved, and so Fresh: two voters that have both restarted go on without the third server.
+    ForgetLearner,
     /// Fresh: each new leader gives a holder a full recall timeout again.
     RestartRecallTimeout,
     /// Fresh: a holder answers no recall while any of its writes is waiting for the object store.
@@ -118,6 +120,7 @@ impl Bug {
         Bug::KeepUnreachableLeader,
         Bug::KeepDeadVoter,
         Bug::ForgetSilentVoter,
+        Bug::ForgetLearner,
         Bug::RestartRecallTimeout,
         Bug::AnswerBehindStore,
         Bug::ApplyOwnLimits,

@@ -19,8 +19,8 @@ const URGENT_POLL_TICKS: u64 = 2;
 const POLL_TICKS: u64 = 10;
 /// How often a follower asks, so that it knows who has been absent if it comes to lead.
 const FOLLOWER_POLL_TICKS: u64 = 40;
-/// How long after its start a replica still waits for a silent learner.
-const LEARNER_PATIENCE_TICKS: u64 = 60;
+/// Only for a planted bug.
+const GIVE_UP_TICKS: u64 = 60;
 /// An override skips this many terms, so that it cannot reuse one that only a silent replica knows of.
 pub(crate) const OVERRIDE_TERM_GAP: u64 = 1_000_000;
 
@@ -73,8 +73,11 @@ impl Recovery {
         !matches!(self.phase, Phase::CatchingUp { floor } if last < floor)
     }
 
+    /// A spare discards its data, so one whose data may be the only copy does not become one.
     pub(crate) fn on_removed(&mut self) {
-        self.phase = Phase::Spare;
+        if self.phase != Phase::Diverged {
+            self.phase = Phase::Spare;
+        }
     }
 
     pub(crate) fn on_diverged(&mut self) {
@@ -109,15 +112,16 @@ impl Recovery {
                 let gives_up = |waiting: Waiting| {
                     probe::planted(Bug::ForgetSilentVoter)
                         && matches!(waiting, Waiting::Peers { silent } if silent.len() == 1)
-                        && tick >= LEARNER_PATIENCE_TICKS
+                        && tick >= GIVE_UP_TICKS
                 };
-                self.obstacle(tick, reports).is_none_or(gives_up).then(|| {
+                reports.obstacle().is_none_or(gives_up).then(|| {
                     self.set_floor(reports);
                     reports.highest_term()
                 })
             }
-            // The best log may have had a tail that was never synced, and is gone with its holder's crash.
-            Phase::CatchingUp { .. } if reports.own.leader.is_none() => {
+            // The best log may have had a tail that was never synced, and is gone with its holder's crash. But then
+            // the reports have changed, and must satisfy the rule again.
+            Phase::CatchingUp { .. } if reports.own.leader.is_none() && self.awaited(reports).is_none() => {
                 self.set_floor(reports);
                 None
             }
@@ -145,12 +149,17 @@ impl Recovery {
         has_caught_up
     }
 
+    /// What the start-up rule still asks for, unless the operator has waived it.
+    fn awaited(&self, reports: &Reports) -> Option<Waiting> {
+        reports.obstacle().filter(|_| !self.is_overridden)
+    }
+
     /// Why a member that is not current is not.
-    pub(crate) fn obstacle(&self, tick: u64, reports: &Reports) -> Option<Waiting> {
+    pub(crate) fn obstacle(&self, reports: &Reports) -> Option<Waiting> {
         match self.phase {
-            Phase::AwaitingPeers => reports.obstacle(tick < LEARNER_PATIENCE_TICKS),
+            Phase::AwaitingPeers => reports.obstacle(),
             Phase::CatchingUp { floor } if reports.own.leader.is_none() && floor > reports.best_log() => {
-                Some(Waiting::Lost { committed_index: floor.index })
+                self.awaited(reports).or(Some(Waiting::Lost { committed_index: floor.index }))
             }
             Phase::CatchingUp { floor } => {
                 Some(Waiting::CatchingUp { index: reports.own.last.index, goal: floor.index })

@@ -585,7 +585,7 @@ impl<M: Machine> Replica<M> {
         let reports = Reports::new(self.config.server, self.report(), &self.peers);
         let is_leaderless = self.recovery.has_joined() && self.leader().is_none();
         (self.fetch.as_ref().map(Fetch::progress))
-            .or_else(|| self.recovery.obstacle(self.tick, &reports))
+            .or_else(|| self.recovery.obstacle(&reports))
             .or(is_leaderless.then_some(Waiting::Election))
     }
 

@@ -3,7 +3,11 @@
 //! A starting replica can't know that its disk is current. It may have forgotten votes that it cast and entries
 //! that it acknowledged. Either matters only if it was part of a majority, whose other members know of it too.
 //! So the replica stays out of Raft until it has heard from someone in every majority that it could have been
-//! part of. With three voters that means both of the others; with two, the other. Then:
+//! part of. With three voters that means both of the others; with two, the other.
+//!
+//! Only a *current* replica can vouch that those are still the majorities. One that has restarted too may have
+//! forgotten that a server has gained a vote since, and that server may be the only one with the latest changes. So
+//! without enough current voters, the replica waits for the whole placement as well. Then:
 //!
 //! - it adopts the highest term that it heard of, and counts that term as voted in;
 //! - it takes the end of the best log that it heard of as its *floor*. Until its own synced log reaches the floor,
@@ -16,6 +20,7 @@
 use std::collections::BTreeSet;
 
 use deputy_proto::ServerId;
+use deputy_proto::probe::{self, Bug};
 
 use crate::entry::Position;
 use crate::membership::Membership;
@@ -52,38 +57,27 @@ impl Reports<'_> {
     }
 
     /// Why the replica may not take part yet, if so.
-    ///
-    /// `awaits_learners` says whether to wait for a silent learner of a shard that is short of voters, when no voter is
-    /// current. If every voter's disk is an old copy, that learner may since have been promoted, and hold more.
-    pub(crate) fn obstacle(&self, awaits_learners: bool) -> Option<Waiting> {
+    pub(crate) fn obstacle(&self) -> Option<Waiting> {
         if !self.own.members.is_known() {
             return Some(Waiting::Unformed);
         }
-        let needed: BTreeSet<_> =
-            self.memberships().flat_map(|members| self.needed_of(members, awaits_learners)).collect();
+        let needed: BTreeSet<_> = self.memberships().flat_map(|members| self.needed_of(members)).collect();
         if !needed.is_empty() {
             return Some(Waiting::Peers { silent: needed.into_iter().collect() });
         }
         (!self.reports().any(|report| report.is_intact)).then_some(Waiting::Damaged)
     }
 
-    /// The silent voters, unless those that are current already include someone from every majority.
-    /// A disk that is known to be bad leaves too little to go on, so learners are then awaited without end.
-    fn needed_of(&self, members: &Membership, awaits_learners: bool) -> Vec<ServerId> {
-        let others = || members.voters.iter().copied().filter(|voter| *voter != self.server);
-        let current = others().filter_map(|voter| self.report_of(voter)).filter(|report| report.is_current);
-        if members.voters.len() - current.count() < members.majority() {
+    /// The silent ones among those that vote or are meant to, unless the voters that are current already include
+    /// someone from every majority.
+    fn needed_of(&self, members: &Membership) -> Vec<ServerId> {
+        let is_current = |voter: &&ServerId| self.report_of(**voter).is_some_and(|report| report.is_current);
+        if members.voters.len() - members.voters.iter().filter(is_current).count() < members.majority() {
             return Vec::new();
         }
-        let mut disks = others().filter_map(|voter| self.report_of(voter));
-        let has_bad_disk = disks.any(|report| !report.is_intact)
-            || (members.voters.contains(&self.server) && !self.own.is_intact);
+        let placement = members.placement.iter().filter(|_| !probe::planted(Bug::ForgetLearner));
         let is_silent = |server: &ServerId| *server != self.server && self.report_of(*server).is_none();
-        let silent: Vec<_> = others().filter(is_silent).collect();
-        if silent.is_empty() && members.is_short_of_voters() && (awaits_learners || has_bad_disk) {
-            return members.learners.iter().copied().filter(is_silent).collect();
-        }
-        silent
+        members.voters.iter().chain(placement).copied().filter(is_silent).collect()
     }
 
     pub(crate) fn highest_term(&self) -> u64 {
@@ -117,7 +111,7 @@ mod tests {
 
     fn obstacle(own: &Report, others: &[(u32, &Report)]) -> Option<Waiting> {
         let others = others.iter().map(|(server, report)| (ServerId(*server), *report)).collect();
-        Reports { server: ServerId(0), own: own.clone(), others }.obstacle(false)
+        Reports { server: ServerId(0), own: own.clone(), others }.obstacle()
     }
 
     fn waits_for(servers: &[u32]) -> Option<Waiting> {
@@ -129,6 +123,15 @@ mod tests {
         let three = members(&[0, 1, 2]);
         let (starting, current) = (report(&three, false), report(&three, true));
         assert_eq!(obstacle(&starting, &[(1, &current)]), waits_for(&[2]));
+        assert_eq!(obstacle(&starting, &[(1, &starting), (2, &starting)]), None);
+    }
+
+    #[test]
+    fn one_of_two_needs_the_learner_unless_the_other_is_current() {
+        let two = Membership { voters: vec![ServerId(0), ServerId(1)], ..members(&[0, 1, 2]) };
+        let (starting, current) = (report(&two, false), report(&two, true));
+        assert_eq!(obstacle(&starting, &[(1, &current)]), None);
+        assert_eq!(obstacle(&starting, &[(1, &starting)]), waits_for(&[2]));
         assert_eq!(obstacle(&starting, &[(1, &starting), (2, &starting)]), None);
     }
 

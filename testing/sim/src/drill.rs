@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use deputy_client::Call;
-use deputy_proto::{ServerId, ShardId};
+use deputy_proto::{ServerId, ShardId, probe};
 use fastrand::Rng;
 
 use crate::crew::Crew;
@@ -28,10 +28,11 @@ impl Drill<'_> {
         let evictions = self.evictions();
         self.crew.rouse(self.world);
         self.world.run_for(any_span(&mut self.rng, secs(1)));
-        match self.rng.u8(..5) {
+        match self.rng.u8(..6) {
             0 | 1 => self.cut_clients_from_a_leader(),
             2 => self.restart_beside_a_dead_server(),
             3 => self.hide_the_only_good_disk(),
+            4 => self.restore_both_voters(),
             _ => self.restart_on_slow_disks(),
         }
         if self.evictions() > evictions {
@@ -78,6 +79,52 @@ impl Drill<'_> {
         self.world.run_for(secs(8));
         self.world.resume(paused);
         self.expect_service("once the paused server was back", secs(10));
+    }
+
+    /// Two servers are backed up while a third is away, before or after it has lost its vote. They are restored, at once
+    /// or in turn, when it has come back, holds more, and is paused again.
+    fn restore_both_voters(&mut self) {
+        let [first, second, third] = self.three_servers();
+        self.world.pause(third);
+        self.world.run_for(millis(self.rng.u64(14_000..18_000)));
+        for server in [first, second] {
+            self.world.run_for(any_span(&mut self.rng, secs(2)));
+            self.world.back_up_disk(server);
+        }
+        self.world.resume(third);
+        for _ in 0..3 {
+            self.crew.rouse(self.world);
+            self.world.run_for(secs(1));
+        }
+        if !self.world.run_until(secs(5), |world| world.can_spare_disks(&[first, second])) {
+            return;
+        }
+        self.world.pause(third);
+        self.restore(first);
+        if self.rng.bool() {
+            self.world.run_for(any_span(&mut self.rng, secs(2)));
+        }
+        if self.world.can_spare_disks(&[first, second]) {
+            probe::reached("drill: restored two disks");
+            self.restore(second);
+        }
+        // Those who saved the latest changes would notice at once that they are gone. Others can't.
+        if self.rng.bool() {
+            for client in self.world.clients() {
+                self.world.crash_client(client);
+                self.crew.hire(self.world);
+            }
+        }
+        self.crew.rouse(self.world);
+        self.world.run_for(secs(8));
+        self.world.resume(third);
+        self.expect_service("once the server with the only good disk was back", secs(10));
+    }
+
+    fn restore(&mut self, server: ServerId) {
+        self.world.crash(server);
+        self.world.damage_disk(server, Damage::Restored);
+        self.world.restart(server);
     }
 
     fn restart_on_slow_disks(&mut self) {

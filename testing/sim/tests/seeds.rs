@@ -105,6 +105,11 @@ fn a_forgotten_voter_is_caught() {
 }
 
 #[test]
+fn a_forgotten_learner_is_caught() {
+    assert_caught(Bug::ForgetLearner, Promise::Fresh);
+}
+
+#[test]
 fn a_reused_range_is_caught() {
     assert_caught(Bug::ReuseRange, Promise::Unique);
 }

@@ -117,7 +117,7 @@ fn a_mount_that_has_never_reached_the_leader_is_served() {
 }
 
 #[test]
-fn with_a_server_gone_for_half_a_minute_the_others_may_restart() {
+fn with_a_server_gone_for_half_a_minute_the_others_may_restart_in_turn() {
     let cluster = TestCluster::up("--mounts 2 --shards 3");
     let mut trees = vec![save(&cluster, "first")];
     cluster.pause(&[Server(1)]);
@@ -135,21 +135,23 @@ fn with_a_server_gone_for_half_a_minute_the_others_may_restart() {
         server.arg("--data").arg(cluster.layout.disk(k));
         cluster.start(node, server);
     };
-    let restarts: [(&[Node], &str); 4] = [
-        (&[Server(0)], ""),
-        (&[Server(1)], "rm -r server-1; mv old-disk server-1"),
-        (&[Server(0)], "rm -r server-0"),
-        (&[Server(0), Server(1)], ""),
-    ];
-    for (servers, harm) in restarts {
-        cluster.kill(servers);
+    for (server, harm) in
+        [(Server(0), ""), (Server(1), "rm -r server-1; mv old-disk server-1"), (Server(0), "rm -r server-0")]
+    {
+        cluster.kill(&[server]);
         bash(cluster.layout.root(), harm);
-        servers.iter().copied().for_each(start);
+        start(server);
         eventually("the shards serve", || cluster.status()["available"] == true);
         trees.push(save(&cluster, &format!("tree{}", trees.len())));
     }
 
+    cluster.kill(&[Server(0), Server(1)]);
+    [Server(0), Server(1)].into_iter().for_each(start);
+    sleep(Duration::from_secs(10));
+    eventually("both wait", || fail(&mut cluster.command("status")).contains("must hear from server 2"));
+    assert_eq!(cluster.status()["available"], false);
     cluster.revive();
+    trees.push(save(&cluster, "last"));
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
     succeed(&mut cluster.command("fsck"));
     cluster.kill(&[Server(0)]);

@@ -1,9 +1,11 @@
 //! A server that returns with a worse disk than it had catches up before it votes or answers.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
 
 use deputy_local::Condition;
 use deputy_local::Node::{Mount, Server};
@@ -129,6 +131,68 @@ fn a_majority_that_has_forgotten_a_tree_waits_for_the_server_that_has_it() {
     tree.check_in(&cluster.mount(1));
     cluster.revive();
     succeed(&mut cluster.command("fsck"));
+}
+
+/// Backs up servers 0 and 1 while server 2 has no vote, and saves the file `saved` once it has one again. Then pauses
+/// server 2, and starts the others from their backups. Returns the file's inode number.
+fn restore_both_former_voters(cluster: &TestCluster) -> u64 {
+    let (root, pair) = (cluster.layout.root(), [Server(0), Server(1)]);
+    let has_lost_its_vote = || {
+        let problems = cluster.status()["problems"].as_array().unwrap().clone();
+        problems.iter().any(|problem| problem["what"].as_str().unwrap().contains("server 2 has no vote"))
+    };
+    cluster.pause(&[Server(2)]);
+    eventually("server 2 has lost its vote", has_lost_its_vote);
+    bash(root, "mkdir mnt0/d; sync -f mnt0");
+    cluster.pause(&pair);
+    bash(root, "cp -a server-0 backup-0; cp -a server-1 backup-1");
+    cluster.resume(&cluster.servers());
+    eventually("server 2 has rejoined", || cluster.status()["healthy"] == true);
+
+    bash(root, "echo kept > mnt0/d/saved; sync -f mnt0");
+    let ino = fs::metadata(root.join("mnt0/d/saved")).unwrap().ino();
+    eventually("server 2 has applied it", || cluster.status()["shards"][0]["replicas"][2]["lag"] == 0);
+    cluster.pause(&[Server(2)]);
+    cluster.kill(&[Server(0), Server(1), Mount(0)]);
+    bash(root, "rm -r server-0 server-1; mv backup-0 server-0; mv backup-1 server-1");
+    let complaint = fail(&mut cluster.up_command());
+    assert!(complaint.contains("server-2 is paused"), "{complaint}");
+    ino
+}
+
+#[test]
+fn two_voters_that_are_both_restored_wait_for_the_third_server() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    let ino = restore_both_former_voters(&cluster);
+    let mut job = Command::new("sh");
+    job.args(["-ec", "touch mnt1/d/other; sync -f mnt1; cat mnt1/d/saved"]);
+    let mut job = job.current_dir(cluster.layout.root()).stdout(Stdio::piped()).spawn().unwrap();
+    sleep(Duration::from_secs(10));
+    let status = fail(&mut cluster.command("status"));
+    assert!(status.contains("UNAVAILABLE") && status.contains("must hear from server 2"), "{status}");
+    assert_eq!(job.try_wait().unwrap(), None, "a call was answered");
+
+    cluster.resume(&[Server(2)]);
+    assert_eq!(job.wait_with_output().unwrap().stdout, b"kept\n");
+    let number_of = |name| fs::metadata(cluster.mount(1).join("d").join(name)).unwrap().ino();
+    assert!(number_of("saved") == ino && number_of("other") != ino);
+    cluster.revive();
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn a_disk_that_an_override_passed_over_is_to_be_kept_and_its_numbers_are_not_reused() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    let ino = restore_both_former_voters(&cluster);
+    succeed(&mut cluster.command("override --accept-data-loss"));
+    let numbers = bash(cluster.layout.root(), "touch mnt1/d/{1..100}; sync -f mnt1; stat -c %i mnt1/d/*");
+    assert!(numbers.lines().all(|number| number.parse::<u64>().unwrap() > ino), "{numbers}");
+
+    cluster.resume(&[Server(2)]);
+    eventually("server 2 notices", || cluster.status()["shards"][0]["replicas"][2]["waiting"] == "diverged");
+    let status = fail(&mut cluster.command("status"));
+    assert!(status.contains("Keep its disk"), "{status}");
+    assert!(!["blank", "empty", "aside"].iter().any(|word| status.contains(word)), "{status}");
 }
 
 #[test]

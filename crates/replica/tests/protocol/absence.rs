@@ -43,13 +43,31 @@ fn either_survivor_restarts_with_any_disk_and_the_dead_one_rejoins() {
     }
 }
 
+/// Nothing leads for a long time, and each of `waiters` says that this is for want of `awaited`.
+fn assert_waits(cluster: &mut Cluster, waiters: [usize; 2], awaited: usize) {
+    for _ in 0..500 {
+        cluster.run_ms(100);
+        assert_eq!(cluster.leader(), None);
+    }
+    waiters.into_iter().for_each(|waiter| assert_eq!(cluster.status(waiter).waiting, waits_for(&[awaited])));
+}
+
+/// Their disks are current, but they can't know that.
 #[test]
-fn both_survivors_restart_at_once() {
-    let mut cluster = Cluster::of(3);
-    half_a_minute_without(&mut cluster, 2);
-    (0..2).for_each(|number| cluster.start(number));
-    cluster.save(50);
-    cluster.settle();
+fn both_survivors_that_restart_at_once_wait_for_the_third_or_an_override() {
+    for is_overridden in [false, true] {
+        let mut cluster = Cluster::of(3);
+        half_a_minute_without(&mut cluster, 2);
+        (0..2).for_each(|number| cluster.start(number));
+        assert_waits(&mut cluster, [0, 1], 2);
+        if is_overridden {
+            assert!((0..2).all(|number| cluster.replica(number).proceed_anyway()));
+        } else {
+            cluster.start(2);
+        }
+        cluster.save(50);
+        cluster.settle();
+    }
 }
 
 #[test]
@@ -101,18 +119,88 @@ fn a_disk_that_remembers_two_voters_waits_for_the_third_that_has_rejoined() {
     cluster.settle();
 }
 
+/// The second may be restored at any moment of the first one's start.
 #[test]
-fn two_disks_that_remember_two_voters_give_the_third_time_to_answer() {
+fn two_disks_that_remember_two_voters_wait_for_the_third() {
+    for (servers, first, gap_ms) in product([3, 5], [0, 1], [0, 5, 10, 20, 50, 500, 20_000]) {
+        let mut cluster = Cluster::of(servers);
+        let disks = disks_of_a_former_pair(&mut cluster);
+        cluster.save(50);
+        cluster.settle();
+        cluster.servers[2].is_paused = true;
+        cluster.start_with(first, disks[first].clone());
+        cluster.run_ms(gap_ms);
+        cluster.start_with(1 - first, disks[1 - first].clone());
+        assert_waits(&mut cluster, [0, 1], 2);
+        cluster.servers[2].is_paused = false;
+        cluster.save(50);
+        cluster.settle();
+    }
+}
+
+fn product<const N: usize>(a: [usize; 2], b: [usize; 2], c: [u64; N]) -> Vec<(usize, usize, u64)> {
+    a.into_iter().flat_map(|a| b.into_iter().flat_map(move |b| c.map(|c| (a, b, c)))).collect()
+}
+
+#[test]
+fn a_disk_from_before_the_demotion_and_one_from_after_it_wait_for_the_third() {
     let mut cluster = Cluster::of(3);
-    let disks = disks_of_a_former_pair(&mut cluster);
+    let before = cluster.servers[0].disk.clone();
+    let [_, after] = disks_of_a_former_pair(&mut cluster);
     cluster.save(50);
     cluster.settle();
     cluster.servers[2].is_paused = true;
-    disks.into_iter().enumerate().for_each(|(number, disk)| cluster.start_with(number, disk));
-    cluster.run_ms(2000);
+    cluster.start_with(0, before);
+    cluster.start_with(1, after);
+    assert_waits(&mut cluster, [0, 1], 2);
     cluster.servers[2].is_paused = false;
-    cluster.save(50);
     cluster.settle();
+}
+
+/// Server 1 vouches for server 0, and tells it of an entry that it does not know to be committed. Then it forgets too.
+#[test]
+fn a_voter_that_has_not_caught_up_vouches_for_nobody() {
+    let mut cluster = Cluster::of(3);
+    half_a_minute_without(&mut cluster, 2);
+    cluster.settle();
+    cluster.run_ms(1000);
+    let [first, second] = [0, 1].map(|number| cluster.servers[number].disk.clone());
+    let confirmed = cluster.confirmed.len();
+    cluster.submit(0);
+    cluster.until("it is confirmed", |cluster| cluster.confirmed.len() > confirmed);
+    cluster.servers[1].is_log_stalled = true;
+    cluster.start_with(0, first);
+    cluster.until("0 has heard", |it| matches!(it.status(0).waiting, Some(Waiting::CatchingUp { .. })));
+    assert!(cluster.status(1).commit_index < cluster.status(1).last_index);
+    cluster.servers[1].is_log_stalled = false;
+    cluster.start_with(1, second);
+    assert_waits(&mut cluster, [0, 1], 2);
+}
+
+/// Server 2 is cut off before the move and hears nothing of it. The move is done whether or not it loses its vote first.
+#[test]
+fn disks_from_the_start_of_a_move_wait_for_the_server_that_it_led_to() {
+    for absence_ms in [0, 30_000] {
+        let mut cluster = Cluster::of(5);
+        [2, 3].into_iter().for_each(|number| cluster.isolate(number));
+        cluster.run_ms(absence_ms);
+        cluster.replica(0).place(ids(&[0, 1, 3])).unwrap();
+        cluster.save(50);
+        let disks = [0, 1].map(|number| cluster.servers[number].disk.clone());
+        cluster.cut.clear();
+        cluster.isolate(2);
+        cluster.until("3 has its place", |cluster| cluster.status(0).membership.is_settled());
+        cluster.save(50);
+        cluster.run_ms(1000);
+        (3..5).for_each(|number| cluster.servers[number].is_paused = true);
+        disks.into_iter().enumerate().for_each(|(number, disk)| cluster.start_with(number, disk));
+        cluster.run_ms(5);
+        cluster.cut.clear();
+        assert_waits(&mut cluster, [0, 1], 3);
+        cluster.servers[3].is_paused = false;
+        cluster.save(50);
+        cluster.settle();
+    }
 }
 
 #[test]

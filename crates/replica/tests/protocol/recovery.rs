@@ -210,6 +210,32 @@ fn a_server_whose_changes_were_given_up_stands_aside() {
 }
 
 #[test]
+fn a_server_whose_changes_were_given_up_keeps_them_when_the_shard_moves_away() {
+    let mut cluster = Cluster::of(4);
+    let old = save_without_2_and_pause_0(&mut cluster, 10);
+    cluster.start_with(1, old);
+    cluster.start(2);
+    cluster.run_ms(1000);
+    assert!((1..3).all(|number| cluster.replica(number).proceed_anyway()));
+    cluster.until("they go on", |cluster| cluster.leader().is_some());
+    let leader = cluster.leader().unwrap();
+    cluster.history = cluster.replica(leader).machine().numbers.clone();
+    cluster.give_up(0);
+    cluster.servers[0].is_paused = false;
+    cluster.until("0 notices", |cluster| cluster.status(0).waiting == Some(Waiting::Diverged));
+
+    let bytes = cluster.servers[0].disk.bytes();
+    cluster.replica(leader).place(ids(&[1, 2, 3])).unwrap();
+    cluster.until("0 has left", |cluster| !cluster.status(1).membership.contains(ServerId(0)));
+    cluster.run_ms(1000);
+    // It asks for a report only from a peer that has restarted.
+    cluster.start(1);
+    cluster.run_ms(5000);
+    assert!(!cluster.status(0).membership.contains(ServerId(0)));
+    assert_eq!(cluster.servers[0].disk.bytes(), bytes);
+}
+
+#[test]
 fn a_shard_does_not_go_back_in_time_when_it_knows_of_a_loss() {
     let mut cluster = Cluster::of(3);
     save_without_2_and_pause_0(&mut cluster, 2000);

@@ -155,6 +155,19 @@ impl World {
         self.servers.iter().all(|server| !server.hosted.is_empty() && server.hosted.iter().all(has_recovered))
     }
 
+    /// Whether some voter besides `servers` holds all that each shard has committed.
+    pub fn can_spare_disks(&self, servers: &[ServerId]) -> bool {
+        self.shards().into_iter().all(|shard| {
+            let status_of = |id| Some((id, self.replica(id, shard)?.status()));
+            let statuses = Vec::from_iter(self.servers().into_iter().filter_map(status_of));
+            let committed = statuses.iter().map(|(_, it)| it.commit_index).max();
+            let mut others = statuses.iter().filter(|(id, _)| !servers.contains(id));
+            others.any(|(_, it)| {
+                matches!(it.role, Role::Leader | Role::Follower) && Some(it.last_index) >= committed
+            })
+        })
+    }
+
     /// The server must be down.
     pub fn damage_disk(&mut self, id: ServerId, damage: Damage) {
         trace!(self, "FAULT {id:?} {damage:?}");

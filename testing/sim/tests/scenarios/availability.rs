@@ -124,23 +124,26 @@ fn one_client_that_reaches_the_leader_does_not_keep_it_from_the_many_that_do_not
 }
 
 #[test]
-fn with_a_server_gone_for_half_a_minute_the_others_may_restart() {
+fn with_a_server_gone_for_half_a_minute_the_others_may_restart_in_turn() {
     let harms = [None, Some(Damage::Wiped), Some(Damage::Restored), Some(Damage::TornLog)];
     for (dead, harm) in (0..3).flat_map(|dead| harms.map(|harm| (dead, harm))) {
         let (mut world, a, b) = cluster();
         let [dead, first, second] = [0, 1, 2].map(|step| ServerId((dead + step) % 3));
         world.cut_power(dead);
         world.run_for(secs(30));
-        for (number, restarted) in [vec![first], vec![second], vec![first, second]].into_iter().enumerate() {
-            restarted.iter().for_each(|&server| world.crash(server));
-            if let (Some(harm), &[server]) = (harm, &restarted[..]) {
-                world.damage_disk(server, harm);
-            }
-            restarted.iter().for_each(|&server| world.restart(server));
+        for (number, restarted) in [first, second].into_iter().enumerate() {
+            world.crash(restarted);
+            harm.into_iter().for_each(|harm| world.damage_disk(restarted, harm));
+            world.restart(restarted);
             assert!(time_to_save(&mut world, a, &format!("d/{number}")) < secs(8));
         }
 
+        [first, second].into_iter().for_each(|server| world.crash(server));
+        [first, second].into_iter().for_each(|server| world.restart(server));
+        let has_leader = |world: &World| world.leader(SHARD).is_some();
+        assert!(!world.run_until(secs(30), has_leader), "neither can vouch for the other");
         world.restart(dead);
+        assert!(time_to_save(&mut world, a, "d/2") < secs(8));
         world.run_for(secs(10));
         world.crash(first);
         assert_eq!(ls(&mut world, b, "d"), ["0", "1", "2", "old"], "the third server votes again");

@@ -90,6 +90,30 @@ fn what_only_a_paused_server_still_has_is_waited_for() {
 }
 
 #[test]
+fn two_voters_that_are_both_restored_wait_for_the_server_that_has_rejoined() {
+    let (mut world, a, b) = cluster();
+    let (pair, third) = ([0, 1].map(ServerId), ServerId(2));
+    world.pause(third);
+    world.run_for(secs(20));
+    pair.into_iter().for_each(|server| world.back_up_disk(server));
+    world.resume(third);
+    world.run_for(secs(5));
+    must(&mut world, a, async |fs| fs.put("d/f", "saved").await.and(fs.syncfs().await));
+    world.crash_client(a);
+    assert!(world.run_until(secs(1), |world| world.can_spare_disks(&pair)));
+    world.pause(third);
+    pair.into_iter().for_each(|server| world.crash(server));
+    pair.into_iter().for_each(|server| world.damage_disk(server, Damage::Restored));
+    pair.into_iter().for_each(|server| world.restart(server));
+    let reader = world.spawn(b, async |fs| fs.cat("d/f").await);
+    world.run_for(secs(60));
+    assert!(!reader.is_done());
+    world.resume(third);
+    assert_eq!(world.join(reader).unwrap(), "saved");
+    world.audit();
+}
+
+#[test]
 fn a_client_that_cannot_learn_a_transactions_fate_says_so_and_then_sees_it() {
     let mut unknown_fates = 0;
     for moment in every_moment() {
