@@ -30,7 +30,7 @@ pub fn run_seed(seed: u64) -> u64 {
     let mounts = has_mounts(seed).then(|| Mix::draw(&mut rng));
     let mut crew = Crew::new(rng.fork(), workloads, mounts, rest);
     let clients = if rng.u8(..8) == 0 { rng.u8(1..=12) } else { rng.u8(2..=4) };
-    // A client that is alone must show directories' true times, and only the usual policy lets it know them.
+    // A client that is alone must show directories' true times, and only under the usual policy are most of them small.
     settings.varies_policy &= clients > 1;
     let mut world = World::new(world_seed, settings);
     (0..clients).for_each(|_| crew.hire(&mut world));

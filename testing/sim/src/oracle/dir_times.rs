@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 
 use deputy_client::Stat;
 use deputy_proto::{Attr, Ino, Name, Target, Timestamp};
+use deputy_shard::Policy;
 use rpds::RedBlackTreeMap;
 
-use super::tree::Node;
+use super::tree::{Node, Tree};
 use crate::network::ClientId;
 
 #[derive(Default)]
@@ -18,6 +19,10 @@ pub(crate) struct DirTimes {
     shown: BTreeMap<(Ino, Timestamp), Vec<RedBlackTreeMap<Name, Target>>>,
     /// The latest time that each client has shown as the present.
     present: BTreeMap<ClientId, Timestamp>,
+    /// The most entries that each directory has had.
+    sizes: BTreeMap<Ino, usize>,
+    /// Some replica's policy has granted only parts of a directory with more entries than this, even to its only user.
+    large_beyond: Option<usize>,
 }
 
 /// Whether this is what a client whose clock reads `wall` may show of a directory that others may be changing.
@@ -27,6 +32,22 @@ pub(crate) fn shows_the_present(stat: &Stat, wall: Timestamp) -> bool {
 }
 
 impl DirTimes {
+    pub(crate) fn note_policy(&mut self, policy: &Policy) {
+        self.large_beyond = self.large_beyond.into_iter().chain([policy.max_entries_unasked]).min();
+    }
+
+    pub(crate) fn note_sizes(&mut self, dirs: &[Ino], tree: &Tree) {
+        for (dir, node) in dirs.iter().filter_map(|&dir| Some((dir, tree.get(dir)?))) {
+            let most = self.sizes.entry(dir).or_default();
+            *most = node.entries.size().max(*most);
+        }
+    }
+
+    /// A client that is alone must show the true times of every directory that has not.
+    pub(crate) fn has_been_large(&self, dir: Ino) -> bool {
+        self.sizes.get(&dir).zip(self.large_beyond).is_some_and(|(&most, limit)| most > limit)
+    }
+
     /// Whether `attr` describes one of `states`, which the directory was in during the call.
     pub(crate) fn fits(&mut self, ino: Ino, attr: &Attr, states: &[&Node]) -> bool {
         let states: Vec<_> = states.iter().filter(|state| state.has(attr)).collect();

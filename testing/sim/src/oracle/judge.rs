@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_client::{Call, CallId, Created, Done, Found, FsError, Handle, Opened, Piece, Position};
-use deputy_proto::{Ino, Kind, Lock, OpenMode, probe};
+use deputy_proto::{Ino, Kind, Lock, OpenMode, PackId, probe};
 
 use super::answers::{fits_change, fits_failure, fits_success, stat_in, target_of};
 use super::dir_times::shows_the_present;
@@ -154,9 +154,9 @@ impl Oracle {
         let Some(stat) = stat_in(done) else { return };
         let nodes: Vec<_> =
             self.history.since(pending.moment).filter_map(|tree| tree.get(stat.ino)).collect();
-        let is_shared = self.accounts.len() > 1 || self.varies_policy;
+        let may_be_split = self.accounts.len() > 1 || self.dir_times.has_been_large(stat.ino);
         let fits = match stat.attr.kind {
-            Kind::Dir if is_shared && shows_the_present(stat, clock.wall(now)) => {
+            Kind::Dir if may_be_split && shows_the_present(stat, clock.wall(now)) => {
                 self.dir_times.fits_present(pending.client, stat, &nodes)
             }
             Kind::Dir => self.dir_times.fits(stat.ino, &stat.attr, &nodes),
@@ -194,11 +194,9 @@ impl Oracle {
                     broken!(Fair, "{client:?} {op:?} was allowed only {mode:?}");
                 }
                 let evicted = self.account(*client).evicted.get(&stat.ino.origin()).copied();
-                // A call can outlast one session, and then be carried out in the next.
-                let is_live = pending
-                    .recorded
-                    .is_some_and(|(batch, _)| !self.history.has_ended(batch.shard, batch.session));
-                let ended = evicted.filter(|at| at > stamp && !is_live);
+                // Only an open that waits for its change to be saved can return after the session that it was made in.
+                let has_ended = |(batch, _): (PackId, _)| self.history.has_ended(batch.shard, batch.session);
+                let ended = evicted.filter(|at| at > stamp && pending.recorded.is_some_and(has_ended));
                 self.open_modes.open(*client, stat.ino, handle, mode, ended);
             }
             _ => {}

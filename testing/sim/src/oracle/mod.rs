@@ -116,7 +116,7 @@ pub(crate) struct Oracle {
     /// Calls whose callers were killed. Each may still be recorded, once.
     abandoned: BTreeMap<CallId, Pending>,
     accounts: BTreeMap<ClientId, Account>,
-    dir_times: DirTimes,
+    pub dir_times: DirTimes,
     /// Who last removed a name of each inode.
     removers: BTreeMap<Ino, ClientId>,
     locks: Locks,
@@ -126,12 +126,10 @@ pub(crate) struct Oracle {
     pub health: Health,
     /// Until when a call may hear that the servers are full. Only a script fills them, and it knows which calls must fail.
     full_until: Time,
-    /// Under some policies, a directory is split even for its only user.
-    varies_policy: bool,
 }
 
 impl Oracle {
-    pub(crate) fn new(varies_policy: bool) -> Oracle {
+    pub(crate) fn new() -> Oracle {
         let (stamp, calls, abandoned, accounts, dir_times, removers, locks, health) = Default::default();
         Oracle {
             last_verdict: None,
@@ -146,7 +144,6 @@ impl Oracle {
             open_modes: OpenModes::default(),
             health,
             full_until: Time::ZERO,
-            varies_policy,
         }
     }
 
@@ -269,7 +266,6 @@ impl Oracle {
             Witness::Joined { shard, session } => {
                 self.account(client).sessions.insert(shard, session);
                 self.account(client).losses.join(shard);
-                self.open_modes.begin_session(client, shard);
             }
             Witness::Left { shard } => {
                 let account = self.account(client);
@@ -325,6 +321,7 @@ impl Oracle {
             self.history.record(Change { client, call, op, made, wall, batch, print, guards, returned });
         pending.recorded = Some((batch, change.print.subject));
         self.open_modes.record(&before, &change);
+        self.dir_times.note_sizes(&change.print.dirs, self.history.current());
         let unnamed = change.op.places().last().and_then(|place| before.entry(place));
         self.removers.extend(unnamed.filter(|_| !change.print.dirs.is_empty()).map(|old| (old.ino, client)));
         let account = self.accounts.entry(client).or_default();

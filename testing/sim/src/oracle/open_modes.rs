@@ -20,9 +20,6 @@ struct Open {
     mode: OpenMode,
     /// When it was closed, or its session ended.
     ended: Option<Stamp>,
-    /// When it stopped giving others a reason to be refused. A client that is back from an eviction may pin it again.
-    unpinned: Option<Stamp>,
-    is_closed: bool,
 }
 
 #[derive(Default)]
@@ -57,9 +54,7 @@ impl OpenModes {
     /// An open by another client that conflicts with `mode`, and had not ended by `since`.
     fn rival(&self, client: ClientId, ino: Ino, mode: OpenMode, since: Stamp) -> Option<&Open> {
         self.files.get(&ino).into_iter().flatten().find(|open| {
-            open.client != client
-                && open.mode.conflicts_with(mode)
-                && open.unpinned.is_none_or(|at| at > since)
+            open.client != client && open.mode.conflicts_with(mode) && open.ended.is_none_or(|at| at > since)
         })
     }
 
@@ -86,14 +81,7 @@ impl OpenModes {
         if ended.is_none() {
             self.check_allowed(client, ino, mode);
         }
-        self.files.entry(ino).or_default().push(Open {
-            client,
-            handle,
-            mode,
-            ended,
-            unpinned: None,
-            is_closed: false,
-        });
+        self.files.entry(ino).or_default().push(Open { client, handle, mode, ended });
         if mode.maps == Some(Mode::Write) {
             self.pages.entry((client, ino)).or_default();
         }
@@ -103,27 +91,17 @@ impl OpenModes {
         let opens = self.files.get_mut(&ino).into_iter().flatten();
         for open in opens.filter(|open| (open.client, open.handle) == (client, handle)) {
             open.ended.get_or_insert(now);
-            open.unpinned.get_or_insert(now);
-            open.is_closed = true;
         }
         if was_last {
             self.pages.remove(&(client, ino));
         }
     }
 
-    fn on_shard(&mut self, client: ClientId, shard: ShardId) -> impl Iterator<Item = &mut Open> {
-        let files = self.files.iter_mut().filter(move |(ino, _)| ino.origin() == shard);
-        files.flat_map(|(_, opens)| opens).filter(move |open| open.client == client)
-    }
-
-    pub(crate) fn begin_session(&mut self, client: ClientId, shard: ShardId) {
-        self.on_shard(client, shard).filter(|open| !open.is_closed).for_each(|open| open.unpinned = None);
-    }
-
     pub(crate) fn end_session(&mut self, now: Stamp, client: ClientId, shard: ShardId, lost: &[Change]) {
-        for open in self.on_shard(client, shard) {
+        let opens =
+            self.files.iter_mut().filter(|(ino, _)| ino.origin() == shard).flat_map(|(_, opens)| opens);
+        for open in opens.filter(|open| open.client == client) {
             open.ended.get_or_insert(now);
-            open.unpinned.get_or_insert(now);
         }
         for ino in lost.iter().filter_map(|change| change.print.subject) {
             self.pages

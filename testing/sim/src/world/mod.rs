@@ -116,7 +116,7 @@ impl World {
             servers: settings.server_ids().iter().map(|_| Server::formatted(&settings, &mut rng)).collect(),
             clients: Vec::new(),
             paused: BTreeMap::new(),
-            oracle: Oracle::new(settings.varies_policy),
+            oracle: Oracle::new(),
             crashed: Vec::new(),
             last_call: CallId(0),
             cue: None,

@@ -125,6 +125,7 @@ impl World {
             let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
             let policy =
                 if self.settings.varies_policy { draw_policy(&mut self.rng) } else { Policy::default() };
+            self.oracle.dir_times.note_policy(&policy);
             let replica = Replica::start(
                 clock.instant(self.now()),
                 deputy_replica::Config { shard, server: id, servers, seed, limits },
