@@ -11,6 +11,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Simulates whole Deputy clusters under faults, and checks every answer.
 ///
 /// To see all that happens in one seed, run it alone with DEPUTY_SIM_TRACE=1.
+///
+/// The exit status is 1 if a seed failed, and 3 if the only failures were calls that waited out three holders in turn.
 #[derive(Parser)]
 struct Args {
     /// The first seed.
@@ -39,6 +41,11 @@ fn main() -> ExitCode {
     for (seed, story) in &summary.failures {
         println!("seed {seed}: {story}");
     }
+    println!("{}", summary.describe_open_misses());
     println!("{} of {count} seeds failed", summary.failures.len());
-    if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    match (summary.failures.len(), summary.open_misses.len()) {
+        (0, 0) => ExitCode::SUCCESS,
+        (0, _) => ExitCode::from(3),
+        _ => ExitCode::FAILURE,
+    }
 }

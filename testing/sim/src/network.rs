@@ -72,14 +72,16 @@ pub(crate) struct Network {
     /// Extra delay on everything that a node sends or receives.
     pub lags: Vec<(Node, Duration)>,
     lagged_until: BTreeMap<Node, Time>,
+    /// What is added to each round trip of a client that is far away. Unlike a lag, it is steady.
+    pub distances: BTreeMap<ClientId, Duration>,
     /// Pipes that have become busy, and when their first packet is due.
     pub woken: Vec<(Time, PipeId)>,
 }
 
 impl Network {
     pub(crate) fn new(rng: Rng, latency: Duration) -> Network {
-        let (pipes, dialled, cuts, lags, lagged_until, woken) = Default::default();
-        Network { rng, latency, pipes, dialled, cuts, lags, lagged_until, woken }
+        let (pipes, dialled, cuts, lags, lagged_until, distances, woken) = Default::default();
+        Network { rng, latency, pipes, dialled, cuts, lags, lagged_until, distances, woken }
     }
 
     /// The sender and the receiver.
@@ -110,7 +112,11 @@ impl Network {
         }
         let lags = self.lags.iter().filter(|(node, _)| [pipe.from, pipe.to].contains(node));
         let mean = self.latency + lags.map(|(_, lag)| *lag).sum::<Duration>();
-        let due = now + mean * self.rng.u32(8..24) / 16;
+        let distance = match pipe.from.min(pipe.to) {
+            Node::Client(client) => self.distances.get(&client).copied().unwrap_or_default(),
+            Node::Server(_) => Duration::ZERO,
+        };
+        let due = now + mean * self.rng.u32(8..24) / 16 + distance / 2;
         // A slow server makes its clients late, but a slow client is no outage.
         let is_late = |node: &Node| {
             self.lags.iter().any(|(lagging, _)| lagging == node)

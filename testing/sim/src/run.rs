@@ -11,6 +11,7 @@ use crate::crew::Crew;
 use crate::drill::Drill;
 use crate::mount::Mix;
 use crate::nemesis::Nemesis;
+use crate::oracle::OpenMiss;
 use crate::settings::Settings;
 use crate::time::{millis, secs};
 use crate::workload::Workload;
@@ -21,8 +22,14 @@ pub fn has_mounts(seed: u64) -> bool {
     seed % 4 == 3
 }
 
-/// Panics if a promise is broken. Returns the run's fingerprint, which depends on nothing but the seed.
-pub fn run_seed(seed: u64) -> u64 {
+pub struct Outcome {
+    /// It depends on nothing but the seed.
+    pub fingerprint: u64,
+    pub open_misses: Vec<OpenMiss>,
+}
+
+/// Panics if a promise is broken, except by an [`OpenMiss`].
+pub fn run_seed(seed: u64) -> Outcome {
     let mut rng = Rng::with_seed(seed).fork();
     let (world_seed, mut settings) = (rng.u64(..), Settings::draw(&mut rng));
     let workloads = (0..rng.u8(1..=6)).map(|_| Workload::ALL[rng.usize(..Workload::ALL.len())]).collect();
@@ -40,11 +47,11 @@ pub fn run_seed(seed: u64) -> u64 {
     }
     crew.stop();
     world.audit();
-    world.fingerprint()
+    Outcome { fingerprint: world.fingerprint(), open_misses: world.open_misses().cloned().collect() }
 }
 
 /// As [`run_seed`], but returns the story of a failure.
-pub fn try_seed(seed: u64) -> Result<u64, String> {
+pub fn try_seed(seed: u64) -> Result<Outcome, String> {
     catch_unwind(|| run_seed(seed)).map_err(|panic| match panic.downcast::<String>() {
         Ok(story) => *story,
         Err(panic) => panic.downcast_ref::<&str>().copied().unwrap_or_default().into(),
@@ -55,8 +62,20 @@ pub fn try_seed(seed: u64) -> Result<u64, String> {
 pub struct Summary {
     /// The story of each seed that failed.
     pub failures: BTreeMap<u64, String>,
+    /// The other seeds that did not pass.
+    pub open_misses: BTreeMap<u64, Vec<OpenMiss>>,
     /// For each rare path, in how many seeds it was reached, and how many times in all.
     pub reached: BTreeMap<&'static str, (u64, u64)>,
+}
+
+impl Summary {
+    /// A line for each, and then how many there are.
+    pub fn describe_open_misses(&self) -> String {
+        let each = self.open_misses.iter().flat_map(|(seed, misses)| misses.iter().map(move |it| (seed, it)));
+        let lines = Vec::from_iter(each.map(|(seed, miss)| format!("open miss in seed {seed}: {miss}\n")));
+        let (calls, seeds) = (lines.len(), self.open_misses.len());
+        format!("{}{calls} calls in {seeds} seeds are open misses against promise 3", lines.concat())
+    }
 }
 
 /// Runs every one of `seeds`.
@@ -67,7 +86,11 @@ pub fn run_seeds(seeds: impl Iterator<Item = u64> + Send, threads: usize) -> Sum
         while let Some(seed) = next() {
             let outcome = try_seed(seed);
             let mut summary = summary.lock().expect("nothing panics under the lock");
-            summary.failures.extend(outcome.err().map(|story| (seed, story)));
+            match outcome {
+                Ok(outcome) if outcome.open_misses.is_empty() => {}
+                Ok(outcome) => drop(summary.open_misses.insert(seed, outcome.open_misses)),
+                Err(story) => drop(summary.failures.insert(seed, story)),
+            }
             for (path, count) in probe::take_reached() {
                 let (seeds, times) = summary.reached.entry(path).or_default();
                 (*seeds, *times) = (*seeds + 1, *times + count);

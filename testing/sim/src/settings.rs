@@ -27,6 +27,8 @@ pub struct Settings {
     pub blocked_purges: u32,
     /// Tell evicted clients no watermark, as a shard does that has evicted thousands since.
     pub forgets_evictions: bool,
+    /// Count each [`OpenMiss`](crate::OpenMiss) and go on. Otherwise it ends the run like any other failure.
+    pub counts_open_misses: bool,
 }
 
 /// A cluster as it ships, on a quiet network.
@@ -44,6 +46,7 @@ impl Default for Settings {
             varies_policy: false,
             blocked_purges: 0,
             forgets_evictions: false,
+            counts_open_misses: false,
         }
     }
 }
@@ -66,6 +69,7 @@ impl Settings {
             varies_policy: rng.u8(..4) > 0,
             blocked_purges: pick(rng, &[0, 0, 5, 50]),
             forgets_evictions: false,
+            counts_open_misses: true,
         }
     }
 

@@ -34,6 +34,7 @@ pub(crate) struct Store {
     pub script: VecDeque<Duration>,
     pub repeats: usize,
     pub is_stalled: bool,
+    pub has_long_tail: bool,
     /// The clients that alone can't reach it.
     pub cut_off: Vec<ClientId>,
 }

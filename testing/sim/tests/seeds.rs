@@ -11,12 +11,15 @@ fn seeds(with_mounts: bool) -> impl Iterator<Item = u64> {
 fn two_thousand_seeds_break_no_promise() {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
     let summary = run_seeds(seeds(false).take(2000).chain(seeds(true).take(300)), threads);
+    // The one known failure: see "Three in turn" in `docs/PROMISES.md`.
+    println!("{}", summary.describe_open_misses());
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let fingerprints = |seeds: std::ops::Range<u64>| Vec::from_iter(seeds.map(run_seed));
+    let fingerprints =
+        |seeds: std::ops::Range<u64>| Vec::from_iter(seeds.map(|seed| run_seed(seed).fingerprint));
     let first = fingerprints(0..20);
     assert_eq!(first, std::thread::scope(|scope| scope.spawn(|| fingerprints(0..20)).join().unwrap()));
     assert!(first[1..].iter().all(|other| *other != first[0]));

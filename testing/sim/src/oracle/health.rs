@@ -9,21 +9,49 @@ use crate::time::{Time, millis, secs};
 
 /// How often the world reports who is in trouble.
 pub(crate) const PATROL: Duration = millis(250);
-/// How long after a fault has ended it still excuses waiting: for timeouts, back-off and elections.
+/// How long after a fault has ended all must work again: time for timeouts, back-off and elections.
+const RECOVERY: Duration = secs(8);
+/// How long after a fault of the servers, or of its own client, a reader's clock stays stopped.
 const AFTERMATH: Duration = secs(8);
 /// The same for the store, which takes only another try, and for a handover.
 const SHORT_AFTERMATH: Duration = millis(500);
 pub(crate) const RECALL_TIMEOUT: Duration = secs(5);
+
+/// For each client, the stretches of time in which it had some kind of trouble.
+#[derive(Default)]
+struct Spells(BTreeMap<ClientId, Vec<Range<Time>>>);
+
+impl Spells {
+    fn note(&mut self, client: ClientId, new: Range<Time>) {
+        let spells = self.0.entry(client).or_default();
+        match spells.last_mut() {
+            Some(spell) if spell.end >= new.start => spell.end = spell.end.max(new.end),
+            _ => spells.push(new),
+        }
+    }
+
+    fn of(&self, client: ClientId) -> &[Range<Time>] {
+        self.0.get(&client).map_or(&[], Vec::as_slice)
+    }
+
+    fn last_end(&self, client: ClientId) -> Option<Time> {
+        self.of(client).last().map(|spell| spell.end)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Health {
     /// When a server, or the network between servers, was last in trouble.
     outage: Option<Time>,
     store_outage: Option<Time>,
+    /// When some of the store's calls were last slow.
+    slow_store: Option<Time>,
     /// When a leader was last asked to hand over.
     handover: Option<Time>,
     /// When each client was dead, paused, lagging, or cut off from some server.
-    spells: BTreeMap<ClientId, Vec<Range<Time>>>,
+    unwell: Spells,
+    /// When each client was far away. That costs time, but it is no failure.
+    distant: Spells,
 }
 
 impl Health {
@@ -39,44 +67,54 @@ impl Health {
         self.handover = Some(now);
     }
 
+    pub(crate) fn note_slow_store(&mut self, now: Time) {
+        self.slow_store = Some(now);
+    }
+
     /// `client` is in trouble, and may be until the next patrol.
     pub(crate) fn note_unwell(&mut self, now: Time, client: ClientId) {
-        let spells = self.spells.entry(client).or_default();
-        match spells.last_mut() {
-            Some(spell) if spell.end >= now => spell.end = now + PATROL,
-            _ => spells.push(now..now + PATROL),
-        }
+        self.unwell.note(client, now..now + PATROL);
+    }
+
+    pub(crate) fn note_distant(&mut self, now: Time, client: ClientId, round_trip: Duration) {
+        self.distant.note(client, now..now + PATROL + round_trip);
     }
 
     /// How much of the time from `since` on `client` has spent in trouble.
     pub(crate) fn unwell_for(&self, client: ClientId, since: Time) -> Duration {
-        let spells = self.spells.get(&client).into_iter().flatten();
-        spells.map(|spell| spell.end.saturating_sub(spell.start.max(since))).sum()
+        self.unwell.of(client).iter().map(|spell| spell.end.saturating_sub(spell.start.max(since))).sum()
     }
 
-    fn spells_since(&self, since: Time) -> impl Iterator<Item = (ClientId, &Range<Time>)> {
-        let spells = self.spells.iter().flat_map(|(id, spells)| spells.iter().map(|spell| (*id, spell)));
-        spells.filter(move |(_, spell)| spell.end + AFTERMATH > since)
+    /// Whether `client` is far away, or has failed less than a recall timeout ago. After that, it is due no patience.
+    pub(crate) fn may_be_waited_for(&self, now: Time, client: ClientId) -> bool {
+        match self.unwell.of(client).last().filter(|spell| now <= spell.end) {
+            Some(spell) => now <= spell.start + RECALL_TIMEOUT,
+            None => self.distant.last_end(client) >= Some(now),
+        }
+    }
+
+    fn spells_since(&self, since: Time) -> usize {
+        let spells = self.unwell.0.values().chain(self.distant.0.values()).flatten();
+        spells.filter(|spell| spell.end + RECOVERY > since).count()
     }
 
     /// Whether nothing at all has been wrong from `since` on, nor shortly before.
     pub(crate) fn is_calm(&self, since: Time) -> bool {
-        self.latest_outage().is_none_or(|outage| outage + AFTERMATH <= since)
-            && self.spells_since(since).next().is_none()
+        self.latest_outage().is_none_or(|outage| outage + RECOVERY <= since) && self.spells_since(since) == 0
     }
 
     fn latest_outage(&self) -> Option<Time> {
-        self.outage.max(self.store_outage).max(self.handover)
+        self.outage.max(self.store_outage).max(self.slow_store).max(self.handover)
     }
 
-    fn last_unwell(&self, client: ClientId) -> Option<Time> {
-        self.spells.get(&client).and_then(|spells| spells.last()).map(|spell| spell.end)
+    fn own_trouble(&self, client: ClientId) -> Option<Time> {
+        self.unwell.last_end(client).max(self.distant.last_end(client))
     }
 
     /// Whether `client` and all that its call needs are well. No other client's state comes into it.
     pub(crate) fn is_serving(&self, now: Time, client: ClientId, needs_store: impl FnOnce() -> bool) -> bool {
         let is_over = |trouble: Option<Time>, aftermath| trouble.is_none_or(|at| at + aftermath <= now);
-        is_over(self.outage.max(self.last_unwell(client)), AFTERMATH)
+        is_over(self.outage.max(self.own_trouble(client)), AFTERMATH)
             && is_over(self.handover, SHORT_AFTERMATH)
             && (is_over(self.store_outage, SHORT_AFTERMATH) || !needs_store())
     }
@@ -86,8 +124,8 @@ impl Health {
     /// Nothing is promised during an outage or to a client in trouble. After that, the call gets one recall
     /// timeout, and one more for each spell of trouble in which it may have had to wait out a client's lease.
     pub(crate) fn deadline(&self, client: ClientId, began: Time) -> Time {
-        let trouble = self.last_unwell(client).max(self.latest_outage());
-        let start = trouble.map_or(began, |trouble| began.max(trouble + AFTERMATH));
-        start + RECALL_TIMEOUT + (RECALL_TIMEOUT + secs(1)) * self.spells_since(start).count() as u32
+        let trouble = self.own_trouble(client).max(self.latest_outage());
+        let start = trouble.map_or(began, |trouble| began.max(trouble + RECOVERY));
+        start + RECALL_TIMEOUT + (RECALL_TIMEOUT + secs(1)) * self.spells_since(start) as u32
     }
 }

@@ -15,10 +15,10 @@ mod losses;
 mod open_modes;
 mod sightings;
 mod tree;
+mod turns;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Handle};
 use deputy_proto::probe::{self, Witness};
@@ -29,6 +29,7 @@ pub(crate) use answers::lists;
 pub(crate) use health::{PATROL, RECALL_TIMEOUT};
 pub(crate) use sightings::{Gap, Sighting, Since};
 pub(crate) use tree::Tree;
+pub use turns::OpenMiss;
 
 use crate::network::ClientId;
 use crate::process::Signal;
@@ -41,6 +42,7 @@ use locks::Locks;
 use losses::Losses;
 use open_modes::OpenModes;
 use tree::Op;
+use turns::Turns;
 
 /// The five promises, and what else the documents guarantee. A violation's message starts with one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,8 +72,8 @@ struct Pending {
     client: ClientId,
     op: Op,
     began: Time,
-    /// How much of the recall timeout it has used.
-    waited: Duration,
+    /// How much of the recall timeout it has used, and on whom.
+    turns: Turns,
     stamp: Stamp,
     moment: Moment,
     /// Where it was recorded, and the inode that it changed, unless that has been lost.
@@ -123,6 +125,7 @@ pub(crate) struct Oracle {
     open_modes: OpenModes,
     /// When a session was last evicted.
     last_verdict: Option<Time>,
+    pub open_misses: BTreeMap<CallId, OpenMiss>,
     pub health: Health,
     /// Until when a call may hear that the servers are full. Only a script fills them, and it knows which calls must fail.
     full_until: Time,
@@ -133,6 +136,7 @@ impl Oracle {
         let (stamp, calls, abandoned, accounts, dir_times, removers, locks, health) = Default::default();
         Oracle {
             last_verdict: None,
+            open_misses: BTreeMap::new(),
             stamp,
             history: History::new(),
             calls,
@@ -163,6 +167,11 @@ impl Oracle {
         self.accounts.entry(client).or_default()
     }
 
+    /// Nobody owns a session whose welcome went astray.
+    fn owner(&self, shard: ShardId, session: SessionId) -> Option<ClientId> {
+        self.accounts.iter().find(|(_, it)| it.sessions.get(&shard) == Some(&session)).map(|(&id, _)| id)
+    }
+
     fn next_stamp(&mut self) -> Stamp {
         self.stamp.0 += 1;
         self.stamp
@@ -188,7 +197,7 @@ impl Oracle {
                 client,
                 op,
                 began: now,
-                waited: Duration::ZERO,
+                turns: Turns::default(),
                 stamp,
                 moment,
                 recorded: None,
@@ -368,9 +377,7 @@ impl Oracle {
     fn end_session(&mut self, now: Time, shard: ShardId, session: SessionId, evicted: bool) {
         let Some(lost) = self.history.end(shard, session) else { return };
         let stamp = self.next_stamp();
-        let owner = self.accounts.iter().find(|(_, it)| it.sessions.get(&shard) == Some(&session));
-        // Nobody owns a session whose welcome went astray.
-        let Some((&client, _)) = owner else { return };
+        let Some(client) = self.owner(shard, session) else { return };
         if evicted {
             self.check_cause(now, client, shard, session);
             self.last_verdict = Some(now);

@@ -8,10 +8,12 @@
 use std::time::Duration;
 
 use deputy_client::Call;
-use deputy_proto::Ino;
+use deputy_proto::{Ino, Mode, NameRange, SessionId, Span};
+use deputy_shard::Shard;
 
 use super::health::{PATROL, RECALL_TIMEOUT};
 use super::tree::Op;
+use super::turns::{OpenMiss, Turns};
 use super::{Oracle, Pending, broken};
 use crate::network::ClientId;
 use crate::time::{Time, secs};
@@ -21,50 +23,71 @@ const MARGIN: Duration = secs(1);
 
 fn is_read(call: &Call) -> bool {
     use Call::*;
-    matches!(
-        call,
-        Lookup { .. }
-            | GetAttr { .. }
-            | ReadLink { .. }
-            | List { .. }
-            | Open { mode: deputy_proto::OpenMode { writes: false, .. }, .. }
-            | Read { .. }
-    )
+    matches!(call, Lookup { .. } | GetAttr { .. } | ReadLink { .. } | List { .. } | Open { .. } | Read { .. })
 }
 
 impl Oracle {
     /// To be called at each patrol. A client that is dead, paused or cut off from all servers is not `is_up`.
-    pub(crate) fn check_waits(&mut self, now: Time, is_up: impl Fn(ClientId) -> bool) {
+    pub(crate) fn check_waits(&mut self, now: Time, leaders: &[&Shard], is_up: impl Fn(ClientId) -> bool) {
         for id in Vec::from_iter(self.calls.keys().copied()) {
-            let Pending { client, op, began, waited, .. } = &self.calls[&id];
+            let mut turns = std::mem::take(&mut self.calls.get_mut(&id).expect("just listed").turns);
+            let Pending { client, op, began, .. } = &self.calls[&id];
             let waits_for_a_lock = matches!(op.call, Call::Lock { wait: true, .. });
             let is_charged = (is_read(&op.call) || waits_for_a_lock)
                 && self.health.is_serving(now, *client, || waits_for_a_lock || self.needs_store(op));
-            let mut waited = *waited + if is_charged { PATROL.min(now - *began) } else { Duration::ZERO };
+            if is_charged {
+                let mut holders = self.recalled_holders(op, leaders);
+                holders.retain(|&holder| holder != *client && self.health.may_be_waited_for(now, holder));
+                turns.charge(PATROL.min(now - *began), &holders);
+            }
             if let (Call::Lock { lock, .. }, Some(ino)) = (&op.call, op.open)
                 && self.locks.is_in_use((*client, ino, lock), now.saturating_sub(PATROL), &is_up)
             {
-                waited = Duration::ZERO;
+                turns = Turns::default();
             }
-            if waited > RECALL_TIMEOUT + MARGIN
-                || !waits_for_a_lock && now > self.health.deadline(*client, *began)
-            {
+            let is_late = turns.waited() > RECALL_TIMEOUT + MARGIN;
+            if let Some(holders) = turns.three_in_turn().filter(|_| is_late) {
+                let call = format!("{client:?} {:?}", op.call);
+                self.open_misses.insert(id, OpenMiss { call, waited: turns.waited(), holders });
+            } else if is_late || !waits_for_a_lock && now > self.health.deadline(*client, *began) {
                 broken!(Progress, "{client:?} has waited since {began:?} for {op:?}");
             }
-            self.calls.entry(id).and_modify(|pending| pending.waited = waited);
+            self.calls.entry(id).and_modify(|pending| pending.turns = turns);
         }
+    }
+
+    /// The clients that hold a right which `read` needs, and have been asked for something.
+    fn recalled_holders(&self, read: &Op, leaders: &[&Shard]) -> Vec<ClientId> {
+        let name = read.places().first().map(|place| Span::Names(NameRange::only(&place.name)));
+        let own = read.inos().into_iter().map(|ino| (ino, name.clone().unwrap_or(Span::Whole)));
+        let needs = Vec::from_iter(own.chain(self.named(read).into_iter().map(|ino| (ino, Span::Whole))));
+        let writes = matches!(read.call, Call::Open { mode, .. } if mode.writes);
+        let mut clients = Vec::new();
+        for leader in leaders.iter().filter(|leader| leader.status().open_recalls > 0) {
+            let is_in_way = |session: SessionId, (ino, needed): &(Ino, Span)| {
+                let conflicts = |mode, held: &Span| (writes || mode == Mode::Write) && held.overlaps(needed);
+                leader.holders(*ino).iter().any(|(it, mode, held)| *it == session && conflicts(*mode, held))
+            };
+            let recalled = leader.sessions().into_iter().filter(|session| session.recalled_for.is_some());
+            for session in recalled.filter(|session| needs.iter().any(|need| is_in_way(session.id, need))) {
+                clients.extend(self.owner(leader.namespace().shard(), session.id));
+            }
+        }
+        clients
+    }
+
+    /// What the call's names lead to, with or without the changes that are not saved.
+    fn named(&self, op: &Op) -> Vec<Ino> {
+        let (tree, saved) = (self.history.current(), &self.history.saved);
+        let targets = op.places().into_iter().flat_map(|place| [tree.entry(place), saved.entry(place)]);
+        targets.flatten().map(|target| target.ino).collect()
     }
 
     /// Whether the answer to `read` depends on a change that is not saved, or is under way.
     fn needs_store(&self, read: &Op) -> bool {
-        let (tree, saved) = (self.history.current(), &self.history.saved);
-        let named = |op: &Op| -> Vec<Ino> {
-            let targets = op.places().into_iter().flat_map(|place| [tree.entry(place), saved.entry(place)]);
-            targets.flatten().map(|target| target.ino).collect()
-        };
-        let inodes = [read.inos(), named(read)].concat();
+        let inodes = [read.inos(), self.named(read)].concat();
         let bears_on_it = |change: &Op| {
-            let changed = if change.places().is_empty() { change.inos() } else { named(change) };
+            let changed = if change.places().is_empty() { change.inos() } else { self.named(change) };
             let linked = if let Call::Link { ino, .. } = change.call { Some(ino) } else { None };
             changed.into_iter().chain(linked).any(|ino| inodes.contains(&ino))
                 || change.places().into_iter().any(|place| match read.call {

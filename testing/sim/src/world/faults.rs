@@ -76,6 +76,21 @@ impl World {
         self.note_troubles();
     }
 
+    /// Adds `round_trip` between a client and the servers. That excuses no eviction. Zero ends it.
+    pub fn set_distance(&mut self, client: ClientId, round_trip: Duration) {
+        trace!(self, "FAULT {client:?} is {round_trip:?} away");
+        self.network.distances.remove(&client);
+        self.network.distances.extend((!round_trip.is_zero()).then_some((client, round_trip)));
+        self.note_troubles();
+    }
+
+    /// Makes 2% of the store's calls take 6 s. That excuses no eviction, and no reader's wait.
+    pub fn set_store_tail(&mut self, is_long: bool) {
+        trace!(self, "FAULT long tail of the store: {is_long}");
+        self.store.has_long_tail = is_long;
+        self.note_troubles();
+    }
+
     /// Drops all that shards tell each other about transactions.
     pub fn set_notes_lost(&mut self, are_lost: bool) {
         trace!(self, "FAULT notes lost: {are_lost}");
@@ -129,8 +144,9 @@ impl World {
         self.note_troubles();
         self.network.cuts.clear();
         self.network.lags.clear();
+        self.network.distances.clear();
         self.store.cut_off.clear();
-        (self.store.is_stalled, self.loses_notes) = (false, false);
+        (self.store.is_stalled, self.store.has_long_tail, self.loses_notes) = (false, false, false);
         self.clients.iter_mut().flatten().for_each(|machine| machine.deafness = None);
         for node in Vec::from_iter(self.paused.keys().copied()) {
             self.resume(node);
@@ -167,6 +183,12 @@ impl World {
                 Node::Client(client) => self.oracle.health.note_unwell(now, client),
                 Node::Server(_) => self.oracle.health.note_outage(now),
             }
+        }
+        for (&client, &round_trip) in &self.network.distances {
+            self.oracle.health.note_distant(now, client, round_trip);
+        }
+        if self.store.has_long_tail {
+            self.oracle.health.note_slow_store(now);
         }
         if self.store.is_stalled {
             self.oracle.health.note_store_outage(now);

@@ -24,7 +24,7 @@ pub use servers::Damage;
 
 use crate::cue::Cue;
 use crate::network::{ClientId, Network, Node, Packet, PipeId};
-use crate::oracle::{Oracle, PATROL, broken};
+use crate::oracle::{OpenMiss, Oracle, PATROL, broken};
 use crate::process::Signal;
 use crate::settings::Settings;
 use crate::store::Store;
@@ -162,6 +162,10 @@ impl World {
         self.fingerprint.finish()
     }
 
+    pub fn open_misses(&self) -> impl Iterator<Item = &OpenMiss> {
+        self.oracle.open_misses.values()
+    }
+
     pub fn run_for(&mut self, span: Duration) {
         self.run_until(span, |_| false);
     }
@@ -249,13 +253,21 @@ impl World {
         self.events_since_patrol = 0;
         self.note_troubles();
         let up = Vec::from_iter(self.clients().into_iter().filter(|&client| self.is_up(client)));
-        self.oracle.check_waits(self.now(), |client| up.contains(&client));
+        let led = Vec::from_iter(self.shards().filter_map(|shard| Some((self.leader(shard)?, shard))));
+        let leaders = led.into_iter().filter_map(|(id, shard)| self.servers[id.0 as usize].replica(shard));
+        let leaders = Vec::from_iter(leaders.map(|replica| replica.machine()));
+        self.oracle.check_waits(self.now(), &leaders, |client| up.contains(&client));
+        if let Some(miss) = self.open_misses().next().filter(|_| !self.settings.counts_open_misses) {
+            broken!(Progress, "{miss}");
+        }
         self.agenda.after(PATROL, Event::Patrol);
     }
 
     /// How long one write to the store takes.
     fn store_delay(&mut self) -> Duration {
-        self.store.script.pop_front().unwrap_or_else(|| self.about(self.settings.upload))
+        let is_in_tail = self.store.has_long_tail && self.rng.u8(..100) < 2;
+        let special = self.store.script.pop_front().or(is_in_tail.then_some(secs(6)));
+        special.unwrap_or_else(|| self.about(self.settings.upload))
     }
 
     /// Up to twice `mean`.

@@ -77,6 +77,10 @@ impl Server {
         }
     }
 
+    pub(super) fn replica(&self, shard: ShardId) -> Option<&Replica<Shard>> {
+        self.hosted.get(usize::from(shard.0)).map(|hosted| &hosted.replica)
+    }
+
     pub(super) fn is_well(&self) -> bool {
         !self.hosted.is_empty() && self.disk_lag.is_zero()
     }
@@ -248,7 +252,7 @@ impl World {
     }
 
     pub(super) fn replica(&self, server: ServerId, shard: ShardId) -> Option<&Replica<Shard>> {
-        self.servers[server.0 as usize].hosted.get(usize::from(shard.0)).map(|hosted| &hosted.replica)
+        self.servers[server.0 as usize].replica(shard)
     }
 
     pub(crate) fn describe_replicas(&self) -> String {
