@@ -34,6 +34,23 @@ the shards' notes, 536 of 4,000, and 23 committed one in doubt.
   And it wanted a directory's `fsync` to report a lost write to one of its files even after a `syncfs` had, which the
   semantics document excuses when the mount can't name the directory.
 
+## A second look at two changes to the oracle
+
+e5f17ea loosened two rules after seeds had failed. Someone who had not written it ran both seeds at its parent, where they still fail, and read their traces.
+Both old rules were wrong, and both new ones were looser than they had to be.
+
+**Seed 3815: a mapping was refused "without a rival".** There was one. Another client's `open` began at 4.2 s, that client was evicted at 9.5 s, and the call was
+carried out at 14.6 s in its next session. The oracle saw an eviction during the call and took the descriptor for dead. The commit gave another reason, that a descriptor
+which outlives an eviction is pinned again, and excused refusals for all of those. That is untrue: the client cuts them down to reading, and SEMANTICS.md says that their protection ends.
+So the excuse is taken back. An open now counts as ended only if its own change was recorded in a session that has ended. The others must also conflict with nobody, which was not checked before.
+With the line that cuts descriptors down removed from the client, e5f17ea's rule fails none of 3,000 seeds, and this one 15.
+
+**Seed 5385: a directory's only user was shown the present as its mtime.** The run had a second client, so policies varied, but that client was paused before its first call. The policy
+grants only names in a directory of more than `max_entries_unasked` entries, here at most 3, and a holder of names shows the present. That is no stale answer, and the shipped policy does the same beyond 65,536 entries,
+which SEMANTICS.md did not say. But the commit allowed it for every directory whenever policies vary. Now it takes a directory that has had more entries than some replica's policy allows.
+
+Both seeds pass at e5f17ea with the narrower rules.
+
 ## Holding one right while waiting for another
 
 A rename needs up to four rights and some anchors. We tried four rules for how long a waiting call holds up a recall, on the same
