@@ -17,7 +17,7 @@ judges every name, permission, `stat` and read that a call relied on, cached or 
 - The kernel goes on answering from its caches while the daemon is paused, and the daemon may be paused just before a reply.
 
 **Left out:** `readdir`, `mmap`, hard and symbolic links, `lseek`, callers that are killed, and files of more than one page, so also readahead.
-The daemon's part (`daemon.rs`) mirrors `mount/src/serve` and is not the same code: a change to the order of steps there must be made here too.
+The daemon is `deputy-serve`, the code that a real mount runs, with the simulator as its host.
 The model comes from reading the kernel's source. Only one of its findings was also reproduced on a real mount.
 
 ## Has it teeth?

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::mount::{Mix, run_program};
+use crate::mount::Mix;
 use crate::network::ClientId;
 use crate::settings::draw_client;
 use crate::time::millis;
@@ -55,9 +55,7 @@ impl Crew {
     fn start(&mut self, world: &mut World, client: ClientId, budgets: Range<u32>, rest: Duration) {
         let (rng, budget, stop) = (self.rng.fork(), self.rng.u32(budgets), Rc::clone(&self.stop));
         if let Some(mix) = self.mounts {
-            return world.spawn_thread(client, async move |thread| {
-                run_program(thread, mix, 2 * budget, rest, stop).await
-            });
+            return world.drive_mount(client, |mount| mount.start_program(mix, 2 * budget, rest, stop));
         }
         let workload = self.workloads[self.rng.usize(..self.workloads.len())];
         world.spawn_as(client, self.rng.u32(..3), async move |fs| {

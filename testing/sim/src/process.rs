@@ -34,8 +34,6 @@ pub(crate) enum Syscall {
     },
     Close(Handle),
     Sleep(Duration),
-    /// It ends even if the client is paused.
-    SleepInKernel(Duration),
 }
 
 #[derive(Default)]
@@ -93,10 +91,6 @@ impl Fs {
 
     pub async fn sleep(&self, span: Duration) {
         let _ = self.syscall(Syscall::Sleep(span)).await;
-    }
-
-    pub(crate) async fn sleep_in_kernel(&self, span: Duration) {
-        let _ = self.syscall(Syscall::SleepInKernel(span)).await;
     }
 
     pub async fn close(&self, handle: Handle) -> FsResult<()> {

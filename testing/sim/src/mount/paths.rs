@@ -4,15 +4,16 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use deputy_client::{FsError, SetAttr};
+use deputy_client::SetAttr;
 use deputy_kernel_cache::KERNEL_TTL;
 use deputy_proto::{Name, Place, probe};
+use deputy_serve::{AttrReply, Errno, LookupReply, Result};
 
-use super::daemon::EntryReply;
-use super::thread::{MAX_PREEMPTION, Thread};
-use super::vfs::{AttrReply, Cause, Dentry, Inode, Update};
+use super::lock::Lock;
+use super::machine::MAX_PREEMPTION;
+use super::thread::Thread;
+use super::vfs::{Cause, Dentry, Inode, Update};
 use crate::oracle::{Gap, Sighting};
-use crate::process::FsResult;
 use crate::time::millis;
 
 /// Long enough for an invalidation that is preempted at every step.
@@ -37,7 +38,7 @@ pub(super) enum Lookup {
 }
 
 impl Thread {
-    pub(super) async fn stat(&mut self, inode: &Inode) -> FsResult<()> {
+    pub(super) async fn stat(&mut self, inode: &Inode) -> Result<()> {
         let is_cached = {
             let cached = inode.attributes.borrow();
             cached.until > self.now() && !cached.is_modified
@@ -48,7 +49,7 @@ impl Thread {
         Ok(())
     }
 
-    pub(super) async fn check_permission(&mut self, inode: &Inode) -> FsResult<()> {
+    pub(super) async fn check_permission(&mut self, inode: &Inode) -> Result<()> {
         let is_cached = inode.attributes.borrow().until > self.now();
         let update = if is_cached { Update::Cached } else { self.refresh(inode, None).await?.1 };
         // The kernel goes on with the attributes that it has, even if it has discarded the reply that it asked for.
@@ -63,21 +64,19 @@ impl Thread {
         &mut self,
         inode: &Inode,
         handle: Option<deputy_client::Handle>,
-    ) -> FsResult<(AttrReply, Update)> {
-        let sent = self.mount.vfs.attr_version();
+    ) -> Result<(AttrReply, Update)> {
+        let sent = self.machine.vfs.attr_version();
         let reply = self.fuse_getattr(inode.node, handle).await?;
         Ok((reply, self.cache_attributes(inode, &reply, sent).await))
     }
 
     pub(super) async fn cache_attributes(&mut self, inode: &Inode, reply: &AttrReply, sent: u64) -> Update {
-        let update = self.mount.vfs.update(self.now(), inode, reply, sent);
+        let update = self.machine.vfs.update(self.now(), inode, reply, sent);
         if !matches!(update, Update::Discarded(_)) {
             self.note_if_late(inode);
         }
         match update {
-            Update::CachedOverOldPage
-                if inode.page.borrow().is_some() || inode.page_lock.try_exclusive().is_none() =>
-            {
+            Update::CachedOverOldPage if inode.page.borrow().is_some() || !inode.page_lock.is_free() => {
                 self.drop_page(inode).await;
             }
             Update::Discarded(Cause::Purge) => probe::reached("mount: an invalidation overtook a reply"),
@@ -94,7 +93,7 @@ impl Thread {
     }
 
     /// The directory that holds the last name of `path`.
-    pub(super) async fn walk(&mut self, path: &Path) -> FsResult<Rc<Dentry>> {
+    pub(super) async fn walk(&mut self, path: &Path) -> Result<Rc<Dentry>> {
         let mut dir = Rc::clone(&path.start);
         for name in &path.dirs {
             self.check_permission(dir.inode()).await?;
@@ -104,24 +103,17 @@ impl Thread {
         Ok(dir)
     }
 
-    pub(super) async fn resolve(&mut self, path: &Path) -> FsResult<Rc<Dentry>> {
+    pub(super) async fn resolve(&mut self, path: &Path) -> Result<Rc<Dentry>> {
         let dir = self.walk(path).await?;
         self.find(&dir, &path.name, Lookup::Walking).await
     }
 
     /// A positive dentry.
-    async fn find(&mut self, dir: &Rc<Dentry>, name: &Name, how: Lookup) -> FsResult<Rc<Dentry>> {
-        Some(self.lookup(dir, name, how).await?)
-            .filter(|dentry| dentry.inode.is_some())
-            .ok_or(FsError::NotFound)
+    async fn find(&mut self, dir: &Rc<Dentry>, name: &Name, how: Lookup) -> Result<Rc<Dentry>> {
+        Some(self.lookup(dir, name, how).await?).filter(|dentry| dentry.inode.is_some()).ok_or(Errno::NOENT)
     }
 
-    pub(super) async fn lookup(
-        &mut self,
-        dir: &Rc<Dentry>,
-        name: &Name,
-        how: Lookup,
-    ) -> FsResult<Rc<Dentry>> {
+    pub(super) async fn lookup(&mut self, dir: &Rc<Dentry>, name: &Name, how: Lookup) -> Result<Rc<Dentry>> {
         if self.rng.u8(..4) == 0 {
             self.preempt().await;
         }
@@ -131,8 +123,8 @@ impl Thread {
         Ok(dentry)
     }
 
-    async fn lookup_dentry(&mut self, dir: &Rc<Dentry>, name: &Name, how: Lookup) -> FsResult<Rc<Dentry>> {
-        let (vfs, key) = (&Rc::clone(&self.mount).vfs, dir.child_key(name));
+    async fn lookup_dentry(&mut self, dir: &Rc<Dentry>, name: &Name, how: Lookup) -> Result<Rc<Dentry>> {
+        let (vfs, key) = (&Rc::clone(&self.machine).vfs, dir.child_key(name));
         let mut shared_lock = None;
         loop {
             if let Some(dentry) = vfs.dentry(&key) {
@@ -141,17 +133,18 @@ impl Thread {
                 }
                 vfs.unlink(&dentry);
             } else if how == Lookup::Walking && shared_lock.is_none() {
-                shared_lock = Some(self.wait_for(|| dir.inode().lock.try_shared()).await);
+                shared_lock = Some(dir.inode().lock.shared().await);
             } else if dir.inode().is_dead.get() {
-                return Err(FsError::NotFound);
-            } else if vfs.in_lookup.borrow_mut().insert(key.clone()) {
-                break;
+                return Err(Errno::NOENT);
             } else {
-                self.wait_for(|| (!vfs.in_lookup.borrow().contains(&key)).then_some(())).await;
+                let Some(lookup) = vfs.in_lookup.borrow().get(&key).cloned() else { break };
+                lookup.shared().await;
             }
         }
-        let sent = vfs.attr_version();
-        let dentry = match self.fuse_lookup(&key).await {
+        let lookup = Rc::<Lock>::default();
+        vfs.in_lookup.borrow_mut().insert(key.clone(), Rc::clone(&lookup));
+        let (_lookup, sent) = (lookup.exclusive().await, vfs.attr_version());
+        let dentry = match self.fuse_lookup(key.clone()).await {
             Ok(reply) => self.instantiate(dir, name, &reply, sent).await,
             Err(error) => Err(error),
         };
@@ -165,10 +158,10 @@ impl Thread {
             probe::reached("mount: used a cached dentry");
             return true;
         }
-        let (vfs, Some(inode)) = (&Rc::clone(&self.mount).vfs, &dentry.inode) else { return false };
+        let (vfs, Some(inode)) = (&Rc::clone(&self.machine).vfs, &dentry.inode) else { return false };
         let sent = vfs.attr_version();
         let key = dentry.key();
-        let Ok(EntryReply { found: Some(found), timeout }) = self.fuse_lookup(&key).await else {
+        let Ok(LookupReply::Found(found)) = self.fuse_lookup(key.clone()).await else {
             return false;
         };
         if found.node != inode.node {
@@ -178,8 +171,8 @@ impl Thread {
         }
         // A rename may have moved it meanwhile.
         self.unplaced = (dentry.key() != key).then_some(found.node);
-        dentry.until.set(self.now() + timeout);
-        self.cache_attributes(&vfs.get_inode(&found), &found, sent).await;
+        dentry.until.set(self.now() + found.timeout);
+        self.cache_attributes(&vfs.get_inode(&found), &found.attributes, sent).await;
         true
     }
 
@@ -188,11 +181,15 @@ impl Thread {
         &mut self,
         dir: &Rc<Dentry>,
         name: &Name,
-        reply: &EntryReply,
+        reply: &LookupReply,
         sent: u64,
-    ) -> FsResult<Rc<Dentry>> {
-        let vfs = &Rc::clone(&self.mount).vfs;
-        let inode = reply.found.map(|found| vfs.get_inode(&found));
+    ) -> Result<Rc<Dentry>> {
+        let vfs = &Rc::clone(&self.machine).vfs;
+        let (found, timeout) = match *reply {
+            LookupReply::Found(found) => (Some(found), found.timeout),
+            LookupReply::Absent { timeout } => (None, timeout),
+        };
+        let inode = found.map(|found| vfs.get_inode(&found));
         let dentry = match inode.as_ref().and_then(|inode| inode.dentry.borrow().upgrade()) {
             Some(elsewhere) => self.check_move(&elsewhere, dir, sent).map(|()| elsewhere),
             None => Ok(Rc::new(Dentry {
@@ -207,27 +204,27 @@ impl Thread {
                 .iter()
                 .filter(|inode| inode.is_dir())
                 .for_each(|inode| drop(inode.dentry.replace(Rc::downgrade(dentry))));
-            dentry.until.set(self.now() + reply.timeout);
+            dentry.until.set(self.now() + timeout);
             vfs.link(dentry, dir, name);
         }
-        if let (Some(inode), Some(found)) = (&inode, &reply.found) {
-            self.cache_attributes(inode, found, sent).await;
+        if let (Some(inode), Some(found)) = (&inode, &found) {
+            self.cache_attributes(inode, &found.attributes, sent).await;
         }
         dentry
     }
 
-    fn check_move(&mut self, moved: &Rc<Dentry>, to: &Rc<Dentry>, sent: u64) -> FsResult<()> {
+    fn check_move(&mut self, moved: &Rc<Dentry>, to: &Rc<Dentry>, sent: u64) -> Result<()> {
         let from = moved.parent().expect("no lookup finds the root");
         if to.is_within(moved) {
             self.relies_on_but_for(to.has_moved_since(sent).then_some(Gap::Move), Sighting::Eloop);
-            return Err(FsError::Invalid);
+            return Err(Errno::INVAL);
         }
         if Rc::ptr_eq(&from, to) {
             return Ok(());
         }
-        if self.mount.vfs.rename_lock.try_exclusive().is_some() && from.inode().lock.try_shared().is_some() {
+        if self.machine.vfs.rename_lock.is_free() && from.inode().lock.admits_reader() {
             // This reply may be older than the one that put it there.
-            self.mount
+            self.machine
                 .misplaced
                 .borrow_mut()
                 .extend((moved.placed.get() > sent).then_some(moved.inode().node));
@@ -237,19 +234,19 @@ impl Thread {
         probe::reached("mount: could not follow another's move of a directory");
         let node = moved.inode().node;
         self.unplaced = Some(node);
-        let is_contended = self.mount.entries_sent.borrow().get(&node).is_some_and(|threads| {
+        let is_contended = self.machine.entries_sent.borrow().get(&node).is_some_and(|threads| {
             threads.iter().any(|(&other, &at)| other != self.id && at + MAX_PREEMPTION >= self.began)
         });
         self.has_lost_a_move |=
-            is_contended || moved.placed.get() > sent || self.mount.misplaced.borrow().contains(&node);
+            is_contended || moved.placed.get() > sent || self.machine.misplaced.borrow().contains(&node);
         if self.is_retrying {
             self.relies_on_but_for(self.has_lost_a_move.then_some(Gap::Move), Sighting::SecondEstale);
         }
-        Err(FsError::Stale)
+        Err(Errno::STALE)
     }
 
-    pub(super) async fn set_attr(&mut self, inode: &Inode, set: SetAttr) -> FsResult<()> {
-        let (vfs, _lock) = (&Rc::clone(&self.mount).vfs, self.lock(&inode.lock).await);
+    pub(super) async fn set_attr(&mut self, inode: &Inode, set: SetAttr) -> Result<()> {
+        let (vfs, _lock) = (&Rc::clone(&self.machine).vfs, inode.lock.exclusive().await);
         inode.attributes.borrow_mut().is_size_unstable = set.size.is_some();
         let sent = vfs.attr_version();
         let reply = self.fuse_setattr(inode.node, set).await;
@@ -270,58 +267,59 @@ impl Thread {
         reply.map(drop)
     }
 
-    pub(super) async fn mkdir(&mut self, path: &Path) -> FsResult<()> {
+    pub(super) async fn mkdir(&mut self, path: &Path) -> Result<()> {
         let dir = self.walk(path).await?;
-        let _lock = self.lock(&dir.inode().lock).await;
+        let _lock = dir.inode().lock.exclusive().await;
         if self.lookup(&dir, &path.name, Lookup::Target).await?.inode.is_some() {
-            return Err(FsError::Exists);
+            return Err(Errno::EXIST);
         }
-        let reply = self.fuse_mkdir(dir.child_key(&path.name)).await?;
-        self.mount.vfs.entries_changed(dir.inode());
+        let reply = LookupReply::Found(self.fuse_mkdir(dir.child_key(&path.name)).await?);
+        self.machine.vfs.entries_changed(dir.inode());
         self.instantiate(&dir, &path.name, &reply, u64::MAX).await.map(drop)
     }
 
     /// `unlink` or `rmdir`.
-    pub(super) async fn remove(&mut self, path: &Path) -> FsResult<()> {
+    pub(super) async fn remove(&mut self, path: &Path) -> Result<()> {
         let dir = self.walk(path).await?;
-        let _lock = self.lock(&dir.inode().lock).await;
+        let _lock = dir.inode().lock.exclusive().await;
         let victim = self.find(&dir, &path.name, Lookup::Locked).await?;
-        let _victim_lock = self.lock(&victim.inode().lock).await;
-        self.fuse_remove(&dir.child_key(&path.name), victim.inode().is_dir()).await?;
-        self.mount.vfs.entries_changed(dir.inode());
+        let _victim_lock = victim.inode().lock.exclusive().await;
+        self.fuse_remove(dir.child_key(&path.name), victim.inode().is_dir()).await?;
+        self.machine.vfs.entries_changed(dir.inode());
         self.removed(&victim);
         Ok(())
     }
 
     fn removed(&self, victim: &Rc<Dentry>) {
         let Some(inode) = &victim.inode else { return };
-        self.mount.vfs.modify(inode, |cached| cached.is_modified = true);
+        self.machine.vfs.modify(inode, |cached| cached.is_modified = true);
         inode.is_dead.set(inode.is_dir());
-        self.mount.vfs.unlink(victim);
+        self.machine.vfs.unlink(victim);
     }
 
-    pub(super) async fn rename_path(&mut self, from: &Path, to: &Path) -> FsResult<()> {
+    pub(super) async fn rename_path(&mut self, from: &Path, to: &Path) -> Result<()> {
         let (vfs, old_dir, new_dir) =
-            (&Rc::clone(&self.mount).vfs, self.walk(from).await?, self.walk(to).await?);
+            (&Rc::clone(&self.machine).vfs, self.walk(from).await?, self.walk(to).await?);
         let mut locks = Vec::new();
         if Rc::ptr_eq(&old_dir, &new_dir) {
-            locks.push(self.lock(&old_dir.inode().lock).await);
+            locks.push(old_dir.inode().lock.exclusive().await);
         } else {
-            locks.push(self.lock(&vfs.rename_lock).await);
-            let lock_both =
-                || Some([old_dir.inode().lock.try_exclusive()?, new_dir.inode().lock.try_exclusive()?]);
-            locks.extend(self.wait_for(lock_both).await);
+            locks.push(vfs.rename_lock.exclusive().await);
+            let [first, second] =
+                if old_dir.is_within(&new_dir) { [&new_dir, &old_dir] } else { [&old_dir, &new_dir] };
+            locks.push(first.inode().lock.exclusive().await);
+            locks.push(second.inode().lock.exclusive().await);
         }
         let source = self.find(&old_dir, &from.name, Lookup::Locked).await?;
         let target = self.lookup(&new_dir, &to.name, Lookup::Target).await?;
         if new_dir.is_within(&source) || old_dir.is_within(&target) {
-            return Err(FsError::Invalid);
+            return Err(Errno::INVAL);
         }
         if target.inode.as_ref().is_some_and(|inode| Rc::ptr_eq(inode, source.inode())) {
             return Ok(());
         }
         if let Some(replaced) = &target.inode {
-            locks.push(self.lock(&replaced.lock).await);
+            locks.push(replaced.lock.exclusive().await);
         }
         if source.inode().is_dir() && !Rc::ptr_eq(&old_dir, &new_dir) {
             self.check_permission(source.inode()).await?;

@@ -5,15 +5,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{FsError, SetAttr, SetTime};
+use deputy_client::{Call, CallId, Caller, Done, SetAttr, SetTime};
 use deputy_proto::{Name, OpenMode, Timestamp};
+use deputy_serve::{ClientCore, Errno, Result};
 use fastrand::Rng;
 
 use super::files::File;
+use super::machine::Mount;
 use super::paths::Path;
+use super::scheduler::Side;
 use super::thread::Thread;
 use super::vfs::Dentry;
-use crate::process::FsResult;
 use crate::time::{any_span, millis};
 
 const DIRS: [&str; 3] = ["d", "e", "c"];
@@ -102,23 +104,28 @@ struct Program {
     files: Vec<File>,
 }
 
-/// Makes up to `budget` system calls, resting for up to `rest` between bursts.
-pub(crate) async fn run_program(
-    mut thread: Thread,
-    mix: Mix,
-    budget: u32,
-    rest: Duration,
-    stop: Rc<Cell<bool>>,
-) {
+impl Mount {
+    /// It makes up to `budget` system calls, resting for up to `rest` between bursts.
+    pub(crate) fn start_program(&self, mix: Mix, budget: u32, rest: Duration, stop: Rc<Cell<bool>>) {
+        let machine = Rc::clone(&self.0);
+        machine.programs.update(|count| count + 1);
+        self.0.scheduler.spawn(Side::Kernel, async move {
+            run_program(Thread::new(Rc::clone(&machine)), mix, budget, rest, stop).await;
+            machine.programs.update(|count| count - 1);
+        });
+    }
+}
+
+async fn run_program(mut thread: Thread, mix: Mix, budget: u32, rest: Duration, stop: Rc<Cell<bool>>) {
     thread.late_reply_odds = mix.late_reply_odds;
     let change_odds = [2, 4, 16, 64][thread.rng.usize(..4)];
-    let mut program = Program { cwd: Rc::clone(&thread.mount.vfs.root), thread, mix, files: Vec::new() };
+    let mut program = Program { cwd: Rc::clone(&thread.machine.vfs.root), thread, mix, files: Vec::new() };
     for _ in (0..budget).take_while(|_| !stop.get()) {
         let rng = &mut program.thread.rng;
         let most = if rng.u8(..32) == 0 { rest } else { millis(30) };
         let steps = if rng.u8(..change_odds) == 0 { mix.changes } else { &LOOKS };
         let (pause, step) = (any_span(rng, most), steps[rng.usize(..steps.len())]);
-        program.thread.fs.sleep_in_kernel(pause).await;
+        program.thread.machine.scheduler.sleep(pause).await;
         program.system_call(step).await;
         if matches!(step, Open | Create) && program.files.len() > program.thread.rng.usize(..4)
             || program.files.len() > 4
@@ -138,29 +145,40 @@ impl Program {
             _ => &FILES[..self.mix.files],
         };
         let paths = [self.any_path(names), self.any_path(names)];
-        let Thread { mount, id, since, is_retrying, .. } = &mut self.thread;
-        let now = mount.time.get().1;
-        (*since, *is_retrying) = (now.but_for(mount.changing.borrow().values().copied()), false);
-        mount.changing.borrow_mut().extend((!LOOKS.contains(&step)).then_some((*id, now)));
+        let Thread { machine, id, since, is_retrying, .. } = &mut self.thread;
+        let now = machine.since.get();
+        (*since, *is_retrying) = (now.but_for(machine.changing.borrow().values().copied()), false);
+        machine.changing.borrow_mut().extend((!LOOKS.contains(&step)).then_some((*id, now)));
         self.thread.trace(|| {
             format!("{step:?} {:?}", paths.each_ref().map(|it| (it.start.inode().node, &it.dirs, &it.name)))
         });
 
         (self.thread.began, self.thread.has_lost_a_move) = (self.thread.now(), false);
         let mut result = self.attempt(step, &paths).await;
-        if result == Err(FsError::Stale) {
+        if result == Err(Errno::STALE) {
             self.thread.is_retrying = true;
             result = self.attempt(step, &paths).await;
         }
-        self.thread.mount.changing.borrow_mut().remove(&self.thread.id);
+        self.thread.machine.changing.borrow_mut().remove(&self.thread.id);
         self.thread.trace(|| format!("{step:?} = {result:?}"));
-        if result == Err(FsError::Lost) {
-            self.thread.fs.sleep(Duration::ZERO).await;
-            let _ = self.thread.fs.accept_loss().await;
+        if result == Err(Errno::IO) {
+            self.accept_loss();
         }
     }
 
-    async fn attempt(&mut self, step: Step, [path, other]: &[Path; 2]) -> FsResult<()> {
+    /// `deputy loss --accept`
+    fn accept_loss(&self) {
+        self.thread.machine.spawn_daemon(async |machine| {
+            let call = |call| {
+                machine.server.host().call(CallId(machine.next_number().into()), Caller::default(), call)
+            };
+            if let Ok(Done::Losses(losses)) = call(Call::ShowLoss).await {
+                let _ = call(Call::AcceptLoss { seen: losses.latest }).await;
+            }
+        });
+    }
+
+    async fn attempt(&mut self, step: Step, [path, other]: &[Path; 2]) -> Result<()> {
         let thread = &mut self.thread;
         let open = self.files.iter().filter(|file| match step {
             Read => file.mode != OpenMode::WRITE,
@@ -194,7 +212,7 @@ impl Program {
             }
             (Reclaim, _) => {
                 if thread.rng.u8(..8) == 0 {
-                    thread.mount.vfs.reclaim(&mut thread.rng);
+                    thread.machine.vfs.reclaim(&mut thread.rng);
                 }
                 return Ok(());
             }
@@ -209,14 +227,14 @@ impl Program {
         thread.set_attr(dentry.inode(), set).await
     }
 
-    async fn open(&mut self, path: &Path, mode: OpenMode) -> FsResult<()> {
+    async fn open(&mut self, path: &Path, mode: OpenMode) -> Result<()> {
         self.files.push(self.thread.open(path, mode).await?);
         Ok(())
     }
 
     fn any_path(&mut self, last: &[&str]) -> Path {
         let rng = &mut self.thread.rng;
-        let start = Rc::clone(if rng.u8(..4) == 0 { &self.cwd } else { &self.thread.mount.vfs.root });
+        let start = Rc::clone(if rng.u8(..4) == 0 { &self.cwd } else { &self.thread.machine.vfs.root });
         let depth = rng.usize(..=self.mix.depth).min(rng.usize(..=self.mix.depth + 1));
         let mut pick =
             |names: &[&str]| Name::new(names[rng.usize(..names.len())].as_bytes()).expect("it is short");

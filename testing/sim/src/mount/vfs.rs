@@ -1,13 +1,14 @@
 //! The model kernel's inodes and dentries. An `Rc` stands for one of its references.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_kernel_cache::{self as cache, NodeId};
 use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
+use deputy_serve::{AttrReply, EntryReply};
 use fastrand::Rng;
 
 use super::lock::Lock;
@@ -21,7 +22,7 @@ pub(super) struct Vfs {
     dentries: RefCell<BTreeMap<cache::Dentry, Rc<Dentry>>>,
     inodes: RefCell<BTreeMap<NodeId, Weak<Inode>>>,
     /// Names that a thread is looking up for the first time. Others wait for its result.
-    pub in_lookup: RefCell<BTreeSet<cache::Dentry>>,
+    pub in_lookup: RefCell<BTreeMap<cache::Dentry, Rc<Lock>>>,
     /// Held by a rename between directories.
     pub rename_lock: Lock,
     /// Counts the changes to any inode's attributes. Each request notes it as it is sent.
@@ -74,15 +75,6 @@ pub(super) struct Dentry {
     pub placed: Cell<u64>,
 }
 
-/// The attributes in a reply.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct AttrReply {
-    pub node: NodeId,
-    pub ino: Ino,
-    pub attr: Attr,
-    pub timeout: Duration,
-}
-
 /// What the kernel made of an [`AttrReply`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Update {
@@ -108,7 +100,7 @@ impl Drop for Inode {
 }
 
 impl Inode {
-    fn new(reply: &AttrReply, forgets: &Forgets) -> Inode {
+    fn new(node: NodeId, reply: &AttrReply, forgets: &Forgets) -> Inode {
         let attributes = Attributes {
             attr: reply.attr,
             until: Instant::default(),
@@ -120,7 +112,7 @@ impl Inode {
             gap: None,
         };
         let (lock, page, page_lock, is_dead, writes, dentry, lookups) = Default::default();
-        let (node, ino, attributes, forgets) = (reply.node, reply.ino, attributes.into(), Rc::clone(forgets));
+        let (ino, attributes, forgets) = (reply.ino, attributes.into(), Rc::clone(forgets));
         Inode { node, ino, lock, attributes, page, page_lock, is_dead, writes, dentry, lookups, forgets }
     }
 
@@ -193,7 +185,7 @@ impl Vfs {
             ctime: time,
         };
         let root =
-            Rc::new(Inode::new(&AttrReply { node, ino: Ino::ROOT, attr, timeout: Duration::ZERO }, &forgets));
+            Rc::new(Inode::new(node, &AttrReply { ino: Ino::ROOT, attr, timeout: Duration::ZERO }, &forgets));
         let inodes = RefCell::new(BTreeMap::from([(node, Rc::downgrade(&root))]));
         let root = Rc::new(Dentry {
             place: None.into(),
@@ -219,9 +211,11 @@ impl Vfs {
     }
 
     /// Takes the reference that an entry gives.
-    pub(super) fn get_inode(&self, reply: &AttrReply) -> Rc<Inode> {
-        let inode = self.inode(reply.node).unwrap_or_else(|| Rc::new(Inode::new(reply, &self.forgets)));
-        self.inodes.borrow_mut().insert(reply.node, Rc::downgrade(&inode));
+    pub(super) fn get_inode(&self, entry: &EntryReply) -> Rc<Inode> {
+        let inode = self
+            .inode(entry.node)
+            .unwrap_or_else(|| Rc::new(Inode::new(entry.node, &entry.attributes, &self.forgets)));
+        self.inodes.borrow_mut().insert(entry.node, Rc::downgrade(&inode));
         inode.lookups.set(inode.lookups.get() + 1);
         inode
     }

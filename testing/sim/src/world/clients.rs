@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Client, Config, Counters, Created, Done, Now, Piece};
+use deputy_client::{Call, CallId, Caller, Client, Config, Counters, Created, Done, Handle, Now, Piece};
 use deputy_proto::{Ino, MAX_REQUEST_BYTES, Reply, ServerId, ShardId, decode, encode, probe};
 
 use super::{ClientEvent, Event, World, trace};
 use crate::cue::Cue;
-use crate::mount::Mount;
+use crate::mount::{Mount, Notice};
 use crate::network::{ClientId, Packet};
 use crate::oracle::broken;
 use crate::process::{Fs, FsResult, Process, Signal, Syscall};
@@ -21,21 +21,32 @@ pub(super) struct Machine {
     pub clock: Clock,
     /// `None` once ended.
     processes: Vec<Option<Process>>,
-    /// The process behind each call in progress.
-    callers: BTreeMap<CallId, usize>,
+    /// Who is behind each call in progress.
+    callers: BTreeMap<CallId, Waiter>,
     /// When the earliest timer on the agenda is due.
     alarm: Option<Time>,
     /// What a front cache has been told of, and so may come to forget.
     pub known: Option<Vec<Ino>>,
     /// The kernel in front of it, if its programs use one.
-    pub mount: Option<Rc<Mount>>,
+    pub mount: Option<Mount>,
     /// The replies that it fails to act on.
     pub deafness: Option<fn(&Reply) -> bool>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Waiter {
+    Process(usize),
+    /// With the mount's own number for the call.
+    Daemon(CallId),
+}
+
 impl Machine {
+    pub(super) fn call_of(&self, waiter: Waiter) -> Option<CallId> {
+        self.callers.iter().find(|&(_, &other)| other == waiter).map(|(&id, _)| id)
+    }
+
     pub(super) fn is_idle(&self) -> bool {
-        self.processes.iter().all(Option::is_none)
+        self.processes.iter().all(Option::is_none) && self.mount.as_ref().is_none_or(Mount::is_idle)
     }
 }
 
@@ -160,11 +171,8 @@ impl World {
             ClientEvent::Timer if machine.alarm.take_if(|alarm| *alarm <= now).is_some() => {
                 self.drive(client, |core, now| core.on_timer(now));
             }
-            ClientEvent::Resume { process } => {
-                self.set_mount_time(client);
-                self.resume_process(client, process);
-                self.obey_mount(client);
-            }
+            ClientEvent::Resume { process } => self.resume_process(client, process),
+            ClientEvent::Poll(task) => self.poll_mount(client, task),
             ClientEvent::Interrupt(id, signal) if self.oracle.interrupt(id, signal) => {
                 trace!(self, "{client:?} {id:?} gets {signal:?}");
                 self.drive(client, |core, now| match signal {
@@ -213,27 +221,33 @@ impl World {
         let delay = match process.resume() {
             None => return *slot = None,
             Some(Syscall::Call { call, signal }) => {
-                return self.call(client, index, caller, call, signal);
+                return self.call(client, Waiter::Process(index), caller, call, signal);
             }
             Some(Syscall::Sleep(span)) => span,
-            Some(Syscall::SleepInKernel(span)) => {
-                process.respond(Ok(Done::Unit));
-                return self.agenda.after(span, Event::Kernel(client, index));
-            }
             Some(Syscall::Close(handle)) => {
-                trace!(self, "{client:?} closes {handle:?}");
-                self.oracle.close(self.now(), client, handle);
-                self.drive(client, |core, now| core.close(now, handle));
+                self.close(client, handle);
                 self.soon()
             }
         };
         self.respond(client, index, delay, Ok(Done::Unit));
     }
 
-    fn call(
+    pub(super) fn close(&mut self, client: ClientId, handle: Handle) {
+        trace!(self, "{client:?} closes {handle:?}");
+        self.oracle.close(self.now(), client, handle);
+        self.drive(client, |core, now| core.close(now, handle));
+    }
+
+    pub(super) fn forget(&mut self, client: ClientId, ino: Ino) {
+        trace!(self, "{client:?} forgets {ino}");
+        self.oracle.front(client).forget(ino);
+        self.drive(client, |core, now| core.forget(now, ino));
+    }
+
+    pub(super) fn call(
         &mut self,
         client: ClientId,
-        process: usize,
+        waiter: Waiter,
         caller: Caller,
         call: Call,
         signal: Option<(Duration, Signal)>,
@@ -242,7 +256,7 @@ impl World {
         let id = self.last_call;
         trace!(self, "{client:?} {id:?} {call:?}");
         self.oracle.begin(self.now(), client, id, caller, &call);
-        self.machine(client).callers.insert(id, process);
+        self.machine(client).callers.insert(id, waiter);
         if let Some((patience, signal)) = signal {
             self.agenda.after(patience, Event::Client(client, ClientEvent::Interrupt(id, signal)));
         }
@@ -270,8 +284,13 @@ impl World {
         {
             known.extend((!known.contains(&found.stat.ino)).then_some(found.stat.ino));
         }
-        let (process, delay) = (machine.callers.remove(&id).expect("the oracle knew the call"), self.soon());
-        self.respond(client, process, delay, result);
+        match machine.callers.remove(&id).expect("the oracle knew the call") {
+            Waiter::Process(process) => {
+                let delay = self.soon();
+                self.respond(client, process, delay, result);
+            }
+            Waiter::Daemon(id) => self.drive_mount(client, |mount| mount.answer(id, result)),
+        }
     }
 
     fn respond(&mut self, client: ClientId, process: usize, delay: Duration, result: FsResult<Done>) {
@@ -285,9 +304,7 @@ impl World {
         let index = self.rng.usize(..known.len());
         if !self.oracle.is_in_use(client, known[index]) {
             let ino = known.swap_remove(index);
-            trace!(self, "{client:?} forgets {ino}");
-            self.oracle.front(client).forget(ino);
-            self.drive(client, |core, now| core.forget(now, ino));
+            self.forget(client, ino);
         }
     }
 
@@ -359,9 +376,8 @@ impl World {
             Purge { id, ino } => {
                 trace!(self, "{client:?} purges {ino}");
                 self.oracle.front(client).begin_purge(id, ino);
-                if let Some(mount) = &self.machine(client).mount {
-                    mount.purge(id, ino);
-                    return self.obey_mount(client);
+                if self.machine(client).mount.is_some() {
+                    return self.drive_mount(client, |mount| mount.notify(Notice::Purge(id, ino)));
                 }
                 let is_blocked = self.rng.u32(..100) < self.settings.blocked_purges;
                 let delay = if is_blocked { secs(20) } else { any_span(&mut self.rng, millis(20)) };
@@ -369,7 +385,7 @@ impl World {
             }
             Evicted { .. } => {
                 trace!(self, "{client:?} {event:?}");
-                self.machine(client).mount.iter().for_each(|mount| mount.evicted());
+                self.drive_mount(client, |mount| mount.notify(Notice::Evicted));
             }
             Losses(losses) => self.oracle.note_losses(self.now(), client, losses),
             Refused { server, refusal } => broken!(Fair, "server {server} refused {client:?}: {refusal}"),

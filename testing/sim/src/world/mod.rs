@@ -23,6 +23,7 @@ pub use clients::Task;
 pub use servers::Damage;
 
 use crate::cue::Cue;
+use crate::mount::TaskId;
 use crate::network::{ClientId, Network, Node, Packet, PipeId};
 use crate::oracle::{OpenMiss, Oracle, PATROL, broken};
 use crate::process::Signal;
@@ -40,8 +41,8 @@ const MAX_EVENTS_PER_PATROL: u64 = 1_000_000;
 enum Event {
     Deliver(PipeId),
     Client(ClientId, ClientEvent),
-    /// Resumes a process on a mount. Its kernel runs on while the client is paused.
-    Kernel(ClientId, usize),
+    /// Runs a thread in a mount's kernel, which goes on while the client is paused.
+    Kernel(ClientId, TaskId),
     /// Void if the server has restarted since `life`.
     Replica {
         server: ServerId,
@@ -56,6 +57,7 @@ enum Event {
 enum ClientEvent {
     Timer,
     Resume { process: usize },
+    Poll(TaskId),
     Interrupt(CallId, Signal),
     Uploaded(PackId),
     Purged(PurgeId),
@@ -212,9 +214,7 @@ impl World {
             Event::Deliver(pipe) => self.network.ends(pipe).1,
             Event::Client(client, _) => client.into(),
             Event::Replica { server, .. } => server.into(),
-            Event::Kernel(client, process) => {
-                return self.on_client_event(client, ClientEvent::Resume { process });
-            }
+            Event::Kernel(client, task) => return self.poll_mount(client, task),
             Event::Patrol => return self.patrol(),
             Event::Collect => return self.collect_somewhere(),
         };

@@ -1,12 +1,11 @@
 //! Clients with a kernel in front of them.
 
-use std::rc::Rc;
-
 use deputy_client::Config;
-use deputy_kernel_cache::{KERNEL_TTL, Tid};
+use deputy_kernel_cache::KERNEL_TTL;
 
-use super::{ClientEvent, World, trace};
-use crate::mount::{Mount, Output, Thread, serve_job};
+use super::clients::Waiter;
+use super::{ClientEvent, Event, World, trace};
+use crate::mount::{Mount, Output, Side, TaskId};
 use crate::network::ClientId;
 
 impl World {
@@ -15,41 +14,45 @@ impl World {
             adjust(config);
             config.kernel_ttl = Some(KERNEL_TTL);
         });
+        let (rng, is_traced) = (self.rng.fork(), self.is_traced);
         let machine = self.machine(client);
-        (machine.known, machine.mount) = (None, Some(Rc::new(Mount::new())));
+        (machine.known, machine.mount) = (None, Some(Mount::new(machine.clock, rng, is_traced)));
         client
     }
 
-    pub(crate) fn spawn_thread(&mut self, client: ClientId, program: impl AsyncFnOnce(Thread) + 'static) {
-        let mount = self.machine(client).mount.clone().expect("it is a mount");
-        let (id, rng, is_traced) = (Tid(self.rng.u32(1..)), self.rng.fork(), self.is_traced);
-        self.spawn(client, async move |fs| program(Thread::new(mount, fs, id, rng, is_traced)).await);
+    /// Gives a mount one input, and does what it asks in return.
+    pub(crate) fn drive_mount(&mut self, client: ClientId, input: impl FnOnce(&Mount)) {
+        let Some(mount) = self.clients[client.0].as_ref().and_then(|it| it.mount.as_ref()) else { return };
+        input(mount);
+        let (due, outputs) = (mount.take_due(), mount.take_outputs());
+        for (task, delay) in due {
+            let event = match task.side {
+                Side::Daemon => Event::Client(client, ClientEvent::Poll(task)),
+                Side::Kernel => Event::Kernel(client, task),
+            };
+            self.agenda.after(delay, event);
+        }
+        outputs.into_iter().for_each(|output| self.obey_mount(client, output));
     }
 
-    pub(super) fn set_mount_time(&mut self, client: ClientId) {
+    pub(super) fn poll_mount(&mut self, client: ClientId, task: TaskId) {
         let (now, since) = (self.now(), self.oracle.since_now());
-        let machine = self.machine(client);
-        machine.mount.iter().for_each(|mount| mount.set_time(machine.clock.instant(now), since));
+        self.drive_mount(client, |mount| mount.poll(now, since, task));
     }
 
-    pub(super) fn obey_mount(&mut self, client: ClientId) {
-        let Some(mount) = &self.machine(client).mount else { return };
-        for output in mount.take_outputs() {
-            match output {
-                Output::Start(job) => {
-                    self.spawn_thread(client, async move |thread| serve_job(thread, job).await)
+    fn obey_mount(&mut self, client: ClientId, output: Output) {
+        match output {
+            Output::Call(id, caller, call) => self.call(client, Waiter::Daemon(id), caller, call, None),
+            Output::Signal(id, signal) => {
+                if let Some(id) = self.machine(client).call_of(Waiter::Daemon(id)) {
+                    self.on_client_event(client, ClientEvent::Interrupt(id, signal));
                 }
-                Output::Purged(id) => self.on_client_event(client, ClientEvent::Purged(id)),
-                Output::Forget(ino) => {
-                    trace!(self, "{client:?} forgets {ino}");
-                    self.oracle.front(client).forget(ino);
-                    self.drive(client, |core, now| core.forget(now, ino));
-                }
-                Output::Judge(since, sighting, gap) => {
-                    self.oracle.judge_sighting(client, since, &sighting, gap)
-                }
-                Output::Trace(line) => trace!(self, "{client:?} {line}"),
             }
+            Output::Close(handle) => self.close(client, handle),
+            Output::Purged(id) => self.on_client_event(client, ClientEvent::Purged(id)),
+            Output::Forget(ino) => self.forget(client, ino),
+            Output::Judge(since, sighting, gap) => self.oracle.judge_sighting(client, since, &sighting, gap),
+            Output::Trace(line) => trace!(self, "{client:?} {line}"),
         }
     }
 }
