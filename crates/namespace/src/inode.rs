@@ -35,6 +35,8 @@ pub struct Access {
     pub writer: SessionId,
     /// Whether anyone has learnt of the inode other than by making it.
     pub is_known: bool,
+    /// Whether it has ever had a name in a directory of another shard.
+    pub is_remote: bool,
 }
 
 impl Access {

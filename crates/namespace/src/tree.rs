@@ -198,7 +198,7 @@ impl Namespace {
         require(link.len() <= MAX_LINK_BYTES, InvalidChange::OutOfRange(target.ino))?;
         require(self.get(target.ino).is_none(), InvalidChange::Duplicate(target.ino))?;
 
-        let access = Access { writer: pack.session, is_known: false };
+        let access = Access { writer: pack.session, ..Access::default() };
         let mut inode = Inode::new(Attr::new(target.kind, settings), access, place.dir, link);
         if target.kind == Kind::File {
             inode.edit(edits, pack, |_, _| ());
@@ -266,6 +266,13 @@ impl Namespace {
     /// Applies this shard's part of a change that has just passed [`check`](Namespace::check).
     pub fn apply(&mut self, change: &Change, scope: Scope, session: SessionId) {
         scope.effects(change).for_each(|effect| self.apply_effect(&effect, session));
+        if let Some((place, target)) = change.named()
+            && scope != Scope::Local
+            && self.get(place.dir).is_none()
+            && let Some(access) = self.access_mut(target.ino)
+        {
+            access.is_remote = true;
+        }
     }
 
     fn check_effect(&self, effect: &Effect<'_>) -> Result<(), InvalidChange> {
@@ -303,10 +310,8 @@ impl Namespace {
     fn apply_effect(&mut self, effect: &Effect<'_>, session: SessionId) {
         if let Effect::Relocated { dir, home, parent, attr } = *effect {
             if home == self.shard {
-                self.insert(
-                    dir,
-                    Inode::new(*attr, Access { writer: session, is_known: true }, parent, &Bytes::new()),
-                );
+                let access = Access { writer: session, is_known: true, is_remote: true };
+                self.insert(dir, Inode::new(*attr, access, parent, &Bytes::new()));
             } else if dir.origin() == self.shard {
                 self.remove(dir);
                 self.set_forward(dir, Some(home));

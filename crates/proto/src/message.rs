@@ -109,7 +109,7 @@ pub enum Progress {
     Answering,
     /// An acknowledgement has to follow a batch whose pack has been on its way to the object store for `age`.
     Uploading { age: Duration, bytes: u32 },
-    /// An inquiry that came `age` ago waits for a sign of life from another `shard`, which has work to save.
+    /// An acknowledgement has to follow work that another `shard` has yet to save. That has been silent for `age` since.
     AwaitingShard { shard: ShardId, age: Duration },
 }
 

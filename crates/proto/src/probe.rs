@@ -12,6 +12,8 @@ pub enum Bug {
     AnswerBeforeSync,
     /// Prefix: a client that reconnects swaps the contents of two unsaved batches.
     ReorderReplay,
+    /// Prefix: a client sends a change without waiting for those on other shards that it must follow.
+    OvertakeOtherShard,
     /// Fresh: a shard answers a reader without recalling the writer.
     SkipRecall,
     /// Fresh: a client shows cached times for a directory that others are changing.
@@ -106,6 +108,7 @@ impl Bug {
     pub const ALL: &[Bug] = &[
         Bug::AnswerBeforeSync,
         Bug::ReorderReplay,
+        Bug::OvertakeOtherShard,
         Bug::SkipRecall,
         Bug::StaleDirTimes,
         Bug::IgnoreOpenModes,

@@ -166,6 +166,16 @@ pub enum Change {
 }
 
 impl Change {
+    /// The inode that gets a name, if any, and that name.
+    pub fn named(&self) -> Option<(&Place, Target)> {
+        match self {
+            Change::Link { place, target, .. } | Change::Rename { to: place, target, .. } => {
+                Some((place, *target))
+            }
+            _ => None,
+        }
+    }
+
     /// The inode that loses a name, if any.
     pub fn unlinked(&self) -> Option<Ino> {
         match self {

@@ -70,6 +70,8 @@ pub struct Grant {
     /// How other sessions have it open, according to their pins. While this right lasts, they can add no mode that
     /// conflicts with one that the right allows.
     pub open_elsewhere: OpenMode,
+    /// Whether it may have a name in a directory of another shard.
+    pub is_remote: bool,
 }
 
 /// What an inode holds besides its attributes.

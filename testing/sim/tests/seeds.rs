@@ -43,6 +43,11 @@ fn a_reordered_replay_is_caught() {
 }
 
 #[test]
+fn a_change_that_overtakes_another_shards_is_caught() {
+    assert_caught(Bug::OvertakeOtherShard, Promise::Prefix);
+}
+
+#[test]
 fn a_skipped_recall_is_caught() {
     assert_caught(Bug::SkipRecall, Promise::Fresh);
 }

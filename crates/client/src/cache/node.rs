@@ -11,7 +11,7 @@ use deputy_proto::{
 use super::contents::Contents;
 use super::dir::{Dir, NameRight};
 use crate::api::{Allocation, FsError, Piece, SetAttr, SetTime};
-use crate::stream::{Modification, OpenBatch, Slot};
+use crate::stream::{Modification, OpenBatch, Slot, Within};
 
 /// What a name points to. `None` if there is no such name.
 pub(crate) type Dentry = Option<Target>;
@@ -24,6 +24,8 @@ pub(crate) struct Node {
     pub(super) whole: Option<Mode>,
     /// Moving an inode takes a right on it, so this cannot go stale.
     pub(super) parent: Option<Ino>,
+    /// Whether it may have a name in a directory of another shard.
+    pub(super) is_remote: bool,
     pub(super) version: u64,
     pub(super) open_elsewhere: OpenMode,
 
@@ -58,6 +60,7 @@ impl Node {
             home,
             whole: None,
             parent: None,
+            is_remote: false,
             version,
             open_elsewhere: OpenMode::READ,
             used_at: now,
@@ -100,6 +103,20 @@ impl Node {
     /// A directory's parent. For a file, where it was last found or created, if that is known.
     pub(crate) fn parent(&self) -> Option<Ino> {
         self.parent
+    }
+
+    /// Where a modification of it counts as being made. `None` if it has no name left.
+    pub(crate) fn within(&self) -> Option<Within> {
+        let only_parent = self.parent.filter(|_| self.is_dir() || self.attr.nlink == 1);
+        (self.attr.nlink > 0).then_some(only_parent.map_or(Within::Unknown, Within::Dir))
+    }
+
+    pub(crate) fn is_remote(&self) -> bool {
+        self.is_remote
+    }
+
+    pub(crate) fn mark_remote(&mut self) {
+        self.is_remote = true;
     }
 
     pub(crate) fn version(&self) -> u64 {

@@ -13,7 +13,7 @@ impl Cache {
     /// Takes in a grant from `shard`, which had saved this client's batches up to `saved`. It must not have crossed
     /// a release. Returns whether the inode is newly held whole for writing.
     pub(crate) fn install(&mut self, rt: &mut Runtime, shard: ShardId, saved: Seq, grant: Grant) -> bool {
-        let Grant { ino, mode, span, attr, body, open_elsewhere } = grant;
+        let Grant { ino, mode, span, attr, body, open_elsewhere, is_remote } = grant;
         let (now, version) = (rt.now(), self.next_version());
         match &span {
             Span::Names(range) if self.contains(ino) => rt.waiters_mut().wake_names(ino, range),
@@ -34,6 +34,7 @@ impl Cache {
             return false;
         }
         node.open_elsewhere = open_elsewhere;
+        node.is_remote |= is_remote;
         self.weight_at_most += 1 + entries.as_ref().map_or(0, |entries| entries.len());
         if attr.nlink == 0 {
             self.orphans.insert(ino);
@@ -142,6 +143,6 @@ impl Cache {
     /// The directory's rights now come from `home`, where batch `seq` has committed its relocation.
     pub(crate) fn relocate(&mut self, dir: Ino, home: ShardId, seq: Seq) {
         let node = self.node_mut(dir);
-        (node.home, node.created_in, node.last_batch) = (home, Seq(0), seq);
+        (node.home, node.is_remote, node.created_in, node.last_batch) = (home, true, Seq(0), seq);
     }
 }

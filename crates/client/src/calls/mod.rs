@@ -187,7 +187,7 @@ mod tests {
         let (mut calls, mut rt) = (Calls::default(), Runtime::default());
         let mut call = calls.begin(ID, Caller::default(), Call::Unlink { place: place(DIR, "a") }, ms(0));
         prepare(&mut call.state);
-        calls.sleep(&mut rt, Box::new(call), Wait::Upload);
+        calls.sleep(&mut rt, Box::new(call), Wait::Ready);
         (calls, rt)
     }
 

@@ -33,8 +33,8 @@ pub(crate) struct CallState {
     waited: Duration,
     /// The batch that must be saved before it sends its query.
     barrier: Option<(ShardId, Seq)>,
-    /// The same for a lock that may replace one for writing, in each stream.
-    work_under_lock: Option<Vec<(ShardId, Seq)>>,
+    /// The same in each stream, for a call that has to follow earlier work.
+    earlier_work: Option<Vec<(ShardId, Seq)>>,
     retries: Retries,
 }
 
@@ -69,7 +69,7 @@ impl CallState {
             answers: Vec::new(),
             waited: Duration::ZERO,
             barrier: None,
-            work_under_lock: None,
+            earlier_work: None,
             retries: Retries::default(),
         }
     }
@@ -156,11 +156,8 @@ impl CallState {
     }
 
     /// The batches that `find` gave the first time, for the same reason.
-    pub(crate) fn work_under_lock(
-        &mut self,
-        find: impl FnOnce() -> Vec<(ShardId, Seq)>,
-    ) -> &[(ShardId, Seq)] {
-        self.work_under_lock.get_or_insert_with(find)
+    pub(crate) fn earlier_work(&mut self, find: impl FnOnce() -> Vec<(ShardId, Seq)>) -> &[(ShardId, Seq)] {
+        self.earlier_work.get_or_insert_with(find)
     }
 
     /// For how long it keeps its rights on `ino`, if they are recalled at `now` while it waits for another.
@@ -196,7 +193,7 @@ impl CallState {
 
     pub(super) fn on_session_end(&mut self, shard: ShardId, saved: Seq) {
         self.barrier.take_if(|(of, _)| *of == shard);
-        self.work_under_lock.iter_mut().for_each(|batches| batches.retain(|&(of, _)| of != shard));
+        self.earlier_work.iter_mut().for_each(|batches| batches.retain(|&(of, _)| of != shard));
         self.answers.clear();
         self.stage.on_session_end(shard, saved);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Answer, Ino, Reply, Seq, ServerId, ShardId};
+use deputy_proto::{Answer, Ino, Progress, Reply, Seq, ServerId, ShardId};
 use rustc_hash::FxHashSet;
 
 use super::Client;
@@ -31,7 +31,7 @@ impl Client {
             }
             Inbound::Inquiry(inquiry) => self.recalls.add_inquiry(&mut self.base.rt, shard, inquiry),
             Inbound::Overtaken(older_than) => {
-                for awaited in self.base.sessions.shards().filter(|&it| self.recalls.may_await(shard, it)) {
+                for awaited in self.recalls.awaited_streams(shard, &self.base.sessions) {
                     self.base.sessions[awaited].repeat_uploads(&mut self.base.rt, older_than);
                 }
             }
@@ -48,6 +48,11 @@ impl Client {
     pub(super) fn poll_session(&mut self, shard: ShardId) {
         let mut wb = self.base.writeback();
         let progress = self.recalls.progress(shard, wb.sessions, wb.rt.now());
+        if let Progress::Uploading { .. } = progress {
+            for awaited in self.recalls.awaited_streams(shard, wb.sessions) {
+                wb.sessions[awaited].expedite_uploads(wb.rt);
+            }
+        }
         if wb.sessions.poll(wb.rt, shard, progress) {
             wb.flush(shard);
         }

@@ -67,7 +67,10 @@ fn operate(at: &mut Attempt<'_>, call: &Call) -> OpResult<Done> {
         Call::Fsync { handle } => done::<op::Fsync>(sync::sync(at, Some(handle))),
         Call::SyncAll => done::<op::SyncAll>(sync::sync(at, None)),
         Call::ShowLoss => done::<op::ShowLoss>(Ok(at.losses.get().clone())),
-        Call::AcceptLoss { seen } => done::<op::AcceptLoss>(Ok(at.losses.accept(seen)?)),
+        Call::AcceptLoss { seen } => {
+            at.wb.sessions.ensure_none_doomed()?;
+            done::<op::AcceptLoss>(Ok(at.losses.accept(seen)?))
+        }
 
         Call::Lock { handle, lock, wait } => {
             done::<op::Lock>(locks::lock(at.call, &mut at.wb, handle, lock, wait))

@@ -22,6 +22,10 @@ fn ensure_writable(at: &mut Attempt<'_>, ino: Ino, grows: impl FnOnce(u64) -> bo
         at.wb.ensure_space(home)?;
     }
     at.wb.ensure_credit(home)?;
+    at.wb.ensure_follows(home, at.wb.before_modifying(ino)).inspect_err(|_| {
+        // What it must follow depends on what is known of its directory.
+        at.wb.cache[ino].parent().into_iter().for_each(|dir| at.call.also_wake_on(Wait::Inode(dir)));
+    })?;
     Ok(size)
 }
 

@@ -86,7 +86,7 @@ fn ask_shard(
     if !test {
         // A read lock may replace a write lock, and so let others in on what was written under that.
         if let (Mode::Read, Some(work_before)) = (lock.mode, wb.handles.work_before_locks(ino)) {
-            let written = call.work_under_lock(|| wb.flush_work_since(work_before));
+            let written = call.earlier_work(|| wb.flush_work_since(work_before));
             written.iter().try_for_each(|&(shard, seq)| wb.ensure_saved(shard, seq))?;
         }
         wb.handles.note_lock(ino, lock.owner, work_count);

@@ -61,7 +61,10 @@ pub(super) fn make(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewIn
     if at.ensure_name(place)?.is_some() {
         return Err(FsError::Exists.into());
     }
-    if is_dir && is_shared(at, place.dir) {
+    // Relocating would make the call wait for whatever the new entry has to follow.
+    let follows_nothing =
+        |at: &mut Attempt<'_>| at.call.earlier_work(|| at.wb.before_entry_in(place.dir)).is_empty();
+    if is_dir && is_shared(at, place.dir) && follows_nothing(at) {
         mkdir_and_relocate(at, place, perm)
     } else {
         create_inode(at, place, perm, inode)
@@ -119,6 +122,7 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
     }
     at.wb.ensure_credit(shard)?;
     at.wb.sessions.ensure_number(at.wb.rt, shard)?;
+    at.wb.ensure_follows(shard, at.wb.before_entry_in(place.dir))?;
 
     let ino = at.wb.create(at.call.id(), shard, Creation { place, time, kind, settings, link });
     at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
@@ -209,18 +213,11 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, replace: bo
         _ => {}
     }
     let is_dir = target.kind == Kind::Dir;
-    let moves_dir = is_dir && from.dir != to.dir;
-    if moves_dir {
+    if is_dir && from.dir != to.dir {
         ensure_no_cycle(at, target.ino, from.dir, to.dir)?;
     }
     let replaced = existing.map(|old| ensure_removable(at, to.dir, old, is_dir)).transpose()?;
-    let home = at.ensure_whole(target.ino, Mode::Write)?.home();
-    if moves_dir {
-        // If an earlier move on another shard were lost, this one could close a cycle after all.
-        for shard in at.wb.sessions.shards().filter(|&shard| shard != home) {
-            at.wb.ensure_saved(shard, at.wb.stream(shard).last_dir_move())?;
-        }
-    }
+    at.ensure_whole(target.ino, Mode::Write)?;
     let time = change_time(at, from.dir).max(change_time(at, to.dir));
     make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time }, ())
 }
@@ -247,7 +244,8 @@ fn ensure_whole_after_losses(at: &mut Attempt<'_>, first: &Place, second: &Place
     Ok(())
 }
 
-/// Makes sure that `to` is not in or below `moved`, whose parent is `from`.
+/// Makes sure that `to` is not in or below `moved`, whose parent is `from`. That may rest on earlier moves that are
+/// not saved, but this one follows them.
 fn ensure_no_cycle(at: &mut Attempt<'_>, moved: Ino, from: Ino, to: Ino) -> OpResult<()> {
     let mut above = to;
     for _ in 0..MAX_DEPTH {
@@ -280,10 +278,13 @@ fn make_change(at: &mut Attempt<'_>, change: Change, result: impl Into<Done>) ->
         shards.iter().try_for_each(|&shard| at.wb.ensure_space(shard))?;
     }
     shards.iter().try_for_each(|&shard| at.wb.ensure_credit(shard))?;
+    let earlier = at.wb.before_change(&change);
     let &[shard] = &shards[..] else {
+        txn::ensure_earlier_saved(at, &shards, earlier)?;
         txn::ensure_can_begin(at, &shards, &Vec::from_iter(effects(&change).map(|effect| effect.subject())))?;
         return Err(txn::begin(at, change, &shards, Some(result.into())).into());
     };
+    at.wb.ensure_follows(shard, earlier)?;
     let unlinked = change.unlinked();
     at.wb.change(at.call.id(), shard, change);
     if let Some(ino) = unlinked {

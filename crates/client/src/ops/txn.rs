@@ -47,6 +47,24 @@ pub(super) fn relocate(at: &mut Attempt<'_>, dir: Ino, result: Option<Done>) -> 
     Err(begin(at, change, &[home, origin], result).into())
 }
 
+/// Blocks until the `earlier` batches are saved, but for those that a transaction on these `shards` follows anyway.
+/// Its call waits in any case, and it is better for that to wait now, with nothing locked and nothing to lose.
+pub(super) fn ensure_earlier_saved(
+    at: &mut Attempt<'_>,
+    shards: &[ShardId],
+    earlier: Vec<(ShardId, Seq)>,
+) -> OpResult<()> {
+    // Work that is done while it waits is not earlier.
+    let before_call = at.call.earlier_work(|| at.wb.unsaved_work());
+    let mut outcome = Ok(());
+    for (shard, seq) in earlier.into_iter().filter(|(shard, _)| !shards.contains(shard)) {
+        if let Some(&(_, last)) = before_call.iter().find(|&&(of, _)| of == shard) {
+            outcome = outcome.and(at.wb.ensure_saved(shard, seq.min(last)));
+        }
+    }
+    outcome
+}
+
 /// Blocks until a transaction on these `inodes` of these `shards` would lock them only for a moment.
 pub(super) fn ensure_can_begin(at: &mut Attempt<'_>, shards: &[ShardId], inodes: &[Ino]) -> OpResult<()> {
     let retries = at.call.retries();
@@ -57,9 +75,8 @@ pub(super) fn ensure_can_begin(at: &mut Attempt<'_>, shards: &[ShardId], inodes:
     if !at.txns.has_room() {
         return Err(Wait::TxnEnd.into());
     }
-    if shards.iter().filter_map(|&shard| at.wb.stream(shard).oldest_upload()).any(|it| it.began <= flushed_at)
-    {
-        return Err(Wait::Upload.into());
+    if shards.iter().filter_map(|&shard| at.wb.stream(shard).obstacle()).any(|it| it.since() <= flushed_at) {
+        return Err(Wait::Ready.into());
     }
     // A recall that aborted the last try gets its turn first.
     let caused_abort =
@@ -219,6 +236,9 @@ fn finish_change(at: &mut Attempt<'_>, txn: &Txn) {
         wb.cache.apply(wb.rt, change, txn.id().coordinator, seq, None);
     }
     wb.note_moved(change);
+    if let Some(node) = change.named().and_then(|(_, target)| wb.cache.get_mut(target.ino)) {
+        node.mark_remote();
+    }
     if let Change::Link { place, .. } = change {
         at.prefixes.note_created(wb.cache, place, wb.rt.now());
     }

@@ -15,10 +15,10 @@ pub(super) struct OpenInquiry {
 }
 
 impl OpenInquiry {
-    /// What the answer may have to wait for. One about a transaction waits only if the commit is behind that upload.
+    /// What the answer may have to wait for. One about a transaction waits only if the commit is behind that.
     pub(super) fn holdup(&self, sessions: &Sessions, now: Instant) -> Option<Progress> {
         if self.inquiry.txn.is_some() {
-            return sessions[self.shard].stream().oldest_upload().map(|upload| upload.progress(now));
+            return sessions.holdup(self.shard, self.since, now);
         }
         if let Some(upload) = sessions.oldest_upload().filter(|upload| upload.began <= self.since) {
             return Some(upload.progress(now));

@@ -1,6 +1,6 @@
-//! Keeping what is saved within others' reach, while unsaved changes wait for the object store.
+//! Keeping what is saved within others' reach, while unsaved changes wait for the object store or for another shard.
 //!
-//! One new file ties up the right on its whole directory. So once an upload is slow, the client trades that right
+//! One new file ties up the right on its whole directory. So once that wait is long, the client trades that right
 //! for one on the range of all names. The shard then recalls a name at a time, and gets the whole gap between the
 //! nearest two that waiting records use. So the range never has many more pieces than there are such names.
 
@@ -14,18 +14,18 @@ use crate::stream::SLOW_UPLOAD;
 use crate::txn::Txns;
 use crate::writeback::Writeback;
 
-/// Does what it can for a recall that is waiting for an upload. Returns whether it has narrowed the right on a whole
+/// Does what it can for a recall that is waiting for a batch. Returns whether it has narrowed the right on a whole
 /// directory, which voids every recall of that.
 pub(super) fn try_narrowing(wb: &mut Writeback<'_>, txns: &Txns, open: &mut OpenRecall) -> bool {
     let (shard, ino, kind) = (open.shard, open.recall.ino, open.recall.kind);
-    let (Some(node), Some(upload)) = (wb.cache.get_from(shard, ino), wb.stream(shard).oldest_upload()) else {
+    let (Some(node), Some(obstacle)) = (wb.cache.get_from(shard, ino), wb.stream(shard).obstacle()) else {
         return false;
     };
     let (is_dir, is_split) = (node.is_dir(), !node.name_rights().is_empty());
     let is_whole_in_way =
         node.holds(Mode::Write) || node.holds(Mode::Read) && is_split && kind == RecallKind::Revoke;
-    if wb.rt.now() < upload.began + SLOW_UPLOAD {
-        wb.rt.set_timer(upload.began + SLOW_UPLOAD);
+    if wb.rt.now() < obstacle.since() + SLOW_UPLOAD {
+        wb.rt.set_timer(obstacle.since() + SLOW_UPLOAD);
         return false;
     }
     if std::mem::replace(&mut open.has_tried_narrowing, true) || probe::planted(Bug::AnswerBehindStore) {
@@ -65,7 +65,7 @@ pub(super) fn try_narrowing(wb: &mut Writeback<'_>, txns: &Txns, open: &mut Open
     false
 }
 
-/// What the records that are waiting for the object store do to one inode.
+/// What the records that are not ready do to one inode.
 #[derive(Default)]
 struct Uses {
     changes_itself: bool,

@@ -23,7 +23,7 @@ pub(super) struct OpenRecall {
     /// Set once the work that preceded it has been flushed.
     pub(super) flushed: Option<Flushed>,
     /// It is waiting for a batch that is not ready.
-    pub(super) awaits_upload: bool,
+    pub(super) awaits_batch: bool,
     pub(super) has_tried_narrowing: bool,
 }
 
@@ -47,7 +47,7 @@ impl Recalls {
             recall,
             since,
             flushed: None,
-            awaits_upload: false,
+            awaits_batch: false,
             has_tried_narrowing: false,
         });
         true
@@ -74,9 +74,9 @@ impl Recalls {
         let (stream, open) =
             (sessions[shard].stream(), || self.open.iter().filter(|open| open.shard == shard));
         let mut inquiries = self.inquiries.iter().filter(|open| open.shard == shard);
-        if let Some(upload) = stream.oldest_upload().filter(|_| open().any(|open| open.awaits_upload)) {
-            upload.progress(now)
-        } else if let Some(holdup) = inquiries.find_map(|open| open.holdup(sessions, now)) {
+        let of_recall =
+            open().find(|open| open.awaits_batch).and_then(|open| sessions.holdup(shard, open.since, now));
+        if let Some(holdup) = of_recall.or_else(|| inquiries.find_map(|open| open.holdup(sessions, now))) {
             holdup
         } else if open().next().is_some() || stream.has_unsaved_recall_ack() {
             Progress::Answering
@@ -85,13 +85,15 @@ impl Recalls {
         }
     }
 
-    /// Whether what `asker` has asked for may be waiting for uploads in the stream of `shard`.
-    pub(crate) fn may_await(&self, asker: ShardId, shard: ShardId) -> bool {
-        self.inquiries.iter().any(|open| open.shard == asker)
-            || asker == shard && self.open.iter().any(|open| open.shard == asker && open.awaits_upload)
+    /// The streams whose uploads may be holding up what `asker` has asked for.
+    pub(crate) fn awaited_streams(&self, asker: ShardId, sessions: &Sessions) -> Vec<ShardId> {
+        let awaits_batch = self.open.iter().any(|open| open.shard == asker && open.awaits_batch);
+        let may_await_any = self.inquiries.iter().any(|open| open.shard == asker)
+            || awaits_batch && sessions[asker].stream().holds().first().is_some();
+        sessions.shards().filter(|&shard| may_await_any || awaits_batch && shard == asker).collect()
     }
 
-    /// Whether a change to `ino`, or to `name` in it, would further delay a recall that is waiting for an upload.
+    /// Whether a change to `ino`, or to `name` in it, would further delay a recall that is waiting for a batch.
     #[inline]
     pub(crate) fn blocks_change<'a>(
         &self,
@@ -99,7 +101,7 @@ impl Recalls {
         name: Option<&Name>,
         node: impl Fn() -> &'a Node,
     ) -> bool {
-        self.taking(ino).filter(|open| open.awaits_upload).any(|open| match name {
+        self.taking(ino).filter(|open| open.awaits_batch).any(|open| match name {
             Some(name) if node().whole().is_none() => {
                 node().name_rights_in(&open.recall.span).any(|right| right.range().contains(name))
             }

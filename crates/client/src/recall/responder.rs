@@ -67,7 +67,8 @@ impl<'a> Responder<'a> {
             let (shard, ino) = (open.shard, open.recall.ino);
             match self.prepare(&mut open) {
                 Readiness::Blocked => {
-                    self.wb.sessions[shard].renew_soon(self.wb.rt, open.since);
+                    let holdup = self.wb.sessions.holdup(shard, open.since, self.wb.rt.now());
+                    self.report_soon(shard, holdup, open.since);
                     recalls.open.push(open);
                     continue;
                 }
@@ -97,14 +98,19 @@ impl<'a> Responder<'a> {
         if !inquiry.txn.is_some_and(may_overtake)
             && let Some(holdup) = open.holdup(self.wb.sessions, self.wb.rt.now())
         {
-            if let Progress::AwaitingShard { shard, .. } = holdup {
-                self.wb.sessions[shard].renew_soon(self.wb.rt, since);
-            }
-            self.wb.sessions[shard].renew_soon(self.wb.rt, since);
+            self.report_soon(shard, Some(holdup), since);
             return false;
         }
         self.wb.append(shard).hand_back(Record::RecallAck { recall: inquiry.id, is_complete: false });
         true
+    }
+
+    /// Lets `shard` hear of a wait that began `since` then, and asks a shard that is the `holdup` for a sign of life.
+    fn report_soon(&mut self, shard: ShardId, holdup: Option<Progress>, since: Instant) {
+        if let Some(Progress::AwaitingShard { shard, .. }) = holdup {
+            self.wb.sessions[shard].renew_soon(self.wb.rt, since);
+        }
+        self.wb.sessions[shard].renew_soon(self.wb.rt, since);
     }
 
     /// Starts whatever must happen before the acknowledgement, and says whether all of it has.
@@ -126,8 +132,8 @@ impl<'a> Responder<'a> {
             self.wb.rt.set_timer(ready_at);
             return Readiness::Blocked;
         }
-        open.awaits_upload = !self.wb.stream(open.shard).is_ready(self.batch_to_follow(open));
-        if !open.awaits_upload {
+        open.awaits_batch = !self.wb.stream(open.shard).is_ready(self.batch_to_follow(open));
+        if !open.awaits_batch {
             Readiness::Ready
         } else if try_narrowing(&mut self.wb, self.txns, open) {
             Readiness::Void

@@ -15,8 +15,8 @@ pub(crate) enum Wait {
     Saved(ShardId, Seq),
     /// The shard confirms any batch or handback, or restates the credit and the window.
     Confirmation(ShardId),
-    /// Any pack reaches the object store.
-    Upload,
+    /// Any batch comes nearer to being ready: its pack reaches the object store, or a hold on it ends.
+    Ready,
     /// Another call takes the next of the shard's inode numbers.
     NumberTaken(ShardId),
     /// The query is answered, or is void because its link has failed.

@@ -191,8 +191,8 @@ mod tests {
 
     #[test]
     fn a_removed_call_leaves_nothing_behind() {
-        let mut queue = queue(&[(&[Wait::Upload, Wait::TxnEnd], &[place(DIR, "a")])]);
-        queue.wake(Wait::Upload);
+        let mut queue = queue(&[(&[Wait::Ready, Wait::TxnEnd], &[place(DIR, "a")])]);
+        queue.wake(Wait::Ready);
         assert_eq!(take_woken(&mut queue), [0]);
         assert!(queue.calls.is_empty() && queue.by_wait.is_empty() && queue.by_name.is_empty());
     }

@@ -24,6 +24,8 @@ pub(super) struct Lease {
     last_confirmed: Instant,
     /// Whether that reply was [`LATE`].
     is_late: bool,
+    /// Nothing extends it any more.
+    is_final: bool,
 }
 
 impl Lease {
@@ -43,6 +45,10 @@ impl Lease {
         self.last_sent >= time
     }
 
+    pub(super) fn confirmed_at(&self) -> Instant {
+        self.last_confirmed
+    }
+
     pub(super) fn was_confirmed_since(&self, time: Instant) -> bool {
         self.last_confirmed >= time
     }
@@ -58,13 +64,19 @@ impl Lease {
             // The shard extends no lease for a late client. One prompt reply clears that, and the next brings a lease.
             self.renew_at = now;
         }
-        self.expires_at = self.expires_at.max(sent + length);
+        if !self.is_final {
+            self.expires_at = self.expires_at.max(sent + length);
+        }
         self.last_confirmed = self.last_confirmed.max(sent);
         self.renewal_interval = (length / RENEWALS_PER_LEASE).max(MIN_RENEWAL_INTERVAL);
     }
 
-    pub(super) fn expire(&mut self) {
-        self.expires_at = Instant::default();
+    pub(super) fn let_run_out(&mut self) {
+        self.is_final = true;
+    }
+
+    pub(super) fn expire(&mut self, now: Instant) {
+        self.expires_at = self.expires_at.min(now);
     }
 
     /// Returns whether a renewal is due, and if so schedules the one after it.

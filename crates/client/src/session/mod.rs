@@ -2,11 +2,13 @@
 //!
 //! A session is opened when a call first needs its shard. It outlives links: after a failover the client resumes
 //! it, replays its stream, and sends its queries again. Only the shard ends a session, and then all that was
-//! unsaved in it is lost.
+//! unsaved in it is lost. So is what other streams held back behind that: their sessions save what they still can,
+//! and say goodbye.
 
 mod lease;
 mod link;
 mod numbers;
+mod order;
 mod queries;
 mod shard_session;
 
@@ -37,6 +39,8 @@ pub(crate) struct Sessions {
     max_dirty_bytes_when_slow: usize,
     /// How many calls have added work to any stream.
     work_count: u64,
+    /// False only if no stream has a hold, or an unsaved change to a remote file. That spares most calls a search.
+    are_entangled: bool,
     is_closing: bool,
 }
 
@@ -85,6 +89,7 @@ impl Sessions {
             max_dirty_bytes: config.max_backlog_bytes.max(1),
             max_dirty_bytes_when_slow: config.batch_bytes,
             work_count: 0,
+            are_entangled: false,
             is_closing: false,
         }
     }
@@ -212,11 +217,12 @@ impl Sessions {
             {
                 session.on_welcome(rt, server, id, sent, lease);
                 session.on_saved(rt, saved);
-                if self.is_closing {
+                if self.is_closing || session.has_left() {
                     session.send_goodbye(rt)
                 } else {
                     session.replay(rt)
                 }
+                self.end_holds(rt, shard);
                 return Some(Inbound::Welcome);
             }
             Reply::Ended { session: id, saved } if session.id() == Some(id) => {
@@ -243,7 +249,9 @@ impl Sessions {
                 });
             }
             _ if session.link.is_attached() && session.link.is_using(server) => {
-                return self.on_leader_reply(rt, shard, reply);
+                let inbound = self.on_leader_reply(rt, shard, reply);
+                self.end_holds(rt, shard);
+                return inbound;
             }
             // Left over from an earlier link.
             _ => {}
@@ -330,6 +338,8 @@ impl Sessions {
     pub(crate) fn remove(&mut self, rt: &mut Runtime, shard: ShardId, saved: Option<Seq>) -> Stream {
         probe::witness(|| Witness::Left { shard });
         saved.into_iter().for_each(|saved| self[shard].on_saved(rt, saved));
+        self.end_holds(rt, shard);
+        self.sessions.iter_mut().for_each(|session| session.on_lost_elsewhere(rt, shard));
         self.queries.cancel(rt, shard);
         self[shard].reset()
     }

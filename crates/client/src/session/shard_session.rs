@@ -29,6 +29,8 @@ pub(crate) struct Session {
     /// When to seal the open batch and handback. `None` if nothing has been added since the last flush.
     flush_at: Option<Instant>,
     steady_until: Instant,
+    /// It has said goodbye.
+    has_left: bool,
 }
 
 impl Session {
@@ -45,6 +47,7 @@ impl Session {
             linger: config.linger,
             flush_at: None,
             steady_until: Instant::default(),
+            has_left: false,
         }
     }
 
@@ -106,7 +109,14 @@ impl Session {
         if self.id == Some(pack.session) {
             self.stream.on_uploaded(pack.batch);
             self.transmit(rt);
-            rt.waiters_mut().wake(Wait::Upload);
+            rt.waiters_mut().wake(Wait::Ready);
+        }
+    }
+
+    /// Has its uploads go before those that nobody is waiting for.
+    pub(crate) fn expedite_uploads(&self, rt: &mut Runtime) {
+        if let (Some(session), Some(_)) = (self.id, self.stream.oldest_upload()) {
+            rt.emit(Event::Expedite { shard: self.shard, session });
         }
     }
 
@@ -118,6 +128,24 @@ impl Session {
             probe::reached("repeated a slow upload");
             rt.emit(Event::UploadAgain { pack: PackId { shard: self.shard, session, batch } });
         }
+    }
+
+    pub(super) fn on_saved_elsewhere(&mut self, rt: &mut Runtime, shard: ShardId, saved: Seq) {
+        if self.stream.on_saved_elsewhere(shard, saved) {
+            self.transmit(rt);
+            rt.waiters_mut().wake(Wait::Ready);
+        }
+    }
+
+    pub(super) fn on_lost_elsewhere(&mut self, rt: &mut Runtime, shard: ShardId) {
+        self.stream.on_lost_elsewhere(shard);
+        if self.stream.is_at_dead_end() {
+            rt.set_timer(rt.now());
+        }
+    }
+
+    pub(super) fn has_left(&self) -> bool {
+        self.has_left
     }
 
     /// Past this, no right from the shard may be used.
@@ -174,15 +202,13 @@ impl Session {
     pub(super) fn send_goodbye(&mut self, rt: &mut Runtime) {
         if let Some(session) = self.id {
             let unused = self.numbers.take_unused();
-            self.lease.expire();
+            self.lease.expire(rt.now());
+            self.has_left = true;
             self.send(rt, Request::Goodbye { session, unused });
         }
     }
 
     fn send_renewal(&mut self, rt: &mut Runtime, progress: Progress) {
-        if let (Progress::Uploading { .. }, Some(session)) = (progress, self.id) {
-            rt.emit(Event::Expedite { shard: self.shard, session });
-        }
         if self.lease.begin_renewal(rt.now()) {
             self.send(rt, Request::Renew { sent: rt.now(), progress, late: self.lease.is_late() });
         } else {
@@ -255,11 +281,25 @@ impl Session {
                     self.send_renewal(rt, progress);
                 }
                 rt.set_timer(self.lease.renew_at());
+                if self.stream.is_at_dead_end() {
+                    self.leave_with_lease(rt);
+                }
             }
             LinkState::Idle | LinkState::Connecting { .. } => {}
         }
         self.link.times_out_at().into_iter().for_each(|at| rt.set_timer(at));
         self.poll_flush(rt, progress)
+    }
+
+    /// Lets the lease run out, and with it all that the kernel has cached. Then the session can end as if by an eviction.
+    fn leave_with_lease(&mut self, rt: &mut Runtime) {
+        self.lease.let_run_out();
+        if rt.now() < self.lease.expires_at() {
+            rt.set_timer(self.lease.expires_at());
+        } else if !self.has_left {
+            probe::reached("left a session whose work followed a loss");
+            self.send_goodbye(rt);
+        }
     }
 
     /// After a pause in the stream, the shard must first answer a renewal. If it is not serving, the batch stays here,
@@ -284,7 +324,8 @@ impl Session {
     /// Forgets the session, and returns its stream.
     pub(super) fn reset(&mut self) -> Stream {
         self.link.detach();
-        (self.id, self.lease, self.numbers, self.flush_at, self.steady_until) = Default::default();
+        (self.id, self.lease, self.numbers, self.flush_at, self.steady_until, self.has_left) =
+            Default::default();
         self.stream.take()
     }
 }

@@ -1,25 +1,30 @@
 //! What one session has yet to get saved: numbered batches of changes, and handbacks in a second lane.
 //!
 //! A batch is *open* while it takes records, then *sealed*. It is *ready* once neither it nor any batch before it
-//! waits for its pack to reach the object store. Only ready batches are sent, in order. Each is kept until the
-//! shard confirms it as *saved*, so that it can be replayed to a new leader.
+//! waits for its pack to reach the object store, or is *held* until another shard has saved a batch. Only ready batches
+//! are sent, in order. Each is kept until the shard confirms it as *saved*, so that it can be replayed to a new leader.
 
 mod batch;
 mod handbacks;
+mod holds;
 mod pack;
 mod releases;
+mod remote;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_proto::{Batch, Change, Ino, Instant, Kind, Recall, RecallKind, Record, Request, Seq, Span};
+use deputy_proto::{Batch, Ino, Instant, Recall, RecallKind, Record, Request, Seq, ShardId, Span};
 
 pub(crate) use self::batch::{Modification, OpenBatch, Slot, Upload};
 use self::batch::{SealedBatch, Summary};
 use self::handbacks::Handbacks;
+pub(crate) use self::holds::{Hold, Holds};
 pub(crate) use self::pack::PackBuilder;
 use self::releases::Releases;
+use self::remote::RemoteChanges;
+pub(crate) use self::remote::Within;
 use crate::api::Config;
 
 /// An upload that has taken longer than this suggests that the object store is in trouble.
@@ -33,6 +38,8 @@ pub(crate) struct Stream {
     sealed: VecDeque<SealedBatch>,
     open: OpenBatch,
     handbacks: Handbacks,
+    holds: Holds,
+    remote_changes: RemoteChanges,
     /// How many of `sealed` have been sent since the last welcome.
     sent: usize,
     /// Sums over `sealed`.
@@ -50,8 +57,6 @@ pub(crate) struct Stream {
     /// The client's work count as of then.
     work_count: u64,
     recalls_since_work: u32,
-    /// The last batch that moves a directory to another parent.
-    last_dir_move: Seq,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -59,6 +64,22 @@ struct Limits {
     batch_records: usize,
     batch_bytes: usize,
     min_credit: u32,
+}
+
+/// Why a batch is not ready.
+#[derive(Clone, Copy)]
+pub(crate) enum Obstacle {
+    Upload(Upload),
+    Hold(Hold),
+}
+
+impl Obstacle {
+    pub(crate) fn since(self) -> Instant {
+        match self {
+            Obstacle::Upload(upload) => upload.began,
+            Obstacle::Hold(hold) => hold.since,
+        }
+    }
 }
 
 /// Whether the shard has room for a change that makes its tree larger.
@@ -114,15 +135,8 @@ impl Stream {
     /// Adds a record to the open batch, and returns that batch's number.
     #[inline]
     pub(crate) fn push(&mut self, record: Record) -> Seq {
-        let seq = self.open_seq();
-        if let Record::Change(Change::Rename { from, to, target, .. }) = &record
-            && target.kind == Kind::Dir
-            && from.dir != to.dir
-        {
-            self.last_dir_move = seq;
-        }
         self.open.push(record);
-        seq
+        self.open_seq()
     }
 
     /// Notes that the open batch holds the work of one more call, which brings the client's count to `work_count`.
@@ -181,7 +195,8 @@ impl Stream {
         if let Some(handback) = self.handbacks.next_to_send(last_sent) {
             return Some(Request::Handback(handback));
         }
-        let records = self.sealed.get(self.sent).filter(|batch| batch.upload.is_none())?.records.clone();
+        let is_ready = |batch: &&SealedBatch| batch.upload.is_none() && self.holds.allow(last_sent.next());
+        let records = self.sealed.get(self.sent).filter(is_ready)?.records.clone();
         self.sent += 1;
         Some(Request::Batch(Batch { seq: last_sent.next(), records }))
     }
@@ -272,8 +287,10 @@ impl Stream {
     }
 
     fn ready_through(&self) -> Seq {
-        let unsent = self.sealed.iter().skip(self.sent).take_while(|batch| batch.upload.is_none()).count();
-        Seq(self.saved.0 + (self.sent + unsent) as u64)
+        let last_sent = Seq(self.saved.0 + self.sent as u64);
+        let unsent = self.sealed.iter().skip(self.sent).zip((last_sent.0 + 1..).map(Seq));
+        let ready = unsent.take_while(|&(batch, seq)| batch.upload.is_none() && self.holds.allow(seq));
+        ready.last().map_or(last_sent, |(_, seq)| seq)
     }
 
     pub(crate) fn is_ready(&self, seq: Seq) -> bool {
@@ -288,6 +305,14 @@ impl Stream {
 
     pub(crate) fn oldest_upload(&self) -> Option<Upload> {
         self.uploads().next().map(|(_, upload)| upload)
+    }
+
+    /// What the first batch that is not ready waits for, unless that is only to be sealed.
+    pub(crate) fn obstacle(&self) -> Option<Obstacle> {
+        let next = self.ready_through().next();
+        let upload = self.sealed.get((next.0 - self.saved.0 - 1) as usize).and_then(|batch| batch.upload);
+        let hold = self.holds.first().filter(|hold| hold.batch == next);
+        upload.map(Obstacle::Upload).or(hold.map(Obstacle::Hold))
     }
 
     /// The records of the sealed batches that are not ready.
@@ -315,16 +340,49 @@ impl Stream {
         self.recalls_since_work
     }
 
-    pub(crate) fn last_dir_move(&self) -> Seq {
-        self.last_dir_move
-    }
-
     pub(crate) fn has_unsaved_unlock(&self) -> bool {
         self.handbacks.has_unsaved_unlock()
     }
 
     pub(crate) fn has_unsaved_recall_ack(&self) -> bool {
         self.handbacks.has_unsaved_recall_ack()
+    }
+}
+
+/// Its ties to the streams of other shards.
+impl Stream {
+    pub(crate) fn is_entangled(&self) -> bool {
+        self.holds.first().is_some() || self.unsaved_remote_change(Within::Unknown).is_some()
+    }
+
+    pub(crate) fn holds(&self) -> &Holds {
+        &self.holds
+    }
+
+    pub(crate) fn hold(&mut self, hold: Hold) {
+        self.holds.push(hold);
+    }
+
+    /// Returns whether that ends any hold.
+    pub(crate) fn on_saved_elsewhere(&mut self, shard: ShardId, saved: Seq) -> bool {
+        self.holds.on_saved(shard, saved)
+    }
+
+    pub(crate) fn on_lost_elsewhere(&mut self, shard: ShardId) {
+        self.holds.on_lost(shard);
+    }
+
+    /// Whether it is doomed, and has saved all that it still could.
+    pub(crate) fn is_at_dead_end(&self) -> bool {
+        self.holds.doomed() == Some(self.saved.next())
+    }
+
+    pub(crate) fn note_remote_change(&mut self, within: Within) {
+        self.remote_changes.note(within, self.open_seq(), self.saved);
+    }
+
+    pub(crate) fn unsaved_remote_change(&self, within: Within) -> Option<Seq> {
+        Some(self.remote_changes.last(within)).filter(|&seq| seq > self.saved)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod files;
 mod grants;
+mod order;
 pub(crate) mod record;
 mod release;
 
@@ -96,7 +97,7 @@ impl Writeback<'_> {
             // This may be enough, since overwritten and removed bytes count until their batch is sealed.
             self.sessions.shards().for_each(|shard| self.flush(shard));
             if self.sessions.has_too_many_dirty_bytes(self.rt.now()) {
-                return Err(Wait::Upload.into());
+                return Err(Wait::Ready.into());
             }
         }
         Ok(())

@@ -70,6 +70,9 @@ impl Writeback<'_> {
         let stream = self.sessions[shard].append(self.rt);
         let modification = node.note_modified(ino, stream.open_seq(), written_bytes, self.rt.now());
         stream.open_batch().note_modified(modification);
+        if let Some(within) = node.within().filter(|_| node.is_remote()) {
+            self.sessions.note_remote_change(self.rt, shard, within);
+        }
         self.rt.waiters_mut().wake_inode(ino);
         self.note_work(call, shard, None, false);
         self.flush_if_full(shard);

@@ -17,6 +17,7 @@ mod monitoring;
 mod moves;
 mod open_files;
 mod operator;
+mod order;
 mod posix;
 mod promises;
 mod recovery;

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use crate::harness::{TestCluster, bash, eventually, list, succeed, syncfs, under_load};
 
 /// Makes directories in the root until two have their entries on different shards, and returns their names.
-fn directories_on_two_shards(cluster: &TestCluster) -> [String; 2] {
+pub(crate) fn directories_on_two_shards(cluster: &TestCluster) -> [String; 2] {
     let mut first = None;
     for n in 0..64 {
         let name = format!("job{n}");
@@ -30,7 +30,7 @@ fn directories_on_two_shards(cluster: &TestCluster) -> [String; 2] {
     panic!("64 job directories all went to one shard");
 }
 
-fn inode(path: &Path) -> u64 {
+pub(crate) fn inode(path: &Path) -> u64 {
     fs::metadata(path).unwrap().ino()
 }
 

@@ -13,7 +13,8 @@ pub(super) fn granted(state: &State, session: SessionId, rights: Vec<Right>) -> 
     let grant = |Right { ino, mode, span }| {
         let inode = state.tree().get(ino).expect("it has just been granted");
         let open_elsewhere = state.pins().elsewhere(ino, session);
-        Grant { ino, mode, attr: inode.attr, body: inode.body(&span), span, open_elsewhere }
+        let is_remote = inode.access.is_remote;
+        Grant { ino, mode, attr: inode.attr, body: inode.body(&span), span, open_elsewhere, is_remote }
     };
     Answer::Granted(rights.into_iter().map(grant).collect())
 }

@@ -13,6 +13,7 @@ mod judge;
 mod locks;
 mod losses;
 mod open_modes;
+mod order;
 mod sightings;
 mod tree;
 mod turns;
@@ -41,6 +42,7 @@ use history::{Change, History, Moment, Stamp};
 use locks::Locks;
 use losses::Losses;
 use open_modes::OpenModes;
+use order::Order;
 use tree::Op;
 use turns::Turns;
 
@@ -123,6 +125,7 @@ pub(crate) struct Oracle {
     removers: BTreeMap<Ino, ClientId>,
     locks: Locks,
     open_modes: OpenModes,
+    order: Order,
     /// When a session was last evicted.
     last_verdict: Option<Time>,
     pub open_misses: BTreeMap<CallId, OpenMiss>,
@@ -146,6 +149,7 @@ impl Oracle {
             removers,
             locks,
             open_modes: OpenModes::default(),
+            order: Order::default(),
             health,
             full_until: Time::ZERO,
         }
@@ -277,6 +281,7 @@ impl Oracle {
                 self.account(client).losses.join(shard);
             }
             Witness::Left { shard } => {
+                self.order.learn(client, shard);
                 let account = self.account(client);
                 account.losses.leave(now, shard, account.renewed.get(&shard).copied().unwrap_or_default());
             }
@@ -289,7 +294,10 @@ impl Oracle {
         let mut changed = BTreeSet::new();
         for witness in witnesses {
             match witness {
-                Witness::Applied { batch } => changed.extend(self.history.apply(batch)),
+                Witness::Applied { batch } => {
+                    self.order.apply(batch);
+                    changed.extend(self.history.apply(batch))
+                }
                 Witness::Ended { shard, session, evicted } => self.end_session(now, shard, session, evicted),
                 other => unreachable!("only clients say {other:?}"),
             }
@@ -313,6 +321,7 @@ impl Oracle {
         spans_shards: bool,
         wall: Timestamp,
     ) {
+        let stamp = self.stamp;
         let pending = self
             .calls
             .get_mut(&call)
@@ -329,6 +338,7 @@ impl Oracle {
         let change =
             self.history.record(Change { client, call, op, made, wall, batch, print, guards, returned });
         pending.recorded = Some((batch, change.print.subject));
+        self.order.record(&change, pending.stamp, (!spans_shards).then_some(stamp), &before);
         self.open_modes.record(&before, &change);
         self.dir_times.note_sizes(&change.print.dirs, self.history.current());
         let unnamed = change.op.places().last().and_then(|place| before.entry(place));
@@ -377,13 +387,15 @@ impl Oracle {
     fn end_session(&mut self, now: Time, shard: ShardId, session: SessionId, evicted: bool) {
         let Some(lost) = self.history.end(shard, session) else { return };
         let stamp = self.next_stamp();
+        self.order.end(shard, session);
         let Some(client) = self.owner(shard, session) else { return };
-        if evicted {
+        let follows_loss = self.order.may_follow_loss(client, shard, session);
+        if evicted && !follows_loss {
             self.check_cause(now, client, shard, session);
             self.last_verdict = Some(now);
         }
         let account = self.accounts.get_mut(&client).expect("just seen");
-        if evicted {
+        if evicted || follows_loss {
             probe::reached(if lost.is_empty() {
                 "sim: eviction, nothing lost"
             } else {

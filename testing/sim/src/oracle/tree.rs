@@ -306,9 +306,14 @@ impl Tree {
         Ok(print)
     }
 
-    fn is_within(&self, dir: Ino, ancestor: Ino) -> bool {
-        dir == ancestor
-            || dir != Ino::ROOT && !self.is_removed(dir) && self.is_within(self.0[&dir].parent, ancestor)
+    pub(crate) fn is_within(&self, dir: Ino, ancestor: Ino) -> bool {
+        let parent = |&dir: &Ino| (dir != Ino::ROOT && !self.is_removed(dir)).then(|| self.0[&dir].parent);
+        std::iter::successors(Some(dir), parent).take(self.0.size()).any(|dir| dir == ancestor)
+    }
+
+    pub(crate) fn dirs_naming(&self, ino: Ino) -> impl Iterator<Item = Ino> {
+        let names_it = move |node: &Node| node.entries.values().any(|target| target.ino == ino);
+        self.linked().filter(move |(_, node)| names_it(node)).map(|(dir, _)| dir)
     }
 
     fn node(&mut self, ino: Ino) -> &mut Node {

@@ -123,6 +123,32 @@ impl Worker {
         }
     }
 
+    pub(super) async fn publish(&mut self) -> FsResult<()> {
+        let (home, jobs) = (self.top(&format!("home{}", self.client)).await?, self.top("jobs").await?);
+        let number = self.rng.u16(..);
+        let (draft, out) = (place(home, format!("draft{number}")), place(jobs, format!("out{number}")));
+        let (top, below) = (self.dir(draft.clone()).await?, self.dir(out.clone()).await?);
+        let (moved, linked) = (place(below, "moved"), place(below, "linked"));
+        self.write_file(moved.clone()).await?;
+        self.write_file(linked.clone()).await?;
+        self.write_file(place(top, "native")).await?;
+        self.fs.call(Call::Rename { from: moved, to: place(top, "moved"), replace: true }).await?;
+        let ino = self.fs.lookup(linked).await?.ino;
+        self.fs.call(Call::Link { ino, place: place(top, "linked") }).await?;
+        self.fs.call(Call::Rename { from: out, to: place(top, "out"), replace: true }).await?;
+        while self.goes_on().await && !self.one_in(12) {
+            let name = ["moved", "linked", "native"][self.rng.usize(..3)];
+            match self.rng.u8(..8) {
+                0 => self.write_file(place(below, name)).await?,
+                1 => _ = self.fs.make(place(top, format!("done{}", self.rng.u16(..))), NewInode::Dir).await?,
+                2 => self.write_file(place(top, "done")).await?,
+                _ => self.write_file(place(top, name)).await?,
+            }
+        }
+        let to = place(home, format!("final{number}"));
+        self.fs.call(Call::Rename { from: draft, to, replace: true }).await.map(drop)
+    }
+
     pub(super) async fn log(&mut self) -> FsResult<()> {
         let name = place(self.top("logs").await?, format!("log{}", self.rng.u8(..2)));
         let opened = self.fs.create(name.clone(), false).await;

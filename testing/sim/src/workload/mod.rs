@@ -39,10 +39,12 @@ pub(crate) enum Workload {
     Watcher,
     /// Reads a whole tree, or removes it.
     Walker,
+    /// Gathers files and directories from other shards, changes them, and publishes them by a name or a rename.
+    Publisher,
 }
 
 impl Workload {
-    pub(crate) const ALL: [Workload; 10] = [
+    pub(crate) const ALL: [Workload; 11] = [
         Workload::Scramble,
         Workload::PrivateScramble,
         Workload::Job,
@@ -53,6 +55,7 @@ impl Workload {
         Workload::Logger,
         Workload::Watcher,
         Workload::Walker,
+        Workload::Publisher,
     ];
 }
 
@@ -82,6 +85,7 @@ impl Worker {
                 Workload::Logger => self.log().await,
                 Workload::Watcher => self.watch().await,
                 Workload::Walker => self.walk().await,
+                Workload::Publisher => self.publish().await,
             };
             let _ = self.recover(result).await;
         }

@@ -2,6 +2,7 @@
 //!
 //! Those named `trap_NN` are the mistakes of earlier file systems that `docs/TRAPS.md` lists.
 
+mod across_shards;
 mod availability;
 mod dir_times;
 mod eviction;

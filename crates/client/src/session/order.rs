@@ -1,0 +1,66 @@
+//! Where the streams of one client depend on each other: holds, and what they wait for in the end.
+
+use deputy_proto::{Instant, Progress, Seq, ShardId};
+
+use super::Sessions;
+use crate::runtime::{OpResult, Runtime, Wait};
+use crate::stream::{Hold, Obstacle, Within};
+
+impl Sessions {
+    /// The last unsaved batch of each stream that modifies a remote file `within` that directory.
+    #[inline]
+    pub(crate) fn remote_changes(&self, within: Within) -> Vec<(ShardId, Seq)> {
+        if !self.are_entangled {
+            return Vec::new();
+        }
+        let last = |shard| Some((shard, self[shard].stream().unsaved_remote_change(within)?));
+        self.shards().filter_map(last).collect()
+    }
+
+    /// Notes that the open batch of `shard` modifies a remote file.
+    pub(crate) fn note_remote_change(&mut self, rt: &mut Runtime, shard: ShardId, within: Within) {
+        self.are_entangled = true;
+        self[shard].append(rt).note_remote_change(within);
+    }
+
+    /// Holds back the open batch of `shard` until the batch `earlier`, which must be sealed, is saved.
+    pub(crate) fn hold(&mut self, rt: &mut Runtime, shard: ShardId, earlier: (ShardId, Seq)) {
+        let other = self[earlier.0].stream();
+        assert!(earlier.1 < other.open_seq(), "batches could wait for each other");
+        let (batch, depth) = (self[shard].stream().open_seq(), other.holds().depth() + 1);
+        self.are_entangled = true;
+        self[shard].append(rt).hold(Hold { batch, until_saved: earlier, since: rt.now(), depth });
+    }
+
+    /// Sends the batches that were waiting only for what `shard` has saved by now.
+    pub(super) fn end_holds(&mut self, rt: &mut Runtime, shard: ShardId) {
+        if self.are_entangled {
+            let saved = self[shard].stream().saved();
+            self.sessions.iter_mut().for_each(|session| session.on_saved_elsewhere(rt, shard, saved));
+            self.are_entangled = self.sessions.iter().any(|session| session.stream().is_entangled());
+        }
+    }
+
+    /// Blocks while a loss has yet to take with it the work that followed it on other shards.
+    pub(crate) fn ensure_none_doomed(&self) -> OpResult<()> {
+        let doomed = self.shards().find(|&shard| self[shard].stream().holds().doomed().is_some());
+        doomed.map_or(Ok(()), |shard| Err(Wait::Confirmation(shard).into()))
+    }
+
+    /// What keeps the first batch of `shard` that is not ready from being sent, traced through other streams to an
+    /// upload, or to a shard that has a batch to save. Somebody has been waiting for it `since` then.
+    pub(crate) fn holdup(&self, shard: ShardId, since: Instant, now: Instant) -> Option<Progress> {
+        if self[shard].stream().is_at_dead_end() {
+            // Waiting is of no use.
+            return Some(Progress::Done);
+        }
+        match self[shard].stream().obstacle()? {
+            Obstacle::Upload(upload) => Some(upload.progress(now)),
+            Obstacle::Hold(Hold { until_saved: (other, seq), .. }) if self[other].stream().is_ready(seq) => {
+                let age = now.since(since.max(self[other].lease.confirmed_at()));
+                Some(Progress::AwaitingShard { shard: other, age })
+            }
+            Obstacle::Hold(hold) => self.holdup(hold.until_saved.0, since, now),
+        }
+    }
+}

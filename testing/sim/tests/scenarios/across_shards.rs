@@ -1,0 +1,229 @@
+//! The two ways in which a job publishes keep their order, whichever shards its files are on.
+
+use deputy_proto::ServerId;
+use deputy_sim::millis;
+
+use super::*;
+
+const NEAR: ShardId = ShardId(0);
+const FAR: ShardId = ShardId(1);
+const FAR_SERVERS: [ServerId; 3] = [ServerId(3), ServerId(4), ServerId(5)];
+
+/// All of `d` is on the near shard, but for `d/p/moved`, `d/p/linked` and the contents of `d/p/out`, which are on the
+/// far one. The shards share no server. Everything is saved, and held by the first client.
+fn job() -> (World, ClientId, ClientId) {
+    let (mut world, a, b) = cluster_with(Settings { servers: 6, ..sharded(2) }, |_| ());
+    world.place(FAR, FAR_SERVERS.into());
+    must(&mut world, a, async |fs| fs.mkdir("d/p").await.and(fs.mkdir("d/q").await));
+    let remote = remote_dir(&mut world, (a, b));
+    world.run_for(secs(10));
+    must(&mut world, a, async move |fs| {
+        fs.rename(&remote, "d/p/out").await?;
+        for path in ["d/p/native", "d/q/native", "d/p/out/moved", "d/p/out/linked"] {
+            fs.put(path, "old").await?;
+        }
+        fs.rename("d/p/out/moved", "d/p/moved").await?;
+        fs.link("d/p/out/linked", "d/p/linked").await?;
+        let shard = async |path| fs.stat(path).await.map(|stat| stat.ino.origin());
+        assert_eq!([shard("d/p/native").await?, shard("d/p/moved").await?], [NEAR, FAR]);
+        fs.chmod("d", 0o777).await.and(fs.syncfs().await)
+    });
+    (world, a, b)
+}
+
+async fn append(fs: &Fs, path: &str) -> FsResult<()> {
+    let file = fs.open(fs.stat(path).await?.ino).await?;
+    fs.append(file, "+new").await.and(fs.close(file).await)
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Signal {
+    Create,
+    Mkdir,
+    Remove,
+    Chmod,
+    RenameDirectory,
+}
+
+impl Signal {
+    async fn give(self, fs: &Fs) -> FsResult<()> {
+        match self {
+            Signal::Create => fs.touch("d/p/DONE").await.map(drop),
+            Signal::Mkdir => fs.mkdir("d/p/DONE").await.map(drop),
+            Signal::Remove => fs.unlink("d/p/native").await,
+            Signal::Chmod => fs.chmod("d/p/native", 0o400).await,
+            Signal::RenameDirectory => fs.rename("d/p", "d/final").await,
+        }
+    }
+
+    async fn is_seen(self, fs: Fs) -> bool {
+        match self {
+            Signal::Create | Signal::Mkdir => fs.stat("d/p/DONE").await.is_ok(),
+            Signal::Remove => fs.stat("d/p/native").await.is_err(),
+            Signal::Chmod => fs.stat("d/p/native").await.unwrap().attr.perm == 0o400,
+            Signal::RenameDirectory => fs.stat("d/final").await.is_ok(),
+        }
+    }
+}
+
+/// Each file on the far shard, with each signal that must follow a change to it.
+fn cases() -> impl Iterator<Item = (&'static str, Signal)> {
+    use Signal::*;
+    let in_directory = |file| [Create, Mkdir, Remove, Chmod, RenameDirectory].map(|signal| (file, signal));
+    let files = ["d/p/moved", "d/p/linked", "d/p/out/linked"];
+    files.into_iter().flat_map(in_directory).chain([("d/p/out/f", RenameDirectory)])
+}
+
+/// Changes `file` and gives the signal, neither of which may wait.
+fn publish(world: &mut World, client: ClientId, (file, signal): (&'static str, Signal)) {
+    let before = world.counters(client).blocking_round_trips;
+    must(world, client, async move |fs| append(&fs, file).await.and(signal.give(&fs).await));
+    assert_eq!(world.counters(client).blocking_round_trips, before, "{file}, {signal:?}");
+}
+
+fn is_seen(world: &mut World, client: ClientId, signal: Signal) -> bool {
+    world.run(client, async move |fs| signal.is_seen(fs).await)
+}
+
+fn pause_far_shard(world: &mut World) {
+    FAR_SERVERS.into_iter().for_each(|server| world.pause(server));
+}
+
+#[test]
+fn a_crash_leaves_no_signal_without_what_came_before_it() {
+    for case @ (_, signal) in cases() {
+        let (mut world, a, b) = job();
+        world.set_store_stalled(true);
+        publish(&mut world, a, case);
+        world.run_for(secs(3));
+        world.crash_client(a);
+        world.heal();
+        assert!(!is_seen(&mut world, b, signal), "{case:?}");
+        world.audit();
+    }
+}
+
+#[test]
+fn a_signal_is_lost_with_what_came_before_it_and_earlier_work_is_not() {
+    for case @ (_, signal) in cases() {
+        let (mut world, a, b) = job();
+        world.set_store_stalled(true);
+        must(&mut world, a, async |fs| append(&fs, "d/q/native").await);
+        publish(&mut world, a, case);
+        world.evict(a, FAR);
+        world.run_for(secs(10));
+        world.heal();
+        assert_eq!(syncfs(&mut world, a), LOST);
+        assert!(!is_seen(&mut world, a, signal) && !is_seen(&mut world, b, signal), "{case:?}");
+        assert_eq!(must(&mut world, b, async |fs| fs.cat("d/q/native").await), "old+new");
+        world.audit();
+    }
+}
+
+#[test]
+fn a_loss_cannot_be_accepted_before_all_that_it_takes_with_it_is_known() {
+    let (mut world, a, _) = job();
+    world.set_store_stalled(true);
+    publish(&mut world, a, ("d/p/moved", Signal::Create));
+    world.evict(a, FAR);
+    world.await_that("the client had heard", |world| world.counters(a).evictions > 0);
+    world.heal();
+    let accept = |world: &mut World| world.run(a, async |fs| fs.accept_loss().await);
+    assert_eq!([accept(&mut world), accept(&mut world)], [LOST, Ok(())]);
+    must(&mut world, a, async |fs| fs.touch("d/p/DONE").await.and(fs.syncfs().await));
+    world.audit();
+}
+
+#[test]
+fn waiting_for_the_store_or_for_a_shard_that_is_down_evicts_nobody() {
+    for outage in [|world: &mut World| world.set_store_stalled(true), pause_far_shard] {
+        for signal in [Signal::Create, Signal::Chmod, Signal::RenameDirectory] {
+            let (mut world, a, b) = job();
+            outage(&mut world);
+            publish(&mut world, a, ("d/p/moved", signal));
+            let reader = world.spawn(b, async move |fs| signal.is_seen(fs).await);
+            for _ in 0..4 {
+                assert!(!world.run_until(secs(7), |_| reader.is_done()), "{signal:?}");
+                world.rotate_leader(NEAR);
+            }
+            world.heal();
+            assert_eq!((world.join(reader), evictions(&mut world)), (true, 0));
+            world.audit();
+        }
+    }
+}
+
+#[test]
+fn a_mount_that_alone_cannot_save_the_earlier_change_is_evicted_on_time() {
+    let cut_from_shard = |world: &mut World, a| FAR_SERVERS.into_iter().for_each(|it| world.cut(a, it));
+    for fault in [cut_from_shard, |world: &mut World, a| world.set_cut_from_store(a, true)] {
+        for signal in [Signal::Create, Signal::Chmod, Signal::RenameDirectory] {
+            let (mut world, a, b) = job();
+            fault(&mut world, a);
+            publish(&mut world, a, ("d/p/moved", signal));
+            let reader = world.spawn(b, async move |fs| signal.is_seen(fs).await);
+            assert!(world.run_until(millis(5200), |_| reader.is_done()), "{signal:?}");
+            assert!(!world.join(reader));
+            world.heal();
+            world.audit();
+        }
+    }
+}
+
+#[test]
+fn what_is_saved_beside_a_held_change_stays_within_reach() {
+    let (mut world, a, b) = job();
+    pause_far_shard(&mut world);
+    publish(&mut world, a, ("d/p/moved", Signal::Create));
+    let reader = world.spawn(b, async |fs| fs.unlink("d/p/native").await.and(fs.cat("d/q/native").await));
+    assert!(world.run_until(secs(2), |_| reader.is_done()));
+    world.heal();
+    assert_eq!((world.join(reader), evictions(&mut world)), (Ok("old".into()), 0));
+    world.audit();
+}
+
+#[test]
+fn a_change_in_another_directory_does_not_wait() {
+    for file in ["d/p/moved", "d/p/out/f"] {
+        let (mut world, a, b) = job();
+        pause_far_shard(&mut world);
+        must(&mut world, a, async move |fs| append(&fs, file).await.and(fs.put("d/q/new", "new").await));
+        let reader = world.spawn(b, async |fs| fs.cat("d/q/new").await);
+        assert!(world.run_until(millis(500), |_| reader.is_done()), "{file}");
+        world.heal();
+        world.audit();
+    }
+}
+
+/// The file's node leaves the cache and comes back with no word of where its name is.
+#[test]
+fn a_change_through_a_descriptor_keeps_its_order() {
+    let (mut world, a, b) = job();
+    let file = must(&mut world, a, async |fs| fs.open(fs.stat("d/p/out/f").await?.ino).await);
+    must(&mut world, b, async |fs| fs.rename("d/p/out/f", "d/q/f").await);
+    must(&mut world, a, async |fs| fs.touch("d/q/first").await.and(fs.syncfs().await));
+    world.set_store_stalled(true);
+    must(&mut world, a, async move |fs| fs.append(file, "new").await.and(fs.touch("d/q/DONE").await));
+    world.run_for(secs(3));
+    world.crash_client(a);
+    assert_eq!(ls(&mut world, b, "d/q"), ["f", "first", "native"]);
+    world.heal();
+    world.audit();
+}
+
+/// Each write has to follow the last, so the batches form a chain, which a reader must not have to wait out.
+#[test]
+fn writing_to_two_shards_in_turn_neither_deadlocks_nor_piles_up() {
+    let (mut world, a, b) = job();
+    let writer = world.spawn(a, async |fs| {
+        for _ in 0..500 {
+            append(&fs, "d/p/moved").await.and(append(&fs, "d/p/native").await)?;
+        }
+        fs.syncfs().await
+    });
+    world.run_for(millis(200));
+    let reader = world.spawn(b, async |fs| fs.cat("d/p/native").await);
+    assert!(world.run_until(millis(200), |_| reader.is_done()) && !writer.is_done());
+    assert_eq!(world.join(writer), Ok(()));
+    world.audit();
+}
