@@ -14,6 +14,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 **The protocol**
 - [One way to change the tree](one-way-to-change-the-tree.md): the server never executes a request
 - [Queries go through the log](questions-through-the-log.md), and what replaced that: [a log of decisions](log-of-decisions.md)
+- [The verdict on the last entry](last-verdict.md)
 - [A reader has the writer flush](read-recall.md)
 - [The times of a shared directory](directory-times.md)
 - [A loss stays until it is dealt with](loss.md), mounts of a subdirectory, and the hour's reconnect window

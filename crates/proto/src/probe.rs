@@ -52,6 +52,8 @@ pub enum Bug {
     Without(Defence),
     /// Tidy, and in time Saved: a replica applies the log by its own limits, and not by those in the log.
     ApplyOwnLimits,
+    /// Saved: a build refuses removals, which the one before it accepted.
+    RefuseRemovals,
 }
 
 /// One thing that `deputy-kernel-cache` does to keep the kernel's caches fresh. Each is explained where it is used.
@@ -127,6 +129,7 @@ impl Bug {
         Bug::RestartRecallTimeout,
         Bug::AnswerBehindStore,
         Bug::ApplyOwnLimits,
+        Bug::RefuseRemovals,
     ];
 }
 

@@ -125,7 +125,9 @@ impl<M: Machine> Runner<M> {
             && old.waiting.as_ref().map(discriminant) != Some(discriminant(waiting))
         {
             match waiting {
-                Waiting::Stopped { .. } => tracing::error!(%shard, "{waiting}"),
+                Waiting::Stopped { .. } | Waiting::Diverged | Waiting::Doubt => {
+                    tracing::error!(%shard, "{waiting}")
+                }
                 _ => tracing::info!(%shard, "waiting: {waiting}"),
             }
         }

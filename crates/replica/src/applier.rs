@@ -1,6 +1,7 @@
 //! The state machine's side: telling it who leads, taking its proposals, and applying what is committed.
 //!
-//! The machine is told to lead only when it has applied the whole log. Entries are applied in order, and none is skipped.
+//! The machine is told to lead only when it has applied the whole log, and is not in doubt.
+//! Entries are applied in order, and none is skipped.
 
 use deputy_proto::{Instant, ServerId};
 
@@ -23,6 +24,8 @@ pub(crate) struct Applier<M: Machine> {
     members: Membership,
     /// The entry after `applied` could not be applied, so no later one may be.
     has_failed: bool,
+    /// The operator has accepted whatever the machine's present doubt may cost.
+    is_doubt_waived: bool,
 }
 
 /// A committed entry that the machine could not apply.
@@ -59,6 +62,7 @@ impl<M: Machine> Applier<M> {
             applied,
             members,
             has_failed: false,
+            is_doubt_waived: false,
         }
     }
 
@@ -90,6 +94,14 @@ impl<M: Machine> Applier<M> {
         self.role == MachineRole::Leader { term: raft.term() } && raft.is_leader()
     }
 
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.machine.is_in_doubt() && !self.is_doubt_waived
+    }
+
+    pub(crate) fn waive_doubt(&mut self) {
+        self.is_doubt_waived = true;
+    }
+
     /// Tells the machine of a change of leader. Returns whether it has just begun to lead.
     pub(crate) fn update_role(&mut self, now: Instant, leader: Option<ServerId>, raft: &Raft) -> bool {
         if self.is_leading(raft) {
@@ -99,7 +111,7 @@ impl<M: Machine> Applier<M> {
             self.role = MachineRole::Follower { leader };
             self.machine.follow(leader);
         }
-        let may_lead = raft.is_leader() && self.applied == raft.last();
+        let may_lead = raft.is_leader() && self.applied == raft.last() && !self.is_in_doubt();
         if may_lead {
             self.role = MachineRole::Leader { term: raft.term() };
             self.machine.lead(now, raft.term() / OVERRIDE_TERM_GAP);
@@ -151,6 +163,7 @@ impl<M: Machine> Applier<M> {
                 }
             }
             self.applied = position;
+            self.is_doubt_waived &= self.machine.is_in_doubt();
         }
         raft.on_applied(self.applied.index, cached_bytes);
         Ok(())

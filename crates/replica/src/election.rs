@@ -16,6 +16,9 @@ const RANK_TICKS: u64 = 3;
 const PRE_VOTE_RETRY_TICKS: u64 = 3;
 /// A candidate whose votes don't come in time waits twice as long for the next, up to so many times over.
 const MAX_DOUBLINGS: u32 = 4;
+/// How long a replica that won, but may not lead, leaves the field to the others. Then it tries again, since it may
+/// hold entries that they need in order to win.
+const YIELDING_TICKS: u64 = 600;
 
 pub(crate) struct Election {
     server: ServerId,
@@ -27,11 +30,22 @@ pub(crate) struct Election {
     timed_out: u32,
     /// It does not count among the successors.
     last_leader: Option<ServerId>,
+    yields_until: u64,
 }
 
 impl Election {
     pub(crate) fn new(server: ServerId) -> Election {
-        Election { server, early: None, jitter_ticks: 0, timed_out: 0, last_leader: None }
+        Election { server, early: None, jitter_ticks: 0, timed_out: 0, last_leader: None, yields_until: 0 }
+    }
+
+    /// Gives up an election that it has won.
+    pub(crate) fn yield_to_others(&mut self, tick: u64, raft: &mut Raft) {
+        raft.step_down();
+        self.yields_until = tick + YIELDING_TICKS;
+    }
+
+    pub(crate) fn is_yielding(&self, tick: u64) -> bool {
+        tick < self.yields_until
     }
 
     /// The link from `server` has closed. If it led, it has most likely died, and waiting would only cost time.

@@ -34,6 +34,12 @@ pub trait Machine: Send + Sized + 'static {
     /// An error stops this replica. The machine is then only asked to redirect clients, and is never saved.
     fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), Box<dyn Error>>;
 
+    /// Whether it may have dropped something that an earlier leader confirmed. A later entry will show.
+    /// Until then it is not saved, and not told to lead.
+    fn is_in_doubt(&self) -> bool {
+        false
+    }
+
     /// Whether to have a majority confirm, without a write to the log, that this replica still leads.
     /// If so, [`on_confirmed`](Self::on_confirmed) or [`follow`](Self::follow) comes in due course.
     fn begin_confirmation(&mut self, _now: Instant) -> bool {

@@ -133,7 +133,11 @@ impl<M: Machine> Replica<M> {
     }
 
     fn may_campaign(&self) -> bool {
-        self.recovery.phase() == Phase::Current && self.raft.is_voter() && self.fetch.is_none()
+        let is_yielding = self.applier.is_in_doubt() && self.election.is_yielding(self.tick);
+        self.recovery.phase() == Phase::Current
+            && self.raft.is_voter()
+            && self.fetch.is_none()
+            && !is_yielding
     }
 
     // Rounds of work
@@ -187,6 +191,10 @@ impl<M: Machine> Replica<M> {
     }
 
     fn update_machines_role(&mut self, now: Instant) {
+        // Only with its whole log applied does it know that no entry will end the doubt.
+        if self.raft.is_leader() && self.applier.is_in_doubt() && self.applied() == self.raft.last() {
+            self.election.yield_to_others(self.tick, &mut self.raft);
+        }
         if self.applier.update_role(now, self.leader(), &self.raft) {
             self.counters.elections_won += 1;
             self.leadership.begin_leading(self.tick);
@@ -244,7 +252,8 @@ impl<M: Machine> Replica<M> {
     fn tick_checkpoints(&mut self) {
         let (checkpoints, applied) = (&mut self.checkpoints, self.applier.applied().index);
         checkpoints.trim_if_unneeded(&mut self.raft, &self.peers, &mut self.writes);
-        if self.fetch.is_none() && checkpoints.begin_if_due(self.tick, applied, &self.raft) {
+        let may_save = self.fetch.is_none() && !self.applier.is_in_doubt();
+        if may_save && checkpoints.begin_if_due(self.tick, applied, &self.raft) {
             let (header, snapshot) = self.applier.checkpoint();
             self.jobs.start(Job::Save { header, snapshot });
         }
@@ -387,14 +396,16 @@ impl<M: Machine> Replica<M> {
     /// The operator's override: go on with the best log among the replicas that have answered. Whatever only
     /// the others hold is lost, saved or not. Returns whether this replica was waiting in a way that this ends.
     pub fn proceed_anyway(&mut self) -> bool {
-        let was_waiting = self.waiting().is_some_and(|waiting| waiting.can_be_overridden());
-        if was_waiting {
+        let Some(waiting) = self.waiting().filter(Waiting::can_be_overridden) else { return false };
+        if waiting == Waiting::Doubt {
+            self.applier.waive_doubt();
+        } else {
             self.writes.lower_commit(self.raft.commit());
             let reports = Reports::new(self.config.server, self.report(), &self.peers);
             let term = self.recovery.override_rule(&reports);
             self.join(term);
         }
-        was_waiting
+        true
     }
 
     // Joining and leaving
@@ -586,6 +597,7 @@ impl<M: Machine> Replica<M> {
         let is_leaderless = self.recovery.has_joined() && self.leader().is_none();
         (self.fetch.as_ref().map(Fetch::progress))
             .or_else(|| self.recovery.obstacle(&reports))
+            .or((is_leaderless && self.applier.is_in_doubt()).then_some(Waiting::Doubt))
             .or(is_leaderless.then_some(Waiting::Election))
     }
 

@@ -61,6 +61,10 @@ impl Machine for Shard {
         Ok(Shard::apply(self, now, entry)?)
     }
 
+    fn is_in_doubt(&self) -> bool {
+        Shard::is_in_doubt(self)
+    }
+
     fn begin_confirmation(&mut self, now: Instant) -> bool {
         Shard::begin_confirmation(self, now)
     }

@@ -94,6 +94,8 @@ pub enum Waiting {
     },
     /// The others went on without changes that it has committed, so its history is no longer theirs.
     Diverged,
+    /// It may not lead, because it has refused changes that a leader of another build may have confirmed.
+    Doubt,
     /// A log write has been outstanding for seconds.
     Disk,
     Election,
@@ -107,7 +109,7 @@ pub enum Waiting {
 impl Waiting {
     /// Whether [`Replica::proceed_anyway`](crate::Replica::proceed_anyway) ends this wait.
     pub fn can_be_overridden(&self) -> bool {
-        matches!(self, Waiting::Peers { .. } | Waiting::Damaged | Waiting::Lost { .. })
+        matches!(self, Waiting::Peers { .. } | Waiting::Damaged | Waiting::Lost { .. } | Waiting::Doubt)
     }
 }
 
@@ -150,6 +152,12 @@ impl fmt::Display for Waiting {
             }
             Waiting::Stopped { index, why } => {
                 write!(f, "entry {index} cannot be applied, so this replica has stopped: {why}")
+            }
+            Waiting::Doubt => {
+                write!(
+                    f,
+                    "this build refuses changes that the last leader, another build, may have confirmed"
+                )
             }
             Waiting::Disk => write!(f, "its disk is full or stalled"),
             Waiting::Election => {

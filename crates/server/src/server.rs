@@ -177,7 +177,14 @@ fn identity(cluster: &Cluster, server: ServerId) -> Identity {
 
 fn shard_config(cluster: &Cluster, id: ShardId) -> deputy_shard::Config {
     let &Cluster { shards, recall_timeout, reconnect_window, .. } = cluster;
-    deputy_shard::Config { id, shards, recall_timeout, reconnect_window, policy: Default::default() }
+    deputy_shard::Config {
+        id,
+        shards,
+        build: deputy_shard::Build::THIS,
+        recall_timeout,
+        reconnect_window,
+        policy: Default::default(),
+    }
 }
 
 fn load_credentials(cluster: &Cluster, id: ServerId) -> anyhow::Result<Credentials> {

@@ -1,15 +1,18 @@
-//! A shard's settings. Replicas must agree on `id` and `shards`. Only the leader uses the rest.
+//! A shard's settings. Replicas must agree on `id` and `shards`. The rest is for when it leads.
 
 use std::time::Duration;
 
 use deputy_proto::ShardId;
 
+use crate::entry::Build;
 use crate::limits::Limits;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     pub id: ShardId,
     pub shards: u16,
+    /// [`Build::THIS`], unless a test stands in for another.
+    pub build: Build,
     /// How long a holder has to acknowledge a recall. Leases are a tenth shorter.
     pub recall_timeout: Duration,
     /// How long a silent session lasts if nobody needs what it holds.

@@ -38,6 +38,17 @@ pub(crate) struct Basis {
     pub(crate) digest: u64,
 }
 
+/// Equal for two programs that apply the log with the same code.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build(pub u64);
+
+impl Build {
+    pub const THIS: Build = match u64::from_str_radix(env!("DEPUTY_SHARD_BUILD"), 10) {
+        Ok(hash) => Build(hash),
+        Err(_) => panic!("build.rs writes a number"),
+    };
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct NewRecall {
     pub(crate) holder: SessionId,
@@ -78,6 +89,7 @@ pub(crate) enum Command {
     /// A leader's first command.
     Lead {
         era: u64,
+        build: Build,
         recall_timeout: Duration,
         limits: Limits,
     },

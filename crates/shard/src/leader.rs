@@ -90,6 +90,7 @@ impl Leader {
         let mut intake = Intake::default();
         intake.push(Command::Lead {
             era,
+            build: config.build,
             recall_timeout: config.recall_timeout,
             limits: config.policy.limits,
         });

@@ -9,6 +9,7 @@
 
 mod audit;
 mod config;
+mod doubt;
 mod entry;
 mod leader;
 mod limits;
@@ -20,7 +21,7 @@ mod status;
 
 pub use audit::Capture;
 pub use config::{Config, Policy};
-pub use entry::{AuditId, Mark};
+pub use entry::{AuditId, Build, Mark};
 pub use leader::{Headroom, Reachability};
 pub use limits::Limits;
 pub use output::{ConnId, EvictionReason, Output, StoreTest};

@@ -10,6 +10,7 @@ use deputy_proto::{
 
 use crate::audit::{Audits, Capture, marks_in};
 use crate::config::Config;
+use crate::doubt::{Claims, Doubt};
 use crate::entry::{AuditId, Entry, Mark};
 use crate::leader::{Headroom, Leader, Reachability, Stranded};
 use crate::output::{ConnId, Output, StoreTest};
@@ -28,6 +29,7 @@ pub struct Shard {
     stranded: Stranded,
     outputs: VecDeque<Output>,
     audits: Audits,
+    doubt: Doubt,
 }
 
 impl Shard {
@@ -45,6 +47,7 @@ impl Shard {
             stranded: Stranded::default(),
             outputs: VecDeque::new(),
             audits: Audits::default(),
+            doubt: Doubt::default(),
         }
     }
 
@@ -132,15 +135,23 @@ impl Shard {
     pub fn apply(&mut self, now: Instant, entry: &[u8]) -> Result<(), ApplyError> {
         let (entry, mut events): (Entry, _) = (decode(entry)?, Events::new(self.leader.is_some()));
         let marks = marks_in(&entry.commands);
+        let claims = Claims::of(&entry, &self.state, self.config.build);
         if probe::planted(Bug::ApplyOwnLimits) {
             self.state.override_limits(self.config.policy.limits);
         }
         self.state.apply(entry, &mut events)?;
+        self.doubt.after_entry(claims, &self.state);
         self.audits.after_entry(&self.state, &marks);
         if let Some(leader) = &mut self.leader {
             leader.on_applied(now, events, &self.state, &mut self.outputs);
         }
         Ok(())
+    }
+
+    /// Whether it has refused a batch that a leader of another build may have confirmed. If so, it must neither lead nor
+    /// be saved as a checkpoint.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_open()
     }
 
     /// Whether to have a majority confirm, without a write to the log, that this replica still leads.

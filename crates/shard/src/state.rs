@@ -46,7 +46,7 @@ pub use self::snapshot::{RestoreError, Snapshot};
 use self::txns::Txns;
 pub use self::verdicts::ApplyError;
 use self::verdicts::Verdicts;
-use crate::entry::{Basis, Command, Decision, Entry};
+use crate::entry::{Basis, Build, Command, Decision, Entry};
 use crate::limits::Limits;
 use crate::output::{ConnId, EvictionReason, Output};
 use crate::right::Right;
@@ -64,6 +64,7 @@ pub(crate) struct State {
     time: Instant,
     /// It rises with each operator's override.
     era: u64,
+    leaders_build: Build,
     limits: Limits,
     lease_bound: LeaseBound,
     #[serde(skip, default = "no_tree")]
@@ -158,6 +159,11 @@ impl State {
         self.verdicts.basis()
     }
 
+    /// The build of the leader that wrote the latest entry.
+    pub(crate) fn leaders_build(&self) -> Build {
+        self.leaders_build
+    }
+
     pub(crate) fn moved(&self) -> &[Ino] {
         &self.moved
     }
@@ -178,6 +184,7 @@ impl State {
             shards,
             time: Instant::default(),
             era: 0,
+            leaders_build: Build::default(),
             limits: Limits::default(),
             lease_bound: LeaseBound::default(),
             tree: Namespace::new(id),
@@ -260,9 +267,9 @@ impl State {
 
     fn on_command(&mut self, command: Command, events: &mut Events) {
         match command {
-            Command::Lead { era, recall_timeout, limits } => {
+            Command::Lead { era, build, recall_timeout, limits } => {
                 self.enter_era(era);
-                self.limits = limits;
+                (self.leaders_build, self.limits) = (build, limits);
                 self.lease_bound.on_new_leader(self.time, recall_timeout);
                 self.recalls.skip_leaders(1);
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deputy_proto::ServerId;
 use deputy_replica::Limits;
-use deputy_shard::Policy;
+use deputy_shard::{Build, Policy};
 use fastrand::Rng;
 
 use crate::time::{any_span, millis, secs};
@@ -16,6 +16,8 @@ pub struct Settings {
     pub shards: u16,
     pub reconnect_window: Duration,
     pub limits: Limits,
+    /// What the servers say that they run.
+    pub build: Build,
     /// One way.
     pub latency: Duration,
     pub disk_sync: Duration,
@@ -39,6 +41,7 @@ impl Default for Settings {
             shards: 1,
             reconnect_window: secs(45),
             limits: Limits::default(),
+            build: Build::default(),
             latency: Duration::from_micros(250),
             disk_sync: millis(1),
             upload: millis(5),
@@ -62,6 +65,7 @@ impl Settings {
             shards: pick(rng, &[1, 2, 2, 3, 4]),
             reconnect_window: secs(pick(rng, &[10, 10, 10, 45])),
             limits: draw_limits(rng),
+            build: Build::default(),
             latency: any_span(rng, millis(16)),
             disk_sync: any_span(rng, millis(16)),
             upload: any_span(rng, millis(100)),

@@ -45,6 +45,7 @@ impl Farm {
             Shard::new(Config {
                 id: ShardId(id),
                 shards: 2,
+                build: deputy_shard::Build::THIS,
                 recall_timeout,
                 reconnect_window,
                 policy: Default::default(),

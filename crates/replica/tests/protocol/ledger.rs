@@ -14,6 +14,8 @@ pub(crate) struct Ledger {
     pub era: u64,
     /// It fails to apply whatever comes next.
     pub is_broken: bool,
+    /// It doubts what it has applied until it has this many numbers.
+    pub doubts_until: usize,
     /// Each entry is padded by this much, with bytes that don't compress.
     padding: usize,
     is_leading: bool,
@@ -82,6 +84,10 @@ impl Machine for Ledger {
             self.confirmed.push_back(number);
         }
         Ok(())
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.numbers.len() < self.doubts_until
     }
 
     fn on_input(&mut self, _: Instant, number: u64) {

@@ -174,7 +174,7 @@ impl Sessions {
         self.live.get_mut(&id).map(Box::as_mut)
     }
 
-    pub(super) fn live_or_ended(&self, id: SessionId) -> Option<&Session> {
+    pub(crate) fn live_or_ended(&self, id: SessionId) -> Option<&Session> {
         self.get(id).or_else(|| Some(&self.tombstones.get(&id)?.session))
     }
 

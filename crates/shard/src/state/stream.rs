@@ -2,7 +2,7 @@
 //! all, and each record only under a right.
 
 use deputy_namespace::{Access, Effect, InvalidChange, Scope, effects};
-use deputy_proto::probe::{self, Witness};
+use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
     Batch, Change, Handback, Ino, Kind, PackId, Place, RecallId, RecallKind, Record, Refusal, Removal, Reply,
     Seq, SessionId, Span, TxnId,
@@ -45,6 +45,10 @@ impl State {
             Ok(records) => records,
             Err(refusal) => return events.push(|| Event::Reply(id, Reply::Refused(refusal))),
         };
+        let is_removal = |record: &Record| matches!(record, Record::Change(Change::Unlink { .. }));
+        if probe::planted(Bug::RefuseRemovals) && records.iter().any(is_removal) {
+            return;
+        }
 
         // If it oversteps it is evicted, and its rights, pins, locks and recalls go with it. So only what would
         // outlive it has to be restored: the tree, the orphans, and transactions.

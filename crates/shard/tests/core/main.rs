@@ -1,6 +1,7 @@
 //! One shard core, spoken to directly: what no correct client says, and what no simulated cluster does.
 
 mod batches;
+mod builds;
 mod expiry;
 mod limits;
 mod locks;

@@ -7,7 +7,7 @@ use deputy_proto::{
     Answer, Batch, Edits, Ino, Instant, Intent, Kind, Mode, Name, Place, Principal, Progress, Query, QueryId,
     Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
-use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
+use deputy_shard::{Build, Config, ConnId, Output, Shard, Snapshot};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(50);
@@ -16,6 +16,7 @@ pub(crate) fn config(recall_timeout: Duration) -> Config {
     Config {
         id: ShardId(0),
         shards: 2,
+        build: Build::THIS,
         recall_timeout,
         reconnect_window: 45 * SECOND,
         policy: Default::default(),

@@ -19,6 +19,7 @@ pub(crate) fn config(id: ShardId) -> Config {
     Config {
         id,
         shards: SHARDS as u16,
+        build: deputy_shard::Build::THIS,
         recall_timeout: 10 * TICK,
         reconnect_window: 100 * TICK,
         policy: Default::default(),

@@ -7,7 +7,7 @@ use deputy_proto::{
     Handback, Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe,
 };
 use deputy_replica::{Action, Job, LogWrite, MemoryDisk, PeerMessage, Replica, Role, initial_placement};
-use deputy_shard::{ConnId, EvictionReason, Headroom, Output, Policy, Shard};
+use deputy_shard::{Build, ConnId, EvictionReason, Headroom, Output, Policy, Shard};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -125,7 +125,7 @@ impl World {
         let server = self.server(id);
         (server.life, server.clock, server.has_power) = (server.life + 1, clock, true);
         for shard in self.shards() {
-            let Settings { shards, reconnect_window, .. } = self.settings;
+            let Settings { shards, reconnect_window, build, .. } = self.settings;
             let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
             let policy =
                 if self.settings.varies_policy { draw_policy(&mut self.rng) } else { Policy::default() };
@@ -136,6 +136,7 @@ impl World {
                 deputy_shard::Config {
                     id: shard,
                     shards,
+                    build,
                     recall_timeout: RECALL_TIMEOUT,
                     reconnect_window,
                     policy,
@@ -146,6 +147,11 @@ impl World {
             self.server(id).hosted.push(Hosted { replica, writes, jobs, alarm });
             self.wake(id, shard);
         }
+    }
+
+    /// Takes effect on each server when it next starts.
+    pub fn set_build(&mut self, build: Build) {
+        self.settings.build = build;
     }
 
     pub fn back_up_disk(&mut self, server: ServerId) {

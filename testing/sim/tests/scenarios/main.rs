@@ -4,6 +4,7 @@
 
 mod across_shards;
 mod availability;
+mod builds;
 mod dir_times;
 mod eviction;
 mod found;
