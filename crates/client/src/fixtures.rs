@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use deputy_proto::{
     Answer, Attr, Body, Edits, Grant, Ino, Instant, Kind, Mode, Name, NameRange, OpenMode, Place, Record,
-    Reply, Request, Seq, ServerId, SessionId, Settings, ShardId, Span, Target, Timestamp, Waited,
+    Reply, Request, Seq, ServerId, SessionId, Settings, ShardId, Span, Target, Timestamp,
 };
 
 use crate::api::{Config, Event, Now};
@@ -87,13 +87,13 @@ impl Rig {
         rt.set_now(at(0));
         let _ = sessions.ensure_attached(&mut rt, SHARD);
         while let Some(Event::Send { server, request, .. }) = rt.poll_event() {
-            let (saved, waited) = (Seq(0), Waited::default());
+            let saved = Seq(0);
             let reply = match request {
                 Request::Hello { sent, .. } => {
                     Reply::Welcome { sent, session: SessionId(1), saved, lease: Duration::from_secs(60) }
                 }
                 Request::Query { id, .. } => {
-                    Reply::Answer { id, saved, waited, answer: Answer::Numbers(Ino(100)..Ino(9000)) }
+                    Reply::Answer { id, saved, answer: Answer::Numbers(Ino(100)..Ino(9000)) }
                 }
                 other => panic!("{other:?}"),
             };

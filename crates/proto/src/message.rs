@@ -31,6 +31,8 @@ pub enum Request {
         sent: Instant,
         resume: Option<SessionId>,
         label: String,
+        /// For how long the client has had a lease from some shard without a break. So long, its network has worked.
+        in_touch_for: Duration,
     },
     /// Renews the lease. `late` says that the last reply took seconds to reach the client.
     Renew {
@@ -91,14 +93,6 @@ pub struct Handback {
     pub batch: Batch,
 }
 
-/// How long a call has waited for holders to acknowledge recalls.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Waited {
-    pub time: Duration,
-    /// Whether a holder was evicted during this query.
-    pub met_failure: bool,
-}
-
 /// How far a client has got with the recalls that it has received.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
@@ -123,8 +117,6 @@ pub enum Query {
         prefetch: u32,
         /// The call may have waited for other rights already. It queues as if it had asked that much sooner.
         call_age: Duration,
-        /// How much of the recall timeout the call has used up, according to earlier answers.
-        waited: Duration,
     },
     /// Asks for this many more ranges of inode numbers.
     Numbers { ranges: u32 },
@@ -164,7 +156,6 @@ pub enum Reply {
     Answer {
         id: QueryId,
         saved: Seq,
-        waited: Waited,
         answer: Answer,
     },
     Recall(Recall),
@@ -192,6 +183,8 @@ pub enum Reply {
     Overtaken {
         older_than: Duration,
     },
+    /// The leader is about to give up on a silent client, and wants to be sure that it can hear others. Renew at once.
+    Hail,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -279,6 +272,10 @@ pub enum Refusal {
     Overstepped(String),
 }
 
+/// A hash of a session's certificate and label, which are the same for all sessions of one mount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MountKey(pub u64);
+
 /// From one shard to another. Notes may be lost, repeated or reordered; senders repeat them until they are acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Note {
@@ -286,14 +283,16 @@ pub enum Note {
     Decided { txn: TxnId, committed: bool },
     /// The participant has saved the decision.
     Finished { txn: TxnId },
-    /// The participant can't learn the decision from the client. A reader can wait for it this much longer.
-    InDoubt { txn: TxnId, patience: Duration },
+    /// The participant can't learn the decision from the client. If it `hears_clients`, the network is working.
+    InDoubt { txn: TxnId, hears_clients: bool },
     /// A directory that had moved away is removed, so its origin can stop forwarding.
     Removed { dir: Ino },
     /// The origin has stopped forwarding.
     Unforwarded { dir: Ino },
-    /// A recall is stalled, and the shard will give up on its holder `within` this long. Leases should end by then.
-    Stalled { within: Duration },
+    /// The sender has evicted a mount that was silent for its whole patience. It is sent once, and its loss costs only time.
+    GaveUp { mount: MountKey },
+    /// A holder says that it is waiting for the receiver.
+    Ping,
     /// The answer to that, from a shard that can commit.
     Serving,
 }

@@ -14,6 +14,12 @@ impl Instant {
     pub fn since(self, earlier: Instant) -> Duration {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))
     }
+
+    /// The time `span` earlier, or else the earliest that there is.
+    #[must_use]
+    pub fn before(self, span: Duration) -> Instant {
+        Instant(self.0.saturating_sub(span.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
 }
 
 impl Add<Duration> for Instant {

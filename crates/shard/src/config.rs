@@ -13,11 +13,29 @@ pub struct Config {
     pub shards: u16,
     /// [`Build::THIS`], unless a test stands in for another.
     pub build: Build,
-    /// How long a holder has to acknowledge a recall. Leases are a tenth shorter.
+    /// The longest that a reader should wait for holders.
     pub recall_timeout: Duration,
     /// How long a silent session lasts if nobody needs what it holds.
     pub reconnect_window: Duration,
     pub policy: Policy,
+}
+
+impl Config {
+    /// How long a holder may show no progress on a recall. Two in turn fit in the recall timeout, with their evictions.
+    /// Leases are a tenth shorter.
+    pub(crate) fn patience(&self) -> Duration {
+        self.recall_timeout * 11 / 25
+    }
+
+    /// A holder that has been silent for this long gets no more time. The rest of the recall timeout is for evicting it.
+    pub(crate) fn longest_silence(&self) -> Duration {
+        self.recall_timeout * 9 / 10
+    }
+
+    /// A client that is being served speaks well within this time, to renew its lease.
+    pub(crate) fn longest_renewal_gap(&self) -> Duration {
+        self.recall_timeout * 3 / 10
+    }
 }
 
 /// How a leader chooses. Any values are safe, and each replica and each build may have its own.

@@ -18,8 +18,6 @@ use crate::right::Right;
 pub(crate) struct Entry {
     /// The leader's lease clock. It is the only time that the replicated state knows.
     pub(crate) time: Instant,
-    /// If set, no lease runs past it until a later entry says otherwise, so a new leader need wait no longer.
-    pub(crate) lease_limit: Option<Instant>,
     /// What the leader had applied, and with what result.
     pub(crate) basis: Basis,
     /// Queries that the leader has taken since the last entry. It is only for statistics.
@@ -54,8 +52,32 @@ pub(crate) struct NewRecall {
     pub(crate) holder: SessionId,
     pub(crate) id: RecallId,
     pub(crate) subject: Subject,
-    /// No lease of the holder runs past this.
+    pub(crate) timer: Timer,
+}
+
+/// How a recall stands for time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Timer {
+    /// When it was sent, or when its holder last began a wait for something other than itself.
+    pub(crate) since: Instant,
+    /// When the holder's patience ends. None of its leases runs past this.
     pub(crate) deadline: Instant,
+}
+
+impl Timer {
+    pub(crate) fn starting(since: Instant, patience: Duration) -> Timer {
+        Timer { since, deadline: since + patience }
+    }
+
+    /// The later of each time.
+    pub(crate) fn max(self, other: Timer) -> Timer {
+        Timer { since: self.since.max(other.since), deadline: self.deadline.max(other.deadline) }
+    }
+
+    /// The earlier of each time.
+    pub(crate) fn min(self, other: Timer) -> Timer {
+        Timer { since: self.since.min(other.since), deadline: self.deadline.min(other.deadline) }
+    }
 }
 
 /// What a recall asks about.
@@ -90,7 +112,7 @@ pub(crate) enum Command {
     Lead {
         era: u64,
         build: Build,
-        recall_timeout: Duration,
+        patience: Duration,
         limits: Limits,
     },
     Hello {
@@ -136,14 +158,10 @@ pub(crate) enum Command {
         session: SessionId,
         reason: EvictionReason,
     },
-    /// The session is waiting for the object store or another shard, which may be down. A new leader must hear it before judging it.
-    AwaitsOutage {
-        session: SessionId,
-    },
-    /// The session is waiting for the object store, which is down. Nobody waits for the `abandoned` recalls any more.
+    /// Moves the timers of the session's recalls on. Nobody waits for the `abandoned` ones any more.
     Extend {
         session: SessionId,
-        deadline: Instant,
+        timer: Timer,
         abandoned: Vec<RecallId>,
     },
     Note {

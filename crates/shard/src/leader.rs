@@ -7,14 +7,16 @@
 //! | `clients` | Each session's connection, `lease` and allowance of `space` |
 //! | `arbiter` | The `queues` of waiting queries, the `policy` that chooses their rights, and the `recalls` |
 //! | `watchdog` | Who is evicted, and when |
-//! | `horizon` | When all leases should end, because a call somewhere is waiting until then |
+//! | `holdups` | What a holder gains by reporting progress, or a wait for the store or another shard |
+//! | `earshot` | Whether any client can be heard |
 //! | `intake`, `pipeline` | Commands on their way to the log, and entries on their way through it |
 //! | `reach` | Whether clients can reach this server |
 
 mod answers;
 mod arbiter;
 mod clients;
-mod horizon;
+mod earshot;
+mod holdups;
 mod intake;
 mod lease;
 mod peer_watch;
@@ -30,26 +32,27 @@ mod watchdog;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::probe::{self, Bug};
+use deputy_proto::probe;
 use deputy_proto::{
-    Answer, Instant, Intent, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH, Note, Principal, Progress, Query,
-    QueryId, RANGE_SIZE, Refusal, Reply, Request, Seq, ServerId, SessionId, ShardId, Space, Waited,
+    Answer, Instant, Intent, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH, MountKey, Note, Principal,
+    Progress, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, Seq, ServerId, SessionId, ShardId, Space,
 };
 
 use self::arbiter::{Arbiter, Round};
 use self::clients::Clients;
-use self::horizon::Horizon;
+use self::earshot::Earshot;
+use self::holdups::{Extension, Holdups};
 use self::intake::Intake;
 use self::lease::{Lease, LeaseClock};
 use self::pipeline::{Pipeline, Renewal, Renewals};
-use self::queues::{Stage, Wait, Waiter};
+use self::queues::{Stage, Waiter};
 use self::reach::Audience;
 pub use self::reach::Reachability;
 pub(crate) use self::reach::Stranded;
 pub use self::space::Headroom;
-use self::watchdog::Watchdog;
+use self::watchdog::{Evidence, Verdict, Watchdog};
 use crate::config::Config;
-use crate::entry::{AuditId, Command, Entry, Mark};
+use crate::entry::{AuditId, Command, Entry, Mark, Timer};
 use crate::output::{ConnId, EvictionReason, Output, StoreTest};
 use crate::state::{Event, Events, State};
 
@@ -66,9 +69,10 @@ pub(crate) struct Leader {
     audience: Audience,
     arbiter: Arbiter,
     watchdog: Watchdog,
+    holdups: Holdups,
+    earshot: Earshot,
     intake: Intake,
     pipeline: Pipeline,
-    horizon: Horizon,
     /// Whether to propose an entry even with nothing in it, to move the log's time on.
     is_clock_due: bool,
     notes_sent_at: Instant,
@@ -80,18 +84,15 @@ pub(crate) struct Leader {
 impl Leader {
     pub(crate) fn new(now: Instant, era: u64, config: Config, headroom: Headroom, state: &State) -> Leader {
         let (start, arbiter) = (state.time(), Arbiter::new(&config, state));
-        let full = state.leases_end(start).max(start + config.recall_timeout);
-        let limit = state.lease_limit().filter(|_| !probe::planted(Bug::RestartRecallTimeout));
-        let longest = limit.unwrap_or(full);
         let leases = state.sessions().iter().map(|(id, _)| {
-            let spared_until = arbiter.recalls().deadlines(id).map_or(full, |it| it.latest);
-            (id, Lease::new(start, spared_until.min(longest), spared_until))
+            let deadline = arbiter.recalls().timer(id).map(|timer| timer.deadline);
+            (id, Lease::new(start, deadline.unwrap_or(state.leases_end(start))))
         });
         let mut intake = Intake::default();
         intake.push(Command::Lead {
             era,
             build: config.build,
-            recall_timeout: config.recall_timeout,
+            patience: config.patience(),
             limits: config.policy.limits,
         });
         Leader {
@@ -99,11 +100,12 @@ impl Leader {
             clock: LeaseClock::starting_at(start, now),
             clients: Clients::inherit(leases, headroom),
             audience: Audience::new(now, &config),
+            watchdog: Watchdog::new(config, state, arbiter.recalls()),
             arbiter,
-            watchdog: Watchdog::new(config, state.tree().shard(), start),
+            holdups: Holdups::new(config),
+            earshot: Earshot::new(start, &config),
             intake,
             pipeline: Pipeline::default(),
-            horizon: Horizon::inherit(state.tree().shard(), start, longest, limit),
             is_clock_due: false,
             notes_sent_at: start,
             queries: 0,
@@ -152,13 +154,24 @@ impl Leader {
         who: Principal,
         request: Request,
         state: &State,
+        out: &mut VecDeque<Output>,
     ) -> Option<Reply> {
         self.audience.on_request(now, conn, &request);
+        match request {
+            Request::Hello { resume: None, in_touch_for, .. } => {
+                self.earshot.on_newcomer(self.clock.now(), in_touch_for)
+            }
+            // A client renews only while it hears replies. Anything else may come from one that we can't reach.
+            Request::Renew { .. } => self.earshot.on_client(self.clock.now()),
+            _ => {}
+        }
         if let Some(limit) = exceeded_limit(&request, state) {
             return self.refuse(conn, limit);
         }
         let command = match (request, self.clients.session_on(conn)) {
-            (Request::Hello { sent, resume, label }, _) => Command::Hello { conn, who, sent, resume, label },
+            (Request::Hello { sent, resume, label, .. }, _) => {
+                Command::Hello { conn, who, sent, resume, label }
+            }
             (Request::Goodbye { session, unused }, _) => Command::Goodbye { conn, who, session, unused },
             (Request::Stranded | Request::Ping | Request::Reached { .. }, _) => return None,
             (_, None) => return Some(Reply::NotLeader { leader: None }),
@@ -170,7 +183,7 @@ impl Leader {
             (Request::Query { id, query }, Some(session)) => return self.on_query(session, id, query, state),
             (Request::Renew { sent, progress, late }, Some(session)) => {
                 self.pipeline.add_renewal(session, Renewal { conn, sent, late });
-                self.on_progress(session, sent, progress, state)?
+                self.on_progress(session, progress, out)?
             }
         };
         self.intake.push(command);
@@ -187,11 +200,9 @@ impl Leader {
         let policy = &self.config.policy;
         self.queries = self.queries.saturating_add(1);
         let command = match query {
-            Query::Right { ino, intent, also, prefetch, call_age, waited } => {
-                let (wait, stage) = (
-                    Wait::new(self.clock.now(), call_age, policy.max_call_age, waited),
-                    Stage::first_for(&intent),
-                );
+            Query::Right { ino, intent, also, prefetch, call_age } => {
+                let (queued_at, stage) = (self.clock.now(), Stage::first_for(&intent));
+                let rank = queued_at.before(call_age.min(policy.max_call_age));
                 let (query, arrived_after, pending) = (id, self.pipeline.proposed(), None);
                 let waiter = |id| Waiter {
                     id,
@@ -201,7 +212,8 @@ impl Leader {
                     also,
                     prefetch,
                     arrived_after,
-                    wait,
+                    queued_at,
+                    rank,
                     stage,
                     pending,
                 };
@@ -220,20 +232,24 @@ impl Leader {
         None
     }
 
-    /// Only a holder that keeps renewing gets more time while the store is down.
     fn on_progress(
         &mut self,
         session: SessionId,
-        sent: Instant,
         progress: Progress,
-        state: &State,
+        out: &mut VecDeque<Output>,
     ) -> Option<Command> {
-        let now = self.clock.now();
-        self.clients.lease(session)?.note_progress(now, sent, progress);
-        let more = self.watchdog.on_renewal(now, session, progress)?;
-        let (deadline, abandoned) =
-            (state.leases_end(now).min(now + more), self.arbiter.abandoned_flushes(session));
-        Some(Command::Extend { session, deadline, abandoned })
+        let Some(logged) = self.arbiter.recalls().timer(session) else {
+            self.holdups.forget(session);
+            return None;
+        };
+        let Extension { timer, reprieve } =
+            self.holdups.weigh(self.clock.now(), session, progress, logged, out)?;
+        self.watchdog.reprieve(session, reprieve);
+        (logged.max(timer) != logged).then(|| self.extension(session, timer))
+    }
+
+    fn extension(&mut self, session: SessionId, timer: Timer) -> Command {
+        Command::Extend { session, timer, abandoned: self.arbiter.abandoned_flushes(session) }
     }
 
     pub(crate) fn on_store_tested(
@@ -244,7 +260,7 @@ impl Leader {
         out: &mut VecDeque<Output>,
     ) {
         let now = self.advance_clock(now);
-        for (holder, older_than) in self.watchdog.on_store_tested(now, test, has_passed) {
+        for (holder, older_than) in self.holdups.on_store_tested(now, test, has_passed) {
             self.clients.send(holder, Reply::Overtaken { older_than }, out);
         }
     }
@@ -256,10 +272,16 @@ impl Leader {
         }
     }
 
-    pub(crate) fn on_note(&mut self, from: ShardId, note: Note) {
+    pub(crate) fn on_note(&mut self, now: Instant, from: ShardId, note: Note, out: &mut VecDeque<Output>) {
+        let (is_prompt, now) = (self.is_prompt(now), self.clock.now());
+        // The call that waits for this shard is on that one, so its client may never be heard here.
+        if let Note::InDoubt { hears_clients: true, .. } = note {
+            self.earshot.on_newcomer(now, Duration::ZERO);
+        }
         match note {
-            Note::Stalled { within } => self.horizon.on_stall(from, self.clock.now(), within),
-            Note::Serving => self.watchdog.on_peer_serving(from, self.clock.now()),
+            Note::GaveUp { mount } => self.watchdog.on_given_up_elsewhere(now, mount),
+            Note::Ping => out.extend(is_prompt.then_some(Output::Note { to: from, note: Note::Serving })),
+            Note::Serving => self.holdups.on_peer_serving(now, from),
             _ if self.intake.is_full() => {}
             _ => self.intake.push(Command::Note { from, note }),
         }
@@ -283,42 +305,80 @@ impl Leader {
         self.audience.tick(now, self.is_prompt(now));
         let now = self.advance_clock(now);
         self.intake.tick(now);
-        self.arbiter.tick(state, now);
-        self.arbiter.note_silences(now, |holder| self.clients.presence(holder, now).unwrap_or_default().1);
-        self.horizon.tick(now, self.arbiter.recalls().next_deadline());
-        self.watchdog.tick(
-            now,
-            self.clients.leases(),
-            (state, self.arbiter.recalls()),
-            &mut self.intake,
-            out,
-        );
+        self.arbiter.tick(now);
+        self.watchdog.tick(now);
+        self.holdups.tick(now, out);
+        if self.earshot.is_lull(now) {
+            self.extend_through_lull(now);
+        }
+        self.judge(state.sessions().iter().map(|(session, _)| session), state, out);
         if now.since(self.notes_sent_at) >= NOTE_INTERVAL {
             self.notes_sent_at = now;
-            self.announce_stall(now, state.tree().shard(), out);
-            self.repeat_notes(state, out);
+            self.repeat_notes(now, state, out);
         }
         // While anybody waits, the log's time must keep up, or the next leader would count the same seconds again.
         self.is_clock_due = now.since(state.time()) >= CLOCK_INTERVAL
-            && (state.orphans().any_due(now) || self.arbiter.is_busy() || self.horizon.needs_entries());
+            && (state.orphans().any_due(now) || self.arbiter.is_busy());
     }
 
-    fn announce_stall(&mut self, now: Instant, shard: ShardId, out: &mut VecDeque<Output>) {
-        let Some(within) = self.arbiter.recalls().stalled_for(now) else { return };
-        self.horizon.on_stall(shard, now, within);
-        let others = (0..self.config.shards).map(ShardId).filter(|&to| to != shard);
-        out.extend(others.map(|to| Output::Note { to, note: Note::Stalled { within } }));
+    /// No holder uses up its patience while nobody is heard. That is logged, since another leader may see the lull end.
+    fn extend_through_lull(&mut self, now: Instant) {
+        for holder in self.arbiter.recalls().holders() {
+            if self.arbiter.recalls().timer(holder).is_some_and(|it| now.since(it.since) >= NOTE_INTERVAL) {
+                let command = self.extension(holder, Timer::starting(now, self.config.patience()));
+                self.intake.push(command);
+            }
+        }
     }
 
-    /// This goes by the lease clock, so a shard that can't commit is silent.
-    fn repeat_notes(&self, state: &State, out: &mut VecDeque<Output>) {
-        let stalled = self.horizon.stalled_shards().filter(|&shard| shard != state.tree().shard());
-        out.extend(stalled.map(|to| Output::Note { to, note: Note::Serving }));
+    /// Has those of `sessions` evicted whose time is up.
+    fn judge(
+        &mut self,
+        sessions: impl IntoIterator<Item = SessionId>,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
+        let (now, recalls, earshot) = (self.clock.now(), self.arbiter.recalls(), &self.earshot);
+        let mut needs_witness = false;
+        for session in sessions {
+            let Some(lease) = self.clients.lease(session) else { continue };
+            let has_backlog = self.intake.has_bulk_from(session);
+            match self.watchdog.judge(Evidence { now, state, recalls, earshot }, session, lease, has_backlog)
+            {
+                Some(Verdict::Guilty(command)) => self.intake.push(command),
+                Some(Verdict::NeedsWitness) => needs_witness = true,
+                None => {}
+            }
+        }
+        if needs_witness && !earshot.is_lull(now) {
+            self.arbiter
+                .waiting_sessions()
+                .into_iter()
+                .for_each(|it| self.clients.send(it, Reply::Hail, out));
+        }
+    }
+
+    /// Other shards need not wait again for a mount that has let its whole patience pass in silence.
+    fn report_given_up(
+        &mut self,
+        session: SessionId,
+        mount: MountKey,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
+        let (now, patience) = (self.clock.now(), self.config.patience());
+        if self.clients.lease(session).is_some_and(|lease| now.since(lease.renewed_at()) >= patience) {
+            let others = (0..self.config.shards).map(ShardId).filter(|&to| to != self.config.id);
+            out.extend(others.map(|to| Output::Note { to, note: Note::GaveUp { mount } }));
+        }
+        // Its transactions are in doubt now.
+        self.repeat_notes(now, state, out);
+    }
+
+    fn repeat_notes(&self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
+        let hears_clients = !self.earshot.is_lull(now);
         for to in (0..self.config.shards).map(ShardId) {
-            let doubts = state
-                .txns()
-                .doubts_for(to)
-                .map(|txn| Note::InDoubt { txn, patience: self.arbiter.patience_for(txn) });
+            let doubts = state.txns().doubts_for(to).map(|txn| Note::InDoubt { txn, hears_clients });
             let notes = state.txns().notes_for(to).take(NOTES_AT_ONCE).chain(doubts.take(NOTES_AT_ONCE));
             out.extend(notes.map(|note| Output::Note { to, note }));
         }
@@ -349,6 +409,8 @@ impl Leader {
         }
         let time = self.advance_clock(now);
         self.with_arbiter(state, out, Arbiter::arbitrate);
+        // One that has long been silent goes with the entry that asks it.
+        self.judge(Vec::from_iter(self.arbiter.recalls().newly_asked()), state, out);
         let is_needed = !self.intake.is_empty()
             || self.is_clock_due
             || self.pipeline.needs_entry()
@@ -360,8 +422,7 @@ impl Leader {
         self.pipeline.on_proposed(now);
         let ((recalls, decisions), queries) =
             (self.arbiter.take_for_entry(), std::mem::take(&mut self.queries));
-        let (lease_limit, commands) = (self.horizon.on_proposed(time), self.intake.take());
-        Some(Entry { time, lease_limit, basis: state.basis(), queries, recalls, commands, decisions })
+        Some(Entry { time, basis: state.basis(), queries, recalls, commands: self.intake.take(), decisions })
     }
 
     /// Acts on the oldest proposal having been applied.
@@ -375,7 +436,6 @@ impl Leader {
         let is_prompt = self.is_prompt(now);
         self.advance_clock(now);
         let renewals = self.pipeline.on_applied();
-        self.horizon.on_applied();
         let (events, freed) = events.into_parts();
         events.into_iter().for_each(|event| self.on_event(event, state, out));
         freed.into_iter().for_each(|ino| self.arbiter.on_freed(ino));
@@ -415,19 +475,20 @@ impl Leader {
             }
             Event::Decided(rights) => self.arbiter.on_decided(rights),
             Event::RecallClosed { holder, id, how } => self.arbiter.on_recall_closed(holder, id, how),
-            Event::Extended { session, deadline } => self.arbiter.on_extended(session, now, deadline),
+            Event::Extended { session, timer } => self.arbiter.on_extended(session, timer),
+            Event::GaveUp { session, mount } => self.report_given_up(session, mount, state, out),
             Event::LockWanted(holder) => {
                 if state.sessions().is_live(holder)
-                    && self.arbiter.recalls().deadlines(holder).is_none()
-                    && self.watchdog.is_due(now, holder)
+                    && self.arbiter.recalls().timer(holder).is_none()
+                    && self.clients.may_inquire_after(holder, now)
                 {
                     self.with_arbiter(state, out, |arbiter, round| arbiter.inquire_after(round, holder));
                 }
             }
             Event::Undecided { txn, .. } if !state.sessions().is_live(txn.session) => {}
-            Event::Undecided { txn, participant, patience } => {
+            Event::Undecided { txn, participant } => {
                 self.with_arbiter(state, out, |arbiter, round| {
-                    arbiter.inquire_about(round, txn, participant, patience)
+                    arbiter.inquire_about(round, txn, participant)
                 });
             }
             Event::Resolved => self.arbiter.on_doubt_resolved(),
@@ -447,11 +508,9 @@ impl Leader {
         out: &mut VecDeque<Output>,
     ) {
         let now = self.clock.now();
-        let full = now + self.config.recall_timeout;
-        let first_lease = Lease::new(now, self.horizon.limit().map_or(full, |limit| limit.min(full)), full);
-        let lease = self.clients.attach(conn, session, first_lease);
-        self.horizon.on_promised(lease.promised_until());
-        let lease = lease.on_heard(now);
+        let lease =
+            self.clients.attach(conn, session, Lease::new(now, now + self.config.patience())).on_greeted(now);
+        self.watchdog.on_greeted(now, session);
         self.clients.send(session, Reply::Welcome { sent, session, saved, lease }, out);
         self.send_saved(session, saved, out);
         self.arbiter.on_reconnected(session);
@@ -468,12 +527,11 @@ impl Leader {
         for (session, Renewal { conn, sent, late }) in renewals {
             let is_connected = self.clients.session_on(conn) == Some(session);
             let Some(lease) = self.clients.lease(session).filter(|_| is_connected) else { continue };
-            let limit = self.arbiter.recalls().deadlines(session).map(|deadlines| deadlines.latest);
+            let deadline = self.arbiter.recalls().timer(session).map(|timer| timer.deadline);
             // A client whose packets are seconds late has failed, though it answers each recall in time:
-            // whoever needed it twice would wait twice. Its lease runs out, unless the delay is ours.
+            // whoever needed it twice would wait twice. It counts as silent, unless the delay is ours.
             if !(late && is_prompt) {
-                lease.renew(now, limit, &self.horizon, &self.config);
-                self.horizon.on_promised(lease.promised_until());
+                lease.renew(now, deadline.into_iter().fold(now + self.config.patience(), Instant::min));
             }
             let lease = lease.on_heard(now);
             out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
@@ -504,7 +562,7 @@ impl Leader {
             state,
             now,
             applied,
-            is_store_down: self.watchdog.is_store_down(now),
+            is_store_down: self.holdups.is_store_down(now),
             replies: Vec::new(),
         };
         work(&mut self.arbiter, &mut round);
@@ -512,9 +570,8 @@ impl Leader {
     }
 }
 
-/// The answer to a query that has waited for no holder.
 fn answer(id: QueryId, saved: Seq, answer: Answer) -> Reply {
-    Reply::Answer { id, saved, waited: Waited::default(), answer }
+    Reply::Answer { id, saved, answer }
 }
 
 fn exceeded_limit(request: &Request, state: &State) -> Option<&'static str> {

@@ -79,16 +79,16 @@ impl Shard {
     pub fn on_request(&mut self, now: Instant, conn: ConnId, who: Principal, request: Request) {
         let reply = match (&mut self.leader, &request) {
             (_, Request::Ping) => Some(Reply::Pong),
-            (Some(leader), _) => leader.on_request(now, conn, who, request, &self.state),
+            (Some(leader), _) => leader.on_request(now, conn, who, request, &self.state, &mut self.outputs),
             (None, Request::Stranded) => return self.stranded.note(now, conn),
             (None, _) => Some(Reply::NotLeader { leader: self.hint }),
         };
         self.outputs.extend(reply.map(|reply| Output::Reply { conn, reply }));
     }
 
-    pub fn on_note(&mut self, _now: Instant, from: ShardId, note: Note) {
+    pub fn on_note(&mut self, now: Instant, from: ShardId, note: Note) {
         if let Some(leader) = &mut self.leader {
-            leader.on_note(from, note);
+            leader.on_note(now, from, note, &mut self.outputs);
         }
     }
 

@@ -114,11 +114,6 @@ impl State {
         self.lease_bound.at(now)
     }
 
-    /// An earlier time that no lease passes for now, if the leader has logged one.
-    pub(crate) fn lease_limit(&self) -> Option<Instant> {
-        self.lease_bound.limit()
-    }
-
     pub(crate) fn tree(&self) -> &Namespace {
         &self.tree
     }
@@ -207,7 +202,6 @@ impl State {
         self.verdicts.check(entry.basis)?;
         self.moved.clear();
         self.advance_to(entry.time);
-        self.lease_bound.set_limit(entry.lease_limit);
         self.totals.queries += u64::from(entry.queries);
         for recall in entry.recalls.into_iter().filter(|recall| self.sessions.is_live(recall.holder)) {
             self.totals.recalls += 1;
@@ -267,10 +261,10 @@ impl State {
 
     fn on_command(&mut self, command: Command, events: &mut Events) {
         match command {
-            Command::Lead { era, build, recall_timeout, limits } => {
+            Command::Lead { era, build, patience, limits } => {
                 self.enter_era(era);
                 (self.leaders_build, self.limits) = (build, limits);
-                self.lease_bound.on_new_leader(self.time, recall_timeout);
+                self.lease_bound.on_new_leader(self.time, patience);
                 self.recalls.skip_leaders(1);
             }
             Command::Hello { conn, who, sent, resume, label } => match self.admit(who, resume, label) {
@@ -304,11 +298,9 @@ impl State {
                 });
             }
             Command::Evict { session, reason } => self.evict(session, reason, events),
-            Command::AwaitsOutage { session } => self.recalls.note_awaits_outage(session),
-            Command::Extend { session, deadline, abandoned } => {
-                probe::reached("extended a recall through an outage");
-                self.recalls.extend(session, self.time, deadline);
-                events.push(|| Event::Extended { session, deadline });
+            Command::Extend { session, timer, abandoned } => {
+                self.recalls.extend(session, timer);
+                events.push(|| Event::Extended { session, timer });
                 abandoned.into_iter().for_each(|id| self.void_recall(session, id, events));
             }
             Command::Note { from, note } => self.on_note(from, note, events),
@@ -410,6 +402,9 @@ impl State {
         self.totals.evictions += u64::from(session.is_used() || reason != EvictionReason::Silent);
         if probe::planted(Bug::ReuseRange) {
             self.numbers.reclaim(session.numbers(), &session.numbers().to_vec(), &self.limits);
+        }
+        if reason == EvictionReason::Unresponsive {
+            events.push(|| Event::GaveUp { session: id, mount: session.mount() });
         }
         events.push(|| Event::Reply(id, Reply::Ended { session: id, saved: Some(session.saved()) }));
         events.push(|| Event::Output(Output::Evicted { session: id, label: session.label().into(), reason }));

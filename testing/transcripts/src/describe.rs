@@ -178,6 +178,7 @@ impl Paths {
             Reply::Saved { through, .. } if through.0 == 0 => return (Detail::Renewals, "credit".to_owned()),
             Reply::Saved { through, .. } => format!("saved batch {through}"),
             Reply::Answer { answer, .. } => self.answer(answer),
+            Reply::Hail => "can you hear me?".to_owned(),
             Reply::Recall(recall) => self.recall(recall),
             Reply::Inquiry(inquiry) => match inquiry.txn {
                 None => format!("inquiry {}: are you alive?", inquiry.id.number()),
@@ -224,7 +225,8 @@ impl Paths {
         match note {
             Note::Decided { committed, .. } => format!("decided: {}", fate(committed)),
             Note::Finished { .. } => "finished".to_owned(),
-            Note::Stalled { .. } => "a recall is stalled".to_owned(),
+            Note::GaveUp { .. } => "gave up on a mount".to_owned(),
+            Note::Ping => "ping".to_owned(),
             Note::Serving => "serving".to_owned(),
             Note::InDoubt { .. } => "in doubt".to_owned(),
             Note::Removed { dir } => format!("{} is removed", self.path(dir)),

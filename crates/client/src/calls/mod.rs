@@ -142,15 +142,8 @@ impl Calls {
     }
 
     /// A query of this call has ended. `answer` is what is left of it for the call alone, and the inode it is about.
-    pub(crate) fn on_answer(
-        &mut self,
-        rt: &mut Runtime,
-        ticket: Ticket,
-        waited: Duration,
-        answer: Option<(Ino, Answer)>,
-    ) {
+    pub(crate) fn on_answer(&mut self, rt: &mut Runtime, ticket: Ticket, answer: Option<(Ino, Answer)>) {
         let Some(call) = self.waiting.get_mut(&ticket) else { return };
-        call.state.set_waited(waited);
         answer.into_iter().for_each(|(about, answer)| call.state.push_answer(about, answer));
         rt.waiters_mut().wake_call(ticket);
     }

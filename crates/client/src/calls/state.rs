@@ -29,8 +29,6 @@ pub(crate) struct CallState {
     waits: SmallVec<[Wait; 4]>,
     /// Answers that are for this call alone, with the inode that each is about.
     answers: Vec<(Ino, Answer)>,
-    /// How much of the recall timeout it has spent on holders.
-    waited: Duration,
     /// The batch that must be saved before it sends its query.
     barrier: Option<(ShardId, Seq)>,
     /// The same in each stream, for a call that has to follow earlier work.
@@ -67,7 +65,6 @@ impl CallState {
             missing: None,
             waits: SmallVec::new(),
             answers: Vec::new(),
-            waited: Duration::ZERO,
             barrier: None,
             earlier_work: None,
             retries: Retries::default(),
@@ -137,16 +134,6 @@ impl CallState {
 
     pub(super) fn is_stalled(&self, now: Instant) -> bool {
         self.missing.is_some() && now.since(self.began) >= STALLED
-    }
-
-    /// Raises the time that it has waited for holders to at least `inherited`, and returns it.
-    pub(crate) fn waited_at_least(&mut self, inherited: Duration) -> Duration {
-        self.waited = self.waited.max(inherited);
-        self.waited
-    }
-
-    pub(super) fn set_waited(&mut self, waited: Duration) {
-        self.waited = waited;
     }
 
     /// The first barrier that it was offered. A later one could keep moving ahead of a busy client.

@@ -1,7 +1,5 @@
 //! Routing what a shard says to the parts that it concerns.
 
-use std::time::Duration;
-
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Answer, Ino, Progress, Reply, Seq, ServerId, ShardId};
 use rustc_hash::FxHashSet;
@@ -24,7 +22,7 @@ impl Client {
                 self.reclaimer.set_timer(&mut self.base.rt);
             }
             Inbound::TimersChanged => self.poll_session(shard),
-            Inbound::Answer { query, waited, answer } => self.on_answer(query, waited.time, answer),
+            Inbound::Answer { query, answer } => self.on_answer(query, answer),
             Inbound::Recall(recall) => {
                 Responder::new(self.base.writeback(), &mut self.txns, &self.calls, &mut self.prefixes)
                     .on_recall(&mut self.recalls, shard, recall);
@@ -59,7 +57,7 @@ impl Client {
     }
 
     /// What is true of the inode goes into the cache. What holds only for the call that asked goes to that call.
-    fn on_answer(&mut self, query: OpenQuery, waited: Duration, answer: Answer) {
+    fn on_answer(&mut self, query: OpenQuery, answer: Answer) {
         let OpenQuery { shard, owner, subject } = query;
         let owner = owner.filter(|&owner| self.calls.contains(owner));
         let ino = match subject {
@@ -90,7 +88,7 @@ impl Client {
             answer => Some(answer),
         };
         if let Some(owner) = owner {
-            self.calls.on_answer(wb.rt, owner, waited, for_owner.map(|answer| (ino, answer)));
+            self.calls.on_answer(wb.rt, owner, for_owner.map(|answer| (ino, answer)));
         }
     }
 

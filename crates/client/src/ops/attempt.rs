@@ -15,9 +15,6 @@ use crate::session::Sessions;
 use crate::txn::Txns;
 use crate::writeback::Writeback;
 
-/// A call that has waited this long for holders may be waiting for one that has failed.
-const LONG_WAIT: Duration = Duration::from_secs(1);
-
 /// The parts that an operation under rights works with, borrowed for one attempt.
 pub(crate) struct Attempt<'a> {
     pub(super) call: &'a mut CallState,
@@ -133,12 +130,6 @@ impl<'a> Attempt<'a> {
         self.call.note_missing(ino);
         self.wb.sessions.ensure_attached(self.wb.rt, shard)?;
 
-        let waited = self.call.waited_at_least(self.wb.sessions.queries().inherited_wait(now));
-        if waited >= LONG_WAIT {
-            // The shard gives up on a silent holder early only while it hears from other clients, so keep renewing.
-            self.wb.sessions[shard].renew_soon(self.wb.rt, now);
-            self.call.also_wake_on(Wait::Lease(shard));
-        }
         if let Some(open) = self.wb.sessions.queries().find_right(ino, &intent) {
             return Ok(Wait::Answer(open));
         }
@@ -149,8 +140,7 @@ impl<'a> Attempt<'a> {
             self.wb.ensure_released(shard, ino, &span)?;
         }
         let (also, prefetch) = self.read_ahead.plan(self.wb.cache, ino, &intent);
-        let query =
-            Query::Right { ino, intent, also, prefetch, call_age: now.since(self.call.began()), waited };
+        let query = Query::Right { ino, intent, also, prefetch, call_age: now.since(self.call.began()) };
         Ok(self.wb.sessions.query(self.wb.rt, shard, self.call.ticket(), query))
     }
 

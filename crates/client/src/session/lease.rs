@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use deputy_proto::Instant;
 
-const RENEWALS_PER_LEASE: u32 = 5;
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
 /// While a recall is open, renewals report the client's progress this often.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
-/// A reply that takes this long marks the client as failing, until one comes sooner.
-const LATE: Duration = Duration::from_millis(1800);
+/// It does so for this many ordinary intervals. A longer wait is for an outage.
+const INTERVALS_OF_PROGRESS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Lease {
@@ -22,8 +21,6 @@ pub(super) struct Lease {
     /// When the latest renewal was sent, and when the latest one that got a reply was.
     last_sent: Instant,
     last_confirmed: Instant,
-    /// Whether that reply was [`LATE`].
-    is_late: bool,
     /// Nothing extends it any more.
     is_final: bool,
 }
@@ -35,10 +32,6 @@ impl Lease {
 
     pub(super) fn renew_at(&self) -> Instant {
         self.renew_at
-    }
-
-    pub(super) fn is_late(&self) -> bool {
-        self.is_late
     }
 
     pub(super) fn was_requested_since(&self, time: Instant) -> bool {
@@ -53,22 +46,23 @@ impl Lease {
         self.last_confirmed >= time
     }
 
-    pub(super) fn on_welcome(&mut self, sent: Instant, length: Duration, now: Instant) {
-        self.on_renewed(sent, length, now);
+    pub(super) fn on_welcome(&mut self, sent: Instant, length: Duration) {
+        self.on_renewed(sent, length);
         self.renew_at = sent + self.renewal_interval;
     }
 
-    pub(super) fn on_renewed(&mut self, sent: Instant, length: Duration, now: Instant) {
-        let was_late = std::mem::replace(&mut self.is_late, now.since(sent) >= LATE);
-        if was_late || self.is_late {
-            // The shard extends no lease for a late client. One prompt reply clears that, and the next brings a lease.
-            self.renew_at = now;
-        }
+    pub(super) fn on_renewed(&mut self, sent: Instant, length: Duration) {
         if !self.is_final {
             self.expires_at = self.expires_at.max(sent + length);
         }
         self.last_confirmed = self.last_confirmed.max(sent);
-        self.renewal_interval = (length / RENEWALS_PER_LEASE).max(MIN_RENEWAL_INTERVAL);
+        // A little over half of a lease is left for its renewal to be answered.
+        self.renewal_interval = (length * 5 / 11).max(MIN_RENEWAL_INTERVAL);
+        self.renew_at = self.renew_at.min(self.last_sent.max(sent) + self.renewal_interval);
+    }
+
+    pub(super) fn renew_now(&mut self, now: Instant) {
+        self.renew_at = now;
     }
 
     pub(super) fn let_run_out(&mut self) {
@@ -88,14 +82,13 @@ impl Lease {
         is_due
     }
 
-    /// Returns false while the last renewal has no reply: a client that hears no replies must not keep its
-    /// session alive.
-    pub(super) fn begin_renewal(&mut self, now: Instant) -> bool {
-        let may_send = self.last_confirmed >= self.last_sent;
-        if may_send {
-            self.last_sent = now;
-        }
-        may_send
+    pub(super) fn on_requested(&mut self, now: Instant) {
+        self.last_sent = now;
+    }
+
+    /// Whether the latest renewal has been answered.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.last_confirmed >= self.last_sent
     }
 
     /// Makes the next renewal due now, if half its interval has passed.
@@ -105,10 +98,9 @@ impl Lease {
         }
     }
 
-    /// Brings the next renewal forward, for a wait that began `since` then. A wait longer than a whole lease is for
-    /// an outage, and needs no such frequent reports.
+    /// Brings the next renewal forward, for a wait that began `since` then.
     pub(super) fn renew_soon(&mut self, now: Instant, since: Instant) {
-        if now.since(since) < RENEWALS_PER_LEASE * self.renewal_interval {
+        if now.since(since) < INTERVALS_OF_PROGRESS * self.renewal_interval {
             self.renew_at = self.renew_at.min(now + PROGRESS_INTERVAL);
         }
     }
@@ -119,32 +111,25 @@ mod tests {
     use super::*;
     use crate::fixtures::*;
 
-    const LENGTH: Duration = Duration::from_secs(5);
+    const LENGTH: Duration = Duration::from_millis(2200);
 
     fn lease() -> Lease {
         let mut lease = Lease::default();
-        lease.on_welcome(ms(0), LENGTH, ms(40));
+        lease.on_welcome(ms(0), LENGTH);
         lease
     }
 
     #[test]
     fn it_runs_from_the_request_and_not_from_the_reply() {
-        assert_eq!((lease().expires_at(), lease().renew_at()), (ms(5000), ms(1000)));
+        assert_eq!((lease().expires_at(), lease().renew_at()), (ms(2200), ms(1000)));
     }
 
     #[test]
-    fn only_one_renewal_is_outstanding() {
+    fn a_shorter_lease_is_renewed_sooner() {
         let mut lease = lease();
-        assert!(lease.begin_renewal(ms(1000)) && !lease.begin_renewal(ms(2000)));
-        lease.on_renewed(ms(1000), LENGTH, ms(2001));
-        assert!(lease.begin_renewal(ms(2002)));
-    }
-
-    #[test]
-    fn a_late_reply_is_reported_at_once() {
-        let mut lease = lease();
-        assert!(lease.take_due_renewal(ms(2900)));
-        lease.on_renewed(ms(1000), LENGTH, ms(3000));
-        assert!(lease.is_late() && lease.take_due_renewal(ms(3000)));
+        assert!(lease.take_due_renewal(ms(1000)));
+        lease.on_requested(ms(1000));
+        lease.on_renewed(ms(1000), LENGTH / 2);
+        assert_eq!((lease.expires_at(), lease.renew_at()), (ms(2200), ms(1500)));
     }
 }

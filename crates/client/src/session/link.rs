@@ -1,16 +1,25 @@
 //! Finding one shard's leader, and noticing when it has gone.
 //!
-//! A client must find a new leader within the recall timeout, however many servers hang. So it soon moves on from
+//! A client must find a new leader within a holder's patience, however many servers hang. So it soon moves on from
 //! a silent server to the next. It still accepts a late welcome from the first, which may merely be a slow leader.
+//!
+//! Nor does it leave a leader that is slow to reply. It *scouts*: it greets the other servers, in case one has taken over.
+//! Starting afresh would take two round trips in which it answers no recall, and a distant client has no time for those.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use deputy_proto::{Instant, ServerId};
 
-/// How long a server may take over a request that it normally answers at once. It backs off while no server
-/// answers, because many clients that keep reconnecting would only add to an overload.
-const MIN_TIMEOUT: Duration = Duration::from_millis(1000);
+/// When a leader owes a reply and has said nothing for this long, the client scouts.
+const OVERDUE: Duration = Duration::from_secs(1);
+/// A reply that takes this long marks the client as failing, until one comes sooner.
+const LATE: Duration = Duration::from_millis(1800);
+/// When it has said nothing for this long, the client starts afresh.
+const GIVEN_UP: Duration = Duration::from_secs(4);
+/// The pause before a hello is repeated. It backs off while no server answers, because many clients that keep
+/// reconnecting would only add to an overload.
+const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long to wait for a welcome before trying the next server too.
 const HELLO_TIMEOUT: Duration = Duration::from_millis(300);
@@ -21,15 +30,25 @@ const MAX_BACKOFF: Duration = Duration::from_millis(200);
 pub(super) struct Link {
     server: ServerId,
     state: LinkState,
-    /// Servers tried since the last welcome.
+    /// Servers that have turned it away since the last welcome or timeout.
     attempts: u32,
+    /// How long the latest hello or renewal took to be answered.
+    round_trip: Duration,
     timeout: Duration,
+    /// Set while the leader is overdue.
+    scout: Option<Scout>,
     /// Hellos are told apart by when they were sent, so no two may share a time.
     last_hello: Instant,
     /// The latest hello to each server that has not replied, since the last welcome.
     unanswered: Vec<Hello>,
     /// Since when each server has left hellos unanswered, on this connection or earlier ones.
     silent_since: BTreeMap<ServerId, Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Scout {
+    next: ServerId,
+    at: Instant,
 }
 
 struct Hello {
@@ -61,7 +80,9 @@ impl Link {
             server,
             state: LinkState::Idle,
             attempts: 0,
+            round_trip: Duration::ZERO,
             timeout: MIN_TIMEOUT,
+            scout: None,
             last_hello: Instant::default(),
             unanswered: Vec::new(),
             silent_since: BTreeMap::new(),
@@ -88,16 +109,49 @@ impl Link {
     /// Returns the time to put in a hello, unless the last one to this server may still be answered.
     pub(super) fn connect(&mut self, now: Instant) -> Option<Instant> {
         self.state = LinkState::Connecting { since: now };
-        self.silent_since.entry(self.server).or_insert(now);
-        match self.unanswered.iter().find(|hello| hello.server == self.server) {
+        self.greet(self.server, now)
+    }
+
+    fn greet(&mut self, server: ServerId, now: Instant) -> Option<Instant> {
+        self.silent_since.entry(server).or_insert(now);
+        match self.unanswered.iter().find(|hello| hello.server == server) {
             Some(hello) if now < hello.awaited_since + self.timeout => return None,
-            Some(_) => self.lengthen_timeout(),
+            Some(_) => self.timeout = (self.timeout * 3 / 2).min(MAX_TIMEOUT),
             None => {}
         }
-        self.forget_hello(self.server);
+        self.forget_hello(server);
         self.last_hello = now.max(Instant(self.last_hello.0 + 1));
-        self.unanswered.push(Hello { server: self.server, sent: self.last_hello, awaited_since: now });
+        self.unanswered.push(Hello { server, sent: self.last_hello, awaited_since: now });
         Some(self.last_hello)
+    }
+
+    /// Returns another server to greet, and the time to put in the hello, if the leader is overdue and that is due.
+    pub(super) fn scout(&mut self, now: Instant, servers: &[ServerId]) -> Option<(ServerId, Instant)> {
+        let since = self.reply_due_since().filter(|_| self.scouts_at().is_some_and(|at| at <= now))?;
+        self.silent_since.entry(self.server).or_insert(since);
+        let leader = self.server;
+        let other_after =
+            |server| successor(server, servers.iter().filter(|&&it| it != leader)).unwrap_or(leader);
+        let server = self.scout.map_or_else(|| other_after(leader), |scout| scout.next);
+        self.scout = Some(Scout { next: other_after(server), at: now + HELLO_TIMEOUT });
+        (server != leader && servers.contains(&server)).then(|| Some((server, self.greet(server, now)?)))?
+    }
+
+    pub(super) fn scouts_at(&self) -> Option<Instant> {
+        self.reply_due_since().map(|since| self.scout.map_or(since + OVERDUE, |scout| scout.at))
+    }
+
+    /// Whether the leader's silence, if any, is no longer than its distance explains.
+    pub(super) fn is_hearing(&self, now: Instant) -> bool {
+        self.reply_due_since().is_none_or(|since| now.since(since) <= self.round_trip.min(OVERDUE))
+    }
+
+    pub(super) fn is_late(&self) -> bool {
+        self.round_trip >= LATE
+    }
+
+    fn reply_due_since(&self) -> Option<Instant> {
+        if let LinkState::Attached { reply_due_since } = self.state { reply_due_since } else { None }
     }
 
     pub(super) fn awaits_welcome(&self, server: ServerId, sent: Instant) -> bool {
@@ -123,17 +177,24 @@ impl Link {
     /// longer than `server` took to answer, so the client's own network is not at fault.
     pub(super) fn on_not_leader(&mut self, server: ServerId, leader: Option<ServerId>, now: Instant) -> bool {
         self.forget_hello(server);
+        match (&mut self.scout, leader) {
+            // It keeps telling the same server that it is stranded.
+            (Some(scout), Some(leader)) if leader == self.server => scout.next = server,
+            (Some(scout), Some(leader)) => {
+                (scout.next, scout.at) = (leader, scout.at.min(now + MIN_BACKOFF));
+            }
+            _ => {}
+        }
         let Some(round_trip) = self.silent_since.remove(&server).map(|since| now.since(since)) else {
             return false;
         };
         let since = leader.and_then(|leader| self.silent_since.get(&leader));
-        since.is_some_and(|since| now.since(*since) >= HELLO_TIMEOUT / 2 + 2 * round_trip)
+        since
+            .is_some_and(|since| now.since(*since) >= HELLO_TIMEOUT / 2 + 2 * round_trip.max(self.round_trip))
     }
 
     pub(super) fn attach(&mut self, server: ServerId, welcome_took: Duration) {
-        if welcome_took < HELLO_TIMEOUT {
-            self.reset_timeout();
-        }
+        self.on_round_trip(welcome_took);
         self.detach();
         (self.server, self.state, self.attempts) = (server, LinkState::Attached { reply_due_since: None }, 0);
     }
@@ -142,7 +203,7 @@ impl Link {
     pub(super) fn detach(&mut self) {
         self.unanswered.clear();
         self.silent_since.clear();
-        self.state = LinkState::Idle;
+        (self.state, self.scout) = (LinkState::Idle, None);
     }
 
     pub(super) fn expect_reply(&mut self, now: Instant) {
@@ -154,6 +215,9 @@ impl Link {
     pub(super) fn on_reply(&mut self) {
         if let LinkState::Attached { reply_due_since } = &mut self.state {
             *reply_due_since = None;
+            if self.scout.take().is_some() {
+                self.silent_since.remove(&self.server);
+            }
         }
     }
 
@@ -161,28 +225,36 @@ impl Link {
     pub(super) fn times_out_at(&self) -> Option<Instant> {
         match self.state {
             LinkState::Connecting { since } => Some(since + HELLO_TIMEOUT),
-            LinkState::Attached { reply_due_since: Some(since) } => Some(since + self.timeout),
+            LinkState::Attached { reply_due_since: Some(since) } => Some(since + GIVEN_UP),
             _ => None,
         }
     }
 
-    /// The server has shown that it is keeping up.
-    pub(super) fn reset_timeout(&mut self) {
-        self.timeout = MIN_TIMEOUT;
+    /// The server has answered a hello or a renewal in this time.
+    pub(super) fn on_round_trip(&mut self, took: Duration) {
+        self.round_trip = took;
+        self.timeout = (2 * took).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
     }
 
-    pub(super) fn lengthen_timeout(&mut self) {
-        self.timeout = (self.timeout * 3 / 2).min(MAX_TIMEOUT);
+    /// Waiting in vain was pause enough.
+    pub(super) fn on_timeout(&mut self) {
+        self.attempts = 0;
     }
 
     /// Turns to `hint`, or else to the next of `servers`. The first two attempts have no backoff.
     pub(super) fn fail_over(&mut self, now: Instant, hint: Option<ServerId>, servers: &[ServerId]) {
-        let next = servers.iter().filter(|&&server| server > self.server).min().or(servers.iter().min());
-        self.server = hint.filter(|hint| servers.contains(hint)).or(next.copied()).unwrap_or(self.server);
+        let next = successor(self.server, servers.iter());
+        self.server = hint.filter(|hint| servers.contains(hint)).or(next).unwrap_or(self.server);
+        self.scout = None;
         let backoff = self.attempts.checked_sub(2).map(|n| (MIN_BACKOFF * (1 << n.min(8))).min(MAX_BACKOFF));
         self.attempts = self.attempts.saturating_add(1);
         self.state = LinkState::Backoff { until: now + backoff.unwrap_or_default() };
     }
+}
+
+/// The one of `servers` that comes after `server`, in a circle.
+fn successor<'a>(server: ServerId, servers: impl Iterator<Item = &'a ServerId>) -> Option<ServerId> {
+    servers.copied().min_by_key(|&other| (other <= server, other))
 }
 
 #[cfg(test)]
@@ -202,6 +274,19 @@ mod tests {
 
         link.fail_over(ms(301), Some(SERVERS[0]), &SERVERS);
         assert_eq!(link.connect(ms(301)), None, "a second hello would void the first");
+    }
+
+    #[test]
+    fn a_client_stays_with_an_overdue_leader_while_it_greets_the_others() {
+        let mut link = Link::new(SERVERS[1]);
+        link.attach(SERVERS[1], Duration::ZERO);
+        link.expect_reply(ms(0));
+        let greeted =
+            [999, 1000, 1299, 1300].map(|now| link.scout(ms(now), &SERVERS).map(|(server, _)| server.0));
+        assert_eq!(greeted, [None, Some(2), None, Some(0)]);
+        assert!(link.is_using(SERVERS[1]) && link.awaits_welcome(SERVERS[2], ms(1000)));
+        link.on_reply();
+        assert_eq!(link.scouts_at(), None);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! unsaved in it is lost. So is what other streams held back behind that: their sessions save what they still can,
 //! and say goodbye.
 
+mod greeting;
 mod lease;
 mod link;
 mod numbers;
@@ -17,10 +18,10 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{
-    Answer, Ino, Inquiry, Instant, MAX_LABEL_BYTES, Progress, Query, Recall, Reply, Request, Seq, ServerId,
-    ShardId, Waited,
+    Answer, Ino, Inquiry, Instant, Progress, Query, Recall, Reply, Request, Seq, ServerId, ShardId,
 };
 
+use self::greeting::Greeting;
 use self::link::LinkState;
 pub(crate) use self::queries::{OpenQuery, Queries, Subject};
 pub(crate) use self::shard_session::Session;
@@ -33,7 +34,7 @@ pub(crate) struct Sessions {
     sessions: Vec<Session>,
     queries: Queries,
     servers: Vec<ServerId>,
-    label: String,
+    greeting: Greeting,
     /// How many dirty bytes all streams together may have, and how many while the object store is slow.
     max_dirty_bytes: usize,
     max_dirty_bytes_when_slow: usize,
@@ -52,7 +53,6 @@ pub(crate) enum Inbound {
     TimersChanged,
     Answer {
         query: OpenQuery,
-        waited: Waited,
         answer: Answer,
     },
     Recall(Recall),
@@ -85,7 +85,7 @@ impl Sessions {
             sessions: (0..config.shards).map(|shard| Session::new(ShardId(shard), config)).collect(),
             queries: Queries::default(),
             servers: config.servers.clone(),
-            label: config.label[..config.label.floor_char_boundary(MAX_LABEL_BYTES)].to_owned(),
+            greeting: Greeting::new(&config.label),
             max_dirty_bytes: config.max_backlog_bytes.max(1),
             max_dirty_bytes_when_slow: config.batch_bytes,
             work_count: 0,
@@ -163,7 +163,7 @@ impl Sessions {
             LinkState::Attached { .. } => return Ok(()),
             LinkState::Idle if !self.is_closing => {
                 rt.counters_mut().blocking_round_trips += 1;
-                session.send_hello(rt, &self.label);
+                session.send_hello(rt, &self.greeting);
             }
             _ => {}
         }
@@ -215,7 +215,9 @@ impl Sessions {
             Reply::Welcome { sent, session: id, saved, lease }
                 if session.link.awaits_welcome(server, sent) =>
             {
+                self.queries.cancel(rt, shard);
                 session.on_welcome(rt, server, id, sent, lease);
+                self.greeting.on_lease(rt.now(), session.lease_expires_at());
                 session.on_saved(rt, saved);
                 if self.is_closing || session.has_left() {
                     session.send_goodbye(rt)
@@ -236,7 +238,8 @@ impl Sessions {
                 if session.link.on_not_leader(server, leader, rt.now()) {
                     rt.emit(Event::Send { server, shard, request: Request::Stranded });
                 }
-                return self.leave_server(rt, server, shard, leader).then_some(Inbound::TimersChanged);
+                self.leave_server(rt, server, shard, leader);
+                return Some(Inbound::TimersChanged);
             }
             Reply::Refused(refusal) => rt.emit(Event::Refused { server, refusal }),
             Reply::Delayed => session.link.on_delayed(server, rt.now()),
@@ -265,6 +268,11 @@ impl Sessions {
         match reply {
             Reply::Renewed { sent, lease } => {
                 session.on_renewed(rt, sent, lease);
+                self.greeting.on_lease(rt.now(), session.lease_expires_at());
+                return Some(Inbound::TimersChanged);
+            }
+            Reply::Hail => {
+                session.lease.renew_now(rt.now());
                 return Some(Inbound::TimersChanged);
             }
             Reply::Saved { through, credit, window } => {
@@ -272,11 +280,11 @@ impl Sessions {
                 session.on_saved(rt, through);
             }
             Reply::HandedBack { through } => session.on_handbacks_saved(rt, through),
-            Reply::Answer { id, saved, waited, answer } => {
+            Reply::Answer { id, saved, answer } => {
                 session.on_saved(rt, saved);
-                match (self.queries.on_answer(rt, id, waited)?, answer) {
+                match (self.queries.on_answer(rt, id)?, answer) {
                     (_, Answer::Numbers(range)) => session.numbers.add(range),
-                    (query, answer) => return Some(Inbound::Answer { query, waited, answer }),
+                    (query, answer) => return Some(Inbound::Answer { query, answer }),
                 }
             }
             Reply::Overtaken { older_than } => return Some(Inbound::Overtaken(older_than)),
@@ -290,8 +298,11 @@ impl Sessions {
 
     /// Returns whether the session with `shard` was using that connection. If so it must be polled.
     pub(crate) fn on_disconnect(&mut self, rt: &mut Runtime, server: ServerId, shard: ShardId) -> bool {
-        self[shard].link.forget_hello(server);
-        self.leave_server(rt, server, shard, None)
+        let link = &mut self[shard].link;
+        link.forget_hello(server);
+        // A leader's connection may break while it still leads. If it has died, the next try fails at once.
+        let hint = link.is_attached().then_some(server);
+        self.leave_server(rt, server, shard, hint)
     }
 
     fn leave_server(
@@ -324,13 +335,16 @@ impl Sessions {
         let link = &mut self[shard].link;
         if link.times_out_at().is_some_and(|at| at <= rt.now()) {
             probe::reached("gave up on a silent server");
-            if link.is_attached() {
-                link.lengthen_timeout();
-            }
+            link.on_timeout();
             let server = link.server();
             self.leave_server(rt, server, shard, None);
         }
-        self.sessions[usize::from(shard.0)].poll(rt, &self.label, progress)
+        let session = &mut self.sessions[usize::from(shard.0)];
+        if let Some((server, sent)) = session.link.scout(rt.now(), &self.servers) {
+            probe::reached("looked for another leader");
+            rt.emit(Event::Send { server, shard, request: self.greeting.hello(sent, session.id()) });
+        }
+        session.poll(rt, &self.greeting, progress)
     }
 
     /// Stops using a session, and returns what is left of its stream. If the shard has not ended the session, its

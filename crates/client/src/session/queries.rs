@@ -1,26 +1,16 @@
 //! Queries that have been sent and not answered.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use deputy_proto::{Ino, Instant, Intent, Lock, MAX_QUERIES, Query, QueryId, ShardId, Waited};
+use deputy_proto::{Ino, Intent, Lock, MAX_QUERIES, Query, QueryId, ShardId};
 
 use crate::runtime::{Runtime, Ticket, Wait};
-
-/// The kernel resolves a path with one call for each name. A query that comes this soon after a wait for a failed
-/// holder may belong to the same system call, so it gets only the rest of the recall timeout.
-const PATH_WALK_GAP: Duration = Duration::from_millis(250);
-/// The walk may meet slow holders next, and those waits are no gap. But it is taken to be over after this long.
-const MAX_PATH_WALK: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Queries {
     /// Each was sent on a link that is still attached.
     open: BTreeMap<QueryId, OpenQuery>,
     last_id: QueryId,
-    /// The latest wait for a holder that failed, with those that went on from it: how long it was, and when it ended.
-    last_failure_wait: (Duration, Instant),
-    last_failure_at: Instant,
 }
 
 pub(crate) struct OpenQuery {
@@ -51,20 +41,9 @@ impl Queries {
         self.last_id
     }
 
-    pub(super) fn on_answer(&mut self, rt: &mut Runtime, id: QueryId, waited: Waited) -> Option<OpenQuery> {
+    pub(super) fn on_answer(&mut self, rt: &mut Runtime, id: QueryId) -> Option<OpenQuery> {
         let query = self.open.remove(&id)?;
         rt.waiters_mut().wake(Wait::Answer(id));
-        if waited.met_failure {
-            self.last_failure_at = rt.now();
-        }
-        let goes_on = !self.last_failure_wait.0.is_zero()
-            && waited.time >= self.last_failure_wait.0 + PATH_WALK_GAP / 2
-            && rt.now().since(self.last_failure_at) < MAX_PATH_WALK;
-        if waited.met_failure || goes_on {
-            self.last_failure_wait = (waited.time, rt.now());
-            // Calls that are waiting for other answers inherit that time too.
-            rt.waiters_mut().wake_all();
-        }
         Some(query)
     }
 
@@ -77,12 +56,6 @@ impl Queries {
 
     pub(crate) fn has_room(&self) -> bool {
         self.open.len() < MAX_QUERIES
-    }
-
-    /// How much of the recall timeout a call that asks now is taken to have used already.
-    pub(crate) fn inherited_wait(&self, now: Instant) -> Duration {
-        let (waited, ended) = self.last_failure_wait;
-        if now.since(ended) < PATH_WALK_GAP { waited } else { Duration::ZERO }
     }
 
     /// A query whose grant would serve `intent` too.
@@ -128,8 +101,8 @@ mod tests {
     }
 
     fn open(queries: &mut Queries, intent: Intent) -> QueryId {
-        let (also, prefetch, call_age, waited) = Default::default();
-        queries.open(SHARD, None, &Query::Right { ino: DIR, intent, also, prefetch, call_age, waited })
+        let (also, prefetch, call_age) = Default::default();
+        queries.open(SHARD, None, &Query::Right { ino: DIR, intent, also, prefetch, call_age })
     }
 
     #[test]
@@ -150,6 +123,6 @@ mod tests {
         assert!(rt.waiters().oldest_woken().is_none());
         queries.cancel(rt, SHARD);
         assert!(rt.waiters().oldest_woken().is_some());
-        assert!(queries.on_answer(rt, id, Waited::default()).is_none());
+        assert!(queries.on_answer(rt, id).is_none());
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{Ino, Instant, PackId, Progress, Request, Seq, ServerId, SessionId, ShardId};
 
+use super::greeting::Greeting;
 use super::lease::Lease;
 use super::link::{Link, LinkState};
 use super::numbers::Numbers;
@@ -181,8 +182,12 @@ impl Session {
         if !matches!(request, Request::Query { .. }) {
             self.link.expect_reply(rt.now());
         }
-        self.link.times_out_at().into_iter().for_each(|at| rt.set_timer(at));
+        self.set_link_timer(rt);
         rt.emit(Event::Send { server: self.link.server(), shard: self.shard, request });
+    }
+
+    fn set_link_timer(&self, rt: &mut Runtime) {
+        self.link.scouts_at().into_iter().chain(self.link.times_out_at()).for_each(|at| rt.set_timer(at));
     }
 
     fn transmit(&mut self, rt: &mut Runtime) {
@@ -193,9 +198,9 @@ impl Session {
         }
     }
 
-    pub(super) fn send_hello(&mut self, rt: &mut Runtime, label: &str) {
+    pub(super) fn send_hello(&mut self, rt: &mut Runtime, greeting: &Greeting) {
         if let Some(sent) = self.link.connect(rt.now()) {
-            self.send(rt, Request::Hello { sent, resume: self.id, label: label.to_owned() });
+            self.send(rt, greeting.hello(sent, self.id));
         }
     }
 
@@ -209,11 +214,10 @@ impl Session {
     }
 
     fn send_renewal(&mut self, rt: &mut Runtime, progress: Progress) {
-        if self.lease.begin_renewal(rt.now()) {
-            self.send(rt, Request::Renew { sent: rt.now(), progress, late: self.lease.is_late() });
-        } else {
-            // Other replies may have come since, but the last renewal's is still due.
-            self.link.expect_reply(rt.now());
+        // A client that hears no replies must not keep its session alive. A distant one has several under way.
+        if self.lease.is_confirmed() || self.link.is_hearing(rt.now()) {
+            self.lease.on_requested(rt.now());
+            self.send(rt, Request::Renew { sent: rt.now(), progress, late: self.link.is_late() });
         }
     }
 
@@ -227,7 +231,7 @@ impl Session {
     ) {
         probe::witness(|| Witness::Joined { shard: self.shard, session: id });
         self.id = Some(id);
-        self.lease.on_welcome(sent, lease, rt.now());
+        self.lease.on_welcome(sent, lease);
         self.link.attach(server, rt.now().since(sent));
         rt.waiters_mut().wake(Wait::Attach(self.shard));
         rt.waiters_mut().wake(Wait::Lease(self.shard));
@@ -244,8 +248,16 @@ impl Session {
     }
 
     pub(super) fn on_renewed(&mut self, rt: &mut Runtime, sent: Instant, lease: Duration) {
-        self.lease.on_renewed(sent, lease, rt.now());
-        self.link.reset_timeout();
+        self.lease.on_renewed(sent, lease);
+        let was_late = self.link.is_late();
+        self.link.on_round_trip(rt.now().since(sent));
+        if (was_late || self.link.is_late()) && self.lease.is_confirmed() {
+            // The shard extends no lease for a late client. One prompt reply clears that, and the next brings a lease.
+            self.lease.renew_now(rt.now());
+        }
+        if !self.lease.is_confirmed() {
+            self.link.expect_reply(rt.now());
+        }
         rt.waiters_mut().wake(Wait::Lease(self.shard));
     }
 
@@ -272,9 +284,9 @@ impl Session {
     }
 
     /// Sends the hello or renewal that is due, and sets the timer. Returns whether it is time to flush.
-    pub(super) fn poll(&mut self, rt: &mut Runtime, label: &str, progress: Progress) -> bool {
+    pub(super) fn poll(&mut self, rt: &mut Runtime, greeting: &Greeting, progress: Progress) -> bool {
         match self.link.state() {
-            LinkState::Backoff { until } if until <= rt.now() => self.send_hello(rt, label),
+            LinkState::Backoff { until } if until <= rt.now() => self.send_hello(rt, greeting),
             LinkState::Backoff { until } => rt.set_timer(until),
             LinkState::Attached { .. } => {
                 if self.lease.take_due_renewal(rt.now()) {
@@ -287,7 +299,7 @@ impl Session {
             }
             LinkState::Idle | LinkState::Connecting { .. } => {}
         }
-        self.link.times_out_at().into_iter().for_each(|at| rt.set_timer(at));
+        self.set_link_timer(rt);
         self.poll_flush(rt, progress)
     }
 

@@ -116,7 +116,12 @@ fn waiting_in_doubt() -> TestCluster {
     let shard = &host.handles()[0];
     let mut index = await_commit(shard, 0);
     for request in [
-        Request::Hello { sent: Instant::default(), resume: None, label: String::new() },
+        Request::Hello {
+            sent: Instant::default(),
+            resume: None,
+            label: String::new(),
+            in_touch_for: Default::default(),
+        },
         Request::Batch(Batch { seq: Seq(1), records: vec![0xff; 64].into() }),
     ] {
         shard.submit([ShardInput::Request { conn: ConnId(0), who: Principal(0), request }], 0);

@@ -55,7 +55,12 @@ fn hog(cluster: &Cluster, server: ServerId, connections: usize) -> Vec<BlockingL
 fn flood(cluster: &Cluster, server: ServerId, megabytes: usize) -> Result<(), LinkError> {
     let mut link = connect(cluster, server);
     let shard = ShardId(0);
-    let request = Request::Hello { sent: Instant(0), resume: None, label: "flood".into() };
+    let request = Request::Hello {
+        sent: Instant(0),
+        resume: None,
+        label: "flood".into(),
+        in_touch_for: Default::default(),
+    };
     link.send(&ToServer { shard, request })?;
     if let ToClient::Reply(_, Reply::Welcome { .. }) = link.receive(1024, PATIENCE)? {
         let request = Request::Batch(Batch { seq: Seq(0), records: vec![0; 1 << 20].into() });

@@ -64,7 +64,15 @@ impl Farm {
         };
         for shard in 0..2 {
             farm.shards[shard].lead(Instant(0), 0);
-            farm.request(shard, Request::Hello { sent: Instant(0), resume: None, label: String::new() });
+            farm.request(
+                shard,
+                Request::Hello {
+                    sent: Instant(0),
+                    resume: None,
+                    label: String::new(),
+                    in_touch_for: Default::default(),
+                },
+            );
             farm.ask(shard, Query::Numbers { ranges: 1 });
         }
         farm.ask(
@@ -75,7 +83,6 @@ impl Farm {
                 also: Vec::new(),
                 prefetch: 0,
                 call_age: Default::default(),
-                waited: Default::default(),
             },
         );
         farm.a = farm.create(0, place(Ino::ROOT, "a"), Kind::Dir);

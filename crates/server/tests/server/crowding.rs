@@ -122,7 +122,6 @@ fn a_client_that_asks_and_never_reads_is_dropped() {
             also: Vec::new(),
             prefetch: 0,
             call_age: Default::default(),
-            waited: Default::default(),
         };
         let request = Request::Query { id: QueryId(id), query };
         if writer.wire.0.send(&ToServer { shard: ROOT_SHARD, request }).is_err() {
@@ -172,7 +171,12 @@ fn a_crowd_that_calls_at_once_gets_its_own_replies() {
     let addresses = [(FIRST, cluster.address(FIRST))].into();
     let mut dialer = Dialer::new(&cluster.client, addresses, Duration::ZERO).unwrap();
     for client in 0..CLIENTS {
-        let hello = Request::Hello { sent: Instant(client.into()), resume: None, label: String::new() };
+        let hello = Request::Hello {
+            sent: Instant(client.into()),
+            resume: None,
+            label: String::new(),
+            in_touch_for: Default::default(),
+        };
         dialer.send(ClientKey(client), FIRST, ROOT_SHARD, &hello);
     }
     let mut saved = 0;

@@ -50,7 +50,12 @@ fn both_ends_give_up_and_the_session_goes_on(to_server: bool, to_client: bool) {
     let addresses = [(FIRST, relay(cluster.address(FIRST), cuts.clone()))].into();
     let mut dialer = Dialer::new(&cluster.client, addresses, Duration::ZERO).unwrap();
     let resume = |dialer: &mut Dialer| {
-        let hello = Request::Hello { sent: Instant(0), resume: Some(session), label: String::new() };
+        let hello = Request::Hello {
+            sent: Instant(0),
+            resume: Some(session),
+            label: String::new(),
+            in_touch_for: Default::default(),
+        };
         dialer.send(ClientKey(0), FIRST, ROOT_SHARD, &hello);
         eventually("it is welcome", || {
             dialer.turn(None).unwrap();

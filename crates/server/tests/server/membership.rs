@@ -67,7 +67,12 @@ fn write(
                 ClientKey(0),
                 server,
                 shard,
-                &Request::Hello { sent: Instant(0), resume, label: "load".into() },
+                &Request::Hello {
+                    sent: Instant(0),
+                    resume,
+                    label: "load".into(),
+                    in_touch_for: Default::default(),
+                },
             );
             server
         });

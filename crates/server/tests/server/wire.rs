@@ -52,7 +52,15 @@ impl Wire {
     }
 
     pub(crate) fn say_hello(&mut self, shard: ShardId, resume: Option<SessionId>) {
-        self.send(shard, Request::Hello { sent: Instant(0), resume, label: "tester".into() });
+        self.send(
+            shard,
+            Request::Hello {
+                sent: Instant(0),
+                resume,
+                label: "tester".into(),
+                in_touch_for: Default::default(),
+            },
+        );
     }
 
     /// The session and its watermark, if this server leads `shard`.
@@ -91,7 +99,6 @@ impl Writer {
             also: Vec::new(),
             prefetch: 0,
             call_age: Default::default(),
-            waited: Default::default(),
         };
         assert!(matches!(wire.ask(right), Answer::Granted(_)));
         Writer { wire, session, saved, numbers }

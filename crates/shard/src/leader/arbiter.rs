@@ -9,7 +9,6 @@
 //! Waiters for a right are served in order. A reader that can do with a glimpse does not queue behind them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use deputy_namespace::Inode;
 use deputy_proto::probe::{self, Bug};
@@ -20,21 +19,18 @@ use deputy_proto::{
 use rustc_hash::FxHashMap;
 
 use super::answers;
-use super::lease::lease_within;
 use super::policy::Chooser;
 use super::queues::{Pending, Queues, Stage, Waiter, WaiterId};
 use super::recalls::{Recalls, STALLED};
 use crate::config::Config;
-use crate::entry::{Decision, NewRecall, Subject};
+use crate::entry::{Decision, NewRecall, Subject, Timer};
 use crate::right::Right;
 use crate::state::{Closing, State};
 
 /// The most rights that are granted in one entry, give or take one grant.
 const RIGHTS_PER_ENTRY: usize = 1 << 15;
-const LONG_SILENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Arbiter {
-    recall_timeout: Duration,
     chooser: Chooser,
     queues: Queues,
     recalls: Recalls,
@@ -46,8 +42,6 @@ pub(super) struct Arbiter {
     given: BTreeMap<Ino, FxHashMap<WaiterId, Vec<Right>>>,
     /// Queues with an answer that waits only for an entry to commit, and the count of entries before that one.
     unconfirmed: (BTreeSet<Ino>, u64),
-    /// How much longer calls can wait for each transaction in doubt.
-    patience_for_doubts: BTreeMap<TxnId, Duration>,
 }
 
 /// The inputs to one pass of the arbiter, and the messages that the pass produces.
@@ -133,16 +127,14 @@ impl Neighbours {
 impl Arbiter {
     pub(super) fn new(config: &Config, state: &State) -> Arbiter {
         Arbiter {
-            recall_timeout: config.recall_timeout,
             chooser: Chooser::new(config.policy, config.shards),
             queues: Queues::default(),
-            recalls: Recalls::inherit(state, config.recall_timeout),
+            recalls: Recalls::inherit(state),
             last_waiter: WaiterId::default(),
             unlogged: VecDeque::new(),
             logged: VecDeque::new(),
             given: BTreeMap::new(),
             unconfirmed: Default::default(),
-            patience_for_doubts: BTreeMap::new(),
         }
     }
 
@@ -152,6 +144,10 @@ impl Arbiter {
 
     pub(super) fn waiting(&self) -> usize {
         self.queues.len()
+    }
+
+    pub(super) fn waiting_sessions(&self) -> BTreeSet<SessionId> {
+        self.queues.sessions()
     }
 
     /// Whether anybody is waiting, or being waited for.
@@ -203,30 +199,14 @@ impl Arbiter {
 
     pub(super) fn on_ended(&mut self, session: SessionId) {
         for id in Vec::from_iter(self.recalls.to(session).map(|(id, _)| id)) {
-            if let Some(ino) = self.recalls.close(session, id) {
-                self.queues.waiters(ino).for_each(|waiter| waiter.wait.note_failure());
-            }
+            self.recalls.close(session, id);
         }
         self.queues.drop_session(session);
         self.queues.wake_all();
     }
 
-    /// A holder that has been silent for long counts as having failed, even if it comes back before it is evicted.
-    pub(super) fn note_silences(&mut self, now: Instant, silence_of: impl Fn(SessionId) -> Duration) {
-        for (holder, ino) in self.recalls.older_than(now, LONG_SILENCE) {
-            if silence_of(holder) >= LONG_SILENCE {
-                self.queues.waiters(ino).for_each(|waiter| waiter.wait.note_failure());
-            }
-        }
-    }
-
-    pub(super) fn on_extended(&mut self, holder: SessionId, now: Instant, deadline: Instant) {
-        self.recalls.extend(holder, now, deadline);
-        for (_, subject) in self.recalls.to(holder) {
-            if let Subject::Right { ino, .. } = *subject {
-                self.queues.waiters(ino).for_each(|waiter| waiter.wait.forgive());
-            }
-        }
+    pub(super) fn on_extended(&mut self, holder: SessionId, timer: Timer) {
+        self.recalls.extend(holder, timer);
     }
 
     /// The flushes that `holder` owes and nobody waits for. They would pile up through a long outage.
@@ -240,74 +220,23 @@ impl Arbiter {
         self.recalls.to(holder).filter(is_abandoned).map(|(id, _)| id).collect()
     }
 
-    /// Has the holder of a lock show that it is alive, so that a dead one's locks end within the recall timeout.
+    /// Has the holder of a lock show that it is alive, so that a dead one's locks end.
     pub(super) fn inquire_after(&mut self, round: &mut Round<'_>, holder: SessionId) {
         self.send_recall(round, holder, Subject::Liveness, Vec::new());
     }
 
-    /// Has a client commit or abort its transaction, which calls on `participant` can wait for only `patience` longer.
-    pub(super) fn inquire_about(
-        &mut self,
-        round: &mut Round<'_>,
-        txn: TxnId,
-        participant: ShardId,
-        patience: Duration,
-    ) {
+    /// Has a client commit or abort its transaction, which `participant` is in doubt about.
+    pub(super) fn inquire_about(&mut self, round: &mut Round<'_>, txn: TxnId, participant: ShardId) {
         let subject = Subject::Txn { number: txn.number, participant };
-        let open = self.recalls.to(txn.session).find(|(_, open)| **open == subject).map(|(id, _)| id);
-        let id = open.unwrap_or_else(|| {
+        if !self.recalls.to(txn.session).any(|(_, open)| *open == subject) {
             probe::reached("inquired about a transaction");
-            self.send_recall(round, txn.session, subject, Vec::new())
-        });
-        // The participant's clock does not run while it waits for us, so `patience` counts from the inquiry.
-        self.recalls.hurry(txn.session, id, self.recalls.since(txn.session, id) + patience);
-    }
-
-    pub(super) fn patience_for(&self, txn: TxnId) -> Duration {
-        self.patience_for_doubts.get(&txn).copied().unwrap_or(self.recall_timeout)
-    }
-
-    /// Charges each waiter for its time, and passes what it has left on to whatever it is waiting for.
-    pub(super) fn tick(&mut self, state: &State, now: Instant) {
-        self.chooser.tick(now);
-        self.patience_for_doubts.clear();
-        self.queues.wake_all();
-        for ino in self.queues.inodes() {
-            let mut queue = self.queues.take(ino);
-            let mut awaited_ahead = BTreeSet::new();
-            for waiter in &mut queue {
-                let mut awaited = self.awaited_recalls(state, ino, waiter);
-                awaited_ahead.extend(awaited.iter().copied());
-                if awaited.is_empty()
-                    && waiter.pending.is_none()
-                    && matches!(waiter.stage, Stage::Acquiring { .. })
-                {
-                    // No holder is in its way, so it is behind other waiters, and waits for whatever they do.
-                    awaited.extend(&awaited_ahead);
-                }
-                if let Some(since) = awaited.iter().map(|&(holder, id)| self.recalls.since(holder, id)).min()
-                {
-                    waiter.wait.charge(since, now);
-                }
-                // A little is kept back for the eviction and the round trips.
-                let patience = lease_within(self.recall_timeout).saturating_sub(waiter.wait.waited().time);
-                awaited.into_iter().for_each(|(holder, id)| self.recalls.hurry(holder, id, now + patience));
-                for txn in state.txns().doubts_about(ino) {
-                    let least = self.patience_for_doubts.entry(txn).or_insert(patience);
-                    *least = patience.min(*least);
-                }
-            }
-            self.queues.put_back(ino, queue);
+            self.send_recall(round, txn.session, subject, Vec::new());
         }
     }
 
-    fn awaited_recalls(&self, state: &State, ino: Ino, waiter: &Waiter) -> Vec<(SessionId, RecallId)> {
-        let (Stage::Acquiring { .. }, Some(inode)) = (&waiter.stage, state.tree().get(ino)) else {
-            return self.open_flushes(waiter).collect();
-        };
-        let right = self.chooser.choose(state, waiter.session, (ino, inode), &waiter.intent, false);
-        let holders = state.holders().conflicting(waiter.session, &right).into_iter();
-        holders.flat_map(|holder| self.recalls.revoking(ino, holder).map(move |id| (holder, id))).collect()
+    pub(super) fn tick(&mut self, now: Instant) {
+        self.chooser.tick(now);
+        self.queues.wake_all();
     }
 
     fn open_flushes(&self, waiter: &Waiter) -> impl Iterator<Item = (SessionId, RecallId)> {
@@ -371,10 +300,7 @@ impl Arbiter {
             let Some(answer) = step(self, round, &mut neighbours, waiter) else { return true };
             let saved =
                 round.state.sessions().get(waiter.session).expect("waiters leave with their session").saved();
-            round.replies.push((
-                waiter.session,
-                Reply::Answer { id: waiter.query, saved, waited: waiter.wait.waited(), answer },
-            ));
+            round.replies.push((waiter.session, Reply::Answer { id: waiter.query, saved, answer }));
             self.queues.dismiss(waiter);
             false
         });
@@ -418,7 +344,7 @@ impl Arbiter {
         }
         // A lookup waits for a right only to save itself the next query, which is not worth a long wait.
         let is_in_a_hurry =
-            matches!(waiter.intent, Intent::Lookup { .. }) && waiter.wait.queued_for(round.now) >= STALLED;
+            matches!(waiter.intent, Intent::Lookup { .. }) && round.now.since(waiter.queued_at) >= STALLED;
         if is_in_a_hurry && matches!(waiter.stage, Stage::Acquiring { .. }) {
             waiter.stage = Stage::Glimpsing;
         }

@@ -10,6 +10,9 @@ use super::lease::Lease;
 use super::space::{Allowance, Headroom};
 use crate::output::{ConnId, Output};
 
+/// The pause before the holder of a wanted lock is inquired after again.
+const INQUIRY_INTERVAL: Duration = Duration::from_millis(200);
+
 pub(super) struct Clients {
     /// One for each live session.
     all: BTreeMap<SessionId, Client>,
@@ -24,13 +27,20 @@ struct Client {
     /// The credit that it was last told.
     credit: u32,
     allowance: Allowance,
+    /// When it may next be asked to show that it is alive.
+    next_inquiry: Instant,
 }
 
 impl Clients {
     /// Takes over the sessions of earlier leaders, none of which is connected yet.
     pub(super) fn inherit(leases: impl Iterator<Item = (SessionId, Lease)>, headroom: Headroom) -> Clients {
-        let client =
-            |lease| Client { conn: None, lease, credit: 0, allowance: Allowance::inherited(headroom) };
+        let client = |lease| Client {
+            conn: None,
+            lease,
+            credit: 0,
+            allowance: Allowance::inherited(headroom),
+            next_inquiry: Instant::default(),
+        };
         Clients {
             all: leases.map(|(id, lease)| (id, client(lease))).collect(),
             by_conn: FxHashMap::default(),
@@ -48,21 +58,29 @@ impl Clients {
 
     /// Whether a session is connected, and for how long it has been silent.
     pub(super) fn presence(&self, session: SessionId, now: Instant) -> Option<(bool, Duration)> {
-        self.all.get(&session).map(|client| (client.conn.is_some(), client.lease.silent_for(now)))
+        self.all.get(&session).map(|client| (client.conn.is_some(), now.since(client.lease.heard_at())))
     }
 
     pub(super) fn lease(&mut self, session: SessionId) -> Option<&mut Lease> {
         self.all.get_mut(&session).map(|client| &mut client.lease)
     }
 
-    pub(super) fn leases(&mut self) -> impl Iterator<Item = (SessionId, &mut Lease)> {
-        self.all.iter_mut().map(|(&session, client)| (session, &mut client.lease))
+    /// Says yes only every so often for one session.
+    pub(super) fn may_inquire_after(&mut self, session: SessionId, now: Instant) -> bool {
+        let client = self.all.get_mut(&session).filter(|client| client.next_inquiry <= now);
+        client.map(|client| client.next_inquiry = now + INQUIRY_INTERVAL).is_some()
     }
 
     /// Moves a session to `conn`, and returns its lease. A new session gets `first_lease`.
     pub(super) fn attach(&mut self, conn: ConnId, session: SessionId, first_lease: Lease) -> &mut Lease {
         self.disconnect(conn);
-        let new = Client { conn: None, lease: first_lease, credit: 0, allowance: Allowance::default() };
+        let new = Client {
+            conn: None,
+            lease: first_lease,
+            credit: 0,
+            allowance: Allowance::default(),
+            next_inquiry: Instant::default(),
+        };
         let client = self.all.entry(session).or_insert(new);
         client.conn.replace(conn).and_then(|old| self.by_conn.remove(&old));
         self.by_conn.insert(conn, session);

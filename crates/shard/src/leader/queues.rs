@@ -5,9 +5,8 @@
 //! a right went away.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use deputy_proto::{Ino, Instant, Intent, MAX_QUERIES, QueryId, RecallId, SessionId, Waited};
+use deputy_proto::{Ino, Instant, Intent, MAX_QUERIES, QueryId, RecallId, SessionId};
 use rustc_hash::FxHashMap;
 
 use crate::right::Right;
@@ -27,7 +26,9 @@ pub(super) struct Waiter {
     /// How many entries had been proposed when it came. Once a later one commits, this replica is known to have
     /// still been the leader then.
     pub(super) arrived_after: u64,
-    pub(super) wait: Wait,
+    pub(super) queued_at: Instant,
+    /// Its place in the queue: when its call began, as far as that is believed.
+    pub(super) rank: Instant,
     pub(super) stage: Stage,
     pub(super) pending: Option<Pending>,
 }
@@ -69,57 +70,6 @@ impl Stage {
     }
 }
 
-/// How long a call has been waiting.
-///
-/// Its time on unanswered recalls is added up, and the client carries the sum on to the call's next query. What is
-/// left of the recall timeout is the time that its present holders get. So the whole wait stays within one timeout,
-/// however many holders fail in turn. That goes for writers too, since a kernel makes readers wait behind them.
-pub(super) struct Wait {
-    /// Its place in the queue: when the call began, as far as that is believed.
-    rank: Instant,
-    queued_at: Instant,
-    /// Up to `counted_until`.
-    waited: Waited,
-    counted_until: Instant,
-}
-
-impl Wait {
-    pub(super) fn new(now: Instant, call_age: Duration, max_call_age: Duration, time: Duration) -> Wait {
-        let ago =
-            |span: Duration| Instant(now.0.saturating_sub(span.as_nanos().try_into().unwrap_or(u64::MAX)));
-        let waited = Waited { time, met_failure: false };
-        Wait {
-            rank: ago(call_age.min(max_call_age)),
-            queued_at: now,
-            waited,
-            counted_until: ago(call_age.saturating_sub(time)),
-        }
-    }
-
-    pub(super) fn queued_for(&self, now: Instant) -> Duration {
-        now.since(self.queued_at)
-    }
-
-    pub(super) fn waited(&self) -> Waited {
-        self.waited
-    }
-
-    /// It is waiting for a recall whose clock started at `since`.
-    pub(super) fn charge(&mut self, since: Instant, now: Instant) {
-        self.waited.time = self.waited.time.saturating_add(now.since(since.max(self.counted_until)));
-        self.counted_until = now;
-    }
-
-    /// The time so far went on an outage, and says nothing of any holder.
-    pub(super) fn forgive(&mut self) {
-        self.waited.time = Duration::ZERO;
-    }
-
-    pub(super) fn note_failure(&mut self) {
-        self.waited.met_failure = true;
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Queues {
     /// None is empty.
@@ -142,8 +92,9 @@ impl Queues {
         self.queues.contains_key(&ino)
     }
 
-    pub(super) fn inodes(&self) -> Vec<Ino> {
-        self.queues.keys().copied().collect()
+    /// The sessions that have a waiter.
+    pub(super) fn sessions(&self) -> BTreeSet<SessionId> {
+        self.counts.keys().copied().collect()
     }
 
     pub(super) fn waiters(&mut self, ino: Ino) -> impl Iterator<Item = &mut Waiter> {
@@ -158,7 +109,7 @@ impl Queues {
         }
         *count += 1;
         let queue = self.queues.entry(ino).or_default();
-        queue.insert(queue.partition_point(|other| other.wait.rank <= waiter.wait.rank), waiter);
+        queue.insert(queue.partition_point(|other| other.rank <= waiter.rank), waiter);
         self.woken.insert(ino);
         true
     }
@@ -211,9 +162,7 @@ impl Queues {
 mod tests {
     use super::*;
 
-    const SECOND: Duration = Duration::from_secs(1);
-
-    fn waiter(session: u32, call_age: Duration) -> Waiter {
+    fn waiter(session: u32, rank: u64) -> Waiter {
         Waiter {
             id: WaiterId(0),
             session: SessionId(session),
@@ -222,17 +171,18 @@ mod tests {
             also: Vec::new(),
             prefetch: 0,
             arrived_after: 0,
-            wait: Wait::new(Instant(0) + 100 * SECOND, call_age, 4 * SECOND, Duration::ZERO),
+            queued_at: Instant(100),
+            rank: Instant(rank),
             stage: Stage::Glimpsing,
             pending: None,
         }
     }
 
     #[test]
-    fn older_calls_go_first_but_only_so_far() {
+    fn older_calls_go_first_and_equals_in_order_of_arrival() {
         let mut queues = Queues::default();
-        for (session, seconds) in [(1, 0), (2, 4), (3, 1), (4, 60)] {
-            assert!(queues.push(Ino::ROOT, waiter(session, seconds * SECOND)));
+        for (session, rank) in [(1, 100), (2, 96), (3, 99), (4, 96)] {
+            assert!(queues.push(Ino::ROOT, waiter(session, rank)));
         }
         assert_eq!(Vec::from_iter(queues.waiters(Ino::ROOT).map(|it| it.session.0)), [2, 4, 3, 1]);
     }
@@ -240,16 +190,8 @@ mod tests {
     #[test]
     fn a_session_has_only_so_many_waiters() {
         let mut queues = Queues::default();
-        assert_eq!((0..1000).filter(|_| queues.push(Ino::ROOT, waiter(1, SECOND))).count(), MAX_QUERIES);
+        assert_eq!((0..1000).filter(|_| queues.push(Ino::ROOT, waiter(1, 0))).count(), MAX_QUERIES);
         queues.drop_session(SessionId(1));
         assert!(queues.is_empty() && !queues.is_wanted(Ino::ROOT));
-    }
-
-    #[test]
-    fn a_call_is_charged_once_and_only_for_its_own_time() {
-        let (mut wait, at) = (waiter(1, SECOND).wait, |seconds| Instant(0) + seconds * SECOND);
-        wait.charge(at(50), at(101));
-        wait.charge(at(50), at(102));
-        assert_eq!(wait.waited().time, 3 * SECOND);
     }
 }

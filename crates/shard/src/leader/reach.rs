@@ -76,7 +76,7 @@ struct Pings {
 impl Audience {
     pub(crate) fn new(now: Instant, config: &Config) -> Audience {
         Audience {
-            max_silence: config.recall_timeout * 3 / 10,
+            max_silence: config.longest_renewal_gap(),
             heard_at: BTreeMap::new(),
             prompt_since: now,
             ticked_at: now,
@@ -87,8 +87,8 @@ impl Audience {
 
     pub(crate) fn on_request(&mut self, now: Instant, conn: ConnId, request: &Request) {
         let heard_at = self.heard_at.entry(conn).or_insert(now);
-        // A client that can send but not receive goes on sending `Hello`.
-        if !matches!(request, Request::Hello { .. }) {
+        // A client that can send but not receive goes on sending, but not renewals.
+        if matches!(request, Request::Renew { .. }) {
             *heard_at = now;
         }
         if let Request::Reached { server } = request

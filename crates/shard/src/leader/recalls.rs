@@ -1,10 +1,4 @@
-//! The recalls that the leader has sent, and when it gives up on each.
-//!
-//! A recall is sent at once, and logged with the next entry. It has two deadlines:
-//!
-//! - No lease of the holder runs past the *latest*. It is in the log, so a new leader keeps it.
-//! - It is *due* sooner if a call has little of its own timeout left. A holder that is not at work on it by then gets
-//!   no more lease, and is evicted when what it has runs out.
+//! The recalls that the leader has sent and that are still open. Each is sent at once, and logged with the next entry.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,15 +6,14 @@ use std::time::Duration;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Ino, Inquiry, Instant, Recall, RecallId, RecallKind, Reply, SessionId, Span};
 
-use super::lease::least_patience;
-use crate::entry::{NewRecall, Subject};
+use crate::entry::{NewRecall, Subject, Timer};
 use crate::state::{State, all_to};
 
 /// A recall that has been open for this long is held up by more than the network.
 pub(super) const STALLED: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 pub(super) struct Recalls {
-    timeout: Duration,
     open: BTreeMap<(SessionId, RecallId), OpenRecall>,
     /// Those of `open` that take a right away.
     revoking: BTreeSet<(Ino, SessionId, RecallId)>,
@@ -33,31 +26,23 @@ pub(super) struct Recalls {
 struct OpenRecall {
     subject: Subject,
     opened: Instant,
-    /// When its clock last started.
-    since: Instant,
-    latest: Instant,
-    due: Instant,
-}
-
-/// The earliest deadlines of one holder's recalls.
-#[derive(Clone, Copy)]
-pub(super) struct Deadlines {
-    pub(super) latest: Instant,
-    pub(super) due: Instant,
+    timer: Timer,
 }
 
 impl Recalls {
     /// Takes over the recalls in the log.
-    pub(super) fn inherit(state: &State, timeout: Duration) -> Recalls {
-        let (open, revoking, sent, unlogged) = Default::default();
-        let mut recalls = Recalls { timeout, open, revoking, sent, unlogged };
+    pub(super) fn inherit(state: &State) -> Recalls {
+        let mut recalls = Recalls::default();
         for (holder, id, logged) in state.recalls().iter() {
-            let (since, latest) = match probe::planted(Bug::RestartRecallTimeout) {
-                false => (logged.since, logged.deadline),
-                true => (state.time(), state.leases_end(state.time())),
+            let timer = match probe::planted(Bug::RestartRecallTimeout) {
+                false => logged.timer,
+                true => new_timer(state, state.time()),
             };
-            let (subject, opened) = (logged.subject.clone(), logged.opened);
-            recalls.insert(holder, id, OpenRecall { subject, opened, since, latest, due: latest });
+            recalls.insert(
+                holder,
+                id,
+                OpenRecall { subject: logged.subject.clone(), opened: logged.opened, timer },
+            );
         }
         recalls
     }
@@ -66,7 +51,7 @@ impl Recalls {
         self.open.is_empty()
     }
 
-    /// Opens a recall with a full timeout. Returns its id and the message to send, which names `also`.
+    /// Opens a recall. Returns its id and the message to send, which names `also`.
     pub(super) fn open(
         &mut self,
         state: &State,
@@ -76,14 +61,10 @@ impl Recalls {
         also: Vec<Ino>,
     ) -> (RecallId, Reply) {
         self.sent += 1;
-        let (id, deadline) = (state.recalls().id(self.sent), state.leases_end(now));
+        let (id, timer) = (state.recalls().id(self.sent), new_timer(state, now));
         let message = message(id, &subject, also);
-        self.unlogged.push(NewRecall { holder, id, subject: subject.clone(), deadline });
-        self.insert(
-            holder,
-            id,
-            OpenRecall { subject, opened: now, since: now, latest: deadline, due: deadline },
-        );
+        self.unlogged.push(NewRecall { holder, id, subject: subject.clone(), timer });
+        self.insert(holder, id, OpenRecall { subject, opened: now, timer });
         (id, message)
     }
 
@@ -124,36 +105,22 @@ impl Recalls {
         self.to(holder).map(|(id, subject)| message(id, subject, Vec::new()))
     }
 
-    pub(super) fn deadlines(&self, holder: SessionId) -> Option<Deadlines> {
-        let each = self.open.range(all_to(holder));
-        each.map(|(_, recall)| Deadlines { latest: recall.latest, due: recall.due })
-            .reduce(|a, b| Deadlines { latest: a.latest.min(b.latest), due: a.due.min(b.due) })
+    /// The earliest times of `holder`'s recalls, if it has any.
+    pub(super) fn timer(&self, holder: SessionId) -> Option<Timer> {
+        self.open.range(all_to(holder)).map(|(_, recall)| recall.timer).reduce(Timer::min)
     }
 
-    /// The first time at which any holder may be given up.
-    pub(super) fn next_deadline(&self) -> Option<Instant> {
-        self.open.values().map(|recall| recall.due).min()
+    pub(super) fn holders(&self) -> BTreeSet<SessionId> {
+        self.open.keys().map(|&(holder, _)| holder).collect()
     }
 
-    /// The holder and the inode of each recall of a right that has been open for `age`.
-    pub(super) fn older_than(&self, now: Instant, age: Duration) -> impl Iterator<Item = (SessionId, Ino)> {
-        self.open.iter().filter_map(move |(&(holder, _), recall)| match recall.subject {
-            Subject::Right { ino, .. } if now.since(recall.opened) >= age => Some((holder, ino)),
-            _ => None,
-        })
-    }
-
-    /// How long until the first stalled recall is due.
-    pub(super) fn stalled_for(&self, now: Instant) -> Option<Duration> {
-        self.open
-            .values()
-            .filter(|recall| now.since(recall.opened) >= STALLED)
-            .map(|recall| recall.due.since(now))
-            .min()
+    /// The holders of those that are not in any entry yet.
+    pub(super) fn newly_asked(&self) -> impl Iterator<Item = SessionId> {
+        self.unlogged.iter().map(|recall| recall.holder)
     }
 
     /// The open recalls that take a right on `ino` from `holder`.
-    pub(super) fn revoking(&self, ino: Ino, holder: SessionId) -> impl Iterator<Item = RecallId> {
+    fn revoking(&self, ino: Ino, holder: SessionId) -> impl Iterator<Item = RecallId> {
         let all = self.revoking.range((ino, holder, RecallId(0))..=(ino, holder, RecallId(u64::MAX)));
         all.map(|&(_, _, id)| id)
     }
@@ -174,25 +141,15 @@ impl Recalls {
             .any(|recall| now.since(recall.opened) >= STALLED)
     }
 
-    /// When the clock of an open recall last started.
-    pub(super) fn since(&self, holder: SessionId, id: RecallId) -> Instant {
-        self.open[&(holder, id)].since
+    /// The log has moved the timers of `holder`'s recalls on.
+    pub(super) fn extend(&mut self, holder: SessionId, timer: Timer) {
+        self.open.range_mut(all_to(holder)).for_each(|(_, recall)| recall.timer = recall.timer.max(timer));
     }
+}
 
-    /// A call can wait for this recall only `until` then. The holder gets a little time in any case.
-    pub(super) fn hurry(&mut self, holder: SessionId, id: RecallId, until: Instant) {
-        if let Some(recall) = self.open.get_mut(&(holder, id)) {
-            recall.due = recall.due.min(until.max(recall.since + least_patience(self.timeout)));
-        }
-    }
-
-    /// Starts the clocks of all of `holder`'s recalls again, now that the log has their new `deadline`.
-    pub(super) fn extend(&mut self, holder: SessionId, now: Instant, deadline: Instant) {
-        for (_, recall) in self.open.range_mut(all_to(holder)) {
-            recall.latest = recall.latest.max(deadline);
-            (recall.since, recall.due) = (now, recall.latest);
-        }
-    }
+/// It lasts for the patience, or longer just after the recall timeout has been lowered.
+fn new_timer(state: &State, now: Instant) -> Timer {
+    Timer { since: now, deadline: state.leases_end(now) }
 }
 
 fn message(id: RecallId, subject: &Subject, also: Vec<Ino>) -> Reply {
@@ -215,7 +172,7 @@ mod tests {
     fn a_second_recall_of_a_directory_waits_for_the_first_unless_that_is_stalled() {
         let (state, holder, now) = (State::new(ShardId(0), 1), SessionId(1), Instant(0));
         let span = |name: &[u8]| Span::Names(NameRange::only(&Name::new(name).unwrap()));
-        let mut recalls = Recalls::inherit(&state, Duration::from_secs(5));
+        let mut recalls = Recalls::inherit(&state);
         let subject = Subject::Right { ino: Ino::ROOT, span: span(b"a"), kind: RecallKind::Revoke };
         let (id, _) = recalls.open(&state, now, holder, subject, Vec::new());
         let redundant = |recalls: &Recalls, now| {

@@ -1,174 +1,139 @@
 //! Deciding when a session's time is up.
+//!
+//! A holder gets the same patience whoever else has failed. It runs from the recall, or from the holder's last sign of progress.
+//! Time in which the holder could not have been heard does not count: see `earshot`, and [`REGROUPING`].
+//!
+//! It is not given again to one that has already let it pass: one that has been silent for nearly a whole recall timeout, or that
+//! another shard has just given up. So mounts that die together cost one timeout in all, and one mount costs one patience.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Instant, Progress, SessionId, ShardId};
+use deputy_proto::{Instant, MountKey, SessionId};
 use rustc_hash::FxHashMap;
 
-use super::intake::Intake;
-use super::lease::{Lease, least_patience};
-use super::peer_watch::PeerWatch;
-use super::recalls::{Deadlines, Recalls};
-use super::store_watch::{StoreWatch, Verdict};
+use super::earshot::Earshot;
+use super::lease::Lease;
+use super::recalls::Recalls;
 use crate::config::Config;
-use crate::entry::Command;
-use crate::output::{Output, StoreTest};
+use crate::entry::{Command, Timer};
+use crate::output::EvictionReason;
 use crate::state::State;
 
-/// How long live clients may take to find a new leader. Until then, their silence is not held against them.
+/// How long live clients may take to find a new leader.
 const REGROUPING: Duration = Duration::from_millis(1500);
-/// The pause before a session is extended or inquired after again.
-const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// For how long a holder that waits for an upload or for another shard counts as at work.
-const BRIEF_WAIT: Duration = Duration::from_secs(1);
+/// The most silence allowed to a session that has nothing to lose, or whose place may be needed.
+const SHORT_WINDOW: Duration = Duration::from_secs(45);
 
 pub(super) struct Watchdog {
     config: Config,
-    leading_since: Instant,
-    /// When any client last renewed.
-    reached_at: Instant,
-    store: StoreWatch,
-    peers: PeerWatch,
-    /// Sessions that something has just been done about, and when.
-    recent: FxHashMap<SessionId, Instant>,
+    /// The sessions of earlier leaders, until their time for finding this one and answering it has passed.
+    regrouping: FxHashMap<SessionId, Regrouping>,
+    /// Until when each holder's latest report protects it.
+    reprieves: FxHashMap<SessionId, Instant>,
+    /// Mounts that other shards have lately evicted for their silence, and when.
+    given_up: FxHashMap<MountKey, Instant>,
+}
+
+struct Regrouping {
+    until: Instant,
+    has_arrived: bool,
+}
+
+/// What a verdict goes by.
+#[derive(Clone, Copy)]
+pub(super) struct Evidence<'a> {
+    pub(super) now: Instant,
+    pub(super) state: &'a State,
+    pub(super) recalls: &'a Recalls,
+    pub(super) earshot: &'a Earshot,
+}
+
+pub(super) enum Verdict {
+    /// Its time is up, and its lease has ended.
+    Guilty(Command),
+    /// Its time would be up, if any client had been heard since.
+    NeedsWitness,
 }
 
 impl Watchdog {
-    pub(super) fn new(config: Config, shard: ShardId, now: Instant) -> Watchdog {
-        Watchdog {
-            peers: PeerWatch::new(shard, config.shards, now),
-            config,
-            leading_since: now,
-            reached_at: now,
-            store: StoreWatch::default(),
-            recent: FxHashMap::default(),
+    /// Takes over at the log's time. Each holder keeps the patience that it had left.
+    pub(super) fn new(config: Config, state: &State, recalls: &Recalls) -> Watchdog {
+        let start = state.time();
+        let regrouping = state.sessions().iter().map(|(session, _)| {
+            let left = recalls.timer(session).map_or(config.patience(), |timer| timer.deadline.since(start));
+            (session, Regrouping { until: start + REGROUPING + left, has_arrived: false })
+        });
+        let (reprieves, given_up) = Default::default();
+        Watchdog { config, regrouping: regrouping.collect(), reprieves, given_up }
+    }
+
+    /// Only now can this leader send the session its recalls. A second greeting gains it nothing.
+    pub(super) fn on_greeted(&mut self, now: Instant, session: SessionId) {
+        if let Some(regrouping) = self.regrouping.get_mut(&session).filter(|it| !it.has_arrived) {
+            *regrouping = Regrouping { until: now + self.config.patience(), has_arrived: true };
         }
     }
 
-    /// Returns how much more time to give the session's recalls, if what it is waiting for is down or slow.
-    pub(super) fn on_renewal(
-        &mut self,
-        now: Instant,
+    pub(super) fn reprieve(&mut self, session: SessionId, until: Instant) {
+        self.reprieves.insert(session, until);
+    }
+
+    pub(super) fn on_given_up_elsewhere(&mut self, now: Instant, mount: MountKey) {
+        self.given_up.insert(mount, now);
+    }
+
+    pub(super) fn tick(&mut self, now: Instant) {
+        // Each is kept well past its time, so that a verdict still needs a witness from after that.
+        let is_recent = |time: Instant| now.since(time) < self.config.recall_timeout;
+        self.regrouping.retain(|_, it| is_recent(it.until));
+        self.reprieves.retain(|_, until| is_recent(*until));
+        self.given_up.retain(|_, at| is_recent(*at));
+    }
+
+    /// `None` if the session may go on. With `has_backlog`, its acknowledgement may be in our own queue.
+    pub(super) fn judge(
+        &self,
+        evidence: Evidence<'_>,
         session: SessionId,
-        progress: Progress,
-    ) -> Option<Duration> {
-        self.reached_at = now;
-        match progress {
-            Progress::Uploading { age, bytes } => self.store.note_upload(now, session, age, bytes),
-            _ => self.store.forget(session),
-        }
-        let more = match progress {
-            Progress::Uploading { .. } if self.store.is_down(now) => self.config.recall_timeout,
-            Progress::Uploading { .. } if self.store.verdict(now, session) == Some(Verdict::StoreIsSlow) => {
-                self.config.recall_timeout / 5
+        lease: &mut Lease,
+        has_backlog: bool,
+    ) -> Option<Verdict> {
+        let Evidence { now, state, recalls, earshot } = evidence;
+        let mut needs_witness = false;
+        let reason = lease.expire(now, |lease| {
+            let timer = recalls.timer(session);
+            let timer =
+                timer.filter(|it| !has_backlog || now.since(it.since) >= 2 * self.config.recall_timeout);
+            let due = timer.map(|timer| self.due(evidence, session, lease, timer));
+            if due.is_some_and(|due| due <= earshot.heard_at()) {
+                return Some(EvictionReason::Unresponsive);
             }
-            Progress::AwaitingShard { shard, age } if self.peers.is_down(shard, now, age) => {
-                self.config.recall_timeout
-            }
-            _ => return None,
-        };
-        self.is_due(now, session).then_some(more)
+            needs_witness = due.is_some_and(|due| due <= now);
+            let silence = now.since(lease.heard_at());
+            let is_abandoned = silence >= self.config.reconnect_window
+                || silence >= SHORT_WINDOW && state.sessions().is_dispensable(session, state.limits());
+            is_abandoned.then_some(EvictionReason::Silent)
+        });
+        let guilty = reason.map(|reason| Verdict::Guilty(Command::Evict { session, reason }));
+        guilty.or(needs_witness.then_some(Verdict::NeedsWitness))
     }
 
-    pub(super) fn is_store_down(&self, now: Instant) -> bool {
-        self.store.is_down(now)
-    }
+    /// When the time is up for a holder whose oldest recall has this `timer`.
+    fn due(&self, evidence: Evidence<'_>, session: SessionId, lease: &Lease, timer: Timer) -> Instant {
+        let Evidence { state, earshot, .. } = evidence;
+        let (patience, silent_since) = (self.config.patience(), lease.renewed_at());
 
-    pub(super) fn on_store_tested(
-        &mut self,
-        now: Instant,
-        test: StoreTest,
-        has_passed: bool,
-    ) -> Vec<(SessionId, Duration)> {
-        self.store.on_tested(now, test, has_passed)
-    }
+        let out_of_patience = timer.deadline.max(self.reprieves.get(&session).copied().unwrap_or_default());
+        let long_silent = silent_since.max(earshot.working_since()) + self.config.longest_silence();
+        let given_up = state.sessions().get(session).and_then(|it| self.given_up.get(&it.mount()));
+        let silent_here_too = given_up.filter(|&&at| at > silent_since).map(|_| silent_since + patience);
+        let hopeless = silent_here_too.into_iter().fold(long_silent, Instant::min);
+        let just_back = lease.returned_at().map(|at| at + patience).unwrap_or_default();
+        let due = out_of_patience.min(hopeless.max(just_back));
 
-    pub(super) fn on_peer_serving(&mut self, shard: ShardId, now: Instant) {
-        self.peers.on_serving(shard, now);
-    }
-
-    /// Says yes only every so often for one session.
-    pub(super) fn is_due(&mut self, now: Instant, session: SessionId) -> bool {
-        let is_due = !self.recent.contains_key(&session);
-        self.recent.entry(session).or_insert(now);
-        is_due
-    }
-
-    /// Has the sessions whose time is up evicted.
-    pub(super) fn tick<'a>(
-        &mut self,
-        now: Instant,
-        leases: impl Iterator<Item = (SessionId, &'a mut Lease)>,
-        (state, recalls): (&State, &Recalls),
-        intake: &mut Intake,
-        out: &mut VecDeque<Output>,
-    ) {
-        self.recent.retain(|_, at| now.since(*at) < REPEAT_INTERVAL);
-        out.extend(self.store.tick(now).map(Output::TestStore));
-        for (session, lease) in leases {
-            let deadlines = recalls.deadlines(session);
-            let is_excused =
-                deadlines.is_some_and(|it| self.is_excused(now, (session, lease), it, state, intake));
-            // Its lease may run out while the verdict is open, since that costs it only time.
-            let keeps_lease = is_excused && self.store.verdict(now, session) != Some(Verdict::Undecided);
-            let is_at_fault =
-                |_: &Instant| !keeps_lease && !self.is_regrouping(now) && !self.is_at_work(now, lease);
-            lease.set_due(deadlines.map(|it| it.due).filter(is_at_fault));
-            let is_dispensable = || state.sessions().is_dispensable(session, state.limits());
-            if !is_excused
-                && let Some(reason) =
-                    lease.expire((now, self.reached_at), deadlines.is_some(), is_dispensable, &self.config)
-            {
-                intake.push(Command::Evict { session, reason });
-            }
-        }
-    }
-
-    fn is_regrouping(&self, now: Instant) -> bool {
-        now.since(self.leading_since) < REGROUPING
-    }
-
-    /// Whether a holder's open recalls may be held up by trouble that is not its own.
-    fn is_excused(
-        &mut self,
-        now: Instant,
-        (session, lease): (SessionId, &Lease),
-        deadlines: Deadlines,
-        state: &State,
-        intake: &mut Intake,
-    ) -> bool {
-        let is_logged = state.recalls().to(session).any(|(_, recall)| recall.awaits_outage);
-        if self.may_await_outage(now, session, lease) {
-            if !is_logged && self.is_due(now, session) {
-                intake.push(Command::AwaitsOutage { session });
-            }
-            return true;
-        }
-        // Its acknowledgement may be in our own queue.
-        is_logged && self.is_regrouping(now)
-            || intake.has_bulk_from(session) && now < deadlines.latest + self.config.recall_timeout
-    }
-
-    /// Whether the holder is waiting for a store or a shard that is not known to be up.
-    fn may_await_outage(&self, now: Instant, session: SessionId, lease: &Lease) -> bool {
-        match lease.progress_within(now, self.config.recall_timeout / 4) {
-            Some(Progress::Uploading { .. }) => {
-                self.store.verdict(now, session).is_some_and(|verdict| verdict != Verdict::Overtaken)
-            }
-            Some(Progress::AwaitingShard { shard, age }) if age >= BRIEF_WAIT / 2 => {
-                self.peers.may_be_down(shard, now)
-            }
-            _ => false,
-        }
-    }
-
-    fn is_at_work(&self, now: Instant, lease: &Lease) -> bool {
-        match lease.progress_within(now, least_patience(self.config.recall_timeout)) {
-            Some(Progress::Answering) => true,
-            Some(Progress::Uploading { age, .. }) => age < BRIEF_WAIT / 2,
-            Some(Progress::AwaitingShard { age, .. }) => age < BRIEF_WAIT,
-            Some(Progress::Done) | None => false,
-        }
+        // However many leaders come and go, a recall that shows no progress lasts one recall timeout.
+        let regrouped =
+            self.regrouping.get(&session).map(|it| it.until.min(timer.since + self.config.recall_timeout));
+        due.max(regrouped.unwrap_or_default()).max(earshot.outage_end() + patience)
     }
 }

@@ -1,9 +1,10 @@
 //! What applying an entry tells the leader.
 
-use std::time::Duration;
+use deputy_proto::{
+    Answer, Ino, Instant, MountKey, QueryId, RecallId, Reply, Seq, SessionId, ShardId, TxnId, Usage,
+};
 
-use deputy_proto::{Answer, Ino, Instant, QueryId, RecallId, Reply, Seq, SessionId, ShardId, TxnId, Usage};
-
+use crate::entry::Timer;
 use crate::output::{ConnId, Output};
 use crate::right::Right;
 
@@ -45,7 +46,7 @@ pub(crate) enum Event {
     },
     Extended {
         session: SessionId,
-        deadline: Instant,
+        timer: Timer,
     },
     /// Somebody has tried for a lock that this session holds.
     LockWanted(SessionId),
@@ -53,10 +54,14 @@ pub(crate) enum Event {
     Undecided {
         txn: TxnId,
         participant: ShardId,
-        patience: Duration,
     },
     /// A transaction that was in doubt no longer is.
     Resolved,
+    /// The session is about to end for leaving a recall unanswered.
+    GaveUp {
+        session: SessionId,
+        mount: MountKey,
+    },
     Ended(SessionId),
 }
 

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use deputy_proto::{Instant, RecallId, SessionId};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{NewRecall, Subject};
+use crate::entry::{NewRecall, Subject, Timer};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Recalls {
@@ -18,11 +18,7 @@ pub(crate) struct Recalls {
 pub(crate) struct OpenRecall {
     pub(crate) subject: Subject,
     pub(crate) opened: Instant,
-    /// When its clock last started.
-    pub(crate) since: Instant,
-    pub(crate) deadline: Instant,
-    /// Whether its holder has said that it is waiting for the object store or another shard.
-    pub(crate) awaits_outage: bool,
+    pub(crate) timer: Timer,
 }
 
 impl Recalls {
@@ -48,11 +44,8 @@ impl Recalls {
         self.leaders = self.leaders.wrapping_add(leaders);
     }
 
-    pub(super) fn open(&mut self, NewRecall { holder, id, subject, deadline }: NewRecall, now: Instant) {
-        self.open.insert(
-            (holder, id),
-            OpenRecall { subject, opened: now, since: now, deadline, awaits_outage: false },
-        );
+    pub(super) fn open(&mut self, NewRecall { holder, id, subject, timer }: NewRecall, now: Instant) {
+        self.open.insert((holder, id), OpenRecall { subject, opened: now, timer });
     }
 
     pub(super) fn close(&mut self, holder: SessionId, id: RecallId) -> Option<Subject> {
@@ -63,14 +56,8 @@ impl Recalls {
         self.open.extract_if(all_to(holder), |_, _| true).for_each(drop);
     }
 
-    pub(super) fn note_awaits_outage(&mut self, holder: SessionId) {
-        self.open.range_mut(all_to(holder)).for_each(|(_, recall)| recall.awaits_outage = true);
-    }
-
-    pub(super) fn extend(&mut self, holder: SessionId, now: Instant, deadline: Instant) {
-        for (_, recall) in self.open.range_mut(all_to(holder)) {
-            (recall.since, recall.deadline) = (now, recall.deadline.max(deadline));
-        }
+    pub(super) fn extend(&mut self, holder: SessionId, timer: Timer) {
+        self.open.range_mut(all_to(holder)).for_each(|(_, recall)| recall.timer = recall.timer.max(timer));
     }
 }
 

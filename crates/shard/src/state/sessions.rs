@@ -3,9 +3,11 @@
 //! A session is *live* until it ends, which is for good. No id is used twice.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::ops::Range;
 
-use deputy_proto::{Ino, Principal, Seq, SessionId};
+use deputy_proto::{Ino, MountKey, Principal, Seq, SessionId};
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::numbers::Ranges;
@@ -29,6 +31,10 @@ pub(crate) struct Session {
 impl Session {
     pub(crate) fn label(&self) -> &str {
         &self.label
+    }
+
+    pub(crate) fn mount(&self) -> MountKey {
+        MountKey(FxBuildHasher.hash_one((self.owner.0, &self.label)))
     }
 
     pub(super) fn is_owned_by(&self, who: Principal) -> bool {

@@ -107,10 +107,10 @@ impl State {
                 Note::Finished { txn }
             }
             Note::Finished { txn } => return self.txns.withdraw_decision(from, txn),
-            Note::InDoubt { txn, patience } if txn.coordinator == self.id => {
+            Note::InDoubt { txn, .. } if txn.coordinator == self.id => {
                 match self.txns.decision_for(from, txn) {
                     None if self.sessions.is_live(txn.session) => {
-                        return events.push(|| Event::Undecided { txn, participant: from, patience });
+                        return events.push(|| Event::Undecided { txn, participant: from });
                     }
                     decision => Note::Decided { txn, committed: decision == Some(true) },
                 }
@@ -125,7 +125,7 @@ impl State {
                 }
                 Note::Unforwarded { dir }
             }
-            Note::Stalled { .. } | Note::Serving => return,
+            Note::GaveUp { .. } | Note::Ping | Note::Serving => return,
             Note::Unforwarded { dir } => return self.txns.withdraw(from, Note::Removed { dir }),
             Note::Decided { .. } | Note::InDoubt { .. } => return,
         };

@@ -54,7 +54,7 @@ impl Txns {
     }
 
     /// The transactions in doubt that change `ino`. While there are any, no right on it is granted.
-    pub(crate) fn doubts_about(&self, ino: Ino) -> impl Iterator<Item = TxnId> {
+    fn doubts_about(&self, ino: Ino) -> impl Iterator<Item = TxnId> {
         self.prepared.involving(ino).filter(|&txn| self.is_doubted(txn))
     }
 

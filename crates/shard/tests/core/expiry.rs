@@ -1,6 +1,8 @@
 //! Sessions that fall silent, or behind, while nobody needs them.
 
-use deputy_proto::{Answer, Ino, Instant, Intent, Query, QueryId, Reply, Request};
+use std::time::Duration;
+
+use deputy_proto::{Answer, Ino, Instant, Intent, Progress, Query, QueryId, Reply, Request};
 use deputy_shard::Config;
 
 use crate::rig::{Rig, SECOND, config};
@@ -65,28 +67,31 @@ fn a_client_whose_answers_come_late_gets_no_lease_unless_the_shard_is_to_blame()
     let client = rig.join();
     rig.wait(6 * SECOND, &[]);
     assert!(rig.renew_late(client, SECOND / 100).is_zero());
-    assert!(rig.renew_late(client, 2 * SECOND) > 4 * SECOND);
+    assert!(rig.renew_late(client, 2 * SECOND) > SECOND * 19 / 10);
+}
+
+/// How long a listing waits, to the next tenth of a second, for a holder that goes on renewing, and always reports `progress`.
+fn wait_for_a_holder_that_reports(progress: Progress) -> Duration {
+    let (mut rig, step) = (Rig::new(), SECOND / 10);
+    let [holder, reader] = [rig.join(), rig.join()];
+    rig.take_root(holder);
+    rig.ask(reader, Ino::ROOT, Intent::List);
+    let steps = (1..100).find(|_| {
+        rig.send(holder, Request::Renew { sent: Instant(0), progress, late: false });
+        rig.wait(step, &[]);
+        rig.replies(reader)
+            .iter()
+            .any(|reply| matches!(reply, Reply::Answer { answer: Answer::Granted(_), .. }))
+    });
+    step * steps.expect("the holder is evicted")
 }
 
 #[test]
-fn a_renewal_that_lay_seconds_in_the_network_does_not_count_as_draining() {
-    let mut rig = Rig::new();
-    let [holder, reader] = [rig.join(), rig.join()];
-    rig.take_root(holder);
-    rig.send(
-        holder,
-        Request::Renew { sent: Instant(0), progress: deputy_proto::Progress::Done, late: false },
-    );
-    rig.ask(reader, Ino::ROOT, Intent::List);
-    rig.wait(4 * SECOND + SECOND / 2, &[]);
-    rig.send(
-        holder,
-        Request::Renew {
-            sent: Instant(0) + SECOND,
-            progress: deputy_proto::Progress::Uploading { age: SECOND, bytes: 1 },
-            late: false,
-        },
-    );
-    rig.wait(SECOND, &[]);
-    assert!(matches!(rig.replies(reader), [Reply::Answer { answer: Answer::Granted(_), .. }]));
+fn a_renewal_is_no_sign_of_progress_by_itself() {
+    assert_eq!(wait_for_a_holder_that_reports(Progress::Done), Duration::from_millis(2300));
+}
+
+#[test]
+fn a_holder_that_is_always_about_to_answer_gets_one_recall_timeout() {
+    assert_eq!(wait_for_a_holder_that_reports(Progress::Answering), Duration::from_millis(5100));
 }

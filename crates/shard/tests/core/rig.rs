@@ -48,6 +48,7 @@ struct Client {
     session: Option<SessionId>,
     saved: Seq,
     replies: Vec<Reply>,
+    is_waiting: bool,
 }
 
 impl Rig {
@@ -81,7 +82,10 @@ impl Rig {
 
     pub(crate) fn greet(&mut self, client: usize) {
         let resume = self.clients[client].session;
-        self.send(client, Request::Hello { sent: self.now, resume, label: String::new() });
+        self.send(
+            client,
+            Request::Hello { sent: self.now, resume, label: String::new(), in_touch_for: Default::default() },
+        );
     }
 
     /// Returns the first reply, if there is one at once.
@@ -104,14 +108,8 @@ impl Rig {
     }
 
     pub(crate) fn ask(&mut self, client: usize, ino: Ino, intent: Intent) -> Option<Reply> {
-        let query = Query::Right {
-            ino,
-            intent,
-            also: Vec::new(),
-            prefetch: 0,
-            call_age: Default::default(),
-            waited: Default::default(),
-        };
+        self.clients[client].is_waiting = true;
+        let query = Query::Right { ino, intent, also: Vec::new(), prefetch: 0, call_age: Default::default() };
         self.send(client, Request::Query { id: QueryId(0), query })
     }
 
@@ -140,10 +138,15 @@ impl Rig {
     }
 
     /// Lets time pass. The `busy` clients keep saying that they wait for the object store, which is down.
+    /// Of the rest, only those that wait for a right renew their leases.
     pub(crate) fn wait(&mut self, span: Duration, busy: &[usize]) {
         for _ in 0..span.div_duration_f32(TICK).round() as u32 {
             self.now += TICK;
             self.shard.tick(self.now);
+            for client in (0..self.clients.len()).filter(|&client| self.clients[client].is_waiting) {
+                let renewal = Request::Renew { sent: self.now, progress: Progress::Done, late: false };
+                self.shard.on_request(self.now, ConnId(client as u64), Principal(client as u128), renewal);
+            }
             self.commit();
             for &client in busy {
                 self.send(
@@ -183,6 +186,8 @@ impl Rig {
             match reply {
                 Reply::Welcome { session, .. } => client.session = Some(session),
                 Reply::Saved { through, .. } => client.saved = through,
+                Reply::Answer { .. } => client.is_waiting = false,
+                Reply::Renewed { .. } if client.is_waiting => continue,
                 _ => {}
             }
             client.replies.push(reply);

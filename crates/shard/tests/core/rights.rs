@@ -4,7 +4,7 @@ use deputy_proto::{
     Change, Ino, Intent, Kind, Mode, Name, NameRange, Place, Record, Refusal, Reply, Span, Target, Timestamp,
 };
 
-use crate::rig::{Rig, SECOND};
+use crate::rig::Rig;
 
 fn name(text: &str) -> Name {
     Name::new(text.as_bytes()).unwrap()
@@ -43,20 +43,4 @@ fn a_range_that_covered_one_record_covers_no_other_name_and_nothing_after_its_re
     assert!(may_link(None, "a-2"));
     assert!(!may_link(None, "b-1"));
     assert!(!may_link(Some(Record::Release { ino: Ino::ROOT, span: Span::Names(own_prefix()) }), "a-2"));
-}
-
-/// Its kernel holds readers up behind it, and they get only what it has left of the recall timeout.
-#[test]
-fn a_writer_that_queues_behind_another_is_charged_for_the_wait() {
-    let mut rig = Rig::new();
-    let [dead, first, second] = [rig.join(), rig.join(), rig.join()];
-    let change = |text| Intent::Change { name: name(text), range: NameRange::only(&name(text)) };
-    // While a client is passing through the directory, writers get only the names that they ask for.
-    rig.ask(first, Ino::ROOT, Intent::Anchor);
-    rig.ask(dead, Ino::ROOT, change("a"));
-    rig.take_root(first);
-    assert!(rig.ask(second, Ino::ROOT, change("y")).is_none());
-    rig.wait(6 * SECOND, &[]);
-    let [Reply::Answer { waited, .. }, ..] = rig.replies(second) else { panic!("{:?}", rig.replies(second)) };
-    assert!(waited.time > 4 * SECOND && waited.met_failure, "{waited:?}");
 }

@@ -29,7 +29,7 @@ fn leaders_with_a_shorter_recall_timeout_wait_out_the_leases_of_an_earlier_one()
         (0..leaders).for_each(|_| rig.restart(config(SECOND)));
         rig.greet(rival);
         rig.take_root(rival);
-        rig.wait(4 * SECOND, &[]);
+        rig.wait(2 * SECOND, &[]);
         assert_eq!(rig.shard.status().evictions, 0);
         rig.wait(2 * SECOND, &[]);
         assert_eq!(rig.shard.status().evictions, 1);

@@ -106,7 +106,6 @@ impl Arena {
                 also: Vec::new(),
                 prefetch: 0,
                 call_age: Default::default(),
-                waited: Default::default(),
             };
             self.send(shard, client, Request::Query { id: QueryId(0), query });
         }
@@ -163,8 +162,12 @@ impl Arena {
                 for client in 0..CLIENTS {
                     let state = &mut self.clients[shard][client];
                     if std::mem::take(&mut state.must_say_hello) {
-                        let hello =
-                            Request::Hello { sent: self.now, resume: state.session, label: String::new() };
+                        let hello = Request::Hello {
+                            sent: self.now,
+                            resume: state.session,
+                            label: String::new(),
+                            in_touch_for: Default::default(),
+                        };
                         self.send(shard, client, hello);
                     }
                 }
@@ -210,7 +213,7 @@ impl Arena {
             Reply::Ended { .. } => *state = ClientState { must_say_hello: true, ..ClientState::default() },
             Reply::Refused(_) | Reply::NotLeader { .. } => self.reconnect(shard, client),
             Reply::Answer { .. } | Reply::Renewed { .. } | Reply::Saved { .. } => {}
-            Reply::Try { .. } | Reply::Pong | Reply::Delayed | Reply::Overtaken { .. } => {}
+            Reply::Try { .. } | Reply::Pong | Reply::Hail | Reply::Delayed | Reply::Overtaken { .. } => {}
         }
         self.transcript.frames.push(encode(&ToClient::Reply(ShardId(shard as u16), reply)));
     }

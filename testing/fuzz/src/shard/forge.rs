@@ -43,7 +43,12 @@ impl Forge<'_, '_> {
             }
             22 => {
                 let resume = self.flag()?.then_some(self.session()?);
-                Request::Hello { sent: Instant(self.number()?), resume, label: "x".repeat(self.pick(300)?) }
+                Request::Hello {
+                    sent: Instant(self.number()?),
+                    resume,
+                    label: "x".repeat(self.pick(300)?),
+                    in_touch_for: self.span()?,
+                }
             }
             _ => {
                 let ClientState { numbers, .. } = self.state().clone();
@@ -57,7 +62,7 @@ impl Forge<'_, '_> {
         Ok(match self.pick(5)? {
             0 => Note::Decided { txn: self.txn()?, committed: self.flag()? },
             1 => Note::Finished { txn: self.txn()? },
-            2 => Note::InDoubt { txn: self.txn()?, patience: self.span()? },
+            2 => Note::InDoubt { txn: self.txn()?, hears_clients: self.flag()? },
             3 => Note::Removed { dir: self.ino()? },
             _ => Note::Unforwarded { dir: self.ino()? },
         })
@@ -93,7 +98,6 @@ impl Forge<'_, '_> {
             also,
             prefetch: self.number()? as u32,
             call_age: self.span()?,
-            waited: self.span()?,
         })
     }
 

@@ -31,6 +31,7 @@ pub(super) struct Machine {
     pub mount: Option<Mount>,
     /// The replies that it fails to act on.
     pub deafness: Option<fn(&Reply) -> bool>,
+    requests: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +83,7 @@ impl World {
             known,
             mount: None,
             deafness,
+            requests: 0,
         }));
         id
     }
@@ -89,6 +91,11 @@ impl World {
     /// The clients that are alive.
     pub fn clients(&self) -> Vec<ClientId> {
         (0..self.clients.len()).filter(|&index| self.clients[index].is_some()).map(ClientId).collect()
+    }
+
+    /// How many messages a live client has sent.
+    pub fn requests_from(&self, client: ClientId) -> u64 {
+        self.clients[client.0].as_ref().expect("the client is alive").requests
     }
 
     pub fn counters(&self, client: ClientId) -> Counters {
@@ -366,6 +373,7 @@ impl World {
                 if frame.len() > MAX_REQUEST_BYTES {
                     broken!(Fair, "{client:?} sent a request of {} bytes", frame.len());
                 }
+                self.machine(client).requests += 1;
                 self.send(pipe, frame);
             }
             Upload { pack, .. } | UploadAgain { pack } => {

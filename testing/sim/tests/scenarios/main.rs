@@ -14,6 +14,7 @@ mod numbers;
 mod open_modes;
 mod ordering;
 mod outages;
+mod patience;
 mod recall;
 mod replay;
 mod slow_store;

@@ -1,19 +1,9 @@
 //! The times and outcomes that the semantics document gives for each kind of failure.
 
 use deputy_proto::ServerId;
-use deputy_sim::{Damage, millis};
+use deputy_sim::Damage;
 
 use super::*;
-
-#[test]
-fn a_dead_holder_costs_a_reader_one_recall_timeout() {
-    let (mut world, a, b) = cluster();
-    world.crash_client(a);
-    let began = world.now();
-    assert_eq!(ls(&mut world, b, "d"), ["old"]);
-    assert!(world.now() - began < millis(5200));
-    world.audit();
-}
 
 #[test]
 fn a_client_in_nobodys_way_loses_nothing_in_most_of_an_hour() {

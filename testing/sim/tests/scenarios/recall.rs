@@ -185,6 +185,8 @@ fn a_holder_whose_packets_are_seconds_late_is_not_waited_for_again_and_again() {
 #[test]
 fn a_holder_that_has_long_been_deaf_is_evicted_as_soon_as_it_is_needed() {
     let (mut world, a, b) = cluster();
+    // Unless another client is served meanwhile, the fault may be the shard's.
+    assert!(world.run(b, async |fs| fs.stat("absent").await).is_err());
     world.drop_replies(a, Some(|_| true));
     world.run_for(secs(8));
     let began = world.now();

@@ -83,40 +83,6 @@ fn new_leaders_do_not_restart_the_recall_timeout() {
     world.audit();
 }
 
-#[test]
-fn holders_that_fail_in_turn_share_one_recall_timeout() {
-    let (mut world, a, reader) = cluster();
-    let b = world.add_client();
-    must(&mut world, b, async |fs| {
-        fs.mkdir("d/e").await.and(fs.put("d/e/f", "saved").await).and(fs.syncfs().await)
-    });
-    world.run_for(secs(5));
-    must(&mut world, a, async |fs| fs.chmod("d", 0o700).await);
-    world.isolate(a);
-    let (began, listing) = (world.now(), world.spawn(reader, async |fs| fs.ls("d/e").await));
-    world.run_for(secs(4));
-    world.isolate(b);
-    let dir = world
-        .shard(ShardId(0))
-        .namespace()
-        .iter()
-        .filter(|(_, inode)| inode.dir().is_some())
-        .map(|(ino, _)| ino)
-        .max();
-    let make = move |name| {
-        async move |fs: Fs| fs.make(place(dir.unwrap(), name), deputy_client::NewInode::File).await
-    };
-    must(&mut world, b, make("lost"));
-
-    assert_eq!(world.join(listing).unwrap(), ["f"]);
-    assert!(world.now() - began < millis(5400), "the reader took {:?}", world.now() - began);
-    // A kernel makes readers wait behind a writer, so it must not have a whole lease to wait out either.
-    assert!(time(&mut world, reader, make("rival")) < millis(500));
-    readmit(&mut world, b);
-    assert_eq!(syncfs(&mut world, b), LOST);
-    world.audit();
-}
-
 /// Strikes at every step of a rename from shard 0 to shard 1, with `fault`. Then `check` gets the reader, the
 /// directory that the file is leaving and the one that it goes to. The rename must be whole in the end.
 fn during_a_rename_across_shards(
@@ -193,7 +159,7 @@ fn the_second_holder_to_fail_holds_nobody_up_once_it_is_back() {
         must(&mut world, a, async |fs| fs.chmod("d", 0o700).await.and(fs.syncfs().await));
         world.crash_client(a);
         let listing = world.spawn(reader, async move |fs| fs.ls("d").await.and(fs.list(dir).await));
-        world.run_for(secs(4));
+        world.run_for(secs(2));
         must(&mut world, b, make("first"));
         world.isolate(b);
         world.join(listing).unwrap();
@@ -394,7 +360,7 @@ fn a_close_does_not_succeed_once_another_mount_has_missed_the_file() {
     must(&mut world, a, async |fs| fs.chmod("d", 0o700).await);
     world.crash_client(a);
     let listing = world.spawn(reader, async move |fs| fs.ls(&path).await);
-    world.run_for(secs(4));
+    world.run_for(secs(2));
     world.isolate(b);
     let handle = must(&mut world, b, async move |fs| fs.create(place(dir, "out"), true).await);
     assert_eq!(world.join(listing).unwrap(), ["f", "g"]);
@@ -445,21 +411,5 @@ fn holders_that_lose_the_store_in_turn_share_one_recall_timeout() {
     let (began, listing) = (world.now(), world.spawn(reader, async |fs| fs.ls("d/e").await));
     must(&mut world, b, async move |fs| fs.append(fs.create(place(dir, "new"), true).await?, "stuck").await);
     assert_eq!(world.join(listing).unwrap(), ["f"]);
-    assert!(world.now() - began < millis(5800), "the reader took {:?}", world.now() - began);
-}
-
-#[test]
-fn a_wait_for_a_holder_that_came_back_counts_against_the_next_on_the_path() {
-    let (mut world, a, reader) = cluster();
-    let b = world.add_client();
-    must(&mut world, b, async |fs| fs.mkdir("d/e").await.and(fs.touch("d/e/f").await).and(fs.syncfs().await));
-    world.run_for(secs(5));
-    must(&mut world, a, async |fs| fs.chmod("d", 0o700).await);
-    world.pause(a);
-    let (began, listing) = (world.now(), world.spawn(reader, async |fs| fs.ls("d/e").await));
-    world.run_for(millis(3500));
-    world.crash_client(b);
-    world.resume(a);
-    assert_eq!(world.join(listing).unwrap(), ["f"]);
-    assert!(world.now() - began < millis(5200), "it took {:?}", world.now() - began);
+    assert!(world.now() - began < secs(5), "the reader took {:?}", world.now() - began);
 }

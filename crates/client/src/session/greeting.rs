@@ -1,0 +1,29 @@
+//! What a client says of itself when it greets a shard.
+
+use std::time::Duration;
+
+use deputy_proto::{Instant, MAX_LABEL_BYTES, Request, SessionId};
+
+pub(super) struct Greeting {
+    label: String,
+    /// The latest stretch of time in which some shard's lease was always valid.
+    in_touch: (Instant, Instant),
+}
+
+impl Greeting {
+    pub(super) fn new(label: &str) -> Greeting {
+        let label = label[..label.floor_char_boundary(MAX_LABEL_BYTES)].to_owned();
+        Greeting { label, in_touch: Default::default() }
+    }
+
+    pub(super) fn on_lease(&mut self, now: Instant, expires_at: Instant) {
+        let (since, until) = self.in_touch;
+        self.in_touch = (if now < until { since } else { now }, until.max(expires_at));
+    }
+
+    pub(super) fn hello(&self, sent: Instant, resume: Option<SessionId>) -> Request {
+        let (since, until) = self.in_touch;
+        let in_touch_for = if sent < until { sent.since(since) } else { Duration::ZERO };
+        Request::Hello { sent, resume, label: self.label.clone(), in_touch_for }
+    }
+}

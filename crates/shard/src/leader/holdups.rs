@@ -1,0 +1,123 @@
+//! What a holder gains by saying why it has not answered a recall.
+//!
+//! Each renewal reports the holder's [`Progress`]. Its patience runs from the last sign of progress. Waiting for the object
+//! store or another shard is as good as progress while that is down for this server too.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use deputy_proto::{Instant, Progress, SessionId, ShardId, probe};
+
+use super::peer_watch::PeerWatch;
+use super::store_watch::{StoreWatch, Verdict};
+use crate::config::Config;
+use crate::entry::Timer;
+use crate::output::{Output, StoreTest};
+
+pub(super) struct Holdups {
+    config: Config,
+    store: StoreWatch,
+    peers: PeerWatch,
+}
+
+/// More time for a holder.
+pub(super) struct Extension {
+    /// For the log. It can't be taken back, since leases may run to its deadline.
+    pub(super) timer: Timer,
+    /// The holder is not given up before this, unless its next report says otherwise.
+    pub(super) reprieve: Instant,
+}
+
+/// What this server finds of the service that a holder is waiting for.
+enum Service {
+    Up,
+    Down,
+    Unknown,
+}
+
+impl Holdups {
+    pub(super) fn new(config: Config) -> Holdups {
+        Holdups { config, store: StoreWatch::default(), peers: PeerWatch::new(config.id, config.shards) }
+    }
+
+    /// Weighs the report of a holder whose oldest recall has this `timer`. It may have another shard pinged.
+    pub(super) fn weigh(
+        &mut self,
+        now: Instant,
+        holder: SessionId,
+        progress: Progress,
+        timer: Timer,
+        out: &mut VecDeque<Output>,
+    ) -> Option<Extension> {
+        let patience = self.config.patience();
+        self.forget(holder);
+        let (service, age) = match progress {
+            Progress::Done => return None,
+            // Nothing that a working client does by itself takes a whole recall timeout.
+            Progress::Answering => {
+                let deadline = (now + patience).min(timer.since + self.config.recall_timeout);
+                return Some(Extension { timer: Timer { deadline, ..timer }, reprieve: deadline });
+            }
+            Progress::Uploading { age, bytes } => (self.test_store(now, holder, age, bytes), age),
+            Progress::AwaitingShard { shard, age } => (self.test_shard(now, shard, out), age),
+        };
+        let timer = match service {
+            Service::Up => Timer::starting(now.before(age), patience),
+            Service::Down => {
+                probe::reached("extended a recall through an outage");
+                Timer::starting(now, patience)
+            }
+            // Enough for a short lease, so that its other work goes on while we find out.
+            Service::Unknown => {
+                Timer::starting(now, patience / 5).max(Timer::starting(now.before(age), patience))
+            }
+        };
+        let reprieve = if matches!(service, Service::Unknown) { now + patience } else { timer.deadline };
+        Some(Extension { timer, reprieve })
+    }
+
+    fn test_store(&mut self, now: Instant, holder: SessionId, age: Duration, bytes: u32) -> Service {
+        self.store.note_upload(now, holder, age, bytes);
+        match self.store.verdict(now, holder) {
+            Some(Verdict::StoreIsSlow) => Service::Down,
+            Some(Verdict::Undecided) => Service::Unknown,
+            Some(Verdict::Overtaken) | None => Service::Up,
+        }
+    }
+
+    fn test_shard(&mut self, now: Instant, shard: ShardId, out: &mut VecDeque<Output>) -> Service {
+        self.peers.ping(now, shard, out);
+        match self.peers.is_serving(now, shard) {
+            Some(true) => Service::Up,
+            Some(false) => Service::Down,
+            None => Service::Unknown,
+        }
+    }
+
+    /// `holder` is waiting for nothing.
+    pub(super) fn forget(&mut self, holder: SessionId) {
+        self.store.forget(holder);
+    }
+
+    pub(super) fn tick(&mut self, now: Instant, out: &mut VecDeque<Output>) {
+        out.extend(self.store.tick(now).map(Output::TestStore));
+    }
+
+    pub(super) fn is_store_down(&self, now: Instant) -> bool {
+        self.store.is_down(now)
+    }
+
+    /// Returns the holders that should send their uploads again, each with the age from which it should.
+    pub(super) fn on_store_tested(
+        &mut self,
+        now: Instant,
+        test: StoreTest,
+        has_passed: bool,
+    ) -> Vec<(SessionId, Duration)> {
+        self.store.on_tested(now, test, has_passed)
+    }
+
+    pub(super) fn on_peer_serving(&mut self, now: Instant, shard: ShardId) {
+        self.peers.on_serving(now, shard);
+    }
+}

@@ -1,0 +1,291 @@
+//! What a failed holder costs a reader, and that it costs other mounts nothing.
+
+use std::collections::BTreeSet;
+
+use deputy_proto::{Ino, ServerId};
+use deputy_sim::{Task, Time, millis, place};
+
+use super::*;
+
+const ONE_HOLDER: Duration = millis(2500);
+const RECALL_TIMEOUT: Duration = secs(5);
+
+/// Moments all through the beat of the renewals.
+fn beats() -> impl Iterator<Item = Duration> {
+    (0..10).map(|step| millis(97) * step)
+}
+
+/// Each holder has a directory to itself, with a saved file `f`. The reader has not used the cluster yet.
+struct Farm {
+    world: World,
+    reader: ClientId,
+    holders: Vec<ClientId>,
+    dirs: Vec<Ino>,
+}
+
+struct Walk {
+    task: Task<()>,
+    began: Time,
+}
+
+impl Farm {
+    /// Each directory is on another shard, as far as there are enough. Time has passed, and `beat` more.
+    fn new(shards: u16, holders: usize, beat: Duration) -> Farm {
+        let mut world = World::new(0, sharded(shards));
+        let (maker, reader) = (world.add_client(), world.add_client());
+        let holders = Vec::from_iter((0..holders).map(|_| world.add_client()));
+        let (mut dirs, mut homes) = (Vec::new(), BTreeSet::new());
+        for name in (0..).map(|number| format!("d{number}")) {
+            let Some(&holder) = holders.get(dirs.len()) else { break };
+            let dir = must(&mut world, maker, async move |fs| {
+                let dir = fs.mkdir(&name).await?;
+                fs.syncfs().await.map(|()| dir)
+            });
+            // This moves it. No holder has a session but with the root's shard and its own.
+            let mover = world.add_client();
+            let file = must(&mut world, mover, async move |fs| {
+                let file = fs.make(place(dir, "f"), deputy_client::NewInode::File).await?;
+                fs.syncfs().await.map(|()| file)
+            });
+            world.unmount(mover);
+            if homes.insert(file.origin()) || homes.len() == usize::from(shards) {
+                work(&mut world, holder, dir, "saved");
+                assert_eq!(syncfs(&mut world, holder), Ok(()));
+                dirs.push(dir);
+            }
+        }
+        world.unmount(maker);
+        world.run_for(secs(3) + beat);
+        Farm { world, reader, holders, dirs }
+    }
+
+    /// The reader lists each directory in turn, as one call does that walks a path.
+    fn walk(&mut self) -> Walk {
+        let dirs = self.dirs.clone();
+        let task = self.world.spawn(self.reader, async move |fs| {
+            for dir in dirs {
+                fs.list(dir).await.unwrap();
+            }
+        });
+        Walk { task, began: self.world.now() }
+    }
+
+    #[track_caller]
+    fn end_within(mut self, walk: Walk, limit: Duration) -> Farm {
+        self.world.join(walk.task);
+        let took = self.world.now() - walk.began;
+        assert!(took <= limit, "the reader took {took:?}");
+        self
+    }
+
+    #[track_caller]
+    fn walk_within(mut self, limit: Duration) -> Farm {
+        let walk = self.walk();
+        self.end_within(walk, limit)
+    }
+
+    /// Every holder from `first` on has kept its sessions and its work.
+    #[track_caller]
+    fn assert_unharmed(mut self, first: usize) {
+        self.world.heal();
+        for &holder in &self.holders[first..] {
+            assert_eq!((syncfs(&mut self.world, holder), self.world.counters(holder).evictions), (Ok(()), 0));
+        }
+        self.world.audit();
+    }
+}
+
+/// Leaves an unsaved file with contents in `dir`.
+fn work(world: &mut World, client: ClientId, dir: Ino, name: &'static str) {
+    must(world, client, async move |fs| {
+        let file = fs.create(place(dir, name), true).await?;
+        fs.append(file, "work").await.and(fs.close(file).await)
+    });
+}
+
+#[test]
+fn a_holder_that_was_dead_when_asked_costs_its_patience() {
+    for (beat, dead_for) in beats().flat_map(|beat| [0, 1, 3, 20].map(|dead_for| (beat, secs(dead_for)))) {
+        let mut farm = Farm::new(1, 1, beat);
+        farm.world.crash_client(farm.holders[0]);
+        farm.world.run_for(dead_for);
+        farm.walk_within(ONE_HOLDER).world.audit();
+    }
+}
+
+#[test]
+fn one_dead_mount_costs_one_patience_on_however_many_shards() {
+    for beat in beats() {
+        let mut farm = Farm::new(4, 4, beat);
+        farm.dirs.iter().for_each(|&dir| work(&mut farm.world, farm.holders[0], dir, "all"));
+        farm.world.crash_client(farm.holders[0]);
+        farm.walk_within(ONE_HOLDER).assert_unharmed(1);
+    }
+}
+
+#[test]
+fn a_holder_that_has_long_been_silent_while_others_were_heard_goes_at_once() {
+    let mut farm = Farm::new(1, 2, Duration::ZERO);
+    farm.world.crash_client(farm.holders[0]);
+    farm.world.run_for(RECALL_TIMEOUT);
+    farm.walk_within(millis(50)).assert_unharmed(1);
+}
+
+#[test]
+fn two_holders_that_die_in_turn_fit_in_the_recall_timeout() {
+    for (shards, beat) in beats().flat_map(|beat| [(1, beat), (2, beat)]) {
+        let mut farm = Farm::new(shards, 2, beat);
+        farm.world.crash_client(farm.holders[0]);
+        let walk = farm.walk();
+        farm.world.run_for(millis(2190));
+        farm.world.crash_client(farm.holders[1]);
+        farm.end_within(walk, RECALL_TIMEOUT).world.audit();
+    }
+}
+
+#[test]
+fn any_number_that_died_together_fit_in_the_recall_timeout() {
+    for (shards, dead_for) in [1, 8].into_iter().flat_map(|shards| [(shards, secs(0)), (shards, secs(20))]) {
+        for beat in beats() {
+            let mut farm = Farm::new(shards, 12, beat);
+            farm.holders.iter().for_each(|&holder| farm.world.crash_client(holder));
+            farm.world.run_for(dead_for);
+            farm.walk_within(RECALL_TIMEOUT);
+        }
+    }
+}
+
+#[test]
+fn a_dead_holder_and_an_election_fit_in_the_recall_timeout() {
+    let faults: [fn(&mut World, ServerId); 2] = [World::crash, World::pause];
+    for (fault, beat) in beats().flat_map(|beat| faults.map(|fault| (fault, beat))) {
+        for moment in [0, 500, 1500, 2150].map(millis) {
+            let mut farm = Farm::new(1, 1, beat);
+            farm.world.crash_client(farm.holders[0]);
+            let walk = farm.walk();
+            farm.world.run_for(moment);
+            let leader = farm.world.leader(ShardId(0)).unwrap();
+            fault(&mut farm.world, leader);
+            farm.end_within(walk, RECALL_TIMEOUT);
+        }
+    }
+}
+
+#[test]
+fn a_holder_that_alone_lacks_a_store_with_writes_of_two_seconds_fits_in_the_recall_timeout() {
+    for beat in beats() {
+        let mut farm = Farm::new(1, 1, beat);
+        farm.world.script_store([secs(2); 100]);
+        farm.world.set_cut_from_store(farm.holders[0], true);
+        work(&mut farm.world, farm.holders[0], farm.dirs[0], "stuck");
+        farm.walk_within(RECALL_TIMEOUT);
+    }
+}
+
+#[test]
+fn a_mount_that_pauses_for_two_seconds_just_as_it_is_asked_survives_a_neighbours_death() {
+    for (shards, beat) in beats().flat_map(|beat| [(1, beat), (2, beat)]) {
+        let mut farm = Farm::new(shards, 2, beat);
+        farm.world.crash_client(farm.holders[0]);
+        let walk = farm.walk();
+        farm.world.run_for(millis(2150));
+        work(&mut farm.world, farm.holders[1], farm.dirs[1], "unsaved");
+        farm.world.pause(farm.holders[1]);
+        farm.world.run_for(secs(2));
+        farm.world.resume(farm.holders[1]);
+        farm.end_within(walk, RECALL_TIMEOUT).assert_unharmed(1);
+    }
+}
+
+/// Each holder from `first` on is `distance` away, and goes on writing new files.
+fn distant_writers(farm: &mut Farm, first: usize, distance: Duration) -> Vec<Task<FsResult<()>>> {
+    let writers = farm.holders.iter().zip(&farm.dirs).skip(first).map(|(&holder, &dir)| {
+        farm.world.set_distance(holder, distance);
+        farm.world.spawn(holder, async move |fs| {
+            for number in 0..40 {
+                let file = fs.create(place(dir, format!("w{number}")), true).await?;
+                fs.append(file, "work").await.and(fs.close(file).await)?;
+                fs.sleep(millis(200)).await;
+            }
+            fs.syncfs().await
+        })
+    });
+    writers.collect()
+}
+
+#[test]
+fn distant_writers_get_their_work_done_beside_a_reader_and_a_dead_neighbour() {
+    for (distance, beat) in beats().flat_map(|beat| [1000, 1200, 1500].map(|it| (millis(it), beat))) {
+        let mut farm = Farm::new(2, 4, beat);
+        let writers = distant_writers(&mut farm, 1, distance);
+        farm.world.crash_client(farm.holders[0]);
+        let began = farm.world.now();
+        while !writers.iter().all(Task::is_done) {
+            assert!(farm.world.now() - began < secs(60), "writers {distance:?} away are starving");
+            let walk = farm.walk();
+            farm.world.join(walk.task);
+            farm.world.run_for(millis(300));
+        }
+        assert!(writers.into_iter().all(|writer| farm.world.join(writer).is_ok()));
+        farm.assert_unharmed(1);
+    }
+}
+
+#[test]
+fn a_distant_holder_has_time_to_find_a_new_leader() {
+    let faults: [fn(&mut World, ServerId); 2] = [World::crash, World::pause];
+    for (fault, beat) in beats().flat_map(|beat| faults.map(|fault| (fault, beat))) {
+        for moment in [0, 300, 700].map(millis) {
+            let mut farm = Farm::new(1, 1, beat);
+            let _writers = distant_writers(&mut farm, 0, millis(1500));
+            farm.world.run_for(secs(4));
+            let walk = farm.walk();
+            farm.world.run_for(moment);
+            let leader = farm.world.leader(ShardId(0)).unwrap();
+            fault(&mut farm.world, leader);
+            farm.world.join(walk.task);
+            farm.assert_unharmed(0);
+        }
+    }
+}
+
+#[test]
+fn nobody_is_evicted_as_the_network_returns_to_all() {
+    for (asks_first, beat) in beats().flat_map(|beat| [(false, beat), (true, beat)]) {
+        let mut farm = Farm::new(2, 3, beat).walk_within(millis(100));
+        for (&holder, &dir) in farm.holders.iter().zip(&farm.dirs) {
+            work(&mut farm.world, holder, dir, "unsaved");
+            farm.world.isolate(holder);
+        }
+        let walk = farm.walk();
+        farm.world.run_for(millis(if asks_first { 2000 } else { 0 }));
+        farm.world.isolate(farm.reader);
+        farm.world.run_for(secs(8));
+        farm.world.reconnect(farm.reader);
+        farm.world.run_for(secs(3));
+        farm.world.heal();
+        farm.world.join(walk.task);
+        farm.assert_unharmed(0);
+    }
+}
+
+#[test]
+fn deaths_that_are_waited_for_cost_bystanders_no_message() {
+    let [calm, deadly] = [false, true].map(|is_deadly| {
+        let mut farm = Farm::new(2, 8, Duration::ZERO);
+        let bystanders = farm.holders.split_off(4);
+        farm.dirs.truncate(4);
+        let sent = |world: &World| bystanders.iter().map(|&it| world.requests_from(it)).sum::<u64>();
+        let before = sent(&farm.world);
+        for (&holder, &dir) in farm.holders.iter().zip(&farm.dirs).filter(|_| is_deadly) {
+            farm.world.crash_client(holder);
+            farm.world.spawn(farm.reader, async move |fs| fs.list(dir).await);
+            farm.world.run_for(secs(2));
+        }
+        farm.world.run_for(secs(if is_deadly { 10 } else { 18 }));
+        sent(&farm.world) - before
+    });
+    assert_eq!(deadly, calm);
+    // One renewal every 0.9 s, for each of at most two sessions.
+    assert!(calm <= 4 * 2 * 20, "{calm}");
+}
