@@ -159,7 +159,7 @@ fn main() -> ExitCode {
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         eprintln!("deputy: {error:#}");
     }
-    ExitCode::FAILURE
+    if error.is::<deputy_check::OpenMisses>() { ExitCode::from(3) } else { ExitCode::FAILURE }
 }
 
 /// A time such as `1500ms` or `2m`, short enough to be added to any clock.

@@ -63,5 +63,5 @@ fn judge_records(args: &JudgeArgs) -> anyhow::Result<()> {
         verdict.is_complete(),
         "some records are unfinished: their calls hang, or their recorder was killed"
     );
-    Ok(())
+    Ok(verdict.ensure_no_open_miss()?)
 }

@@ -17,3 +17,4 @@ mod rig;
 mod test_run;
 
 pub use command::{Args, run};
+pub use judge::OpenMisses;

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle, sleep};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::faults::{Injector, StormKind, Storms};
@@ -93,16 +93,20 @@ fn run_in(dir: PathBuf, report: &Report, args: &RunArgs) -> anyhow::Result<()> {
         History::read(&[dir.join("records")], 0, 0).map(|history| judge(&history, Some(&injector.log)));
     verdict.iter().for_each(|verdict| report.say(format_args!("\n{verdict}")));
     failures.iter().for_each(|failure| report.say(format_args!("FAILED: {failure}")));
-    if !failures.is_empty() || verdict?.violations() > 0 {
-        bail!(
+    let failed = || {
+        anyhow!(
             "the check failed with seed {}; its report, logs and disks are in {}",
             args.seed,
             dir.display()
-        );
-    }
+        )
+    };
+    ensure!(failures.is_empty(), failed());
+    let verdict = verdict?;
+    ensure!(verdict.violations() == 0, failed());
     remains
         .iter()
         .try_for_each(|path| if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) })?;
+    verdict.ensure_no_open_miss()?;
     report.say(format_args!("Every promise held. Logs and records are in {}", dir.display()));
     Ok(())
 }

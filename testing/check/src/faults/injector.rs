@@ -10,12 +10,14 @@ use super::lookout::Lookout;
 use super::storm::{Action, Aim, Blow, Peers, Storm, Target};
 use crate::load::Cues;
 use crate::record::{Clock, Fault, Harm, Worker};
-use crate::rig::{Disk, Impairment, Node, Rig};
+use crate::rig::{Disk, Impairment, Node, Outage, Rig};
 
 const CUE_PATIENCE: Duration = Duration::from_millis(300);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(6);
 /// A mount's packets can be this late at no cost to anybody.
 const HARMLESS_DELAY_MS: u32 = 50;
+/// A mount whose round trip is no longer than this has not failed.
+const LONGEST_ROUND_TRIP_MS: u32 = 1500;
 
 /// A fault that has not been healed.
 struct Wound {
@@ -150,7 +152,8 @@ impl Injector {
             }
             Action::Pause => nodes.iter().for_each(|&node| rig.signal(node, Signal::STOP)),
             Action::Impair { how, .. } => {
-                links(rig, blow.action, first).for_each(|(from, to)| rig.network.impair(from, to, how))
+                let links = nodes.iter().flat_map(|&node| links(rig, blow.action, node));
+                links.for_each(|(from, to)| rig.network.impair(from, to, how))
             }
             Action::FailStore(outage) => rig.store.fail(first.mount(), outage)?,
             Action::JumpClock { seconds } => rig.clocks.set(first, seconds)?,
@@ -270,6 +273,12 @@ fn harm(action: Action, node: Node) -> (Harm, Option<Worker>) {
         (Action::Impair { how: Impairment::Delay { milliseconds: ..=HARMLESS_DELAY_MS }, .. }, _) => {
             (Harm::Nothing, None)
         }
+        (
+            Action::Impair { how: Impairment::Delay { milliseconds }, sending, receiving, .. },
+            Node::Mount(number),
+        ) if milliseconds * (u32::from(sending) + u32::from(receiving)) <= LONGEST_ROUND_TRIP_MS => {
+            (Harm::MountDistant, Some(Worker(number)))
+        }
         (Action::Kill, Node::Mount(number)) => (Harm::MountKilled, Some(Worker(number))),
         (_, Node::Mount(number)) => (Harm::MountSilenced, Some(Worker(number))),
     }
@@ -301,6 +310,7 @@ fn describe(blow: &Blow, nodes: &[Node]) -> String {
                 }
             }
         }
+        Action::FailStore(Outage::LongTail) => "2% of the object store's calls take 6 s".to_owned(),
         Action::FailStore(outage) => {
             let whom = if blow.target == Target::AllServers { "all" } else { &who };
             format!("the object store is {outage:?} for {whom}").to_lowercase()

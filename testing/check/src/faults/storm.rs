@@ -83,6 +83,14 @@ pub(crate) enum Kind {
     StoreAlone,
     /// One mount can't reach the store.
     MountWithoutStore,
+    /// 2% of the store's calls take 6 s.
+    LongTail,
+    /// Mounts are far away, or pause briefly, while a neighbour dies.
+    Laggards,
+    /// Three mounts die, each just before a reader could get to it. This provokes the known miss, and comes only if asked for.
+    InTurn,
+    /// No mount reaches any server for 8 s.
+    Blackout,
     /// Mounts go silent with much that is unsaved.
     Losses,
     /// A leader is reached by its peers, but by no mount.
@@ -96,7 +104,7 @@ pub(crate) enum Kind {
 }
 
 /// Dealt like cards, so that even a short run meets most kinds.
-const DECK: [Kind; 18] = {
+const DECK: [Kind; 21] = {
     use Kind::*;
     [
         Mounts,
@@ -114,6 +122,9 @@ const DECK: [Kind; 18] = {
         Store,
         StoreAlone,
         MountWithoutStore,
+        LongTail,
+        Laggards,
+        Blackout,
         Losses,
         HiddenLeader,
         Elections,
@@ -185,6 +196,17 @@ impl Storms {
                 let outage = self.blow(Action::FailStore(outage), mount, 8000..11_000);
                 self.with_faults_on_mounts(outage, 4, 0..1500)
             }
+            Kind::LongTail => {
+                let tail = self.blow(Action::FailStore(Outage::LongTail), Target::AllServers, 10_000..14_000);
+                self.with_faults_on_mounts(tail, 5, 500..1500)
+            }
+            Kind::Laggards => self.laggards(),
+            Kind::InTurn => self.in_turn(),
+            Kind::Blackout => {
+                let cut = both_ways(Impairment::Cut, Peers::Mounts);
+                let cut = self.blow(cut, Target::AllServers, 7500..8500);
+                self.with_faults_on_mounts(cut, 2, 0..1500)
+            }
             Kind::HiddenLeader => {
                 let (cut, leader) = (self.impair(Impairment::Cut, Peers::Mounts), self.leader());
                 let cut = Blow { must_be_ridden_out: true, ..self.blow(cut, leader, 19_000..21_000) };
@@ -215,6 +237,8 @@ impl Storms {
             Kind::Mounts
             | Kind::StoreAlone
             | Kind::MountWithoutStore
+            | Kind::Laggards
+            | Kind::InTurn
             | Kind::HiddenLeader
             | Kind::SecondRestart => 5000..6000,
             _ => 2000..4500,
@@ -239,6 +263,13 @@ impl Storms {
 
     fn mount(&mut self) -> Target {
         Target::Node(Node::Mount(self.rng.u16(STEADY_MOUNTS..self.size.mounts)))
+    }
+
+    /// Every mount that may be harmed, in any order.
+    fn mounts(&mut self) -> Vec<Target> {
+        let mut numbers = Vec::from_iter(STEADY_MOUNTS..self.size.mounts);
+        self.rng.shuffle(&mut numbers);
+        numbers.into_iter().map(|number| Target::Node(Node::Mount(number))).collect()
     }
 
     fn leader(&mut self) -> Target {
@@ -282,7 +313,11 @@ impl Storms {
         };
         // Harmless, around the end of the lease, and well beyond it.
         let millis = [100..1000, 4000..5500, 5500..8000, 5500..8000][self.rng.usize(..4)].clone();
-        let millis = if action == Action::Kill { 100..2500 } else { millis };
+        let millis = match action {
+            Action::Kill => 100..2500,
+            Action::Pause if self.rng.u8(..3) == 0 => 1000..2000,
+            _ => millis,
+        };
         let aims = [Cue::Changed, Cue::Changed, Cue::Synced, Cue::Renaming, Cue::Recalling];
         Blow {
             aim: aims.get(self.rng.usize(..=aims.len())).map(|cue| Aim::At(*cue)),
@@ -326,6 +361,31 @@ impl Storms {
         let backlog = self.blow(Action::FailStore(Outage::Stalled), mount, 5500..6500);
         let silence = Blow { after: self.millis(100..600), ..self.blow(Action::Pause, mount, 6000..7000) };
         [Blow { after: Duration::ZERO, aim: Some(Aim::At(Cue::Changed)), ..backlog }, silence]
+    }
+
+    /// Up to three mounts are 0.2 to 1.5 s away. Then one dies, and others pause as readers get past it.
+    fn laggards(&mut self) -> Vec<Blow> {
+        let (mut mounts, mut blows) = (self.mounts().into_iter(), Vec::new());
+        for far in mounts.by_ref().take(self.rng.usize(1..=3)) {
+            let delay = Impairment::Delay { milliseconds: self.rng.u32(100..=750) };
+            blows.push(self.blow(both_ways(delay, Peers::All), far, 8000..10_000));
+        }
+        let death = mounts.next().map(|mount| self.blow(Action::Kill, mount, 100..2500));
+        blows.extend(death.map(|death| Blow { aim: Some(Aim::At(Cue::Changed)), ..death }));
+        for mount in mounts.take(2) {
+            blows
+                .push(Blow { after: self.millis(1500..2500), ..self.blow(Action::Pause, mount, 1000..2000) });
+        }
+        blows
+    }
+
+    fn in_turn(&mut self) -> Vec<Blow> {
+        let mounts = self.mounts().into_iter().take(3);
+        let mut death = |mount| {
+            let action = if self.rng.bool() { Action::Kill } else { Action::Pause };
+            Blow { after: self.millis(1500..2200), ..self.blow(action, mount, 3000..5000) }
+        };
+        mounts.map(&mut death).collect()
     }
 
     fn elections(&mut self) -> Vec<Blow> {
@@ -381,6 +441,10 @@ impl Storms {
         let away = Blow { after: self.millis(1800..2300), ..self.blow(Action::Pause, keeper, 3000..5000) };
         vec![lag, away, Blow { after: Duration::ZERO, ..loss }, self.on_mount()]
     }
+}
+
+fn both_ways(how: Impairment, peers: Peers) -> Action {
+    Action::Impair { how, peers, sending: true, receiving: true }
 }
 
 #[cfg(test)]

@@ -2,15 +2,14 @@
 
 use rustc_hash::FxHashMap;
 
-use super::history::History;
 use super::span::Span;
 use crate::record::{Fault, Harm, MILLISECOND, SECOND, Time, Worker};
 
 /// A mount that is away for less than this is back well within the recall timeout, even after TCP has
 /// doubled the gap by backing off.
 const HARMLESS_SILENCE: i64 = 1300 * MILLISECOND;
-/// A mount that fails while a reader has little of its timeout left can't be given that long, or promise 3 would break.
-const HARMLESS_SILENCE_IN_A_HURRY: i64 = 200 * MILLISECOND;
+/// A mount that has been in trouble for this long is due no more patience.
+const RECALL_TIMEOUT: i64 = 5 * SECOND;
 /// Time to elect, catch up and reconnect once a fault is healed.
 const RECOVERY: i64 = 5 * SECOND;
 /// Time to notice that one server is of no use, and to go on without it.
@@ -20,14 +19,16 @@ const FAILOVER: i64 = 10 * SECOND;
 pub(super) struct Excuses {
     pub servers: Vec<Span>,
     pub store: Vec<Span>,
-    /// Every time that a mount was killed, paused or cut off.
+    /// Every time that a mount was killed, paused, cut off or far away.
     away: Vec<(Worker, Span)>,
     killed: Vec<(Worker, Span)>,
     evictable: Vec<(Worker, Span)>,
+    /// When others may have had to wait for a mount.
+    patience: Vec<(Worker, Span)>,
 }
 
 impl Excuses {
-    pub(super) fn new(faults: &[Fault], history: &History) -> Excuses {
+    pub(super) fn new(faults: &[Fault]) -> Excuses {
         let mut excuses = Excuses::default();
         let mut faults: Vec<_> = faults.iter().collect();
         faults.sort_by_key(|fault| fault.start());
@@ -46,28 +47,24 @@ impl Excuses {
                 (Harm::MountKilled, Some(worker)) => {
                     excuses.away.push((worker, span));
                     excuses.killed.push((worker, span));
+                    excuses.patience.push((worker, Span { from: start, to: start + RECALL_TIMEOUT }));
+                }
+                (Harm::MountDistant, Some(worker)) => {
+                    excuses.away.push((worker, span));
+                    excuses.patience.push((worker, Span { from: start, to: end }));
                 }
                 (Harm::MountSilenced, Some(worker)) => {
                     excuses.away.push((worker, span));
+                    excuses
+                        .patience
+                        .push((worker, Span { from: start, to: end.min(start + RECALL_TIMEOUT) }));
                     let silence = last_silence.entry(worker).or_insert((start, end));
                     *silence = if start < silence.1 + RECOVERY {
                         (silence.0, end.max(silence.1))
                     } else {
                         (start, end)
                     };
-                    let (from, to) = (start - history.uncertainty, end + history.uncertainty);
-                    // A wait for the servers or the store uses up nothing of the timeout.
-                    let follows_another = faults.iter().any(|other| {
-                        matches!(other.harm, Harm::MountKilled | Harm::MountSilenced)
-                            && other.worker != Some(worker)
-                            && aftermath(other.start(), other.end()).meets(from, to)
-                    });
-                    let is_hurried = follows_another
-                        && history
-                            .mounts()
-                            .any(|(other, mount)| other != worker && mount.had_impatient_reader(from, to));
-                    let harmless = if is_hurried { HARMLESS_SILENCE_IN_A_HURRY } else { HARMLESS_SILENCE };
-                    if silence.1 - silence.0 >= harmless {
+                    if silence.1 - silence.0 >= HARMLESS_SILENCE {
                         excuses.evictable.push((worker, aftermath(silence.0, silence.1)));
                     }
                 }
@@ -79,6 +76,10 @@ impl Excuses {
 
     pub(super) fn away(&self, worker: Worker) -> impl Iterator<Item = Span> {
         self.away.iter().filter(move |(victim, _)| *victim == worker).map(|(_, span)| *span)
+    }
+
+    pub(super) fn patience(&self) -> impl Iterator<Item = (Worker, Span)> {
+        self.patience.iter().copied()
     }
 
     pub(super) fn was_killed(&self, worker: Worker, from: Time, to: Time) -> bool {

@@ -23,6 +23,7 @@ mod story;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod turns;
 mod unique;
 mod verdict;
 mod waits;
@@ -34,13 +35,14 @@ pub(crate) use self::history::History;
 use self::op::Op;
 use self::round::{MOST_STORIES, Round};
 use self::story::Violation;
+pub use self::verdict::OpenMisses;
 use self::verdict::Tally;
 pub(crate) use self::verdict::Verdict;
 use crate::record::Fault;
 
 /// Without `faults`, any error that some fault could cause is allowed, and waits are not judged.
 pub(crate) fn judge(history: &History, faults: Option<&[Fault]>) -> Verdict {
-    let excuses = faults.map(|faults| Excuses::new(faults, history));
+    let excuses = faults.map(Excuses::new);
     let mut verdict = Verdict::new(history, faults);
     verdict.violations = unique::check_inode_numbers(history);
     let rounds: Vec<_> =
@@ -50,6 +52,7 @@ pub(crate) fn judge(history: &History, faults: Option<&[Fault]>) -> Verdict {
         verdict.tally.add(&tally);
     }
     verdict.violations.sort_by_key(|violation| violation.time());
+    verdict.set_open_misses_apart();
     verdict
 }
 

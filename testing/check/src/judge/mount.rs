@@ -4,12 +4,10 @@ use rustix::io::Errno;
 
 use super::op::Op;
 use super::span::Span;
-use crate::record::{Call, MILLISECOND, SECOND, Shards, Time};
+use crate::record::{Call, MILLISECOND, Shards, Time};
 
 /// Two probes in a row that take less than this leave no room for an election between them.
 const UNBROKEN: i64 = 500 * MILLISECOND;
-/// A read that has waited this long has little of the recall timeout left.
-const PATIENCE: i64 = 3 * SECOND;
 
 /// Calls from every round.
 #[derive(Default)]
@@ -18,8 +16,6 @@ pub(super) struct Mount {
     reports: Vec<Span>,
     /// Each `deputy loss --accept`, and calls that found the mount dead. No sync speaks for what came before one.
     clean_slates: Vec<Span>,
-    /// What reads waited beyond [`PATIENCE`].
-    impatience: Vec<Span>,
     successful_syncfs: Vec<Op>,
     probes: Vec<Op>,
 }
@@ -33,9 +29,6 @@ impl Mount {
         if op.found_mount_dead() || op.call == Call::AcceptLoss {
             self.clean_slates.push(span);
         }
-        if op.call.is_read() && op.end - op.start > PATIENCE {
-            self.impatience.push(Span { from: op.start + PATIENCE, to: op.end });
-        }
         match (&op.call, op.error) {
             (Call::Syncfs, None) => self.successful_syncfs.push(op.clone()),
             (Call::Probe { .. }, _) => self.probes.push(op.clone()),
@@ -46,7 +39,6 @@ impl Mount {
     pub(super) fn merge(&mut self, other: Mount) {
         self.reports.extend(other.reports);
         self.clean_slates.extend(other.clean_slates);
-        self.impatience.extend(other.impatience);
         self.successful_syncfs.extend(other.successful_syncfs);
         self.successful_syncfs.sort_by_key(|op| op.start);
         self.probes.extend(other.probes);
@@ -58,10 +50,6 @@ impl Mount {
 
     pub(super) fn may_have_started_afresh(&self, from: Time, to: Time) -> bool {
         self.clean_slates.iter().any(|span| span.meets(from, to))
-    }
-
-    pub(super) fn had_impatient_reader(&self, from: Time, to: Time) -> bool {
-        self.impatience.iter().any(|span| span.meets(from, to))
     }
 
     /// The first `syncfs`, by any process, that began after the time and succeeded.

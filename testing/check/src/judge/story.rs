@@ -21,6 +21,8 @@ pub(super) enum Promise {
     Contents,
     NothingFails,
     BoundedWait,
+    /// The same, where it is a known miss: see [`turns`](super::turns).
+    ThreeInTurn,
     SavedStaysReadable,
     Progress,
     Undecided,
@@ -41,6 +43,7 @@ impl fmt::Display for Promise {
             Promise::Contents => "Contents",
             Promise::NothingFails => "Nothing fails without a reason",
             Promise::BoundedWait => "Readers wait at most the recall timeout",
+            Promise::ThreeInTurn => "Promise 3's limit, by three holders in turn (an open miss)",
             Promise::SavedStaysReadable => "What is saved stays readable without the store",
             Promise::Progress => "Progress",
             Promise::Undecided => "Undecided",
@@ -89,6 +92,11 @@ impl Violation {
 
     pub(super) fn time(&self) -> Time {
         self.lines.last().map_or(Time(0), |line| line.start)
+    }
+
+    /// Who made its last call, and when.
+    pub(super) fn caller(&self) -> Option<(Actor, Time)> {
+        self.lines.last().map(|line| (line.actor, line.start))
     }
 
     pub(super) fn length(&self) -> usize {

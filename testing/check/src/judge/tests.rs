@@ -405,26 +405,6 @@ fn only_a_long_silence_of_the_mount_itself_excuses_an_eviction() {
 }
 
 #[test]
-fn a_short_silence_excuses_an_eviction_only_as_a_readers_time_runs_out() {
-    let broken = |call, victim, second, seconds| {
-        let first_failure = Script::new().fault(Harm::MountKilled, Some(9), 1.0);
-        let waiting = first_failure.event(B, call, None, 5000).at_second(second);
-        waiting.fault(Harm::MountSilenced, Some(victim), seconds).at_second(7).evicted(A).broken()
-    };
-    assert_eq!(broken(list(&[]), A, 5, 0.6), HELD);
-    assert_eq!(broken(list(&[]), A, 5, 0.1), [NothingFails]);
-    assert_eq!(broken(list(&[]), A, 2, 0.6), [NothingFails]);
-    assert_eq!(broken(list(&[]), C, 5, 0.6), [NothingFails]);
-    assert_eq!(broken(Call::Syncfs, A, 5, 0.6), [NothingFails]);
-
-    let outage = Script::new().fault(Harm::Servers, None, 5.0).event(B, list(&[]), None, 5000).at_second(5);
-    assert_eq!(
-        outage.fault(Harm::MountSilenced, Some(A), 0.6).at_second(7).evicted(A).broken(),
-        [NothingFails]
-    );
-}
-
-#[test]
 fn after_an_eviction_only_reads_of_what_the_mount_changed_may_fail() {
     let broken = |script: Script, call| {
         script
@@ -461,6 +441,65 @@ fn further_failures_do_not_restart_a_readers_wait() {
     // The servers count as down from second 5 to second 11.
     assert_eq!(broken(dead().fault(Harm::Servers, None, 1.0), 11_500), HELD);
     assert_eq!(broken(dead().fault(Harm::Servers, None, 1.0), 12_500), [BoundedWait]);
+}
+
+#[test]
+fn neither_distance_nor_a_neighbours_death_excuses_an_eviction() {
+    let beside_a_death = |harm, seconds| {
+        let script = Script::new().fault(Harm::MountKilled, Some(C), 20.0).event(B, list(&[]), None, 5000);
+        script.at_second(5).fault(harm, Some(A), seconds).at_second(7).evicted(A).broken()
+    };
+    assert_eq!(beside_a_death(Harm::MountSilenced, 1.4), HELD);
+    assert_eq!(beside_a_death(Harm::MountSilenced, 1.2), [NothingFails]);
+    assert_eq!(beside_a_death(Harm::MountDistant, 20.0), [NothingFails]);
+}
+
+/// Mounts 3, 4 and 5 have changed `dir`. Some come to `harm` at these seconds, while a listing of [`DIR`] that began at
+/// second 10 takes `ms`. Returns the violations, and the open misses as they are printed.
+fn listing_beside(harm: Harm, failures: &[(u16, i64)], dir: Ino, ms: i64) -> (Vec<Promise>, Vec<String>) {
+    let mut script = Script::new();
+    for holder in 3..6 {
+        script = script.fails(holder, Call::Unlink { at: Entry { dir, name: Name::Hot(0) } }, Errno::NOENT);
+    }
+    for &(holder, second) in failures {
+        script = script.at_second(second).fault(harm, Some(holder), 20.0);
+    }
+    let verdict = script.at_second(10).event(B, list(&[]), None, ms).verdict();
+    let printed = verdict.to_string();
+    let misses = printed.lines().filter_map(|line| Some(line.split_once("(an open miss): ")?.1.to_owned()));
+    let misses = Vec::from_iter(misses);
+    assert_eq!(verdict.ensure_no_open_miss().is_ok(), misses.is_empty());
+    (verdict.violations.iter().map(|violation| violation.promise).collect(), misses)
+}
+
+const IN_TURN: &[(u16, i64)] = &[(4, 10), (3, 12), (5, 14)];
+
+#[test]
+fn three_holders_in_turn_are_named_as_an_open_miss() {
+    for harm in [Harm::MountKilled, Harm::MountSilenced, Harm::MountDistant] {
+        let miss = "a call waited 6.7 s for mount-4, then mount-3, then mount-5";
+        assert_eq!(listing_beside(harm, IN_TURN, DIR, 6700), (vec![], vec![miss.to_owned()]));
+        assert_eq!(listing_beside(harm, IN_TURN, DIR, 5900), (vec![], vec![]));
+    }
+}
+
+#[test]
+fn any_other_long_wait_is_a_violation() {
+    let cases: [(_, &[_], _, _); 8] = [
+        ("two holders", &[(3, 10), (4, 13)], DIR, 6700),
+        ("one of two, twice", &[(3, 10), (4, 12), (3, 14)], DIR, 6700),
+        ("three together", &[(3, 10), (4, 10), (5, 10)], DIR, 6700),
+        ("two together", &[(3, 10), (4, 10), (5, 14)], DIR, 6700),
+        ("one that had failed long before", &[(3, 4), (4, 12), (5, 14)], DIR, 6700),
+        ("a wait for nobody in between", &[(3, 10), (4, 14), (5, 15)], DIR, 6700),
+        ("three that held something else", IN_TURN, OTHER_DIR, 6700),
+        ("longer than their patience", IN_TURN, DIR, 8100),
+    ];
+    for (case, failures, dir, ms) in cases {
+        for harm in [Harm::MountKilled, Harm::MountSilenced] {
+            assert_eq!(listing_beside(harm, failures, dir, ms), (vec![BoundedWait], vec![]), "{case}");
+        }
+    }
 }
 
 #[test]

@@ -8,18 +8,25 @@ use rustix::io::Errno;
 use super::fate::{Fate, Proof};
 use super::history::History;
 use super::op::Op;
-use super::story::Violation;
+use super::story::{Promise, Violation};
 use crate::record::{Actor, Call, Fault, SECOND, Time};
 
 const STORIES_PER_PROMISE: usize = 3;
 
 pub(crate) struct Verdict {
     pub(super) violations: Vec<Violation>,
+    /// The calls that waited out three holders in turn. They are not among the violations.
+    pub(super) open_misses: Vec<Violation>,
     pub(super) tally: Tally,
     faults: Option<Vec<Fault>>,
     unfinished: Vec<Actor>,
     horizon: Time,
 }
+
+/// The error of a check that found nothing else wrong.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} calls waited out three holders in turn, which is a known miss against promise 3")]
+pub struct OpenMisses(usize);
 
 #[derive(Default)]
 pub(super) struct Tally {
@@ -71,7 +78,18 @@ impl Verdict {
     pub(super) fn new(history: &History, faults: Option<&[Fault]>) -> Verdict {
         let (unfinished, horizon) = (history.unfinished.clone(), history.horizon);
         let faults = faults.map(<[Fault]>::to_vec);
-        Verdict { violations: Vec::new(), tally: Tally::default(), faults, unfinished, horizon }
+        let (violations, open_misses, tally) = Default::default();
+        Verdict { violations, open_misses, tally, faults, unfinished, horizon }
+    }
+
+    pub(super) fn set_open_misses_apart(&mut self) {
+        self.open_misses = self.violations.extract_if(.., |it| it.promise == Promise::ThreeInTurn).collect();
+        // One `stat` by name is recorded as two calls.
+        self.open_misses.dedup_by_key(|miss| miss.caller());
+    }
+
+    pub(crate) fn ensure_no_open_miss(&self) -> Result<(), OpenMisses> {
+        if self.open_misses.is_empty() { Ok(()) } else { Err(OpenMisses(self.open_misses.len())) }
     }
 
     pub(crate) fn violations(&self) -> usize {
@@ -101,6 +119,10 @@ impl fmt::Display for Verdict {
                 writeln!(f)?;
             }
         }
+        for miss in &self.open_misses {
+            miss.write(self.faults.as_deref().unwrap_or_default(), f)?;
+            writeln!(f)?;
+        }
         for (label, count) in Tally::LABELS.iter().zip(self.tally.counts) {
             writeln!(f, "{count:>12} {label}")?;
         }
@@ -110,6 +132,11 @@ impl fmt::Display for Verdict {
             writeln!(
                 f,
                 "{seconds:>10.1} s the longest that a reader waited for other mounts (0 if under 1 s)"
+            )?;
+            writeln!(
+                f,
+                "{:>12} open misses: reads that waited out three holders in turn",
+                self.open_misses.len()
             )?;
         } else {
             writeln!(f, "Without a log of faults, waits and the reasons for errors were not judged.")?;

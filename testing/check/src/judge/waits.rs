@@ -8,6 +8,7 @@ use super::op::Op;
 use super::round::Round;
 use super::span::Span;
 use super::story::{Promise, Violation};
+use super::turns::three_in_turn;
 use super::verdict::Tally;
 use crate::record::{Call, Entry, Ino, Name, SECOND, Time};
 
@@ -38,7 +39,11 @@ pub(super) fn check(round: &Round, op: &Op, excuses: &Excuses, tally: &mut Tally
         let is_in = |spans: &[Span]| spans.iter().any(|span| span.from <= from && from < span.to);
         !is_in(&excused) && (!is_in(&servers) || is_in(&served))
     };
-    let waited: i64 = edges.windows(2).filter(|pair| counts(pair[0])).map(|pair| pair[1] - pair[0]).sum();
+    let clock = |time: Time| -> i64 {
+        let counted = edges.windows(2).filter(|pair| counts(pair[0]));
+        counted.map(|pair| pair[1].min(time) - pair[0].min(time)).sum()
+    };
+    let waited = clock(op.end);
 
     let (promise, limit) = if op.call.is_read() {
         tally.longest_read = tally.longest_read.max(waited);
@@ -46,13 +51,16 @@ pub(super) fn check(round: &Round, op: &Op, excuses: &Excuses, tally: &mut Tally
     } else {
         (Promise::Progress, LONGEST_CALL)
     };
-    (waited > limit).then(|| {
-        let seconds = waited as f64 / SECOND as f64;
-        Violation::about(
-            promise,
-            format!("a call waited {seconds:.1} s while all that it needs was serving"),
-            op,
-        )
+    if waited <= limit {
+        return None;
+    }
+    let waited = format!("a call waited {:.1} s", waited as f64 / SECOND as f64);
+    Some(match op.call.is_read().then(|| three_in_turn(round, op, excuses, clock)).flatten() {
+        Some(holders) => {
+            let names: Vec<_> = holders.iter().map(|holder| format!("mount-{}", holder.0)).collect();
+            Violation::about(Promise::ThreeInTurn, format!("{waited} for {}", names.join(", then ")), op)
+        }
+        None => Violation::about(promise, format!("{waited} while all that it needs was serving"), op),
     })
 }
 

@@ -17,11 +17,13 @@ pub(crate) enum Harm {
     Servers,
     /// One server of a healthy cluster is dead, or no mount reaches it. The others must go on without it.
     OneServer,
-    /// The object store does not answer, or is away or full, for all nodes.
+    /// The object store does not answer, or is slow, away or full, for all nodes.
     Store,
     MountKilled,
     /// The mount is paused or slow, or cut off in either direction from at least one server, or from the store.
     MountSilenced,
+    /// The mount's round trip is longer, by at most 1.5 s. That may cost time, but not its session.
+    MountDistant,
     /// Should cost nothing: a jump of a clock, or a little delay.
     Nothing,
 }

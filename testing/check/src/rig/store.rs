@@ -7,20 +7,29 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use nix::sys::fanotify::{EventFFlags, Fanotify, InitFlags, MarkFlags, MaskFlags};
+use nix::sys::fanotify::{
+    EventFFlags, Fanotify, FanotifyResponse, InitFlags, MarkFlags, MaskFlags, Response,
+};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 
 use super::{Disk, run};
 
 const INODES: u32 = 2 << 20;
+const TAIL: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Outage {
     /// Every `open` waits for a permission that nobody gives. Unlike a frozen file system, that lets a waiting
     /// node be killed, and ends with the checker.
     Stalled,
+    /// One `open` in fifty waits for that permission for 6 s.
+    LongTail,
     /// The directory is not there.
     Away,
     /// Only for all nodes.
@@ -29,7 +38,7 @@ pub(crate) enum Outage {
 
 pub(crate) struct Store {
     /// By the mount that is harmed, or `None` for all nodes. Closing a group allows everything that waits.
-    outages: BTreeMap<Option<u16>, (Outage, Option<Fanotify>)>,
+    outages: BTreeMap<Option<u16>, (Outage, Option<Arc<Fanotify>>)>,
     /// The disk's own mount point, which servers use, and then each mount's view.
     roots: Vec<(PathBuf, File)>,
     disk: Disk,
@@ -69,8 +78,10 @@ impl Store {
     pub(crate) fn fail(&mut self, mount: Option<u16>, outage: Outage) -> anyhow::Result<()> {
         let mut stall = None;
         match (outage, mount) {
-            (Outage::Stalled, _) => {
-                stall = Some(self.stall(mount).context("cannot stall the store with fanotify")?)
+            (Outage::Stalled, _) => stall = Some(self.stall(mount)?),
+            (Outage::LongTail, _) => {
+                let group = Arc::downgrade(stall.insert(self.stall(mount)?));
+                thread::spawn(move || allow_some_late(&group));
             }
             (Outage::Away, None) => fs::rename(self.disk.data(), self.elsewhere())?,
             (Outage::Away, Some(_)) => {
@@ -84,7 +95,7 @@ impl Store {
 
     pub(crate) fn mend(&mut self, mount: Option<u16>) -> anyhow::Result<()> {
         match (self.outages.remove(&mount), mount) {
-            (None | Some((Outage::Stalled, _)), _) => {}
+            (None | Some((Outage::Stalled | Outage::LongTail, _)), _) => {}
             (Some((Outage::Away, _)), None) => {
                 // What a node has put in its place meanwhile is lost, as under a mount point.
                 while let Err(error) = fs::rename(self.elsewhere(), self.disk.data()) {
@@ -101,7 +112,7 @@ impl Store {
     }
 
     pub(super) fn end_stalls(&mut self) {
-        self.outages.retain(|_, (outage, _)| *outage != Outage::Stalled);
+        self.outages.retain(|_, (_, stall)| stall.is_none());
     }
 
     pub(super) fn disk(&self) -> &Disk {
@@ -116,14 +127,30 @@ impl Store {
         mount.map_or(&self.roots, |number| std::slice::from_ref(&self.roots[usize::from(number) + 1]))
     }
 
-    fn stall(&self, mount: Option<u16>) -> nix::Result<Fanotify> {
-        let group =
-            Fanotify::init(InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_CLOEXEC, EventFFlags::O_RDONLY)?;
+    fn stall(&self, mount: Option<u16>) -> anyhow::Result<Arc<Fanotify>> {
+        let flags = InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_CLOEXEC | InitFlags::FAN_NONBLOCK;
+        let group = Fanotify::init(flags, EventFFlags::O_RDONLY | EventFFlags::O_CLOEXEC)
+            .context("cannot stall the store with fanotify")?;
         for (_, root) in self.roots_of(mount) {
             let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_MOUNT;
             group.mark(flags, MaskFlags::FAN_OPEN_PERM, root, None::<&Path>)?;
         }
-        Ok(group)
+        Ok(Arc::new(group))
+    }
+}
+
+/// Gives each `open` its permission, now or after [`TAIL`], until the group is dropped.
+fn allow_some_late(group: &Weak<Fanotify>) {
+    const TICK: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
+    let mut held = Vec::new();
+    while let Some(group) = group.upgrade() {
+        let _ = poll(&mut [PollFd::new(&*group, PollFlags::IN)], Some(&TICK));
+        let (events, now) = (group.read_events().unwrap_or_default(), Instant::now());
+        held.extend(events.into_iter().map(|event| (now + TAIL * u32::from(fastrand::u8(..50) == 0), event)));
+        for (_, event) in held.extract_if(.., |(due, _)| *due <= now) {
+            // It fails only if the node has been killed meanwhile.
+            let _ = event.fd().map(|fd| group.write_response(FanotifyResponse::new(fd, Response::FAN_ALLOW)));
+        }
     }
 }
 
@@ -162,5 +189,19 @@ mod tests {
             assert_eq!(who_can_write(), [true; 3]);
         }
         assert!(Store::path(dir.path(), Some(0)).join("0").exists());
+    }
+
+    #[test]
+    fn a_long_tail_holds_up_some_calls_and_fails_none() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("store")).unwrap();
+        let mut store = Store::new(dir.path(), 1).unwrap();
+        store.fail(None, Outage::LongTail).unwrap();
+        let is_late = |_| {
+            let began = Instant::now();
+            fs::write(Store::path(dir.path(), Some(0)).join("pack"), "bytes").unwrap();
+            began.elapsed() >= TAIL
+        };
+        assert!((0..2000).any(is_late));
     }
 }
