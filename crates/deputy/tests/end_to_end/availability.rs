@@ -1,62 +1,21 @@
 //! Failures that leave the shards a working majority, so that they must go on serving without an operator.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread::{self, sleep};
+use std::thread::sleep;
 use std::time::Duration;
 
 use deputy_local::Node::{self, Mount, Server};
 
 use crate::harness::{TestCluster, bash, eventually, fail, list, succeed, syncfs};
+use crate::relay::Route;
 use crate::tree::Tree;
 
-/// A TCP relay that can be cut. It then passes nothing and closes nothing, like a network that drops packets.
-struct Relay {
-    address: SocketAddr,
-    is_cut: Arc<AtomicBool>,
-}
-
-impl Relay {
-    fn to(target: String) -> Relay {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let relay = Relay { address: listener.local_addr().unwrap(), is_cut: Arc::default() };
-        let is_cut = relay.is_cut.clone();
-        thread::spawn(move || {
-            for near in listener.incoming().flatten() {
-                let Ok(far) = TcpStream::connect(&target) else { continue };
-                for (from, to) in [(&near, &far), (&far, &near)] {
-                    let (from, to, is_cut) =
-                        (from.try_clone().unwrap(), to.try_clone().unwrap(), is_cut.clone());
-                    thread::spawn(move || Relay::pass(from, to, &is_cut));
-                }
-            }
-        });
-        relay
-    }
-
-    fn pass(mut from: TcpStream, mut to: TcpStream, is_cut: &AtomicBool) {
-        let mut buffer = [0; 1 << 16];
-        loop {
-            let len = from.read(&mut buffer).unwrap_or(0);
-            while is_cut.load(Relaxed) {
-                sleep(Duration::from_millis(10));
-            }
-            if len == 0 || to.write_all(&buffer[..len]).is_err() {
-                return drop(to.shutdown(Shutdown::Both));
-            }
-        }
-    }
-}
-
 /// Two mounts, which reach server 0 through the relay. Servers and operators reach it directly.
-fn with_server_0_behind_a_relay() -> (TestCluster, Relay) {
+fn with_server_0_behind_a_relay() -> (TestCluster, Route) {
     let cluster = TestCluster::up("--mounts 2 --shards 1 --no-start");
     let mut description = cluster.description();
-    let relay = Relay::to(description.servers[0].address.to_string());
-    description.servers[0].address = relay.address.to_string().parse().unwrap();
+    let relay = Route::default();
+    description.servers[0].address = relay.to(description.servers[0].address.to_string()).into();
     bash(cluster.layout.root(), "mkdir -p nodes; ln -s ../credentials ../store nodes");
     (0..2).for_each(|k| description.save(&cluster.layout.own_cluster_file(Mount(k))).unwrap());
     (cluster, relay)
@@ -89,7 +48,7 @@ fn a_leader_that_no_mount_reaches_hands_over_until_they_reach_it_again() {
     await_health_with_server_0_leading(&cluster);
     bash(cluster.layout.root(), "ls mnt1; mkdir mnt0/d; sync -f mnt0");
 
-    relay.is_cut.store(true, Relaxed);
+    relay.set_cut(true);
     fs::write(cluster.mount(0).join("d/unsaved"), "kept").unwrap();
     assert_eq!(bash(cluster.layout.root(), "timeout -s KILL 60 cat mnt1/d/unsaved"), "kept");
     syncfs(&cluster.mount(0)).unwrap();
@@ -102,7 +61,7 @@ fn a_leader_that_no_mount_reaches_hands_over_until_they_reach_it_again() {
     }
     assert_eq!(elections_won(), before, "leadership swung back");
 
-    relay.is_cut.store(false, Relaxed);
+    relay.set_cut(false);
     await_health_with_server_0_leading(&cluster);
     assert_eq!(list(&cluster.mount(1).join("d")), ["unsaved"]);
     assert_nobody_was_evicted(&cluster);
@@ -111,7 +70,7 @@ fn a_leader_that_no_mount_reaches_hands_over_until_they_reach_it_again() {
 #[test]
 fn a_mount_that_has_never_reached_the_leader_is_served() {
     let (cluster, relay) = with_server_0_behind_a_relay();
-    relay.is_cut.store(true, Relaxed);
+    relay.set_cut(true);
     cluster.revive();
     bash(cluster.layout.root(), "timeout -s KILL 60 sh -c 'echo saved > mnt0/f; sync -f mnt0'");
 }
