@@ -7,9 +7,10 @@
 use std::collections::BTreeSet;
 
 use deputy_client::CallId;
-use deputy_proto::{Ino, LockFamily, PackId, SessionId, ShardId, Timestamp};
+use deputy_proto::{Ino, PackId, SessionId, ShardId, Timestamp};
 
 use super::broken;
+use super::locks::Guard;
 use super::tree::{Footprint, Op, Tree};
 use crate::network::ClientId;
 
@@ -30,8 +31,8 @@ pub(crate) struct Change {
     pub wall: Timestamp,
     pub batch: PackId,
     pub print: Footprint,
-    /// The locks on whole files under which it was made, unless they have ended with their sessions.
-    pub guards: Vec<(Ino, LockFamily)>,
+    /// The locks under which it was made, unless they have ended with their sessions.
+    pub guards: Vec<Guard>,
     /// When its call returned with success.
     pub returned: Option<Stamp>,
 }

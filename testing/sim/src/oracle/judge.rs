@@ -232,7 +232,7 @@ impl Oracle {
         self.locks.take(client, ino, lock);
         self.account(client).losses.lock(ino, false);
         let mut guarded =
-            self.history.unsaved.iter().filter(|it| it.guards.contains(&(ino, lock.owner.family)));
+            self.history.unsaved.iter().filter(|it| it.guards.iter().any(|guard| guard.excludes(ino, lock)));
         if let Some(change) = guarded.find(|change| change.client != client) {
             broken!(Locks, "{client:?} took a lock before what was written under it was saved: {change:?}");
         }

@@ -11,19 +11,57 @@ fn bytes(first: u64, last: u64) -> u16 {
     (first.min(15)..=last.min(15)).map(|byte| 1 << byte).sum()
 }
 
+/// Bytes that are locked in some mode, and those of them that are locked for writing.
+#[derive(Clone, Copy, Debug, Default)]
+struct Extent {
+    any: u16,
+    exclusive: u16,
+}
+
+impl Extent {
+    fn add(&mut self, lock: &Lock) {
+        let range = bytes(lock.first, lock.last);
+        self.any |= range;
+        self.exclusive =
+            if lock.mode == Mode::Write { self.exclusive | range } else { self.exclusive & !range };
+    }
+
+    fn remove(&mut self, range: u16) {
+        (self.any, self.exclusive) = (self.any & !range, self.exclusive & !range);
+    }
+
+    fn excludes(self, lock: &Lock) -> bool {
+        bytes(lock.first, lock.last) & if lock.mode == Mode::Write { self.any } else { self.exclusive } != 0
+    }
+}
+
+/// What a client surely held on one file while it did something.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Guard {
+    pub ino: Ino,
+    family: LockFamily,
+    held: Extent,
+}
+
+impl Guard {
+    pub(crate) fn excludes(&self, ino: Ino, lock: &Lock) -> bool {
+        (self.ino, self.family) == (ino, lock.owner.family) && self.held.excludes(lock)
+    }
+}
+
 #[derive(Debug)]
 struct Holder {
     client: ClientId,
     ino: Ino,
     owner: LockOwner,
-    /// Surely held in some mode, and surely held for writing.
-    held: u16,
-    exclusive: u16,
+    /// What it surely holds. A call that would give some of that up counts from when it begins.
+    held: Extent,
+    /// What its program has been given, and has not given up.
+    given: Extent,
+    /// What it has held at any time since the last patrol.
+    lately: Extent,
     /// Asked for at some time.
     wanted: u16,
-    /// Asked for and not unlocked since, and when it last unlocked any of that.
-    claimed: u16,
-    let_go: Time,
     /// When it last unlocked everything, if it has asked for nothing since.
     left: Option<Time>,
 }
@@ -39,11 +77,10 @@ impl Locks {
                 client,
                 ino,
                 owner,
-                held: 0,
-                exclusive: 0,
+                held: Extent::default(),
+                given: Extent::default(),
+                lately: Extent::default(),
                 wanted: 0,
-                claimed: 0,
-                let_go: Time::ZERO,
                 left: None,
             }),
         }
@@ -57,23 +94,21 @@ impl Locks {
     pub(crate) fn ask(&mut self, client: ClientId, ino: Ino, lock: &Lock) {
         let (holder, range) = (self.holder(client, ino, lock.owner), bytes(lock.first, lock.last));
         holder.wanted |= range;
-        holder.claimed |= range;
         holder.left = None;
         if lock.mode == Mode::Read {
-            holder.exclusive &= !range;
+            holder.held.exclusive &= !range;
         }
     }
 
     pub(crate) fn take(&mut self, client: ClientId, ino: Ino, lock: &Lock) {
-        let range = bytes(lock.first, lock.last);
-        let in_the_way =
-            |it: &&Holder| range & if lock.mode == Mode::Write { it.held } else { it.exclusive } != 0;
-        if let Some(rival) = self.rivals(client, ino, lock.owner).find(in_the_way) {
+        if let Some(rival) = self.rivals(client, ino, lock.owner).find(|it| it.held.excludes(lock)) {
             broken!(Locks, "{client:?} was given {lock:?} in spite of {rival:?}");
         }
         let holder = self.holder(client, ino, lock.owner);
-        holder.held |= range;
-        holder.exclusive |= if lock.mode == Mode::Write { range } else { 0 };
+        holder.held.add(lock);
+        holder.given.add(lock);
+        holder.lately.any |= holder.given.any;
+        holder.lately.exclusive |= holder.given.exclusive;
     }
 
     pub(crate) fn unlock(
@@ -85,11 +120,8 @@ impl Locks {
         range: (u64, u64),
     ) {
         let holder = self.holder(client, ino, owner);
-        holder.held &= !bytes(range.0, range.1);
-        holder.exclusive &= holder.held;
-        if holder.claimed & bytes(range.0, range.1) != 0 {
-            (holder.claimed, holder.let_go) = (holder.claimed & !bytes(range.0, range.1), now);
-        }
+        holder.held.remove(bytes(range.0, range.1));
+        holder.given.remove(bytes(range.0, range.1));
         holder.left = holder.left.or((range == (0, u64::MAX)).then_some(now));
     }
 
@@ -100,22 +132,24 @@ impl Locks {
             .any(|it| it.wanted & range != 0 && it.left.is_none_or(|at| at >= since))
     }
 
-    /// Whether a program may have held something in the way of `lock` at or after `since`, on a client that `is_up`.
+    /// Whether a program has held something in the way of `lock` since the last patrol, on a client that `is_up`.
+    /// One that only waits for a lock is in nobody's way.
     pub(crate) fn is_in_use(
         &self,
         (client, ino, lock): (ClientId, Ino, &Lock),
-        since: Time,
         is_up: impl Fn(ClientId) -> bool,
     ) -> bool {
-        let range = bytes(lock.first, lock.last);
-        let is_in_way = |it: &Holder| it.claimed & range != 0 || it.wanted & range != 0 && it.let_go >= since;
-        self.rivals(client, ino, lock.owner).any(|it| is_in_way(it) && is_up(it.client))
+        self.rivals(client, ino, lock.owner).any(|it| it.lately.excludes(lock) && is_up(it.client))
     }
 
-    /// The locks with which `client` surely has whole files to itself.
-    pub(crate) fn exclusive(&self, client: ClientId) -> Vec<(Ino, LockFamily)> {
-        let holders = self.0.iter().filter(|it| (it.client, it.exclusive) == (client, u16::MAX));
-        holders.map(|holder| (holder.ino, holder.owner.family)).collect()
+    pub(crate) fn end_patrol(&mut self) {
+        self.0.iter_mut().for_each(|holder| holder.lately = holder.given);
+    }
+
+    /// All that `client` surely holds.
+    pub(crate) fn guards(&self, client: ClientId) -> Vec<Guard> {
+        let holders = self.0.iter().filter(|it| it.client == client && it.held.any != 0);
+        holders.map(|it| Guard { ino: it.ino, family: it.owner.family, held: it.held }).collect()
     }
 
     /// `client` has closed its last descriptor of `ino`.
@@ -130,8 +164,8 @@ impl Locks {
     pub(crate) fn end(&mut self, client: ClientId, shard: ShardId) -> Vec<Ino> {
         let mut files = Vec::new();
         for holder in self.0.iter_mut().filter(|it| it.client == client && it.ino.origin() == shard) {
-            files.extend((holder.held != 0).then_some(holder.ino));
-            (holder.held, holder.exclusive) = (0, 0);
+            files.extend((holder.held.any != 0).then_some(holder.ino));
+            (holder.held, holder.given) = Default::default();
         }
         files
     }

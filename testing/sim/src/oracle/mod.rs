@@ -117,7 +117,7 @@ pub(crate) struct Oracle {
     stamp: Stamp,
     history: History,
     calls: BTreeMap<CallId, Pending>,
-    /// Calls whose callers were killed. Each may still be recorded, once.
+    /// Calls whose callers were killed. One that was recorded by then may still be saved.
     abandoned: BTreeMap<CallId, Pending>,
     accounts: BTreeMap<ClientId, Account>,
     pub dir_times: DirTimes,
@@ -321,7 +321,7 @@ impl Oracle {
         spans_shards: bool,
         wall: Timestamp,
     ) {
-        let stamp = self.stamp;
+        let (stamp, is_abandoned) = (self.stamp, self.abandoned.contains_key(&call));
         let pending = self
             .calls
             .get_mut(&call)
@@ -331,8 +331,10 @@ impl Oracle {
         if pending.recorded.is_some() {
             broken!(Unique, "{op:?} was carried out twice");
         }
-        // A change across shards is recorded in the middle of its call, which may outlast the lock.
-        let guards = if spans_shards { Vec::new() } else { self.locks.exclusive(client) };
+        if is_abandoned {
+            broken!(Locks, "{op:?} was carried out after its caller had died, and so let go of its locks");
+        }
+        let guards = self.locks.guards(client);
         let before = self.history.current().clone();
         let (print, returned) = Default::default();
         let change =
@@ -409,7 +411,7 @@ impl Oracle {
         let mut doomed = self.locks.end(client, shard);
         account.losses.end_session(stamp, shard, &lost, &doomed);
         for change in self.history.unsaved.iter_mut().filter(|change| change.client == client) {
-            change.guards.retain(|(ino, _)| ino.origin() != shard);
+            change.guards.retain(|guard| guard.ino.origin() != shard);
         }
         let of_the_file = |change: &&Change| change.made.is_some() || change.print.dirs.is_empty();
         doomed.extend(lost.iter().filter(of_the_file).filter_map(|change| change.print.subject));

@@ -41,7 +41,7 @@ impl Oracle {
                 turns.charge(PATROL.min(now - *began), &holders);
             }
             if let (Call::Lock { lock, .. }, Some(ino)) = (&op.call, op.open)
-                && self.locks.is_in_use((*client, ino, lock), now.saturating_sub(PATROL), &is_up)
+                && self.locks.is_in_use((*client, ino, lock), &is_up)
             {
                 turns = Turns::default();
             }
@@ -54,6 +54,7 @@ impl Oracle {
             }
             self.calls.entry(id).and_modify(|pending| pending.turns = turns);
         }
+        self.locks.end_patrol();
     }
 
     /// The clients that hold a right which `read` needs, and have been asked for something.
