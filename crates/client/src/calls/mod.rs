@@ -6,7 +6,7 @@ mod state;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deputy_proto::{Answer, Ino, Instant, Place, RecallKind, Seq, ShardId};
+use deputy_proto::{Answer, Ino, Instant, LockOwner, Place, RecallKind, Seq, ShardId};
 
 pub(crate) use self::stage::{InTxn, Stage, SyncPurpose, Syncing};
 pub(crate) use self::state::CallState;
@@ -24,8 +24,6 @@ pub(crate) struct PendingCall {
     call: Call,
     state: CallState,
     is_interrupted: bool,
-    /// Its caller has been answered already.
-    is_abandoned: bool,
 }
 
 impl PendingCall {
@@ -44,10 +42,6 @@ impl PendingCall {
     /// Whether it has been interrupted, and can be dropped without a trace.
     pub(crate) fn is_cancellable(&self) -> bool {
         self.is_interrupted && self.state.has_had_no_effect()
-    }
-
-    pub(crate) fn is_abandoned(&self) -> bool {
-        self.is_abandoned
     }
 
     /// If it is queued behind other clients, the directories that the kernel keeps locked for it meanwhile.
@@ -81,7 +75,7 @@ impl Calls {
     pub(crate) fn begin(&mut self, id: CallId, caller: Caller, call: Call, now: Instant) -> PendingCall {
         self.last_ticket = self.last_ticket.next();
         let state = CallState::new(id, self.last_ticket, caller, now);
-        PendingCall { call, state, is_interrupted: false, is_abandoned: false }
+        PendingCall { call, state, is_interrupted: false }
     }
 
     /// Keeps a call until `wait` happens, or something changes that its last attempt looked at.
@@ -125,20 +119,21 @@ impl Calls {
         }
     }
 
-    /// Drops the call if it has had no effect, and otherwise lets it go on without a caller. Returns the directories
-    /// in which it was stalled, or `None` if there is no such call.
+    /// Interrupts a call that has no caller any more. Returns the directories in which it was stalled, or `None` if
+    /// there is no such call.
     pub(crate) fn abandon(&mut self, rt: &mut Runtime, id: CallId) -> Option<Vec<Ino>> {
         let call = self.find_mut(id)?;
-        call.is_abandoned = true;
-        let (ticket, stalled_in) = (call.state.ticket(), call.stalled_in(rt.now()).collect());
-        if call.state.has_had_no_effect() {
-            self.take(rt, ticket);
-        }
-        Some(stalled_in)
+        call.is_interrupted = true;
+        call.state.abandon();
+        rt.waiters_mut().wake_call(call.state.ticket());
+        Some(call.stalled_in(rt.now()).collect())
     }
 
     fn find_mut(&mut self, id: CallId) -> Option<&mut PendingCall> {
-        self.waiting.values_mut().map(Box::as_mut).find(|call| call.state.id() == id && !call.is_abandoned)
+        self.waiting
+            .values_mut()
+            .map(Box::as_mut)
+            .find(|call| call.state.id() == id && !call.state.is_abandoned())
     }
 
     /// A query of this call has ended. `answer` is what is left of it for the call alone, and the inode it is about.
@@ -157,6 +152,11 @@ impl Calls {
     /// Whether any of them has needed a right on `ino`.
     pub(crate) fn needs(&self, ino: Ino) -> bool {
         self.waiting.values().any(|call| call.state.needs(ino))
+    }
+
+    pub(crate) fn has_lock_in_doubt(&self, ino: Ino, owner: LockOwner) -> bool {
+        let mut in_doubt = self.waiting.values().filter_map(|call| call.state.lock_in_doubt());
+        in_doubt.any(|(on, lock)| (on, lock.owner) == (ino, owner))
     }
 
     /// For how long they hold up a recall of `ino` that arrived at `since`.
@@ -206,13 +206,8 @@ mod tests {
     }
 
     #[test]
-    fn an_abandoned_call_goes_on_only_if_it_has_had_an_effect() {
-        for has_lock in [false, true] {
-            let (calls, rt) = &mut sleeping(|state| {
-                state.push_answer(FILE, if has_lock { Answer::Conflict(None) } else { Answer::Gone })
-            });
-            assert!(calls.abandon(rt, ID).is_some() && calls.abandon(rt, ID).is_none());
-            assert_eq!((calls.len() == 1, rt.waiters().has_waiter_on(DIR)), (has_lock, has_lock));
-        }
+    fn a_call_is_abandoned_only_once() {
+        let (calls, rt) = &mut sleeping(|_| ());
+        assert!(calls.abandon(rt, ID).is_some() && calls.abandon(rt, ID).is_none());
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Answer, Glimpse, Ino, Instant, RecallKind, Seq, ShardId};
+use deputy_proto::{Answer, Glimpse, Ino, Instant, Lock, RecallKind, Seq, ShardId};
 use smallvec::SmallVec;
 
 use super::stage::{Stage, SyncPurpose};
@@ -33,6 +33,10 @@ pub(crate) struct CallState {
     barrier: Option<(ShardId, Seq)>,
     /// The same in each stream, for a call that has to follow earlier work.
     earlier_work: Option<Vec<(ShardId, Seq)>>,
+    /// The lock that it has asked for, until it has seen the answer. The shard may have granted it.
+    lock_in_doubt: Option<(Ino, Lock)>,
+    /// Its caller has been killed, and answered already.
+    is_abandoned: bool,
     retries: Retries,
 }
 
@@ -67,6 +71,8 @@ impl CallState {
             answers: Vec::new(),
             barrier: None,
             earlier_work: None,
+            lock_in_doubt: None,
+            is_abandoned: false,
             retries: Retries::default(),
         }
     }
@@ -168,11 +174,26 @@ impl CallState {
         (MIN_HOLD * (1 << self.retries.aborts.min(8))).min(MAX_HOLD)
     }
 
-    /// Whether dropping it now would leave no trace.
+    pub(crate) fn lock_in_doubt(&self) -> Option<(Ino, Lock)> {
+        self.lock_in_doubt
+    }
+
+    pub(crate) fn set_lock_in_doubt(&mut self, lock: Option<(Ino, Lock)>) {
+        self.lock_in_doubt = lock;
+    }
+
+    pub(crate) fn is_abandoned(&self) -> bool {
+        self.is_abandoned
+    }
+
+    pub(super) fn abandon(&mut self) {
+        self.is_abandoned = true;
+    }
+
+    /// Whether dropping it now would leave no trace, a lock in doubt aside.
     pub(super) fn has_had_no_effect(&self) -> bool {
         match &self.stage {
-            // That answer means that it has been given a lock.
-            Stage::Acquiring => !self.answers.iter().any(|(_, answer)| *answer == Answer::Conflict(None)),
+            Stage::Acquiring => true,
             Stage::InTxn(_) => false,
             Stage::Syncing(sync) => !matches!(sync.purpose, SyncPurpose::Return(_)),
         }
@@ -181,6 +202,7 @@ impl CallState {
     pub(super) fn on_session_end(&mut self, shard: ShardId, saved: Seq) {
         self.barrier.take_if(|(of, _)| *of == shard);
         self.earlier_work.iter_mut().for_each(|batches| batches.retain(|&(of, _)| of != shard));
+        self.lock_in_doubt.take_if(|(ino, _)| ino.origin() == shard);
         self.answers.clear();
         self.stage.on_session_end(shard, saved);
     }

@@ -104,7 +104,7 @@ impl Client {
     }
 
     /// Ends a waiting call with [`FsError::Interrupted`] in any case, for a caller that is being killed.
-    /// A change that has begun goes on unseen.
+    /// A change that has been recorded goes on unseen.
     pub fn abandon(&mut self, now: Now, id: CallId) {
         self.base.rt.set_now(now);
         if let Some(stalled_in) = self.calls.abandon(&mut self.base.rt, id) {

@@ -61,18 +61,14 @@ impl Client {
         let OpenQuery { shard, owner, subject } = query;
         let owner = owner.filter(|&owner| self.calls.contains(owner));
         let ino = match subject {
-            Subject::Right(ino, _) | Subject::Lock(ino, _) => ino,
+            Subject::Right(ino, _) | Subject::Lock(ino) => ino,
             Subject::Numbers | Subject::Space => Ino::first_of(shard),
         };
         let wb = &mut self.base.writeback();
-        match (&answer, subject) {
-            // Its caller has gone, and will never unlock it.
-            (Answer::Conflict(None), Subject::Lock(_, Some(lock))) if owner.is_none() => {
-                wb.unlock(ino, lock.owner, lock.first..=lock.last, 0);
-            }
-            (Answer::Glimpse(glimpse), _) if glimpse.is_changing => wb.cache.note_changing(wb.rt, ino),
-            (&Answer::OpenElsewhere(mode), _) => wb.cache.set_open_elsewhere(wb.rt, ino, mode),
-            (&Answer::Moved(home), _) => wb.cache.note_home(wb.rt, ino, home),
+        match answer {
+            Answer::Glimpse(ref glimpse) if glimpse.is_changing => wb.cache.note_changing(wb.rt, ino),
+            Answer::OpenElsewhere(mode) => wb.cache.set_open_elsewhere(wb.rt, ino, mode),
+            Answer::Moved(home) => wb.cache.note_home(wb.rt, ino, home),
             _ => {}
         }
         let for_owner = match answer {

@@ -1,5 +1,7 @@
 //! What follows each input: retrying the calls that it woke, and acknowledging the recalls that it unblocked.
 
+use deputy_proto::probe;
+
 use super::Client;
 use crate::api::{Done, Event, FsError};
 use crate::calls::PendingCall;
@@ -49,22 +51,38 @@ impl Client {
     }
 
     fn retry(&mut self, mut call: Box<PendingCall>) {
+        if call.state().is_abandoned() && self.try_cancel(&call) {
+            return;
+        }
         let result = match self.attempt(&mut call) {
             Ok(done) => Ok(done),
             Err(OpError::Failed(error)) => Err(error),
-            Err(OpError::WouldBlock(_)) if self.can_cancel(&call) => Err(FsError::Interrupted),
+            Err(OpError::WouldBlock(_)) if self.try_cancel(&call) => Err(FsError::Interrupted),
             Err(OpError::WouldBlock(wait)) => return self.calls.sleep(&mut self.base.rt, call, wait),
         };
-        if !call.is_abandoned() {
+        if !call.state().is_abandoned() {
             self.base.rt.emit(Event::Done { id: call.state().id(), result });
         } else if let Some(handle) = result.ok().and_then(|done| done.opened_file()) {
             self.base.writeback().close(handle);
         }
     }
 
-    /// A lock that has been asked for may have been taken, so the answer must be heard first.
-    fn can_cancel(&self, call: &PendingCall) -> bool {
-        call.is_cancellable() && self.base.sessions.queries().find_lock(call.state().ticket()).is_none()
+    /// Returns whether the call may end here without a trace. A lock that it has asked for may have been granted, so that
+    /// is unlocked. But if its owner may have any of it by another call, this one must hear its answer first.
+    fn try_cancel(&mut self, call: &PendingCall) -> bool {
+        let Some((ino, lock)) = call.state().lock_in_doubt().filter(|_| call.is_cancellable()) else {
+            return call.is_cancellable();
+        };
+        let (mut wb, bytes) = (self.base.writeback(), lock.first..=lock.last);
+        if wb.handles.held_locks().overlap(ino, lock.owner, &bytes)
+            || self.calls.has_lock_in_doubt(ino, lock.owner)
+        {
+            return false;
+        }
+        probe::reached("unlocked what an interrupted call had asked for");
+        // Its owner may have let go of these bytes only just now, so this too must follow all work.
+        wb.unlock(ino, lock.owner, bytes, 0);
+        true
     }
 
     #[inline]

@@ -24,6 +24,10 @@ impl HeldLocks {
         }
     }
 
+    pub(crate) fn overlap(&self, ino: Ino, owner: LockOwner, bytes: &RangeInclusive<u64>) -> bool {
+        self.bytes.get(&(ino, owner)).is_some_and(|held| !bytes.is_empty() && held.overlaps(bytes))
+    }
+
     /// `lease_end` is that of the file's shard.
     pub(crate) fn let_go(
         &mut self,

@@ -63,6 +63,7 @@ fn ask_shard(
     if call.has_answers() {
         // The session may have ended, and the lock with it, while the answer was on its way.
         wb.sessions[shard].ensure_lease(wb.rt.now())?;
+        call.set_lock_in_doubt(None);
         let Some(Answer::Conflict(conflict)) = call.pop_answer() else {
             return Err(FsError::Exhausted.into());
         };
@@ -90,6 +91,7 @@ fn ask_shard(
             written.iter().try_for_each(|&(shard, seq)| wb.ensure_saved(shard, seq))?;
         }
         wb.handles.note_lock(ino, lock.owner, work_count);
+        call.set_lock_in_doubt(Some((ino, lock)));
     }
     Err(wb.sessions.query(wb.rt, shard, call.ticket(), Query::Lock { ino, lock, test }).into())
 }

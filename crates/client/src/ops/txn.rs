@@ -136,6 +136,7 @@ pub(super) fn resume(at: &mut Attempt<'_>, stage: Box<InTxn>) -> OpResult<Option
         return Err(FsError::Lost.into());
     }
     match (stage.result, stage.work) {
+        _ if at.call.is_abandoned() => Err(FsError::Interrupted.into()),
         // The directory that it made may have been lost meanwhile, without this client having heard.
         (Some(result), Some((shard, _)))
             if !committed && at.wb.sessions[shard].ensure_lease(at.now()).is_err() =>
@@ -156,7 +157,8 @@ fn advance(at: &mut Attempt<'_>, id: TxnId) -> OpResult<Outcome> {
             return at.wb.ensure_saved(id.coordinator, seq).map(|()| Outcome::Committed);
         }
         (Phase::Preparing, None) => return Ok(Outcome::Aborted),
-        (Phase::Preparing, _) if at.losses.any() => return Ok(Outcome::Aborted),
+        // A caller that has died has let go of its locks, and others may be relying on them by now.
+        (Phase::Preparing, _) if at.losses.any() || at.call.is_abandoned() => return Ok(Outcome::Aborted),
         (Phase::Preparing, Some(prepares)) => prepares,
     };
     let now = at.wb.rt.now();
@@ -175,6 +177,8 @@ fn advance(at: &mut Attempt<'_>, id: TxnId) -> OpResult<Outcome> {
     let commit = Record::Commit { number: id.number, change: txn.change().clone(), participants };
     let seq = push_step(&mut at.wb, id.coordinator, txn.change(), commit);
     txn.note_committing(seq);
+    let work_count = at.wb.sessions.count_work();
+    at.wb.append(id.coordinator).note_commit(work_count);
     if !matches!(txn.change(), Change::Relocate { .. }) {
         let (call, batch) = (at.call.id().0, at.wb.sessions[id.coordinator].open_pack());
         probe::witness(|| Witness::Recorded { call, made: None, batch, spans_shards: true });

@@ -26,7 +26,7 @@ impl OpenInquiry {
         let is_silent = |&shard: &ShardId| {
             let session = &sessions[shard];
             shard != self.shard
-                && session.stream().has_unsaved_work()
+                && session.stream().unsaved_since(0).is_some()
                 && !session.was_confirmed_since(self.since)
         };
         sessions

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use deputy_proto::{Ino, Intent, Lock, MAX_QUERIES, Query, QueryId, ShardId};
+use deputy_proto::{Ino, Intent, MAX_QUERIES, Query, QueryId, ShardId};
 
 use crate::runtime::{Runtime, Ticket, Wait};
 
@@ -23,8 +23,7 @@ pub(crate) struct OpenQuery {
 pub(crate) enum Subject {
     Right(Ino, Intent),
     Numbers,
-    /// With the lock, unless the query only tests for it.
-    Lock(Ino, Option<Lock>),
+    Lock(Ino),
     Space,
 }
 
@@ -33,7 +32,7 @@ impl Queries {
         let subject = match query {
             Query::Right { ino, intent, .. } => Subject::Right(*ino, intent.clone()),
             Query::Numbers { .. } => Subject::Numbers,
-            Query::Lock { ino, lock, test } => Subject::Lock(*ino, (!test).then_some(*lock)),
+            Query::Lock { ino, .. } => Subject::Lock(*ino),
             Query::Space => Subject::Space,
         };
         self.last_id = self.last_id.next();

@@ -54,7 +54,9 @@ pub(crate) struct Stream {
 
     /// The last batch with *work*: anything that a program did, as opposed to releases.
     last_work: Seq,
-    /// The client's work count as of then.
+    /// The last batch that commits a transaction. That is no work, since its call has not been answered.
+    last_commit: Seq,
+    /// The client's work count as of the later of those.
     work_count: u64,
     recalls_since_work: u32,
 }
@@ -146,6 +148,11 @@ impl Stream {
         if changes_namespace {
             self.open.count_namespace_change();
         }
+    }
+
+    /// The same for the commit of a transaction.
+    pub(crate) fn note_commit(&mut self, work_count: u64) {
+        (self.last_commit, self.work_count) = (self.open_seq(), work_count);
     }
 
     /// Adds a record to the open handback. No batch that is not ready may depend on what it gives up.
@@ -331,8 +338,10 @@ impl Stream {
         self.last_work > self.saved
     }
 
-    pub(crate) fn has_work_since(&self, work_count: u64) -> bool {
-        self.work_count > work_count
+    /// The last batch with work or a commit, if that is unsaved, and came after the client's count was `work_count`.
+    pub(crate) fn unsaved_since(&self, work_count: u64) -> Option<Seq> {
+        let last = self.last_work.max(self.last_commit);
+        (last > self.saved && self.work_count > work_count).then_some(last)
     }
 
     /// How many recalls have been acknowledged since the last work.

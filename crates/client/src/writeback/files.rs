@@ -60,13 +60,9 @@ impl Writeback<'_> {
 
     /// Sets the unsaved work since `work_before` on its way, and returns the batches that it ends in.
     pub(crate) fn flush_work_since(&mut self, work_before: u64) -> Vec<(ShardId, Seq)> {
-        let mut batches = Vec::new();
-        for shard in self.sessions.shards() {
-            let last = self.stream(shard).last_work();
-            if self.stream(shard).has_work_since(work_before) && self.ensure_saved(shard, last).is_err() {
-                batches.push((shard, last));
-            }
-        }
+        let last = |shard| Some((shard, self.stream(shard).unsaved_since(work_before)?));
+        let batches: Vec<(ShardId, Seq)> = self.sessions.shards().filter_map(last).collect();
+        batches.iter().for_each(|&(shard, seq)| self.ensure_sealed(shard, seq));
         batches
     }
 

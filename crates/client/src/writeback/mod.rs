@@ -54,6 +54,12 @@ impl Writeback<'_> {
         }
     }
 
+    fn ensure_sealed(&mut self, shard: ShardId, seq: Seq) {
+        if seq == self.stream(shard).open_seq() {
+            self.flush(shard);
+        }
+    }
+
     pub(crate) fn flush_handback(&mut self, shard: ShardId) {
         self.sessions[shard].flush_handback(self.rt);
     }
@@ -76,9 +82,7 @@ impl Writeback<'_> {
         if seq <= self.stream(shard).saved() {
             return Ok(());
         }
-        if seq == self.stream(shard).open_seq() {
-            self.flush(shard);
-        }
+        self.ensure_sealed(shard, seq);
         Err(Wait::Saved(shard, seq).into())
     }
 

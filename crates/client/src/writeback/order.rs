@@ -75,9 +75,7 @@ impl Writeback<'_> {
         if self.stream(shard).holds().cover((other, seq)) || probe::planted(Bug::OvertakeOtherShard) {
             return Ok(());
         }
-        if seq == self.stream(other).open_seq() {
-            self.flush(other);
-        }
+        self.ensure_sealed(other, seq);
         if self.stream(other).holds().depth() >= MAX_DEPTH {
             probe::reached("waited for a chain of held batches");
             return Err(Wait::Ready.into());

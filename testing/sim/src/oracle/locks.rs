@@ -170,3 +170,25 @@ impl Locks {
         files
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lock_that_was_given_and_conflicts_stops_a_waiters_clock() {
+        let owner = LockOwner { family: LockFamily::Flock, token: 0 };
+        let [read, write] =
+            [Mode::Read, Mode::Write].map(|mode| Lock { owner, mode, first: 0, last: u64::MAX, pid: 1 });
+        let (mut locks, rival) = (Locks::default(), ClientId(1));
+        let stops =
+            |locks: &Locks| [read, write].map(|lock| locks.is_in_use((ClientId(0), Ino(2), &lock), |_| true));
+        locks.ask(rival, Ino(2), &read);
+        assert_eq!(stops(&locks), [false, false]);
+        locks.take(rival, Ino(2), &read);
+        locks.close(Time::ZERO, rival, Ino(2));
+        assert_eq!(stops(&locks), [false, true]);
+        locks.end_patrol();
+        assert_eq!(stops(&locks), [false, false]);
+    }
+}

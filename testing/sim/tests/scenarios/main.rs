@@ -9,6 +9,7 @@ mod dir_times;
 mod eviction;
 mod found;
 mod limits;
+mod locks;
 mod loss;
 mod numbers;
 mod open_modes;

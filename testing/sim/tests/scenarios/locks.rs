@@ -1,0 +1,108 @@
+//! A lock moves only after what was done under it, and is never left behind by a call that gave up.
+
+use deputy_client::Done;
+use deputy_proto::{Reply, ServerId};
+use deputy_sim::{Signal, millis};
+
+use super::*;
+
+/// Two shards that share no server. Each client has `d/old` open, and the first has the file `f` in the directory
+/// whose name is returned, on shard 1.
+fn two_shards() -> (World, [(ClientId, Handle); 2], String) {
+    let (mut world, a, b) = cluster_with(Settings { servers: 6, ..sharded(2) }, |_| ());
+    world.place(ShardId(1), [3, 4, 5].map(ServerId).into());
+    let remote = remote_dir(&mut world, (a, b));
+    world.run_for(secs(10));
+    let clients = [a, b].map(|client| (client, must(&mut world, client, async |fs| open_old(&fs).await)));
+    let dir = remote.clone();
+    must(&mut world, a, async move |fs| {
+        fs.touch("d/mine").await.and(fs.touch(&format!("{dir}/mine")).await).and(fs.syncfs().await)
+    });
+    (world, clients, remote)
+}
+
+fn range(handle: Handle, mode: Mode, first: u64, last: u64) -> Call {
+    let owner = LockOwner { family: LockFamily::Fcntl, token: 0 };
+    Call::Lock { handle, lock: Lock { owner, mode, first, last, pid: 1 }, wait: true }
+}
+
+#[test]
+fn a_range_or_a_shared_lock_moves_only_after_what_was_done_under_it() {
+    for (held, wanted) in [(Mode::Write, Mode::Read), (Mode::Read, Mode::Write)] {
+        let (mut world, [(a, ours), (b, theirs)], remote) = two_shards();
+        world.set_store_stalled(true);
+        must(&mut world, a, async move |fs| {
+            fs.call(range(ours, held, 2, 5)).await?;
+            fs.put(&format!("{remote}/new"), "new").await?;
+            let owner = LockOwner { family: LockFamily::Fcntl, token: 0 };
+            fs.call(Call::Unlock { handle: ours, owner, first: 4, last: 5 }).await
+        });
+        let waiter = world.spawn(b, async move |fs| fs.call(range(theirs, wanted, 5, 9)).await);
+        assert!(!world.run_until(secs(10), |_| waiter.is_done()));
+        world.heal();
+        assert!(world.join(waiter).is_ok());
+        world.audit();
+    }
+}
+
+/// Its program dies at each step of the rename, with one shard or the other slow to hear from the client.
+#[test]
+fn a_rename_across_shards_whose_caller_is_killed_takes_no_effect_after_its_lock_has_moved() {
+    for (moment, is_outward) in every_moment().flat_map(|moment| [(moment, false), (moment, true)]) {
+        let (mut world, [(a, ours), (b, theirs)], remote) = two_shards();
+        let (near, far) = ("d/mine".to_owned(), format!("{remote}/mine"));
+        let (from, to) = if is_outward { (near, far) } else { (far, near) };
+        let rename = must(&mut world, a, async move |fs| {
+            fs.call(flock(ours, Mode::Write, true)).await?;
+            Ok(Call::Rename { from: fs.locate(&from).await?, to: fs.locate(&to).await?, replace: true })
+        });
+        let holder = world.spawn(a, async move |fs| {
+            let _ = fs.call_within(millis(100), Signal::Kill, rename).await;
+            fs.close(ours).await
+        });
+        world.run_for(moment);
+        (3..6).for_each(|server| world.pause(ServerId(server)));
+        let waiter = world.spawn(b, async move |fs| fs.call(flock(theirs, Mode::Write, true)).await);
+        world.run_for(secs(8));
+        world.heal();
+        assert!(world.join(holder).is_ok() && world.join(waiter).is_ok());
+        assert_eq!(evictions(&mut world), 0);
+        world.audit();
+    }
+}
+
+#[test]
+fn a_call_that_never_hears_that_it_got_a_lock_does_not_keep_it() {
+    for signal in [Signal::Interrupt, Signal::Kill] {
+        let (mut world, a, b) = cluster();
+        let [ours, theirs] = [a, b].map(|client| must(&mut world, client, async |fs| open_old(&fs).await));
+        world.drop_replies(a, Some(|reply| matches!(reply, Reply::Answer { .. })));
+        let call = world.spawn(a, async move |fs| {
+            fs.call_within(millis(100), signal, flock(ours, Mode::Write, true)).await
+        });
+        world.run_for(millis(200));
+        world.reset_connections(a);
+        assert_eq!(world.join(call).err(), Some(FsError::Interrupted));
+        world.heal();
+        let waiter = world.spawn(b, async move |fs| fs.call(flock(theirs, Mode::Write, true)).await);
+        assert!(world.run_until(secs(2), |_| waiter.is_done()), "{signal:?}");
+        world.audit();
+    }
+}
+
+#[test]
+fn an_interrupted_call_for_more_takes_nothing_away_from_a_lock() {
+    let (mut world, a, b) = cluster();
+    let [ours, theirs] = [a, b].map(|client| must(&mut world, client, async |fs| open_old(&fs).await));
+    must(&mut world, a, async move |fs| fs.call(range(ours, Mode::Write, 0, 3)).await);
+    world.isolate(a);
+    let more = range(ours, Mode::Write, 0, 9);
+    let call = world.spawn(a, async move |fs| fs.call_within(millis(100), Signal::Interrupt, more).await);
+    world.run_for(secs(1));
+    readmit(&mut world, a);
+    assert!(matches!(world.join(call), Ok(Done::Unit) | Err(FsError::Interrupted)));
+    let rival = range(theirs, Mode::Read, 0, 0);
+    let outcome = world.run(b, async move |fs| fs.call_within(secs(2), Signal::Interrupt, rival).await);
+    assert_eq!(outcome.err(), Some(FsError::Interrupted));
+    world.audit();
+}
