@@ -15,7 +15,7 @@ pub(crate) enum Wait {
     Saved(ShardId, Seq),
     /// The shard confirms any batch or handback, or restates the credit and the window.
     Confirmation(ShardId),
-    /// Any batch comes nearer to being ready: its pack reaches the object store, or a hold on it ends.
+    /// Any batch comes nearer to being ready: its pack reaches the object store, or one that it may follow is saved.
     Ready,
     /// Another call takes the next of the shard's inode numbers.
     NumberTaken(ShardId),

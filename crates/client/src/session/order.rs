@@ -37,6 +37,7 @@ impl Sessions {
         if self.are_entangled {
             let saved = self[shard].stream().saved();
             self.sessions.iter_mut().for_each(|session| session.on_saved_elsewhere(rt, shard, saved));
+            rt.waiters_mut().wake(Wait::Ready);
             self.are_entangled = self.sessions.iter().any(|session| session.stream().is_entangled());
         }
     }

@@ -134,7 +134,6 @@ impl Session {
     pub(super) fn on_saved_elsewhere(&mut self, rt: &mut Runtime, shard: ShardId, saved: Seq) {
         if self.stream.on_saved_elsewhere(shard, saved) {
             self.transmit(rt);
-            rt.waiters_mut().wake(Wait::Ready);
         }
     }
 

@@ -314,12 +314,12 @@ impl Stream {
         self.uploads().next().map(|(_, upload)| upload)
     }
 
-    /// What the first batch that is not ready waits for, unless that is only to be sealed.
+    /// What the first batch that is not ready has been waiting for longest, unless that is only to be sealed.
     pub(crate) fn obstacle(&self) -> Option<Obstacle> {
         let next = self.ready_through().next();
         let upload = self.sealed.get((next.0 - self.saved.0 - 1) as usize).and_then(|batch| batch.upload);
         let hold = self.holds.first().filter(|hold| hold.batch == next);
-        upload.map(Obstacle::Upload).or(hold.map(Obstacle::Hold))
+        hold.map(Obstacle::Hold).or(upload.map(Obstacle::Upload))
     }
 
     /// The records of the sealed batches that are not ready.
