@@ -154,6 +154,45 @@ fn waiting_for_the_store_or_for_a_shard_that_is_down_evicts_nobody() {
 }
 
 #[test]
+fn waiting_for_a_shard_with_slow_disks_evicts_nobody() {
+    let (mut world, a, b) = job();
+    FAR_SERVERS.into_iter().for_each(|server| world.set_disk_lag(server, secs(2)));
+    must(&mut world, a, async |fs| {
+        append(&fs, "d/p/moved").await.and(append(&fs, "d/p/native").await)?;
+        append(&fs, "d/p/moved").await.and(fs.touch("d/p/DONE").await)
+    });
+    assert!(is_seen(&mut world, b, Signal::Create));
+    world.heal();
+    assert_eq!(evictions(&mut world), 0);
+    world.audit();
+}
+
+#[test]
+fn a_rename_across_shards_follows_the_changes_below_it_on_a_third() {
+    let (mut world, a, b) = cluster_with(sharded(3), |_| ());
+    let mut homes = [None, None, None];
+    for dir in (0..40).map(|number| format!("dir{number}")) {
+        let (name, file) = (dir.clone(), format!("{dir}/f"));
+        must(&mut world, b, async move |fs| fs.mkdir(&name).await);
+        let shard = must(&mut world, a, async move |fs| fs.touch(&file).await).origin();
+        homes[usize::from(shard.0)] = Some(dir);
+    }
+    homes.rotate_left(must(&mut world, a, async |fs| fs.stat("d/old").await).ino.origin().0.into());
+    let [_, Some(top), Some(below)] = homes else { panic!("directories spread") };
+    must(&mut world, a, async move |fs| {
+        fs.rename(&top, "d/p").await.and(fs.rename(&below, "d/p/out").await).and(fs.syncfs().await)
+    });
+    world.set_store_stalled(true);
+    must(&mut world, a, async |fs| fs.put("d/p/out/x", "x").await);
+    let rename = world.spawn(a, async |fs| fs.rename("d/p", "d/final").await);
+    assert!(!world.run_until(secs(10), |_| rename.is_done()));
+    assert_eq!(ls(&mut world, b, "d"), ["old", "p"]);
+    world.heal();
+    assert_eq!((world.join(rename), evictions(&mut world)), (Ok(()), 0));
+    world.audit();
+}
+
+#[test]
 fn a_mount_that_alone_cannot_save_the_earlier_change_is_evicted_on_time() {
     let cut_from_shard = |world: &mut World, a| FAR_SERVERS.into_iter().for_each(|it| world.cut(a, it));
     for fault in [cut_from_shard, |world: &mut World, a| world.set_cut_from_store(a, true)] {
