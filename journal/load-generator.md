@@ -26,6 +26,9 @@ every 1,024 records. So `replay` sets its clients to keep one open batch while t
 batches from its socket until the recall arrives. The latter leaves their encoding out of the listing's time. The first
 attempt, one long batch, could not work: a request holds at most 4 MiB.
 
+When shards began to give windows, `replay` still overrode only the credit. Its clients sent most of their changes before the crash, and it timed 1.1 million instead of 10 and exited 0.
+It now overrides the window too, and fails unless exactly what it asked for was pending. So the backlog is larger than thousands of real mounts would be allowed: it measures the servers.
+
 **Two wrong guesses in `recall`,** both shown by its own test. Readers that start within 100 ms of the writer's last change get
 answers that they may not cache, so the toolchain now settles first. And a change of leader in mid-round lets the held batches out
 early: such a round is still timed, but is reported as spoiled and repeated.

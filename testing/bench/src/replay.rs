@@ -105,6 +105,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     wait_for_all(dead.iter().map(|worker| worker.start(async |session| session.die())))?;
     let pending = wait_for_all(living.iter().map(|worker| worker.start(async |session| session.counters())))?;
     let pending_ops = pending.iter().map(|counters| counters.changes - counters.saved_changes).sum();
+    let wanted = living.len() as u64 * u64::from(chains * CHAIN_CHANGES);
 
     let unsaved = Arc::new(AtomicUsize::new(living.len()));
     let syncs = living.iter().map(|worker| {
@@ -160,13 +161,25 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         server_changes: work.as_ref().map(Work::changes),
         server_peak_memory_mb,
     };
-    report::print(figures, &verdict, args.options.json)
+    report::print(figures, &verdict, args.options.json)?;
+    ensure!(
+        pending_ops == wanted,
+        "{pending_ops} changes were pending, not the {wanted} that were asked for"
+    );
+    Ok(())
 }
 
-/// Makes a client send nothing until it is told to sync, or has `records` to send.
+/// Makes a client send nothing until it is told to sync, or has `records` to send. The shard's credit and window
+/// would allow each of thousands of sessions only a few hundred.
 fn holding_back(config: Config, records: u32) -> Config {
     let linger = Duration::from_secs(3600);
-    Config { linger, batch_records: records, min_backlog_records: 2 * records, ..config }
+    Config {
+        linger,
+        batch_records: records,
+        min_backlog_records: 2 * records,
+        min_window_bytes: u32::MAX,
+        ..config
+    }
 }
 
 fn home(id: usize) -> Name {

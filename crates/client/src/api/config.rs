@@ -33,6 +33,9 @@ pub struct Config {
     pub batch_bytes: usize,
     /// Unsaved records allowed for each shard, however little credit a crowded shard gives.
     pub min_backlog_records: u32,
+    /// Unsaved bytes allowed for each shard, however small a window it gives, short of none. Only for benchmarks: if the
+    /// servers fill up, they refuse what exceeds the window.
+    pub min_window_bytes: u32,
     /// Unsaved bytes of contents allowed. Fewer are, while the object store is slow.
     pub max_backlog_bytes: usize,
     /// Inodes and entries to keep. Beyond that, the least recently used rights go back.
@@ -52,6 +55,7 @@ impl Config {
             batch_records: 1024,
             batch_bytes: 8 << 20,
             min_backlog_records: 64,
+            min_window_bytes: 0,
             max_backlog_bytes: 128 << 20,
             cache_items: 1_000_000,
         }

@@ -66,6 +66,7 @@ struct Limits {
     batch_records: usize,
     batch_bytes: usize,
     min_credit: u32,
+    min_window: u32,
 }
 
 /// Why a batch is not ready.
@@ -109,6 +110,7 @@ impl Stream {
             batch_records: config.batch_records as usize,
             batch_bytes: config.batch_bytes,
             min_credit: config.min_backlog_records.max(1),
+            min_window: config.min_window_bytes,
         };
         Stream { limits, ..Stream::default() }
     }
@@ -243,6 +245,7 @@ impl Stream {
 /// Flow control.
 impl Stream {
     pub(crate) fn set_limits(&mut self, credit: u32, window: u32) {
+        let window = if window == 0 { 0 } else { window.max(self.limits.min_window) };
         (self.credit, self.window) = (credit, Some(window));
     }
 

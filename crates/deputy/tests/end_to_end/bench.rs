@@ -98,3 +98,12 @@ fn a_backlog_is_replayed_exactly_once_through_two_crashes() {
     assert_eq!(report["pending_ops"], 38 * 2500, "{report:#}");
     assert_eq!(report["server_changes"], 38 * 2500, "{report:#}");
 }
+
+/// Servers with little memory give each session a window of a few kilobytes, as large ones do to each of thousands.
+#[test]
+fn a_backlog_is_held_however_small_the_windows_are() {
+    let cluster = TestCluster::up("--shards 2 --mounts 0 --no-start");
+    cluster.set_environment_of_servers(&format!("DEPUTY_MEMORY_BYTES={}\n", 1 << 30));
+    cluster.revive();
+    assert_eq!(bench(&cluster, "replay --sessions 400 --pending 1000")["pending_ops"], 400 * 1000);
+}
