@@ -35,3 +35,17 @@ With the usual 64 MiB between checkpoints, a disk of 512 MiB and a few shards wo
 `end_to_end/space.rs` runs two jobs that make 4,000-byte symlinks, against a follower with 600 MiB of memory, and then against one with a disk of 512 MiB. Both get `ENOSPC`; a third
 mount lists exactly what they were told they had made; nobody is evicted; `rm -r` ends it. In one run the small server's peak was 511 MiB. It has not been tried
 under a real cgroup limit, nor at the farm's speed. Servers report every 50 ms, and what is added meanwhile comes out of the reserve.
+
+## ENOSPC that outlasted its cause
+
+With 100,000 long symlinks, and one server's disk filled to 400 MiB free by another program, removing them all brought no room back. "Room comes back as soon as files are removed" was
+true only of disks that could also afford the old checkpoint. There were four causes:
+
+1. **Only the log's growth made a checkpoint due.** Removals are small records, so the 400 MB checkpoint of an empty tree stayed, and the server kept room for it and for a log half as large again.
+   Now the part of a checkpoint that has been removed counts as log. The disk then holds a fixed multiple of the tree, and the room no longer depends on the last checkpoint's size.
+2. **Logs were fitted to the disk once, at the start.** Eight shards that began on a large disk went on claiming 768 MiB for logs. They are now fitted at every assessment.
+3. **No checkpoint was written with under 64 MiB free,** not even the tiny one that would free hundreds. The first 4 MiB of one may now be written down to the log's own reserve.
+4. **Trimming freed nothing.** All shards share the log's files, and `raft-engine` moves more than 32 entries of an idle shard out of an old file only at the tenth purge. We purged once for each trim, so 388 MB of
+   dead files stayed. Now purges are repeated while dead files take more than is free. Doing that always would copy the busy shards' logs for nothing, and doing it without room for the copy would stall the server.
+
+The first two are the reported case. The third was found by reading, and the fourth when the test gave the idle shards some history. `end_to_end/space.rs` runs it with 400 MiB free, and with 56.

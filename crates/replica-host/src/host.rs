@@ -33,11 +33,12 @@ impl<M: Machine> Host<M> {
     ) -> Result<Host<M>, DiskError> {
         let log = disk::open(dir, identity)?;
         let (trimmed, trims) = mpsc::sync_channel(1);
-        let purged = log.clone();
-        let threads = vec![spawn("log-purge".to_owned(), move || workers::purge(&purged, &trims))];
+        let inboxes: Vec<_> =
+            (0..identity.shards).map(|shard| Arc::new(Inbox::new(ShardId(shard)))).collect();
+        let (purged, watched) = (log.clone(), inboxes.clone());
+        let threads = vec![spawn("log-purge".to_owned(), move || workers::purge(&purged, &trims, &watched))];
         let mut host = Host { handles: Vec::new(), threads };
-        for shard in (0..identity.shards).map(ShardId) {
-            let inbox = Arc::new(Inbox::new(shard));
+        for (shard, inbox) in (0..identity.shards).map(ShardId).zip(inboxes) {
             let checkpoints = Checkpoints::new(dir, shard);
             let workers =
                 Workers::start(shard, &log, &checkpoints, &inbox, trimmed.clone(), &mut host.threads);

@@ -2,14 +2,17 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use deputy_proto::ShardId;
-use deputy_replica::{Job, LogWrite, Machine};
+use deputy_replica::{Job, LogWrite, Machine, Role};
 
 use crate::disk::{self, Checkpoints, FULL_DISK_PAUSE, Log, LogWriter};
 use crate::inbox::{Event, Inbox};
+
+const CROWDING_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Workers<M: Machine> {
     log: Sender<LogWrite>,
@@ -82,9 +85,20 @@ fn write_log<M: Machine>(
     }
 }
 
-pub(crate) fn purge(log: &Log, trims: &Receiver<()>) {
-    for () in trims {
-        log.purge().unwrap_or_else(|error| error.stop());
+/// Purges after each trim, and again and again while dead files crowd the disk.
+pub(crate) fn purge<M: Machine>(log: &Log, trims: &Receiver<()>, shards: &[Arc<Inbox<M>>]) {
+    let live_bytes = |shard: &Arc<Inbox<M>>| {
+        let status = shard.status.lock();
+        (status.role != Role::Loading).then_some(status.log_bytes)
+    };
+    let is_crowded =
+        || shards.iter().map(live_bytes).sum::<Option<u64>>().is_some_and(|live| log.is_crowded(live));
+    loop {
+        match trims.recv_timeout(CROWDING_INTERVAL) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            Err(RecvTimeoutError::Timeout) if !is_crowded() => {}
+            _ => log.purge().unwrap_or_else(|error| error.stop()),
+        }
     }
 }
 

@@ -1,7 +1,8 @@
 //! When to take a checkpoint, and when to trim the log behind it.
 //!
-//! A checkpoint is due when the log since the last one has grown as large as that checkpoint. So checkpoints cost
-//! a fixed share of the disk's work however large the state is, and a restart replays about as much as it loads.
+//! A checkpoint is due when it would free as much of the disk as it takes: the log since the last one, and the part of
+//! that one which has been removed since. So checkpoints cost a fixed share of the disk's work however large the state
+//! is, a restart replays about as much as it loads, and the disk holds a fixed multiple of the state, even as that shrinks.
 
 use crate::entry::Position;
 use crate::peers::Peers;
@@ -19,33 +20,39 @@ pub(crate) struct Checkpoints {
     /// The checkpoint on disk. The log's base is never past it.
     position: Position,
     bytes: u64,
-    /// However small that is, the log may grow to this size.
+    /// The machine's own measure of its state: in that checkpoint, and now.
+    saved_size: u64,
+    size: u64,
+    /// However small the state is, the log may grow to this size.
     min_log_bytes: u64,
     /// The next one comes this many percent late, so that replicas don't all write theirs at once.
     delay_percent: u64,
-    is_saving: bool,
+    /// The size of the state that is being saved.
+    saving: Option<u64>,
     /// The checkpoint or the log could not be read back, so both should be replaced without delay.
     is_unreadable: bool,
     not_before: u64,
 }
 
 impl Checkpoints {
-    pub(crate) fn new(
-        position: Position,
-        bytes: u64,
-        min_log_bytes: u64,
-        rng: &mut fastrand::Rng,
-    ) -> Checkpoints {
-        let delay_percent = rng.u64(..50);
+    /// The one on disk takes `bytes`, for a state of `size`.
+    pub(crate) fn new(position: Position, bytes: u64, size: u64, rng: &mut fastrand::Rng) -> Checkpoints {
         Checkpoints {
             position,
             bytes,
-            min_log_bytes,
-            delay_percent,
-            is_saving: false,
+            saved_size: size,
+            size,
+            min_log_bytes: 0,
+            delay_percent: rng.u64(..50),
+            saving: None,
             is_unreadable: false,
             not_before: 0,
         }
+    }
+
+    /// Call before asking whether to save or to trim.
+    pub(crate) fn set_sizes(&mut self, size: u64, min_log_bytes: u64) {
+        (self.size, self.min_log_bytes) = (size, min_log_bytes);
     }
 
     pub(crate) fn position(&self) -> Position {
@@ -58,7 +65,7 @@ impl Checkpoints {
 
     /// Whether the checkpoint at `position` is the one on disk, and will stay so.
     pub(crate) fn can_serve(&self, position: Position) -> bool {
-        position == self.position && position.index > 0 && !self.is_saving && !self.is_unreadable
+        position == self.position && position.index > 0 && self.saving.is_none() && !self.is_unreadable
     }
 
     pub(crate) fn is_unreadable(&self) -> bool {
@@ -70,8 +77,16 @@ impl Checkpoints {
         self.is_unreadable |= position == self.position;
     }
 
+    /// About how much of the checkpoint on disk the next one would still hold.
+    fn live_bytes(&self) -> u64 {
+        if self.size >= self.saved_size {
+            return self.bytes;
+        }
+        (u128::from(self.bytes) * u128::from(self.size) / u128::from(self.saved_size)) as u64
+    }
+
     fn usual_log_bytes(&self) -> u64 {
-        let bytes = self.bytes.max(self.min_log_bytes);
+        let bytes = self.live_bytes().max(self.min_log_bytes);
         bytes.saturating_add(bytes / 100 * self.delay_percent)
     }
 
@@ -98,11 +113,14 @@ impl Checkpoints {
 
     /// Whether to save a checkpoint of the entries up to `applied` now. If so, [`on_saved`](Self::on_saved) must follow.
     pub(crate) fn begin_if_due(&mut self, tick: u64, applied: u64, raft: &Raft) -> bool {
-        let is_due = raft.log().bytes_between(self.position.index, applied) >= self.usual_log_bytes();
+        let log_bytes = raft.log().bytes_between(self.position.index, applied);
+        let is_due = log_bytes + (self.bytes - self.live_bytes()) >= self.usual_log_bytes();
         let is_serving = raft.followers().any(|(_, it)| matches!(it.state, FollowerState::Checkpoint { .. }));
         let is_wanted = self.is_unreadable || (is_due && (!is_serving || self.is_overgrown(raft)));
-        let begins = is_wanted && !self.is_saving && applied > 0 && tick >= self.not_before;
-        self.is_saving |= begins;
+        let begins = is_wanted && self.saving.is_none() && applied > 0 && tick >= self.not_before;
+        if begins {
+            self.saving = Some(self.size);
+        }
         begins
     }
 
@@ -115,14 +133,14 @@ impl Checkpoints {
         rng: &mut fastrand::Rng,
     ) {
         let was_unreadable = self.is_unreadable;
-        *self = Checkpoints::new(position, bytes, self.min_log_bytes, rng);
+        *self = Checkpoints::new(position, bytes, self.saving.unwrap_or_default(), rng);
         if was_unreadable {
             self.trim(raft, writes);
         }
     }
 
     pub(crate) fn on_save_failed(&mut self, tick: u64) {
-        (self.is_saving, self.not_before) = (false, tick + RETRY_TICKS);
+        (self.saving, self.not_before) = (None, tick + RETRY_TICKS);
     }
 }
 
@@ -132,7 +150,9 @@ mod tests {
     use crate::testing::{BASE, raft_with_entries};
 
     fn checkpoints(bytes: u64) -> Checkpoints {
-        Checkpoints::new(BASE, bytes, 1000, &mut fastrand::Rng::with_seed(0))
+        let mut checkpoints = Checkpoints::new(BASE, bytes, 100, &mut fastrand::Rng::with_seed(0));
+        checkpoints.set_sizes(100, 1000);
+        checkpoints
     }
 
     #[test]
@@ -142,6 +162,17 @@ mod tests {
         assert!(!checkpoints(log_bytes + 1).begin_if_due(0, 101, &raft));
         assert!(!checkpoints(0).begin_if_due(0, 2, &raft));
         assert!(checkpoints(log_bytes / 2).begin_if_due(0, 101, &raft));
+    }
+
+    #[test]
+    fn or_once_most_of_the_last_has_been_removed() {
+        let is_due_at = |size, min_log_bytes| {
+            let mut checkpoints = checkpoints(1 << 20);
+            checkpoints.set_sizes(size, min_log_bytes);
+            checkpoints.begin_if_due(0, 2, &raft_with_entries(1))
+        };
+        assert!(!is_due_at(60, 1000) && is_due_at(39, 1000));
+        assert!(!is_due_at(0, 2 << 20));
     }
 
     #[test]

@@ -20,7 +20,7 @@ pub struct Config {
 pub struct Limits {
     /// The unit of every timer. A leader is suspected after 16 to 24 silent ticks.
     pub tick: Duration,
-    /// A checkpoint is due once the log since the last one has outgrown both that checkpoint and this.
+    /// No checkpoint is due until it would free this much of the disk.
     pub checkpoint_after_bytes: u64,
     /// Applied entries stay in memory up to this size. Older ones are read back for a follower that needs them.
     pub cached_log_bytes: u64,

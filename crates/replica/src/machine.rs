@@ -18,6 +18,10 @@ pub trait Machine: Send + Sized + 'static {
     fn new(config: Self::Config) -> Self;
     fn restore(config: Self::Config, snapshot: Self::Snapshot) -> Self;
     fn snapshot(&self) -> Self::Snapshot;
+    /// How large the state is, in any unit that a checkpoint's bytes are roughly proportional to.
+    fn size(&self) -> u64 {
+        0
+    }
     fn to_chunks(snapshot: &Self::Snapshot) -> impl Iterator<Item = Vec<u8>>;
     fn from_chunks(chunks: impl Iterator<Item = Vec<u8>>) -> Result<Self::Snapshot, String>;
 

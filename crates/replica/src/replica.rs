@@ -78,7 +78,7 @@ impl<M: Machine> Replica<M> {
     pub fn start(now: Instant, config: Config, machine_config: M::Config, stored: Stored<M>) -> Replica<M> {
         let Stored { state, checkpoint, entries } = stored.reconciled();
         let bytes = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.bytes);
-        let applier = Applier::new(machine_config, checkpoint.map(|it| (it.header, it.snapshot)), None);
+        let applier = Applier::<M>::new(machine_config, checkpoint.map(|it| (it.header, it.snapshot)), None);
         let mut rng = fastrand::Rng::with_seed(config.seed);
         let mut replica = Replica {
             tick: 0,
@@ -91,12 +91,7 @@ impl<M: Machine> Replica<M> {
             recovery: Recovery::new(config.server),
             election: Election::new(config.server),
             leadership: Leadership::new(config.server),
-            checkpoints: Checkpoints::new(
-                applier.applied(),
-                bytes,
-                config.limits.checkpoint_after_bytes,
-                &mut rng,
-            ),
+            checkpoints: Checkpoints::new(applier.applied(), bytes, applier.machine().size(), &mut rng),
             log_reads: LogReads::default(),
             fetch: None,
             applier,
@@ -251,6 +246,7 @@ impl<M: Machine> Replica<M> {
 
     fn tick_checkpoints(&mut self) {
         let (checkpoints, applied) = (&mut self.checkpoints, self.applier.applied().index);
+        checkpoints.set_sizes(self.applier.machine().size(), self.config.limits.checkpoint_after_bytes);
         checkpoints.trim_if_unneeded(&mut self.raft, &self.peers, &mut self.writes);
         let may_save = self.fetch.is_none() && !self.applier.is_in_doubt();
         if may_save && checkpoints.begin_if_due(self.tick, applied, &self.raft) {
@@ -376,6 +372,11 @@ impl<M: Machine> Replica<M> {
         self.config.servers = servers;
     }
 
+    /// Replaces [`Limits::checkpoint_after_bytes`](crate::Limits::checkpoint_after_bytes), since a disk's room changes.
+    pub fn set_checkpoint_after_bytes(&mut self, bytes: u64) {
+        self.config.limits.checkpoint_after_bytes = bytes;
+    }
+
     /// Proposes that the shard move to `placement`. Once the status shows it, the move completes by itself.
     pub fn place(&mut self, placement: Vec<ServerId>) -> Result<(), PlaceError> {
         let members = self.applier.members().placed(placement);
@@ -497,8 +498,7 @@ impl<M: Machine> Replica<M> {
         self.jobs.start(Job::DiscardCheckpoint);
         self.applier.start_over(None, None);
         self.raft = Raft::new(&self.config, self.writes.state(), nothing, self.applier.members(), Vec::new());
-        self.checkpoints =
-            Checkpoints::new(nothing, 0, self.config.limits.checkpoint_after_bytes, &mut self.rng);
+        self.checkpoints = Checkpoints::new(nothing, 0, 0, &mut self.rng);
         (self.recovery, self.fetch) = (Recovery::new(server), None);
         (self.election, self.leadership) = (Election::new(server), Leadership::new(server));
         self.request_reports();
@@ -558,9 +558,8 @@ impl<M: Machine> Replica<M> {
         self.writes.clear_log();
         self.raft = Raft::new(&self.config, self.writes.state(), position, &members, Vec::new());
         self.raft.set_leader(leader);
-        self.checkpoints =
-            Checkpoints::new(position, bytes, self.config.limits.checkpoint_after_bytes, &mut self.rng);
         self.applier.start_over(Some((header, snapshot)), leader);
+        self.checkpoints = Checkpoints::new(position, bytes, self.machine().size(), &mut self.rng);
         self.learn_members(&members);
         if leader == Some(offer.from) {
             self.raft.acknowledge(offer.from, position.index);

@@ -33,6 +33,10 @@ impl Machine for Shard {
         Shard::snapshot(self)
     }
 
+    fn size(&self) -> u64 {
+        self.namespace().usage().tree_bytes
+    }
+
     fn to_chunks(snapshot: &Snapshot) -> impl Iterator<Item = Vec<u8>> {
         snapshot.chunks()
     }

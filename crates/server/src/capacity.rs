@@ -23,7 +23,7 @@ use tracing::{info, warn};
 
 pub(crate) use self::machine::resident_bytes;
 use self::machine::{Disk, Memory, Pools};
-use self::room::{Footprint, ShardSize};
+use self::room::Footprint;
 pub(crate) use self::trim::Trimmer;
 use crate::settings::Settings;
 
@@ -43,6 +43,8 @@ pub(crate) struct Capacity {
     reports: Mutex<BTreeMap<ServerId, (Report, Instant)>>,
     /// By shard.
     tree_bytes: Arc<[AtomicU64]>,
+    /// Shards write checkpoints sooner while their logs would crowd the disk.
+    checkpoint_after_bytes: AtomicU64,
     room: Mutex<Option<Room>>,
 }
 
@@ -52,6 +54,7 @@ impl Capacity {
             measured: Mutex::new((Memory::measure(), Disk::measure(data)?)),
             reports: Mutex::default(),
             tree_bytes: (0..shards).map(|_| AtomicU64::new(0)).collect(),
+            checkpoint_after_bytes: AtomicU64::new(u64::MAX),
             room: Mutex::default(),
         })
     }
@@ -90,14 +93,12 @@ impl Capacity {
         let memory_limit = settings.memory_bytes.unwrap_or_else(|| memory.share(&others));
         let disk_limit = settings.disk_bytes.map_or(disk.share(&others), |bytes| bytes.min(disk.share(&[])));
         let kept = replicas.iter().zip(self.tree_bytes.iter()).filter(|(it, _)| it.role != Role::Spare);
-        let size = |(replica, tree_bytes): (&Status, &AtomicU64)| ShardSize {
-            tree_bytes: tree_bytes.load(Relaxed),
-            checkpoint_bytes: replica.checkpoint_bytes,
-        };
-        let shards: Vec<ShardSize> = kept.map(size).collect();
-        let resident_bytes = trimmer.trim(shards.iter().map(|shard| shard.tree_bytes).sum(), memory_limit);
-        let checkpoint_after_bytes = settings.limits.checkpoint_after_bytes;
-        let footprint = Footprint { shards, resident_bytes, checkpoint_after_bytes };
+        let trees: Vec<u64> = kept.map(|(_, tree_bytes)| tree_bytes.load(Relaxed)).collect();
+        let resident_bytes = trimmer.trim(trees.iter().sum(), memory_limit);
+        let checkpoint_after_bytes =
+            room::checkpoint_threshold(settings.limits.checkpoint_after_bytes, disk_limit, trees.len());
+        self.checkpoint_after_bytes.store(checkpoint_after_bytes, Relaxed);
+        let footprint = Footprint { trees, resident_bytes, checkpoint_after_bytes };
         let room = footprint.room(memory_limit, disk_limit, disk.free_bytes());
         let was_full = self.room.lock().unwrap().replace(room).is_some_and(|old| old.is_full());
         match (was_full, room.is_full()) {
@@ -108,7 +109,7 @@ impl Capacity {
         Report { pools: Pools::of(&memory, &disk), headroom: footprint.headroom(room) }
     }
 
-    /// Tells a replica how much room its shard has, and learns its size.
+    /// Tells a replica how much room its shard and its log have, and learns its size.
     pub(crate) fn inform(&self, handle: &Handle<Shard>, replica: &Status) {
         if replica.role == Role::Loading {
             return;
@@ -120,18 +121,11 @@ impl Capacity {
             fresh.map(|(_, (report, _))| report.headroom).fold(Headroom::UNLIMITED, Headroom::least);
         drop(reports);
         let (index, sizes) = (usize::from(replica.shard.0), self.tree_bytes.clone());
+        let checkpoint_after_bytes = self.checkpoint_after_bytes.load(Relaxed);
         handle.with(move |replica| {
+            replica.set_checkpoint_after_bytes(checkpoint_after_bytes);
             replica.machine_mut().set_headroom(headroom);
             sizes[index].store(replica.machine().namespace().usage().tree_bytes, Relaxed);
         });
     }
-}
-
-/// Makes shards write checkpoints sooner if their logs would crowd the disk.
-pub(crate) fn fit_logs(settings: &mut Settings, shards: u16) {
-    // A blank disk may not have its directory yet.
-    let disk = settings.data.ancestors().find_map(|dir| Disk::measure(dir).ok());
-    let limit = disk.map_or(u64::MAX, |disk| disk.share(&[])).min(settings.disk_bytes.unwrap_or(u64::MAX));
-    let threshold = &mut settings.limits.checkpoint_after_bytes;
-    *threshold = room::checkpoint_threshold(*threshold, limit, shards);
 }

@@ -19,7 +19,7 @@ use tracing::{info, warn};
 
 use crate::acceptor::Acceptor;
 use crate::budget::Budget;
-use crate::capacity::{self, Capacity};
+use crate::capacity::Capacity;
 use crate::collection::ReplicaSource;
 use crate::counters::Counters;
 use crate::mailboxes::{MAX_CONNECTIONS, MAX_WORKERS, Mailboxes};
@@ -67,8 +67,7 @@ impl Server {
     }
 
     /// Returns once it listens. Its shards may still be loading.
-    pub fn start(cluster: &Cluster, mut settings: Settings) -> anyhow::Result<Server> {
-        capacity::fit_logs(&mut settings, cluster.shards);
+    pub fn start(cluster: &Cluster, settings: Settings) -> anyhow::Result<Server> {
         let id = settings.id;
         let description = cluster.server(id).with_context(|| format!("the cluster has no server {id}"))?;
         let credentials = load_credentials(cluster, id)?;

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::symlink;
 use std::path::Path;
+use std::process::Command;
 use std::thread;
 
 use deputy_local::Node;
@@ -24,13 +25,15 @@ fn assert_no_space<T: std::fmt::Debug>(outcome: io::Result<T>) {
     assert_eq!(Errno::from_io_error(&outcome.unwrap_err()), Some(Errno::NOSPC));
 }
 
-/// Makes the largest inodes that there are, which don't compress. Returns how many it took to fail.
+/// Makes one of the largest inodes that there are. They don't compress.
+fn make_long_symlink(dir: &Path, n: usize) -> io::Result<()> {
+    let target: String = contents(4000, n as u64).iter().map(|byte| char::from(b'0' + byte % 64)).collect();
+    symlink(target, dir.join(n.to_string()))
+}
+
+/// Returns how many it took to fail.
 fn run_away(dir: &Path, from: usize) -> usize {
-    let target: String = contents(4000, 1).iter().map(|byte| char::from(b'0' + byte % 64)).collect();
-    let make = |n: usize| {
-        let (head, tail) = target.split_at(n % target.len());
-        symlink(format!("{tail}{head}"), dir.join(n.to_string())).err().map(|error| (n, error))
-    };
+    let make = |n: usize| make_long_symlink(dir, n).err().map(|error| (n, error));
     let (made, error) = (from..TOO_MANY).find_map(make).expect("it was never stopped");
     assert_no_space(Err::<(), _>(error));
     made
@@ -114,10 +117,14 @@ fn a_follower_that_is_short_of_memory_stops_creates_and_stays_within_its_limit()
 }
 
 fn with_a_small_disk() -> (TestCluster, Cover) {
-    let cluster = TestCluster::up(OPTIONS);
+    with_a_disk_of("512m", OPTIONS)
+}
+
+fn with_a_disk_of(size: &str, options: &str) -> (TestCluster, Cover) {
+    let cluster = TestCluster::up(options);
     let (disk, blank) = (cluster.layout.disk(SMALL), cluster.scratch().join("disk"));
     fs::rename(&disk, &blank).unwrap();
-    let small = Cover::new(disk.clone(), "size=512m");
+    let small = Cover::new(disk.clone(), &format!("size={size}"));
     bash(&blank, &format!("cp -a . {}", disk.display()));
     cluster.revive();
     (cluster, small)
@@ -147,4 +154,44 @@ fn a_disk_that_something_else_fills_stops_creates_until_that_is_removed() {
     eventually("there is room again", || File::create(mount.join("new")).is_ok());
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
     drop(small);
+}
+
+fn used_bytes(disk: &Path) -> u64 {
+    let space = statvfs(disk).unwrap();
+    (space.f_blocks - space.f_bfree) * space.f_frsize
+}
+
+/// The checkpoint is large, and the logs were sized for the disk as it was at the start. Neither may outlast the files.
+fn remove_files_from_a_disk_that_stays_full_but_for(free_bytes: u64) {
+    let (cluster, disk) = with_a_disk_of("16g", "--mounts 2 --shards 8 --no-start");
+    let (mount, data) = (cluster.mount(0), cluster.layout.disk(SMALL));
+    // Idle shards' entries lie in the oldest of the log's files.
+    bash(&mount, "for n in {1..400}; do mkdir -p job$n; sync -f .; done");
+    bash(&cluster.mount(1), "for n in {1..400}; do touch job$n/f; sync -f .; done");
+    fs::create_dir(mount.join("d")).unwrap();
+    (0..100_000).for_each(|n| make_long_symlink(&mount.join("d"), n).unwrap());
+    syncfs(&mount).unwrap();
+    let checkpoint_bytes = || cluster.metric(Node::Server(SMALL), "deputy_shard_checkpoint_bytes");
+    eventually("there is a large checkpoint", || checkpoint_bytes() > 100e6);
+
+    // To the server, a disk that shrinks is one that something else fills.
+    let size = used_bytes(&data) + free_bytes;
+    succeed(Command::new("mount").args(["-o", &format!("remount,size={size}")]).arg(&data));
+    await_refusal(&mount);
+
+    bash(&mount, "rm -r d; sync -f .");
+    eventually("there is room again", || File::create(mount.join("new")).is_ok());
+    eventually("the server has given back its space", || used_bytes(&data) < size / 100 * 55);
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+    drop(disk);
+}
+
+#[test]
+fn a_disk_that_stays_nearly_full_has_room_again_once_the_files_are_removed() {
+    remove_files_from_a_disk_that_stays_full_but_for(400 << 20);
+}
+
+#[test]
+fn a_disk_that_is_too_full_for_a_large_checkpoint_has_room_again_once_the_files_are_removed() {
+    remove_files_from_a_disk_that_stays_full_but_for(56 << 20);
 }

@@ -18,6 +18,8 @@ pub(super) const DIR: &str = "checkpoints";
 const SYNC_BYTES: u64 = 4 << 20;
 /// A checkpoint gives up before it takes the space that the log needs to go on.
 const RESERVE_BYTES: u64 = 2 * log::RESERVE_BYTES;
+/// Up to this size it may use some of that space. Otherwise a large one could not be replaced when its files are gone.
+const SMALL_BYTES: u64 = 4 << 20;
 
 /// Removes what a crash left unfinished, and makes sure that what it left finished will last.
 pub(super) fn prepare(disk: &Path) -> Result<(), DiskError> {
@@ -114,7 +116,8 @@ struct Paced<'a> {
 
 impl Write for Paced<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if !files::has_room(self.file, RESERVE_BYTES + bytes.len() as u64) {
+        let reserve = if self.offset < SMALL_BYTES { log::RESERVE_BYTES } else { RESERVE_BYTES };
+        if !files::has_room(self.file, reserve + bytes.len() as u64) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let start = self.offset;

@@ -92,7 +92,15 @@ impl Log {
         LogReader { log: self.clone(), shard }
     }
 
-    /// Frees the files that trimming has emptied, moving the little that idle shards have left in them.
+    /// Whether dead entries take more of the disk than is free, and there is room to move the `live_bytes` among them.
+    pub(crate) fn is_crowded(&self, live_bytes: u64) -> bool {
+        let dead_bytes = (self.0.engine.get_used_size() as u64).saturating_sub(live_bytes);
+        !files::has_room(&self.0.disk, dead_bytes)
+            && files::has_room(&self.0.disk, RESERVE_BYTES + live_bytes)
+    }
+
+    /// Frees the files that trimming has emptied, moving what idle shards have left in them. The engine moves more than a
+    /// few entries of one shard only at the tenth purge that finds them in the way.
     pub(crate) fn purge(&self) -> Result<(), DiskError> {
         let _no_reads = self.0.reading.write();
         self.0.engine.purge_expired_files().map(drop).at(&self.0.path)

@@ -1,7 +1,7 @@
 //! From a server's limits and the sizes of its shards to the room that is left.
 //!
-//! It goes by what the trees need, not by what is in use at the moment: freed memory stays resident, and logs and
-//! checkpoints shrink only at the next checkpoint. So room comes back as soon as files are removed.
+//! It goes by what the trees need, not by what is in use at the moment: freed memory stays resident, and a checkpoint
+//! that has grown too large for its tree is about to be replaced. So room comes back as soon as files are removed.
 
 use deputy_admin::{Resource, Room};
 use deputy_shard::Headroom;
@@ -17,7 +17,7 @@ const RESERVE_PERCENT: u64 = 10;
 /// The disk's bytes for each of a tree's: two checkpoints, and a log that is half as large again as one.
 const DISK_PERCENT_OF_TREE: u64 = 350;
 const LOG_PERCENT: u64 = 150;
-/// No checkpoint is written with less than this free.
+/// No large checkpoint is written with less than this free.
 const MIN_FREE_DISK_BYTES: u64 = 64 << 20;
 /// That, and the dead files that the log engine keeps.
 const DISK_OVERHEAD_BYTES: u64 = MIN_FREE_DISK_BYTES + (160 << 20);
@@ -26,22 +26,15 @@ const LOG_PARTS: u64 = 16;
 const MIN_LOG_BYTES: u64 = 1 << 20;
 
 pub(super) struct Footprint {
-    /// Those that this server keeps.
-    pub(super) shards: Vec<ShardSize>,
+    /// The size of each tree that this server keeps. Its checkpoint is smaller.
+    pub(super) trees: Vec<u64>,
     pub(super) resident_bytes: u64,
     pub(super) checkpoint_after_bytes: u64,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct ShardSize {
-    /// A checkpoint is smaller than this.
-    pub(super) tree_bytes: u64,
-    pub(super) checkpoint_bytes: u64,
-}
-
 impl Footprint {
     pub(super) fn room(&self, memory_limit: u64, disk_limit: u64, free_disk_bytes: u64) -> Room {
-        let tree_bytes = self.shards.iter().map(|shard| shard.tree_bytes).sum();
+        let tree_bytes = self.trees.iter().sum();
         let for_trees = percent(memory_limit, TREE_PERCENT).saturating_sub(tree_bytes);
         let in_memory = percent(memory_limit, RESIDENT_PERCENT).saturating_sub(self.resident_bytes);
         let on_disk = match free_disk_bytes {
@@ -57,16 +50,13 @@ impl Footprint {
 
     /// The most that the disk would hold if no tree grew, and all were checkpointed at the worst moment.
     fn disk_bytes(&self) -> u64 {
-        let peak = |shard: &ShardSize| {
-            let last = shard.checkpoint_bytes.max(shard.tree_bytes);
-            last + shard.tree_bytes + percent(last.max(self.checkpoint_after_bytes), LOG_PERCENT)
-        };
-        self.shards.iter().map(peak).fold(DISK_OVERHEAD_BYTES, u64::saturating_add)
+        let peak = |&tree: &u64| 2 * tree + percent(tree.max(self.checkpoint_after_bytes), LOG_PERCENT);
+        self.trees.iter().map(peak).fold(DISK_OVERHEAD_BYTES, u64::saturating_add)
     }
 
     /// Each shard's part of `room`.
     pub(super) fn headroom(&self, room: Room) -> Headroom {
-        let shards = self.shards.len().max(1) as u64;
+        let shards = self.trees.len().max(1) as u64;
         let limit = room.memory.limit_bytes.min(tree_that_fits(room.disk.limit_bytes));
         Headroom {
             room_bytes: room.bytes().div_ceil(shards),
@@ -76,8 +66,8 @@ impl Footprint {
 }
 
 /// `wanted`, or less if the logs of that many `shards` would take much of a disk with `disk_limit`.
-pub(super) fn checkpoint_threshold(wanted: u64, disk_limit: u64, shards: u16) -> u64 {
-    wanted.min(MIN_LOG_BYTES.max(disk_limit / LOG_PARTS / u64::from(shards)))
+pub(super) fn checkpoint_threshold(wanted: u64, disk_limit: u64, shards: usize) -> u64 {
+    wanted.min(MIN_LOG_BYTES.max(disk_limit / LOG_PARTS / shards.max(1) as u64))
 }
 
 fn tree_that_fits(disk_bytes: u64) -> u64 {
@@ -94,24 +84,23 @@ mod tests {
 
     const GIB: u64 = 1 << 30;
 
-    fn footprint(tree_bytes: u64, checkpoint_bytes: u64, resident_bytes: u64) -> Footprint {
-        let shards = vec![ShardSize { tree_bytes, checkpoint_bytes }; 2];
-        Footprint { shards, resident_bytes, checkpoint_after_bytes: 64 << 20 }
+    fn footprint(tree_bytes: u64, resident_bytes: u64) -> Footprint {
+        Footprint { trees: vec![tree_bytes; 2], resident_bytes, checkpoint_after_bytes: 64 << 20 }
     }
 
     #[test]
     fn memory_is_full_of_trees_or_of_anything_else() {
         let is_full = |footprint: Footprint| footprint.room(10 * GIB, u64::MAX, u64::MAX).is_full();
-        assert!(!is_full(footprint(2 * GIB, 0, 8 * GIB)));
-        assert!(is_full(footprint(3 * GIB, 0, 7 * GIB)));
-        assert!(is_full(footprint(0, 0, 9 * GIB)));
+        assert!(!is_full(footprint(2 * GIB, 8 * GIB)));
+        assert!(is_full(footprint(3 * GIB, 7 * GIB)));
+        assert!(is_full(footprint(0, 9 * GIB)));
     }
 
     #[test]
     fn a_disk_keeps_room_for_checkpoints_and_has_some_again_before_the_next_one() {
         let is_full = |footprint: Footprint, free| footprint.room(u64::MAX, 7 * GIB, free).is_full();
-        assert!(is_full(footprint(GIB, 0, 0), 7 * GIB));
-        assert!(!is_full(footprint(GIB / 4, GIB, 0), 5 * GIB));
-        assert!(is_full(footprint(0, 0, 0), 1 << 20));
+        assert!(is_full(footprint(GIB, 0), 7 * GIB));
+        assert!(!is_full(footprint(GIB / 4, 0), 5 * GIB));
+        assert!(is_full(footprint(0, 0), 1 << 20));
     }
 }
