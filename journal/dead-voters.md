@@ -44,7 +44,7 @@ That also made the rule shorter, with no timer and no case for bad disks: **unle
 | One disk from before the demotion, one from after | They go by the later membership, and wait |
 | Backups from the start of a move, with five servers | A third hole, even with three voters: the leaver had been cut off, and the only good disk was the newcomer's. Hence the *placement*, and not just the learners of a shard that is short of voters |
 | The learner answers, was never promoted, and knows of a commit that both have lost | The shard waits and says that no voter holds that entry |
-| An override passes the third over | It stands aside. `status` says to keep its disk, and it no longer discards its data when it hears that the shard has moved away |
+| An override passes the third over | It stands aside. `status` says to keep its disk, and a replica that has missed an override no longer discards its data when the shard moves away |
 
 The simulator's drill `restore_both_voters` does this under load, with any number of servers and shards. The planted bug `ForgetLearner` is the old rule without its 3 s.
 

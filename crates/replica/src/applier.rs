@@ -10,7 +10,7 @@ use crate::entry::{Entry, Payload, Position};
 use crate::machine::Machine;
 use crate::membership::Membership;
 use crate::raft_adapter::Raft;
-use crate::recovery::OVERRIDE_TERM_GAP;
+use crate::recovery::era;
 
 pub(crate) struct Applier<M: Machine> {
     machine: M,
@@ -114,7 +114,7 @@ impl<M: Machine> Applier<M> {
         let may_lead = raft.is_leader() && self.applied == raft.last() && !self.is_in_doubt();
         if may_lead {
             self.role = MachineRole::Leader { term: raft.term() };
-            self.machine.lead(now, raft.term() / OVERRIDE_TERM_GAP);
+            self.machine.lead(now, era(raft.term()));
         }
         may_lead
     }

@@ -22,7 +22,12 @@ const FOLLOWER_POLL_TICKS: u64 = 40;
 /// Only for a planted bug.
 const GIVE_UP_TICKS: u64 = 60;
 /// An override skips this many terms, so that it cannot reuse one that only a silent replica knows of.
-pub(crate) const OVERRIDE_TERM_GAP: u64 = 1_000_000;
+const OVERRIDE_TERM_GAP: u64 = 1_000_000;
+
+/// It rises with each override.
+pub(crate) fn era(term: u64) -> u64 {
+    term / OVERRIDE_TERM_GAP
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -73,11 +78,17 @@ impl Recovery {
         !matches!(self.phase, Phase::CatchingUp { floor } if last < floor)
     }
 
-    /// A spare discards its data, so one whose data may be the only copy does not become one.
     pub(crate) fn on_removed(&mut self) {
-        if self.phase != Phase::Diverged {
-            self.phase = Phase::Spare;
-        }
+        self.phase = Phase::Spare;
+    }
+
+    /// Whether it has left, and a voter has shown that no override has come after its last entry. After one, its data
+    /// may be the only copy of what was given up.
+    pub(crate) fn may_discard(&self, reports: &Reports) -> bool {
+        let Reports { own, others, .. } = reports;
+        self.phase == Phase::Spare
+            && others.iter().any(|(server, _)| own.members.voters.contains(server))
+            && era(reports.highest_term()) == era(own.last.term)
     }
 
     pub(crate) fn on_diverged(&mut self) {

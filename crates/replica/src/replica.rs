@@ -413,8 +413,8 @@ impl<M: Machine> Replica<M> {
 
     fn tick_recovery(&mut self, now: Instant) {
         self.review_recovery();
-        if self.recovery.phase() == Phase::Spare && self.raft.last().index > 0 && self.jobs.unfinished() == 0
-        {
+        let reports = Reports::new(self.config.server, self.report(), &self.peers);
+        if self.recovery.may_discard(&reports) && self.raft.last().index > 0 && self.jobs.unfinished() == 0 {
             self.discard_data(now);
         }
         if self.recovery.is_poll_due(self.tick, self.raft.leader()) {

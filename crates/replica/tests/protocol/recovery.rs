@@ -232,6 +232,9 @@ fn a_server_whose_changes_were_given_up_keeps_them_when_the_shard_moves_away() {
     cluster.start(1);
     cluster.run_ms(5000);
     assert!(!cluster.status(0).membership.contains(ServerId(0)));
+    cluster.start(0);
+    cluster.give_up(0);
+    cluster.run_ms(5000);
     assert_eq!(cluster.servers[0].disk.bytes(), bytes);
 }
 
