@@ -8,6 +8,7 @@
 //! one direction takes one timer, and slows an exchange by the same amount whichever end starts it.
 
 mod channel;
+mod redial;
 mod timer;
 
 use std::cmp::Reverse;
@@ -91,6 +92,7 @@ pub struct Dialer {
     now: Instant,
     scratch: Scratch,
     traffic: Traffic,
+    writes: u64,
 }
 
 impl Dialer {
@@ -116,6 +118,7 @@ impl Dialer {
             now,
             scratch: Scratch::default(),
             traffic: Traffic::default(),
+            writes: 0,
         })
     }
 
@@ -126,6 +129,11 @@ impl Dialer {
     /// Totals over all connections, past and present.
     pub fn traffic(&self) -> Traffic {
         self.traffic
+    }
+
+    /// How often any connection has been written to. A small write is one packet.
+    pub fn writes(&self) -> u64 {
+        self.writes
     }
 
     /// Queues `request`. It leaves at the next `flush` or `turn`.
@@ -139,7 +147,7 @@ impl Dialer {
         if channel.is_idle() {
             self.dials.push(Reverse((channel.earliest_dial(), slot)));
         }
-        if channel.queue(&ToServer { shard, request }) {
+        if channel.queue(&ToServer { shard, request }, self.now) {
             self.dirty.push(slot);
         }
     }
@@ -172,11 +180,13 @@ impl Dialer {
             }
         }
         while let Some(slot) = self.dirty.pop() {
+            let sent_before = self.traffic.sent_bytes;
             if let Err(error) = self.channels[slot].flush(&mut self.traffic) {
                 // A server that closes a connection says why first.
                 let error = self.receive(slot).err().unwrap_or(error);
                 self.fail(slot, &error);
             }
+            self.writes += u64::from(self.traffic.sent_bytes > sent_before);
         }
         let event = self.events.iter().map(|&(due, _)| due).find(|&due| due > self.now);
         let dial = self.dials.peek().map(|&Reverse((due, _))| due);
@@ -206,6 +216,9 @@ impl Dialer {
         self.ready = ready;
 
         self.now = Instant::now();
+        if self.schedule.due() <= self.now {
+            self.redial();
+        }
         for slot in self.schedule.take(self.now, self.channels.capacity()) {
             if let Some(channel) = self.channels.get_mut(slot) {
                 let result = channel.tick();
@@ -233,6 +246,22 @@ impl Dialer {
         link.register(self.poll.registry(), Token(slot))?;
         channel.open(link);
         Ok(())
+    }
+
+    fn redial(&mut self) {
+        let unheard = self.channels.iter().filter(|(_, channel)| channel.may_redial(self.now));
+        for slot in Vec::from_iter(unheard.map(|(slot, _)| slot)) {
+            let channel = &mut self.channels[slot];
+            let Some(address) = self.locations.get(&channel.server).and_then(Location::address) else {
+                continue;
+            };
+            let result = channel.redial(self.now, address).and_then(|link| {
+                Ok(link.map_or(Ok(()), |link| link.register(self.poll.registry(), Token(slot)))?)
+            });
+            if let Err(error) = result {
+                self.fail(slot, &error);
+            }
+        }
     }
 
     fn receive(&mut self, slot: usize) -> Result<(), LinkError> {

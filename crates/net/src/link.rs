@@ -106,10 +106,8 @@ impl Link {
     }
 
     fn new(socket: TcpStream, tls: Connection) -> Result<Link, LinkError> {
-        socket.set_nodelay(true)?;
-        limit_backoff(socket.as_fd());
         Ok(Link {
-            socket,
+            socket: tune(socket)?,
             tls,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
@@ -118,6 +116,12 @@ impl Link {
             liveness: Liveness::default(),
             traffic: Traffic::default(),
         })
+    }
+
+    /// Only while the old socket is still connecting, and so has carried nothing. The new one must be registered.
+    pub(crate) fn replace_socket(&mut self, socket: TcpStream) -> io::Result<()> {
+        self.socket = tune(socket)?;
+        Ok(())
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -279,6 +283,12 @@ impl Link {
     pub fn take_traffic(&mut self) -> Traffic {
         mem::take(&mut self.traffic)
     }
+}
+
+fn tune(socket: TcpStream) -> io::Result<TcpStream> {
+    socket.set_nodelay(true)?;
+    limit_backoff(socket.as_fd());
+    Ok(socket)
 }
 
 impl AsFd for Link {

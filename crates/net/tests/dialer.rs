@@ -15,13 +15,22 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const SERVER: ServerId = ServerId(7);
 const CLIENT: ClientKey = ClientKey(3);
 const SHARD: ShardId = ShardId(2);
+const DROP_ALL: [SockFilter; 1] = [SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
 
 /// Runs `script` on each connection, in a thread of its own.
 fn serve(credentials: Credentials, script: fn(BlockingLink) -> Result<(), LinkError>) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    serve_on(TcpListener::bind("127.0.0.1:0").unwrap(), usize::MAX, credentials, script)
+}
+
+fn serve_on(
+    listener: TcpListener,
+    connections: usize,
+    credentials: Credentials,
+    script: fn(BlockingLink) -> Result<(), LinkError>,
+) -> String {
     let address = listener.local_addr().unwrap().to_string();
     thread::spawn(move || {
-        for socket in listener.incoming().flatten() {
+        for socket in listener.incoming().flatten().take(connections) {
             socket.set_nonblocking(true).unwrap();
             let link = Link::accept(&credentials, mio::net::TcpStream::from_std(socket)).unwrap();
             thread::spawn(move || script(BlockingLink::new(link)));
@@ -55,6 +64,16 @@ fn dialer(authority: &Authority, address: String, round_trip: Duration) -> Diale
 fn pair(script: fn(BlockingLink) -> Result<(), LinkError>, round_trip: Duration) -> Dialer {
     let authority = Authority::generate().unwrap();
     dialer(&authority, serve(authority.issue(Role::Server(SERVER)).unwrap(), script), round_trip)
+}
+
+fn pair_on(
+    listener: TcpListener,
+    connections: usize,
+    script: fn(BlockingLink) -> Result<(), LinkError>,
+) -> Dialer {
+    let authority = Authority::generate().unwrap();
+    let address = serve_on(listener, connections, authority.issue(Role::Server(SERVER)).unwrap(), script);
+    dialer(&authority, address, Duration::ZERO)
 }
 
 fn batch(seq: u64, bytes: usize) -> Request {
@@ -241,8 +260,7 @@ fn a_request_that_was_sent_during_a_cut_is_answered_soon_after_its_end() {
     fn with_a_cut(mut link: BlockingLink) -> Result<(), LinkError> {
         admit(&mut link)?;
         confirm(&mut link)?;
-        let drop_all = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
-        SockRef::from(&link).attach_filter(&[drop_all])?;
+        SockRef::from(&link).attach_filter(&DROP_ALL)?;
         link.send(&ToClient::Reply(SHARD, Reply::Pong))?;
         thread::sleep(CUT);
         SockRef::from(&link).detach_filter()?;
@@ -250,7 +268,8 @@ fn a_request_that_was_sent_during_a_cut_is_answered_soon_after_its_end() {
             confirm(&mut link)?;
         }
     }
-    let mut dialer = pair(with_a_cut, Duration::ZERO);
+    // The server takes no second connection, so the first has to wake by itself.
+    let mut dialer = pair_on(TcpListener::bind("127.0.0.1:0").unwrap(), 1, with_a_cut);
     dialer.send(CLIENT, SERVER, SHARD, &batch(1, 0));
     next_saved(&mut dialer);
     assert!(matches!(next(&mut dialer), DialEvent::Reply { reply: Reply::Pong, .. }));
@@ -259,4 +278,57 @@ fn a_request_that_was_sent_during_a_cut_is_answered_soon_after_its_end() {
     dialer.send(CLIENT, SERVER, SHARD, &batch(2, 0));
     next_saved(&mut dialer);
     assert!(cut_ends.elapsed() < Duration::from_secs(2), "it came {:?} after the cut", cut_ends.elapsed());
+}
+
+#[test]
+fn a_connection_that_loses_packets_is_given_up_once_a_new_one_gets_through() {
+    fn going_deaf(mut link: BlockingLink) -> Result<(), LinkError> {
+        admit(&mut link)?;
+        confirm(&mut link)?;
+        SockRef::from(&link).attach_filter(&DROP_ALL)?;
+        link.send(&ToClient::Reply(SHARD, Reply::Pong))?;
+        thread::sleep(PATIENCE);
+        Ok(())
+    }
+    let mut dialer = pair(going_deaf, Duration::ZERO);
+    dialer.send(CLIENT, SERVER, SHARD, &batch(1, 0));
+    next_saved(&mut dialer);
+    assert!(matches!(next(&mut dialer), DialEvent::Reply { reply: Reply::Pong, .. }));
+    let reason = loop {
+        dialer.send(CLIENT, SERVER, SHARD, &batch(2, 0));
+        dialer.turn(None).unwrap();
+        if let Some(DialEvent::Disconnected { reason, .. }) = dialer.poll_event() {
+            break reason;
+        }
+    };
+    assert!(reason.contains("a new connection is quicker"), "{reason}");
+}
+
+#[test]
+fn a_server_that_is_only_slow_is_not_dialled_again() {
+    fn slow(mut link: BlockingLink) -> Result<(), LinkError> {
+        thread::sleep(Duration::from_millis(1500));
+        admit(&mut link)?;
+        thread::sleep(Duration::from_millis(1500));
+        loop {
+            confirm(&mut link)?;
+        }
+    }
+    let mut dialer = pair(slow, Duration::ZERO);
+    dialer.send(CLIENT, SERVER, SHARD, &batch(1, 2 << 20));
+    next_saved(&mut dialer);
+}
+
+/// TCP's own second try would come after a second.
+#[test]
+fn a_dial_that_was_lost_is_repeated_without_losing_what_waits_for_it() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let door = listener.try_clone().unwrap();
+    SockRef::from(&door).attach_filter(&DROP_ALL).unwrap();
+    let mut dialer = pair_on(listener, 1, confirm_all);
+    dialer.send(CLIENT, SERVER, SHARD, &batch(1, 0));
+    dialer.flush();
+    thread::sleep(Duration::from_millis(100));
+    SockRef::from(&door).detach_filter().unwrap();
+    next_saved(&mut dialer);
 }

@@ -1,12 +1,17 @@
 //! A channel joins one client to one server. It outlasts their connections, and reconnects with a backoff.
 
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use deputy_proto::{MAX_REPLY_BYTES, Request, ServerId, decode};
 use mio::event::Event;
+use rustix::net::sockopt::set_socket_linger;
 
 use super::ClientKey;
+use super::redial::{Outcome, Redial};
+use crate::retransmission::delivery;
 use crate::{Link, LinkError, MAX_GREETING_BYTES, Outbox, Scratch, ToClient, ToServer, Traffic, Verdict};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
@@ -32,6 +37,8 @@ enum State {
     Open {
         link: Box<Link>,
         admitted: bool,
+        /// Set from when something is sent until anything is heard.
+        redial: Option<Redial>,
     },
     /// The connection has ended, and the client doesn't know yet.
     Failed,
@@ -52,13 +59,16 @@ impl Channel {
     }
 
     /// True if the channel now needs a flush that it didn't need before.
-    pub(super) fn queue(&mut self, message: &ToServer<&Request>) -> bool {
+    pub(super) fn queue(&mut self, message: &ToServer<&Request>, now: Instant) -> bool {
         if self.is_idle() {
             self.state = State::Waiting(Outbox::default());
         }
         match &mut self.state {
             State::Waiting(outbox) => outbox.push(message),
-            State::Open { link, .. } => link.send(message),
+            State::Open { link, redial, .. } => {
+                link.send(message);
+                redial.get_or_insert_with(|| Redial::new(now));
+            }
             State::Idle | State::Failed => {}
         }
         self.mark_dirty()
@@ -74,7 +84,8 @@ impl Channel {
         if let State::Waiting(outbox) = mem::replace(&mut self.state, State::Idle) {
             link.send_all(outbox);
         }
-        self.state = State::Open { link: Box::new(link), admitted: false };
+        self.state =
+            State::Open { link: Box::new(link), admitted: false, redial: Some(Redial::new(Instant::now())) };
     }
 
     pub(super) fn on_ready(&mut self, event: &Event) {
@@ -85,7 +96,7 @@ impl Channel {
 
     /// The next message, or `None` when the socket is empty.
     pub(super) fn receive(&mut self, scratch: &mut Scratch) -> Result<Option<ToClient>, LinkError> {
-        let State::Open { link, admitted } = &mut self.state else { return Ok(None) };
+        let State::Open { link, admitted, redial } = &mut self.state else { return Ok(None) };
         loop {
             let limit = if *admitted { MAX_REPLY_BYTES } else { MAX_GREETING_BYTES };
             match link.next_frame(limit).map_err(io::Error::other)? {
@@ -99,6 +110,7 @@ impl Channel {
                     if !link.fill(scratch)? {
                         return Ok(None);
                     }
+                    *redial = None;
                 }
             }
         }
@@ -119,6 +131,31 @@ impl Channel {
         match &mut self.state {
             State::Open { link, .. } => link.tick(),
             _ => Ok(()),
+        }
+    }
+
+    pub(super) fn may_redial(&self, now: Instant) -> bool {
+        matches!(&self.state, State::Open { redial: Some(redial), .. } if redial.has_work(now))
+    }
+
+    /// Fails if a fresh connection to `address` would do better. Returns the link if it has a new socket.
+    pub(super) fn redial(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+    ) -> Result<Option<&mut Link>, LinkError> {
+        let State::Open { link, redial: Some(redial), .. } = &mut self.state else { return Ok(None) };
+        match redial.poll(now, address, delivery(link.as_fd())) {
+            None => Ok(None),
+            Some(Outcome::Connected(socket)) => {
+                Ok(link.replace_socket(socket).map(|()| Some(&mut **link))?)
+            }
+            Some(Outcome::Overtaken) => {
+                // What is still in the socket must not arrive after what the next connection carries.
+                let _ = set_socket_linger(link.as_fd(), Some(Duration::ZERO));
+                self.backoff = MIN_BACKOFF;
+                Err(io::Error::other("packets were lost, and a new connection is quicker").into())
+            }
         }
     }
 

@@ -1,0 +1,67 @@
+//! Dialling afresh while a connection's packets are being lost.
+//!
+//! TCP pauses for a second or more between its tries, so it can sleep through the end of a network cut, and a holder has
+//! little more than two seconds. So a new connection is tried every half second, beside the old one.
+//!
+//! Only lost packets set that off. The kernel of a slow or paused server acknowledges them, so its clients add no
+//! handshakes to its load. And the old connection is kept unless a later one gets through first, so a long route costs nothing.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
+
+use crate::retransmission::Delivery;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// So each has two seconds.
+const MAX_TRIES: usize = 4;
+
+/// A connection's wait for its next byte.
+pub(super) struct Redial {
+    next_try_at: Instant,
+    /// What was wrong when they began, and the tries that are under way, oldest first.
+    trouble: Delivery,
+    tries: VecDeque<TcpStream>,
+}
+
+pub(super) enum Outcome {
+    /// The old connection had not begun, and this socket can take its place.
+    Connected(TcpStream),
+    /// The server can be reached again, but not yet by the old connection.
+    Overtaken,
+}
+
+impl Redial {
+    /// Something has been sent at `now`.
+    pub(super) fn new(now: Instant) -> Redial {
+        Redial { next_try_at: now + INTERVAL, trouble: Delivery::Working, tries: VecDeque::new() }
+    }
+
+    pub(super) fn has_work(&self, now: Instant) -> bool {
+        now >= self.next_try_at || !self.tries.is_empty()
+    }
+
+    /// `delivery` is how the old connection to `address` is doing.
+    pub(super) fn poll(&mut self, now: Instant, address: SocketAddr, delivery: Delivery) -> Option<Outcome> {
+        // One that has lost packets stays suspect until it is heard from, since the server's end backs off too.
+        if self.trouble != delivery && self.trouble != Delivery::Retransmitting {
+            self.trouble = delivery;
+            self.tries.clear();
+        }
+        if let Some(index) = self.tries.iter().position(|socket| socket.peer_addr().is_ok()) {
+            let socket = self.tries.drain(..).nth(index)?;
+            let has_begun = self.trouble != Delivery::Connecting;
+            return Some(if has_begun { Outcome::Overtaken } else { Outcome::Connected(socket) });
+        }
+        if now >= self.next_try_at {
+            self.next_try_at = now + INTERVAL;
+            if self.trouble != Delivery::Working {
+                self.tries.drain(..self.tries.len().saturating_sub(MAX_TRIES - 1));
+                self.tries.extend(TcpStream::connect(address));
+            }
+        }
+        None
+    }
+}
