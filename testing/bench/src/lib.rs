@@ -5,6 +5,7 @@
 //! the count can be held against the servers' own. Connecting and cleaning up lie outside that window.
 
 mod churn;
+mod deaths;
 mod executor;
 mod farm;
 mod fault;
@@ -36,6 +37,8 @@ enum Benchmark {
     Shared(shared::Args),
     /// List a directory that another client is writing
     Recall(recall::Args),
+    /// Count idle sessions' packets, without and with the deaths of other clients that readers wait for
+    Deaths(deaths::Args),
     /// Kill and restart every server of a local cluster while sessions hold unsaved changes
     Replay(replay::Args),
     /// Add up the JSON reports of several processes that ran one farm
@@ -48,6 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Farm(args) => farm::run(&args),
         Benchmark::Shared(args) => shared::run(&args),
         Benchmark::Recall(args) => recall::run(&args),
+        Benchmark::Deaths(args) => deaths::run(&args),
         Benchmark::Replay(args) => replay::run(&args),
         Benchmark::Merge(args) => farm::merge(&args),
     }

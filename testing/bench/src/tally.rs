@@ -19,6 +19,8 @@ pub(crate) struct Tally {
     pub(crate) blocking_round_trips: u64,
     /// Bytes on the sessions' sockets, both ways.
     pub(crate) wire_bytes: u64,
+    /// Writes to those sockets.
+    pub(crate) packets: u64,
     /// What the load generator's own threads used.
     pub(crate) cpu: Duration,
     pub(crate) timeline: Vec<Second>,
@@ -53,6 +55,7 @@ impl Tally {
         self.written_bytes += other.written_bytes;
         self.blocking_round_trips += other.blocking_round_trips;
         self.wire_bytes += other.wire_bytes;
+        self.packets += other.packets;
         self.cpu += other.cpu;
         for (index, theirs) in other.timeline.iter().enumerate() {
             let ours = self.second(Duration::from_secs(index as u64));

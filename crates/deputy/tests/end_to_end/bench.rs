@@ -92,6 +92,15 @@ fn a_recalled_holder_really_has_its_creates_unsent() {
 }
 
 #[test]
+fn bystanders_packets_are_counted_while_holders_die() {
+    let cluster = TestCluster::up("--shards 2 --mounts 0");
+    let report = bench(&cluster, "deaths --sessions 20 --seconds 4");
+    assert_eq!(report["deaths"], 2, "{report:#}");
+    assert!(report["calm_packets_per_s"].as_u64().unwrap() > 0, "{report:#}");
+    assert!(report["longest_wait_ms"].as_u64().unwrap() > 1000, "nobody waited: {report:#}");
+}
+
+#[test]
 fn a_backlog_is_replayed_exactly_once_through_two_crashes() {
     let cluster = TestCluster::up("--shards 2 --mounts 0");
     let report = bench(&cluster, "replay --sessions 40 --dead-percent 5 --second-crash");

@@ -50,6 +50,7 @@ struct Totals {
     committed_changes: u64,
     blocking_round_trips: u64,
     wire_bytes: u64,
+    packets: u64,
     cpu: Duration,
 }
 
@@ -150,6 +151,7 @@ impl Scheduler {
         let traffic = self.pool.dialer().traffic();
         let mut totals = Totals {
             wire_bytes: traffic.sent_bytes + traffic.received_bytes,
+            packets: self.pool.dialer().writes(),
             cpu: clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
             ..Totals::default()
         };
@@ -163,6 +165,7 @@ impl Scheduler {
         second.committed_changes += totals.committed_changes - before.committed_changes;
         self.tally.blocking_round_trips += totals.blocking_round_trips - before.blocking_round_trips;
         self.tally.wire_bytes += totals.wire_bytes - before.wire_bytes;
+        self.tally.packets += totals.packets - before.packets;
         self.tally.cpu += totals.cpu - before.cpu;
     }
 }
