@@ -508,9 +508,11 @@ impl Leader {
         out: &mut VecDeque<Output>,
     ) {
         let now = self.clock.now();
+        if self.clients.session_on(conn) != Some(session) {
+            self.watchdog.on_reconnected(now, session);
+        }
         let lease =
             self.clients.attach(conn, session, Lease::new(now, now + self.config.patience())).on_greeted(now);
-        self.watchdog.on_greeted(now, session);
         self.clients.send(session, Reply::Welcome { sent, session, saved, lease }, out);
         self.send_saved(session, saved, out);
         self.arbiter.on_reconnected(session);

@@ -26,17 +26,12 @@ const SHORT_WINDOW: Duration = Duration::from_secs(45);
 
 pub(super) struct Watchdog {
     config: Config,
-    /// The sessions of earlier leaders, until their time for finding this one and answering it has passed.
-    regrouping: FxHashMap<SessionId, Regrouping>,
+    /// Until when each session is spared because it has had to find a new leader, or make a new connection.
+    regrouping: FxHashMap<SessionId, Instant>,
     /// Until when each holder's latest report protects it.
     reprieves: FxHashMap<SessionId, Instant>,
     /// Mounts that other shards have lately evicted for their silence, and when.
     given_up: FxHashMap<MountKey, Instant>,
-}
-
-struct Regrouping {
-    until: Instant,
-    has_arrived: bool,
 }
 
 /// What a verdict goes by.
@@ -61,17 +56,15 @@ impl Watchdog {
         let start = state.time();
         let regrouping = state.sessions().iter().map(|(session, _)| {
             let left = recalls.timer(session).map_or(config.patience(), |timer| timer.deadline.since(start));
-            (session, Regrouping { until: start + REGROUPING + left, has_arrived: false })
+            (session, start + REGROUPING + left)
         });
         let (reprieves, given_up) = Default::default();
         Watchdog { config, regrouping: regrouping.collect(), reprieves, given_up }
     }
 
-    /// Only now can this leader send the session its recalls. A second greeting gains it nothing.
-    pub(super) fn on_greeted(&mut self, now: Instant, session: SessionId) {
-        if let Some(regrouping) = self.regrouping.get_mut(&session).filter(|it| !it.has_arrived) {
-            *regrouping = Regrouping { until: now + self.config.patience(), has_arrived: true };
-        }
+    /// The session has come on a new connection. Only now can it be sent its recalls, or send its answers again.
+    pub(super) fn on_reconnected(&mut self, now: Instant, session: SessionId) {
+        self.regrouping.insert(session, now + self.config.patience());
     }
 
     pub(super) fn reprieve(&mut self, session: SessionId, until: Instant) {
@@ -85,7 +78,7 @@ impl Watchdog {
     pub(super) fn tick(&mut self, now: Instant) {
         // Each is kept well past its time, so that a verdict still needs a witness from after that.
         let is_recent = |time: Instant| now.since(time) < self.config.recall_timeout;
-        self.regrouping.retain(|_, it| is_recent(it.until));
+        self.regrouping.retain(|_, until| is_recent(*until));
         self.reprieves.retain(|_, until| is_recent(*until));
         self.given_up.retain(|_, at| is_recent(*at));
     }
@@ -131,9 +124,9 @@ impl Watchdog {
         let just_back = lease.returned_at().map(|at| at + patience).unwrap_or_default();
         let due = out_of_patience.min(hopeless.max(just_back));
 
-        // However many leaders come and go, a recall that shows no progress lasts one recall timeout.
+        // However many leaders and connections come and go, a recall that shows no progress lasts one recall timeout.
         let regrouped =
-            self.regrouping.get(&session).map(|it| it.until.min(timer.since + self.config.recall_timeout));
+            self.regrouping.get(&session).map(|&until| until.min(timer.since + self.config.recall_timeout));
         due.max(regrouped.unwrap_or_default()).max(earshot.outage_end() + patience)
     }
 }
