@@ -19,6 +19,7 @@ mod earshot;
 mod holdups;
 mod intake;
 mod lease;
+mod neighbours;
 mod peer_watch;
 mod pipeline;
 mod policy;
@@ -78,6 +79,8 @@ pub(crate) struct Leader {
     notes_sent_at: Instant,
     /// Since the last entry.
     queries: u32,
+    /// Who last tried for a lock. Such a waiter polls, and so is in no queue.
+    lock_asker: Option<SessionId>,
 }
 
 /// Requests and other inputs.
@@ -109,6 +112,7 @@ impl Leader {
             is_clock_due: false,
             notes_sent_at: start,
             queries: 0,
+            lock_asker: None,
         }
     }
 
@@ -203,7 +207,7 @@ impl Leader {
             Query::Right { ino, intent, also, prefetch, call_age } => {
                 let (queued_at, stage) = (self.clock.now(), Stage::first_for(&intent));
                 let rank = queued_at.before(call_age.min(policy.max_call_age));
-                let (query, arrived_after, pending) = (id, self.pipeline.proposed(), None);
+                let (query, arrived_after) = (id, self.pipeline.proposed());
                 let waiter = |id| Waiter {
                     id,
                     session,
@@ -215,7 +219,8 @@ impl Leader {
                     queued_at,
                     rank,
                     stage,
-                    pending,
+                    pending: None,
+                    has_asked_ahead: false,
                 };
                 let is_queued = self.arbiter.enqueue(ino, waiter);
                 return (!is_queued).then(|| answer(id, saved, Answer::Exhausted));
@@ -225,7 +230,10 @@ impl Leader {
                 query: id,
                 count: u64::from(ranges.clamp(1, policy.max_number_ranges)) * RANGE_SIZE,
             },
-            Query::Lock { ino, lock, test } => Command::Lock { session, query: id, ino, lock, test },
+            Query::Lock { ino, lock, test } => {
+                self.lock_asker = Some(session);
+                Command::Lock { session, query: id, ino, lock, test }
+            }
             Query::Space => Command::Usage { session, query: id },
         };
         self.intake.push(command);
@@ -351,10 +359,8 @@ impl Leader {
             }
         }
         if needs_witness && !earshot.is_lull(now) {
-            self.arbiter
-                .waiting_sessions()
-                .into_iter()
-                .for_each(|it| self.clients.send(it, Reply::Hail, out));
+            let waiting = self.arbiter.waiting_sessions().into_iter().chain(self.lock_asker);
+            waiting.for_each(|it| self.clients.send(it, Reply::Hail, out));
         }
     }
 
@@ -458,7 +464,6 @@ impl Leader {
     }
 
     fn on_event(&mut self, event: Event, state: &State, out: &mut VecDeque<Output>) {
-        let now = self.clock.now();
         match event {
             Event::Reply(session, reply) => self.clients.send(session, reply, out),
             Event::Output(output) => out.push_back(output),
@@ -477,14 +482,7 @@ impl Leader {
             Event::RecallClosed { holder, id, how } => self.arbiter.on_recall_closed(holder, id, how),
             Event::Extended { session, timer } => self.arbiter.on_extended(session, timer),
             Event::GaveUp { session, mount } => self.report_given_up(session, mount, state, out),
-            Event::LockWanted(holder) => {
-                if state.sessions().is_live(holder)
-                    && self.arbiter.recalls().timer(holder).is_none()
-                    && self.clients.may_inquire_after(holder, now)
-                {
-                    self.with_arbiter(state, out, |arbiter, round| arbiter.inquire_after(round, holder));
-                }
-            }
+            Event::LockWanted(holders) => self.inquire_after(holders, state, out),
             Event::Undecided { txn, .. } if !state.sessions().is_live(txn.session) => {}
             Event::Undecided { txn, participant } => {
                 self.with_arbiter(state, out, |arbiter, round| {
@@ -495,6 +493,22 @@ impl Leader {
             Event::Ended(session) => {
                 self.arbiter.on_ended(session);
                 self.clients.remove(session);
+            }
+        }
+    }
+
+    /// Asks the first holder of a wanted lock to show that it is alive. If it is slow to, asks the others too.
+    fn inquire_after(&mut self, mut holders: Vec<SessionId>, state: &State, out: &mut VecDeque<Output>) {
+        let now = self.clock.now();
+        if !holders.first().is_some_and(|&first| self.arbiter.recalls().has_stalled(first, now)) {
+            holders.truncate(1);
+        }
+        for holder in holders {
+            if state.sessions().is_live(holder)
+                && self.arbiter.recalls().timer(holder).is_none()
+                && self.clients.may_inquire_after(holder, now)
+            {
+                self.with_arbiter(state, out, |arbiter, round| arbiter.inquire_after(round, holder));
             }
         }
     }

@@ -353,8 +353,9 @@ impl State {
         test: bool,
         events: &mut Events,
     ) -> Answer {
-        if let Some((holder, other)) = self.locks.conflict(session, ino, &lock) {
-            events.push(|| Event::LockWanted(holder));
+        let conflicts = || self.locks.conflicts(session, ino, lock);
+        if let Some((holder, other)) = conflicts().next() {
+            events.push(|| Event::LockWanted(conflicts().map(|(holder, _)| holder).collect()));
             // A process id means nothing on another machine.
             return Answer::Conflict(Some(Lock {
                 pid: if holder == session { other.pid } else { 0 },

@@ -13,12 +13,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use deputy_namespace::Inode;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Answer, Ino, Instant, Intent, Kind, Mode, Name, OpenMode, RecallId, RecallKind, Reply, SessionId,
-    ShardId, TxnId,
+    Answer, Ino, Instant, Intent, Kind, Mode, OpenMode, RecallId, RecallKind, Reply, SessionId, ShardId,
+    TxnId,
 };
 use rustc_hash::FxHashMap;
 
 use super::answers;
+use super::neighbours::Neighbours;
 use super::policy::Chooser;
 use super::queues::{Pending, Queues, Stage, Waiter, WaiterId};
 use super::recalls::{Recalls, STALLED};
@@ -52,75 +53,6 @@ pub(super) struct Round<'a> {
     pub(super) applied: u64,
     pub(super) is_store_down: bool,
     pub(super) replies: Vec<(SessionId, Reply)>,
-}
-
-/// Some rights on one inode, as far as queueing goes.
-#[derive(Default)]
-struct Spans {
-    whole: bool,
-    names: BTreeSet<Name>,
-}
-
-impl Spans {
-    fn is_empty(&self) -> bool {
-        !self.whole && self.names.is_empty()
-    }
-
-    fn overlap(&self, right: &Right) -> bool {
-        right.name().map_or(!self.is_empty(), |name| self.whole || self.names.contains(name))
-    }
-
-    fn add(&mut self, right: &Right) {
-        match right.name() {
-            Some(name) => drop(self.names.insert(name.clone())),
-            None => self.whole = true,
-        }
-    }
-}
-
-/// What the rest of its queue means for a waiter.
-#[derive(Default)]
-struct Neighbours {
-    /// What those who are ahead, and still waiting, are waiting for.
-    ahead: Spans,
-    /// What is being granted already.
-    granting_reads: Spans,
-    granting_writes: Spans,
-    has_writers: bool,
-    /// Several sessions are waiting to change names.
-    is_crowded: bool,
-    /// A listing has had a writer flush. No second writer may get in until it is answered.
-    is_listing: bool,
-}
-
-impl Neighbours {
-    fn of(queue: &[Waiter]) -> Neighbours {
-        let mut writers =
-            queue.iter().filter(|it| matches!(it.intent, Intent::Change { .. })).map(|it| it.session);
-        let first = writers.next();
-        let mut neighbours = Neighbours {
-            has_writers: first.is_some(),
-            is_crowded: writers.any(|other| Some(other) != first),
-            ..Neighbours::default()
-        };
-        for waiter in queue {
-            neighbours.is_listing |=
-                waiter.intent == Intent::List && matches!(waiter.stage, Stage::Flushing(_));
-            if let Some(Pending::Grant(right)) = &waiter.pending {
-                neighbours.note_grant(right);
-            }
-        }
-        neighbours
-    }
-
-    fn note_grant(&mut self, right: &Right) {
-        if right.mode == Mode::Write { &mut self.granting_writes } else { &mut self.granting_reads }
-            .add(right);
-    }
-
-    fn is_being_granted(&self, right: &Right) -> bool {
-        self.granting_writes.overlap(right) || right.mode == Mode::Write && self.granting_reads.overlap(right)
-    }
 }
 
 /// Inputs.
@@ -282,6 +214,7 @@ impl Arbiter {
     pub(super) fn arbitrate(&mut self, round: &mut Round<'_>) {
         while let Some(ino) = self.queues.pop_woken() {
             self.retain_waiters(round, ino, |arbiter, round, neighbours, waiter| {
+                arbiter.ask_ahead(round, ino, waiter);
                 arbiter.advance(round, ino, waiter, neighbours)
             });
         }
@@ -307,6 +240,42 @@ impl Arbiter {
         self.queues.put_back(ino, queue);
     }
 
+    /// Once a waiter is held up by one holder, has all the others flush that it is known to need afterwards.
+    /// If they have failed too, their patience then runs at the same time.
+    fn ask_ahead(&mut self, round: &mut Round<'_>, ino: Ino, waiter: &mut Waiter) {
+        let (state, asker) = (round.state, waiter.session);
+        let is_due = !waiter.has_asked_ahead
+            && round.now.since(waiter.queued_at) >= STALLED
+            && (self.open_flushes(waiter).next().is_some() || self.recalls.is_stalled(ino, round.now));
+        let Some(inode) = state.tree().get(ino).filter(|_| is_due) else { return };
+        waiter.has_asked_ahead = true;
+
+        let mut needed = Vec::new();
+        if let Stage::Acquiring { .. } = waiter.stage {
+            let right = self.chooser.choose(state, asker, (ino, inode), &waiter.intent, true);
+            needed
+                .extend(state.holders().conflicting(asker, &right).into_iter().map(|it| (it, right.clone())));
+        }
+        if let (Intent::Lookup { .. }, Some(child)) =
+            (&waiter.intent, answers::named_child(state, ino, &waiter.intent))
+        {
+            needed.extend(
+                state.holders().writer(child.ino).map(|it| (it, Right::whole(child.ino, Mode::Read))),
+            );
+        }
+        for (holder, Right { ino, span, .. }) in needed {
+            if holder != asker && self.recalls.timer(holder).is_none() {
+                probe::reached("asked a holder ahead of its turn");
+                self.send_recall(
+                    round,
+                    holder,
+                    Subject::Right { ino, span, kind: RecallKind::Flush },
+                    Vec::new(),
+                );
+            }
+        }
+    }
+
     /// Takes one waiter as far as it can go. Returns its answer, if it has one that needs no grant.
     fn advance(
         &mut self,
@@ -318,7 +287,7 @@ impl Arbiter {
         let (state, asker) = (round.state, waiter.session);
         let is_flushing = |waiter: &Waiter| self.open_flushes(waiter).next().is_some();
         if round.is_store_down
-            && neighbours.has_writers
+            && neighbours.has_writers()
             && waiter.intent == Intent::List
             && is_flushing(waiter)
         {
@@ -338,7 +307,7 @@ impl Arbiter {
             probe::reached("waited for a transaction in doubt");
             return None;
         }
-        let right = self.chooser.choose(state, asker, (ino, inode), &waiter.intent, neighbours.is_crowded);
+        let right = self.chooser.choose(state, asker, (ino, inode), &waiter.intent, neighbours.is_crowded());
         if let Intent::Open(mode) = waiter.intent {
             return self.advance_open(round, waiter, &right, mode);
         }
@@ -352,9 +321,9 @@ impl Arbiter {
         let may_overtake =
             (right.is_for_reader() || round.is_store_down) && self.recalls.is_stalled(ino, round.now);
         let is_behind =
-            neighbours.is_being_granted(&right) || neighbours.ahead.overlap(&right) && !may_overtake;
+            neighbours.is_being_granted(&right) || neighbours.is_awaited_ahead(&right) && !may_overtake;
         if is_behind && matches!(waiter.stage, Stage::Acquiring { .. }) {
-            neighbours.ahead.add(&right);
+            neighbours.note_ahead(&right);
             return None;
         }
 
@@ -367,7 +336,7 @@ impl Arbiter {
             holders = whole_writer.into_iter().collect();
         }
         let is_in_doubt = state.txns().is_in_doubt(ino);
-        let is_held_back = is_behind || is_in_doubt || neighbours.is_listing && right.mode == Mode::Write;
+        let is_held_back = is_behind || is_in_doubt || neighbours.is_listing() && right.mode == Mode::Write;
         if holders.is_empty() && !is_held_back && !skips_name_writers {
             return self.grant(round, waiter, right, neighbours);
         }
@@ -387,7 +356,9 @@ impl Arbiter {
             Stage::Glimpsing if !holders.is_empty() && !probe::planted(Bug::SkipRecall) => {
                 waiter.stage =
                     Stage::Flushing(self.recall(round, waiter, &right, holders, RecallKind::Flush));
-                neighbours.is_listing |= waiter.intent == Intent::List;
+                if waiter.intent == Intent::List {
+                    neighbours.note_listing();
+                }
                 None
             }
             Stage::Flushing(_)
@@ -416,7 +387,7 @@ impl Arbiter {
                     holders,
                     if writes { RecallKind::Revoke } else { RecallKind::Downgrade },
                 );
-                neighbours.ahead.add(&right);
+                neighbours.note_ahead(&right);
                 None
             }
         }
@@ -477,7 +448,7 @@ impl Arbiter {
             .map(|next| Right::whole(next, if writes { Mode::Write } else { Mode::Read }))
             .filter(is_free);
         let widened =
-            self.chooser.widen(state, session, right.clone(), &waiter.intent, neighbours.is_crowded);
+            self.chooser.widen(state, session, right.clone(), &waiter.intent, neighbours.is_crowded());
         let rights = [widened].into_iter().chain(next).collect();
         self.unlogged.push_back((ino, waiter.id, Decision::Grant { session, rights }));
         neighbours.note_grant(&right);
@@ -562,6 +533,6 @@ fn has_several_writers(
     neighbours: &Neighbours,
 ) -> bool {
     let mut writers = state.holders().of_names(dir, Mode::Write);
-    !neighbours.granting_writes.is_empty()
+    neighbours.is_granting_writes()
         || writers.next().is_some_and(|first| is_behind || first == asker || writers.next().is_some())
 }

@@ -31,6 +31,7 @@ pub(super) struct Waiter {
     pub(super) rank: Instant,
     pub(super) stage: Stage,
     pub(super) pending: Option<Pending>,
+    pub(super) has_asked_ahead: bool,
 }
 
 pub(super) enum Stage {
@@ -175,6 +176,7 @@ mod tests {
             rank: Instant(rank),
             stage: Stage::Glimpsing,
             pending: None,
+            has_asked_ahead: false,
         }
     }
 

@@ -110,6 +110,10 @@ impl Recalls {
         self.open.range(all_to(holder)).map(|(_, recall)| recall.timer).reduce(Timer::min)
     }
 
+    pub(super) fn has_stalled(&self, holder: SessionId, now: Instant) -> bool {
+        self.open.range(all_to(holder)).any(|(_, recall)| now.since(recall.opened) >= STALLED)
+    }
+
     pub(super) fn holders(&self) -> BTreeSet<SessionId> {
         self.open.keys().map(|&(holder, _)| holder).collect()
     }

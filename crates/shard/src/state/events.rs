@@ -48,8 +48,8 @@ pub(crate) enum Event {
         session: SessionId,
         timer: Timer,
     },
-    /// Somebody has tried for a lock that this session holds.
-    LockWanted(SessionId),
+    /// Somebody has tried for a lock that these sessions hold.
+    LockWanted(Vec<SessionId>),
     /// A participant has asked about a transaction that its client has yet to decide.
     Undecided {
         txn: TxnId,

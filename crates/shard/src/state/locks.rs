@@ -34,10 +34,15 @@ impl Locks {
         }
     }
 
-    /// A lock that keeps `session` from taking `lock`, and whose it is.
-    pub(super) fn conflict(&self, session: SessionId, ino: Ino, lock: &Lock) -> Option<(SessionId, Lock)> {
+    /// The locks that keep `session` from taking `lock`, and whose each is.
+    pub(super) fn conflicts(
+        &self,
+        session: SessionId,
+        ino: Ino,
+        lock: Lock,
+    ) -> impl Iterator<Item = (SessionId, Lock)> {
         let held = self.files.get(&ino).into_iter().flatten();
-        held.map(|(&(holder, ..), &other)| (holder, other)).find(|&(holder, other)| {
+        held.map(|(&(holder, ..), &other)| (holder, other)).filter(move |&(holder, other)| {
             other.owner.family == lock.owner.family
                 && (holder, other.owner) != (session, lock.owner)
                 && other.mode.max(lock.mode) == Mode::Write

@@ -303,3 +303,77 @@ fn deaths_that_are_waited_for_cost_bystanders_no_message() {
     // One renewal every 0.9 s, for each of at most two sessions.
     assert!(calm <= 4 * 2 * 20, "{calm}");
 }
+
+/// The first holder's patience, and the half second after which the others are asked too.
+const ASKED_TOGETHER: Duration = millis(3000);
+
+#[test]
+fn a_lookup_asks_the_holders_of_the_name_and_of_the_file_together() {
+    let (mut world, a, reader) = cluster();
+    let b = world.add_client();
+    must(&mut world, b, async |fs| fs.chmod("d/old", 0o600).await.and(fs.syncfs().await));
+    let dir = must(&mut world, a, async |fs| fs.chmod("d", 0o700).await.and(fs.stat("d").await)).ino;
+    [a, b].into_iter().for_each(|holder| world.crash_client(holder));
+    let lookup = world.spawn(reader, async move |fs| fs.lookup(place(dir, "old")).await);
+    assert!(world.run_until(ASKED_TOGETHER, |_| lookup.is_done()));
+    world.audit();
+}
+
+#[test]
+fn a_writer_that_queues_behind_another_asks_its_own_holders_meanwhile() {
+    let (mut world, a, first) = cluster();
+    let [b, second] = [(); 2].map(|()| world.add_client());
+    for (holder, path) in [(a, "d/a1"), (b, "d/b1"), (a, "d/a2"), (b, "d/b2")] {
+        must(&mut world, holder, async move |fs| fs.touch(path).await.and(fs.syncfs().await));
+    }
+    let dir = must(&mut world, second, async |fs| fs.stat("d").await).ino;
+    [a, b].into_iter().for_each(|holder| world.crash_client(holder));
+    world.spawn(first, async move |fs| fs.create(place(dir, "a2"), false).await);
+    world.run_for(millis(10));
+    let chmod = world.spawn(second, async |fs| fs.chmod("d", 0o700).await);
+    assert!(world.run_until(ASKED_TOGETHER, |_| chmod.is_done()));
+    world.audit();
+}
+
+#[test]
+fn the_dead_holder_of_a_lock_costs_its_patience() {
+    for beat in beats() {
+        let (mut world, holder, waiter) = cluster();
+        let file = must(&mut world, waiter, async |fs| open_old(&fs).await);
+        must(&mut world, holder, async |fs| lock_old(&fs, Mode::Write).await);
+        world.run_for(beat);
+        world.crash_client(holder);
+        let locking = world.spawn(waiter, async move |fs| fs.call(flock(file, Mode::Write, true)).await);
+        assert!(world.run_until(ONE_HOLDER, |_| locking.is_done()));
+    }
+}
+
+#[test]
+fn the_dead_holders_of_a_shared_lock_are_asked_together() {
+    let (mut world, _, waiter) = cluster();
+    let file = must(&mut world, waiter, async |fs| open_old(&fs).await);
+    let holders = [(); 3].map(|()| world.add_client());
+    for holder in holders {
+        must(&mut world, holder, async |fs| lock_old(&fs, Mode::Read).await);
+    }
+    holders.into_iter().for_each(|holder| world.crash_client(holder));
+    let locking = world.spawn(waiter, async move |fs| fs.call(flock(file, Mode::Write, true)).await);
+    assert!(world.run_until(ASKED_TOGETHER, |_| locking.is_done()));
+    world.audit();
+}
+
+#[test]
+fn a_mount_that_dies_in_a_rename_across_shards_costs_one_patience() {
+    for moment in every_moment() {
+        let mut farm = Farm::new(2, 2, Duration::ZERO);
+        let (renamer, from, to) = (farm.holders[0], farm.dirs[0], farm.dirs[1]);
+        work(&mut farm.world, renamer, to, "both");
+        assert_eq!(syncfs(&mut farm.world, renamer), Ok(()));
+        let rename = Call::Rename { from: place(from, "saved"), to: place(to, "moved"), replace: true };
+        farm.world.spawn(renamer, async move |fs| fs.call(rename).await);
+        farm.world.run_for(moment);
+        farm.world.crash_client(renamer);
+        farm.dirs.reverse();
+        farm.walk_within(ONE_HOLDER);
+    }
+}

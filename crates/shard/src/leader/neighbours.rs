@@ -1,0 +1,105 @@
+//! What the other waiters in a queue mean for each one, as the arbiter goes through it from the front.
+
+use std::collections::BTreeSet;
+
+use deputy_proto::{Intent, Mode, Name};
+
+use super::queues::{Pending, Stage, Waiter};
+use crate::right::Right;
+
+/// Some rights on one inode, as far as queueing goes.
+#[derive(Default)]
+struct Spans {
+    whole: bool,
+    names: BTreeSet<Name>,
+}
+
+impl Spans {
+    fn is_empty(&self) -> bool {
+        !self.whole && self.names.is_empty()
+    }
+
+    fn overlap(&self, right: &Right) -> bool {
+        right.name().map_or(!self.is_empty(), |name| self.whole || self.names.contains(name))
+    }
+
+    fn add(&mut self, right: &Right) {
+        match right.name() {
+            Some(name) => drop(self.names.insert(name.clone())),
+            None => self.whole = true,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Neighbours {
+    /// What those who are ahead, and still waiting, are waiting for.
+    ahead: Spans,
+    /// What is being granted already.
+    granting_reads: Spans,
+    granting_writes: Spans,
+    has_writers: bool,
+    /// Several sessions are waiting to change names.
+    is_crowded: bool,
+    /// A listing has had a writer flush. No second writer may get in until it is answered.
+    is_listing: bool,
+}
+
+impl Neighbours {
+    pub(super) fn of(queue: &[Waiter]) -> Neighbours {
+        let mut writers =
+            queue.iter().filter(|it| matches!(it.intent, Intent::Change { .. })).map(|it| it.session);
+        let first = writers.next();
+        let mut neighbours = Neighbours {
+            has_writers: first.is_some(),
+            is_crowded: writers.any(|other| Some(other) != first),
+            ..Neighbours::default()
+        };
+        for waiter in queue {
+            neighbours.is_listing |=
+                waiter.intent == Intent::List && matches!(waiter.stage, Stage::Flushing(_));
+            if let Some(Pending::Grant(right)) = &waiter.pending {
+                neighbours.note_grant(right);
+            }
+        }
+        neighbours
+    }
+
+    pub(super) fn note_grant(&mut self, right: &Right) {
+        if right.mode == Mode::Write { &mut self.granting_writes } else { &mut self.granting_reads }
+            .add(right);
+    }
+
+    pub(super) fn is_being_granted(&self, right: &Right) -> bool {
+        self.granting_writes.overlap(right) || right.mode == Mode::Write && self.granting_reads.overlap(right)
+    }
+
+    pub(super) fn is_granting_writes(&self) -> bool {
+        !self.granting_writes.is_empty()
+    }
+
+    /// A waiter goes on waiting for `right`, ahead of those that have not been looked at yet.
+    pub(super) fn note_ahead(&mut self, right: &Right) {
+        self.ahead.add(right);
+    }
+
+    pub(super) fn is_awaited_ahead(&self, right: &Right) -> bool {
+        self.ahead.overlap(right)
+    }
+
+    pub(super) fn has_writers(&self) -> bool {
+        self.has_writers
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
+    pub(super) fn note_listing(&mut self) {
+        self.is_listing = true;
+    }
+
+    pub(super) fn is_listing(&self) -> bool {
+        self.is_listing
+    }
+}
