@@ -21,6 +21,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Waiting and evicting on time, without `EBUSY`](nobody-fails-for-another.md)
 - [A slow upload is not the holder's failure](slow-uploads.md)
 - [Spreading directories over shards](spreading-over-shards.md)
+- [Order across shards](order-across-shards.md), and two faults in locks
 - [Taking back half a batch](whole-batches.md)
 - [A client's parts, and waking a call by what it waits for](client-parts.md)
 - [The farm's speed](farm-speed.md)
