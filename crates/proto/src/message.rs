@@ -160,6 +160,11 @@ pub enum Reply {
     },
     Recall(Recall),
     Inquiry(Inquiry),
+    /// The session was silent, and has lost its read rights for the `number`th time. It gets no lease and no right until it
+    /// [acknowledges](Record::ForfeitAck) that. This is repeated after each welcome.
+    Forfeited {
+        number: u64,
+    },
     /// The session is over. `saved` is its final watermark, unless the shard has forgotten the session.
     Ended {
         session: SessionId,
@@ -189,7 +194,7 @@ pub enum Reply {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
-    /// The right that was asked for, then any that were prefetched.
+    /// The right that was asked for, then any that were prefetched. With none, the client must ask again.
     Granted(Vec<Grant>),
     Glimpse(Glimpse),
     /// How other sessions have the file open, according to their pins.

@@ -22,6 +22,12 @@ pub enum Bug {
     IgnoreOpenModes,
     /// Fresh: a client writes a mapped page back over what another has written since it was read.
     WriteBackStalePage,
+    /// Fresh: a client goes on using read rights that it has forfeited.
+    KeepForfeitedRights,
+    /// Fresh: a shard gives a lease to a session that has yet to hear of its forfeit.
+    LeaseWhileLapsed,
+    /// Fresh: a program runs on, though its file was written while the client was silent.
+    RunRewrittenProgram,
     /// Loud: an evicted client forgets what it lost.
     SwallowError,
     /// Loud: a loss fails one call and is then forgotten.
@@ -115,6 +121,9 @@ impl Bug {
         Bug::StaleDirTimes,
         Bug::IgnoreOpenModes,
         Bug::WriteBackStalePage,
+        Bug::KeepForfeitedRights,
+        Bug::LeaseWhileLapsed,
+        Bug::RunRewrittenProgram,
         Bug::SwallowError,
         Bug::ReportLossOnce,
         Bug::RemoveAfterLoss,
@@ -145,6 +154,8 @@ pub enum Witness {
     Recorded { call: u64, made: Option<Ino>, batch: PackId, spans_shards: bool },
     /// A replica has applied a batch.
     Applied { batch: PackId },
+    /// A replica has taken a session's read rights, for the `number`th time.
+    Forfeited { shard: ShardId, session: SessionId, number: u64 },
     /// A replica has ended a session.
     Ended { shard: ShardId, session: SessionId, evicted: bool },
 }

@@ -55,6 +55,10 @@ pub enum Record {
         recall: RecallId,
         is_complete: bool,
     },
+    /// Acknowledges a [forfeit](crate::Reply::Forfeited). It follows a pin for each file that is open without a right.
+    ForfeitAck {
+        number: u64,
+    },
     /// Says that the client has `ino` open in `mode`. The inode then outlives its last name and right, and other clients
     /// may not open it in a conflicting mode. It replaces an earlier pin. Widening one takes a right on the file.
     Pin {
@@ -119,6 +123,7 @@ impl Record {
             | Record::Release { .. }
             | Record::Narrow { .. }
             | Record::RecallAck { .. }
+            | Record::ForfeitAck { .. }
             | Record::Pin { .. }
             | Record::Unpin { .. }
             | Record::Unlock { .. }

@@ -80,6 +80,7 @@ const OF_CORE: &[Metric<deputy_shard::Status>] = &[
     (Counter, "deputy_shard_records", "Records applied", |s| s.records),
     (Counter, "deputy_shard_queries", "Queries sent by clients", |s| s.queries),
     (Counter, "deputy_shard_recalls", "Rights recalled", |s| s.recalls),
+    (Counter, "deputy_shard_forfeits", "Times that a silent session lost its read rights", |s| s.forfeits),
     (Counter, "deputy_shard_evictions", "Sessions evicted", |s| s.evictions),
 ];
 

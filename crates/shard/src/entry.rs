@@ -154,6 +154,10 @@ pub(crate) enum Command {
         session: SessionId,
         query: QueryId,
     },
+    /// Takes the session's read rights. Its lease has ended.
+    Forfeit {
+        session: SessionId,
+    },
     Evict {
         session: SessionId,
         reason: EvictionReason,

@@ -33,7 +33,7 @@ mod watchdog;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::probe;
+use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Answer, Instant, Intent, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH, MountKey, Note, Principal,
     Progress, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, Seq, ServerId, SessionId, ShardId, Space,
@@ -468,7 +468,7 @@ impl Leader {
             Event::Reply(session, reply) => self.clients.send(session, reply, out),
             Event::Output(output) => out.push_back(output),
             Event::Attached { conn, session, sent, saved } => {
-                self.on_attached(conn, session, sent, saved, out)
+                self.on_attached(conn, session, sent, saved, state, out)
             }
             Event::Saved { session, through } => self.send_saved(session, through, out),
             Event::Answer { session, query, saved, answer: it } => {
@@ -488,6 +488,10 @@ impl Leader {
                 self.with_arbiter(state, out, |arbiter, round| {
                     arbiter.inquire_about(round, txn, participant)
                 });
+            }
+            Event::Forfeited(session) => {
+                self.clients.lease(session).into_iter().for_each(Lease::on_forfeited);
+                self.send_forfeit(session, state, out);
             }
             Event::Resolved => self.arbiter.on_doubt_resolved(),
             Event::Ended(session) => {
@@ -519,6 +523,7 @@ impl Leader {
         session: SessionId,
         sent: Instant,
         saved: Seq,
+        state: &State,
         out: &mut VecDeque<Output>,
     ) {
         let now = self.clock.now();
@@ -527,7 +532,9 @@ impl Leader {
         }
         let lease =
             self.clients.attach(conn, session, Lease::new(now, now + self.config.patience())).on_greeted(now);
+        let lease = unless_lapsed(lease, session, state);
         self.clients.send(session, Reply::Welcome { sent, session, saved, lease }, out);
+        self.send_forfeit(session, state, out);
         self.send_saved(session, saved, out);
         self.arbiter.on_reconnected(session);
 
@@ -550,6 +557,7 @@ impl Leader {
                 lease.renew(now, deadline.into_iter().fold(now + self.config.patience(), Instant::min));
             }
             let lease = lease.on_heard(now);
+            let lease = unless_lapsed(lease, session, state);
             out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
             // A client that has gone quiet must not keep credit from a time when few others were sending.
             if self.clients.has_excess_credit(session, self.intake.credit(session, self.clients.len())) {
@@ -559,6 +567,12 @@ impl Leader {
                     .into_iter()
                     .for_each(|it| self.send_saved(session, it.saved(), out));
             }
+        }
+    }
+
+    fn send_forfeit(&mut self, session: SessionId, state: &State, out: &mut VecDeque<Output>) {
+        if let Some(number) = state.sessions().get(session).and_then(|it| it.lapse()) {
+            self.clients.send(session, Reply::Forfeited { number }, out);
         }
     }
 
@@ -588,6 +602,15 @@ impl Leader {
 
 fn answer(id: QueryId, saved: Seq, answer: Answer) -> Reply {
     Reply::Answer { id, saved, answer }
+}
+
+/// A session gets no lease until it has acknowledged its forfeit.
+fn unless_lapsed(lease: Duration, session: SessionId, state: &State) -> Duration {
+    if state.sessions().is_lapsed(session) && !probe::planted(Bug::LeaseWhileLapsed) {
+        Duration::ZERO
+    } else {
+        lease
+    }
 }
 
 fn exceeded_limit(request: &Request, state: &State) -> Option<&'static str> {

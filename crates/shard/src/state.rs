@@ -2,9 +2,10 @@
 //!
 //! Everything here is a function of the log alone. Applying checks that a command is safe and records it; it never
 //! chooses. [`State`] joins parts that each keep one table. The rules that involve several of them are here (entries
-//! and sessions), in `stream` (a client's records) and in `two_phase` (changes that span shards).
+//! and sessions), in `stream` (a client's records), in `two_phase` (changes that span shards) and in `forfeit` (silent readers).
 
 mod events;
+mod forfeit;
 mod lease_bound;
 mod locks;
 mod numbers;
@@ -96,6 +97,7 @@ pub(crate) struct Totals {
     pub(crate) queries: u64,
     pub(crate) grants: u64,
     pub(crate) recalls: u64,
+    pub(crate) forfeits: u64,
     pub(crate) evictions: u64,
 }
 
@@ -166,6 +168,7 @@ impl State {
     /// Whether `right` could be given to `session` without a recall.
     pub(crate) fn is_grantable(&self, session: SessionId, right: &Right) -> bool {
         self.tree.get(right.ino).is_some()
+            && !self.sessions.is_lapsed(session)
             && !self.txns.is_in_doubt(right.ino)
             && self.holders().conflicting(session, right).is_empty()
     }
@@ -203,9 +206,13 @@ impl State {
         self.moved.clear();
         self.advance_to(entry.time);
         self.totals.queries += u64::from(entry.queries);
-        for recall in entry.recalls.into_iter().filter(|recall| self.sessions.is_live(recall.holder)) {
-            self.totals.recalls += 1;
-            self.recalls.open(recall, self.time);
+        for recall in entry.recalls {
+            let holder = recall.holder;
+            if self.sessions.is_live(holder) {
+                self.totals.recalls += 1;
+                self.recalls.open(recall, self.time);
+                self.void_settled_recalls(holder, events);
+            }
         }
         entry.commands.into_iter().for_each(|command| self.on_command(command, events));
         self.reap_orphans(events);
@@ -243,9 +250,10 @@ impl State {
                 };
                 holder.note_used();
                 rights.retain(|right| self.is_grantable(session, right));
-                rights
-                    .iter()
-                    .for_each(|right| self.rights.give(&mut self.tree, &self.sessions, session, right));
+                for right in &rights {
+                    self.take_forfeited(session, right);
+                    self.rights.give(&mut self.tree, &self.sessions, session, right);
+                }
                 self.totals.grants += rights.len() as u64;
                 rights
             }
@@ -297,6 +305,7 @@ impl State {
                     used: self.tree.usage(),
                 });
             }
+            Command::Forfeit { session } => self.forfeit(session, events),
             Command::Evict { session, reason } => self.evict(session, reason, events),
             Command::Extend { session, timer, abandoned } => {
                 self.recalls.extend(session, timer);
@@ -438,7 +447,7 @@ impl State {
         if self.tree.get(ino).is_none() {
             return true;
         }
-        let is_unused = !self.holders().is_held(ino) && self.pins.on(ino).next().is_none();
+        let is_unused = !self.holders().is_held(ino) && !self.pins.keep(ino);
         if is_unused {
             self.tree.remove(ino);
             self.rights.forget_inode(ino);

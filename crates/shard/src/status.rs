@@ -22,6 +22,8 @@ pub struct Status {
     pub queries: u64,
     pub recalls: u64,
     /// Leaves out sessions that expired without ever having asked or sent anything.
+    /// Times that a silent session has lost its read rights, and nothing else.
+    pub forfeits: u64,
     pub evictions: u64,
     pub sessions: u64,
     /// Queries that are waiting for a right. Zero on a follower.
@@ -67,6 +69,7 @@ impl Status {
             records: totals.records,
             queries: totals.queries,
             recalls: totals.recalls,
+            forfeits: totals.forfeits,
             evictions: totals.evictions,
             sessions: state.sessions().iter().len() as u64,
             waiting: leader.map_or(0, Leader::waiting_queries) as u64,

@@ -68,6 +68,16 @@ fn the_write_back_of_a_stale_page_is_caught() {
 }
 
 #[test]
+fn a_forfeited_right_that_is_still_used_is_caught() {
+    assert_caught(Bug::KeepForfeitedRights, Promise::Fresh);
+}
+
+#[test]
+fn a_lease_before_the_news_of_a_forfeit_is_caught() {
+    assert_caught(Bug::LeaseWhileLapsed, Promise::Fresh);
+}
+
+#[test]
 fn a_swallowed_error_is_caught() {
     assert_caught(Bug::SwallowError, Promise::Loud);
 }

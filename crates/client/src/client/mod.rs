@@ -15,7 +15,7 @@ use crate::calls::Calls;
 use crate::handles::Handles;
 use crate::loss::OpenLosses;
 use crate::predict::{Prefixes, ReadAhead};
-use crate::recall::Recalls;
+use crate::recall::{self, Recalls};
 use crate::reclaim::Reclaimer;
 use crate::runtime::{OpError, Runtime};
 use crate::session::Sessions;
@@ -179,6 +179,7 @@ impl Client {
         self.base.rt.set_now(now);
         self.base.rt.on_timer();
         self.reclaimer.on_timer(&mut self.base.writeback(), &self.txns, &mut self.prefixes);
+        recall::regain_suspended(&mut self.base.writeback());
         self.base.sessions.align_renewals(now.instant);
         self.base.sessions.shards().for_each(|shard| self.poll_session(shard));
         self.resume_waiters();

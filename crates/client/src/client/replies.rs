@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use super::Client;
 use crate::api::{Event, Loss, LossCause};
 use crate::loss::LostWork;
-use crate::recall::Responder;
+use crate::recall::{self, Responder};
 use crate::reclaim;
 use crate::session::{Inbound, OpenQuery, Subject};
 
@@ -28,6 +28,7 @@ impl Client {
                     .on_recall(&mut self.recalls, shard, recall);
             }
             Inbound::Inquiry(inquiry) => self.recalls.add_inquiry(&mut self.base.rt, shard, inquiry),
+            Inbound::Forfeited(number) => recall::on_forfeit(&mut self.base.writeback(), shard, number),
             Inbound::Overtaken(older_than) => {
                 for awaited in self.recalls.awaited_streams(shard, &self.base.sessions) {
                     self.base.sessions[awaited].repeat_uploads(&mut self.base.rt, older_than);

@@ -2,14 +2,18 @@
 
 mod held_locks;
 mod mapped;
+mod suspended;
 mod unlocks;
 
-use deputy_proto::{Ino, Instant, LockOwner, Mode, OpenMode, ShardId};
+use std::collections::BTreeMap;
+
+use deputy_proto::{Extents, Ino, Instant, LockOwner, Mode, OpenMode, ShardId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 pub(crate) use self::held_locks::HeldLocks;
 pub(crate) use self::mapped::MappedFile;
+use self::suspended::Suspended;
 pub(crate) use self::unlocks::{Unlock, Unlocks};
 use crate::api::{FsError, Handle};
 
@@ -18,6 +22,8 @@ pub(crate) struct Handles {
     descriptors: FxHashMap<Handle, Descriptor>,
     /// Has an entry for exactly those files that have a descriptor. Directories have none.
     files: FxHashMap<Ino, OpenFile>,
+    /// Those of `files` that have modes which a forfeit has suspended.
+    suspended: BTreeMap<Ino, Suspended>,
     last: u64,
     /// How many of `descriptors` allow stores through a mapping.
     storing: usize,
@@ -32,7 +38,7 @@ pub(crate) struct Descriptor {
     pub(crate) is_dir: bool,
     /// Whether it allows stores through a mapping.
     may_store: bool,
-    /// It is a file's, and was open when the file lost changes or locks. That is final.
+    /// It is a file's, and was open when the file lost changes or locks, or its mode was violated. That is final.
     pub(crate) has_lost: bool,
 }
 
@@ -44,6 +50,8 @@ struct OpenFile {
     pin: Option<OpenMode>,
     /// Present once a descriptor has allowed stores through a mapping.
     mapped: Option<Box<MappedFile>>,
+    /// If it is being run, its extents and size when this client last held it.
+    program: Option<Box<(Extents, u64)>>,
     /// Everyone who may hold a lock on it.
     lockers: Vec<LockOwner>,
     /// The client's work count when the first of them asked.
@@ -110,6 +118,7 @@ impl Handles {
             let new_pin = file.pin.and_then(|pin| file.set_pin(pin.intersection(file.mode())));
             return Some((ino, Closed::Shared { new_pin }));
         }
+        self.suspended.remove(&ino);
         let OpenFile { pin, lockers: lock_owners, work_before_locks, .. } = self.files.remove(&ino)?;
         Some((ino, Closed::Last { was_pinned: pin.is_some(), lock_owners, work_before_locks }))
     }
@@ -135,6 +144,50 @@ impl Handles {
 
     pub(crate) fn mapped(&mut self, ino: Ino) -> Option<&mut MappedFile> {
         self.files.get_mut(&ino)?.mapped.as_deref_mut()
+    }
+
+    /// This client no longer holds `ino`, which had these `extents` and this `size`.
+    pub(crate) fn on_released(&mut self, ino: Ino, extents: Extents, size: u64) {
+        let Some(file) = self.files.get_mut(&ino) else { return };
+        let is_run = file.mode().executes || self.suspended.contains_key(&ino);
+        file.program = is_run.then(|| Box::new((extents.clone(), size)));
+        file.mapped.iter_mut().for_each(|mapped| mapped.on_released(extents.clone(), size));
+    }
+
+    /// It holds `ino` again, which others have open in the mode `elsewhere`.
+    pub(crate) fn on_regained(&mut self, ino: Ino, extents: &Extents, size: u64, elsewhere: OpenMode) {
+        let Some(file) = self.files.get_mut(&ino) else { return };
+        file.mapped.iter_mut().for_each(|mapped| mapped.on_regained(extents, size));
+        let program = file.program.take();
+        if let Some(suspended) = self.suspended.remove(&ino) {
+            let is_rewritten = program.is_some_and(|was| was.1 != size || !was.0.iter().eq(extents.iter()));
+            for violated in suspended.resume(&mut file.modes, is_rewritten, elsewhere) {
+                self.descriptors.get_mut(&violated).expect("it has a mode").has_lost = true;
+            }
+        }
+    }
+
+    /// A forfeit has left only the modes that write. Suspends the others, unless the file `is_written` by this client
+    /// alone. Returns the pins to make again.
+    pub(crate) fn suspend_modes(
+        &mut self,
+        shard: ShardId,
+        is_written: impl Fn(Ino) -> bool,
+    ) -> Vec<(Ino, OpenMode)> {
+        let mut pins = Vec::new();
+        for (&ino, file) in self.files.iter_mut().filter(|(ino, _)| ino.origin() == shard) {
+            if !is_written(ino) {
+                self.suspended.extend(Suspended::take(&mut file.modes).map(|suspended| (ino, suspended)));
+            }
+            let writing = file.modes.iter().map(|&(_, mode)| mode).filter(|mode| mode.writes);
+            file.pin = file.pin.map(|pin| pin.intersection(writing.fold(OpenMode::READ, OpenMode::union)));
+            pins.extend(file.pin.map(|pin| (ino, pin)));
+        }
+        pins
+    }
+
+    pub(crate) fn suspended(&self) -> impl Iterator<Item = Ino> {
+        self.suspended.keys().copied()
     }
 
     /// Whether the kernel may have stores through a mapping that it has not written back.
@@ -195,6 +248,7 @@ impl Handles {
     /// Returns the files that lost a lock.
     pub(crate) fn on_session_end(&mut self, shard: ShardId, lease_end: Instant) -> FxHashSet<Ino> {
         self.unlocks.on_session_end(shard);
+        self.suspended.retain(|ino, _| ino.origin() != shard);
         for (_, file) in self.files.iter_mut().filter(|(ino, _)| ino.origin() == shard) {
             file.pin = None;
             file.modes.iter_mut().for_each(|(_, mode)| *mode = OpenMode::READ);

@@ -10,12 +10,14 @@
 //! Then one handback carries the releases and the acknowledgement. [`Recalls`] is the state, and [`Responder`] takes
 //! each recall through these steps.
 
+mod forfeit;
 mod give_up;
 mod inquiry;
 mod narrow;
 mod open;
 mod responder;
 
+pub(crate) use self::forfeit::{on_forfeit, regain_suspended};
 pub(crate) use self::open::Recalls;
 pub(crate) use self::responder::Responder;
 

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{
-    Answer, Ino, Inquiry, Instant, Progress, Query, Recall, Reply, Request, Seq, ServerId, ShardId,
+    Answer, Ino, Inquiry, Instant, Intent, Progress, Query, Recall, Reply, Request, Seq, ServerId, ShardId,
 };
 
 use self::greeting::Greeting;
@@ -57,6 +57,8 @@ pub(crate) enum Inbound {
     },
     Recall(Recall),
     Inquiry(Inquiry),
+    /// The shard has taken the session's read rights, for this many times now.
+    Forfeited(u64),
     /// The shard's leader has overtaken the uploads that are older than this.
     Overtaken(Duration),
     /// The shard has ended the session, with this final watermark if it still knows.
@@ -183,6 +185,19 @@ impl Sessions {
         Wait::Answer(id)
     }
 
+    /// Asks for a right on a file that no call is waiting for, unless that would be a repeat or crowd out calls.
+    pub(crate) fn query_in_background(&mut self, rt: &mut Runtime, file: Ino, intent: Intent) {
+        if self[file.origin()].link.is_attached()
+            && !self.is_closing
+            && self.queries.is_half_empty()
+            && self.queries.find_right(file, &intent).is_none()
+        {
+            let (also, prefetch, call_age) = Default::default();
+            let query = Query::Right { ino: file, intent, also, prefetch, call_age };
+            self.send_query(rt, file.origin(), None, query);
+        }
+    }
+
     /// Asks for more inode numbers if they are running low.
     pub(crate) fn refill_numbers(&mut self, rt: &mut Runtime, shard: ShardId) {
         let session = &self[shard];
@@ -290,6 +305,7 @@ impl Sessions {
             Reply::Overtaken { older_than } => return Some(Inbound::Overtaken(older_than)),
             // A client that is closing ignores these, since its goodbye releases everything.
             Reply::Recall(recall) if !self.is_closing => return Some(Inbound::Recall(recall)),
+            Reply::Forfeited { number } if !self.is_closing => return Some(Inbound::Forfeited(number)),
             Reply::Inquiry(inquiry) if !self.is_closing => return Some(Inbound::Inquiry(inquiry)),
             _ => {}
         }

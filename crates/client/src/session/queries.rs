@@ -53,6 +53,10 @@ impl Queries {
         }
     }
 
+    pub(super) fn is_half_empty(&self) -> bool {
+        self.open.len() < MAX_QUERIES / 2
+    }
+
     pub(crate) fn has_room(&self) -> bool {
         self.open.len() < MAX_QUERIES
     }

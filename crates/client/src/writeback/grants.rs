@@ -38,8 +38,8 @@ impl Writeback<'_> {
 
     fn install(&mut self, shard: ShardId, grant: Grant) {
         let (ino, saved) = (grant.ino, self.stream(shard).saved());
-        if let (Body::File(extents), Some(mapped)) = (&grant.body, self.handles.mapped(ino)) {
-            mapped.on_regained(extents, grant.attr.size);
+        if let Body::File(extents) = &grant.body {
+            self.handles.on_regained(ino, extents, grant.attr.size, grant.open_elsewhere);
         }
         if self.cache.install(self.rt, shard, saved, grant) {
             // The shard would go on counting them against this session's limit.

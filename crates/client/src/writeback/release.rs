@@ -78,9 +78,9 @@ impl Writeback<'_> {
 
     /// Drops a node whose rights are gone.
     pub(crate) fn discard(&mut self, ino: Ino) {
-        if let (Some(node), Some(mapped)) = (self.cache.remove(self.rt, ino), self.handles.mapped(ino)) {
+        if let Some(node) = self.cache.remove(self.rt, ino).filter(|_| self.handles.is_open(ino)) {
             let size = node.attr().size;
-            node.into_extents().into_iter().for_each(|extents| mapped.on_released(extents, size));
+            node.into_extents().into_iter().for_each(|extents| self.handles.on_released(ino, extents, size));
         }
     }
 

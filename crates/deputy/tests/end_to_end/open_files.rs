@@ -1,18 +1,20 @@
 //! What one mount may do with a file that another has mapped or is running.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Write, read_to_string};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::thread;
+use std::thread::{self, sleep};
+use std::time::Duration;
 
 use deputy_local::Node;
 use rustix::io::Errno;
 use rustix::mm::{self, MapFlags, MsyncFlags, ProtFlags};
 
 use crate::coherence::{assert_no_eviction, shared_directory};
-use crate::harness::{TestCluster, accept_loss, bash, eventually, fail, succeed, syncfs};
+use crate::harness::{TestCluster, accept_loss, bash, eventually, fail, list, succeed, syncfs};
 
 const PAGE: usize = 4096;
 
@@ -263,4 +265,33 @@ fn a_program_that_another_mount_runs_can_be_replaced_but_not_overwritten() {
 
     let _writer = File::options().write(true).open(there.join("program")).unwrap();
     assert_eq!(Errno::from_io_error(&start().unwrap_err()), Some(Errno::TXTBSY));
+}
+
+#[test]
+fn a_paused_mount_that_only_read_what_another_writes_keeps_its_work_and_its_open_files() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    let root = cluster.layout.root();
+    bash(root, "mkdir mnt1/shared; cd mnt1/shared; echo one > log; echo kept > removed; sync -f .");
+    bash(root, "mkdir mnt0/job; sync -f mnt0; sleep 4; ls mnt0/shared; touch mnt0/job/saved; sync -f mnt0");
+    let [mut log, mut removed] =
+        ["log", "removed"].map(|name| File::open(cluster.mount(0).join("shared").join(name)).unwrap());
+    let shared = File::open(cluster.mount(1).join("shared")).unwrap();
+    let mut unsaved = File::create(cluster.mount(0).join("job/unsaved")).unwrap();
+    unsaved.write_all(b"work").unwrap();
+    cluster.pause(&[Node::Mount(0)]);
+
+    // No child process may close its copies of the paused mount's descriptors.
+    let shared = PathBuf::from(format!("/proc/self/fd/{}", shared.as_raw_fd()));
+    fs::write(shared.join("new"), "").unwrap();
+    File::options().append(true).open(shared.join("log")).unwrap().write_all(b"two\n").unwrap();
+    fs::remove_file(shared.join("removed")).unwrap();
+    // Longer than a removed file lingers by itself.
+    sleep(Duration::from_secs(12));
+    cluster.resume(&[Node::Mount(0)]);
+
+    assert_eq!(list(&cluster.mount(0).join("shared")), ["log", "new"]);
+    assert_eq!([&mut log, &mut removed].map(|file| read_to_string(file).unwrap()), ["one\ntwo\n", "kept\n"]);
+    unsaved.sync_all().unwrap();
+    assert_eq!(fs::read(cluster.mount(1).join("job/unsaved")).unwrap(), b"work");
+    assert_eq!(cluster.metric(Node::Mount(0), "deputy_mount_evictions_total"), 0.0);
 }

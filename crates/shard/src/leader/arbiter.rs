@@ -423,6 +423,10 @@ impl Arbiter {
         neighbours: &mut Neighbours,
     ) -> Option<Answer> {
         let (state, session, ino) = (round.state, waiter.session, right.ino);
+        if state.sessions().is_lapsed(session) {
+            // It asks again, behind its acknowledgement.
+            return Some(Answer::Granted(Vec::new()));
+        }
         if right.name().is_some()
             && state.holders().name_rights_of(session) >= state.limits().name_rights_per_session
         {

@@ -52,6 +52,8 @@ enum Standing {
     Good,
     /// It gets no more lease, and is evicted when what it has runs out.
     Doomed(EvictionReason),
+    /// Its forfeit is on the way to the log.
+    Forfeiting,
     /// Its eviction is on the way to the log.
     Evicting,
 }
@@ -94,8 +96,20 @@ impl Lease {
     }
 
     pub(crate) fn doom(&mut self, reason: EvictionReason) {
-        if self.standing == Standing::Good {
+        if matches!(self.standing, Standing::Good | Standing::Forfeiting) {
             self.standing = Standing::Doomed(reason);
+        }
+    }
+
+    /// The eviction that [`expire`](Self::expire) has just asked for is to be only a forfeit.
+    pub(crate) fn commute(&mut self) {
+        self.standing = Standing::Forfeiting;
+    }
+
+    /// From here on, the log says whether the session may have a lease.
+    pub(crate) fn on_forfeited(&mut self) {
+        if self.standing == Standing::Forfeiting {
+            self.standing = Standing::Good;
         }
     }
 
@@ -107,7 +121,7 @@ impl Lease {
     ) -> Option<EvictionReason> {
         let reason = match self.standing {
             _ if now < self.promised_until => return None,
-            Standing::Evicting => return None,
+            Standing::Forfeiting | Standing::Evicting => return None,
             Standing::Doomed(ref reason) => reason.clone(),
             Standing::Good => find_fault(self)?,
         };

@@ -107,7 +107,16 @@ impl Watchdog {
                 || silence >= SHORT_WINDOW && state.sessions().is_dispensable(session, state.limits());
             is_abandoned.then_some(EvictionReason::Silent)
         });
-        let guilty = reason.map(|reason| Verdict::Guilty(Command::Evict { session, reason }));
+        // If that leaves a recall whose time is up too, the next verdict is an eviction.
+        let may_forfeit =
+            || recalls.to(session).any(|(_, subject)| state.is_settled_by_forfeit(session, subject));
+        let guilty = reason.map(|reason| match reason {
+            EvictionReason::Unresponsive if may_forfeit() => {
+                lease.commute();
+                Verdict::Guilty(Command::Forfeit { session })
+            }
+            reason => Verdict::Guilty(Command::Evict { session, reason }),
+        });
         guilty.or(needs_witness.then_some(Verdict::NeedsWitness))
     }
 

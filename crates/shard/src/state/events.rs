@@ -55,6 +55,8 @@ pub(crate) enum Event {
         txn: TxnId,
         participant: ShardId,
     },
+    /// The session is lapsed, whether or not it was already.
+    Forfeited(SessionId),
     /// A transaction that was in doubt no longer is.
     Resolved,
     /// The session is about to end for leaving a recall unanswered.

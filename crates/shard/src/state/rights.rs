@@ -3,6 +3,7 @@
 //! - The writer of a whole inode is noted in the inode itself. Everything else is here.
 //! - A session's rights end with it, in one step however many there are: holders that are no longer live are ignored,
 //!   and cleared out later.
+//! - So are the read rights of a lapsed session, except that they keep a removed inode. See `forfeit`.
 //! - A session's rights never absorb one another, because the client may not have taken the newer one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,23 +53,31 @@ impl<'a> Holders<'a> {
     }
 
     pub(crate) fn readers(self, ino: Ino) -> impl Iterator<Item = SessionId> {
-        let all = self.rights.readers.get(ino.0).into_iter().flatten().copied();
-        all.filter(move |&id| self.sessions.is_live(id))
+        self.rights.readers_of(ino).filter(move |&id| self.sessions.may_read(id))
+    }
+
+    /// Those whose rights to write overlap `span`, with repeats. Their sessions may have ended.
+    pub(super) fn writers_over(self, ino: Ino, span: &Span) -> impl Iterator<Item = SessionId> {
+        self.writer(ino).into_iter().chain(self.split(ino).into_iter().flat_map(|it| it.writers_in(span)))
+    }
+
+    /// The same for rights to read. Their sessions may be lapsed too.
+    pub(super) fn readers_over(self, ino: Ino, span: &Span) -> impl Iterator<Item = SessionId> {
+        self.rights.readers_of(ino).chain(self.split(ino).into_iter().flat_map(|it| it.readers_in(span)))
     }
 
     /// Those who hold some name in `dir` in at least `mode`.
     pub(crate) fn of_names(self, dir: Ino, mode: Mode) -> impl Iterator<Item = SessionId> {
-        let all = self.split(dir).into_iter().flat_map(move |split| split.holders(mode));
-        all.filter(move |&id| self.sessions.is_live(id))
+        self.split(dir).into_iter().flat_map(move |split| {
+            let counts =
+                move |&id: &_| self.sessions.may_read(id) || self.sessions.is_live(id) && split.is_writer(id);
+            split.holders(mode).filter(counts)
+        })
     }
 
     pub(crate) fn is_held(self, ino: Ino) -> bool {
-        self.writer(ino)
-            .into_iter()
-            .chain(self.readers(ino))
-            .chain(self.of_names(ino, Mode::Read))
-            .next()
-            .is_some()
+        let mut all = self.writers_over(ino, &Span::Whole).chain(self.readers_over(ino, &Span::Whole));
+        all.any(|id| self.sessions.is_live(id))
     }
 
     #[inline]
@@ -104,20 +113,10 @@ impl<'a> Holders<'a> {
 
     /// The sessions whose rights keep `asker` from having `right`.
     pub(crate) fn conflicting(self, asker: SessionId, right: &Right) -> BTreeSet<SessionId> {
-        let (ino, writes) = (right.ino, right.mode == Mode::Write);
-        let mut holders = BTreeSet::from_iter(self.writer(ino));
-        if writes {
-            holders.extend(self.readers(ino));
-        }
-        match (self.split(ino), &right.span) {
-            (None, _) => {}
-            (Some(split), Span::Whole) => {
-                holders.extend(split.holders(if writes { Mode::Read } else { Mode::Write }))
-            }
-            (Some(split), Span::Names(range)) => holders.extend(split.conflicting(right.mode, range)),
-        }
-        holders.retain(|&holder| holder != asker && self.sessions.is_live(holder));
-        holders
+        let Right { ino, mode, ref span } = *right;
+        let writers = self.writers_over(ino, span).filter(|&id| id != asker && self.sessions.is_live(id));
+        let readers = (mode == Mode::Write).then(|| self.readers_over(ino, span)).into_iter().flatten();
+        writers.chain(readers.filter(|&id| id != asker && self.sessions.may_read(id))).collect()
     }
 }
 
@@ -247,6 +246,10 @@ impl Rights {
             *self.name_rights.entry(id).or_default() += split.parts_of(id);
         }
         *self.splits.get_or_default(dir.0) = split;
+    }
+
+    fn readers_of(&self, ino: Ino) -> impl Iterator<Item = SessionId> {
+        self.readers.get(ino.0).into_iter().flatten().copied()
     }
 
     fn is_reader(&self, session: SessionId, ino: Ino) -> bool {

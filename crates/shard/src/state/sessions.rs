@@ -26,6 +26,8 @@ pub(crate) struct Session {
     is_used: bool,
     changes: u64,
     last_dir: Ino,
+    /// How often it has forfeited its read rights, and whether it has yet to acknowledge the last time.
+    forfeits: (u64, bool),
 }
 
 impl Session {
@@ -59,6 +61,21 @@ impl Session {
     /// How many namespace changes it has saved, and where the latest was.
     pub(crate) fn activity(&self) -> (u64, Ino) {
         (self.changes, self.last_dir)
+    }
+
+    /// The number of the forfeit that it has yet to acknowledge, if any.
+    pub(crate) fn lapse(&self) -> Option<u64> {
+        let (number, is_lapsed) = self.forfeits;
+        is_lapsed.then_some(number)
+    }
+
+    pub(super) fn begin_lapse(&mut self) -> u64 {
+        self.forfeits = (self.forfeits.0 + 1, true);
+        self.forfeits.0
+    }
+
+    pub(super) fn end_lapse(&mut self) {
+        self.forfeits.1 = false;
     }
 
     pub(super) fn numbers(&self) -> &Ranges {
@@ -112,9 +129,10 @@ impl Sessions {
         }
         self.newest = SessionId(self.newest.0.checked_add(1)?);
         self.opened_by.insert(owner, opened + 1);
-        let (saved, handed_back, numbers, is_used, changes) = Default::default();
+        let (saved, handed_back, numbers, is_used, changes, forfeits) = Default::default();
         let last_dir = Ino::ROOT;
-        let session = Session { owner, label, saved, handed_back, numbers, is_used, changes, last_dir };
+        let session =
+            Session { owner, label, saved, handed_back, numbers, is_used, changes, last_dir, forfeits };
         self.live.insert(self.newest, Box::new(session));
         Some(self.newest)
     }
@@ -160,6 +178,15 @@ impl Sessions {
 
     pub(crate) fn is_live(&self, id: SessionId) -> bool {
         self.live.contains_key(&id)
+    }
+
+    pub(crate) fn is_lapsed(&self, id: SessionId) -> bool {
+        self.get(id).is_some_and(|session| session.lapse().is_some())
+    }
+
+    /// Whether its read rights count: it is live, and not lapsed.
+    pub(super) fn may_read(&self, id: SessionId) -> bool {
+        self.get(id).is_some_and(|session| session.lapse().is_none())
     }
 
     /// Whether `id` was opened and is over. Once true, this stays true.

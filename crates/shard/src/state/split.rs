@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use deputy_proto::{Mode, Name, NameRange, SessionId};
+use deputy_proto::{Mode, Name, NameRange, SessionId, Span};
+use either::Either::{Left, Right};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,12 +50,27 @@ impl Split {
             .map(|(&id, _)| id)
     }
 
-    /// The sessions whose rights on names conflict with a right on `range` in `mode`, with repeats.
-    pub(crate) fn conflicting(&self, mode: Mode, range: &NameRange) -> impl Iterator<Item = SessionId> {
-        let readers =
-            (mode == Mode::Write).then(|| self.readers.range((range.start.clone(), SessionId(0))..));
-        let readers = readers.into_iter().flatten().take_while(|(name, _)| *name < range.end);
-        self.overlapping(range).map(|(_, _, writer)| writer).chain(readers.map(|&(_, reader)| reader))
+    pub(crate) fn is_writer(&self, session: SessionId) -> bool {
+        self.holders.get(&session).is_some_and(|count| count.writes > 0)
+    }
+
+    /// The sessions that write a name in `span`, with repeats.
+    pub(crate) fn writers_in(&self, span: &Span) -> impl Iterator<Item = SessionId> {
+        match span {
+            Span::Whole => Left(self.holders(Mode::Write)),
+            Span::Names(range) => Right(self.overlapping(range).map(|(_, _, writer)| writer)),
+        }
+    }
+
+    /// The same for those that hold one for reading.
+    pub(crate) fn readers_in(&self, span: &Span) -> impl Iterator<Item = SessionId> {
+        match span {
+            Span::Whole => Left(self.holders.iter().filter(|(_, count)| count.reads > 0).map(|(&id, _)| id)),
+            Span::Names(range) => {
+                let from_start = self.readers.range((range.start.clone(), SessionId(0))..);
+                Right(from_start.take_while(|(name, _)| *name < range.end).map(|&(_, reader)| reader))
+            }
+        }
     }
 
     /// The start, end and holder of the range that `name` is written under.
@@ -185,7 +201,12 @@ mod tests {
         split.grant(a, Mode::Write, &range("a", "z"));
         split.subtract(a, Mode::Read, &range("m", "m\0"));
         split.grant(b, Mode::Read, &range("m", "m\0"));
-        let conflicting = |mode, range| BTreeSet::from_iter(split.conflicting(mode, &range));
+        let conflicting = |mode, range| {
+            let span = Span::Names(range);
+            BTreeSet::from_iter(
+                split.writers_in(&span).chain(split.readers_in(&span).filter(|_| mode == Mode::Write)),
+            )
+        };
         assert_eq!(conflicting(Mode::Read, range("m", "m\0")), [].into());
         assert_eq!(conflicting(Mode::Write, range("m", "m\0")), [b].into());
         assert_eq!(conflicting(Mode::Write, range("l", "n")), [a, b].into());

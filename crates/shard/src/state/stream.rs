@@ -157,13 +157,15 @@ impl State {
                 self.check_fragments(id)?;
             }
             Record::Narrow { dir, ctime } => {
-                require(self.holders().holds_whole(id, dir), dir)?;
+                require(self.holders().holds_whole(id, dir) || self.sessions.is_lapsed(id), dir)?;
                 self.tree.raise_ctime(dir, ctime);
                 self.rights.narrow(&mut self.tree, &self.sessions, id, dir);
                 self.void_recalls_of(id, dir, events);
                 events.free(dir);
             }
             Record::RecallAck { recall, is_complete } => self.on_recall_ack(id, recall, is_complete, events),
+            Record::ForfeitAck { number } => self.on_forfeit_ack(id, number),
+            Record::Pin { ino, mode } if self.sessions.is_lapsed(id) => self.pin_late(id, ino, mode),
             Record::Pin { ino, mode } => {
                 require(self.holders().holds_whole(id, ino) || self.pins.covers(ino, id, mode), ino)?;
                 self.tree.access_mut(ino).ok_or(Overstep::NoRight(ino))?.is_known = true;

@@ -213,7 +213,12 @@ impl Arena {
             Reply::Ended { .. } => *state = ClientState { must_say_hello: true, ..ClientState::default() },
             Reply::Refused(_) | Reply::NotLeader { .. } => self.reconnect(shard, client),
             Reply::Answer { .. } | Reply::Renewed { .. } | Reply::Saved { .. } => {}
-            Reply::Try { .. } | Reply::Pong | Reply::Hail | Reply::Delayed | Reply::Overtaken { .. } => {}
+            Reply::Try { .. }
+            | Reply::Pong
+            | Reply::Hail
+            | Reply::Delayed
+            | Reply::Forfeited { .. }
+            | Reply::Overtaken { .. } => {}
         }
         self.transcript.frames.push(encode(&ToClient::Reply(ShardId(shard as u16), reply)));
     }

@@ -160,6 +160,7 @@ impl Forge<'_, '_> {
                 is_complete: self.flag()?,
             },
             18 => Record::Pin { ino: self.ino()?, mode: self.open_mode()? },
+            19 if self.pick(3)? == 0 => Record::ForfeitAck { number: self.pick(3)? as u64 },
             19 => Record::Unpin { ino: self.ino()? },
             20 => Record::Unlock {
                 ino: self.ino()?,

@@ -178,6 +178,11 @@ impl Oracle {
 
     fn judge_open_mode(&mut self, pending: &Pending, done: &Done) {
         let Pending { client, op, stamp, .. } = pending;
+        if let (Call::Read { handle, .. }, Some(ino)) = (&op.call, op.open)
+            && let Some(file) = self.history.current().get(ino)
+        {
+            self.open_modes.read(*client, ino, *handle, &file.data);
+        }
         match (&op.call, done) {
             (&Call::Read { offset, len, fills_pages: true, .. }, Done::Data(pieces)) => {
                 let [Piece::Bytes(bytes)] = &pieces[..] else { unreachable!("the pieces have been joined") };
@@ -197,7 +202,9 @@ impl Oracle {
                 // Only an open that waits for its change to be saved can return after the session that it was made in.
                 let has_ended = |(batch, _): (PackId, _)| self.history.has_ended(batch.shard, batch.session);
                 let ended = evicted.filter(|at| at > stamp && pending.recorded.is_some_and(has_ended));
-                self.open_modes.open(*client, stat.ino, handle, mode, ended);
+                let forfeited = self.account(*client).forfeited.get(&stat.ino.origin()).map(|&(at, ..)| at);
+                let forfeited = forfeited.filter(|at| at > stamp && matches!(op.call, Call::Create { .. }));
+                self.open_modes.open(*client, stat.ino, handle, mode, (ended, forfeited));
             }
             _ => {}
         }
@@ -262,7 +269,9 @@ impl Oracle {
             (FsError::Lost, call) => {
                 is_refused_after_loss(call) && account.losses.was_open_since(pending.stamp)
                     || !matches!(call, Call::Unlock { .. })
-                        && self.descriptor(pending).is_some_and(|open| open.has_met_loss)
+                        && self.descriptor(pending).zip(handle_of(call)).is_some_and(|(open, handle)| {
+                            open.has_met_loss || self.open_modes.was_violated(*client, open.ino, handle)
+                        })
             }
             _ if pending.recorded.is_some() => false,
             (FsError::TextBusy, Call::Create { place, .. }) => {

@@ -110,6 +110,8 @@ struct Account {
     losses: Losses,
     /// When each shard last evicted it.
     evicted: BTreeMap<ShardId, Stamp>,
+    /// When each shard last took its read rights, from which session, and for which time.
+    forfeited: BTreeMap<ShardId, (Stamp, SessionId, u64)>,
     last_change: Stamp,
 }
 
@@ -299,6 +301,7 @@ impl Oracle {
                     changed.extend(self.history.apply(batch))
                 }
                 Witness::Ended { shard, session, evicted } => self.end_session(now, shard, session, evicted),
+                Witness::Forfeited { shard, session, number } => self.forfeit(now, shard, session, number),
                 other => unreachable!("only clients say {other:?}"),
             }
         }
@@ -383,6 +386,20 @@ impl Oracle {
         let was_unwell = self.health.unwell_for(client, renewed.saturating_sub(secs(8))) >= enough;
         if !was_unwell && !account.banished.contains(&(shard, session)) {
             broken!(Fair, "{client:?} was healthy, and shard {shard} evicted it");
+        }
+    }
+
+    /// That loses nothing, but takes as good a cause as an eviction. Each replica reports it, at any later time.
+    fn forfeit(&mut self, now: Time, shard: ShardId, session: SessionId, number: u64) {
+        let Some(client) = self.owner(shard, session).filter(|_| !self.history.has_ended(shard, session))
+        else {
+            return;
+        };
+        let (stamp, forfeited) = (self.next_stamp(), &mut self.account(client).forfeited);
+        if forfeited.get(&shard).is_none_or(|&(_, of, last)| (of, last) < (session, number)) {
+            forfeited.insert(shard, (stamp, session, number));
+            self.check_cause(now, client, shard, session);
+            self.open_modes.forfeit(stamp, client, shard);
         }
     }
 

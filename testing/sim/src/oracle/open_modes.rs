@@ -2,9 +2,13 @@
 //!
 //! Modes that conflict must never be allowed together, and none may be refused unless another client had the file open
 //! in a conflicting one at some time during the call.
+//!
+//! A forfeit suspends the modes that don't write. Such a descriptor may fail if another client has violated its mode since,
+//! and must not be read from while that shows.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use deputy_client::{Call, Handle, Position, SetAttr};
 use deputy_proto::{Ino, Mode, OpenMode, ShardId};
 
@@ -20,6 +24,25 @@ struct Open {
     mode: OpenMode,
     /// When it was closed, or its session ended.
     ended: Option<Stamp>,
+    /// From a forfeit until it is next read from.
+    suspended: Option<Suspension>,
+}
+
+#[derive(Debug)]
+struct Suspension {
+    since: Stamp,
+    /// Whether another client has changed the file since.
+    is_written: bool,
+    /// What the file held before that, unless this client has changed it too.
+    old_data: Option<Bytes>,
+}
+
+impl Open {
+    fn suspend(&mut self, since: Stamp, is_written: bool) {
+        if !self.mode.writes && self.ended.is_none() {
+            self.suspended.get_or_insert(Suspension { since, is_written, old_data: None });
+        }
+    }
 }
 
 #[derive(Default)]
@@ -64,24 +87,28 @@ impl OpenModes {
 
     fn check_allowed(&self, client: ClientId, ino: Ino, mode: OpenMode) {
         let mut opens = self.files.get(&ino).into_iter().flatten().filter(|open| open.ended.is_none());
-        if let Some(rival) = opens.find(|it| it.client != client && it.mode.conflicts_with(mode)) {
+        if let Some(rival) =
+            opens.find(|it| it.client != client && it.suspended.is_none() && it.mode.conflicts_with(mode))
+        {
             broken!(Fresh, "{client:?} was allowed {mode:?} on {ino} in spite of {rival:?}");
         }
     }
 
-    /// `ended` is set if its session ended while the call was under way.
+    /// `ended` is set if its session ended while the call was under way, and `forfeited` if it lost its read rights.
     pub(crate) fn open(
         &mut self,
         client: ClientId,
         ino: Ino,
         handle: Handle,
         mode: OpenMode,
-        ended: Option<Stamp>,
+        (ended, forfeited): (Option<Stamp>, Option<Stamp>),
     ) {
-        if ended.is_none() {
+        let mut open = Open { client, handle, mode, ended, suspended: None };
+        forfeited.into_iter().for_each(|since| open.suspend(since, true));
+        if ended.is_none() && open.suspended.is_none() {
             self.check_allowed(client, ino, mode);
         }
-        self.files.entry(ino).or_default().push(Open { client, handle, mode, ended });
+        self.files.entry(ino).or_default().push(open);
         if mode.maps == Some(Mode::Write) {
             self.pages.entry((client, ino)).or_default();
         }
@@ -110,6 +137,33 @@ impl OpenModes {
         }
     }
 
+    pub(crate) fn forfeit(&mut self, now: Stamp, client: ClientId, shard: ShardId) {
+        let opens =
+            self.files.iter_mut().filter(|(ino, _)| ino.origin() == shard).flat_map(|(_, opens)| opens);
+        opens.filter(|open| open.client == client).for_each(|open| open.suspend(now, false));
+    }
+
+    /// Whether another client has done what this descriptor's mode would have kept it from, but for a forfeit.
+    pub(crate) fn was_violated(&self, client: ClientId, ino: Ino, handle: Handle) -> bool {
+        let mut opens = self.files.get(&ino).into_iter().flatten();
+        opens.find(|open| (open.client, open.handle) == (client, handle)).is_some_and(|open| {
+            open.suspended.as_ref().is_some_and(|it| {
+                open.mode.executes && it.is_written || self.has_had_rival(client, ino, open.mode, it.since)
+            })
+        })
+    }
+
+    /// A descriptor has been read from, while its file held `data`. So its mode holds again.
+    pub(crate) fn read(&mut self, client: ClientId, ino: Ino, handle: Handle, data: &Bytes) {
+        let mut opens = self.files.get_mut(&ino).into_iter().flatten().filter(|open| open.ended.is_none());
+        let Some(open) = opens.find(|open| (open.client, open.handle) == (client, handle)) else { return };
+        let (mode, Some(suspension)) = (open.mode, open.suspended.take()) else { return };
+        if mode.executes && suspension.old_data.is_some_and(|old| old != data) {
+            broken!(Fresh, "{client:?} goes on running {ino}, which another client has written");
+        }
+        self.check_allowed(client, ino, mode);
+    }
+
     /// `client` has been given `bytes` for its pages, or has written them, in place of the `len` bytes at `offset`.
     pub(crate) fn fill(&mut self, client: ClientId, ino: Ino, offset: u64, len: usize, bytes: &[u8]) {
         if let Some(pages) = self.pages.get_mut(&(client, ino)) {
@@ -124,6 +178,16 @@ impl OpenModes {
         let Some(ino) = change.print.subject.filter(|_| mode.writes) else { return };
         for (&(other, file), pages) in &mut self.pages {
             pages.is_overtaken |= other != client && file == ino;
+        }
+        for open in self.files.get_mut(&ino).into_iter().flatten() {
+            match &mut open.suspended {
+                Some(suspension) if open.client == client => suspension.old_data = None,
+                Some(suspension) if !suspension.is_written => {
+                    (suspension.is_written, suspension.old_data) =
+                        (true, before.get(ino).map(|it| it.data.clone()));
+                }
+                _ => {}
+            }
         }
         let Call::Write { position, data, .. } = &change.op.call else {
             self.check_allowed(client, ino, OpenMode::WRITE);

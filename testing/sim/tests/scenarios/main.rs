@@ -18,6 +18,7 @@ mod outages;
 mod patience;
 mod recall;
 mod replay;
+mod silent_readers;
 mod slow_store;
 mod space;
 mod waits;

@@ -78,3 +78,14 @@ fn a_late_write_to_a_store_that_takes_two_seconds_is_repeated_in_time() {
     assert!(waited < secs(5), "{waited:?}");
     assert_eq!(evictions(&mut world), 0);
 }
+
+#[test]
+fn a_holder_that_alone_lacks_a_store_that_takes_two_seconds_goes_within_the_recall_timeout() {
+    let (mut world, a, b) = cluster();
+    world.script_store([secs(2); 100]);
+    world.set_cut_from_store(a, true);
+    must(&mut world, a, async |fs| fs.put("d/f", "stuck").await);
+    let listing = world.spawn(b, async |fs| fs.ls("d").await);
+    assert!(world.run_until(secs(5), |_| listing.is_done()));
+    assert_eq!(world.join(listing).unwrap(), ["old"]);
+}
