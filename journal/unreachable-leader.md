@@ -22,4 +22,20 @@ cut. Most of that is the client's patience with a silent leader.
 
 Seed 2507 took over 5 s. A client that had just been through an outage still had a patience of 4 s, which only a renewal reset. A prompt welcome now does too.
 
-**Left as it was.** A client in the minority is cut off like any other, and is evicted if somebody needs what it holds.
+## A listing that waited 17 s
+
+With two of three mounts cut off from one server, a listing once waited 17 s. Two is a majority, so leadership should have moved.
+
+**Wrong guess:** a timer, in the dialer or in the count of stranded clients. With all three mounts using the shard, 24 trials on real processes at cac6971 took 1.1 to 2.8 s,
+with the cut in either direction or both.
+
+**The cause** is that the majority is counted for each shard, and a mount has a session only with the shards that it has used. If one of the two has none there, it says nothing.
+That leaves one stranded mount against one that is served, and a tie stayed. The wait then lasts as long as the cut. We made six directories over three shards, filled them from the third mount,
+cut the other two off from one server for 25 s, and listed the directories from one of them. A listing took 23.5 s with server 0 cut, and 25.0 s with server 1. We have no record of the
+original run, so this is the one cause that we found, and not proof that it was that run's.
+
+**The rule now** compares servers, and not only clients: move if the server where the stranded clients are would serve more of them, counting out those of the leader's own that
+fail to ping it. Each move serves more clients than before, so two cuts can't pull the leader to and fro. A majority still moves it without waiting for pings.
+
+It takes more than a tenth of the shard's clients, which is the share that keeps leadership from moving back. "Any stranded client" would send it away and back every few seconds,
+and would make one worker's bad cable a handover for 4,000. **So a mount among nine or more others that reach the leader is still cut off** like any other, and is evicted if somebody needs what it writes.

@@ -109,11 +109,9 @@ impl Leadership {
         if !group.is_leading && !is_stalled {
             return None;
         }
-        // Stranded clients all turn to the same server first, so a sum would mostly count them twice.
-        let stranded = self.stranded.keys().map(|server| self.stranded_at(tick, *server)).max().unwrap_or(0);
         let successor = if is_stalled {
             self.successor_with_a_better_disk(group)
-        } else if machine.is_out_of_reach(now, stranded) && !probe::planted(Bug::KeepUnreachableLeader) {
+        } else if self.strands_too_many(now, group, machine) && !probe::planted(Bug::KeepUnreachableLeader) {
             self.out_of_reach_until = tick + OUT_OF_REACH_TICKS;
             self.successor_within_reach(group)
         } else {
@@ -162,6 +160,16 @@ impl Leadership {
     fn successor_with_a_better_disk(&self, group: &Group) -> Option<ServerId> {
         let limit = group.writes.sync_ticks() / BETTER_DISK_FACTOR;
         self.successors(group).find(|(_, report)| report.sync_ticks <= limit).map(|(server, _)| server)
+    }
+
+    /// Whether stranded clients outnumber those that are served here, or those that could not follow to where they are.
+    fn strands_too_many(&self, now: Instant, group: &Group, machine: &mut impl Machine) -> bool {
+        let stranded_at = |server| self.stranded_at(group.tick, server);
+        // They all turn to the same server first, so a sum would mostly count them twice.
+        let stranded = self.stranded.keys().map(|&server| stranded_at(server)).max().unwrap_or(0);
+        let successor = self.successor_within_reach(group).filter(|&server| stranded_at(server) > 0);
+        machine.is_out_of_reach(now, stranded)
+            || successor.is_some_and(|server| machine.is_outdone_by(now, server, stranded_at(server)))
     }
 
     /// Where the stranded clients are or, if that server can't lead, any that has not just failed them too.

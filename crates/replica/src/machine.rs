@@ -59,6 +59,11 @@ pub trait Machine: Send + Sized + 'static {
     fn is_out_of_reach(&self, _now: Instant, _stranded: usize) -> bool {
         false
     }
+    /// On the leader: whether `successor`, where so many clients are `stranded`, would serve more of them than this
+    /// server does. It finds out while this keeps being called.
+    fn is_outdone_by(&mut self, _now: Instant, _successor: ServerId, _stranded: usize) -> bool {
+        false
+    }
     /// On the leader: whether its clients could follow it to `successor`. It finds out while this keeps being called.
     fn reachability(&mut self, _now: Instant, _successor: ServerId) -> Reachability {
         Reachability::Reachable

@@ -85,6 +85,10 @@ impl Machine for Shard {
         Shard::is_out_of_reach(self, now, stranded)
     }
 
+    fn is_outdone_by(&mut self, now: Instant, successor: ServerId, stranded: usize) -> bool {
+        Shard::is_outdone_by(self, now, successor, stranded)
+    }
+
     fn reachability(&mut self, now: Instant, successor: ServerId) -> Reachability {
         Shard::reachability(self, now, successor)
     }

@@ -124,13 +124,8 @@ impl Leader {
         &self.audience
     }
 
-    pub(crate) fn reachability(
-        &mut self,
-        now: Instant,
-        successor: ServerId,
-        out: &mut VecDeque<Output>,
-    ) -> Reachability {
-        self.audience.reach(now, successor, out)
+    pub(crate) fn audience_mut(&mut self) -> &mut Audience {
+        &mut self.audience
     }
 
     pub(crate) fn is_full(&self) -> bool {

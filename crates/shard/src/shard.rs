@@ -176,10 +176,19 @@ impl Shard {
         self.leader.as_ref().is_some_and(|leader| leader.audience().is_outnumbered_by(now, stranded))
     }
 
+    /// On the leader: whether `successor`, where so many clients are `stranded`, would serve more of them than this
+    /// server does. It finds out while this keeps being called.
+    pub fn is_outdone_by(&mut self, now: Instant, successor: ServerId, stranded: usize) -> bool {
+        let audience = self.leader.as_mut().map(Leader::audience_mut);
+        audience.is_some_and(|it| it.is_outdone_by(now, successor, stranded, &mut self.outputs))
+    }
+
     /// On the leader: whether its clients could follow it to `successor`. It finds out while this keeps being called.
     pub fn reachability(&mut self, now: Instant, successor: ServerId) -> Reachability {
         let leader = self.leader.as_mut();
-        leader.map_or(Reachability::Unknown, |leader| leader.reachability(now, successor, &mut self.outputs))
+        leader.map_or(Reachability::Unknown, |leader| {
+            leader.audience_mut().reach(now, successor, &mut self.outputs)
+        })
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

@@ -68,6 +68,21 @@ fn a_leader_that_no_mount_reaches_hands_over_until_they_reach_it_again() {
 }
 
 #[test]
+fn a_mount_that_is_cut_off_from_the_leader_is_served_though_another_is_not_cut_off() {
+    let (cluster, relay) = with_server_0_behind_a_relay();
+    fs::remove_file(cluster.layout.own_cluster_file(Mount(1))).unwrap();
+    cluster.revive();
+    await_health_with_server_0_leading(&cluster);
+    bash(cluster.layout.root(), "ls mnt0; mkdir mnt1/d; touch mnt1/d/f; sync -f mnt1");
+
+    relay.set_cut(true);
+    assert_eq!(bash(cluster.layout.root(), "timeout -s KILL 60 ls mnt0/d"), "f\n");
+    relay.set_cut(false);
+    await_health_with_server_0_leading(&cluster);
+    assert_nobody_was_evicted(&cluster);
+}
+
+#[test]
 fn a_mount_that_has_never_reached_the_leader_is_served() {
     let (cluster, relay) = with_server_0_behind_a_relay();
     relay.set_cut(true);

@@ -2,7 +2,8 @@
 //!
 //! A client that gets no answer from the leader says `Hello` to another server. If that one names the same leader, the client
 //! tells it that it is *stranded*. The leader counts the clients that it serves, and if they are fewer it transfers
-//! leadership. Before a transfer for any lesser reason, it has its clients ping the successor.
+//! leadership. Before a transfer for any lesser reason, it has its clients ping the successor. One such reason is
+//! that the successor would serve more clients: the stranded ones may be a minority, and yet be the only ones with work to do.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,7 +22,7 @@ const MAX_TICK_GAP: Duration = Duration::from_millis(500);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// How long clients have to reach a successor, and how long it counts that one has.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// A successor is reachable if at most one client in this many fails to reach it.
+/// A server is reachable if at most one client in this many fails to reach it.
 const CLIENTS_PER_FAILURE: usize = 10;
 /// Well within the time after which a client gives up on a silent leader.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
@@ -117,7 +118,25 @@ impl Audience {
     }
 
     pub(crate) fn is_outnumbered_by(&self, now: Instant, stranded: usize) -> bool {
-        now.since(self.prompt_since) >= SETTLING_TIME && self.served(now).take(stranded).count() < stranded
+        self.is_settled(now) && self.served(now).take(stranded).count() < stranded
+    }
+
+    fn is_settled(&self, now: Instant) -> bool {
+        now.since(self.prompt_since) >= SETTLING_TIME
+    }
+
+    /// Whether fewer clients fail to reach `successor` than are `stranded` there. That is worth a transfer only if
+    /// this server would not count as reachable, or leadership would come straight back.
+    pub(crate) fn is_outdone_by(
+        &mut self,
+        now: Instant,
+        successor: ServerId,
+        stranded: usize,
+        out: &mut VecDeque<Output>,
+    ) -> bool {
+        self.is_settled(now)
+            && !is_reachable(stranded, stranded + self.served(now).count())
+            && self.ping(now, successor, out).0 < stranded
     }
 
     /// Has the clients ping `successor`, for as long as this keeps being called.
@@ -127,17 +146,9 @@ impl Audience {
         successor: ServerId,
         out: &mut VecDeque<Output>,
     ) -> Reachability {
-        let served: Vec<_> = self.served(now).collect();
-        let fresh = || Pings { began_at: now, asked_at: None, reached_at: BTreeMap::new() };
-        let pings = self.pings.entry(successor).or_insert_with(fresh);
-        if pings.asked_at.is_none_or(|at| now.since(at) >= PING_INTERVAL) {
-            pings.asked_at = Some(now);
-            out.extend(
-                served.iter().map(|&conn| Output::Reply { conn, reply: Reply::Try { server: successor } }),
-            );
-        }
-        let failures = served.iter().filter(|conn| !pings.reached_at.contains_key(conn)).count();
-        if failures * CLIENTS_PER_FAILURE <= served.len() {
+        let (failures, clients) = self.ping(now, successor, out);
+        let pings = self.pings.get_mut(&successor).expect("they have just begun");
+        if is_reachable(failures, clients) {
             pings.began_at = now;
             Reachability::Reachable
         } else if now.since(pings.began_at) < PING_TIMEOUT {
@@ -147,6 +158,20 @@ impl Audience {
         }
     }
 
+    /// Returns how many clients have yet to reach `successor`, and how many there are.
+    fn ping(&mut self, now: Instant, successor: ServerId, out: &mut VecDeque<Output>) -> (usize, usize) {
+        let served: Vec<_> = self.served(now).collect();
+        let fresh = || Pings { began_at: now, asked_at: None, reached_at: BTreeMap::new() };
+        let pings = self.pings.entry(successor).or_insert_with(fresh);
+        if pings.asked_at.is_none_or(|at| now.since(at) >= PING_INTERVAL) {
+            pings.asked_at = Some(now);
+            out.extend(
+                served.iter().map(|&conn| Output::Reply { conn, reply: Reply::Try { server: successor } }),
+            );
+        }
+        (served.iter().filter(|conn| !pings.reached_at.contains_key(conn)).count(), served.len())
+    }
+
     /// Tells clients that this is still the leader, so that they wait for its slow log instead of starting over.
     pub(crate) fn keep_alive(&mut self, now: Instant, out: &mut VecDeque<Output>) {
         if now.since(self.kept_alive_at) >= KEEPALIVE_INTERVAL {
@@ -154,4 +179,8 @@ impl Audience {
             out.extend(self.heard_at.keys().map(|&conn| Output::Reply { conn, reply: Reply::Delayed }));
         }
     }
+}
+
+fn is_reachable(failures: usize, clients: usize) -> bool {
+    failures * CLIENTS_PER_FAILURE <= clients
 }

@@ -123,6 +123,39 @@ fn one_client_that_reaches_the_leader_does_not_keep_it_from_the_many_that_do_not
     world.audit();
 }
 
+/// A client that is cut off and has no session with the shard says nothing, so the stranded are no majority.
+#[test]
+fn a_few_stranded_clients_are_served_by_a_server_that_the_others_reach_too() {
+    for (others, delay) in
+        [1, 2, 8].into_iter().flat_map(|it| (0..10).map(move |step| (it, millis(100) * step)))
+    {
+        let (mut world, a, reader) = cluster();
+        let bystanders = Vec::from_iter((1..others).map(|_| world.add_client()));
+        bystanders.into_iter().chain([reader]).for_each(|client| drop(ls(&mut world, client, "d")));
+        must(&mut world, a, async |fs| fs.mkdir("d/e").await.and(fs.touch("d/e/f").await));
+        world.run_for(secs(2) + delay);
+        cut_both_ways(&mut world, reader, PREFERRED);
+        let listing = world.spawn(reader, async |fs| fs.ls("d/e").await);
+        assert!(world.run_until(secs(3), |_| listing.is_done()), "{others} others, after {delay:?}");
+        assert_keeps_its_leader(&mut world, secs(30));
+        assert_eq!((world.join(listing).unwrap(), evictions(&mut world)), (vec!["f".into()], 0));
+
+        world.heal();
+        assert!(world.run_until(secs(10), |world| world.leader(SHARD) == Some(PREFERRED)));
+    }
+}
+
+#[test]
+fn one_stranded_client_among_many_moves_no_leader() {
+    let (mut world, a, _) = cluster();
+    for _ in 0..10 {
+        let client = world.add_client();
+        ls(&mut world, client, "d");
+    }
+    cut_both_ways(&mut world, a, PREFERRED);
+    assert_keeps_its_leader(&mut world, secs(30));
+}
+
 #[test]
 fn with_a_server_gone_for_half_a_minute_the_others_may_restart_in_turn() {
     let harms = [None, Some(Damage::Wiped), Some(Damage::Restored), Some(Damage::TornLog)];
