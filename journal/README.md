@@ -20,6 +20,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A loss stays until it is dealt with](loss.md), mounts of a subdirectory, and the hour's reconnect window
 - [Waiting and evicting on time, without `EBUSY`](nobody-fails-for-another.md)
 - [A slow upload is not the holder's failure](slow-uploads.md)
+- [A silent reader keeps its session](silent-readers.md)
 - [Spreading directories over shards](spreading-over-shards.md)
 - [Order across shards](order-across-shards.md), and two faults in locks
 - [Taking back half a batch](whole-batches.md)
