@@ -51,4 +51,4 @@ When one does, `is_settled_by_forfeit` must say no to it.
 ## Evidence
 
 `sim/tests/scenarios/silent_readers.rs`, the transcript `silent-reader.txt`, and on real processes `open_files::a_paused_mount_that_only_read_what_another_writes_keeps_its_work_and_its_open_files`.
-The oracle asks as good a cause for a forfeit as for an eviction. Random seeds catch the planted `KeepForfeitedRights` and `LeaseWhileLapsed`, and a scenario `RunRewrittenProgram`.
+The oracle asks as good a cause for a forfeit as for an eviction. Random seeds catch the planted `KeepForfeitedRights`. They catch `LeaseWhileLapsed` only rarely, since the news follows the lease at once; scenarios catch that and `RunRewrittenProgram`.

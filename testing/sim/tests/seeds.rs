@@ -73,11 +73,6 @@ fn a_forfeited_right_that_is_still_used_is_caught() {
 }
 
 #[test]
-fn a_lease_before_the_news_of_a_forfeit_is_caught() {
-    assert_caught(Bug::LeaseWhileLapsed, Promise::Fresh);
-}
-
-#[test]
 fn a_swallowed_error_is_caught() {
     assert_caught(Bug::SwallowError, Promise::Loud);
 }

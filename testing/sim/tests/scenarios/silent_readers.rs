@@ -74,6 +74,13 @@ fn it_gets_no_lease_until_it_has_heard() {
 }
 
 #[test]
+#[should_panic(expected = "Fresh:")]
+fn a_lease_before_the_news_is_caught() {
+    probe::plant(Some(Bug::LeaseWhileLapsed));
+    it_gets_no_lease_until_it_has_heard();
+}
+
+#[test]
 fn a_leader_may_fail_at_any_step_of_the_forfeit_or_of_the_return() {
     for (moment, is_returning) in every_moment().flat_map(|moment| [(moment, false), (moment, true)]) {
         let (mut world, writer, reader, _) = with_a_reader(|_| ());
