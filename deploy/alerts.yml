@@ -61,7 +61,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} has lost work, and fails every syncfs. Run `deputy loss MOUNTPOINT` there."
+          summary: "{{ $labels.instance }} has lost work, and fails every change and sync. Run `deputy loss MOUNTPOINT` there."
 
       - alert: DeputyMountCannotSave
         expr: deputy_mount_unsaved_records > 0 and increase(deputy_mount_store_retries_total[2m]) > 0

@@ -67,17 +67,17 @@ fn stop(layout: &Layout, nodes: &[Node], timeout: Duration) -> Result<Vec<Node>>
         }
     }
     for &node in nodes {
-        clean_up_after(layout, node)?;
+        await_death(layout, node, mountpoint::clear)?;
         layout.process(node).forget()?;
     }
     Ok(killed)
 }
 
-/// Waits until a dead or dying node has let go of everything, and removes the mount that it left.
-pub(crate) fn clean_up_after(layout: &Layout, node: Node) -> Result<()> {
+/// Waits until a dead or dying node has let go of everything. `end_mount` deals with the mount that it left.
+pub(crate) fn await_death(layout: &Layout, node: Node, end_mount: fn(&Path) -> Result<()>) -> Result<()> {
     // The mount goes first: one of the daemon's own threads may be waiting in it.
     if let Node::Mount(k) = node {
-        mountpoint::clear(&layout.mountpoint(k))?;
+        end_mount(&layout.mountpoint(k))?;
     }
     let is_dead = layout.process(node).wait_for_death(Instant::now() + TIME_TO_DIE)?;
     ensure!(is_dead, "{node} was killed, but the kernel has not ended it in {TIME_TO_DIE:?}");

@@ -66,11 +66,11 @@ enum Command {
     Mount(deputy_mount::Args),
     /// Show what a mount has lost; accept that, and go on
     ///
-    /// While a mount has lost work, every syncfs on it fails, as does fsync on what was damaged, and damaged
-    /// directories take no new entries. This command needs no server.
+    /// While a mount has lost work, every change and every sync on it fails. Stop its jobs before you accept:
+    /// one that slept through the loss would never be told. This command needs no server.
     ///
     /// The exit status is 0 only if nothing is lost, or all that is shown has now been accepted.
-    Loss(deputy_mount::loss::Args),
+    Loss(deputy_mount::loss_command::Args),
     /// Say whether the cluster is healthy, and if not, why and what to do
     ///
     /// The exit status is 0 only if it is healthy.
@@ -119,7 +119,7 @@ impl Command {
                 memory::release_promptly();
                 deputy_mount::run(args)
             }
-            Command::Loss(args) => deputy_mount::loss::run(args),
+            Command::Loss(args) => deputy_mount::loss_command::run(args),
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),
             Command::Fsck(args) => fsck::run(args),

@@ -8,7 +8,9 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, thread};
 
-use deputy_client::{Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, PurgeId};
+use deputy_client::{
+    Call, CallId, Caller, Config, Counters, FsError, Handle, Now, Operation, PurgeId, Stakes,
+};
 use deputy_net::{ClientKey, DialEvent, Dialer, Waker};
 use deputy_packs::Packs;
 use deputy_proto::{Ino, Instant};
@@ -40,6 +42,8 @@ struct Shared {
 struct State {
     agent: Agent,
     waiting: FxHashMap<CallId, Callback>,
+    stakes: Stakes,
+    on_stakes: Box<dyn FnMut(Stakes) + Send>,
     wake_up: WakeUp,
     leaving: bool,
 }
@@ -55,15 +59,25 @@ enum WakeUp {
 impl Driver {
     /// `notices` runs on the driver's thread, in order with the callbacks of calls that had to wait.
     /// None of them may block, but they may use the driver.
+    ///
+    /// `on_stakes` runs whenever those change, under the lock and so before any call's result is known.
     pub fn start(
         config: Config,
         dialer: Dialer,
         packs: Packs,
         notices: impl FnMut(Notice) + Send + 'static,
+        on_stakes: impl FnMut(Stakes) + Send + 'static,
     ) -> io::Result<Driver> {
         let mailbox = Mailbox::new(dialer.waker());
         let agent = Agent::new(config, packs, mailbox.address(CLIENT));
-        let state = State { agent, waiting: FxHashMap::default(), wake_up: WakeUp::Soon, leaving: false };
+        let state = State {
+            agent,
+            waiting: FxHashMap::default(),
+            stakes: Stakes::default(),
+            on_stakes: Box::new(on_stakes),
+            wake_up: WakeUp::Soon,
+            leaving: false,
+        };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
             said_goodbye: Condvar::new(),
@@ -134,6 +148,11 @@ impl Driver {
         self.with_state(|state, now| state.agent.tell(|core| core.on_purged(now, id)));
     }
 
+    /// See [`Client::inherit_loss`](deputy_client::Client::inherit_loss).
+    pub fn inherit_loss(&self) {
+        self.with_state(|state, _| state.agent.tell(|core| core.inherit_loss()));
+    }
+
     pub fn counters(&self) -> Counters {
         self.0.shared.lock().agent.core().counters()
     }
@@ -158,6 +177,7 @@ impl Driver {
         let mut state = shared.lock();
         // Read under the lock, so that the core never sees time go back.
         let result = input(&mut state, now());
+        state.update_stakes();
         if let WakeUp::At(planned) = state.wake_up
             && (state.agent.has_output() || state.agent.core().deadline().is_some_and(|due| due < planned))
         {
@@ -196,6 +216,7 @@ impl Shared {
                 return abandoned.into_values().for_each(|done| done(Err(FsError::Interrupted)));
             }
             state.feed(&mut dialer, mailbox);
+            state.update_stakes();
             while let Some(output) = state.agent.poll() {
                 if let Output::Done { id, .. } = &output {
                     callbacks.push(state.waiting.remove(id).expect("only a waiting call ends"));
@@ -224,6 +245,14 @@ impl Shared {
 }
 
 impl State {
+    #[inline]
+    fn update_stakes(&mut self) {
+        let stakes = self.agent.core().stakes();
+        if std::mem::replace(&mut self.stakes, stakes) != stakes {
+            (self.on_stakes)(stakes);
+        }
+    }
+
     fn feed(&mut self, dialer: &mut Dialer, mailbox: &Mailbox) {
         let now = now();
         while let Some(event) = dialer.poll_event() {

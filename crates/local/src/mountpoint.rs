@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{Mode, OFlags, open};
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 
@@ -33,6 +34,17 @@ pub fn clear(path: &Path) -> Result<()> {
             }
             Err(error) => return Err(error).with_context(context),
         }
+    }
+    Ok(())
+}
+
+/// Ends the connection of a dying daemon, and leaves its mount for the next one to replace. Programs get errors
+/// meanwhile, where the bare directory would let their syncs succeed.
+pub fn disconnect(path: &Path) -> Result<()> {
+    if is_mounted(path)? {
+        // FORCE ends the connection, and then finds the mount busy.
+        let _busy = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        let _ = unmount(path, UnmountFlags::FORCE);
     }
     Ok(())
 }

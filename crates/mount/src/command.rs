@@ -18,8 +18,9 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::{error, info, warn};
 
-use crate::kernel::{Connection, Restrictions, Transport, choose_transport, clear_dead_mount};
-use crate::ledger::Ledger;
+use crate::kernel::{Connection, Restrictions, Transport, choose_transport};
+use crate::loss::hook::{self, Bell};
+use crate::loss::ledger::Ledger;
 use crate::serve::{Adapter, Departure, Linux, Mount};
 use crate::view::View;
 use crate::{control, metrics};
@@ -58,9 +59,9 @@ pub struct Args {
     /// How long umount and SIGTERM wait for pending changes to be saved
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
     save_timeout: Duration,
-    /// If the last mount here ended without saving, start with a loss, as after an eviction
-    #[arg(long)]
-    loss_after_crash: bool,
+    /// Run this with sh when work is lost, with DEPUTY_MOUNTPOINT set; it should stop the jobs, then accept the loss
+    #[arg(long, value_name = "COMMAND", env = "DEPUTY_ON_LOSS")]
+    on_loss: Option<String>,
     /// Serve Prometheus metrics at this address
     #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<String>,
@@ -73,8 +74,8 @@ pub fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     let (transport, synchronous, caveat) = plan(&args);
-    let ledger = Ledger::load(cluster.id, view.clone(), !synchronous, args.loss_after_crash)?;
-    let ledger: &'static Ledger = Box::leak(Box::new(ledger));
+    let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, view.clone())?));
+    let (bell, hook) = hook::new();
 
     let label = args.label.clone().unwrap_or_else(|| {
         format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), path.display())
@@ -82,10 +83,9 @@ pub fn run(args: Args) -> Result<()> {
     let config = Config {
         synchronous,
         kernel_ttl: Some(KERNEL_TTL),
-        inherits_loss: ledger.inherits_loss(),
         ..Config::new(cluster.shards, cluster.server_ids(), shorten(label))
     };
-    let mount = start(&args, &cluster, config, view.clone(), ledger)?;
+    let mount = start(&args, &cluster, config, view.clone(), ledger, bell)?;
     let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, args.save_timeout)));
     let (mut connection, session) =
         Connection::open(transport, args.restrictions, Adapter { server: mount, departure })?;
@@ -107,11 +107,20 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(subdir) = view.subdir() {
         narrow(&mut connection, subdir, &stopped).inspect_err(|_| drop(departure.leave()))?;
     }
-    clear_dead_mount(path)?;
-    ledger.open()?;
-    let attachment = connection.attach(path).inspect_err(|_| ledger.abandon())?;
+    let inherits_loss = ledger.open()?;
+    if inherits_loss {
+        mount.host().driver.inherit_loss();
+    }
+    let attachment = connection.attach(path).inspect_err(|_| drop(ledger.close()))?;
     info!(path = %path.display(), ?transport, synchronous, "mounted");
-    let warning = ledger.warning().inspect(|warning| warn!("{warning}"));
+    args.on_loss.as_ref().map(|script| hook.start(script, path, ledger)).transpose()?;
+    let warning = inherits_loss.then(|| {
+        format!(
+            "an earlier mount here lost work, and changes and syncs fail until that is accepted: see `deputy loss {}`",
+            path.display()
+        )
+    });
+    warning.iter().for_each(|warning| warn!("{warning}"));
     let statuses = caveat.iter().chain(&warning).map(|status| NotifyState::Status(status));
     let news: Vec<_> = statuses.chain([NotifyState::Ready]).collect();
     if let Err(error) = sd_notify::notify(&news) {
@@ -119,12 +128,22 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     let served = stopped.recv()?;
+    ledger.begin_leaving();
     let saved = departure.leave();
     let detached = attachment.detach();
+    let is_clean = ledger.close()?;
     saved.map_err(|loss| anyhow!("{}: {loss}", path.display()))?;
-    ledger.close()?;
     served.context("the kernel's connection failed")?;
-    detached.inspect(|()| info!(path = %path.display(), "unmounted; everything is saved"))
+    detached?;
+    if is_clean {
+        info!(path = %path.display(), "unmounted; everything is saved");
+    } else {
+        warn!(
+            path = %path.display(),
+            "unmounted while programs held locks or may have mapped files for writing; the next mount here starts with a loss"
+        );
+    }
+    Ok(())
 }
 
 /// Waits for the servers, unless the mount is stopped first.
@@ -168,6 +187,7 @@ fn start(
     config: Config,
     view: View,
     ledger: &'static Ledger,
+    bell: Bell,
 ) -> Result<&'static Mount> {
     let path = args.credentials.clone().unwrap_or(cluster.client_credentials());
     let credentials = Credentials::load(&path)?;
@@ -178,8 +198,13 @@ fn start(
     let packs = Packs::new(Store::open(cluster)?, (args.cache_mib as usize) << 20);
 
     let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
-    let driver =
-        Driver::start(config, dialer, packs.clone(), move |notice| heed(slot.wait(), &view, ledger, notice))?;
+    let driver = Driver::start(
+        config,
+        dialer,
+        packs.clone(),
+        move |notice| heed(slot.wait(), &view, ledger, &bell, notice),
+        |stakes| ledger.set_stakes(stakes),
+    )?;
     let host = Linux::new(driver, slot)?;
     let mount = slot.get_or_init(|| Mount::new(host));
     if let Some(address) = &args.metrics {
@@ -189,7 +214,7 @@ fn start(
     Ok(mount)
 }
 
-fn heed(mount: &Mount, view: &View, ledger: &Ledger, notice: Notice) {
+fn heed(mount: &Mount, view: &View, ledger: &Ledger, bell: &Bell, notice: Notice) {
     match notice {
         Notice::Purge { id, ino } => mount.purge(id, ino),
         Notice::Evicted { shard, loss } => {
@@ -206,7 +231,12 @@ fn heed(mount: &Mount, view: &View, ledger: &Ledger, notice: Notice) {
                 ),
             }
         }
-        Notice::Losses(losses) => ledger.update(&losses),
+        Notice::Losses(losses) => {
+            ledger.describe(&losses);
+            if losses.is_open() {
+                bell.ring();
+            }
+        }
         Notice::Refused { server, refusal } => error!(%server, %refusal, "a server refused this mount"),
     }
 }

@@ -6,18 +6,17 @@
 //! - [`serve`] hosts `deputy-serve`: it reads requests, sends replies and notifications, and runs tasks.
 //! - [`placement`] keeps the serving thread on its caller's core, which makes a job several times faster.
 //!
-//! Commands such as `deputy loss` reach a running mount through [`control`]. The [`ledger`] passes its losses on to the next.
+//! Commands such as `deputy loss` reach a running mount through [`control`]. [`loss`] passes its losses on to the next.
 
 mod command;
 mod control;
 mod kernel;
-mod ledger;
-pub mod loss;
+mod loss;
 mod metrics;
 mod placement;
-mod report;
 mod serve;
 mod task;
 mod view;
 
 pub use command::{Args, run};
+pub use control::loss as loss_command;

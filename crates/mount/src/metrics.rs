@@ -61,7 +61,11 @@ impl Collector for Figures {
             ("damaged_reads", "Reads that met a damaged pack", packs.damaged_reads),
         ];
         let levels = [
-            ("lost_records", "Lost records that fail syncs; see `deputy loss`", core.lost_records),
+            (
+                "lost_records",
+                "Lost records that fail changes and syncs, and at least 1 for any loss; see `deputy loss`",
+                core.lost_records,
+            ),
             ("unsaved_records", "Records that no shard has confirmed", core.unsaved_records),
             ("unsaved_bytes", "Contents that no shard has confirmed", core.unsaved_bytes),
             (

@@ -19,8 +19,6 @@ pub struct Config {
     pub label: String,
     /// Answer no change until it is saved.
     pub synchronous: bool,
-    /// Start with a loss that an earlier client left open. It must be accepted like any other.
-    pub inherits_loss: bool,
     /// The longest that the kernel may cache attributes and names. `None` if no such cache is in front of the core.
     /// With `Some`, the core sends purges, and keeps a removed inode until it is forgotten.
     pub kernel_ttl: Option<Duration>,
@@ -50,7 +48,6 @@ impl Config {
             label,
             synchronous: false,
             kernel_ttl: None,
-            inherits_loss: false,
             linger: Duration::from_millis(100),
             batch_records: 1024,
             batch_bytes: 8 << 20,

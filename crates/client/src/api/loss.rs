@@ -42,7 +42,7 @@ pub struct Losses {
     pub changes: u64,
     /// The first few.
     pub described: Vec<Loss>,
-    /// Whether the loss that the client started with is open too. The other fields leave it out.
+    /// Whether an earlier client's loss is open too. The other fields leave it out.
     pub is_inherited: bool,
 }
 
@@ -59,8 +59,10 @@ impl Losses {
 /// What would be lost if the client crashed now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stakes {
-    /// It has answered a change that is not saved, holds a lock, or has a file open that may be mapped for writing.
-    pub is_dirty: bool,
+    /// It has answered changes that are not saved.
+    pub has_unsaved_changes: bool,
+    /// Programs hold locks, or have files open that they may have mapped for writing.
+    pub has_claims: bool,
     /// It has a loss that has not been accepted.
     pub has_loss: bool,
 }

@@ -66,12 +66,17 @@ impl Client {
             txns: Txns::default(),
             recalls: Recalls::default(),
             calls: Calls::default(),
-            losses: OpenLosses::new(config.inherits_loss),
+            losses: OpenLosses::default(),
             prefixes: Prefixes::default(),
             read_ahead: ReadAhead::default(),
             reclaimer: Reclaimer::default(),
             is_synchronous: config.synchronous,
         }
+    }
+
+    /// Takes on a loss that an earlier client has left. It must be accepted like any other. Call before any change.
+    pub fn inherit_loss(&mut self) {
+        self.losses.inherit();
     }
 
     /// Returns the result if the call could be answered at once. Otherwise an [`Event::Done`] follows.
@@ -201,10 +206,12 @@ impl Client {
     /// Current after every input, before any of its events has been polled.
     pub fn stakes(&self) -> Stakes {
         let Base { sessions, handles, .. } = &self.base;
-        let is_dirty = !self.is_synchronous && sessions.has_unsaved_work()
-            || handles.may_have_stores()
-            || handles.held_locks().at_stake(|shard| sessions[shard].lease_expires_at()).next().is_some();
-        Stakes { is_dirty, has_loss: self.losses.any() }
+        let mut locks = handles.held_locks().at_stake(|shard| sessions[shard].lease_expires_at());
+        Stakes {
+            has_unsaved_changes: !self.is_synchronous && sessions.has_unsaved_work(),
+            has_claims: handles.may_have_stores() || locks.next().is_some(),
+            has_loss: self.losses.any(),
+        }
     }
 
     pub fn counters(&self) -> Counters {

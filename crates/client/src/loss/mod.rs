@@ -19,8 +19,8 @@ pub(crate) struct OpenLosses {
 }
 
 impl OpenLosses {
-    pub(crate) fn new(inherits_loss: bool) -> OpenLosses {
-        OpenLosses { losses: Losses { is_inherited: inherits_loss, ..Losses::default() }, has_news: false }
+    pub(crate) fn inherit(&mut self) {
+        (self.losses.is_inherited, self.has_news) = (true, true);
     }
 
     pub(crate) fn poll_news(&mut self) -> Option<Losses> {

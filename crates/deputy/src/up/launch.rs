@@ -7,7 +7,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use deputy_cluster::Cluster;
-use deputy_local::{Condition, Layout, Node};
+use deputy_local::{Condition, Layout, Node, mountpoint};
 
 use super::mounts::{self, Mounts};
 use crate::daemon::Daemon;
@@ -36,7 +36,7 @@ impl<'a> Launcher<'a> {
             let is_gone =
                 matches!(self.layout.process(node).condition()?, Condition::Dead | Condition::Dying);
             if is_gone && !self.started.contains_key(&node) {
-                crate::down::clean_up_after(self.layout, node)?;
+                crate::down::await_death(self.layout, node, mountpoint::disconnect)?;
                 let started = self.start(node).with_context(|| format!("cannot start {node}"))?;
                 self.started.insert(node, started);
             }
@@ -70,9 +70,11 @@ impl<'a> Launcher<'a> {
                 command.args(["server", "--id", &k.to_string(), "--data"]).arg(self.layout.disk(k));
             }
             Node::Mount(k) => {
-                let mountpoint = self.layout.mountpoint(k);
-                fs::create_dir_all(&mountpoint).with_context(|| mountpoint.display().to_string())?;
-                command.arg("mount").arg(mountpoint).args(self.mounts.sync.then_some("--sync"));
+                let path = self.layout.mountpoint(k);
+                if !mountpoint::is_mounted(&path)? {
+                    fs::create_dir_all(&path).with_context(|| path.display().to_string())?;
+                }
+                command.arg("mount").arg(path).args(self.mounts.sync.then_some("--sync"));
                 command.args(["--label", &node.to_string()]);
                 command.args(["--metrics", &self.mounts.metrics[k as usize].to_string()]);
                 command.arg("--credentials").arg(mounts::credentials(self.cluster, k));

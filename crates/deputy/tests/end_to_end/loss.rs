@@ -1,31 +1,44 @@
 //! After a loss a mount is read-only until that is accepted, whoever has been told of it.
 
 use std::fs::File;
-use std::os::unix::process::CommandExt;
-use std::path::Path;
-use std::process::Command;
+use std::io::Read;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
 use std::{fs, io};
 
 use deputy_local::{Condition, Node, Signal};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use rustix::io::Errno;
+use rustix::mm::ProtFlags;
 
 use crate::harness::{
     DEPUTY, TestCluster, accept_loss, bash, eventually, fail, fsync, list, loss, succeed, syncfs,
 };
+use crate::open_files::{Mapping, open_both_ways};
+
+/// Nothing with contents can be saved meanwhile.
+pub(crate) fn without_store<T>(cluster: &TestCluster, body: impl FnOnce() -> T) -> T {
+    let (store, away) = (cluster.layout.root().join("store"), cluster.layout.root().join("store.away"));
+    fs::rename(&store, &away).unwrap();
+    let result = body();
+    fs::rename(&away, &store).unwrap();
+    result
+}
 
 /// Runs `script` in mount `k` while the store is away, and has that mount evicted before the store is back.
 pub(crate) fn lose(cluster: &TestCluster, k: u32, script: &str) {
-    let (store, away) = (cluster.layout.root().join("store"), cluster.layout.root().join("store.away"));
-    fs::rename(&store, &away).unwrap();
-    bash(&cluster.mount(k), script);
-    succeed(&mut cluster.command(&format!("evict --label mount-{k}")));
-    eventually("the mount has heard", || cluster.log(Node::Mount(k)).contains("unsaved changes are lost"));
-    fs::rename(&away, &store).unwrap();
+    without_store(cluster, || {
+        bash(&cluster.mount(k), script);
+        succeed(&mut cluster.command(&format!("evict --label mount-{k}")));
+        eventually("the mount has heard", || {
+            cluster.log(Node::Mount(k)).contains("unsaved changes are lost")
+        });
+    });
 }
 
-fn cluster_with(script: &str) -> TestCluster {
+pub(crate) fn cluster_with(script: &str) -> TestCluster {
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     bash(&cluster.mount(0), &format!("{script}; sync -f ."));
     cluster
@@ -97,7 +110,7 @@ fn a_job_that_lost_a_part_has_no_way_to_say_that_it_is_done() {
 }
 
 #[track_caller]
-fn assert_refused(dir: &Path, script: &str) {
+pub(crate) fn assert_refused(dir: &Path, script: &str) {
     let said = fail(Command::new("bash").args(["-c", script]).current_dir(dir));
     assert!(said.contains("Input/output"), "{script}: {said}");
 }
@@ -178,31 +191,129 @@ fn a_loss_outlives_its_mount_until_it_is_accepted() {
     }
     assert!(list(&cluster.mount(1).join("p")).is_empty());
     accept_loss(&mount);
-    // A call that has waited is answered after the mount has noted what came before.
     bash(&mount, "echo 1 >p/part1; sync -f .");
     restart(Signal::KILL);
     syncfs(&mount).unwrap();
 }
 
+/// A job has unmapped a file, and was not told that its stores were refused.
+#[track_caller]
+pub(crate) fn assert_stores_are_lost(mount: &Path, file: &Path) {
+    for _ in 0..3 {
+        assert_lost(syncfs(mount));
+    }
+    assert_lost(fs::remove_file(file));
+    let said = accept_loss(mount);
+    assert!(said.contains("stores through a mapping"), "{said}");
+    syncfs(mount).unwrap();
+}
+
+/// Mount 0 stores into the file `f`, after it was evicted and mount 1 has written there.
+fn store_into_a_stale_page(cluster: &TestCluster) {
+    let mapping = Mapping::new(&open_both_ways(&cluster.mount(0).join("f")), ProtFlags::WRITE).unwrap();
+    mapping.store(0, 1);
+    mapping.sync().unwrap();
+    evict(cluster);
+    bash(&cluster.mount(1), "echo theirs | dd of=f conv=notrunc,fsync status=none");
+    mapping.store(1, 2);
+}
+
 #[test]
-fn the_mount_after_a_crash_says_so_and_can_count_it_as_a_loss() {
-    let cluster = cluster_with("mkdir p");
-    let (mount, node) = (cluster.mount(0), Node::Mount(0));
-    for (signal, is_crash) in [(Signal::KILL, true), (Signal::TERM, false)] {
-        cluster.signal(&[node], signal, Condition::Dead);
-        let said = String::from_utf8(cluster.up_command().output().unwrap().stderr).unwrap();
-        assert_eq!(said.contains("ended without saving"), is_crash, "{said}");
-        syncfs(&mount).unwrap();
+fn stores_that_are_refused_after_an_eviction_are_a_loss() {
+    let cluster = cluster_with("head -c 8192 /dev/zero >f");
+    let mount = cluster.mount(0);
+    store_into_a_stale_page(&cluster);
+    assert_stores_are_lost(&mount, &mount.join("f"));
+
+    // The kernel keeps an error of its own for the next syncfs. Accepting leaves none for an innocent job.
+    store_into_a_stale_page(&cluster);
+    assert!(accept_loss(&mount).contains("stores through a mapping"));
+    syncfs(&mount).unwrap();
+}
+
+/// The script that the operator's guide gives for `--on-loss`.
+fn recipe() -> String {
+    let guide = include_str!("../../../../docs/OPERATIONS.md");
+    let lines = guide.lines().skip_while(|line| *line != "    #!/bin/sh");
+    lines.map_while(|line| Some(format!("{}\n", line.strip_prefix("    ")?))).collect()
+}
+
+/// A cgroup below the test's own, until it is dropped.
+struct Cgroup(PathBuf);
+
+impl Cgroup {
+    fn new() -> Cgroup {
+        let script = "echo -n $(findmnt -fnt cgroup2 -o TARGET)$(sed -n 's/^0:://p' /proc/self/cgroup)";
+        let path = Path::new(&bash("/".as_ref(), script)).join(format!("deputy-test-{}", std::process::id()));
+        fs::create_dir(&path).unwrap();
+        Cgroup(path)
     }
 
-    fs::write(mount.join("p/part1"), "1").unwrap();
-    cluster.kill(&[node]);
-    let mut command = cluster.command("mount --loss-after-crash");
-    command.arg(&mount);
-    cluster.start(node, command);
-    eventually("it is mounted", || cluster.log(node).contains("mounted"));
-    assert_refused(&mount, "echo >p/DONE");
-    assert_lost(syncfs(&mount));
-    assert!(accept_loss(&mount).contains("ended without saving"));
-    bash(&mount, "echo 1 >p/part1; sync -f .");
+    /// Starts a script that has no file open on any mount, and waits until it prints a line.
+    fn start(&self, script: &str) -> Child {
+        let script = format!("echo $$ >{}/cgroup.procs; {script}", self.0.display());
+        let mut bash = Command::new("bash");
+        let mut job = bash.args(["-ec", &script]).current_dir("/").stdout(Stdio::piped()).spawn().unwrap();
+        job.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        job
+    }
+}
+
+impl Drop for Cgroup {
+    fn drop(&mut self) {
+        let _ = fs::write(self.0.join("cgroup.kill"), "1");
+        eventually("the cgroup is empty", || fs::remove_dir(&self.0).is_ok());
+    }
+}
+
+#[test]
+fn the_recipe_for_on_loss_kills_a_job_that_sleeps_through_the_loss_and_then_accepts() {
+    let cluster = cluster_with("mkdir p");
+    let (mount, node, jobs) = (cluster.mount(0), Node::Mount(0), Cgroup::new());
+    let agent = cluster.scratch().join("stop-jobs");
+    fs::write(&agent, recipe()).unwrap();
+    let crash = |cgroup: &Path| {
+        cluster.kill(&[node]);
+        let mut command = cluster.command("mount --label mount-0");
+        command.arg(&mount).arg("--on-loss").arg(format!("sh {} {}", agent.display(), cgroup.display()));
+        let path = std::env::var("PATH").unwrap();
+        command.env("PATH", format!("{}:{path}", Path::new(DEPUTY).parent().unwrap().display()));
+        cluster.start(node, command);
+        eventually("it is mounted", || cluster.log(node).contains("mounted"));
+    };
+    crash(&jobs.0);
+
+    let evict = || {
+        let runs = || cluster.log(node).matches("running the command of --on-loss").count();
+        let before = runs();
+        succeed(&mut cluster.command("evict --label mount-0"));
+        eventually("the agent has been started", || runs() > before);
+    };
+    let without_agent = || {
+        // If the jobs can't be stopped, nothing is accepted.
+        crash(&jobs.0.join("misspelt"));
+        eventually("the agent has failed", || cluster.log(node).contains("--on-loss has failed"));
+        assert_lost(syncfs(&mount));
+        crash(&jobs.0);
+    };
+    let mishaps: [&dyn Fn(); 3] = [&evict, &evict, &without_agent];
+    for (round, mishap) in mishaps.into_iter().enumerate() {
+        // It wakes as soon as the mount takes changes again, and has seen no error.
+        let p = mount.join("p").display().to_string();
+        let script = format!(
+            "echo 1 >{p}/part1; echo started
+             while '{DEPUTY}' loss {p} &>/dev/null; do :; done
+             until '{DEPUTY}' loss {p} &>/dev/null; do :; done
+             touch {p}/DONE; sync -f {p}"
+        );
+        let mut job = without_store(&cluster, || {
+            let job = jobs.start(&script);
+            mishap();
+            job
+        });
+        assert_eq!(job.wait().unwrap().signal(), Some(Signal::KILL.as_raw()), "round {round}");
+        eventually("the loss is accepted", || loss(&mount).output().unwrap().status.success());
+        bash(&mount, "touch next-job; sync -f .");
+        assert!(list(&cluster.mount(1).join("p")).is_empty());
+    }
 }

@@ -23,6 +23,7 @@ mod posix;
 mod promises;
 mod recovery;
 mod relay;
+mod remount;
 mod s3;
 mod servers;
 mod shards;

@@ -10,8 +10,11 @@ use std::thread;
 use deputy_local::Node;
 use rustix::fs::statvfs;
 use rustix::io::Errno;
+use rustix::mm::ProtFlags;
 
 use crate::harness::{Cover, TestCluster, bash, eventually, fail, list, succeed, syncfs};
+use crate::loss::assert_stores_are_lost;
+use crate::open_files::{Mapping, open_both_ways};
 use crate::tree::{Tree, contents};
 
 /// It leads neither of the two shards.
@@ -137,6 +140,20 @@ fn a_follower_that_is_short_of_disk_stops_creates_and_can_still_write_checkpoint
     let log = cluster.log(Node::Server(SMALL));
     assert!(cluster.metric(Node::Server(SMALL), "deputy_shard_checkpoints_saved_total") > 0.0);
     assert!(!log.contains("the disk is full") && !log.contains("disk work failed"), "{log}");
+    drop(small);
+}
+
+#[test]
+fn stores_through_a_mapping_that_find_the_servers_full_are_a_loss() {
+    let (cluster, small) = with_a_small_disk();
+    let (mount, filler) = (cluster.mount(0), cluster.layout.disk(SMALL).join("filler"));
+    bash(&mount, "head -c 8192 /dev/zero >f; sync -f .");
+    let mapping = Mapping::new(&open_both_ways(&mount.join("f")), ProtFlags::WRITE).unwrap();
+    assert_no_space(io::copy(&mut io::repeat(1), &mut File::create(&filler).unwrap()));
+    await_refusal(&mount);
+    mapping.store(0, 1);
+    drop(mapping);
+    assert_stores_are_lost(&mount, &mount.join("f"));
     drop(small);
 }
 

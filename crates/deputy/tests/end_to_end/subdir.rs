@@ -42,6 +42,21 @@ fn jobs_with_mounts_of_their_own_have_fates_of_their_own() {
 }
 
 #[test]
+fn renaming_the_directory_of_a_mount_does_not_end_its_loss() {
+    let cluster = TestCluster::up("--shards 1");
+    bash(&cluster.mount(0), "mkdir job; sync -f .");
+    let job = mount(&cluster, 1, "job");
+    lose(&cluster, 1, "echo 1 >part1");
+    bash(&cluster.mount(0), "mv job moved; sync -f .");
+    assert_lost(syncfs(&job));
+
+    cluster.signal(&[Node::Mount(1)], Signal::TERM, Condition::Dead);
+    mount(&cluster, 1, "moved");
+    assert_lost(syncfs(&job));
+    assert_lost(fs::write(job.join("DONE"), ""));
+}
+
+#[test]
 fn a_mount_follows_its_directory_and_lets_nobody_out() {
     let cluster = TestCluster::up("--shards 2");
     let whole = cluster.mount(0);

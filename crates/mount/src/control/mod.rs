@@ -3,6 +3,7 @@
 //! An ioctl would need a descriptor, and the kernel opens none before it has fresh attributes, which wait for
 //! the servers. This works while they are down.
 
+pub mod loss;
 mod server;
 
 use std::io::{self, Read, Write};
@@ -23,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Answered with a [`LossReport`](crate::report::LossReport).
+    /// Answered with a [`LossReport`](crate::loss::report::LossReport).
     ShowLoss,
     /// `seen` is a report's `latest`.
     AcceptLoss { seen: u64 },

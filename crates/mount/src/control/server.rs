@@ -19,8 +19,8 @@ use tracing::{debug, warn};
 
 use super::{Request, SOCKETS, socket_of};
 use crate::kernel::DeviceNumber;
-use crate::ledger::Ledger;
-use crate::report::LossReport;
+use crate::loss::ledger::Ledger;
+use crate::loss::report::LossReport;
 
 /// The kernel numbers its requests from 2, and leaving uses 0.
 const OWN_CALL: CallId = CallId(1);

@@ -128,11 +128,25 @@ impl Connection {
         self.mount = subtree.0;
     }
 
+    /// Takes the place of a dead mount, if there is one. The directory below never shows, since a sync would succeed
+    /// there.
     pub(crate) fn attach(self, path: &Path) -> Result<Attachment> {
         let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS;
-        move_mount(&self.mount, "", CWD, path, flags)
-            .with_context(|| format!("cannot mount on {}", path.display()))?;
-        Ok(Attachment { _guardian: self.guardian, path: path.to_owned(), id: self.id })
+        let put = |flags| move_mount(&self.mount, "", CWD, path, flags);
+        // Before Linux 6.5 nothing can go beneath a mount, so the dead one is covered instead.
+        let follows_dead_mount = is_dead_mount(path);
+        let is_beneath = follows_dead_mount && put(flags | MoveMountFlags::MOVE_MOUNT_BENEATH).is_ok();
+        if is_beneath {
+            remove_dead_mount(path)?;
+        } else {
+            put(flags).with_context(|| format!("cannot mount on {}", path.display()))?;
+        }
+        Ok(Attachment {
+            _guardian: self.guardian,
+            path: path.to_owned(),
+            id: self.id,
+            covers_dead_mount: follows_dead_mount && !is_beneath,
+        })
     }
 }
 
@@ -144,28 +158,35 @@ pub(crate) struct Attachment {
     _guardian: Option<Guardian>,
     path: PathBuf,
     id: DeviceNumber,
+    covers_dead_mount: bool,
 }
 
 impl Attachment {
     /// Unmounts, unless somebody has. Programs that still use the mount get errors.
     pub(crate) fn detach(self) -> Result<()> {
-        if DeviceNumber::at(&self.path).ok() != Some(self.id) {
-            return Ok(());
+        if DeviceNumber::at(&self.path).ok() == Some(self.id) {
+            match unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH) {
+                Ok(()) | Err(Errno::INVAL) => {}
+                Err(error) => {
+                    Err(error).with_context(|| format!("cannot unmount {}", self.path.display()))?
+                }
+            }
         }
-        match unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH) {
-            Ok(()) | Err(Errno::INVAL) => Ok(()),
-            Err(error) => Err(error).with_context(|| format!("cannot unmount {}", self.path.display())),
+        while self.covers_dead_mount && is_dead_mount(&self.path) {
+            remove_dead_mount(&self.path)?;
         }
+        Ok(())
     }
 }
 
-/// Removes what a killed daemon left at `path`.
-pub(crate) fn clear_dead_mount(path: &Path) -> Result<()> {
-    while statfs(path).err() == Some(Errno::NOTCONN) {
-        unmount(path, UnmountFlags::DETACH)
-            .with_context(|| format!("cannot remove the dead mount at {}", path.display()))?;
-    }
-    Ok(())
+/// Whether `path` shows what a killed daemon has left.
+fn is_dead_mount(path: &Path) -> bool {
+    matches!(statfs(path), Err(Errno::NOTCONN | Errno::CONNABORTED))
+}
+
+fn remove_dead_mount(path: &Path) -> Result<()> {
+    unmount(path, UnmountFlags::DETACH)
+        .with_context(|| format!("cannot remove the dead mount at {}", path.display()))
 }
 
 /// In the kernel's own encoding, by which it also names connections.

@@ -10,5 +10,5 @@ mod syncfs;
 
 pub(crate) use alias_entry::Device;
 pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
-pub(crate) use connection::{Connection, DeviceNumber, Restrictions, Transport, clear_dead_mount};
+pub(crate) use connection::{Connection, DeviceNumber, Restrictions, Transport};
 pub(crate) use syncfs::choose_transport;

@@ -1,12 +1,18 @@
 //! `deputy loss`: what a mount has lost, and accepting it.
 
+use std::fs::File;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 
-use crate::control::{self, Request};
-use crate::report::LossReport;
+use super::{Request, ask};
+use crate::loss::report::LossReport;
+
+const SYNC_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,7 +28,11 @@ pub struct Args {
 
 /// Fails while there is a loss that has not been accepted.
 pub fn run(args: Args) -> Result<()> {
-    let report: LossReport = control::ask(&args.mountpoint, &Request::ShowLoss)?;
+    let mut report: LossReport = ask(&args.mountpoint, &Request::ShowLoss)?;
+    if args.accept && report.is_open() {
+        drain_kernel(&args.mountpoint);
+        report = ask(&args.mountpoint, &Request::ShowLoss)?;
+    }
     let mut out = io::stdout().lock();
     if args.json {
         writeln!(out, "{}", serde_json::to_string(&report)?)?;
@@ -38,11 +48,19 @@ pub fn run(args: Args) -> Result<()> {
             args.mountpoint.display()
         );
     }
-    control::ask::<()>(&args.mountpoint, &Request::AcceptLoss { seen: report.latest })?;
+    ask::<()>(&args.mountpoint, &Request::AcceptLoss { seen: report.latest })?;
     if !args.json {
         writeln!(out, "Accepted. Changes and syncs succeed again, and speak for none of this.")?;
     }
     Ok(())
+}
+
+/// Leaves nothing of the loss in the kernel. That may hold stores which were made meanwhile, and it keeps the error of a
+/// refused write-back for the next `syncfs`, whoever calls it. So this calls one, but does not wait long for servers.
+fn drain_kernel(mountpoint: &Path) {
+    let (mountpoint, (done, ended)) = (mountpoint.to_owned(), mpsc::sync_channel(1));
+    thread::spawn(move || done.send(File::open(mountpoint).map(rustix::fs::syncfs)));
+    let _ = ended.recv_timeout(SYNC_PATIENCE);
 }
 
 fn print(report: &LossReport, out: &mut impl Write) -> io::Result<()> {
@@ -52,7 +70,7 @@ fn print(report: &LossReport, out: &mut impl Write) -> io::Result<()> {
     if report.follows_crash {
         writeln!(
             out,
-            "An earlier mount here ended without saving. Whatever had not been synced may be lost."
+            "An earlier mount here ended without saving. Changes that had not been synced, stores through mappings and locks may be lost."
         )?;
     }
     if report.count == 0 {

@@ -18,7 +18,7 @@ pub(crate) struct LossReport {
     pub(crate) changes: u64,
     /// The first few of those times.
     pub(crate) losses: Vec<Loss>,
-    /// Whether the crash of an earlier mount in this place counts too.
+    /// Whether an earlier mount in this place has ended with something at stake.
     pub(crate) follows_crash: bool,
 }
 
@@ -39,7 +39,16 @@ impl LossReport {
         self.count > 0 || self.follows_crash
     }
 
-    pub(crate) fn followed_by(mut self, later: &Losses, view: &View) -> LossReport {
+    /// Adds what another mount has lost.
+    pub(super) fn merge(&mut self, other: LossReport) {
+        self.count += other.count;
+        self.changes += other.changes;
+        self.losses.extend(other.losses);
+        self.losses.truncate(Losses::MAX_DESCRIBED);
+        self.follows_crash |= other.follows_crash;
+    }
+
+    pub(super) fn followed_by(mut self, later: &Losses, view: &View) -> LossReport {
         self.latest = later.latest.0;
         self.count += later.count;
         self.changes += later.changes;

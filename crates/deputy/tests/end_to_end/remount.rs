@@ -1,0 +1,181 @@
+//! What a mount passes on to the next one in its place.
+
+use std::fs::{self, File};
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use deputy_local::{Condition, Node, Signal, mountpoint};
+use rustix::mm::ProtFlags;
+
+use crate::harness::{DEPUTY, TestCluster, accept_loss, bash, eventually, loss, succeed, syncfs, under_load};
+use crate::loss::{assert_lost, assert_refused, cluster_with, without_store};
+use crate::open_files::{Mapping, open_both_ways};
+
+const MOUNT: Node = Node::Mount(0);
+
+fn crash_with_unsaved_work(cluster: &TestCluster, mount: &Path) {
+    without_store(cluster, || {
+        fs::write(mount.join("p/part1"), "1").unwrap();
+        cluster.kill(&[MOUNT]);
+    });
+}
+
+fn start(cluster: &TestCluster, command: Command) {
+    cluster.start(MOUNT, command);
+    eventually("it is mounted", || cluster.log(MOUNT).contains("mounted"));
+}
+
+fn mount_by_hand(cluster: &TestCluster, path: &Path) {
+    let mut command = cluster.command("mount");
+    command.arg(path).current_dir(cluster.layout.root());
+    start(cluster, command);
+}
+
+#[track_caller]
+fn assert_follows_crash(mount: &Path) {
+    assert_refused(mount, "mkdir p/DONE");
+    assert_lost(syncfs(mount));
+    assert!(accept_loss(mount).contains("ended without saving"));
+    bash(mount, "touch p; sync -f .");
+}
+
+#[test]
+fn a_crash_with_unsaved_work_is_a_loss_however_the_mount_is_started_again() {
+    let cluster = cluster_with("mkdir p");
+    let (root, mount) = (cluster.layout.root(), cluster.mount(0));
+    let by_hand = |path: &'static str| || mount_by_hand(&cluster, path.as_ref());
+    symlink("mnt0/", root.join("link")).unwrap();
+
+    let as_systemd_does = || {
+        let unit = include_str!("../../../../deploy/deputy-mount@.service");
+        let line =
+            unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/deputy ")).unwrap();
+        start(
+            &cluster,
+            cluster.command(&line.replace("%f", mount.to_str().unwrap()).replace("$OPTIONS", "")),
+        );
+    };
+    let after_umount = || {
+        succeed(Command::new("umount").arg(&mount));
+        mount_by_hand(&cluster, &mount);
+    };
+    let as_fstab_does = || {
+        let helper = cluster.scratch().join("mount.deputy");
+        symlink(DEPUTY, &helper).unwrap();
+        let options = format!("logfile={}", cluster.scratch().join("log").display());
+        succeed(Command::new(helper).arg(cluster.layout.cluster_file()).arg(&mount).args(["-o", &options]));
+    };
+    let ways: [&dyn Fn(); 8] = [
+        &|| cluster.revive(),
+        &by_hand("mnt0"),
+        &by_hand("./mnt0//"),
+        &by_hand("run/../mnt0"),
+        &by_hand("link"),
+        &as_systemd_does,
+        &after_umount,
+        &as_fstab_does,
+    ];
+    for restart in ways {
+        crash_with_unsaved_work(&cluster, &mount);
+        restart();
+        assert_follows_crash(&mount);
+    }
+    succeed(Command::new("umount").arg(&mount));
+    assert!(!mountpoint::is_mounted(&mount).unwrap(), "no dead mount is left below");
+}
+
+#[test]
+fn a_loss_follows_a_mount_point_whose_parent_is_renamed() {
+    let cluster = cluster_with("mkdir p");
+    let [old, new] = ["old", "new"].map(|parent| cluster.scratch().join(parent));
+    fs::create_dir_all(old.join("mnt")).unwrap();
+    cluster.signal(&[MOUNT], Signal::TERM, Condition::Dead);
+    mount_by_hand(&cluster, &old.join("mnt"));
+    crash_with_unsaved_work(&cluster, &old.join("mnt"));
+    succeed(Command::new("umount").arg(old.join("mnt")));
+
+    fs::rename(&old, &new).unwrap();
+    mount_by_hand(&cluster, &new.join("mnt"));
+    assert_follows_crash(&new.join("mnt"));
+}
+
+#[test]
+fn a_crash_with_nothing_at_stake_is_no_loss() {
+    let cluster = cluster_with("mkdir p");
+    let mount = cluster.mount(0);
+    let restart = || {
+        cluster.kill(&[MOUNT]);
+        let said = String::from_utf8(cluster.up_command().output().unwrap().stderr).unwrap();
+        assert!(!said.contains("loss") && !said.contains("without saving"), "{said}");
+        succeed(&mut loss(&mount));
+    };
+    // Not even a moment after the sync, nor with files open that can't be mapped for writing.
+    for round in 0..5 {
+        bash(&mount, &format!("echo {round} >p/f; flock p/f cat <>p/f"));
+        let _open = (File::open(mount.join("p/f")).unwrap(), File::create(mount.join("p/g")).unwrap());
+        syncfs(&mount).unwrap();
+        restart();
+    }
+    fs::write(mount.join("p/unsynced"), "saved all the same").unwrap();
+    eventually("it is saved", || cluster.metric(MOUNT, "deputy_mount_unsaved_records") == 0.0);
+    restart();
+}
+
+#[test]
+fn a_mount_that_ends_under_a_writable_mapping_or_a_lock_leaves_a_loss() {
+    let cluster = cluster_with("mkdir p; head -c 8192 /dev/zero >p/f");
+    let (mount, file) = (cluster.mount(0), cluster.mount(0).join("p/f"));
+    for signal in [Signal::KILL, Signal::TERM] {
+        let restart = || {
+            cluster.signal(&[MOUNT], signal, Condition::Dead);
+            cluster.revive();
+            assert_follows_crash(&mount);
+        };
+        let mapping = Mapping::new(&open_both_ways(&file), ProtFlags::WRITE).unwrap();
+        syncfs(&mount).unwrap();
+        mapping.store(0, 1);
+        restart();
+
+        let locked = File::open(&file).unwrap();
+        locked.lock().unwrap();
+        restart();
+    }
+}
+
+#[test]
+fn a_mount_that_is_still_saving_after_a_lazy_umount_leaves_a_loss() {
+    let cluster = cluster_with("mkdir p");
+    let mount = cluster.mount(0);
+    without_store(&cluster, || {
+        let _keeps_it_alive = File::open(&mount).unwrap();
+        fs::write(mount.join("p/part1"), "1").unwrap();
+        succeed(Command::new("umount").arg("--lazy").arg(&mount));
+        let (mut command, successor) = (cluster.command("mount"), Node::Mount(2));
+        command.arg(&mount);
+        cluster.start(successor, command);
+        eventually("it is mounted", || cluster.log(successor).contains("mounted"));
+        assert_lost(syncfs(&mount));
+        cluster.kill(&[MOUNT]);
+    });
+}
+
+#[test]
+fn no_sync_reaches_the_bare_mount_point_while_a_dead_mount_is_replaced() {
+    let cluster = cluster_with("mkdir p");
+    let mount = cluster.mount(0);
+    crash_with_unsaved_work(&cluster, &mount);
+    let successes = AtomicUsize::new(0);
+    let sync = |_| _ = successes.fetch_add(syncfs(&mount).is_ok().into(), Relaxed);
+    under_load(2, sync, || {
+        for _ in 0..4 {
+            cluster.revive();
+            cluster.kill(&[MOUNT]);
+            mount_by_hand(&cluster, &mount);
+            cluster.kill(&[MOUNT]);
+        }
+    });
+    assert_eq!(successes.into_inner(), 0);
+}

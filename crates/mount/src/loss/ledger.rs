@@ -1,0 +1,201 @@
+//! What a mount passes on to the next one in its place: a loss that is still open, or that its own end is one.
+//!
+//! A job that goes by paths can outlive its mount, and must not find a clean slate. So each mount keeps a file, which
+//! begins with a *dirty word* that says what a crash would lose, as a disk's dirty bit does. The word is mapped, so
+//! setting it takes no system call, and it is current before any call is answered. A report of the open losses follows
+//! it. The files are in `/run`, since no job outlives a reboot.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result};
+use deputy_client::{Losses, Stakes};
+use deputy_cluster::ClusterId;
+use rustix::mm::{MapFlags, ProtFlags, mmap};
+use tracing::error;
+
+use super::place::Place;
+use super::report::LossReport;
+use crate::view::View;
+
+const DIR: &str = "/run/deputy-losses";
+
+/// The bits of the dirty word, one for each field of [`Stakes`].
+const UNSAVED: u32 = 1;
+const CLAIMS: u32 = 2;
+const LOSS: u32 = 4;
+const WORD_BYTES: usize = size_of::<u32>();
+
+pub(crate) struct Ledger {
+    view: View,
+    place: Place,
+    /// The bits that can no longer be cleared.
+    sticky: AtomicU32,
+    own: OnceLock<Own>,
+}
+
+/// This mount's file. It is locked for as long as the process lives.
+struct Own {
+    path: PathBuf,
+    file: File,
+    word: &'static AtomicU32,
+    inherited: LossReport,
+}
+
+impl Ledger {
+    pub(crate) fn new(cluster: ClusterId, view: View) -> Result<Ledger> {
+        let place = Place::of(cluster, view.mountpoint())
+            .with_context(|| format!("cannot mount on {}", view.mountpoint().display()))?;
+        Ok(Ledger { view, place, sticky: AtomicU32::new(0), own: OnceLock::new() })
+    }
+
+    /// Takes over from the earlier mounts in this place, and returns whether they have left a loss. Call once, just
+    /// before programs can reach the mount.
+    pub(crate) fn open(&self) -> Result<bool> {
+        let take_over = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(DIR)?;
+            let (inherited, superseded) = self.read_earlier()?;
+            let own = Own::create(&self.place, inherited)?;
+            superseded.iter().try_for_each(|path| unless_gone(fs::remove_file(path)).map(drop))?;
+            io::Result::Ok(own)
+        };
+        let own = take_over().with_context(|| format!("cannot keep track of losses in {DIR}"))?;
+        Ok(self.own.get_or_init(|| own).inherited.is_open())
+    }
+
+    /// Also returns the files that are of no further use.
+    ///
+    /// A mount that still runs, perhaps saving after `umount --lazy`, counts as if it crashed now. This one's syncs
+    /// don't speak for its changes.
+    fn read_earlier(&self) -> io::Result<(LossReport, Vec<PathBuf>)> {
+        let (mut inherited, mut superseded) = (LossReport::default(), Vec::new());
+        for entry in fs::read_dir(DIR)? {
+            let entry = entry?;
+            if self.place.matches(&entry.file_name().to_string_lossy())
+                && let Some(mut file) = unless_gone(File::open(entry.path()))?
+            {
+                let (is_dead, mut bytes) = (file.try_lock_shared().is_ok(), Vec::new());
+                file.read_to_end(&mut bytes)?;
+                let left = decode(&bytes);
+                superseded.extend((is_dead || left.is_open()).then(|| entry.path()));
+                inherited.merge(left);
+            }
+        }
+        Ok((inherited, superseded))
+    }
+
+    /// The client's stakes have changed, and no program has been answered since.
+    pub(crate) fn set_stakes(&self, stakes: Stakes) {
+        let Some(own) = self.own.get() else { return };
+        let Stakes { has_unsaved_changes, has_claims, has_loss } = stakes;
+        let bits = [(has_unsaved_changes, UNSAVED), (has_claims, CLAIMS), (has_loss, LOSS)];
+        let word = bits.iter().fold(0, |word, &(is_set, bit)| if is_set { word | bit } else { word });
+        own.word.store(word | own.word.load(SeqCst) & self.sticky.load(SeqCst), SeqCst);
+    }
+
+    pub(crate) fn has_loss(&self) -> bool {
+        self.own.get().is_some_and(|own| own.word.load(SeqCst) & LOSS != 0)
+    }
+
+    /// The core's losses together with those that it has inherited.
+    pub(crate) fn report(&self, losses: &Losses) -> LossReport {
+        let inherited = self.own.get().filter(|_| losses.is_inherited).map(|own| own.inherited.clone());
+        inherited.unwrap_or_default().followed_by(losses, &self.view)
+    }
+
+    pub(crate) fn describe(&self, losses: &Losses) {
+        if let Some(Err(error)) = self.own.get().map(|own| write_report(&own.file, &self.report(losses))) {
+            error!(%error, "cannot write to {DIR}, so the next mount here will know of a loss, but not of what");
+        }
+    }
+
+    /// The mount is about to refuse all calls, write-backs among them. So closing a file no longer shows that its
+    /// stores are safe.
+    pub(crate) fn begin_leaving(&self) {
+        self.sticky.store(CLAIMS, SeqCst);
+    }
+
+    /// Returns whether the mount leaves no loss behind.
+    pub(crate) fn close(&self) -> Result<bool> {
+        let Some(own) = self.own.get() else { return Ok(true) };
+        let is_clean = own.word.load(SeqCst) == 0;
+        if is_clean {
+            unless_gone(fs::remove_file(&own.path))
+                .with_context(|| format!("cannot remove {}", own.path.display()))?;
+        }
+        Ok(is_clean)
+    }
+}
+
+impl Own {
+    #[allow(unsafe_code)]
+    fn create(place: &Place, inherited: LossReport) -> io::Result<Own> {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        let unique = format!("{}.{now}", std::process::id());
+        let (draft, path) = (Path::new(DIR).join(&unique), Path::new(DIR).join(place.file_name(&unique)));
+        let file = File::create_new(&draft)?;
+        file.lock()?;
+        file.write_all_at(&if inherited.is_open() { LOSS } else { 0 }.to_ne_bytes(), 0)?;
+        write_report(&file, &inherited)?;
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the mapping is aligned and never removed. The file has the word, which only this process changes,
+        // and only through this reference.
+        let word = unsafe {
+            AtomicU32::from_ptr(
+                mmap(std::ptr::null_mut(), WORD_BYTES, access, MapFlags::SHARED, &file, 0)?.cast(),
+            )
+        };
+        fs::rename(draft, &path)?;
+        Ok(Own { path, file, word, inherited })
+    }
+}
+
+fn write_report(file: &File, report: &LossReport) -> io::Result<()> {
+    let json = serde_json::to_vec(report)?;
+    file.write_all_at(&json, WORD_BYTES as u64)?;
+    file.set_len((WORD_BYTES + json.len()) as u64)
+}
+
+/// Only the word decides. The report may be late or torn.
+fn decode(bytes: &[u8]) -> LossReport {
+    let (word, json) = bytes.split_first_chunk().unwrap_or((&[u8::MAX; WORD_BYTES], &[]));
+    let word = u32::from_ne_bytes(*word);
+    let mut report: LossReport =
+        serde_json::from_slice(json).ok().filter(|_| word & LOSS != 0).unwrap_or_default();
+    report.follows_crash |= word & (UNSAVED | CLAIMS) != 0 || word & LOSS != 0 && !report.is_open();
+    report
+}
+
+/// Another mount in the same place may have removed the file.
+fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_word_decides_whatever_the_report_says() {
+        let report = serde_json::to_vec(&LossReport { count: 2, ..LossReport::default() }).unwrap();
+        let left = |word: u32, json: &[u8]| {
+            let left = decode(&[&word.to_ne_bytes(), json].concat());
+            (left.count, left.follows_crash)
+        };
+        assert_eq!(left(0, &report), (0, false));
+        assert_eq!(left(UNSAVED, &report), (0, true));
+        assert_eq!(left(CLAIMS, b""), (0, true));
+        assert_eq!(left(LOSS, &report), (2, false));
+        assert_eq!(left(LOSS, &report[..9]), (0, true));
+        assert!(decode(b"").is_open());
+    }
+}
