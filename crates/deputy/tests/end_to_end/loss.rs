@@ -208,25 +208,25 @@ pub(crate) fn assert_stores_are_lost(mount: &Path, file: &Path) {
     syncfs(mount).unwrap();
 }
 
-/// Mount 0 stores into the file `f`, after it was evicted and mount 1 has written there.
-fn store_into_a_stale_page(cluster: &TestCluster) {
-    let mapping = Mapping::new(&open_both_ways(&cluster.mount(0).join("f")), ProtFlags::WRITE).unwrap();
+/// Mount 0 stores into the file `name`, after it was evicted and mount 1 has written there.
+fn store_into_a_stale_page(cluster: &TestCluster, name: &str) {
+    let mapping = Mapping::new(&open_both_ways(&cluster.mount(0).join(name)), ProtFlags::WRITE).unwrap();
     mapping.store(0, 1);
     mapping.sync().unwrap();
     evict(cluster);
-    bash(&cluster.mount(1), "echo theirs | dd of=f conv=notrunc,fsync status=none");
+    bash(&cluster.mount(1), &format!("echo theirs | dd of={name} conv=notrunc,fsync status=none"));
     mapping.store(1, 2);
 }
 
 #[test]
 fn stores_that_are_refused_after_an_eviction_are_a_loss() {
-    let cluster = cluster_with("head -c 8192 /dev/zero >f");
+    let cluster = cluster_with("head -c 8192 /dev/zero | tee f >g");
     let mount = cluster.mount(0);
-    store_into_a_stale_page(&cluster);
+    store_into_a_stale_page(&cluster, "f");
     assert_stores_are_lost(&mount, &mount.join("f"));
 
     // The kernel keeps an error of its own for the next syncfs. Accepting leaves none for an innocent job.
-    store_into_a_stale_page(&cluster);
+    store_into_a_stale_page(&cluster, "g");
     assert!(accept_loss(&mount).contains("stores through a mapping"));
     syncfs(&mount).unwrap();
 }

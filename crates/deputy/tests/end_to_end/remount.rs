@@ -30,7 +30,7 @@ fn start(cluster: &TestCluster, command: Command) {
 
 fn mount_by_hand(cluster: &TestCluster, path: &Path) {
     let mut command = cluster.command("mount");
-    command.arg(path).current_dir(cluster.layout.root());
+    command.arg(cluster.layout.root().join(path));
     start(cluster, command);
 }
 

@@ -14,11 +14,11 @@ const LOOKUP_LIFETIME: i64 = 10 * SECOND;
 pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option<Violation> {
     let error = op.error?;
     let (worker, end) = (op.actor.worker, op.end + round.history.uncertainty);
-    // A loss lasts until a `syncfs` can succeed. Descriptors of what it hit fail for as long as the tree lasts.
-    let since =
-        if op.call == Call::Syncfs { op.last_settled } else { op.last_settled.min(round.ops[0].start) };
-    let was_killed = || excuses.is_none_or(|excuses| excuses.was_killed(worker, since, end));
-    let was_evicted = || excuses.is_none_or(|excuses| excuses.may_be_evicted(worker, since, end));
+    // Descriptors of what a loss hit fail for as long as the tree lasts.
+    let since = op.last_settled.min(round.ops[0].start);
+    let was_killed_since = |since| excuses.is_none_or(|excuses| excuses.was_killed(worker, since, end));
+    let was_evicted_since = |since| excuses.is_none_or(|excuses| excuses.may_be_evicted(worker, since, end));
+    let (was_killed, was_evicted) = (|| was_killed_since(since), || was_evicted_since(since));
     let is_gone = || {
         let other = match op.call {
             Call::Fsync { ino }
@@ -53,10 +53,16 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
                 "ESTALE, though the directory was neither removed nor lost",
             )
         }
-        (Errno::IO, call) if call.is_read() && !may_have_lost_its_file(round, op) => {
-            (false, "EIO from reading what this mount had neither changed nor locked")
-        }
-        (Errno::IO, _) => (was_evicted(), "EIO on a mount that was never away long enough to be evicted"),
+        (Errno::IO, _) if was_evicted() && may_have_lost_its_file(round, op) => return None,
+        (Errno::IO, call) if call.is_read() || matches!(call, Call::Lock { .. } | Call::Close { .. }) => (
+            false,
+            "EIO from a call that changes nothing, on a file that can have lost neither changes nor locks",
+        ),
+        // A loss is over once a `syncfs` has succeeded.
+        (Errno::IO, _) => (
+            was_evicted_since(op.last_settled) || was_killed_since(op.last_settled),
+            "EIO on a mount that was neither killed nor away long enough to be evicted, since its last syncfs",
+        ),
         (Errno::CANCELED, Call::AcceptLoss) => {
             (was_killed(), "`deputy loss --accept` failed on a live mount")
         }
@@ -66,18 +72,19 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
     (!is_allowed).then(|| Violation::about(Promise::NothingFails, claim, op))
 }
 
-/// Reading always works, except through a descriptor of a file that lost changes or locks.
-fn may_have_lost_its_file(round: &Round, read: &Op) -> bool {
-    let (Call::Read { file, .. } | Call::ReadLog { file, .. } | Call::Stat { file, .. }) = read.call else {
-        return false;
-    };
+/// Whether the call is on a descriptor of a file that may have lost changes or locks.
+fn may_have_lost_its_file(round: &Round, call: &Op) -> bool {
+    let Some(file) = call.call.open_file() else { return false };
     let mut earlier =
-        round.ops.iter().filter(|op| op.actor.worker == read.actor.worker && op.start <= read.end);
+        round.ops.iter().filter(|op| op.actor.worker == call.actor.worker && op.start <= call.end);
+    let is_other = |op: &Op| !std::ptr::eq(op, call);
     // Removing or replacing one of its names changes its link count.
     let is_its_name = |at| round.tree.names(file, Time::NEVER).any(|name| name == at);
     earlier.any(|op| {
-        op.call == Call::Lock { file }
-            || op.call.subject() == Some(file)
-            || op.call.entries().any(is_its_name)
+        is_other(op)
+            && (op.call == Call::Lock { file }
+                || op.call.subject() == Some(file)
+                || matches!(op.call, Call::OpenOrCreate { ino, .. } if ino == Some(file))
+                || op.call.entries().any(is_its_name))
     })
 }

@@ -8,13 +8,10 @@ use smallvec::SmallVec;
 
 use super::access::Key;
 use super::births::Births;
-use super::excuses::Excuses;
 use super::history::History;
-use super::op::{Op, OpId, may_have_had_effect};
+use super::op::{Op, OpId};
 use super::prefix;
-use super::span::Span;
 use super::story::{Promise, Violation};
-use super::tree::Tree;
 use crate::record::{Actor, Call, Ino, Time, Worker};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -49,34 +46,15 @@ pub(super) struct Fates<'a> {
 }
 
 impl<'a> Fates<'a> {
-    pub(super) fn new(
-        history: &'a History,
-        ops: &'a [Op],
-        tree: &Tree,
-        excuses: Option<&Excuses>,
-    ) -> Fates<'a> {
+    pub(super) fn new(history: &'a History, ops: &'a [Op]) -> Fates<'a> {
         let births = Births::new(ops);
-        let rests_on = prefix::dependencies(history, ops, &births, excuses);
+        let rests_on = prefix::dependencies(history, ops, &births);
         let fates = vec![Fate::InDoubt; ops.len()];
         let mut fates = Fates { history, ops, fates, rests_on, news: Vec::new(), contradictions: Vec::new() };
-        let removals: Vec<&Op> = ops
-            .iter()
-            .filter(|op| matches!(op.call, Call::Rmdir { .. }) && may_have_had_effect(op))
-            .collect();
-        // A loss lasts until it is accepted, or until it has been reported and the mount has removed what was damaged.
+        // A loss lasts until it is accepted, whatever becomes of the mount. Past the horizon, another process may have
+        // done that and not have recorded it yet.
         let speaks_for = |change: &Op, until: Time| {
-            let (mount, from) = (history.mount(change), change.start);
-            let is_cleared_by = |removal: &&Op| {
-                let Call::Rmdir { ino: Some(dir), .. } = removal.call else { return false };
-                let mut damaged = change.call.directories().chain(change.call.subject());
-                removal.actor.worker == change.actor.worker
-                    && Span { from, to: until }.meets(removal.start, removal.end)
-                    && damaged.any(|ino| tree.was_ever_within(ino, dir, until))
-            };
-            // Past the horizon, another process may have done either and not have recorded it yet.
-            !(until >= history.horizon
-                || mount.may_have_started_afresh(from, until)
-                || mount.may_have_reported(from, until) && removals.iter().any(is_cleared_by))
+            until < history.horizon && !history.mount(change).may_have_accepted(change.start, until)
         };
         fates.apply_syncs(&births, speaks_for);
         for (id, op) in ops.iter().enumerate() {

@@ -16,6 +16,7 @@ mod mount;
 mod mtime;
 mod op;
 mod prefix;
+mod read_only;
 mod register;
 mod round;
 mod span;
@@ -57,7 +58,7 @@ pub(crate) fn judge(history: &History, faults: Option<&[Fault]>) -> Verdict {
 }
 
 fn judge_round(history: &History, ops: &[Op], excuses: Option<&Excuses>) -> (Vec<Violation>, Tally) {
-    let mut round = Round::new(history, ops, excuses);
+    let mut round = Round::new(history, ops);
     let mut tally = Tally::default();
     let mut violations = round.explain_every_key();
     for (mut violation, keys) in round.fates.contradictions().take(MOST_STORIES) {
@@ -69,6 +70,7 @@ fn judge_round(history: &History, ops: &[Op], excuses: Option<&Excuses>) -> (Vec
     for (id, op) in ops.iter().enumerate().filter(|(_, op)| op.end < history.horizon) {
         violations.extend(unique::check_listing(op));
         violations.extend(round.check_bytes(op));
+        violations.extend(read_only::check(history, op));
         violations.extend(errors::check(&round, op, excuses));
         violations.extend(excuses.and_then(|excuses| waits::check(&round, op, excuses, &mut tally)));
         tally.count(history, op, round.fates.of(id));

@@ -14,8 +14,10 @@ const UNBROKEN: i64 = 500 * MILLISECOND;
 pub(super) struct Mount {
     /// Calls that gave `EIO`, and calls that found the mount dead.
     reports: Vec<Span>,
-    /// Each `deputy loss --accept`, and calls that found the mount dead. No sync speaks for what came before one.
-    clean_slates: Vec<Span>,
+    /// Those that only an open loss can have failed, by their end. A descriptor may fail for one that was accepted.
+    refusals: Vec<Op>,
+    /// Each `deputy loss --accept`. No sync speaks for what came before one.
+    accepts: Vec<Span>,
     successful_syncfs: Vec<Op>,
     probes: Vec<Op>,
 }
@@ -26,8 +28,11 @@ impl Mount {
         if op.found_mount_dead() || op.error == Some(Errno::IO) {
             self.reports.push(span);
         }
-        if op.found_mount_dead() || op.call == Call::AcceptLoss {
-            self.clean_slates.push(span);
+        if op.error == Some(Errno::IO) && op.call.open_file().is_none() {
+            self.refusals.push(op.clone());
+        }
+        if op.call == Call::AcceptLoss {
+            self.accepts.push(span);
         }
         match (&op.call, op.error) {
             (Call::Syncfs, None) => self.successful_syncfs.push(op.clone()),
@@ -38,7 +43,9 @@ impl Mount {
 
     pub(super) fn merge(&mut self, other: Mount) {
         self.reports.extend(other.reports);
-        self.clean_slates.extend(other.clean_slates);
+        self.refusals.extend(other.refusals);
+        self.refusals.sort_by_key(|op| op.end);
+        self.accepts.extend(other.accepts);
         self.successful_syncfs.extend(other.successful_syncfs);
         self.successful_syncfs.sort_by_key(|op| op.start);
         self.probes.extend(other.probes);
@@ -48,8 +55,12 @@ impl Mount {
         self.reports.iter().any(|span| span.meets(from, to))
     }
 
-    pub(super) fn may_have_started_afresh(&self, from: Time, to: Time) -> bool {
-        self.clean_slates.iter().any(|span| span.meets(from, to))
+    pub(super) fn may_have_accepted(&self, from: Time, to: Time) -> bool {
+        self.accepts.iter().any(|span| span.meets(from, to))
+    }
+
+    pub(super) fn last_refusal_before(&self, time: Time) -> Option<&Op> {
+        self.refusals[..self.refusals.partition_point(|op| op.end < time)].last()
     }
 
     /// The first `syncfs`, by any process, that began after the time and succeeded.

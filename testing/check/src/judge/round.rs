@@ -3,7 +3,6 @@
 use rustc_hash::FxHashSet;
 
 use super::access::{Access, Found, Key, Registers};
-use super::excuses::Excuses;
 use super::fate::{Fate, Fates, Proof};
 use super::history::History;
 use super::op::{Op, OpId};
@@ -24,9 +23,9 @@ pub(super) struct Round<'a> {
 }
 
 impl<'a> Round<'a> {
-    pub(super) fn new(history: &'a History, ops: &'a [Op], excuses: Option<&Excuses>) -> Round<'a> {
+    pub(super) fn new(history: &'a History, ops: &'a [Op]) -> Round<'a> {
         let tree = Tree::new(ops);
-        let (registers, fates) = (Registers::new(history, ops), Fates::new(history, ops, &tree, excuses));
+        let (registers, fates) = (Registers::new(history, ops), Fates::new(history, ops));
         Round { history, ops, registers, fates, tree }
     }
 

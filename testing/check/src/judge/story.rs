@@ -14,6 +14,7 @@ pub(super) enum Promise {
     SavedLoudOrFresh,
     Prefix,
     FreshOrLoud,
+    ReadOnly,
     FreshTimes,
     Unique,
     Atomic,
@@ -36,6 +37,7 @@ impl fmt::Display for Promise {
             }
             Promise::Prefix => "Prefix",
             Promise::FreshOrLoud => "Fresh or Loud (a change is missing that no sync reported lost)",
+            Promise::ReadOnly => "Loud (after a loss, a mount is read-only)",
             Promise::FreshTimes => "Directories' times",
             Promise::Unique => "Unique",
             Promise::Atomic => "Atomic calls",

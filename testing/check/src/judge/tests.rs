@@ -161,10 +161,12 @@ fn fsync_saves_through_the_file_or_its_directory_and_nothing_else() {
 }
 
 #[test]
-fn a_change_may_go_missing_only_if_a_sync_fails_or_the_mount_dies() {
+fn a_change_may_go_missing_only_if_a_loss_is_accepted() {
     assert_eq!(created().misses(B, 0).syncs(A).broken(), [FreshOrLoud]);
     assert_eq!(created().misses(B, 0).evicted(A).broken(), HELD);
-    assert_eq!(created().misses(B, 0).fails(A, list(&[]), Errno::NOTCONN).syncs(A).broken(), HELD);
+    let crashed = || created().misses(B, 0).fails(A, list(&[]), Errno::NOTCONN);
+    assert_eq!(crashed().evicted(A).broken(), HELD);
+    assert_eq!(crashed().syncs(A).broken(), [FreshOrLoud]);
 }
 
 #[test]
@@ -197,10 +199,14 @@ fn no_process_uses_up_the_error_of_another_or_its_own() {
     for (told, told_next) in [(A2, A), (A, A2), (A, A)] {
         let reported = || created().reports(told);
         for sync in [Call::Syncfs, Call::Fsync { ino: DIR }, Call::Fsync { ino: FILE }] {
-            assert_eq!(reported().ok(told_next, sync.clone()).misses(B, 0).broken(), [SavedLoudOrFresh]);
+            let used_up = reported().ok(told_next, sync.clone()).misses(B, 0);
+            assert_eq!(used_up.broken(), [ReadOnly, SavedLoudOrFresh]);
             assert_eq!(reported().ok(told, Call::AcceptLoss).ok(told_next, sync).misses(B, 0).broken(), HELD);
         }
-        assert_eq!(reported().ok(told_next, Call::Fsync { ino: OTHER_DIR }).misses(B, 0).broken(), HELD);
+        assert_eq!(
+            reported().ok(told_next, Call::Fsync { ino: OTHER_DIR }).misses(B, 0).broken(),
+            [ReadOnly]
+        );
     }
 }
 
@@ -213,46 +219,44 @@ fn a_sync_speaks_for_no_change_that_was_still_under_way() {
 }
 
 #[test]
-fn a_loss_ends_by_itself_only_once_it_is_reported_and_its_directory_removed() {
-    let broken = |removed: Ino, is_reported| {
-        let top = |name| Entry { dir: Ino(99), name: Name::Gate(name as u32) };
-        let mkdir = |dir: Ino| Call::Create { at: top(dir.0), kind: Kind::Directory, ino: Some(dir) };
-        let lost = Script::new()
-            .ok(A, mkdir(DIR))
-            .ok(A, mkdir(OTHER_DIR))
-            .syncs(A)
-            .ok(A, create(0, 10))
-            .misses(B, 0);
-        let lost = if is_reported { lost.reports(A) } else { lost };
-        lost.ok(A, Call::Rmdir { at: top(removed.0), ino: Some(removed) }).syncs(A).broken()
-    };
-    assert_eq!(broken(DIR, true), HELD);
-    assert_eq!(broken(DIR, false), [FreshOrLoud]);
-    assert_eq!(broken(OTHER_DIR, true), [FreshOrLoud]);
+fn after_a_loss_is_reported_no_change_succeeds_until_it_is_accepted() {
+    let mkdir =
+        Call::Create { at: Entry { dir: OTHER_DIR, ..at(1) }, kind: Kind::Directory, ino: Some(Ino(11)) };
+    for change in [mkdir, Call::Unlink { at: at(0) }, write(1, None), Call::Syncfs] {
+        let saved = || created().syncs(A);
+        let refused = || saved().fails(A2, create(2, 12), Errno::IO);
+        assert_eq!(refused().ok(A, change.clone()).broken(), [ReadOnly]);
+        assert_eq!(saved().reports(A2).ok(A, change.clone()).broken(), [ReadOnly]);
+        assert_eq!(refused().fails(A, list(&[]), Errno::NOTCONN).ok(A, change.clone()).broken(), [ReadOnly]);
+        assert_eq!(refused().ok(A2, Call::AcceptLoss).ok(A, change.clone()).broken(), HELD);
+        assert_eq!(refused().sees(A, 0, 10).ok(B, change.clone()).broken(), HELD);
+        assert_eq!(saved().meanwhile(A, change.clone()).reports(A2).later().broken(), HELD);
+        // That descriptor may have lost changes long ago.
+        assert_eq!(saved().fails(A2, write(2, None), Errno::IO).ok(A, change).broken(), HELD);
+    }
 }
 
 #[test]
-fn no_done_follows_a_lost_part() {
-    let done = |script: Script| script.at_second(10).reports(A2).ok(A, create(1, 11)).evicted(A);
+fn no_done_follows_a_lost_part_even_if_nobody_was_told() {
+    let done = |script: Script| script.at_second(10).ok(A, create(1, 11)).evicted(A);
     assert_eq!(done(created()).ok(B, list(&[(1, 11)])).broken(), [Prefix]);
     assert_eq!(done(created().ok(B, list(&[]))).ok(B, list(&[(1, 11)])).broken(), [Prefix]);
     let unwritten = done(created().syncs(A).ok(A, write(1, None)));
     assert_eq!(unwritten.sees(B, 1, 11).ok(B, read(Cell::Empty)).broken(), [Prefix]);
     let shared = Script::new().ok(C, create(2, 12)).ok(A, create(0, 10));
-    assert_eq!(done(shared).misses(B, 0).sees(B, 1, 11).broken(), HELD);
+    assert_eq!(done(shared).misses(B, 0).sees(B, 1, 11).broken(), [Prefix]);
 }
 
 #[test]
-fn a_damaged_directory_can_be_cleaned_up_only_after_an_error() {
-    let broken = |second, is_reported| {
-        let lost = Script::new().ok(A, create(1, 11)).syncs(A).at_second(2).ok(A, create(0, 10));
-        let lost = if second > 2 { lost.at_second(second) } else { lost };
-        let lost = if is_reported { lost.reports(A2) } else { lost };
-        lost.ok(A, Call::Unlink { at: at(1) }).evicted(A).ok(B, list(&[])).broken()
+fn a_removal_follows_a_lost_part_only_once_that_is_accepted() {
+    let broken = |meanwhile: fn(Script) -> Script| {
+        let lost = Script::new().ok(A, create(1, 11)).syncs(A).ok(A, create(0, 10)).at_second(10);
+        meanwhile(lost).ok(A, Call::Unlink { at: at(1) }).evicted(A).ok(B, list(&[])).broken()
     };
-    assert_eq!(broken(10, true), HELD);
-    assert_eq!(broken(10, false), [Prefix]);
-    assert_eq!(broken(2, false), [Prefix]);
+    assert_eq!(broken(|script| script.evicted(A2)), HELD);
+    assert_eq!(broken(|script| script), [Prefix]);
+    assert_eq!(broken(|script| script.fails(A2, write(1, None), Errno::IO)), [Prefix]);
+    assert_eq!(broken(|script| script.fails(A2, list(&[]), Errno::NOTCONN)), [Prefix]);
 }
 
 #[test]
@@ -632,6 +636,21 @@ fn an_old_eviction_fails_calls_in_a_new_tree_only_until_a_syncfs_succeeds() {
     let evicted = || Script::new().fault(Harm::MountSilenced, Some(A), 6.0).at_second(100);
     assert_eq!(evicted().fails(A, Call::Fsync { ino: DIR }, Errno::IO).broken(), HELD);
     assert_eq!(evicted().syncs(A).fails(A, Call::Fsync { ino: DIR }, Errno::IO).broken(), [NothingFails]);
+}
+
+#[test]
+fn once_a_syncfs_has_succeeded_only_descriptors_of_what_was_lost_may_fail() {
+    for harm in [Harm::MountSilenced, Harm::MountKilled] {
+        let harmed = || created().ok(B, create(1, 11)).syncs(B).fault(harm, Some(A), 6.0).at_second(100);
+        let broken = |script: Script, call| script.fails(A, call, Errno::IO).broken();
+        let chmod = |file| Call::Chmod { file, mode: 1 };
+        assert_eq!(broken(harmed(), create(2, 12)), HELD);
+        assert_eq!(broken(harmed(), Call::Close { file: Ino(11), descriptor: 1 }), [NothingFails]);
+        assert_eq!(broken(harmed().evicted(A), create(2, 12)), [NothingFails]);
+        assert_eq!(broken(harmed().evicted(A), chmod(Ino(11))), [NothingFails]);
+        // No descriptor outlives its mount.
+        assert_eq!(broken(harmed().evicted(A), chmod(FILE)).is_empty(), harm == Harm::MountSilenced);
+    }
 }
 
 #[test]

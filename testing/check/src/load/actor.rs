@@ -11,6 +11,7 @@ use rustix::fs::{Mode, OFlags};
 use super::calls::{Answer, Calls, Open, Trouble};
 use super::cue::{Cue, Prompter};
 use super::plan::{Plan, ROUND};
+use super::shift::Shift;
 use crate::record::{Actor, CELLS, Kind, MILLISECOND, Name, Role, SECOND, Time};
 
 /// How many files an actor keeps open while it does other things, and others remove them.
@@ -28,6 +29,7 @@ pub(super) struct Acting {
     base: Open,
     base_path: PathBuf,
     mountpoint: PathBuf,
+    shift: Shift,
     prompter: Option<Prompter>,
     held: Vec<Open>,
     serial: u32,
@@ -36,7 +38,13 @@ pub(super) struct Acting {
 }
 
 impl Acting {
-    pub(super) fn new(actor: Actor, plan: Plan, base_path: PathBuf, calls: Calls) -> anyhow::Result<Acting> {
+    pub(super) fn new(
+        actor: Actor,
+        plan: Plan,
+        base_path: PathBuf,
+        calls: Calls,
+        shift: Shift,
+    ) -> anyhow::Result<Acting> {
         let base = open_base(&base_path).with_context(|| format!("cannot open {}", base_path.display()))?;
         let mountpoint = mountpoint_of(&base_path)?;
         let prompter = plan.cues.as_deref().map(|name| Prompter::connect(name, actor.worker)).transpose()?;
@@ -50,6 +58,7 @@ impl Acting {
             base,
             base_path,
             mountpoint,
+            shift,
             prompter,
             held: Vec::new(),
             serial: 0,
@@ -66,6 +75,10 @@ impl Acting {
             }
             let (mut audited, base) = (0, self.base_path.clone());
             while self.is_on() {
+                // An onlooker's one job never ends, and changes nothing.
+                if self.actor.role != Role::Onlooker {
+                    self.shift.begin_job();
+                }
                 let outcome = match self.actor.role {
                     Role::Visitor => self.audit_or_visit(&mut audited),
                     Role::Prober => self.probe(&base),
@@ -190,19 +203,16 @@ impl Acting {
         outcome
     }
 
-    /// Syncs until that succeeds, on a new mount if need be. The judge then knows which changes are in doubt.
+    /// Ends the job, and syncs until that succeeds, on a new mount if need be. The judge then knows which changes are
+    /// in doubt.
     ///
-    /// A loss is accepted only at the second failure, and not at once. Until then, no job may be told that all is well.
+    /// A loss is left open for a while, in which no job may be told that all is well.
     pub(super) fn recover(&mut self) {
-        let mut has_failed = false;
+        self.shift.leave();
         while self.calls.can_record() && self.syncfs().is_err() {
-            if self.calls.mount_died {
-                has_failed = false;
-            } else if std::mem::take(&mut has_failed) {
-                let _ = self.calls.accept_loss(&self.mountpoint, self.round());
-            } else {
-                has_failed = true;
+            if !self.calls.mount_died {
                 sleep(Duration::from_millis(self.rng.u64(..600)));
+                self.accept_loss();
             }
             while self.calls.mount_died {
                 self.held.clear();
@@ -217,6 +227,21 @@ impl Acting {
         for file in std::mem::take(&mut self.held) {
             let _ = self.calls.close(file);
         }
+    }
+
+    /// Unless another process has done so meanwhile.
+    fn accept_loss(&mut self) {
+        self.shift.stop_jobs();
+        if self.syncfs().is_err() && !self.calls.mount_died {
+            let _ = self.calls.accept_loss(&self.mountpoint, self.round());
+        }
+        self.shift.leave();
+    }
+
+    /// For a step that tries again, as a new job.
+    pub(super) fn recover_and_go_on(&mut self) {
+        self.recover();
+        self.shift.begin_job();
     }
 }
 

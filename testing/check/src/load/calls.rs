@@ -331,7 +331,9 @@ impl Calls {
         self.perform(round, Call::AcceptLoss, || {
             let mut command = Command::new(std::env::current_exe().map_err(|_| Errno::CANCELED)?);
             command.arg("loss").arg(mountpoint).arg("--accept").stdout(Stdio::null()).stderr(Stdio::null());
-            command.status().is_ok_and(|status| status.success()).then_some(()).ok_or(Errno::CANCELED)
+            // It fails if another shard's eviction is heard of just then.
+            let mut statuses = std::iter::repeat_with(|| command.status()).take(2);
+            statuses.any(|status| status.is_ok_and(|it| it.success())).then_some(()).ok_or(Errno::CANCELED)
         })
     }
 }

@@ -23,6 +23,7 @@ mod plan;
 mod probe;
 mod recorder;
 mod scratch;
+mod shift;
 mod visit;
 
 pub(crate) use cue::{Cue, Cues};

@@ -12,6 +12,7 @@ use rustix::process::{self, Signal};
 use super::actor::Acting;
 use super::calls::Calls;
 use super::plan::Plan;
+use super::shift::Shift;
 use crate::record::{Actor, Clock, Role, Worker, Writer};
 
 #[derive(clap::Args)]
@@ -79,5 +80,5 @@ fn act(actor: Actor, plan: Plan, dir: &Path, out: &Path) -> anyhow::Result<()> {
     let writer = Writer::create(&actor.record_in(out), actor)?;
     let base = plan.base(dir);
     let calls = Calls::new(writer, actor.number(), Clock { offset: plan.clock_offset });
-    Acting::new(actor, plan, base, calls)?.run()
+    Acting::new(actor, plan, base, calls, Shift::open(out, actor.worker)?)?.run()
 }

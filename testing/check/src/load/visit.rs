@@ -78,7 +78,7 @@ impl Acting {
         for _ in 0..3 {
             match self.audit_once(round, remove) {
                 Ok(()) => return,
-                Err(_) => self.recover(),
+                Err(_) => self.recover_and_go_on(),
             }
         }
     }

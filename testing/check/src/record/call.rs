@@ -244,6 +244,24 @@ impl Call {
         )
     }
 
+    /// The inode whose descriptor the call is made on, unless that is surely a directory's.
+    pub(crate) fn open_file(&self) -> Option<Ino> {
+        match *self {
+            Call::Write { file, .. }
+            | Call::Truncate { file, .. }
+            | Call::Chmod { file, .. }
+            | Call::Touch { file, .. }
+            | Call::Read { file, .. }
+            | Call::Stat { file, .. }
+            | Call::Append { file, .. }
+            | Call::ReadLog { file, .. }
+            | Call::Lock { file }
+            | Call::Close { file, .. }
+            | Call::Fsync { ino: file } => Some(file),
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_sync(&self) -> bool {
         matches!(self, Call::Fsync { .. } | Call::Syncfs)
     }
