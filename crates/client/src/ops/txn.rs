@@ -8,7 +8,7 @@
 //! same, and their shard learns the outcome from the coordinator.
 
 use deputy_namespace::effects;
-use deputy_proto::probe::{self, Witness};
+use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{Change, Ino, Record, Seq, ShardId, TxnId, stable_hash};
 
 use super::attempt::Attempt;
@@ -150,6 +150,7 @@ pub(super) fn resume(at: &mut Attempt<'_>, stage: Box<InTxn>) -> OpResult<Option
 
 /// Takes the next step, if it can. Blocks until the outcome is settled.
 fn advance(at: &mut Attempt<'_>, id: TxnId) -> OpResult<Outcome> {
+    let is_read_only = at.losses.any() && !probe::planted(Bug::RemoveAfterLoss);
     let txn = at.txns.get_mut(id);
     let prepares = match (txn.phase(), txn.prepares()) {
         (Phase::Ended(outcome), _) => return Ok(outcome),
@@ -158,7 +159,7 @@ fn advance(at: &mut Attempt<'_>, id: TxnId) -> OpResult<Outcome> {
         }
         (Phase::Preparing, None) => return Ok(Outcome::Aborted),
         // A caller that has died has let go of its locks, and others may be relying on them by now.
-        (Phase::Preparing, _) if at.losses.any() || at.call.is_abandoned() => return Ok(Outcome::Aborted),
+        (Phase::Preparing, _) if is_read_only || at.call.is_abandoned() => return Ok(Outcome::Aborted),
         (Phase::Preparing, Some(prepares)) => prepares,
     };
     let now = at.wb.rt.now();
