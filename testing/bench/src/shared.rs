@@ -196,7 +196,9 @@ impl WriterResult {
             latencies: Latencies::default(),
         };
         let round_trips = session.counters().blocking_round_trips;
-        session.report(writer_result.write(&session, first_sync, end).await);
+        if let Err(fault) = writer_result.write(&session, first_sync, end).await {
+            session.give_up(fault).await;
+        }
         writer_result.blocking_round_trips = session.counters().blocking_round_trips - round_trips;
         writer_result
     }

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::process::{Command, Stdio};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::thread::sleep;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
 
-use crate::harness::{DEPUTY, TestCluster, succeed};
+use crate::harness::{DEPUTY, TestCluster, eventually, succeed};
+use crate::loss::without_store;
 
 #[track_caller]
 fn faultless(printed: &str) -> Value {
@@ -37,6 +39,29 @@ fn the_farm_counts_what_the_servers_count() {
             &format!("farm --sessions 8 --seconds 2 --files 50 {options}"),
         ));
     }
+}
+
+#[test]
+fn a_worker_that_has_lost_work_accepts_that_and_goes_on() {
+    let cluster = TestCluster::up("--shards 1 --mounts 0");
+    let mut farm =
+        cluster.command("bench farm --sessions 1 --seconds 15 --files 50 --contents --rate 500 --json");
+    let farm = farm.stdout(Stdio::piped()).spawn().unwrap();
+    eventually("the jobs are under way", || cluster.changes() > 500);
+    without_store(&cluster, || {
+        eventually("its changes are stuck behind an upload", || {
+            let before = cluster.changes();
+            sleep(Duration::from_secs(1));
+            cluster.changes() == before
+        });
+        succeed(cluster.command("evict").args(["--label", "bench worker 0"]));
+    });
+
+    let printed = String::from_utf8(farm.wait_with_output().unwrap().stdout).unwrap();
+    let report: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    assert_eq!([&report["evictions"], &report["wrong_answers"]], [1, 0], "{report:#}");
+    // One that stayed read-only would fail ten times a second.
+    assert!((1..=3).contains(&report["errors"].as_u64().unwrap()), "{report:#}");
 }
 
 #[test]

@@ -106,6 +106,12 @@ impl Session {
         Ok(())
     }
 
+    /// Gives up the job that has met `fault`. If that was a loss, the session takes no change until this has been done.
+    pub(crate) async fn give_up(&self, fault: Fault) {
+        self.report::<()>(Err(fault));
+        self.report(self.sync().await);
+    }
+
     /// Sends no batch until a recall arrives, or the next sync.
     pub(crate) fn hold_until_recalled(&self) {
         self.scheduler().pool.hold_until_recalled(self.client);

@@ -124,8 +124,7 @@ impl Builder {
 
     /// Gives up on a job. What it leaves behind goes with the workspace.
     async fn recover(&mut self, fault: Fault) {
-        self.session.report::<()>(Err(fault));
-        self.session.report(self.session.sync().await);
+        self.session.give_up(fault).await;
         self.scratch.abandon();
         self.session.sleep_until(self.session.recently() + Duration::from_millis(100)).await;
     }

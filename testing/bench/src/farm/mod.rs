@@ -171,7 +171,12 @@ fn wait_for_start(start_at: Option<Duration>) -> anyhow::Result<Option<Instant>>
 
 async fn schedule(session: Session, jobs: Ino, mailbox: Receiver<Command>) {
     while let Ok((name, worker)) = mailbox.recv().await {
-        worker.send(session.mkdir(jobs, &name).await).await.ok();
+        let made = session.mkdir(jobs, &name).await;
+        if made.is_err() {
+            // The worker reports the fault. This accepts a loss, if that is what it was.
+            session.report(session.sync().await);
+        }
+        worker.send(made).await.ok();
         session.step().await;
     }
     session.report(session.sync().await);
