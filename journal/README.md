@@ -17,7 +17,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The verdict on the last entry](last-verdict.md)
 - [A reader has the writer flush](read-recall.md)
 - [The times of a shared directory](directory-times.md)
-- [A loss stays until it is dealt with](loss.md), mounts of a subdirectory, and the hour's reconnect window
+- [After a loss, a mount is read-only](loss.md); crashes, mounts of a subdirectory, and the hour's reconnect window
 - [Waiting and evicting on time, without `EBUSY`](nobody-fails-for-another.md)
 - [A slow upload is not the holder's failure](slow-uploads.md)
 - [A silent reader keeps its session](silent-readers.md)

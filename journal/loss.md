@@ -1,45 +1,59 @@
-# A loss stays until it is dealt with
+# After a loss, a mount is read-only
 
-**Problem.** At c8da5ff a loss was reported once to the next caller, and once to each process session that had lost something. Two jobs
-started from one shell are one process session. With a/f and b/f lost, `sync -f a` failed and `sync -f b` succeeded. And the first sync
-by anyone reopened a damaged directory, so a job that had lost p/part1 wrote and fsynced p/DONE. Both are now tests in
-`end_to_end/loss.rs`, and both fail against that commit's program.
+**Problem.** A mount can't tell its jobs apart, nor which change means "done". Three rules in turn tried to let innocent work through, and each
+let a damaged job pass. Every case below was seen on real processes, and is now a test in `end_to_end/loss.rs`.
 
-**Choice.** No finer guess at "job" (process group, cgroup, user) is right for everybody, so the mount makes none, and the
-code that tracked process sessions is gone, with a `getsid` for each change. The loss stays for all callers. docs/SEMANTICS.md has the rules.
-The alternatives below were weighed on paper unless a run is mentioned.
+| Rule | How a job that had lost p/part1 still passed |
+|---|---|
+| c8da5ff: a loss is reported once to each process session | Two jobs from one shell are one session. The first sync by anyone reopened the directory |
+| Then: mark what was damaged, and the directories above | `rm p/LOCK`, `echo done >p/state`, any name in a shared directory |
+| cac6971: also refuse those until a sync has failed | `mkdir p/DONE`; p/status/DONE; and all of the former, once another job's `syncfs` had failed |
 
-## What counts as damaged
+The last had three grades of mark, a guess at which directories are shared, and a rule by which removing the damage ended the loss. It took 360 lines in the client, a record of each
+directory's ancestors, a list of parents in every batch, 240 lines in the simulator's oracle and 35 lines of docs/SEMANTICS.md. Each hole could have been closed by one more case, but
+`mkdir` was allowed *because* the parent of all jobs lies above every loss, and removals *because* a loss could end by removal. The holes were the features.
 
-- *Everything,* until accepted, is simplest, but then one job's loss stops a database in another directory from committing.
-- *Only the directory that lost entries* passes a job that lost p/sub/x and writes p/DONE. So the directories above take no new files
-  either. They do take `mkdir`, since the parent of all jobs is above every loss. A marker that is a directory, or lies in a sibling
-  (p/status/DONE), is not caught; `syncfs` is the call that speaks for a whole job.
-- Jobs also publish by renaming, so what is damaged, or above damage, can get no new name.
-- The first version failed `fsync` on every directory directly in one that is above damage. A test showed that this is every other job's top.
+**Choice.** As ext4 does with `errors=remount-ro`: every change and every sync fails until someone accepts. It is one test, in `client/src/ops/dispatch.rs`.
+The price is that one job's loss stops a database in another directory, which is why this was turned down the first time. A job that minds gets its own mount, with `--subdir`.
 
-**Shared directories** go on refusing only the lost names. "The mount holds it only in part" was the obvious test, and is wrong: a mount that
-changes nothing, as with an `rm -f` of an absent name, is enough to split a job's own directory. So a directory counts as shared only once the mount has seen its ctime moved by
-somebody else while holding names in it. With no such evidence it counts as private, which refuses more.
+- **Nothing accepts by itself,** not even when no file is open: a job may sleep through the loss with none. For the same reason the recipe for `--on-loss` kills a cgroup,
+  and does not ask `fuser`. Its first draft tested for `populated 1` in a loop, and so would have accepted at once, given a misspelt cgroup. The test runs the script as the guide prints it, and has that case.
+- A call that is waiting when the loss is heard of fails too, and a transaction that has not committed is aborted.
+- A sync that is bound to fail still waits and saves. That is how a mount with a loss saves the rest as it leaves.
+- What is left of the ancestry is a bounded map of where directories were last seen, only to name lost paths. If it has forgotten, a path begins with an inode number.
 
-**Finding the directories above** must work when the rights on them are gone and no shard answers. Asking afterwards would make innocent calls
-wait for unrelated shards. The client remembers where it last saw each directory: those that are cached, their ancestors, and at least 16,384
-others. If the chain breaks, every directory counts as above the damage. That happened in 18 of the 1,272 seeds that had a loss.
+## What is a loss
 
-Past 2^20 marks they are dropped and everything counts as damaged, until accepted.
+- **A lost lock.** The client used to remember only that an owner had locked a file, until it unlocked all of it. That was harmless when it failed one descriptor. Now it would make a
+  mount read-only because a program had once locked and unlocked a range, so the client keeps the ranges (`handles/held_locks.rs`).
+- A lock that is let go after its lease has lapsed may have been lost before. Otherwise `flock f step1; touch DONE` could pass on a mount that is cut off from the lock's shard alone.
+  And a sync now waits for the lease of any shard where a lock is at stake; it used to succeed at once if nothing was unsaved. A *change* does not wait for that, since one shard's outage would then stop all work on a mount that holds a lock there.
+- **A refused write-back** of a mapped page, whatever the reason. The kernel has its own record of it, and gives one `EIO` to the next `syncfs`. If nobody had called one, that hit an innocent
+  job after the loss was accepted, so `deputy loss --accept` calls one first. The kernel also fails the next `fsync` of that very file once, as on any file system.
+- A change across shards whose outcome can't be learnt. Its caller got `EIO` before too, but the mount said that nothing was lost.
 
-## Markers that are not new names
+## A crash
 
-A review found that the first version had dropped a rule of c8da5ff, which refused every change of names in a directory until a sync had
-reported its loss. With p/part1 lost and no error seen by anyone, `rm p/LOCK` worked, as did a new file in a shared directory. So did
-`echo done >p/state`. The oracle had been loosened to match. With `check_no_hole` back, and a rule for files, 112 of 5,000 seeds failed.
+Each mount keeps a file in `/run`. At cac6971 that said only that the mount had not left cleanly, so a crash was either always a loss (`--loss-after-crash`) or never. Options, on paper:
 
-- **Changing a file** is refused wherever `fsync` on it fails, for as long.
-- **Removals, and other names in a shared directory,** can't be refused for that long: a loss may end by removal, and `rm p/LOCK` is how
-  `rm -r p` begins. They wait for a failed `syncfs`, or `fsync` on that directory. Counting the refusal itself as the report would let a
-  second try through, or let an innocent job's refusal open the way for the damaged one.
+| | |
+|---|---|
+| Every crash is a loss | An idle mount that is killed comes back read-only, for nothing |
+| Ask the shards what the old session left | They never heard of the open batch |
+| Write the file when the mount turns dirty or clean | Two system calls for each batch, under the client's lock |
+| **A word in a mapped file** | One store when the state changes. The page outlives the process |
 
-What is left is that another job's `syncfs` opens it too. Closing that means that nothing is removed before an operator accepts.
+The driver compares the client's *stakes* after each input, under its lock, and so before any answer. So the word is set before the first unsaved change returns, and clear before a sync does: a mount killed right after `syncfs` has lost nothing.
+For each call that costs a look at each shard's stream, up to the first that has unsaved work.
+
+- The word covers an open loss as well. The description that follows it is written later, and used to be the only record.
+- A mount can't see `mmap`, so any descriptor opened with `O_RDWR` counts. So does a lock: its job may go on by paths.
+- SIGTERM is no better than a crash for those two, since write-backs are refused from then on.
+- The file was named for the subdirectory too, so renaming that ended the loss. Now it is named for the mount point alone, in two ways of which one is enough: its resolved path, and its parent's inode with its name.
+- Each mount has a file of its own. With one for each place, a mount stacked on another would remove the other's as it left.
+
+**The bare mount point.** `deputy up` and `deputy mount` both removed the dead mount first, and a `sync -f` in between succeeded on the local disk. Now the new mount goes in beneath the dead one
+(`MOVE_MOUNT_BENEATH`), which is then detached. Before Linux 6.5 it goes on top, and removes the dead one when it leaves. An operator's `umount`, or SIGTERM, still bares the directory, as they ask.
 
 ## The command's channel
 
@@ -47,17 +61,6 @@ An ioctl needs a descriptor, and with `default_permissions` the kernel opens non
 A `system.*` extended attribute avoids that check, but a mount that answers `getxattr` at all is asked for `security.capability` before writes.
 So each mount listens on a Unix socket named for its device number, which `statx` gives without asking the mount. The peer's uid decides who may
 accept. The price: a container that has the mount but not the host's `/run/deputy-mounts` can't ask.
-
-## A loss outlives its mount
-
-The same review killed a mount that had an open loss, ran `deputy up`, and wrote p/DONE alone. Now each mount keeps a file in `/run`, named for
-the cluster, the mount point and the subdirectory. It holds the open losses, and goes only when the mount leaves with everything saved.
-A reboot clears `/run`, and ends the jobs too. The marks are not kept: there can be a million, and the next mount simply counts everything as damaged.
-
-A file without a loss in it means a crash, and nobody knows whether work was unsaved. Counting that as a loss is the only answer that is safe for a job
-which goes by paths. But then `deputy up` would bring back a mount that takes no change, where its job is to restart what is dead, and `deputy check`
-would have to allow `EIO` after every kill. So whoever mounts is warned, and `--loss-after-crash` makes it a loss. The systemd unit, which restarts
-a mount with nobody looking, sets that. A mount that is killed between learning of a loss and writing the file counts as one that crashed.
 
 ## Mounts of a subdirectory
 
@@ -78,16 +81,13 @@ A session that anybody needs (a right, a lock, a transaction) still goes at the 
 
 ## What the judges catch
 
-The simulator's oracle keeps each lost change open until it was shown and accepted, or reported and removed. Workers accept now and then, a
-while after looking. Seeds 0 to 11,999 pass; in the last 10,000, 46 losses ended by removal. With one rule of the client broken at a time:
+The simulator's oracle works out what is lost from what the shards applied, the locks held and the write-backs refused. A client must own up to that, may declare a loss only at a
+moment when it has a cause, and may give `EIO` only to a change or sync that met a declared loss, or on a descriptor that was open at one. Before, any client that had ever been evicted, and had ever lost
+anything or asked for a lock, could give `EIO` to any call for the rest of the run. Workers accept without stopping any job, so that calls of every kind meet a loss and an acceptance.
 
-| Broken | Seeds of 1,500 that fail | |
-|---|---|---|
-| The first failed call clears the loss (`Bug::ReportLossOnce`) | | Caught by `a_loss_that_is_reported_only_once_is_caught` |
-| A loss ends without removal | 163 | |
-| Directories above are not marked | 2 | |
-| Accepting takes later losses too | 0 | Caught by a scenario in `scenarios/loss.rs` |
-| Any split directory counts as shared | 0 | Likewise |
+The checker's processes wait until their mount's jobs have ended, and then accept. Only accepting now lifts its rules: not an error, not a removal, and not the mount's death.
 
-Reading the code again found one hole: a file opened in one directory and moved to another was judged by the first once the eviction had emptied the
-cache. It has a scenario, which failed before the fix.
+| Planted bug | Caught by |
+|---|---|
+| `ReportLossOnce`, `SwallowError`, `RemoveAfterLoss` | Both |
+| `ForgetLostLocks`, `ForgetRefusedStores`, `LoseAtEveryEviction` | The simulator. The checker maps no file, and can't see from outside whether an eviction lost anything |
