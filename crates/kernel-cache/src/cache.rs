@@ -1,55 +1,41 @@
 //! What the kernel has been told, and the events that bear on it.
 
-use deputy_client::{FsError, Handle, PurgeId};
+use std::time::Duration;
+
+use deputy_client::{FsError, PurgeId};
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Instant, Place};
-use rustc_hash::FxHashMap;
 
 use crate::dir_replies::DirReplies;
-use crate::inodes::Inodes;
+use crate::inodes::{Doubts, Essentials, Inodes};
 use crate::invalidation::{Invalidation, Queue};
 use crate::moves::{Moves, Progress};
 use crate::names::Names;
 use crate::nodes::{Nodes, Occupants};
-use crate::request::{CallKind, Dentry, KERNEL_TTL, NodeId, Request, SLACK, Tid};
-use crate::size::Truncate;
+use crate::recipients::{Effects, Filed, Recipient, Recipients, Serial, TimedName};
+use crate::request::{CallKind, Dentry, KERNEL_TTL, NodeId, Request, Tid};
+use crate::settle::{Hold, Settle, Ticket, Unsettled};
 
-/// After any input, and before the next, send an attribute invalidation for each node that
-/// [`poll_stale_attributes`](Self::poll_stale_attributes) gives, and have a thread take the
-/// [`next_invalidation`](Self::next_invalidation) if there is one.
+/// After any input, invalidate the attributes of each node that [`poll_stale_attributes`](Self::poll_stale_attributes)
+/// gives, have a task take the [`next_invalidation`](Self::next_invalidation) if there is one, and start one
+/// that [watches](Self::watch) if that is [needed](Self::needs_watcher).
 #[derive(Default)]
 pub struct KernelCache {
     pub(crate) inodes: Inodes,
+    pub(crate) unsettled: Unsettled,
+    pub(crate) recipients: Recipients,
     pub(crate) dir_replies: DirReplies,
     pub(crate) names: Names,
     pub(crate) nodes: Nodes,
     pub(crate) moves: Moves,
-    pub(crate) queue: Queue,
-    pub(crate) truncates: FxHashMap<Ino, Truncate>,
-    /// Each thread's latest reply. A thread waits for each reply, so it has cached all earlier ones.
-    pub(crate) last_replies: FxHashMap<Tid, Cacheable>,
+    pub(crate) serial: Serial,
     /// What the client core answered up to this time may have been purged since.
     pub(crate) last_purge: Option<Instant>,
-    pub(crate) stale_attributes: Vec<NodeId>,
+    queue: Queue,
+    stale_attributes: Vec<NodeId>,
+    has_watcher: bool,
     purges: u64,
     next_sweep: Instant,
-}
-
-/// The inodes of which one reply said something that may be cached.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Cacheable {
-    /// The directory of a dentry.
-    pub(crate) parent: Option<Ino>,
-    pub(crate) attributes: Option<Ino>,
-    pub(crate) until: Instant,
-    /// When it was made, until the kernel has taken it.
-    pub(crate) unsent: Option<Instant>,
-}
-
-impl Cacheable {
-    pub(crate) fn inodes(self) -> impl Iterator<Item = Ino> {
-        self.parent.into_iter().chain(self.attributes)
-    }
 }
 
 /// An `rmdir` in progress: the nodes that the kernel may take to be removed by it.
@@ -86,13 +72,7 @@ impl KernelCache {
 
     /// Whether the kernel must be kept from using the dentries under `node`.
     pub fn has_stale_names(&self, now: Instant, node: NodeId) -> bool {
-        let dir = self.ino(node);
-        let is_late = |reply: &Cacheable| {
-            reply.parent == Some(dir) && reply.unsent.is_some_and(|made| now.since(made) > SLACK)
-        };
-        self.nodes.is_stale(node, now)
-            || self.names.may_be_stale(dir, now)
-            || self.last_replies.values().any(is_late)
+        self.nodes.is_stale(node, now) || self.names.has_stale(now, self.ino(node))
     }
 
     /// The client core has ended a call, which was about `node` if that may be a directory. To be told before the kernel is.
@@ -128,8 +108,9 @@ impl KernelCache {
             return;
         }
         let Some((ino, stale)) = self.nodes.changed_through(node, now) else { return };
-        // Like a purge, it may overtake a reply.
-        (self.last_purge, self.purges) = (Some(now), self.purges + 1);
+        // To the other nodes, it is as if another mount had made the change.
+        self.purges += 1;
+        self.released(now, ino);
         if !stale.is_empty() {
             self.stale_attributes.extend(stale);
             self.queue.push(ino, None);
@@ -174,6 +155,8 @@ impl KernelCache {
         self.moves.begin_rename(&from, &to);
         self.nodes.cached_until(to.parent, now + KERNEL_TTL);
         self.names.begin_rename(self.ino(to.parent), to.name.clone());
+        self.filed(request.began, request.thread);
+        self.carry(now, &from, &to);
         Ok(Rename { from, to, source, target, thread: request.thread })
     }
 
@@ -195,20 +178,17 @@ impl KernelCache {
         self.names.end_rename(self.ino(to.parent), &to.name);
     }
 
-    /// A read, or the getattr before one, has come through `handle`, so its `open` has finished dropping pages.
-    pub fn handle_used(&mut self, ino: Ino, handle: Handle) {
-        self.inodes.read_through(ino, handle);
-    }
-
-    /// Undoes [`Reply::open_reader`](crate::Reply::open_reader).
-    pub fn close_reader(&mut self, ino: Ino, handle: Handle) {
-        self.inodes.close_reader(ino, handle);
-    }
-
-    /// The kernel copied the bytes into its pages before it sent the write, and does not take them out again.
-    pub fn write_failed(&mut self, ino: Ino) {
-        if Defence::DistrustFailedWrites.is_on() {
-            self.inodes.spoil_pages(ino);
+    /// A rename may move the dentry at `from` to `to`. A reply about the old name that is filed after that lands on the new.
+    pub(crate) fn carry(&mut self, now: Instant, from: &Dentry, to: &Dentry) {
+        let (source, dir, serial) = (self.ino(from.parent), self.ino(to.parent), self.serial.advance());
+        self.names.carry_late((source, &from.name), (dir, &to.name), serial);
+        for (recipient, old) in
+            self.recipients.names().filter(|(_, it)| it.dir == source && it.name == from.name)
+        {
+            self.names.add_late(TimedName { dir, name: to.name.clone(), ..*old }, serial, recipient);
+        }
+        if self.names.has_stale(now, dir) {
+            self.close(dir);
         }
     }
 
@@ -216,20 +196,53 @@ impl KernelCache {
     pub fn forget(&mut self, node: NodeId, lookups: u64) -> Option<Ino> {
         let ino = self.ino(node);
         self.nodes.forget(node, lookups);
-        self.inodes.forget(ino, lookups).then_some(ino)
+        if !self.inodes.forget(node, lookups) {
+            return None;
+        }
+        self.unsettled.forget(node);
+        self.nodes.of(ino).all(|node| !self.inodes.contains(node)).then_some(ino)
     }
 
-    /// A session has been evicted. All timeouts ran out with its lease, so only open files need care.
-    pub fn evicted(&mut self) {
-        if Defence::AskAfterEviction.is_on() {
-            self.inodes.evicted();
+    /// Now and then, drops the notes of whatever has timed out.
+    pub(crate) fn sweep(&mut self, now: Instant) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + KERNEL_TTL;
+            self.names.sweep(now);
+            self.moves.sweep(now);
+            self.dir_replies.sweep(now);
         }
     }
+}
 
+/// Rights going back.
+impl KernelCache {
     /// The client core is about to give up a right on `ino`.
     pub fn purge(&mut self, now: Instant, id: PurgeId, ino: Ino) {
         (self.last_purge, self.purges) = (Some(now), self.purges + 1);
         self.queue.push(ino, Some(id));
+    }
+
+    /// The client core has given up a right on `ino` with no purge, or without waiting for it, since all that it let the
+    /// kernel cache should have timed out. No other mount has heard of that yet.
+    pub fn released(&mut self, now: Instant, ino: Ino) {
+        self.last_purge = Some(now);
+        self.retract_late_replies(now);
+        for dir in self.names.mark_stale(now, ino) {
+            self.close(dir);
+        }
+    }
+
+    /// Makes the kernel ask before it next uses a name in `dir`, and has those expired.
+    fn close(&mut self, dir: Ino) {
+        self.stale_attributes.extend(self.nodes.of(dir));
+        self.queue.push(dir, None);
+    }
+
+    /// A session has been evicted. A descriptor that was open may have failed for good, which only a request can tell.
+    pub fn evicted(&mut self) {
+        if Defence::AskAfterEviction.is_on() {
+            self.inodes.evicted();
+        }
     }
 
     pub fn poll_stale_attributes(&mut self) -> Option<NodeId> {
@@ -242,35 +255,148 @@ impl KernelCache {
 
     pub fn next_invalidation(&mut self, now: Instant) -> Option<Invalidation> {
         let (ino, purges) = self.queue.start()?;
-        let is_recipient =
-            |reply: &Cacheable| reply.inodes().any(|of| of == ino) && Defence::AwaitRecipients.is_on();
-        let recipients = self.last_replies.iter().filter(|(_, reply)| is_recipient(reply));
-        Some(Invalidation {
-            ino,
-            recipients: recipients.map(|(&thread, _)| thread).collect(),
-            purges,
-            nodes: self.nodes.begin_invalidation(ino),
-            names: self.names.take(ino, now),
-            to_drop: self.inodes.begin_invalidation(now, ino),
-        })
+        let (mut names, mut recipients) =
+            (self.names.take(ino, now), Vec::from_iter(self.names.awaited(ino)));
+        for (recipient, name) in self.recipients.names().filter(|(_, name)| name.rests_on(ino)) {
+            recipients.push(recipient);
+            names.extend((name.dir == ino).then(|| name.name.clone()));
+        }
+        names.sort_unstable();
+        names.dedup();
+        recipients.retain(|_| Defence::AwaitRecipients.is_on());
+        let nodes = self.nodes.begin_invalidation(ino);
+        let trusted = nodes.iter().map(|&(node, _)| (node, self.inodes.distrust(node)));
+        let trusted =
+            trusted.filter(|&(_, until)| until > now && Defence::InvalidateInodes.is_on()).collect();
+        Some(Invalidation { ino, recipients, purges, trusted, nodes, names, serial: self.serial })
     }
 
-    pub fn invalidated(&mut self, now: Instant, done: Invalidation) {
+    pub fn invalidated(&mut self, done: Invalidation) {
         done.nodes.iter().for_each(|&(node, until)| self.nodes.end_invalidation(node, until));
-        self.inodes.end_invalidation(now, done.ino, done.to_drop);
+        self.names.expired(done.ino, done.serial);
         self.queue.finish(done.ino);
     }
+}
 
-    /// Now and then, drops the notes of whatever has timed out.
-    pub(crate) fn sweep(&mut self, now: Instant) {
-        if now >= self.next_sweep {
-            self.next_sweep = now + KERNEL_TTL;
-            self.names.sweep(now);
-            self.inodes.sweep(now);
-            self.moves.sweep(now);
-            self.dir_replies.sweep(now);
-            self.sweep_truncates(now);
-            self.last_replies.retain(|_, reply| reply.until > now || reply.unsent.is_some());
+/// Finding out when replies have been filed.
+impl KernelCache {
+    /// Says so once, and then not again until [`watch`](Self::watch) has returned `None`.
+    pub fn needs_watcher(&mut self) -> bool {
+        !self.recipients.is_empty() && !std::mem::replace(&mut self.has_watcher, true)
+    }
+
+    /// To be called at each [`CHECK_INTERVAL`](crate::CHECK_INTERVAL). Returns the recipients to [check](Self::checked).
+    pub fn watch(&mut self, now: Instant) -> Option<Vec<Recipient>> {
+        self.retract_late_replies(now);
+        self.has_watcher = !self.recipients.is_empty();
+        self.has_watcher.then(|| self.recipients.silent(now))
+    }
+
+    pub fn has_filed(&self, recipient: Recipient) -> bool {
+        self.recipients.is_sent(recipient).is_none()
+    }
+
+    /// Whether a look at its thread, from now on, would say anything.
+    pub fn can_check(&self, recipient: Recipient) -> bool {
+        self.recipients.is_sent(recipient) == Some(true)
+    }
+
+    /// Its thread has run for `run_time` in all. `None` if it has gone, or sleeps as no thread does that is filing a reply.
+    pub fn checked(&mut self, now: Instant, recipient: Recipient, run_time: Option<Duration>) {
+        if self.recipients.shows_filed(recipient, run_time) {
+            self.filed(now, recipient.thread);
         }
+    }
+
+    pub(crate) fn filed(&mut self, then: Instant, thread: Tid) {
+        let Some(Filed { recipient, newly_late, trusted_late }) = self.recipients.filed(then, thread) else {
+            return;
+        };
+        newly_late.into_iter().for_each(|effects| self.retract(recipient, effects));
+        self.names.filed(then, recipient);
+        // The first invalidation missed the inode, if this reply has made it.
+        self.stale_attributes.extend(trusted_late.filter(|_| Defence::RetractLateReplies.is_on()));
+    }
+
+    fn retract_late_replies(&mut self, now: Instant) {
+        for (recipient, effects) in self.recipients.take_newly_late(now) {
+            self.retract(recipient, effects);
+        }
+    }
+
+    pub(crate) fn retract(&mut self, recipient: Recipient, Effects { name, trusts, .. }: Effects) {
+        self.stale_attributes.extend(trusts.filter(|_| Defence::RetractLateReplies.is_on()));
+        if let Some(name) = name.filter(|_| Defence::NoteLateNames.is_on()) {
+            self.names.add_late(name, recipient.reply, recipient);
+        }
+    }
+}
+
+/// Changes that the kernel did not see.
+impl KernelCache {
+    pub(crate) fn doubt(&mut self, node: NodeId, doubts: Doubts) {
+        self.unsettled.add(node, doubts, self.serial.advance());
+    }
+
+    /// A read into the page cache has arrived. Its pages stay locked until it is answered, so a drop would wait for it.
+    pub fn begin_read(&mut self, ino: Ino) {
+        self.inodes.fill_pages(NodeId::of(ino));
+    }
+
+    /// That read is about to get less than it asked for.
+    pub fn read_short(&mut self, ino: Ino, end: u64) {
+        self.doubt(NodeId::of(ino), self.inodes.read_short(NodeId::of(ino), end));
+    }
+
+    /// The kernel copied the bytes into its pages before it sent the write, and may not take them out again.
+    pub fn write_failed(&mut self, ino: Ino) {
+        self.doubt(
+            NodeId::of(ino),
+            Doubts { essentials: false, pages: Defence::DistrustFailedWrites.is_on() },
+        );
+    }
+
+    /// This mount has changed the inode's attributes, and no reply will show that.
+    pub fn changed_unseen(&mut self, now: Instant, ino: Ino) {
+        for node in self.nodes.of(ino) {
+            self.inodes.changed(now, node);
+            self.unsettled.set_latest(node, None);
+            self.stale_attributes.push(node);
+        }
+    }
+
+    /// Undoes [`Reply::open`](crate::Reply::open) of a reader.
+    pub fn close_reader(&mut self, ino: Ino) {
+        self.inodes.close_reader(NodeId::of(ino));
+    }
+
+    /// To be called again whenever an invalidation or a round has ended, and now and then besides.
+    pub fn poll_hold(&mut self, now: Instant, ticket: Ticket) -> Hold {
+        match self.unsettled.poll(ticket) {
+            Hold::Over if self.must_hold_for_names(now, ticket.node) => Hold::Lasts,
+            Hold::Needs(mut settle) => {
+                if settle.drops_pages {
+                    self.inodes.drop_pages(settle.node);
+                }
+                if settle.sets_essentials && Defence::AwaitOverwriters.is_on() {
+                    settle.overwriters = self.recipients.overwriting(settle.node);
+                }
+                Hold::Needs(settle)
+            }
+            hold => hold,
+        }
+    }
+
+    pub(crate) fn must_hold_for_names(&self, now: Instant, node: NodeId) -> bool {
+        self.has_stale_names(now, node) && Defence::HoldGetattrOverStaleNames.is_on()
+    }
+
+    /// Whether `cached`, which the kernel has been seen to have, is what the mount's own `stat` has just told it.
+    pub fn has_taken(&self, node: NodeId, cached: Essentials) -> bool {
+        self.unsettled.has_taken(node, cached)
+    }
+
+    pub fn settled(&mut self, round: Settle) {
+        self.unsettled.finish(round);
     }
 }

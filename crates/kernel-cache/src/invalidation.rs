@@ -1,7 +1,7 @@
-//! Making the kernel forget one inode's dentries, attributes and pages.
+//! Making the kernel forget one inode's attributes and dentries.
 //!
-//! Invalidating a dentry takes its directory's lock, which a program may hold while it waits for the mount. So no
-//! request may wait for an invalidation, and each runs on a thread of its own.
+//! Expiring a dentry takes its directory's lock, which a program may hold while it waits for the mount. So nothing may
+//! depend on an invalidation alone: whatever waits for one also ends when the timeouts have run out.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -11,21 +11,24 @@ use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Instant, Name};
 use rustc_hash::FxHashMap;
 
-use crate::inodes::ToDrop;
-use crate::request::{NodeId, Tid};
+use crate::recipients::{Recipient, Serial};
+use crate::request::NodeId;
 
-/// One job, to be done in this order: wait for the `recipients`, send the [`notifications`](Self::notifications),
-/// tell the client core that the `purges` are done, and hand it back to [`invalidated`](crate::KernelCache::invalidated).
+/// One job, to be done in this order: wait for the `recipients`, invalidate the attributes of the
+/// `trusted` nodes, expire the [`entries`](Self::entries), tell the client core that the `purges`
+/// are done, and hand it back to [`invalidated`](crate::KernelCache::invalidated).
 #[derive(Debug)]
 pub struct Invalidation {
     pub ino: Ino,
-    /// Threads that have been sent a reply about the inode, and may not have put it into the kernel's cache yet.
-    pub recipients: Vec<Tid>,
+    /// Filing their replies would undo it.
+    pub recipients: Vec<Recipient>,
     pub purges: Vec<PurgeId>,
+    /// The nodes whose attributes may have a timeout, and when that ends.
+    pub trusted: Vec<(NodeId, Instant)>,
     /// Each node of the inode, and until when the kernel could use what it had been told of it.
     pub(crate) nodes: Vec<(NodeId, Instant)>,
     pub(crate) names: Vec<Name>,
-    pub(crate) to_drop: ToDrop,
+    pub(crate) serial: Serial,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,22 +42,9 @@ pub enum Notification<'a> {
 }
 
 impl Invalidation {
-    pub fn notifications(&mut self) -> impl Iterator<Item = Notification<'_>> {
-        self.names.sort_unstable();
-        self.names.dedup();
-        let Invalidation { nodes, names, to_drop, .. } = &*self;
-        let inodes =
-            nodes.iter().filter(|_| Defence::InvalidateInodes.is_on()).filter_map(|&(node, _)| match to_drop
-                .pages
-            {
-                Some(_) => Some(Notification::AttributesAndPages(node)),
-                None => to_drop.attributes.then_some(Notification::Attributes(node)),
-            });
-        let nodes = nodes.iter().filter(|_| Defence::InvalidateNames.is_on());
-        // The dentries come last. They can block until the attributes have changed, and it is too late to touch those.
-        inodes.chain(
-            nodes.flat_map(|&(node, _)| names.iter().map(move |name| Notification::ExpireEntry(node, name))),
-        )
+    pub fn entries(&self) -> impl Iterator<Item = Notification<'_>> {
+        let nodes = self.nodes.iter().filter(|_| Defence::InvalidateNames.is_on());
+        nodes.flat_map(|&(node, _)| self.names.iter().map(move |name| Notification::ExpireEntry(node, name)))
     }
 }
 

@@ -2,25 +2,25 @@
 //!
 //! Each FUSE reply carries timeouts, during which the kernel answers by itself. The client core says how long those
 //! may be, and asks for a *purge* of an inode before it gives up its right on it. A [`KernelCache`] stands between the
-//! two. It notes what each [`Reply`] tells the kernel, and turns a purge into the [`Invalidation`] that undoes that.
-//! It touches no thread, clock or device: the mount and the simulator both drive it.
+//! two. It notes what each [`Reply`] tells the kernel, and says what must be done to undo that.
+//! It touches no thread, clock or device.
 //!
-//! These are the races that it must win:
+//! Two habits of the kernel make this hard. A reply is *filed* in the caches only when its caller next runs, which may be
+//! seconds later, and its timeouts start then. And the reply to a getattr or a lookup is *discarded* if anything has happened
+//! to the inode since the request was made, whereupon the caller goes on with the old attributes.
 //!
-//! - **A purge begins after the client core has answered, and before the reply is sent.** So a reply gets no timeouts
-//!   if any purge has begun since its [`Request`] did.
-//! - **A purge begins just after a reply.** The calling thread puts the reply into the cache only when it next runs,
-//!   which would undo the invalidation. So an invalidation first waits for those threads.
-//! - **The mount is paused between choosing a timeout and sending it.** The kernel counts from arrival. So timeouts are
-//!   [`SLACK`] shorter than allowed, and a reply that took longer than that is invalidated at once.
-//! - **A write, a truncate or another reply overtakes a getattr.** The kernel then discards that reply, and goes on with
-//!   the size and pages that it had. So it is given those by other means first: see `refresh.rs`.
-//! - **An invalidation does the same,** to a getattr that may be for a permission check. So an inode is invalidated only while
-//!   the kernel has its true attributes, which is after a reply with a timeout. And a reply that the last invalidation
-//!   may have overtaken gets no timeout.
-//! - **This mount changes a directory just after a reply about it to another thread:** see `dir_replies.rs`.
-//! - **A rename moves a dentry with the time that it has left,** perhaps after a purge of its new directory.
-//! - **The kernel can't always follow another mount's move of a directory:** see `nodes.rs` and `moves.rs`.
+//! One habit makes it possible. The kernel checks an inode's attributes before it uses any name or page in it, so they are
+//! the *gate* to all that is cached. Invalidating them never blocks, and has any reply on its way discarded. Hence five rules:
+//!
+//! 1. **Gate.** Attributes get a timeout only in a reply that an invalidation can undo (`reply.rs`).
+//! 2. **Purge.** Before a right goes, its attributes are invalidated and its names expired (`invalidation.rs`).
+//! 3. **Late.** A reply that is not filed in time is taken back (`recipients.rs`). A name can't be, so once its right has
+//!    gone, its directory's getattrs are held until it is dead (`names.rs`).
+//! 4. **Settle.** After a change that the kernel did not see, the inode's getattrs are held until the kernel is known to be
+//!    right. Then it does not matter whether their replies are discarded (`settle.rs`).
+//! 5. **Place.** A directory that the kernel can't follow to its new place gets a second node (`nodes.rs`, `moves.rs`).
+//!
+//! And `dir_replies.rs` keeps a late reply from hiding this mount's own change to a directory.
 
 mod cache;
 mod dir_replies;
@@ -29,15 +29,15 @@ mod invalidation;
 mod moves;
 mod names;
 mod nodes;
-mod pages;
-mod refresh;
+mod recipients;
 mod reply;
 mod request;
-mod size;
+mod settle;
 
 pub use cache::{KernelCache, Rename, Rmdir};
+pub use inodes::{Essentials, Write};
 pub use invalidation::{Invalidation, Notification};
-pub use refresh::{BeforeGetattr, Raise, Refresh};
-pub use reply::{BeforeRead, Entry, Reply, Sending};
+pub use recipients::{CHECK_INTERVAL, Recipient};
+pub use reply::{Entry, EntryFor, Reply, Sending};
 pub use request::{CallKind, Dentry, KERNEL_TTL, NodeId, Request, SLACK, Tid};
-pub use size::Truncate;
+pub use settle::{Hold, Settle, Ticket};

@@ -1,17 +1,47 @@
 //! The dentries that the kernel may still use without asking, positive and negative, by directory.
+//!
+//! The client core knows when each should time out, and may let its right go then with no purge. A name from a late reply
+//! outlasts that. It is *stale* from when the right goes, and the kernel must be kept out of its directory until it has been
+//! expired or has timed out after all. Both can take long: the thread has to run first.
 
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Instant, Name};
 use rustc_hash::FxHashMap;
 
+use crate::recipients::{Recipient, Serial, TimedName};
+use crate::request::SLACK;
+
 #[derive(Default)]
 pub(crate) struct Names {
-    /// Each with when it times out. A name may be listed more than once.
+    /// Each with when it should time out. A name may be listed more than once.
     cached: FxHashMap<Ino, Vec<(Name, Instant)>>,
     /// The new names of the renames in progress, one for each waiting thread.
     rename_targets: Vec<(Ino, Name)>,
-    /// Directories that may have a stale dentry until then, because a reply was late.
-    stale_until: FxHashMap<Ino, Instant>,
+    late: Vec<LateName>,
+}
+
+#[derive(Clone)]
+struct LateName {
+    name: TimedName,
+    /// An invalidation of its directory that begins after this covers it.
+    serial: Serial,
+    filing: Filing,
+    is_stale: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Filing {
+    Awaited(Recipient),
+    DoneBy(Instant),
+}
+
+impl LateName {
+    fn may_be_live(&self, now: Instant) -> bool {
+        match self.filing {
+            Filing::Awaited(_) => true,
+            Filing::DoneBy(then) => now < then + self.name.timeout + SLACK,
+        }
+    }
 }
 
 impl Names {
@@ -42,16 +72,9 @@ impl Names {
     pub(crate) fn take(&mut self, dir: Ino, now: Instant) -> Vec<Name> {
         let cached = self.cached.remove(&dir).unwrap_or_default().into_iter();
         let cached = cached.filter(|&(_, until)| until > now).map(|(name, _)| name);
-        let targets = self.rename_targets.iter().filter(|(of, _)| *of == dir);
-        cached.chain(targets.map(|(_, name)| name.clone())).collect()
-    }
-
-    pub(crate) fn mark_stale(&mut self, dir: Ino, until: Instant) {
-        self.stale_until.insert(dir, until);
-    }
-
-    pub(crate) fn may_be_stale(&self, dir: Ino, now: Instant) -> bool {
-        self.stale_until.get(&dir).is_some_and(|&until| until > now)
+        let targets = self.rename_targets.iter().filter(|(of, _)| *of == dir).map(|(_, name)| name);
+        let late = self.late.iter().filter(|late| late.name.dir == dir).map(|late| &late.name.name);
+        cached.chain(targets.chain(late).cloned()).collect()
     }
 
     pub(crate) fn sweep(&mut self, now: Instant) {
@@ -59,6 +82,56 @@ impl Names {
             names.retain(|&(_, until)| until > now);
             !names.is_empty()
         });
-        self.stale_until.retain(|_, until| *until > now);
+        self.late.retain(|late| late.may_be_live(now));
+    }
+}
+
+/// Late names.
+impl Names {
+    pub(crate) fn add_late(&mut self, name: TimedName, serial: Serial, recipient: Recipient) {
+        self.late.push(LateName { name, serial, filing: Filing::Awaited(recipient), is_stale: false });
+    }
+
+    pub(crate) fn filed(&mut self, then: Instant, recipient: Recipient) {
+        for late in self.late.iter_mut().filter(|late| late.filing == Filing::Awaited(recipient)) {
+            late.filing = Filing::DoneBy(then);
+        }
+    }
+
+    /// The threads that have yet to file a late name in `dir`.
+    pub(crate) fn awaited(&self, dir: Ino) -> impl Iterator<Item = Recipient> {
+        self.late.iter().filter_map(move |late| match late.filing {
+            Filing::Awaited(recipient) if late.name.dir == dir => Some(recipient),
+            _ => None,
+        })
+    }
+
+    /// A rename may move the dentry at `from` to `to`, and with it whatever is late about it.
+    pub(crate) fn carry_late(&mut self, from: (Ino, &Name), to: (Ino, &Name), serial: Serial) {
+        let at_source = self.late.iter().filter(|late| (late.name.dir, &late.name.name) == from);
+        let carried = at_source.map(|late| {
+            let name = TimedName { dir: to.0, name: to.1.clone(), ..late.name };
+            LateName { name, serial, ..*late }
+        });
+        self.late.extend(Vec::from_iter(carried));
+    }
+
+    /// A right on `ino` has gone. Returns the directories in which that has made a name stale.
+    pub(crate) fn mark_stale(&mut self, now: Instant, ino: Ino) -> Vec<Ino> {
+        let affected = self.late.iter_mut().filter(|late| late.name.rests_on(ino) && late.may_be_live(now));
+        let mark = |late: &mut LateName| {
+            late.is_stale = true;
+            late.name.dir
+        };
+        affected.map(mark).collect()
+    }
+
+    pub(crate) fn has_stale(&self, now: Instant, dir: Ino) -> bool {
+        self.late.iter().any(|late| late.is_stale && late.name.dir == dir && late.may_be_live(now))
+    }
+
+    /// An invalidation of `dir` has ended, which began at `serial`.
+    pub(crate) fn expired(&mut self, dir: Ino, serial: Serial) {
+        self.late.retain(|late| late.name.dir != dir || late.serial > serial);
     }
 }

@@ -1,15 +1,20 @@
 //! Choosing the timeouts of one reply, and noting what it tells the kernel.
+//!
+//! An invalidation undoes attributes only if the kernel would discard their reply, should that be filed later. It does so for
+//! a getattr, and for a lookup of an inode that it has. It never discards the reply to a setattr or to a call that makes a
+//! name, nor the one from which it makes an inode. So those give attributes no timeout.
 
 use std::time::Duration;
 
-use deputy_client::{Found, Handle, Stat};
+use deputy_client::{Found, Stat};
 use deputy_proto::probe::Defence;
-use deputy_proto::{Instant, Kind};
+use deputy_proto::{Ino, Instant, Kind};
 
-use crate::cache::{Cacheable, KernelCache, Rename};
-use crate::inodes::Caching;
-use crate::request::{Dentry, KERNEL_TTL, NodeId, Request, SLACK, Tid};
-use crate::size::Truncate;
+use crate::cache::{KernelCache, Rename};
+use crate::inodes::Write;
+use crate::recipients::{Effects, Recipient, TimedName};
+use crate::request::{Dentry, KERNEL_TTL, NodeId, Request, SLACK};
+use crate::settle::Ticket;
 
 /// A reply in the making. Call the methods for what it says, then [`finish`](Self::finish) and send it.
 #[must_use]
@@ -18,16 +23,13 @@ pub struct Reply<'a> {
     request: Request,
     now: Instant,
     may_be_cached: bool,
-    cacheable: Cacheable,
+    effects: Effects,
 }
 
 /// A reply on its way to the kernel, for [`KernelCache::sent`].
 #[must_use]
-pub struct Sending {
-    thread: Tid,
-    made: Instant,
-    cacheable: Cacheable,
-}
+#[derive(Default)]
+pub struct Sending(Option<Recipient>);
 
 /// FUSE's reply to a lookup, or to a call that makes a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,43 +39,30 @@ pub struct Entry {
     pub attr_timeout: Duration,
 }
 
-/// The reply to the getattr that the kernel sends before a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BeforeRead {
-    pub attr_timeout: Duration,
-    /// The reply must show an mtime that the kernel has not seen, on which it drops its pages. The true one may not
-    /// do, since a writer can set it back. No program sees this one: it has no timeout, so `stat` asks again.
-    pub must_alter_mtime: bool,
+pub enum EntryFor {
+    Lookup,
+    /// A call that makes a name.
+    Change,
 }
 
 impl KernelCache {
+    /// Only for a request that its thread waits for, since that shows the thread to have filed its last reply.
     pub fn reply(&mut self, now: Instant, request: Request) -> Reply<'_> {
         self.sweep(now);
+        self.filed(request.began, request.thread);
         let is_overtaken = self.last_purge >= Some(request.began) && Defence::NoTimeoutAfterPurge.is_on();
-        // An invalidation could not wait for a thread that we can't see.
+        // We could never tell when a thread that we can't see has filed it.
         let may_be_cached = !is_overtaken && request.thread.is_visible();
-        Reply { cache: self, request, now, may_be_cached, cacheable: Cacheable::default() }
-    }
-
-    /// When the reply was made that `thread` has yet to be sent.
-    pub fn unsent_reply(&self, thread: Tid) -> Option<Instant> {
-        self.last_replies.get(&thread)?.unsent
+        Reply { cache: self, request, now, may_be_cached, effects: Effects::default() }
     }
 
     /// `now` must be read after the kernel has taken the reply.
-    pub fn sent(&mut self, now: Instant, Sending { thread, made, cacheable }: Sending) {
-        if let Some(last) = self.last_replies.get_mut(&thread).filter(|last| last.unsent == Some(made)) {
-            (last.until, last.unsent) = (now + KERNEL_TTL, None);
-        }
-        if now.since(made) > SLACK && Defence::RetractLateReplies.is_on() {
-            // Invalidating a dentry here could deadlock. But a dentry is useless without its directory's attributes.
-            cacheable.parent.into_iter().for_each(|dir| self.names.mark_stale(dir, now + KERNEL_TTL));
-            self.stale_attributes.extend(cacheable.inodes().flat_map(|ino| self.nodes.of(ino)));
-            // That misses an inode which the kernel has yet to make, and a reply which it never discards.
-            if let Some(ino) = cacheable.attributes {
-                self.inodes.replied_late(now, ino);
-                self.queue.push(ino, None);
-            }
+    pub fn sent(&mut self, now: Instant, Sending(recipient): Sending) {
+        if let Some(recipient) = recipient
+            && let Some(effects) = self.recipients.sent(now, recipient)
+        {
+            self.retract(recipient, effects);
         }
     }
 }
@@ -86,120 +75,151 @@ impl Reply<'_> {
         self.cache.nodes.has_rename_since(parent, self.request.began) && Defence::LookAgainAfterRename.is_on()
     }
 
-    pub fn entry(&mut self, dentry: Dentry, found: &Found) -> Entry {
+    pub fn entry(&mut self, purpose: EntryFor, dentry: Dentry, found: &Found) -> Entry {
         let (KernelCache { inodes, nodes, moves, .. }, stat) = (&mut *self.cache, &found.stat);
-        inodes.looked_up(stat.ino);
         let dir = (stat.attr.kind == Kind::Dir).then(|| moves.choose(nodes, self.request, stat.ino, &dentry));
         nodes.looked_up(&dentry, dir);
         moves.looked_up(self.request, dir);
         let node = dir.unwrap_or(NodeId::of(stat.ino));
-        Entry {
-            node,
-            attr_timeout: self.attributes(node, stat),
-            entry_timeout: self.dentry(dentry, found.ttl),
+        let is_first = inodes.looked_up(node, stat);
+        self.observe(node, stat);
+        // Whoever files a new size goes on to cut the pages to it.
+        if purpose == EntryFor::Change || self.cache.unsettled.contains(node) {
+            self.effects.overwrites = Some(node);
         }
+        let attr_timeout = self.attributes(node, stat, purpose == EntryFor::Lookup && !is_first);
+        let child = (!attr_timeout.is_zero()).then_some(stat.ino);
+        Entry { node, attr_timeout, entry_timeout: self.dentry(dentry, found.ttl, child) }
     }
 
     /// `ttl` is the client core's.
     pub fn negative_entry(&mut self, dentry: Dentry, ttl: Duration) -> Duration {
         self.cache.nodes.looked_up(&dentry, None);
         self.cache.moves.looked_up(self.request, None);
-        self.dentry(dentry, ttl)
+        self.dentry(dentry, ttl, None)
     }
 
     /// The kernel will move the dentry, and its timeout with it, whatever the reply says.
     pub fn renamed(&mut self, rename: Rename) {
         self.cache.unlist(&rename);
         self.cache.nodes.renamed(&rename.source, &rename.from, &rename.to, self.now);
+        self.cache.carry(self.now, &rename.from, &rename.to);
         if Defence::ListRenamedNames.is_on() {
-            self.list(rename.to);
+            self.list(&rename.to);
         }
     }
 
-    /// `None` if the reply must wait while the node [has stale names](KernelCache::has_stale_names), and be made anew.
-    /// The kernel uses no dentry before it has checked the permissions of its directory.
-    pub fn getattr(&mut self, node: NodeId, stat: &Stat) -> Option<Duration> {
-        let must_wait =
-            self.cache.has_stale_names(self.now, node) && Defence::HoldGetattrOverStaleNames.is_on();
-        (!must_wait).then(|| self.attributes(node, stat))
+    /// Returns the timeout, or else a ticket with which the reply must be held.
+    pub fn getattr(&mut self, node: NodeId, stat: &Stat) -> Result<Duration, Ticket> {
+        self.observe(node, stat);
+        if self.cache.unsettled.contains(node) || self.cache.must_hold_for_names(self.now, node) {
+            return Err(Ticket { node, serial: self.cache.serial });
+        }
+        Ok(self.attributes(node, stat, true))
     }
 
-    /// The read may be served from cached pages. If a refresh was not possible, this is the last chance to have them dropped.
-    pub fn getattr_before_read(&mut self, stat: &Stat) -> BeforeRead {
-        let attr_timeout = self.attributes(NodeId::of(stat.ino), stat);
-        let must_alter_mtime = self.cache.inodes.has_stale_pages(stat.ino) && Defence::AlterMtime.is_on();
-        BeforeRead { attr_timeout, must_alter_mtime }
+    /// For a getattr whose hold is over. Its answer is old by now, so it gets no timeout.
+    pub fn after_hold(&mut self, Ticket { node, .. }: Ticket) {
+        self.cache.nodes.describe(node, self.now, self.now + KERNEL_TTL);
     }
 
-    /// The kernel takes these attributes whatever has come between. Returns their timeout, or `None` if the reply must
-    /// wait while the file's size [is being raised](KernelCache::is_being_raised).
-    pub fn setattr(&mut self, node: NodeId, stat: &Stat, is_truncate: bool) -> Option<Duration> {
-        if is_truncate && self.cache.is_being_raised(stat.ino) {
-            return None;
-        }
-        if Defence::DistrustPagesAfterSetattr.is_on() {
-            self.cache.inodes.distrust_written_pages(stat.ino);
-        }
-        let had_true_size = self.cache.inodes.has_true_size(stat);
-        let timeout = self.attributes(node, stat);
-        self.cache.inodes.attributes_set(stat.ino, is_truncate);
-        if is_truncate && had_true_size {
-            self.cache.truncates.remove(&stat.ino);
-        } else if is_truncate {
-            self.cache.truncates.insert(stat.ino, Truncate::Answered(self.request.thread, self.now));
-        }
-        Some(timeout)
+    /// For a request that the mount has made of itself, which gets no timeout. Given no `stat` from the client core, returns
+    /// one only if that need not be asked: another mount's unsaved work would make it slow.
+    pub fn own(&mut self, node: NodeId, stat: Option<Stat>, is_setattr: bool) -> Option<Stat> {
+        stat.iter().for_each(|stat| self.observe(node, stat));
+        let stat = stat.or(self.cache.unsettled.latest(node))?;
+        self.cache.unsettled.tell(node, (&stat.attr).into());
+        self.effects.overwrites = is_setattr.then_some(node);
+        Some(stat)
     }
 
-    /// For any other reply with attributes. Returns their timeout.
-    pub fn attributes(&mut self, node: NodeId, stat: &Stat) -> Duration {
-        let (KernelCache { inodes, names, nodes, dir_replies, .. }, now) = (&mut *self.cache, self.now);
-        let is_dir = stat.attr.kind == Kind::Dir;
-        let is_withheld = names.may_be_stale(stat.ino, now)
-            || inodes.may_discard(stat.ino, self.request.began)
-            || is_dir && !nodes.describe(node, now, now + KERNEL_TTL)
-            || is_dir && dir_replies.has_changed_since(stat.ino, self.request.began);
-        let timeout = if is_withheld { Duration::ZERO } else { self.timeout(stat.ttl) };
-        if !timeout.is_zero() {
-            self.cacheable.attributes = Some(stat.ino);
-            if is_dir {
-                self.cache.nodes.cached_until(node, now + KERNEL_TTL);
-                self.cache.dir_replies.sent(now, stat.ino, self.request.thread);
-            }
-        }
-        match self.cache.inodes.describe(now, stat, timeout) {
-            Caching::Allowed => return timeout,
-            Caching::Refused => {}
-            Caching::NeedsInvalidation => self.cache.queue.push(stat.ino, None),
-        }
-        Duration::ZERO
+    /// Returns the timeout.
+    pub fn setattr(&mut self, node: NodeId, stat: &Stat) -> Duration {
+        self.cache.inodes.set(node, stat);
+        self.overwrite(node);
+        self.observe(node, stat);
+        self.attributes(node, stat, false)
     }
 
-    /// A descriptor that can read has been opened. Returns whether the kernel may keep the pages that it has.
-    pub fn open_reader(&mut self, stat: &Stat, handle: Handle) -> bool {
-        self.cache.inodes.open_reader(stat, handle) || !Defence::DropPagesAtOpen.is_on()
+    pub fn written(&mut self, ino: Ino, write: Write) {
+        let doubts = self.cache.inodes.written(NodeId::of(ino), write);
+        self.cache.doubt(NodeId::of(ino), doubts);
+        self.overwrite(NodeId::of(ino));
+    }
+
+    /// Returns whether the kernel may keep the pages that it has. A read would settle those, but not a mapping.
+    pub fn open(&mut self, stat: &Stat, is_reader: bool) -> bool {
+        let node = NodeId::of(stat.ino);
+        self.observe(node, stat);
+        if is_reader {
+            self.cache.inodes.open_reader(node);
+        }
+        !is_reader || !self.cache.unsettled.contains(node)
     }
 
     pub fn finish(self) -> Sending {
-        let cacheable = Cacheable { until: self.now + KERNEL_TTL, unsent: Some(self.now), ..self.cacheable };
-        self.cache.last_replies.insert(self.request.thread, cacheable);
-        Sending { thread: self.request.thread, made: self.now, cacheable }
+        let Reply { cache, request: Request { thread, .. }, now, effects, .. } = self;
+        if effects == Effects::default() || !thread.is_visible() {
+            return Sending(None);
+        }
+        let recipient = Recipient { thread, reply: cache.serial.advance() };
+        cache.recipients.add(now, recipient, effects);
+        Sending(Some(recipient))
     }
 
-    fn dentry(&mut self, dentry: Dentry, ttl: Duration) -> Duration {
+    fn observe(&mut self, node: NodeId, stat: &Stat) {
+        let KernelCache { inodes, recipients, .. } = &mut *self.cache;
+        // What we expect may rest on a reply that is not filed, and agree with another mount's change by chance.
+        let is_unsure = inodes.has_other_version(node, stat) && !recipients.overwriting(node).is_empty();
+        let is_latest = inodes.is_latest(node, stat, self.request.began);
+        let mut doubts = inodes.observe(node, stat);
+        doubts.essentials |= is_unsure && stat.attr.kind == Kind::File;
+        self.cache.doubt(node, doubts);
+        self.cache.unsettled.set_latest(node, is_latest.then_some(*stat));
+    }
+
+    fn overwrite(&mut self, node: NodeId) {
+        self.cache.inodes.changed(self.now, node);
+        self.cache.unsettled.set_latest(node, None);
+        self.effects.overwrites = Some(node);
+    }
+
+    /// Returns their timeout.
+    fn attributes(&mut self, node: NodeId, stat: &Stat, can_be_undone: bool) -> Duration {
+        let (timeout, now, is_dir) = (self.timeout(stat.ttl), self.now, stat.attr.kind == Kind::Dir);
+        let cache = &mut *self.cache;
+        let is_withheld = is_dir && !cache.nodes.describe(node, now, now + KERNEL_TTL)
+            || is_dir && cache.dir_replies.has_changed_since(stat.ino, self.request.began)
+            || is_dir && cache.names.has_stale(now, stat.ino)
+            || cache.unsettled.contains(node)
+            || !can_be_undone && Defence::NoTimeoutUnlessUndoable.is_on();
+        if is_withheld || timeout.is_zero() || !cache.inodes.trust(node, now + timeout + SLACK) {
+            return Duration::ZERO;
+        }
+        if is_dir {
+            cache.nodes.cached_until(node, now + KERNEL_TTL);
+            cache.dir_replies.sent(now, stat.ino, self.request.thread);
+        }
+        self.effects.trusts = Some(node);
+        timeout
+    }
+
+    fn dentry(&mut self, dentry: Dentry, ttl: Duration, child: Option<Ino>) -> Duration {
         let may_cache = self.cache.nodes.may_cache(dentry.parent, self.now);
         let timeout = if may_cache { self.timeout(ttl) } else { Duration::ZERO };
         if !timeout.is_zero() {
-            self.list(dentry);
+            let dir = self.list(&dentry);
+            self.effects.name = Some(TimedName { dir, name: dentry.name, timeout, child });
         }
         timeout
     }
 
-    fn list(&mut self, dentry: Dentry) {
+    /// Returns the directory.
+    fn list(&mut self, dentry: &Dentry) -> Ino {
         let (dir, until) = (self.cache.ino(dentry.parent), self.now + KERNEL_TTL);
         self.cache.nodes.cached_until(dentry.parent, until);
-        self.cache.names.add(dir, dentry.name, until);
-        self.cacheable.parent = Some(dir);
+        self.cache.names.add(dir, dentry.name.clone(), until);
+        dir
     }
 
     /// What is left of the client core's `ttl`, which may have begun as early as the request did.

@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
-use deputy_client::{Found, FsError, Handle, PurgeId, Stat};
+use deputy_client::{Found, FsError, PurgeId, Stat};
 use deputy_kernel_cache::{
-    CallKind, Dentry, Entry, KERNEL_TTL, KernelCache, NodeId, Reply, Request, SLACK, Tid,
+    CHECK_INTERVAL, CallKind, Dentry, Entry, EntryFor, Hold, KERNEL_TTL, KernelCache, NodeId, Reply, Request,
+    SLACK, Settle, Ticket, Tid, Write,
 };
 use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
 
 const ROOT: NodeId = NodeId(Ino::ROOT.0);
 const FILE: Ino = Ino(10);
+const NODE: NodeId = NodeId(FILE.0);
 const THREAD: Tid = Tid(1);
+const OTHER: Tid = Tid(2);
 const MOMENT: Duration = Duration::from_micros(1);
 
 fn dentry(parent: NodeId, name: &str) -> Dentry {
@@ -28,17 +31,28 @@ fn file(version: u64) -> Stat {
     stat(FILE, Kind::File, version)
 }
 
-/// A mount with one thread, whose clock moves a moment at each step.
-#[derive(Default)]
+fn sized(version: u64, size: u64) -> Stat {
+    Stat { attr: Attr { size, ..file(0).attr }, ..file(version) }
+}
+
+/// A mount whose clock moves a moment at each step.
 struct Mount {
     cache: KernelCache,
     now: Instant,
+    /// Who makes the requests.
+    thread: Tid,
+}
+
+impl Default for Mount {
+    fn default() -> Mount {
+        Mount { cache: KernelCache::default(), now: Instant::default(), thread: THREAD }
+    }
 }
 
 impl Mount {
     fn request(&mut self) -> Request {
         self.now += MOMENT;
-        Request { thread: THREAD, began: self.now }
+        Request { thread: self.thread, began: self.now }
     }
 
     fn reply_to<T>(&mut self, request: Request, say: impl FnOnce(&mut Reply<'_>) -> T) -> T {
@@ -57,7 +71,9 @@ impl Mount {
     fn lookup(&mut self, parent: NodeId, name: &str, stat: Stat) -> Entry {
         let request = self.request();
         self.cache.call_ended(self.now, request, Some(parent), CallKind::PathWalk, None);
-        self.reply_to(request, |reply| reply.entry(dentry(parent, name), &Found { stat, ttl: KERNEL_TTL }))
+        self.reply_to(request, |reply| {
+            reply.entry(EntryFor::Lookup, dentry(parent, name), &Found { stat, ttl: KERNEL_TTL })
+        })
     }
 
     fn lookup_dir(&mut self, parent: NodeId, name: &str, ino: u64) -> NodeId {
@@ -71,24 +87,75 @@ impl Mount {
     }
 
     fn invalidate(&mut self) -> (Vec<Tid>, Vec<String>) {
-        let mut invalidation = self.cache.next_invalidation(self.now).unwrap();
-        let told = invalidation.notifications().map(|notification| format!("{notification:?}")).collect();
-        let recipients = invalidation.recipients.clone();
-        self.cache.invalidated(self.now, invalidation);
-        (recipients, told)
+        let invalidation = self.cache.next_invalidation(self.now).unwrap();
+        let trusted = invalidation.trusted.iter().map(|(node, _)| format!("{node:?}"));
+        let told = trusted.chain(invalidation.entries().map(|entry| format!("{entry:?}"))).collect();
+        let threads = invalidation.recipients.iter().map(|recipient| recipient.thread).collect();
+        invalidation.recipients.iter().for_each(|&recipient| self.cache.checked(self.now, recipient, None));
+        self.cache.invalidated(invalidation);
+        (threads, told)
     }
+
+    /// One look at each silent thread, which has run for `run_time` or is asleep.
+    fn watch(&mut self, run_time: Option<Duration>) {
+        for recipient in self.cache.watch(self.now).unwrap() {
+            self.cache.checked(self.now, recipient, run_time);
+        }
+    }
+
+    fn getattr(&mut self, stat: Stat) -> Result<Duration, Ticket> {
+        self.reply(|reply| reply.getattr(NodeId::of(stat.ino), &stat))
+    }
+
+    fn is_held(&mut self, ticket: Ticket) -> bool {
+        !matches!(self.cache.poll_hold(self.now, ticket), Hold::Over)
+    }
+
+    fn round(&mut self, ticket: Ticket) -> Settle {
+        let Hold::Needs(round) = self.cache.poll_hold(self.now, ticket) else { panic!("no round is needed") };
+        round
+    }
+
+    /// Leaves [`THREAD`] with a reply about `f` that it does not file, and goes on as another thread.
+    fn starve(&mut self) {
+        self.lookup(ROOT, "f", file(0));
+        self.lookup(ROOT, "f", file(0));
+        self.now += 10 * KERNEL_TTL;
+        self.thread = OTHER;
+    }
+
+    fn write(&mut self, offset: u64, len: u64, appends: bool) {
+        self.reply(|reply| reply.written(FILE, Write { offset, len, appends, may_be_cached: false }));
+    }
+}
+
+fn root() -> Stat {
+    stat(Ino::ROOT, Kind::Dir, 0)
 }
 
 #[test]
 fn a_purge_invalidates_what_has_not_timed_out_after_waiting_for_its_recipient() {
     let mut mount = Mount::default();
     mount.reply(|reply| reply.negative_entry(dentry(ROOT, "old"), KERNEL_TTL));
+    mount.lookup(ROOT, "old", file(0));
+    mount.getattr(root()).unwrap();
     mount.now += KERNEL_TTL;
     let entry = mount.lookup(ROOT, "f", file(0));
     assert_eq!([entry.entry_timeout, entry.attr_timeout], [KERNEL_TTL - SLACK; 2]);
+    assert_eq!(mount.purge(FILE), (vec![THREAD], vec!["NodeId(10)".into()]));
+    mount.lookup(ROOT, "f", file(0));
     assert_eq!(mount.purge(Ino::ROOT), (vec![THREAD], vec![r#"ExpireEntry(NodeId(1), "f")"#.into()]));
-    assert_eq!(mount.purge(FILE), (vec![THREAD], vec!["Attributes(NodeId(10))".into()]));
     assert_eq!(mount.purge(Ino::ROOT).1, [""; 0]);
+}
+
+#[test]
+fn attributes_get_no_timeout_from_a_reply_that_an_invalidation_would_miss() {
+    let (mut mount, found) = (Mount::default(), Found { stat: file(0), ttl: KERNEL_TTL });
+    assert_eq!(mount.lookup(ROOT, "f", file(0)).attr_timeout, Duration::ZERO);
+    let link = mount.reply(|reply| reply.entry(EntryFor::Change, dentry(ROOT, "g"), &found));
+    assert_eq!(link.attr_timeout, Duration::ZERO);
+    assert_eq!(mount.reply(|reply| reply.setattr(NODE, &file(0))), Duration::ZERO);
+    assert!(mount.getattr(file(0)).unwrap() > Duration::ZERO);
 }
 
 #[test]
@@ -102,92 +169,145 @@ fn a_reply_that_a_purge_has_overtaken_gets_no_timeout() {
 }
 
 #[test]
-fn a_late_reply_is_retracted_and_its_directory_is_unusable_until_the_dentry_has_timed_out() {
-    let mut mount = Mount::default();
-    let request = mount.request();
-    let mut reply = mount.cache.reply(mount.now, request);
-    reply.negative_entry(dentry(ROOT, "f"), KERNEL_TTL);
-    mount.now += 2 * SLACK;
-    let sending = reply.finish();
-    mount.cache.sent(mount.now, sending);
-    assert_eq!(mount.cache.poll_stale_attributes(), Some(ROOT));
-
-    let getattr = |reply: &mut Reply<'_>| reply.getattr(ROOT, &stat(Ino::ROOT, Kind::Dir, 0));
-    assert_eq!(mount.reply(getattr), None);
-    mount.now += KERNEL_TTL;
-    assert!(mount.reply(getattr).is_some());
-}
-
-#[test]
-fn a_late_entry_is_invalidated_again_once_the_kernel_has_made_its_inode() {
-    let mut mount = Mount::default();
-    let request = mount.request();
-    let mut reply = mount.cache.reply(mount.now, request);
-    reply.entry(dentry(ROOT, "f"), &Found { stat: file(0), ttl: Duration::ZERO });
-    mount.now += 2 * KERNEL_TTL;
-    let sending = reply.finish();
-    mount.cache.sent(mount.now, sending);
-    assert_eq!(mount.invalidate(), (vec![THREAD], vec!["Attributes(NodeId(10))".into()]));
-}
-
-#[test]
-fn a_directorys_attributes_are_invalidated_before_its_dentries_and_then_get_no_timeout_for_a_while() {
-    let mut mount = Mount::default();
-    let getattr = |reply: &mut Reply<'_>| reply.getattr(ROOT, &stat(Ino::ROOT, Kind::Dir, 0));
-    mount.reply(getattr);
-    mount.lookup(ROOT, "f", file(0));
-    assert_eq!(mount.purge(Ino::ROOT).1, ["Attributes(NodeId(1))", r#"ExpireEntry(NodeId(1), "f")"#]);
-    assert_eq!(mount.reply(getattr), Some(Duration::ZERO));
-}
-
-#[test]
-fn a_setattr_does_not_hide_a_write_that_a_read_may_have_overtaken() {
+fn a_reply_that_is_filed_in_time_needs_nothing_when_its_right_goes() {
     let mut mount = Mount::default();
     mount.lookup(ROOT, "f", file(0));
-    mount.reply(|reply| reply.open_reader(&file(0), Handle(1)));
-    let setattr = |reply: &mut Reply<'_>| reply.setattr(NodeId::of(FILE), &file(0), false);
-    mount.cache.written(FILE, 0);
-    assert!(mount.reply(setattr) > Some(Duration::ZERO));
-    mount.cache.handle_used(FILE, Handle(1));
-    assert_eq!(mount.reply(setattr), Some(Duration::ZERO));
-    assert_eq!(mount.invalidate().1, ["AttributesAndPages(NodeId(10))"]);
-}
-
-#[test]
-fn an_older_reply_that_is_sent_later_is_not_taken_for_a_truncation() {
-    let sized = |size, version| Stat { attr: Attr { size, ..file(0).attr }, ..file(version) };
-    let mut mount = Mount::default();
-    mount.lookup(ROOT, "f", sized(3, 0));
-    let request = mount.request();
-    mount.cache.before_getattr(mount.now, request, &sized(5, 1), true);
-    let refresh = mount.cache.begin_refresh(&sized(5, 1));
-    mount.lookup(ROOT, "f", sized(3, 0));
-    assert_eq!(mount.cache.pages_dropped(mount.now, refresh).size, 5);
-}
-
-#[test]
-fn a_file_is_not_invalidated_again_until_the_kernel_is_sure_to_have_its_size() {
-    let mut mount = Mount::default();
-    mount.lookup(ROOT, "f", file(0));
-    assert_eq!(mount.purge(FILE).1.len(), 1);
-    assert_eq!(mount.lookup(ROOT, "f", file(1)).attr_timeout, Duration::ZERO);
-    assert_eq!(mount.purge(FILE).1.len(), 0);
-    mount.now += SLACK;
-    assert!(mount.lookup(ROOT, "f", file(2)).attr_timeout > Duration::ZERO);
-    assert_eq!(mount.purge(FILE).1.len(), 1);
-}
-
-#[test]
-fn each_read_drops_stale_pages_until_an_invalidation_has() {
-    let mut mount = Mount::default();
-    mount.lookup(ROOT, "f", file(0));
-    assert!(mount.reply(|reply| reply.open_reader(&file(0), Handle(1))));
-    let read = |mount: &mut Mount| mount.reply(|reply| reply.getattr_before_read(&file(1)));
-    for before_read in [read(&mut mount), read(&mut mount)] {
-        assert!(before_read.must_alter_mtime && before_read.attr_timeout.is_zero());
+    for run_time in [0, 2] {
+        mount.now += CHECK_INTERVAL;
+        mount.watch(Some(Duration::from_millis(run_time)));
     }
-    assert_eq!(mount.invalidate().1, ["AttributesAndPages(NodeId(10))"]);
-    assert!(!read(&mut mount).must_alter_mtime);
+    mount.now += KERNEL_TTL;
+    assert!(mount.cache.watch(mount.now).is_none());
+    mount.cache.released(mount.now, Ino::ROOT);
+    assert!(mount.getattr(root()).is_ok() && !mount.cache.has_invalidation());
+}
+
+#[test]
+fn late_attributes_are_invalidated_at_once_and_again_when_they_are_filed() {
+    let mut mount = Mount::default();
+    mount.starve();
+    for run_time in [Some(Duration::ZERO), None] {
+        mount.watch(run_time);
+        assert_eq!([(); 2].map(|()| mount.cache.poll_stale_attributes()), [Some(NODE), None]);
+    }
+}
+
+#[test]
+fn a_late_name_holds_nobody_up_until_its_right_goes_and_then_until_it_is_expired() {
+    for released in [Ino::ROOT, FILE] {
+        let mut mount = Mount::default();
+        mount.starve();
+        mount.watch(Some(Duration::ZERO));
+        assert!(mount.getattr(root()).is_ok());
+        mount.cache.released(mount.now, released);
+        assert_eq!(mount.cache.poll_stale_attributes(), Some(ROOT));
+        let ticket = mount.getattr(root()).unwrap_err();
+        mount.now += 10 * KERNEL_TTL;
+        assert!(mount.is_held(ticket));
+        assert_eq!(mount.invalidate(), (vec![THREAD], vec![r#"ExpireEntry(NodeId(1), "f")"#.into()]));
+        assert!(!mount.is_held(ticket));
+    }
+}
+
+/// The held request may come from the thread that has the directory's lock.
+#[test]
+fn a_stale_name_that_cannot_be_expired_is_waited_out_from_when_it_is_filed() {
+    let mut mount = Mount::default();
+    mount.starve();
+    mount.cache.released(mount.now, Ino::ROOT);
+    let ticket = mount.getattr(root()).unwrap_err();
+    mount.watch(None);
+    mount.now += KERNEL_TTL - SLACK;
+    assert!(mount.is_held(ticket));
+    mount.now += SLACK;
+    assert!(!mount.is_held(ticket));
+}
+
+#[test]
+fn a_rename_carries_a_late_name_into_its_new_directory() {
+    let mut mount = Mount::default();
+    let dir = mount.lookup_dir(ROOT, "d", 2);
+    mount.starve();
+    let request = mount.request();
+    let rename = mount.cache.begin_rename(mount.now, request, dentry(ROOT, "f"), dentry(dir, "g")).unwrap();
+    let rename = mount.cache.end_rename(mount.now, rename, true).unwrap();
+    mount.reply(|reply| reply.renamed(rename));
+    mount.cache.released(mount.now, Ino(2));
+    assert!(mount.cache.has_stale_names(mount.now, dir));
+    assert_eq!(mount.invalidate().1, [r#"ExpireEntry(NodeId(2), "g")"#]);
+}
+
+#[test]
+fn no_getattr_is_held_on_a_file_that_only_this_mount_changes() {
+    let mut mount = Mount::default();
+    mount.lookup(ROOT, "f", file(0));
+    mount.write(0, 5, false);
+    mount.write(5, 2, true);
+    assert!(mount.getattr(sized(0, 7)).is_ok());
+    mount.reply(|reply| reply.setattr(NODE, &sized(0, 3)));
+    assert!(mount.getattr(sized(0, 3)).is_ok());
+    // The right has been away, but nothing has changed.
+    assert!(mount.getattr(sized(1, 3)).is_ok());
+}
+
+#[test]
+fn a_getattr_is_held_until_the_kernel_has_taken_another_mounts_change_and_not_for_later_ones() {
+    let mut mount = Mount::default();
+    mount.lookup(ROOT, "f", file(0));
+    mount.write(0, 5, false);
+    mount.thread = OTHER;
+    let first = mount.getattr(sized(1, 2)).unwrap_err();
+    let round = mount.round(first);
+    assert!(round.sets_essentials && !round.drops_pages);
+    assert_eq!(round.overwriters[0].thread, THREAD);
+    let told = mount.reply(|reply| reply.own(NODE, None, false)).unwrap();
+    assert!(!mount.cache.has_taken(NODE, (&sized(0, 5).attr).into()));
+    assert!(mount.cache.has_taken(NODE, (&told.attr).into()) && told.attr.size == 2);
+
+    let second = mount.getattr(sized(2, 9)).unwrap_err();
+    mount.cache.settled(round);
+    assert!(!mount.is_held(first));
+    let round = mount.round(second);
+    mount.cache.settled(round);
+    assert!(mount.getattr(sized(2, 9)).unwrap() > Duration::ZERO);
+}
+
+#[test]
+fn the_mounts_own_stat_is_not_given_an_answer_that_a_write_may_have_overtaken() {
+    let mut mount = Mount::default();
+    mount.lookup(ROOT, "f", file(0));
+    let request = mount.request();
+    mount.write(0, 5, false);
+    let ticket = mount.reply_to(request, |reply| reply.getattr(NODE, &sized(0, 0))).unwrap_err();
+    mount.round(ticket);
+    assert!(mount.reply(|reply| reply.own(NODE, None, false)).is_none());
+}
+
+#[test]
+fn pages_are_dropped_once_after_anything_that_may_have_passed_them_by() {
+    let changes: [fn(&mut Mount) -> u64; 3] = [
+        |_| 1,
+        |mount| {
+            mount.write(0, 0, false);
+            0
+        },
+        |mount| {
+            mount.cache.write_failed(FILE);
+            0
+        },
+    ];
+    for change in changes {
+        let mut mount = Mount::default();
+        mount.lookup(ROOT, "f", file(0));
+        mount.cache.begin_read(FILE);
+        let version = change(&mut mount);
+        assert!(!mount.reply(|reply| reply.open(&file(version), true)));
+        let ticket = mount.getattr(file(version)).unwrap_err();
+        let round = mount.round(ticket);
+        assert!(round.drops_pages && !round.sets_essentials);
+        mount.cache.settled(round);
+        assert!(mount.getattr(file(version + 1)).is_ok());
+    }
 }
 
 #[test]
@@ -198,7 +318,7 @@ fn purges_of_one_inode_wait_for_the_invalidation_that_is_blocked() {
     let blocked = cache.next_invalidation(now).unwrap();
     (0..2).for_each(|_| cache.purge(now, PurgeId::default(), FILE));
     assert!(cache.next_invalidation(now).is_none());
-    cache.invalidated(now, blocked);
+    cache.invalidated(blocked);
     assert_eq!(cache.next_invalidation(now).unwrap().purges.len(), 2);
 }
 

@@ -18,7 +18,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::{error, info, warn};
 
-use crate::kernel::{Connection, Restrictions, Transport, choose_transport};
+use crate::kernel::{Connection, OwnCalls, Restrictions, Transport, choose_transport};
 use crate::loss::hook::{self, Bell};
 use crate::loss::ledger::Ledger;
 use crate::serve::{Adapter, Departure, Linux, Mount};
@@ -89,7 +89,8 @@ pub fn run(args: Args) -> Result<()> {
     let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, args.save_timeout)));
     let (mut connection, session) =
         Connection::open(transport, args.restrictions, Adapter { server: mount, departure })?;
-    mount.host().connect(&session, connection.device())?;
+    let superblock = connection.superblock(session.as_fd().try_clone_to_owned()?);
+    mount.host().connect(&session, OwnCalls::new(path.to_owned(), superblock))?;
     control::serve(connection.device(), mount.host().driver.clone(), ledger)?;
     if !args.no_follow
         && let Err(error) = mount.host().placement.start(session.as_fd().try_clone_to_owned()?)
@@ -104,6 +105,8 @@ pub fn run(args: Args) -> Result<()> {
         signals.forever().next();
         stop.send(Ok(()))
     })?;
+    let proof = mount.host().own_calls().prove(connection.root());
+    proof.context("cannot use open_by_handle_at, without which the kernel's caches could be stale")?;
     if let Some(subdir) = view.subdir() {
         narrow(&mut connection, subdir, &stopped).inspect_err(|_| drop(departure.leave()))?;
     }
@@ -217,6 +220,7 @@ fn start(
 fn heed(mount: &Mount, view: &View, ledger: &Ledger, bell: &Bell, notice: Notice) {
     match notice {
         Notice::Purge { id, ino } => mount.purge(id, ino),
+        Notice::Released { ino } => mount.host().released(ino),
         Notice::Evicted { shard, loss } => {
             mount.evicted();
             match loss {

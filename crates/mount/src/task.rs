@@ -1,17 +1,10 @@
 //! What can be found out about the thread that made a request.
 
-use std::fs::{self, DirEntry};
-use std::os::fd::{AsFd, OwnedFd};
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use deputy_kernel_cache::Tid;
-use deputy_proto::Ino;
 use procfs::process::Process;
-use rustix::fs::{Mode, OFlags, open};
 use rustix::thread::CapabilitySet;
-
-use crate::kernel::DeviceNumber;
 
 /// A thread's id. The kernel gives 0 for one outside our process namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,19 +22,9 @@ const HARMLESS: [i32; 8] = [
     libc::SIGTTOU,
 ];
 
-/// A thread that has run for this long since its reply was sent has put it into the kernel's cache.
-const CACHING_TIME: Duration = Duration::from_millis(1);
-const POLL_INTERVAL: Duration = Duration::from_micros(200);
-
-/// Sending a reply wakes its thread. Once that sleeps again, or has run for a while, it has cached the reply.
-pub(crate) fn await_recipients(threads: &[Tid], patience: Duration) {
-    let (tasks, began) = (threads.iter().map(|&thread| Task::from(thread)), Instant::now());
-    let mut busy: Vec<_> = tasks.filter_map(|task| Some((task, task.busy_time()?))).collect();
-    while !busy.is_empty() && began.elapsed() < patience {
-        std::thread::sleep(POLL_INTERVAL);
-        busy.retain(|&(task, before)| task.busy_time().is_some_and(|time| time < before + CACHING_TIME));
-    }
-}
+/// Words in the names of the kernel's functions in which a thread can sleep while it files a reply: for a page's lock, or
+/// for memory. Other sleeps must not count, since they may last until the mount answers somebody else.
+const FILING_WAITS: [&str; 4] = ["folio", "page", "reclaim", "congestion"];
 
 impl From<Tid> for Task {
     fn from(thread: Tid) -> Task {
@@ -81,39 +64,27 @@ impl Task {
         self.process().and_then(|process| process.status().ok()).is_some_and(|status| status.vmsize.is_none())
     }
 
-    /// How long it has run, unless it is asleep, stopped or gone.
-    ///
-    /// Not for the serving thread: this waits for a task in `exec`, which may be waiting for the mount.
-    pub(crate) fn busy_time(self) -> Option<Duration> {
-        self.process()?.stat().ok().filter(|stat| matches!(stat.state, 'R' | 'D'))?;
-        self.run_time()
-    }
-
-    /// The core that it last ran on. Waits as [`busy_time`](Self::busy_time) does.
-    pub(crate) fn core(self) -> Option<usize> {
-        self.process()?.stat().ok()?.processor?.try_into().ok()
-    }
-
-    /// An `O_PATH` descriptor for one of its open files. Waits as [`busy_time`](Self::busy_time) does.
-    pub(crate) fn find_open_file(self, device: DeviceNumber, ino: Ino) -> Option<OwnedFd> {
-        let (dir, line) =
-            (PathBuf::from(format!("/proc/{0}/task/{0}", self.0)), format!("\nino:\t{}\n", ino.0));
-        // Its other files may be on a file system that hangs, so they are not touched.
-        let has_number =
-            |info: &DirEntry| fs::read_to_string(info.path()).is_ok_and(|info| info.contains(&line));
-        let link = |info: DirEntry| dir.join("fd").join(info.file_name());
-        let links = fs::read_dir(dir.join("fdinfo")).ok()?.flatten().filter(has_number).map(link);
-        let mut files = links.flat_map(|link| open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()));
-        files.find(|file| DeviceNumber::of_file(file.as_fd()) == Ok(device))
-    }
-
-    fn run_time(self) -> Option<Duration> {
+    /// How long it has run, unless it has gone, or sleeps as no thread does that is filing a reply.
+    pub(crate) fn run_time(self) -> Option<Duration> {
         let process = self.process()?;
+        let waits_for_memory =
+            || process.wchan().is_ok_and(|at| FILING_WAITS.iter().any(|it| at.contains(it)));
+        let state = process.status().ok()?.state;
+        if !(state.starts_with('R') || state.starts_with('D') && waits_for_memory()) {
+            return None;
+        }
         if let Ok(schedule) = process.schedstat() {
             return Some(Duration::from_nanos(schedule.sum_exec_runtime));
         }
         let stat = process.stat().ok()?;
         Some(Duration::from_millis((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second()))
+    }
+
+    /// The core that it last ran on.
+    ///
+    /// Not for the serving thread: this waits for a task in `exec`, which may be waiting for the mount.
+    pub(crate) fn core(self) -> Option<usize> {
+        self.process()?.stat().ok()?.processor?.try_into().ok()
     }
 
     fn process(self) -> Option<Process> {

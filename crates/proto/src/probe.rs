@@ -68,18 +68,16 @@ pub enum Defence {
     InvalidateNames,
     InvalidateInodes,
     NoTimeoutAfterPurge,
+    NoTimeoutUnlessUndoable,
     AwaitRecipients,
     ShortenTimeouts,
     RetractLateReplies,
+    NoteLateNames,
     HoldGetattrOverStaleNames,
-    SpareUntrustedAttributes,
-    NoTimeoutAfterInvalidation,
-    DropPagesAtOpen,
-    DistrustUntilOpenReturns,
-    NoTimeoutOverStalePages,
-    AlterMtime,
-    DistrustPagesAfterSetattr,
-    RefreshBeforeGetattr,
+    SettleEssentials,
+    SettlePages,
+    AwaitOverwriters,
+    DistrustWrittenPages,
     DistrustFailedWrites,
     AskAfterEviction,
     ListRenamesInProgress,
@@ -96,12 +94,12 @@ impl Defence {
     pub const ALL: &[Defence] = {
         use Defence::*;
         &[
-            InvalidateNames, InvalidateInodes, NoTimeoutAfterPurge, AwaitRecipients,
-            ShortenTimeouts, RetractLateReplies, HoldGetattrOverStaleNames, SpareUntrustedAttributes,
-            NoTimeoutAfterInvalidation, DropPagesAtOpen, DistrustUntilOpenReturns, NoTimeoutOverStalePages,
-            AlterMtime, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
+            InvalidateNames, InvalidateInodes, NoTimeoutAfterPurge, NoTimeoutUnlessUndoable,
+            AwaitRecipients, ShortenTimeouts, RetractLateReplies, NoteLateNames,
+            HoldGetattrOverStaleNames, SettleEssentials, SettlePages, AwaitOverwriters,
+            DistrustWrittenPages, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
-            NoMoveIntoItself, LookAgainAfterRename, RefreshBeforeGetattr, DistrustPagesAfterSetattr,
+            NoMoveIntoItself, LookAgainAfterRename,
         ]
     };
 

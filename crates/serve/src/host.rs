@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, PurgeId};
-use deputy_kernel_cache::{NodeId, Notification, Tid};
+use deputy_kernel_cache::{Essentials, NodeId, Notification, Settle, Tid};
 use deputy_proto::{Ino, Instant};
 
 use crate::errno::Result;
@@ -31,6 +31,8 @@ pub trait Runtime {
 #[derive(Debug)]
 pub enum Job {
     Invalidate,
+    Settle(Settle),
+    WatchRecipients,
 }
 
 /// The methods of [`deputy_client::Client`] with the same names. Reads come back with their contents fetched.
@@ -47,18 +49,12 @@ pub trait ClientCore {
 pub trait Kernel {
     async fn notify(&self, notification: Notification<'_>) -> Result<()>;
 
-    /// Makes the kernel's size for a file at least `size`. Waits if its last page is locked.
-    async fn raise_size(&self, node: NodeId, size: u64) -> Result<()>;
+    /// Stats an inode from a thread of the daemon's own, which sends it a getattr. Then returns what the kernel has cached.
+    /// Fails with `ESTALE` if the kernel has no such inode.
+    async fn own_stat(&self, node: NodeId) -> Result<Essentials>;
 
-    /// Stats a file that `thread` has open: through a request of the daemon's own, and then in the kernel's cache alone.
-    async fn stat_open_file(&self, thread: Tid, ino: Ino) -> Result<OwnStat>;
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct OwnStat {
-    /// Whether the kernel has kept the mode and owners that it was answered.
-    pub has_taken_access: bool,
-    pub cached_size: u64,
+    /// Likewise sends the daemon a setattr that changes nothing, once the inode's lock is free. The future may be dropped.
+    async fn own_setattr(&self, node: NodeId) -> Result<()>;
 }
 
 /// What can be found out about the thread behind a request.
@@ -75,6 +71,9 @@ pub trait Callers {
     /// The same for the setgid bit alone, of a file in the group `gid`.
     fn may_keep_setgid(&self, thread: Tid, uid: u32, gid: u32) -> bool;
 
-    /// Waits until each has acted on the reply that it was last sent, or for `KERNEL_TTL`.
-    async fn await_recipients(&self, threads: Vec<Tid>);
+    /// Whether it is the daemon's own, in [`Kernel::own_stat`] or [`Kernel::own_setattr`].
+    fn is_own(&self, thread: Tid) -> bool;
+
+    /// How long it has run in all. `None` if it has gone, or sleeps as no thread does that is filing a reply.
+    fn run_time(&self, thread: Tid) -> Option<Duration>;
 }

@@ -13,7 +13,14 @@ pub struct Cacheable<T> {
     pub receipt: Receipt,
 }
 
+impl<T> Cacheable<T> {
+    pub(crate) fn map<U>(self, change: impl FnOnce(T) -> U) -> Cacheable<U> {
+        Cacheable { reply: change(self.reply), receipt: self.receipt }
+    }
+}
+
 #[must_use]
+#[derive(Default)]
 pub struct Receipt(pub(crate) Sending);
 
 /// `struct fuse_attr_out`

@@ -279,7 +279,9 @@ impl Cluster {
                 }
                 Event::Refused { refusal, .. } => self.log(node, &format!("refused: {refusal}")),
                 Event::Losses(_) => {}
-                Event::Purge { .. } => unreachable!("there is no cache in front of the core"),
+                Event::Purge { .. } | Event::Released { .. } => {
+                    unreachable!("there is no cache in front of the core")
+                }
             }
         }
         output

@@ -32,6 +32,9 @@ pub enum Event {
     /// present or absent; then call `on_purged`. Calls go on being answered meanwhile, and the core
     /// stops waiting once those answers have expired by themselves, so a purge may block.
     Purge { id: PurgeId, ino: Ino },
+    /// A right on `ino` has gone, under which the kernel was given timeouts that no purge has ended. They should have run
+    /// out by now. Deal with any that have not before the next event, which may tell the shard.
+    Released { ino: Ino },
     /// A session was ended against this client's will, with or without a loss.
     Evicted { shard: ShardId, loss: Option<Loss> },
     /// A loss has been added, or all have been accepted. These are open now.

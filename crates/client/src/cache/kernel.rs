@@ -117,6 +117,13 @@ impl Cache {
         true
     }
 
+    /// The kernel has no such inode any more. If it has no name either, no reply can be about to give it one.
+    pub(crate) fn on_forgotten(&mut self, ino: Ino) {
+        if self.is_orphan(ino) {
+            self.node_mut(ino).kernel_expiry = Instant::default();
+        }
+    }
+
     pub(crate) fn has_purges_in_progress(&self) -> bool {
         !self.purges.is_empty()
     }
@@ -127,6 +134,13 @@ impl Cache {
         if self.get_mut(ino).is_some_and(|node| std::mem::take(&mut node.is_purging)) {
             self.note_contended(ino, now);
         }
+    }
+}
+
+/// A right on `ino` is going, under which the kernel could cache until `expiry`.
+pub(super) fn note_released(rt: &mut Runtime, ino: Ino, expiry: Instant) {
+    if expiry != Instant::default() {
+        rt.emit(Event::Released { ino });
     }
 }
 

@@ -114,6 +114,7 @@ impl Cache {
     /// Drops a node whose rights are gone.
     pub(crate) fn remove(&mut self, rt: &mut Runtime, ino: Ino) -> Option<Box<Node>> {
         let node = self.nodes.remove(&ino)?;
+        kernel::note_released(rt, ino, node.kernel_expiry);
         if node.home != ino.origin() {
             self.note_home(rt, ino, node.home);
         }

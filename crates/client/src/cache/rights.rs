@@ -5,6 +5,7 @@ use deputy_proto::{self as proto, Attr, Grant, Ino, Kind, Mode, NameRange, OpenM
 use super::Cache;
 use super::contents::Contents;
 use super::dir::{Dir, NameRight};
+use super::kernel::note_released;
 use super::node::{Body, Node};
 use super::times::with_unsaved_changes;
 use crate::runtime::Runtime;
@@ -104,6 +105,9 @@ impl Cache {
         let whole = node.whole;
         let Some(dir) = node.dir_mut() else { return Vec::new() };
         let removed: Vec<NameRight> = dir.name_rights.extract_if(.., |right| is_chosen(rt, right)).collect();
+        if whole.is_none() {
+            note_released(rt, ino, removed.iter().map(NameRight::kernel_expiry).max().unwrap_or_default());
+        }
         let forget = |NameRight { range, last_batch, .. }| {
             if whole.is_none() {
                 dir.entries.remove_within(&range);
@@ -125,6 +129,7 @@ impl Cache {
             let all = dir.add_right(NameRange::all(), Mode::Write, rt.now());
             (all.last_batch, all.kernel_expiry) = (last_batch, kernel_expiry);
         } else {
+            note_released(rt, ino, kernel_expiry);
             dir.entries = dir.name_rights.iter().flat_map(|right| dir.entries.within(&right.range)).collect();
         }
         self.split_dirs.entry(ino).or_insert(rt.now());

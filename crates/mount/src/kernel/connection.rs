@@ -56,6 +56,60 @@ pub(crate) struct Connection {
     guardian: Option<Guardian>,
     mount: OwnedFd,
     id: DeviceNumber,
+    transport: Transport,
+    source: String,
+}
+
+/// A connection's file system. It does not keep that alive.
+pub(crate) struct Superblock {
+    id: DeviceNumber,
+    transport: Transport,
+    source: String,
+    device: OwnedFd,
+}
+
+impl Superblock {
+    pub(super) fn number(&self) -> DeviceNumber {
+        self.id
+    }
+
+    /// A mount that nobody else can see. Fails with `ENOTCONN` if the file system has gone.
+    pub(super) fn mount_again(&self) -> Result<OwnedFd, Errno> {
+        let mount = new_mount(self.transport, &self.source, self.device.as_fd(), MountAttrFlags::empty());
+        let mount = mount.map_err(|error| match error.downcast_ref() {
+            Some(&errno @ (Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOSPC)) => errno,
+            _ => Errno::NOTCONN,
+        })?;
+        if DeviceNumber::of_file(mount.as_fd())? == self.id { Ok(mount) } else { Err(Errno::NOTCONN) }
+    }
+}
+
+/// Given a `device` that is in use, the kernel mounts the file system that it already has.
+fn new_mount(
+    transport: Transport,
+    source: &str,
+    device: BorrowedFd<'_>,
+    attributes: MountAttrFlags,
+) -> Result<OwnedFd> {
+    let kind = if transport == Transport::Block { "fuseblk" } else { "fuse" };
+    let context = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)
+        .with_context(|| format!("cannot make a {kind} file system, which takes root"))?;
+    let settings = [
+        ("source", source),
+        ("subtype", NAME),
+        ("fd", &device.as_raw_fd().to_string()),
+        ("rootmode", "40000"),
+        ("user_id", "0"),
+        ("group_id", "0"),
+    ];
+    for (key, value) in settings {
+        fsconfig_set_string(&context, key, value).with_context(|| format!("{kind} refuses {key}"))?;
+    }
+    for key in ["default_permissions", "allow_other"] {
+        fsconfig_set_flag(&context, key).with_context(|| format!("{kind} refuses {key}"))?;
+    }
+    fsconfig_create(&context).with_context(|| format!("cannot make a {kind} file system"))?;
+    Ok(fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?)
 }
 
 impl Connection {
@@ -65,39 +119,25 @@ impl Connection {
         restrictions: Restrictions,
         filesystem: F,
     ) -> Result<(Connection, Session<F>)> {
-        let (kind, block) = match transport {
-            Transport::Block => ("fuseblk", Some(LoopDevice::new()?)),
-            Transport::Plain => ("fuse", None),
-        };
-        let context = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)
-            .with_context(|| format!("cannot make a {kind} file system, which takes root"))?;
-        let device = File::options().read(true).write(true).open(DEVICE).context(DEVICE)?;
-        let settings = [
-            ("source", block.as_ref().map_or(NAME, |block| &block.path)),
-            ("subtype", NAME),
-            ("fd", &device.as_raw_fd().to_string()),
-            ("rootmode", "40000"),
-            ("user_id", "0"),
-            ("group_id", "0"),
-        ];
-        for (key, value) in settings {
-            fsconfig_set_string(&context, key, value).with_context(|| format!("{kind} refuses {key}"))?;
-        }
-        for key in ["default_permissions", "allow_other"] {
-            fsconfig_set_flag(&context, key).with_context(|| format!("{kind} refuses {key}"))?;
-        }
-        fsconfig_create(&context).with_context(|| format!("cannot make a {kind} file system"))?;
-        let mount = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
+        let block = (transport == Transport::Block).then(LoopDevice::new).transpose()?;
+        let source = block.as_ref().map_or(NAME, |block| &block.path).to_owned();
+        let device = File::options().read(true).write(true).open(DEVICE);
+        let device = device.with_context(|| format!("cannot open {DEVICE}, which takes root"))?;
+        let mount = new_mount(transport, &source, device.as_fd(), restrictions.attributes())?;
 
         let session = Session::from_fd(filesystem, device.into(), SessionACL::All, Default::default())?;
         let id = DeviceNumber::of_file(mount.as_fd())?;
         let guardian = Guardian::start(id.0)
             .inspect_err(|error| tracing::warn!(%error, "if killed, this mount may need `umount -f`"))
             .ok();
-        Ok((Connection { guardian, mount, id }, session))
+        Ok((Connection { guardian, mount, id, transport, source }, session))
     }
 
-    pub(super) fn root(&self) -> BorrowedFd<'_> {
+    pub(crate) fn superblock(&self, device: OwnedFd) -> Superblock {
+        Superblock { id: self.id, transport: self.transport, source: self.source.clone(), device }
+    }
+
+    pub(crate) fn root(&self) -> BorrowedFd<'_> {
         self.mount.as_fd()
     }
 

@@ -7,6 +7,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{Allocation, CallId, Caller, Handle, NewInode, op};
@@ -17,10 +18,10 @@ use deputy_serve::{
     SetAttrRequest, WriteRequest,
 };
 use fuser::{
-    Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags, KernelConfig,
-    LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId,
-    SecurityContext, SetAttr, WriteFlags,
+    Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
+    KernelConfig, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
+    RequestId, SecurityContext, SetAttr, WriteFlags,
 };
 use futures_util::FutureExt;
 
@@ -31,7 +32,7 @@ use super::replies::{
     send_pieces, send_statfs,
 };
 use super::tasks::run;
-use crate::kernel::set_time;
+use crate::kernel::{Errand, NO_INODE, set_time};
 use crate::task::Task;
 
 /// The value of a result, or else fails the request and returns.
@@ -51,15 +52,16 @@ const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 /// Not `FUSE_DIRECT_IO_ALLOW_MMAP`: bypassing the page cache is our only way to refuse a shared mapping.
-const WELCOME: InitFlags = InitFlags::FUSE_HAS_SYNCFS
-    .union(InitFlags::FUSE_PARALLEL_DIROPS)
-    .union(InitFlags::FUSE_CACHE_SYMLINKS)
-    // A handle for NFS would need a lookup by number.
-    .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
+/// Nor `FUSE_NO_EXPORT_SUPPORT`, which would keep us from opening inodes by their ids.
+const WELCOME: InitFlags =
+    InitFlags::FUSE_HAS_SYNCFS.union(InitFlags::FUSE_PARALLEL_DIROPS).union(InitFlags::FUSE_CACHE_SYMLINKS);
 
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 /// Read-ahead that waits for the store must not hold up other files'.
 const MAX_BACKGROUND_REQUESTS: u16 = 1024;
+
+/// The handle of the directory that the daemon opens as its anchor. The client core counts up from zero.
+const ANCHOR: FileHandle = FileHandle(u64::MAX);
 
 pub(crate) struct Adapter {
     pub(crate) server: &'static Mount,
@@ -104,6 +106,10 @@ impl Adapter {
         let caller =
             Caller { uid: request.uid().unwrap_or(u32::MAX), gid: request.gid().unwrap_or(u32::MAX) };
         (self.server, self.server.origin(CallId(request.request_id().0), caller, Tid(request.pid())))
+    }
+
+    fn is_for_anchor(&self, request: &Request) -> bool {
+        self.server.host().own_calls().errand(Tid(request.pid())) == Some(Errand::Anchor)
     }
 
     fn answer_cacheable<R: Refuse, T: Send + 'static>(
@@ -189,6 +195,15 @@ impl Filesystem for Adapter {
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
+        if self.is_for_anchor(request) {
+            // Root needs no permission, so the answer does not matter as long as the kernel discards it.
+            return match self.server.host().invalidate_attributes(NodeId(ino.0)) {
+                Ok(()) => {
+                    reply.attr(&Duration::ZERO, &FileAttr { ino, kind: FileType::Directory, ..NO_INODE })
+                }
+                Err(errno) => reply.refuse(errno),
+            };
+        }
         let (server, origin) = self.begin(request);
         self.answer_cacheable(reply, server.getattr(origin, NodeId(ino.0), file.map(handle)), send_attr);
     }
@@ -387,7 +402,7 @@ impl Filesystem for Adapter {
             drops_privileges: how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         };
         let ((server, origin), len) = (self.begin(request), data.len() as u32);
-        answer(reply, server.write(origin, write), move |reply, ()| reply.written(len));
+        self.answer_cacheable(reply, server.write(origin, write), move |reply, ()| reply.written(len));
     }
 
     fn fallocate(
@@ -410,7 +425,7 @@ impl Filesystem for Adapter {
         };
         let ((server, origin), call) =
             (self.begin(request), op::Allocate { handle: handle(file), offset, len, how });
-        acknowledge(reply, server.allocate(origin, Ino(ino.0), call));
+        self.answer_cacheable(reply, server.allocate(origin, Ino(ino.0), call), |reply, ()| reply.ok());
     }
 
     fn flush(
@@ -461,6 +476,9 @@ impl Filesystem for Adapter {
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        if self.is_for_anchor(request) {
+            return reply.opened(ANCHOR, FopenFlags::empty());
+        }
         let (server, origin) = self.begin(request);
         answer(reply, server.opendir(origin, NodeId(dir.0)), |reply, handle| {
             reply.opened(FileHandle(handle.0), FopenFlags::empty())
@@ -486,7 +504,9 @@ impl Filesystem for Adapter {
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, file: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.server.releasedir(handle(file));
+        if file != ANCHOR {
+            self.server.releasedir(handle(file));
+        }
         reply.ok();
     }
 

@@ -9,18 +9,17 @@ use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, PurgeId};
 use deputy_driver::Driver;
-use deputy_kernel_cache::{KERNEL_TTL, NodeId, Notification, Tid};
+use deputy_kernel_cache::{Essentials, NodeId, Notification, Tid};
 use deputy_proto::{Ino, Instant};
-use deputy_serve::{Callers, ClientCore, Errno, Job, Kernel, OwnStat, Result, Runtime, Server};
+use deputy_serve::{Callers, ClientCore, Errno, Job, Kernel, Result, Runtime, Server};
 use fuser::{Filesystem, INodeNo, Notifier, Session};
 use futures_channel::oneshot;
 use futures_timer::Delay;
-use rustix::fs::{AtFlags, Statx, StatxFlags, statx};
 
 use super::tasks::{Pool, run};
-use crate::kernel::{Device, DeviceNumber};
+use crate::kernel::{Device, Errand, OwnCalls};
 use crate::placement::Placement;
-use crate::task::{Task, await_recipients};
+use crate::task::Task;
 
 /// What one mount's threads share. It lives as long as the process.
 pub(crate) type Mount = Server<Linux>;
@@ -36,7 +35,7 @@ pub(crate) struct Linux {
 /// The ways to reach the kernel.
 struct Channel {
     device: Device,
-    number: DeviceNumber,
+    own_calls: OwnCalls,
     notifier: Notifier,
 }
 
@@ -54,14 +53,28 @@ impl Linux {
         })
     }
 
-    pub(crate) fn connect(&self, session: &Session<impl Filesystem>, number: DeviceNumber) -> io::Result<()> {
+    pub(crate) fn connect(&self, session: &Session<impl Filesystem>, own_calls: OwnCalls) -> io::Result<()> {
         let device = Device::new(session.as_fd().try_clone_to_owned()?);
-        self.channel.get_or_init(|| Arc::new(Channel { device, number, notifier: session.notifier() }));
+        self.channel.get_or_init(|| Arc::new(Channel { device, own_calls, notifier: session.notifier() }));
         Ok(())
     }
 
     pub(super) fn device(&self) -> &Device {
         &self.channel.wait().device
+    }
+
+    pub(crate) fn own_calls(&self) -> &OwnCalls {
+        &self.channel.wait().own_calls
+    }
+
+    /// Never waits. The kernel discards the reply to any getattr that it has sent for `node`.
+    pub(super) fn invalidate_attributes(&self, node: NodeId) -> Result<()> {
+        self.channel.wait().notifier.inval_inode(INodeNo(node.0), -1, 0).map_err(errno)
+    }
+
+    /// The client core's [`Released`](deputy_client::Event::Released).
+    pub(crate) fn released(&self, ino: Ino) {
+        run(self.mount.wait().released(ino));
     }
 
     /// For an operation that may block in the kernel.
@@ -130,9 +143,7 @@ impl ClientCore for Linux {
 impl Kernel for Linux {
     async fn notify(&self, notification: Notification<'_>) -> Result<()> {
         match notification {
-            Notification::Attributes(node) => {
-                self.channel.wait().notifier.inval_inode(INodeNo(node.0), -1, 0).map_err(errno)
-            }
+            Notification::Attributes(node) => self.invalidate_attributes(node),
             Notification::AttributesAndPages(node) => {
                 self.unblock(move |channel| channel.notifier.inval_inode(INodeNo(node.0), 0, 0)).await
             }
@@ -143,26 +154,12 @@ impl Kernel for Linux {
         }
     }
 
-    async fn raise_size(&self, node: NodeId, size: u64) -> Result<()> {
-        self.unblock(move |channel| channel.device.raise_size(node, size)).await
+    async fn own_stat(&self, node: NodeId) -> Result<Essentials> {
+        self.unblock(move |channel| channel.own_calls.stat(node)).await
     }
 
-    async fn stat_open_file(&self, thread: Tid, ino: Ino) -> Result<OwnStat> {
-        self.unblock(move |channel| {
-            let file = Task::from(thread).find_open_file(channel.number, ino).ok_or(Errno::BADF)?;
-            let stat = |how| statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS);
-            let (answered, cached) = (stat(AtFlags::STATX_FORCE_SYNC)?, stat(AtFlags::STATX_DONT_SYNC)?);
-            if cached.stx_ino != ino.0 {
-                // The program closed its descriptor as we looked, and used the number again.
-                return Err(Errno::BADF.into());
-            }
-            let access = |file: &Statx| (file.stx_mode, file.stx_uid, file.stx_gid);
-            Ok(OwnStat {
-                has_taken_access: access(&answered) == access(&cached),
-                cached_size: cached.stx_size,
-            })
-        })
-        .await
+    async fn own_setattr(&self, node: NodeId) -> Result<()> {
+        self.unblock(move |channel| channel.own_calls.setattr(node)).await
     }
 }
 
@@ -183,9 +180,11 @@ impl Callers for Linux {
         Task::from(thread).may_keep_setgid(uid, gid)
     }
 
-    async fn await_recipients(&self, threads: Vec<Tid>) {
-        if !threads.is_empty() {
-            self.pool.unblock(move || await_recipients(&threads, KERNEL_TTL)).await;
-        }
+    fn is_own(&self, thread: Tid) -> bool {
+        self.own_calls().errand(thread) == Some(Errand::Inode)
+    }
+
+    fn run_time(&self, thread: Tid) -> Option<Duration> {
+        Task::from(thread).run_time()
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_client::{Caller, Handle, SetAttr, Stat, op};
-use deputy_kernel_cache::{BeforeGetattr, NodeId, Reply};
+use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, Kind, Space};
 
 use super::{Origin, Server};
@@ -50,75 +50,38 @@ impl<H: Host> Server<H> {
     /// The kernel gives a handle only when it asks for its own sake, before a read or a seek.
     pub async fn getattr(
         &self,
-        mut origin: Origin,
+        origin: Origin,
         node: NodeId,
         handle: Option<Handle>,
     ) -> Result<Cacheable<AttrReply>> {
-        let (ino, thread) = (self.ino(node), origin.request.thread);
-        loop {
-            let stat = self.call(origin.about(node), op::GetAttr { ino }).await?;
-            if let Some(handle) = handle {
-                // The read may be served from cached pages, so this is the last chance to fail it.
-                self.with(|cache| cache.handle_used(ino, handle)).await;
-                self.call(origin, op::Flush { handle }).await?;
-            }
-            // Makes sure that no harm is done if the kernel discards the reply.
-            let (request, for_read) = (origin.request, handle.is_some());
-            match self.with(|cache| cache.before_getattr(self.host.now(), request, &stat, for_read)).await {
-                BeforeGetattr::AwaitTruncate => {
-                    self.await_truncate(ino, thread).await?;
-                    origin.request.began = self.host.now();
-                    continue;
-                }
-                BeforeGetattr::Refresh { must_stat }
-                    if Box::pin(self.refresh(&stat, thread, must_stat)).await =>
-                {
-                    return Ok(self.reply(origin, |_| attr_reply(&stat, Duration::ZERO)).await);
-                }
-                BeforeGetattr::Refresh { .. } | BeforeGetattr::Nothing => {}
-            }
-            let say = |cache: &mut Reply<'_>| {
-                if !for_read {
-                    return Some(attr_reply(&stat, cache.getattr(node, &stat)?));
-                }
-                let before_read = cache.getattr_before_read(&stat);
-                let mut reply = attr_reply(&stat, before_read.attr_timeout);
-                if before_read.must_alter_mtime {
-                    reply.attr.mtime.0 = reply.attr.mtime.0.wrapping_add_unsigned(origin.id.0);
-                }
-                Some(reply)
-            };
-            if let Some(reply) = self.try_reply(origin, say).await {
-                return Ok(reply);
-            }
-            self.wait_while(|cache| cache.has_stale_names(self.host.now(), node)).await;
+        if self.host.is_own(origin.request.thread) {
+            return Box::pin(self.answer_own(origin, node, false)).await;
         }
+        let stat = self.call(origin.about(node), op::GetAttr { ino: self.ino(node) }).await?;
+        if let Some(handle) = handle {
+            // The read may be served from cached pages, so this is the last chance to fail it.
+            self.call(origin, op::Flush { handle }).await?;
+        }
+        let Cacheable { reply, receipt } = self.reply(origin, |cache| cache.getattr(node, &stat)).await;
+        let ticket = match reply {
+            Ok(timeout) => return Ok(Cacheable { reply: attr_reply(&stat, timeout), receipt }),
+            Err(ticket) => ticket,
+        };
+        Box::pin(self.hold(origin.request.thread, ticket)).await?;
+        let reply = self.reply(origin, |cache| cache.after_hold(ticket)).await;
+        Ok(reply.map(|()| attr_reply(&stat, Duration::ZERO)))
     }
 
     pub async fn setattr(&self, origin: Origin, request: SetAttrRequest) -> Result<Cacheable<AttrReply>> {
         let SetAttrRequest { node, handle, set, drops_privileges } = request;
-        let (origin, ino, is_truncate) = (origin.about(node), self.ino(node), set.size.is_some());
-        if is_truncate {
-            self.with(|cache| cache.begin_truncate(ino)).await;
+        if self.host.is_own(origin.request.thread) {
+            return Box::pin(self.answer_own(origin, node, true)).await;
         }
-        let outcome = async {
-            let perm = if drops_privileges { self.unprivileged_perm(origin, ino).await? } else { None };
-            self.call(origin, op::SetAttr { ino, handle, set: SetAttr { perm: set.perm.or(perm), ..set } })
-                .await
-        }
-        .await;
-        if is_truncate && outcome.is_err() {
-            self.with(|cache| cache.truncate_failed(ino)).await;
-        }
-        let stat = outcome?;
-        loop {
-            let say =
-                |cache: &mut Reply<'_>| Some(attr_reply(&stat, cache.setattr(node, &stat, is_truncate)?));
-            if let Some(reply) = self.try_reply(origin, say).await {
-                return Ok(reply);
-            }
-            self.wait_while(|cache| cache.is_being_raised(ino)).await;
-        }
+        let (origin, ino) = (origin.about(node), self.ino(node));
+        let perm = if drops_privileges { self.unprivileged_perm(origin, ino).await? } else { None };
+        let set = SetAttr { perm: set.perm.or(perm), ..set };
+        let stat = self.call(origin, op::SetAttr { ino, handle, set }).await?;
+        Ok(self.reply(origin, |cache| attr_reply(&stat, cache.setattr(node, &stat))).await)
     }
 
     pub async fn statfs(&self, origin: Origin) -> Result<StatFs> {
@@ -134,8 +97,7 @@ impl<H: Host> Server<H> {
         let perm @ Some(_) = self.unprivileged_perm(origin, ino).await? else { return Ok(()) };
         let set = SetAttr { perm, ..SetAttr::default() };
         let outcome = self.call(origin, op::SetAttr { ino, handle: None, set }).await;
-        // The reply that follows carries no attributes, and the kernel would keep the old mode.
-        self.invalidate_attributes(NodeId::of(ino)).await;
+        self.with(|cache| cache.changed_unseen(self.host.now(), ino)).await;
         outcome.map(drop)
     }
 

@@ -5,14 +5,14 @@
 
 use bytes::Bytes;
 use deputy_client::{Created, Handle, Opened, Piece, Position, Stat, op};
-use deputy_kernel_cache::{Dentry, Reply};
+use deputy_kernel_cache::{Dentry, EntryFor, Reply, Write};
 use deputy_proto::{Ino, OpenMode};
 
 use super::names::entry_reply;
 use super::{Origin, Server};
 use crate::errno::Result;
 use crate::host::Host;
-use crate::reply::{Cacheable, EntryReply, OpenReply};
+use crate::reply::{Cacheable, EntryReply, OpenReply, Receipt};
 
 /// The kernel's `__FMODE_EXEC`, which it leaves among the flags.
 const FOR_EXEC: i32 = 0x20;
@@ -47,7 +47,7 @@ impl Opening {
             handle,
             // The kernel refuses shared mappings of a descriptor that bypasses its cache.
             is_direct: mode.maps.is_none() && !mode.executes,
-            keeps_pages: !self.can_read() || cache.open_reader(stat, handle),
+            keeps_pages: cache.open(stat, self.can_read()),
         }
     }
 }
@@ -84,7 +84,8 @@ impl<H: Host> Server<H> {
         let call = op::Create { place: self.place(&dentry), perm, exclusive, truncate, mode: opening.mode() };
         let Created { found, handle, mode } = self.call(origin.about(dentry.parent), call).await?;
         let say = |cache: &mut Reply<'_>| {
-            (opening.admit(cache, &found.stat, handle, mode), entry_reply(cache, dentry, &found))
+            let entry = entry_reply(cache, EntryFor::Change, dentry, &found);
+            (opening.admit(cache, &found.stat, handle, mode), entry)
         };
         Ok(self.reply(origin, say).await)
     }
@@ -93,14 +94,16 @@ impl<H: Host> Server<H> {
     pub async fn release(&self, origin: Origin, ino: Ino, handle: Handle, opening: Opening) {
         self.release_locks(origin, handle).await;
         if opening.can_read() {
-            self.with(|cache| cache.close_reader(ino, handle)).await;
+            self.with(|cache| cache.close_reader(ino)).await;
         }
         self.host.close(handle);
     }
 
     pub async fn read(&self, origin: Origin, ino: Ino, call: op::Read) -> Result<Vec<Piece>> {
-        let op::Read { handle, offset, len, fills_pages } = call;
-        self.with(|cache| cache.handle_used(ino, handle)).await;
+        let op::Read { offset, len, fills_pages, .. } = call;
+        if fills_pages {
+            self.with(|cache| cache.begin_read(ino)).await;
+        }
         let pieces = self.call(origin, call).await?;
         let got: u64 = pieces.iter().map(length).sum();
         if fills_pages && got < len.into() {
@@ -110,25 +113,23 @@ impl<H: Host> Server<H> {
     }
 
     /// Of all the data, or none.
-    pub async fn write(&self, origin: Origin, write: WriteRequest) -> Result<()> {
-        let WriteRequest { ino, offset, is_mapped_page, .. } = write;
-        let len = write.data.len() as u64;
-        let outcome = self.write_through(origin, write).await;
-        match outcome {
-            Ok(()) if is_mapped_page => {}
-            Ok(()) => {
-                self.pace_write(ino).await;
-                self.with(|cache| cache.written(ino, offset + len)).await;
+    pub async fn write(&self, origin: Origin, request: WriteRequest) -> Result<Cacheable<()>> {
+        let WriteRequest { ino, offset, flags, is_mapped_page, .. } = request;
+        let len = request.data.len() as u64;
+        if let Err(errno) = self.write_through(origin, request).await {
+            if is_mapped_page {
+                // The program may never call msync.
+                tracing::error!(%ino, offset, len, %errno, "stores through a mapping are lost");
             }
-            Err(errno) => {
-                if is_mapped_page {
-                    // The program may never call msync.
-                    tracing::error!(%ino, offset, len, %errno, "stores through a mapping are lost");
-                }
-                self.with(|cache| cache.write_failed(ino)).await;
-            }
+            self.with(|cache| cache.write_failed(ino)).await;
+            return Err(errno);
         }
-        outcome
+        if is_mapped_page {
+            return Ok(Cacheable { reply: (), receipt: Receipt::default() });
+        }
+        let write =
+            Write { offset, len, appends: flags.has(libc::O_APPEND), may_be_cached: flags.can_read() };
+        Ok(self.reply(origin, |cache| cache.written(ino, write)).await)
     }
 
     async fn write_through(&self, origin: Origin, write: WriteRequest) -> Result<()> {
@@ -149,17 +150,16 @@ impl<H: Host> Server<H> {
         Ok(())
     }
 
-    pub async fn allocate(&self, origin: Origin, ino: Ino, call: op::Allocate) -> Result<()> {
+    pub async fn allocate(&self, origin: Origin, ino: Ino, call: op::Allocate) -> Result<Cacheable<()>> {
         let op::Allocate { offset, len, how, .. } = call;
         // Unlike a write, this request has no flag for it, and the kernel goes by the mode that it has cached.
         if !self.host.may_keep_privileges(origin.request.thread, origin.caller.uid) {
             self.drop_privileges(origin, ino).await?;
         }
         self.call(origin, call).await?;
-        if how.extend {
-            self.with(|cache| cache.written(ino, offset + len)).await;
-        }
-        Ok(())
+        let (offset, len) = if how.extend { (offset, len) } else { (0, 0) };
+        let write = Write { offset, len, appends: false, may_be_cached: false };
+        Ok(self.reply(origin, |cache| cache.written(ino, write)).await)
     }
 
     /// Of a file or a directory. `fdatasync` saves the name and the attributes too.

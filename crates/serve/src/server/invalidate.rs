@@ -1,10 +1,9 @@
 //! Drives the [`KernelCache`], which keeps the kernel's caches from giving stale answers.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use deputy_client::PurgeId;
-use deputy_kernel_cache::{Invalidation, KERNEL_TTL, KernelCache, NodeId, Notification, Reply, Tid};
+use deputy_kernel_cache::{Invalidation, KERNEL_TTL, KernelCache, Notification, Reply};
 use deputy_proto::Ino;
 
 use super::{Origin, Server};
@@ -14,13 +13,18 @@ use crate::reply::{Cacheable, Receipt};
 
 /// With this many invalidations blocked at once, further handovers wait for the kernel's timeouts.
 const MAX_INVALIDATORS: usize = 64;
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 impl<H: Host> Server<H> {
     /// The client core's [`Purge`](deputy_client::Event::Purge).
     pub fn purge(&self, id: PurgeId, ino: Ino) {
         self.cache.lock().purge(self.host.now(), id, ino);
         self.host.start(Job::Invalidate);
+    }
+
+    /// The client core's [`Released`](deputy_client::Event::Released). It ends in its first poll, which must come before the
+    /// core's next event is acted on.
+    pub async fn released(&self, ino: Ino) {
+        self.with(|cache| cache.released(self.host.now(), ino)).await;
     }
 
     /// The client core's [`Evicted`](deputy_client::Event::Evicted).
@@ -34,34 +38,43 @@ impl<H: Host> Server<H> {
     }
 
     pub async fn run(&self, job: Job) {
-        let Job::Invalidate = job;
-        while let Some(mut invalidation) = self.next_invalidation() {
-            if let Err(error) = self.invalidate(&mut invalidation).await {
+        match job {
+            Job::Invalidate => self.invalidate_all().await,
+            Job::Settle(round) => self.settle(round).await,
+            Job::WatchRecipients => self.watch_recipients().await,
+        }
+    }
+
+    async fn invalidate_all(&self) {
+        while let Some(invalidation) = self.next_invalidation() {
+            if let Err(error) = self.invalidate(&invalidation).await {
                 tracing::debug!(ino = %invalidation.ino, %error, "cannot invalidate; waiting for the timeouts instead");
                 self.host.sleep(KERNEL_TTL).await;
             }
             invalidation.purges.iter().for_each(|&id| self.host.on_purged(id));
-            self.cache.lock().invalidated(self.host.now(), invalidation);
+            self.cache.lock().invalidated(invalidation);
             self.invalidators.fetch_sub(1, Ordering::Relaxed);
+            self.holds.wake_all();
         }
     }
 
     /// Gives the cache one input, and does what it asks in return.
     pub(super) async fn with<T>(&self, input: impl FnOnce(&mut KernelCache) -> T) -> T {
-        let (result, stale, has_invalidation) = {
+        let (result, stale, has_invalidation, needs_watcher) = {
             let mut cache = self.cache.lock();
             let result = input(&mut cache);
-            (
-                result,
-                Vec::from_iter(std::iter::from_fn(|| cache.poll_stale_attributes())),
-                cache.has_invalidation(),
-            )
+            let stale = Vec::from_iter(std::iter::from_fn(|| cache.poll_stale_attributes()));
+            (result, stale, cache.has_invalidation(), cache.needs_watcher())
         };
         for node in stale {
-            self.invalidate_attributes(node).await;
+            // It never waits, and fails only once the connection has ended.
+            let _ = self.host.notify(Notification::Attributes(node)).await;
         }
         if has_invalidation {
             self.host.start(Job::Invalidate);
+        }
+        if needs_watcher {
+            self.host.start(Job::WatchRecipients);
         }
         result
     }
@@ -92,27 +105,6 @@ impl<H: Host> Server<H> {
         .await
     }
 
-    pub(super) async fn wait_while(&self, is_so: impl Fn(&KernelCache) -> bool) {
-        while self.inspect_cache(&is_so) {
-            self.host.sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// Never waits.
-    pub(super) async fn invalidate_attributes(&self, node: NodeId) {
-        // It fails only once the connection has ended, and its caches with it.
-        let _ = self.host.notify(Notification::Attributes(node)).await;
-    }
-
-    /// Waits until each thread has been sent the latest reply that was made for it, and has acted on it.
-    pub(super) async fn await_recipients(&self, threads: Vec<Tid>) {
-        for &thread in &threads {
-            let Some(unsent) = self.inspect_cache(|cache| cache.unsent_reply(thread)) else { continue };
-            self.wait_while(|cache| cache.unsent_reply(thread) == Some(unsent)).await;
-        }
-        self.host.await_recipients(threads).await;
-    }
-
     fn next_invalidation(&self) -> Option<Invalidation> {
         let (invalidation, has_more) = {
             let mut cache = self.cache.lock();
@@ -130,10 +122,17 @@ impl<H: Host> Server<H> {
         Some(invalidation)
     }
 
-    async fn invalidate(&self, invalidation: &mut Invalidation) -> Result<()> {
-        self.await_recipients(invalidation.recipients.clone()).await;
-        let notifications = Vec::from_iter(invalidation.notifications());
-        for notification in notifications {
+    async fn invalidate(&self, invalidation: &Invalidation) -> Result<()> {
+        self.await_recipients(&invalidation.recipients).await;
+        for &(node, until) in &invalidation.trusted {
+            self.host.notify(Notification::Attributes(node)).await?;
+            // That leaves the old deadline in the inode. As they file the next reply, recent kernels take the attributes for
+            // valid just before they replace either. So that reply must come while the old ones are still true.
+            if !invalidation.purges.is_empty() && self.host.now() < until {
+                let _ = self.host.own_stat(node).await;
+            }
+        }
+        for notification in Vec::from_iter(invalidation.entries()) {
             self.host.notify(notification).await?;
         }
         Ok(())

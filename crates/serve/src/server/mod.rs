@@ -2,11 +2,12 @@
 
 mod attributes;
 mod files;
+mod hold;
 mod invalidate;
 mod listings;
 mod locks;
 mod names;
-mod refresh;
+mod recipients;
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -20,11 +21,11 @@ use rustc_hash::FxHashMap;
 
 pub use self::attributes::{SetAttrRequest, StatFs};
 pub use self::files::{Opening, WriteRequest};
+use self::hold::Holds;
 pub use self::listings::DirEntry;
 use self::listings::Listings;
 use self::locks::Lockers;
 pub use self::locks::{LAST_BYTE, LockRequest};
-use self::refresh::OwnStats;
 use crate::errno::{Errno, Result, errno};
 use crate::host::Host;
 
@@ -35,7 +36,7 @@ pub struct Server<H> {
     calls: Mutex<FxHashMap<CallId, Pending>>,
     is_leaving: AtomicBool,
     invalidators: AtomicUsize,
-    own_stats: OwnStats,
+    holds: Holds,
     listings: Listings,
     lockers: Lockers,
 }
@@ -66,8 +67,8 @@ struct Pending {
 
 impl<H: Host> Server<H> {
     pub fn new(host: H) -> Server<H> {
-        let (cache, calls, is_leaving, invalidators, own_stats, listings, lockers) = Default::default();
-        Server { host, cache, calls, is_leaving, invalidators, own_stats, listings, lockers }
+        let (cache, calls, is_leaving, invalidators, holds, listings, lockers) = Default::default();
+        Server { host, cache, calls, is_leaving, invalidators, holds, listings, lockers }
     }
 
     pub fn host(&self) -> &H {

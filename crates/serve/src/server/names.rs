@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use deputy_client::{Found, LookupResult, NewInode, op};
-use deputy_kernel_cache::{Dentry, Entry, NodeId, Reply};
+use deputy_kernel_cache::{Dentry, Entry, EntryFor, NodeId, Reply};
 use deputy_proto::Ino;
 
 use super::attributes::attr_reply;
@@ -11,8 +11,13 @@ use crate::errno::{Result, errno};
 use crate::host::Host;
 use crate::reply::{Cacheable, EntryReply, LookupReply};
 
-pub(super) fn entry_reply(cache: &mut Reply<'_>, dentry: Dentry, found: &Found) -> EntryReply {
-    let Entry { node, entry_timeout, attr_timeout } = cache.entry(dentry, found);
+pub(super) fn entry_reply(
+    cache: &mut Reply<'_>,
+    purpose: EntryFor,
+    dentry: Dentry,
+    found: &Found,
+) -> EntryReply {
+    let Entry { node, entry_timeout, attr_timeout } = cache.entry(purpose, dentry, found);
     EntryReply { node, timeout: entry_timeout, attributes: attr_reply(&found.stat, attr_timeout) }
 }
 
@@ -24,7 +29,7 @@ impl<H: Host> Server<H> {
             let say = |cache: &mut Reply<'_>| match result {
                 _ if cache.must_look_again(dentry.parent) => None,
                 LookupResult::Found(found) => {
-                    Some(LookupReply::Found(entry_reply(cache, dentry.clone(), &found)))
+                    Some(LookupReply::Found(entry_reply(cache, EntryFor::Lookup, dentry.clone(), &found)))
                 }
                 LookupResult::Absent { ttl } => {
                     Some(LookupReply::Absent { timeout: cache.negative_entry(dentry.clone(), ttl) })
@@ -57,13 +62,13 @@ impl<H: Host> Server<H> {
     ) -> Result<Cacheable<EntryReply>> {
         let call = op::Make { place: self.place(&dentry), perm, inode };
         let found = self.call(origin.about(dentry.parent), call).await?;
-        Ok(self.reply(origin, |cache| entry_reply(cache, dentry, &found)).await)
+        Ok(self.reply(origin, |cache| entry_reply(cache, EntryFor::Change, dentry, &found)).await)
     }
 
     pub async fn link(&self, origin: Origin, ino: Ino, dentry: Dentry) -> Result<Cacheable<EntryReply>> {
         let found =
             self.call(origin.about(dentry.parent), op::Link { ino, place: self.place(&dentry) }).await?;
-        Ok(self.reply(origin, |cache| entry_reply(cache, dentry, &found)).await)
+        Ok(self.reply(origin, |cache| entry_reply(cache, EntryFor::Change, dentry, &found)).await)
     }
 
     pub async fn unlink(&self, origin: Origin, dentry: Dentry) -> Result<()> {

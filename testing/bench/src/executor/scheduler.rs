@@ -143,7 +143,9 @@ impl Scheduler {
                 self.verdict.note(format!("refused by server {server}: {refusal}"));
             }
             PoolEvent::Notice(Notice::Losses(_)) => {}
-            PoolEvent::Notice(Notice::Purge { .. }) => unreachable!("these clients have no cache in front"),
+            PoolEvent::Notice(Notice::Purge { .. } | Notice::Released { .. }) => {
+                unreachable!("these clients have no cache in front")
+            }
         }
     }
 

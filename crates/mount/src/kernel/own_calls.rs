@@ -1,0 +1,115 @@
+//! The daemon's system calls on its own mount, which are the only way to make the kernel take an inode's attributes.
+//!
+//! `open_by_handle_at` finds an inode by its node id, with no path and no request. It needs a descriptor of the mount, the
+//! *anchor*. That would keep `umount` from working, so there is one only while a call is under way.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+
+use deputy_kernel_cache::{Essentials, NodeId, Tid};
+use deputy_proto::Ino;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, chownat, open, openat, statx};
+use rustix::io::Errno;
+
+use super::connection::{DeviceNumber, Superblock};
+
+/// Why a thread of the daemon's has the kernel send it requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Errand {
+    /// It opens the top of the mount, and must not wait for the servers.
+    Anchor,
+    Inode,
+}
+
+pub(crate) struct OwnCalls {
+    mountpoint: PathBuf,
+    superblock: Superblock,
+    anchor: Mutex<Weak<OwnedFd>>,
+    errands: Mutex<FxHashMap<Tid, Errand>>,
+}
+
+impl OwnCalls {
+    pub(crate) fn new(mountpoint: PathBuf, superblock: Superblock) -> OwnCalls {
+        OwnCalls { mountpoint, superblock, anchor: Mutex::default(), errands: Mutex::default() }
+    }
+
+    pub(crate) fn errand(&self, thread: Tid) -> Option<Errand> {
+        self.errands.lock().get(&thread).copied()
+    }
+
+    /// Finds out whether this process is allowed such calls. It needs no server.
+    pub(crate) fn prove(&self, root: BorrowedFd<'_>) -> io::Result<()> {
+        open_node(self.open_anchor(root)?.as_fd(), NodeId::of(Ino::ROOT)).map(drop)
+    }
+
+    /// Asks the daemon through the kernel, and then asks the kernel alone.
+    pub(crate) fn stat(&self, node: NodeId) -> io::Result<Essentials> {
+        let cached = self.with_inode(node, |inode| {
+            let stat = |how| statx(inode, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS);
+            stat(AtFlags::STATX_FORCE_SYNC).and_then(|_| stat(AtFlags::STATX_DONT_SYNC))
+        })?;
+        let is_file = FileType::from_raw_mode(cached.stx_mode.into()).is_file();
+        let size = if is_file { cached.stx_size } else { 0 };
+        Ok(Essentials { perm: cached.stx_mode & 0o7777, uid: cached.stx_uid, gid: cached.stx_gid, size })
+    }
+
+    pub(crate) fn setattr(&self, node: NodeId) -> io::Result<()> {
+        self.with_inode(node, |inode| chownat(inode, "", None, None, AtFlags::EMPTY_PATH))
+    }
+
+    fn with_inode<T>(
+        &self,
+        node: NodeId,
+        call: impl FnOnce(BorrowedFd<'_>) -> Result<T, Errno>,
+    ) -> io::Result<T> {
+        let anchor = self.anchor()?;
+        let inode = open_node(anchor.as_fd(), node)?;
+        Ok(self.run(Errand::Inode, || call(inode.as_fd()))?)
+    }
+
+    fn anchor(&self) -> io::Result<Arc<OwnedFd>> {
+        let mut shared = self.anchor.lock();
+        if let Some(anchor) = shared.upgrade() {
+            return Ok(anchor);
+        }
+        let is_ours = |top: &OwnedFd| DeviceNumber::of_file(top.as_fd()) == Ok(self.superblock.number());
+        let top = open(&self.mountpoint, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok().filter(is_ours);
+        // The mount may have been moved, covered or lazily unmounted. A private one is only second best, since an
+        // `umount` that comes meanwhile would not wait for everything to be saved.
+        let top = top.map_or_else(|| self.superblock.mount_again(), Ok)?;
+        let anchor = Arc::new(self.open_anchor(top.as_fd())?);
+        *shared = Arc::downgrade(&anchor);
+        Ok(anchor)
+    }
+
+    /// `O_PATH` will not do.
+    fn open_anchor(&self, top: BorrowedFd<'_>) -> Result<OwnedFd, Errno> {
+        self.run(Errand::Anchor, || openat(top, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()))
+    }
+
+    fn run<T>(&self, errand: Errand, call: impl FnOnce() -> T) -> T {
+        let thread = Tid(rustix::thread::gettid().as_raw_pid().cast_unsigned());
+        self.errands.lock().insert(thread, errand);
+        let result = call();
+        self.errands.lock().remove(&thread);
+        result
+    }
+}
+
+/// Fails with `ESTALE` if the kernel has no such inode.
+#[allow(unsafe_code)]
+fn open_node(anchor: BorrowedFd<'_>, node: NodeId) -> io::Result<OwnedFd> {
+    const FILEID_INO64_GEN: u32 = 0x81;
+    let (bytes, generation) = (12, 0);
+    // A `struct file_handle`, with what FUSE puts into one.
+    let mut handle = [bytes, FILEID_INO64_GEN, (node.0 >> 32) as u32, node.0 as u32, generation];
+    let flags = libc::O_PATH | libc::O_CLOEXEC;
+    // SAFETY: the handle is aligned, and as long as it says.
+    let file = unsafe { libc::open_by_handle_at(anchor.as_raw_fd(), handle.as_mut_ptr().cast(), flags) };
+    // SAFETY: the descriptor is new.
+    if file < 0 { Err(io::Error::last_os_error()) } else { Ok(unsafe { OwnedFd::from_raw_fd(file) }) }
+}

@@ -1,0 +1,112 @@
+//! Holding a getattr until the kernel is right, and putting it right: see `settle.rs` in `deputy_kernel_cache`.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use deputy_client::op;
+use deputy_kernel_cache::{Hold, NodeId, Notification, Settle, Ticket, Tid};
+use futures_channel::oneshot;
+use futures_util::future::{Either, select};
+use parking_lot::Mutex;
+
+use super::attributes::attr_reply;
+use super::{Origin, Server};
+use crate::errno::{Errno, Result};
+use crate::host::{Host, Job};
+use crate::reply::{AttrReply, Cacheable};
+
+/// How often a held request sees whether names have timed out, or its thread is being killed.
+const HOLD_INTERVAL: Duration = Duration::from_millis(10);
+/// Between one `stat` that the kernel has discarded and the next.
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+const FAILURE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Wakes the held requests. Each has a thread waiting in the kernel, which bounds their number.
+#[derive(Default)]
+pub(super) struct Holds(Mutex<Vec<oneshot::Sender<()>>>);
+
+impl Holds {
+    fn next_progress(&self) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        let mut waiting = self.0.lock();
+        waiting.retain(|sender| !sender.is_canceled());
+        waiting.push(sender);
+        receiver
+    }
+
+    pub(super) fn wake_all(&self) {
+        let waiting = std::mem::take(&mut *self.0.lock());
+        waiting.into_iter().for_each(|sender| _ = sender.send(()));
+    }
+}
+
+impl<H: Host> Server<H> {
+    /// Fails if `thread` is being killed.
+    pub(super) async fn hold(&self, thread: Tid, ticket: Ticket) -> Result<()> {
+        loop {
+            let progress = self.holds.next_progress();
+            match self.with(|cache| cache.poll_hold(self.host.now(), ticket)).await {
+                Hold::Over => return Ok(()),
+                Hold::Lasts => {}
+                Hold::Needs(round) => self.host.start(Job::Settle(round)),
+            }
+            if let Either::Right(_) = select(progress, pin!(self.host.sleep(HOLD_INTERVAL))).await
+                && thread.is_visible()
+                && self.host.is_dying(thread)
+            {
+                return Err(Errno::INTR);
+            }
+        }
+    }
+
+    pub(super) async fn settle(&self, round: Settle) {
+        let node = round.node;
+        if round.drops_pages {
+            // It fails only once the connection has ended, and its caches with it.
+            let _ = self.host.notify(Notification::AttributesAndPages(node)).await;
+        }
+        self.await_recipients(&round.overwriters).await;
+        if round.sets_essentials && !self.stat_is_taken(node).await {
+            let stats = pin!(async {
+                self.host.sleep(RETRY_INTERVAL).await;
+                while !self.stat_is_taken(node).await {
+                    self.host.sleep(RETRY_INTERVAL).await;
+                }
+            });
+            if let Either::Left((Err(_), stats)) = select(pin!(self.host.own_setattr(node)), stats).await {
+                stats.await;
+            }
+        }
+        self.cache.lock().settled(round);
+        self.holds.wake_all();
+    }
+
+    /// Also true if the inode or the connection has gone. Any other failure costs time, and not a wrong answer.
+    async fn stat_is_taken(&self, node: NodeId) -> bool {
+        match self.host.own_stat(node).await {
+            Ok(cached) => self.inspect_cache(|cache| cache.has_taken(node, cached)),
+            Err(Errno::STALE | Errno::NOTCONN | Errno::CONNABORTED) => true,
+            Err(error) => {
+                tracing::error!(ino = %self.ino(node), %error, "cannot bring the kernel up to date; trying again");
+                self.host.sleep(FAILURE_INTERVAL).await;
+                false
+            }
+        }
+    }
+
+    /// For the getattr or setattr that the daemon has had the kernel send.
+    pub(super) async fn answer_own(
+        &self,
+        origin: Origin,
+        node: NodeId,
+        is_setattr: bool,
+    ) -> Result<Cacheable<AttrReply>> {
+        let mut stat = None;
+        loop {
+            if let Some(reply) = self.try_reply(origin, |cache| cache.own(node, stat, is_setattr)).await {
+                return Ok(reply.map(|stat| attr_reply(&stat, Duration::ZERO)));
+            }
+            stat = Some(self.call(origin, op::GetAttr { ino: self.ino(node) }).await?);
+        }
+    }
+}
