@@ -1,146 +1,213 @@
-//! The model kernel's system calls on open files.
+//! The model kernel's system calls on open files. The comments name functions in `fs/fuse` and `mm/filemap.c`.
 
 use std::rc::Rc;
 
 use bytes::Bytes;
-use deputy_proto::{OpenMode, probe};
-use deputy_serve::{LookupReply, OpenReply, Opening, Result, WriteRequest};
+use deputy_client::{Handle, SetAttr};
+use deputy_proto::probe;
+use deputy_serve::{OpenReply, Opening, Result, WriteRequest};
 
-use super::paths::{Lookup, Path};
+use super::inode::{Fields, Inode};
 use super::thread::Thread;
-use super::vfs::{Cause, Dentry, Inode, Update};
-use crate::oracle::{Gap, Sighting};
+use super::vfs::Dentry;
+use super::walk::{Lookup, Path};
+use crate::oracle::{Read, Sighting, Write};
 
 pub(super) struct File {
-    pub dentry: Rc<Dentry>,
-    /// As the program asked for it. With [`OpenMode::WRITE`], it only appends.
-    pub mode: OpenMode,
+    dentry: Rc<Dentry>,
+    flags: Opening,
     open: OpenReply,
 }
 
-fn flags_for(mode: OpenMode) -> Opening {
-    Opening(match mode {
-        OpenMode::WRITE => libc::O_WRONLY | libc::O_APPEND,
-        OpenMode::MAP_WRITE => libc::O_RDWR,
-        _ => libc::O_RDONLY,
-    })
+impl File {
+    pub(super) fn inode(&self) -> &Rc<Inode> {
+        self.dentry.inode()
+    }
+
+    pub(super) fn handle(&self) -> Handle {
+        self.open.handle
+    }
+
+    pub(super) fn can_read(&self) -> bool {
+        self.flags.0 & libc::O_ACCMODE != libc::O_WRONLY
+    }
+
+    pub(super) fn can_write(&self) -> bool {
+        self.flags.0 & libc::O_ACCMODE != libc::O_RDONLY
+    }
 }
 
 impl Thread {
-    /// With `O_CREAT` if `mode` writes.
-    pub(super) async fn open(&mut self, path: &Path, mode: OpenMode) -> Result<File> {
-        let dentry = if mode.writes {
-            let dir = self.walk(path).await?;
-            let _lock = dir.inode().lock.exclusive().await;
-            let dentry = self.lookup(&dir, &path.name, Lookup::Locked).await?;
-            if dentry.inode.is_none() {
-                let (open, entry) = self.fuse_create(dir.child_key(&path.name), flags_for(mode)).await?;
-                self.machine.vfs.entries_changed(dir.inode());
-                let dentry = self.instantiate(&dir, &path.name, &LookupReply::Found(entry), u64::MAX).await?;
-                return Ok(self.finish_open(File { dentry, mode, open }).await);
-            }
-            dentry
-        } else {
+    pub(super) async fn open(&mut self, path: &Path, flags: Opening) -> Result<File> {
+        let dentry = if flags.0 & libc::O_CREAT == 0 {
             self.resolve(path).await?
+        } else {
+            match self.find_or_create(path, flags).await? {
+                (dentry, Some(open)) => return Ok(File { dentry, flags, open }),
+                (dentry, None) => dentry,
+            }
         };
+        self.open_dentry(dentry, flags).await
+    }
+
+    async fn open_dentry(&mut self, dentry: Rc<Dentry>, flags: Opening) -> Result<File> {
         self.check_permission(dentry.inode()).await?;
-        let open = self.fuse_open(dentry.inode().ino, flags_for(mode)).await?;
-        Ok(self.finish_open(File { dentry, mode, open }).await)
-    }
-
-    async fn finish_open(&mut self, file: File) -> File {
-        if !file.open.keeps_pages {
-            self.drop_page(file.dentry.inode()).await;
+        let open =
+            self.fuse_open(dentry.inode().ino, Opening(flags.0 & !(libc::O_CREAT | libc::O_TRUNC))).await?;
+        let file = File { dentry, flags, open };
+        self.finish_open(file.inode(), open).await;
+        if flags.0 & libc::O_TRUNC != 0
+            && let Err(errno) =
+                self.set_attr(file.inode(), None, SetAttr { size: Some(0), ..SetAttr::default() }).await
+        {
+            self.fuse_release(file.inode().ino, open.handle, flags).await;
+            return Err(errno);
         }
-        file
+        Ok(file)
     }
 
+    /// `lookup_open` and `fuse_create_open`. A file that is created is open already.
+    async fn find_or_create(
+        &mut self,
+        path: &Path,
+        flags: Opening,
+    ) -> Result<(Rc<Dentry>, Option<OpenReply>)> {
+        let (dir, name) = (self.walk(path).await?, &path.name);
+        if self.machine.linux.opens_cached_names_without_lock()
+            && let Some(dentry) =
+                self.lookup_cached(&dir, name, Lookup::Walking).await?.filter(|it| it.inode.is_some())
+        {
+            self.relies_on_entry(&dir, name, &dentry);
+            return Ok((dentry, None));
+        }
+        let _lock = self.lock(&dir.inode().lock).await;
+        if self.machine.vfs.dentry(&dir.child_key(name)).is_none() {
+            self.may_change(dir.inode()).await?;
+        }
+        let dentry = self.lookup(&dir, name, Lookup::Locked).await?;
+        if dentry.inode.is_some() {
+            return Ok((dentry, None));
+        }
+        self.may_change(dir.inode()).await?;
+        let (open, entry) = self.fuse_create(dir.child_key(name), flags).await?;
+        let dentry = self.file_entry(&dir, name, &entry, None).await?;
+        self.entries_changed(dir.inode());
+        self.finish_open(dentry.inode(), open).await;
+        Ok((dentry, Some(open)))
+    }
+
+    async fn finish_open(&mut self, inode: &Inode, open: OpenReply) {
+        if !open.keeps_pages {
+            self.drop_page(inode).await;
+        }
+    }
+
+    /// `fuse_flush` passes through the inode's lock.
     pub(super) async fn close(&mut self, file: File) {
-        let _ = self.fuse_flush(file.open.handle).await;
-        self.fuse_release(file.dentry.inode().ino, file.open.handle, flags_for(file.mode)).await;
+        self.lock(&file.inode().lock).await;
+        let _ = self.fuse_flush(file.handle()).await;
+        self.fuse_release(file.inode().ino, file.handle(), file.flags).await;
     }
 
-    /// It takes its time, and waits for a page that is being read.
-    pub(super) async fn drop_page(&mut self, inode: &Inode) {
-        self.preempt().await;
-        let _lock = inode.page_lock.exclusive().await;
-        inode.page.take();
+    /// `lseek` to the end, which asks for the size under the inode's lock.
+    pub(super) async fn seek_end(&mut self, file: &File) -> Result<()> {
+        let (inode, _lock) = (file.inode(), self.lock(&file.inode().lock).await);
+        self.attributes(inode, Fields::Size, Some(file.handle())).await?;
+        self.may_preempt().await;
+        self.relies_on(Sighting::Size(inode.ino, inode.attr().size));
+        Ok(())
     }
 
     /// Of the whole file.
     pub(super) async fn read(&mut self, file: &File) -> Result<()> {
-        let (vfs, inode) = (&Rc::clone(&self.machine).vfs, file.dentry.inode());
         if file.open.is_direct {
-            return self.fuse_read(inode.ino, file.open).await.map(drop);
+            return self.fuse_read(file.inode().ino, file.open).await.map(drop);
         }
-        let (_, writes_ended) = inode.writes.get();
-        let is_cached = {
-            let cached = inode.attributes.borrow();
-            cached.until > self.now() && !cached.is_modified
-        };
-        let update =
-            if is_cached { Update::Cached } else { self.refresh(inode, Some(file.open.handle)).await?.1 };
-        if inode.attr().size > 0 && inode.page.borrow().is_some() {
-            probe::reached("mount: read a cached page");
-        } else if inode.attr().size > 0 {
-            let _lock = inode.page_lock.exclusive().await;
-            if inode.page.borrow().is_none() {
-                let sent = vfs.attr_version();
-                let bytes = self.fuse_read(inode.ino, file.open).await?;
-                if (bytes.len() as u64) < inode.attr().size && vfs.is_unchanged_since(inode, sent) {
-                    vfs.modify(inode, |cached| cached.attr.size = bytes.len() as u64);
-                }
-                inode.page.replace(Some(bytes));
-            }
+        let returned = file.inode().writes.borrow().1;
+        self.attributes(file.inode(), Fields::Size, Some(file.handle())).await?;
+        self.read_page(file, returned).await
+    }
+
+    /// Opens a file and reads it through a mapping, as `exec` does. A fault asks for no attributes.
+    pub(super) async fn map(&mut self, path: &Path) -> Result<File> {
+        let dentry = self.resolve(path).await?;
+        let returned = dentry.inode().writes.borrow().1;
+        let file = self.open_dentry(dentry, Opening(libc::O_RDONLY)).await?;
+        if !file.open.is_direct {
+            let _ = self.read_page(&file, returned).await;
         }
-        // A write puts its bytes into the page before it has succeeded, as the semantics document says.
-        if inode.writes.get().0 == writes_ended {
-            let mut bytes = inode.page.borrow().clone().unwrap_or_default().to_vec();
+        Ok(file)
+    }
+
+    /// `filemap_read`. So many of the file's writes had `returned` when the read began.
+    async fn read_page(&mut self, file: &File, returned: usize) -> Result<()> {
+        let (inode, mut bytes) = (file.inode(), Vec::new());
+        self.may_preempt().await;
+        if inode.attr().size > 0 {
+            let cached = inode.page.borrow().clone().inspect(|_| probe::reached("mount: read a cached page"));
+            bytes = if let Some(page) = cached { page } else { self.fill_page(file).await? }.to_vec();
+            self.may_preempt().await;
             bytes.resize(inode.attr().size as usize, 0);
-            let gap = inode
-                .gap(self.now())
-                .or((update == Update::Discarded(Cause::Thread)).then_some(Gap::ReadAfterTruncation));
-            self.relies_on_but_for(gap, Sighting::Read(file.open.handle, inode.ino, bytes.into()));
         }
+        let writes = inode.writes.borrow().0[returned..].to_vec();
+        self.relies_on(Sighting::Read(Read {
+            handle: file.handle(),
+            ino: inode.ino,
+            bytes: bytes.into(),
+            writes,
+        }));
         Ok(())
     }
 
+    /// `fuse_do_readpage` and `fuse_short_read`.
+    async fn fill_page(&mut self, file: &File) -> Result<Bytes> {
+        let (machine, inode) = (Rc::clone(&self.machine), file.inode());
+        let _lock = self.lock_page(inode).await;
+        if let Some(page) = &*inode.page.borrow() {
+            return Ok(page.clone());
+        }
+        let sent = machine.vfs.attr_version();
+        let bytes = self.fuse_read(inode.ino, file.open).await?;
+        let is_stable = !self.is_overtaken(inode, Some(sent)) && !inode.attributes.borrow().is_size_unstable;
+        if is_stable && (bytes.len() as u64) < inode.attr().size {
+            machine.vfs.modify(inode, |cached| cached.attr.size = bytes.len() as u64);
+        }
+        Ok(inode.page.borrow_mut().insert(bytes).clone())
+    }
+
+    /// `fuse_perform_write`, or `fuse_direct_write_iter`. The bytes of a write that fails stay in the page, for mappings to see.
     pub(super) async fn write(&mut self, file: &File, offset: u64, data: Bytes) -> Result<()> {
-        let (vfs, inode) = (&Rc::clone(&self.machine).vfs, file.dentry.inode());
-        let _lock = inode.lock.exclusive().await;
-        inode.writes.update(|(begun, ended)| (begun + 1, ended));
-        let offset = if file.mode == OpenMode::WRITE { inode.attr().size } else { offset };
-        let end = offset + data.len() as u64;
+        let (machine, inode) = (Rc::clone(&self.machine), file.inode());
+        let _lock = self.lock(&inode.lock).await;
+        let offset = if file.flags.0 & libc::O_APPEND != 0 { inode.attr().size } else { offset };
+        let (end, drops_page) =
+            (offset + data.len() as u64, file.open.is_direct && machine.linux.drops_pages_at_direct_write());
+        let in_page = if file.open.is_direct { Bytes::new() } else { data.clone() };
+        inode.writes.borrow_mut().0.push(Write { end, in_page });
         let mut page_lock = None;
-        if file.open.is_direct {
+        if drops_page {
             self.drop_page(inode).await;
-        } else {
-            let lock = inode.page_lock.exclusive().await;
+        } else if !file.open.is_direct {
             let is_extending = end > inode.attr().size;
             inode.attributes.borrow_mut().is_size_unstable = is_extending;
+            let lock = self.lock_page(inode).await;
             page_lock = (!inode.write_page(offset, &data)).then_some(lock);
         }
-        let (ino, handle, flags) = (inode.ino, file.open.handle, flags_for(file.mode));
-        let result = self
-            .fuse_write(WriteRequest {
-                ino,
-                handle,
-                offset,
-                data,
-                flags,
-                is_mapped_page: false,
-                drops_privileges: false,
-            })
-            .await;
+        let (ino, handle, flags) = (inode.ino, file.handle(), file.flags);
+        let write =
+            WriteRequest { ino, handle, offset, data, flags, is_mapped_page: false, drops_privileges: false };
+        let result = self.fuse_write(write).await;
         drop(page_lock);
-        vfs.modify(inode, |cached| {
-            cached.attr.size = cached.attr.size.max(if result.is_ok() { end } else { 0 });
-            (cached.is_modified, cached.is_size_unstable) = (true, false);
-        });
-        if file.open.is_direct {
+        if drops_page && result.is_ok() {
             self.drop_page(inode).await;
         }
-        inode.writes.update(|(begun, ended)| (begun, ended + 1));
+        // `fuse_write_update_attr`
+        machine.vfs.modify(inode, |cached| {
+            cached.attr.size = cached.attr.size.max(if result.is_ok() { end } else { 0 });
+            cached.is_size_unstable = false;
+        });
+        inode.invalidate(Fields::Size);
+        inode.writes.borrow_mut().1 += 1;
         result
     }
 }

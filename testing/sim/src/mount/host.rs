@@ -3,18 +3,16 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Caller, Done, Handle, PurgeId};
-use deputy_kernel_cache::{Dentry, KERNEL_TTL, NodeId, Notification, Tid};
+use deputy_client::{Call, CallId, Caller, Done, Handle, PurgeId, SetAttr};
+use deputy_kernel_cache::{Dentry, Essentials, NodeId, Notification, Tid};
 use deputy_proto::{Ino, Instant, probe};
-use deputy_serve::{Callers, ClientCore, Errno, Job, Kernel, OwnStat, Result, Runtime};
+use deputy_serve::{Callers, ClientCore, Errno, Job, Kernel, Result, Runtime};
 use futures_channel::oneshot;
 
 use super::machine::{Daemon, Output};
 use super::scheduler::Side;
-use super::thread::Thread;
-use super::vfs::Cause;
+use super::thread::{Odds, Thread};
 use crate::process::{FsResult, Signal};
-use crate::time::millis;
 
 impl Runtime for Daemon {
     fn now(&self) -> Instant {
@@ -28,11 +26,7 @@ impl Runtime for Daemon {
     }
 
     fn start(&self, job: Job) {
-        self.machine().spawn_daemon(async |machine| {
-            machine.jobs.borrow_mut().insert(machine.scheduler.running());
-            machine.server.run(job).await;
-            machine.jobs.borrow_mut().remove(&machine.scheduler.running());
-        });
+        self.machine().spawn_daemon(async |machine| machine.server.run(job).await);
     }
 }
 
@@ -40,11 +34,11 @@ impl ClientCore for Daemon {
     async fn call(&self, id: CallId, caller: Caller, call: Call) -> FsResult<Done> {
         let (machine, (sender, receiver)) = (self.machine(), oneshot::channel());
         machine.calls.borrow_mut().insert(id, sender);
-        machine.output(Output::Call(id, caller, call));
+        let thread = machine.requests.borrow().get(&id).map(|request| request.thread);
+        machine.output(Output::Call(id, thread, caller, call));
         let result = receiver.await.expect("every call is answered");
-        if machine.rng.borrow_mut().u8(..8) == 0 {
-            machine.preempt().await;
-        }
+        machine.requests.borrow_mut().entry(id).and_modify(|request| request.has_failed = result.is_err());
+        machine.may_preempt().await;
         result
     }
 
@@ -74,7 +68,8 @@ impl Daemon {
     async fn in_kernel<T: 'static>(&self, work: impl AsyncFnOnce(&mut Thread) -> T + 'static) -> T {
         let (machine, (sender, receiver)) = (self.machine(), oneshot::channel());
         machine.preempt().await;
-        let mut thread = Thread::new(Rc::clone(&machine));
+        let mut thread = Thread::new(Rc::clone(&machine), Odds::default());
+        thread.set(|status| status.is_own = true);
         machine.scheduler.spawn(Side::Kernel, async move { drop(sender.send(work(&mut thread).await)) });
         receiver.await.expect("every system call returns")
     }
@@ -83,15 +78,15 @@ impl Daemon {
 impl Kernel for Daemon {
     async fn notify(&self, notification: Notification<'_>) -> Result<()> {
         let machine = self.machine();
-        let is_job = machine.jobs.borrow().contains(&machine.scheduler.running());
-        let cause = if is_job { Cause::Purge } else { Cause::Thread };
         machine.trace(|| format!("sends {notification:?}"));
         match notification {
-            Notification::Attributes(node) => machine.vfs.invalidate_attributes(node, cause),
+            Notification::Attributes(node) => {
+                machine.may_preempt().await;
+                machine.vfs.invalidate_attributes(node);
+            }
             Notification::AttributesAndPages(node) => {
                 self.in_kernel(async move |thread| {
-                    thread.machine.vfs.invalidate_attributes(node, cause);
-                    if let Some(inode) = thread.machine.vfs.inode(node) {
+                    if let Some(inode) = thread.machine.vfs.invalidate_attributes(node) {
                         thread.drop_page(&inode).await;
                     }
                 })
@@ -105,7 +100,10 @@ impl Kernel for Daemon {
                         probe::reached("mount: an invalidation waited for a directory's lock");
                     }
                     let _lock = dir.lock.exclusive().await;
-                    thread.machine.vfs.dentry(&key).inspect(|dentry| _ = dentry.until.take());
+                    if let Some(dentry) = thread.machine.vfs.dentry(&key) {
+                        thread.entries_changed(&dir);
+                        dentry.until.take();
+                    }
                 })
                 .await;
             }
@@ -113,27 +111,20 @@ impl Kernel for Daemon {
         Ok(())
     }
 
-    async fn raise_size(&self, node: NodeId, size: u64) -> Result<()> {
+    async fn own_stat(&self, node: NodeId) -> Result<Essentials> {
         self.in_kernel(async move |thread| {
-            let (vfs, inode) = (&thread.machine.vfs, thread.machine.vfs.inode(node).ok_or(Errno::NOENT)?);
-            thread.trace(|| format!("raises the size of {node:?} to {size}"));
-            if size > inode.attr().size {
-                vfs.modify(&inode, |cached| (cached.attr.size, cached.is_modified) = (size, true));
-            }
-            Ok(())
+            let inode = thread.machine.vfs.inode(node).ok_or(Errno::STALE)?;
+            thread.refresh(&inode, None).await?;
+            thread.may_preempt().await;
+            Ok(Essentials::from(&inode.attr()))
         })
         .await
     }
 
-    async fn stat_open_file(&self, _: Tid, ino: Ino) -> Result<OwnStat> {
+    async fn own_setattr(&self, node: NodeId) -> Result<()> {
         self.in_kernel(async move |thread| {
-            let inode = thread.machine.vfs.inode(NodeId::of(ino)).ok_or(Errno::BADF)?;
-            let (answered, _) = thread.refresh(&inode, None).await?;
-            thread.preempt().await;
-            Ok(OwnStat {
-                has_taken_access: answered.attr.perm == inode.attr().perm,
-                cached_size: inode.attr().size,
-            })
+            let inode = thread.machine.vfs.inode(node).ok_or(Errno::STALE)?;
+            thread.set_attr(&inode, None, SetAttr::default()).await
         })
         .await
     }
@@ -141,7 +132,7 @@ impl Kernel for Daemon {
 
 impl Callers for Daemon {
     fn is_dying(&self, thread: Tid) -> bool {
-        self.machine().dying.borrow().contains(&thread)
+        self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_dying)
     }
 
     fn is_exiting(&self, _: Tid) -> bool {
@@ -156,14 +147,11 @@ impl Callers for Daemon {
         false
     }
 
-    async fn await_recipients(&self, mut threads: Vec<Tid>) {
-        let (machine, deadline) = (self.machine(), self.now() + KERNEL_TTL);
-        loop {
-            threads.retain(|thread| machine.woken.borrow().contains(thread));
-            if threads.is_empty() || self.now() >= deadline {
-                return;
-            }
-            machine.scheduler.sleep(millis(1)).await;
-        }
+    fn is_own(&self, thread: Tid) -> bool {
+        self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_own)
+    }
+
+    fn run_time(&self, thread: Tid) -> Option<Duration> {
+        self.machine().threads.borrow().get(&thread).filter(|it| !it.is_asleep).map(|it| it.run_time)
     }
 }

@@ -1,25 +1,28 @@
 //! What a mount's kernel and daemon share, and what they ask of the world.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Done, Handle, PurgeId};
-use deputy_kernel_cache::{NodeId, Tid};
+use deputy_kernel_cache::Tid;
 use deputy_proto::{Ino, Instant};
 use deputy_serve::Server;
 use fastrand::Rng;
 use futures_channel::oneshot;
 
+use super::linux::Linux;
 use super::scheduler::{Scheduler, Side, TaskId};
 use super::vfs::Vfs;
-use crate::oracle::{Gap, Sighting, Since};
+use crate::oracle::Sighting;
 use crate::process::{FsResult, Signal};
 use crate::time::{Clock, Time, any_span, millis};
 
-/// The longest that a runnable thread is kept from a processor. The client core allows for 100 ms.
-pub(super) const MAX_PREEMPTION: Duration = millis(90);
+/// The longest that a runnable thread is kept from a processor, unless it is starved.
+const MAX_PREEMPTION: Duration = millis(90);
+/// How long the daemon may take to catch up after a pause, if it is preempted at every step.
+const RECOVERY: Duration = millis(400);
 
 /// The world's hold on a machine. Dropping it ends all of the machine's tasks.
 pub(crate) struct Mount(pub(super) Rc<Machine>);
@@ -32,27 +35,35 @@ pub(super) struct Machine {
     pub rng: RefCell<Rng>,
     pub is_traced: bool,
     pub programs: Cell<u32>,
-    /// The present, to the oracle.
-    pub since: Cell<Since>,
+    pub linux: Linux,
+    /// The requests that the daemon has not answered.
+    pub requests: RefCell<BTreeMap<CallId, Request>>,
     /// The daemon's calls that the client core has not answered.
     pub calls: RefCell<BTreeMap<CallId, oneshot::Sender<FsResult<Done>>>>,
-    /// Threads that have been sent a fatal signal.
-    pub dying: RefCell<BTreeSet<Tid>>,
-    /// Threads that have been sent a reply and have not run since.
-    pub woken: RefCell<BTreeSet<Tid>>,
-    /// When each thread was last sent an entry for each node.
-    pub entries_sent: RefCell<BTreeMap<NodeId, BTreeMap<Tid, Instant>>>,
-    /// Directories that have been where the daemon could not know: two replies were cached out of order, or a thread asked
-    /// about one right after failing to move it, which the daemon takes for success.
-    pub misplaced: RefCell<BTreeSet<NodeId>>,
-    /// When each system call began that may be changing something. Until it returns, others need not see its change.
-    pub changing: RefCell<BTreeMap<Tid, Since>>,
-    /// The daemon's tasks that serve no request.
-    pub jobs: RefCell<BTreeSet<TaskId>>,
+    pub threads: RefCell<BTreeMap<Tid, ThreadStatus>>,
+    held_up_until: Cell<Time>,
     last_number: Cell<u32>,
     /// What the client core has said that the daemon has yet to hear, in order.
     notices: RefCell<VecDeque<Notice>>,
     outputs: RefCell<Vec<Output>>,
+}
+
+/// What `/proc` would say.
+#[derive(Default)]
+pub(super) struct ThreadStatus {
+    pub is_own: bool,
+    /// It has been sent a fatal signal.
+    pub is_dying: bool,
+    /// It waits for a reply, a timer or an inode's lock. A wait for a page does not count.
+    pub is_asleep: bool,
+    /// The kernel's work is too quick to count.
+    pub run_time: Duration,
+}
+
+pub(super) struct Request {
+    pub thread: Tid,
+    /// Whether the client core has failed the latest call for it.
+    pub has_failed: bool,
 }
 
 /// The server's host.
@@ -71,47 +82,55 @@ pub(crate) enum Notice {
 
 #[derive(Debug)]
 pub(crate) enum Output {
-    Call(CallId, Caller, Call),
+    /// With the thread whose request it serves, if any.
+    Call(CallId, Option<Tid>, Caller, Call),
     Signal(CallId, Signal),
     Close(Handle),
     Purged(PurgeId),
     Forget(Ino),
-    Judge(Since, Sighting, Option<Gap>),
+    /// A thread begins a system call.
+    Enter(Tid),
+    Judge(Tid, Sighting),
+    Leave(Tid),
     Trace(String),
 }
 
 impl Mount {
-    pub(crate) fn new(clock: Clock, rng: Rng, is_traced: bool) -> Mount {
-        let (scheduler, programs, since, calls, dying, woken, entries_sent) = Default::default();
-        let (misplaced, changing, jobs, last_number, notices, outputs) = Default::default();
+    pub(crate) fn new(clock: Clock, mut rng: Rng, is_traced: bool) -> Mount {
+        let (scheduler, programs, requests, calls, threads) = Default::default();
+        let (held_up_until, last_number, notices, outputs) = Default::default();
         Mount(Rc::new_cyclic(|machine| Machine {
             vfs: Vfs::new(),
             server: Server::new(Daemon(Weak::clone(machine))),
+            linux: if rng.u8(..4) == 0 { Linux::V6_1 } else { Linux::V7 },
             rng: rng.into(),
             scheduler,
             clock,
             is_traced,
             programs,
-            since,
+            requests,
             calls,
-            dying,
-            woken,
-            entries_sent,
-            misplaced,
-            changing,
-            jobs,
+            threads,
+            held_up_until,
             last_number,
             notices,
             outputs,
         }))
     }
 
+    pub(crate) fn pause(&self) {
+        self.0.held_up_until.set(Time::MAX);
+    }
+
+    pub(crate) fn resume(&self, now: Time) {
+        self.0.held_up_until.set(now + RECOVERY);
+    }
+
     pub(crate) fn is_idle(&self) -> bool {
         self.0.programs.get() == 0
     }
 
-    pub(crate) fn poll(&self, now: Time, since: Since, task: TaskId) {
-        self.0.since.set(since);
+    pub(crate) fn poll(&self, now: Time, task: TaskId) {
         self.0.scheduler.poll(now, task);
         for (node, lookups) in self.0.vfs.take_forgets() {
             self.0.spawn_daemon(async move |machine| machine.server.forget(node, lookups).await);
@@ -130,6 +149,11 @@ impl Mount {
                 Notice::Evicted => machine.server.evicted(),
             }
         });
+    }
+
+    /// The daemon deals with this before it sends anything more to a shard.
+    pub(crate) fn released(&self, now: Time, ino: Ino) {
+        self.0.scheduler.run_at_once(now, self.0.server.released(ino));
     }
 
     pub(crate) fn take_outputs(&self) -> Vec<Output> {
@@ -151,6 +175,11 @@ impl Drop for Mount {
 impl Machine {
     pub(super) fn now(&self) -> Instant {
         self.clock.instant(self.scheduler.now())
+    }
+
+    /// Whether the daemon is paused, or has only just gone on.
+    pub(super) fn is_daemon_held_up(&self) -> bool {
+        self.scheduler.now() < self.held_up_until.get()
     }
 
     pub(super) fn output(&self, output: Output) {
@@ -177,6 +206,13 @@ impl Machine {
             any_span(rng, most)
         };
         self.scheduler.sleep(delay).await;
+    }
+
+    /// Between two steps of one of the daemon's tasks.
+    pub(super) async fn may_preempt(&self) {
+        if self.scheduler.is_in_task() && self.rng.borrow_mut().u8(..8) == 0 {
+            self.preempt().await;
+        }
     }
 
     /// The daemon gets round to `work` after a while.

@@ -6,16 +6,20 @@
 //!
 //! `journal/kernel-model.md` lists what the model takes from Linux, and what it leaves out.
 
+mod attributes;
 mod files;
 mod host;
+mod inode;
+mod linux;
 mod lock;
 mod machine;
-mod paths;
+mod names;
 mod programs;
 mod requests;
 mod scheduler;
 mod thread;
 mod vfs;
+mod walk;
 
 pub(crate) use machine::{Mount, Notice, Output};
 pub(crate) use programs::Mix;

@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{Call, CallId, Caller, Done, SetAttr, SetTime};
-use deputy_proto::{Name, OpenMode, Timestamp};
-use deputy_serve::{ClientCore, Errno, Result};
+use deputy_proto::{Name, Timestamp};
+use deputy_serve::{ClientCore, Errno, Opening, Result};
 use fastrand::Rng;
+use libc::{O_APPEND, O_CREAT, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 
 use super::files::File;
-use super::machine::Mount;
-use super::paths::Path;
+use super::machine::{Mount, Output};
 use super::scheduler::Side;
-use super::thread::Thread;
+use super::thread::{Odds, Thread};
 use super::vfs::Dentry;
+use super::walk::Path;
+use crate::oracle::Sighting;
 use crate::time::{any_span, millis};
 
 const DIRS: [&str; 3] = ["d", "e", "c"];
@@ -25,17 +27,27 @@ const FILES: [&str; 3] = ["f", "g", "h"];
 enum Step {
     Stat,
     StatDir,
+    List,
     Chdir,
     Open,
+    Map,
+    /// Opens a file with `O_PATH`, of which the daemon hears nothing.
+    Hold,
     Read,
+    SeekEnd,
     Fstat,
+    /// Of the file that is held, or else the working directory.
+    StatHeld,
     Reclaim,
     // The rest may change something.
     Create,
+    Overwrite,
     Write,
     Truncate,
     SetTimeBack,
     Chmod,
+    Chown,
+    Link,
     Unlink,
     Rename,
     Mkdir,
@@ -46,7 +58,26 @@ enum Step {
 
 use Step::*;
 
-const LOOKS: [Step; 9] = [Stat, Stat, StatDir, Chdir, Open, Read, Read, Fstat, Reclaim];
+const LOOKS: &[Step] = &[
+    Stat, Stat, Stat, StatDir, List, Chdir, Open, Open, Map, Hold, Read, Read, Read, SeekEnd, Fstat,
+    StatHeld, Reclaim,
+];
+const ALL_CHANGES: &[Step] = &[
+    Create,
+    Overwrite,
+    Write,
+    Truncate,
+    SetTimeBack,
+    Chmod,
+    Chown,
+    Link,
+    Unlink,
+    Rename,
+    Mkdir,
+    ChmodDir,
+    Rmdir,
+    MoveDir,
+];
 
 /// What all the programs of one run keep to. A run that did everything would seldom do any two things at once.
 #[derive(Clone, Copy)]
@@ -55,45 +86,31 @@ pub(crate) struct Mix {
     depth: usize,
     dirs: usize,
     files: usize,
-    late_reply_odds: u32,
+    odds: Odds,
     /// How a program that writes opens its file.
-    write_modes: &'static [OpenMode],
+    write_flags: &'static [i32],
 }
 
 impl Mix {
     pub(crate) fn draw(rng: &mut Rng) -> Mix {
-        let (changes, depth): (&[Step], _) = match rng.u8(..6) {
+        let (changes, depth): (&[Step], _) = match rng.u8(..8) {
             0 => (&[Create, Write, Write, Write], 0),
-            1 => (&[Create, Write, Write, Write, SetTimeBack, Truncate, Chmod], 0),
-            2 => (&[Create, Create, Unlink, Rename, Rename, Mkdir, ChmodDir], 1),
-            3 | 4 => (&[Mkdir, MoveDir, MoveDir, MoveDir, Create, Unlink], 2),
-            _ => (
-                &[
-                    Create,
-                    Write,
-                    Truncate,
-                    SetTimeBack,
-                    Chmod,
-                    Unlink,
-                    Rename,
-                    Mkdir,
-                    ChmodDir,
-                    Rmdir,
-                    MoveDir,
-                ],
-                2,
-            ),
+            1 => (&[Create, Overwrite, Write, Write, Write, SetTimeBack, Truncate, Chmod], 0),
+            2 => (&[Create, Write, Write, Chmod, Chmod, Chown, ChmodDir, Mkdir], 0),
+            3 => (&[Create, Create, Link, Unlink, Rename, Rename, Mkdir, ChmodDir], 1),
+            4 => (&[Create, Create, Unlink, Rename, Mkdir, Rmdir], 1),
+            5 | 6 => (&[Mkdir, MoveDir, MoveDir, MoveDir, Create, Unlink], 2),
+            _ => (ALL_CHANGES, 2),
         };
-        let late_reply_odds = [0, 0, 0, 100][rng.usize(..4)];
-        let write_modes = &[OpenMode::WRITE, OpenMode::MAP_WRITE][..rng.usize(1..=2)];
-        Mix {
-            write_modes,
-            changes,
-            depth,
-            dirs: rng.usize(2..=3),
-            files: rng.usize(1..=depth + 1),
-            late_reply_odds,
-        }
+        let mut pick = |odds: [u32; 4]| odds[rng.usize(..4)];
+        let odds = Odds {
+            starved: pick([0, 0, 30, 200]),
+            answered_late: pick([0, 0, 0, 100]),
+            killed: pick([0, 0, 4, 32]),
+        };
+        let write_flags =
+            [&[O_WRONLY | O_APPEND][..], &[O_RDWR], &[O_WRONLY | O_APPEND, O_WRONLY, O_RDWR]][rng.usize(..3)];
+        Mix { changes, depth, dirs: rng.usize(2..=3), files: rng.usize(1..=depth + 1), odds, write_flags }
     }
 }
 
@@ -101,6 +118,7 @@ struct Program {
     thread: Thread,
     mix: Mix,
     cwd: Rc<Dentry>,
+    held: Option<Rc<Dentry>>,
     files: Vec<File>,
 }
 
@@ -108,58 +126,85 @@ impl Mount {
     /// It makes up to `budget` system calls, resting for up to `rest` between bursts.
     pub(crate) fn start_program(&self, mix: Mix, budget: u32, rest: Duration, stop: Rc<Cell<bool>>) {
         let machine = Rc::clone(&self.0);
+        let mut thread = Thread::new(Rc::clone(&machine), mix.odds);
+        // Only some run at a low priority.
+        thread.odds.starved *= u32::from(thread.rng.bool());
+        let program =
+            Program { thread, mix, cwd: Rc::clone(&machine.vfs.root), held: None, files: Vec::new() };
         machine.programs.update(|count| count + 1);
         self.0.scheduler.spawn(Side::Kernel, async move {
-            run_program(Thread::new(Rc::clone(&machine)), mix, budget, rest, stop).await;
+            program.run(budget, rest, stop).await;
             machine.programs.update(|count| count - 1);
         });
     }
 }
 
-async fn run_program(mut thread: Thread, mix: Mix, budget: u32, rest: Duration, stop: Rc<Cell<bool>>) {
-    thread.late_reply_odds = mix.late_reply_odds;
-    let change_odds = [2, 4, 16, 64][thread.rng.usize(..4)];
-    let mut program = Program { cwd: Rc::clone(&thread.machine.vfs.root), thread, mix, files: Vec::new() };
-    for _ in (0..budget).take_while(|_| !stop.get()) {
-        let rng = &mut program.thread.rng;
-        let most = if rng.u8(..32) == 0 { rest } else { millis(30) };
-        let steps = if rng.u8(..change_odds) == 0 { mix.changes } else { &LOOKS };
-        let (pause, step) = (any_span(rng, most), steps[rng.usize(..steps.len())]);
-        program.thread.machine.scheduler.sleep(pause).await;
-        program.system_call(step).await;
-        if matches!(step, Open | Create) && program.files.len() > program.thread.rng.usize(..4)
-            || program.files.len() > 4
-        {
-            program.thread.close(program.files.remove(0)).await;
+impl Program {
+    async fn run(mut self, budget: u32, rest: Duration, stop: Rc<Cell<bool>>) {
+        let change_odds = [2, 4, 16, 64][self.thread.rng.usize(..4)];
+        for _ in (0..budget).take_while(|_| !stop.get()) {
+            let rng = &mut self.thread.rng;
+            let most = if rng.u8(..32) == 0 { rest } else { millis(30) };
+            let steps = if rng.u8(..change_odds) == 0 { self.mix.changes } else { LOOKS };
+            let (pause, step) = (any_span(rng, most), steps[rng.usize(..steps.len())]);
+            self.rest(pause).await;
+            self.system_call(step).await;
+            if matches!(step, Open | Create) && self.files.len() > self.thread.rng.usize(..4)
+                || self.files.len() > 4
+            {
+                self.thread.close(self.files.remove(0)).await;
+            }
+        }
+        while let Some(file) = self.files.pop() {
+            self.thread.close(file).await;
         }
     }
-    for file in program.files {
-        program.thread.close(file).await;
-    }
-}
 
-impl Program {
+    /// It sleeps or computes.
+    async fn rest(&mut self, span: Duration) {
+        if self.thread.rng.bool() {
+            return self.thread.asleep(self.thread.machine.scheduler.sleep(span)).await;
+        }
+        self.thread.machine.scheduler.sleep(span).await;
+        self.thread.set(|status| status.run_time += span);
+    }
+
     async fn system_call(&mut self, step: Step) {
         let names: &[&str] = match step {
-            StatDir | Chdir | Mkdir | ChmodDir | Rmdir | MoveDir => &DIRS[..self.mix.dirs],
+            StatDir | List | Chdir | Mkdir | ChmodDir | Rmdir | MoveDir => &DIRS[..self.mix.dirs],
             _ => &FILES[..self.mix.files],
         };
         let paths = [self.any_path(names), self.any_path(names)];
-        let Thread { machine, id, since, is_retrying, .. } = &mut self.thread;
-        let now = machine.since.get();
-        (*since, *is_retrying) = (now.but_for(machine.changing.borrow().values().copied()), false);
-        machine.changing.borrow_mut().extend((!LOOKS.contains(&step)).then_some((*id, now)));
-        self.thread.trace(|| {
-            format!("{step:?} {:?}", paths.each_ref().map(|it| (it.start.inode().node, &it.dirs, &it.name)))
+        let open = (0..self.files.len()).filter(|&index| match step {
+            Read => self.files[index].can_read(),
+            Write | Truncate => self.files[index].can_write(),
+            _ => true,
+        });
+        let by_descriptor = matches!(step, Read | SeekEnd | Fstat | Write)
+            || matches!(step, Truncate | SetTimeBack | Chmod) && self.thread.rng.bool();
+        let file = self.thread.rng.choice(Vec::from_iter(open)).filter(|_| by_descriptor);
+        self.thread.trace(|| match file {
+            Some(file) => format!("{step:?} {:?}", self.files[file].inode().node),
+            None => format!(
+                "{step:?} {:?}",
+                paths.each_ref().map(|it| (it.start.inode().node, &it.dirs, &it.name))
+            ),
         });
 
-        (self.thread.began, self.thread.has_lost_a_move) = (self.thread.now(), false);
-        let mut result = self.attempt(step, &paths).await;
-        if result == Err(Errno::STALE) {
-            self.thread.is_retrying = true;
-            result = self.attempt(step, &paths).await;
+        self.thread.machine.output(Output::Enter(self.thread.id));
+        (self.thread.is_retrying, self.thread.judged_error) = (false, None);
+        let mut result = match file {
+            Some(file) => self.use_descriptor(step, file).await,
+            None => self.use_path(step, &paths).await,
+        };
+        if result == Err(Errno::STALE) && file.is_none() && step != StatHeld {
+            (self.thread.is_retrying, self.thread.judged_error) = (true, None);
+            result = self.use_path(step, &paths).await;
         }
-        self.thread.machine.changing.borrow_mut().remove(&self.thread.id);
+        if let Some(errno) = result.err().filter(|&errno| self.thread.judged_error != Some(errno)) {
+            self.thread.relies_on(Sighting::Failure(errno));
+        }
+        self.thread.machine.output(Output::Leave(self.thread.id));
         self.thread.trace(|| format!("{step:?} = {result:?}"));
         if result == Err(Errno::IO) {
             self.accept_loss();
@@ -178,57 +223,67 @@ impl Program {
         });
     }
 
-    async fn attempt(&mut self, step: Step, [path, other]: &[Path; 2]) -> Result<()> {
-        let thread = &mut self.thread;
-        let open = self.files.iter().filter(|file| match step {
-            Read => file.mode != OpenMode::WRITE,
-            Write => file.mode.writes,
-            _ => true,
-        });
-        let (file, mut set) = (thread.rng.choice(Vec::from_iter(open)), SetAttr::default());
-        match (step, file) {
-            (Read, Some(file)) => return thread.read(file).await,
-            (Fstat, Some(file)) => return thread.stat(file.dentry.inode()).await,
-            (Write, Some(file)) => {
+    async fn use_descriptor(&mut self, step: Step, file: usize) -> Result<()> {
+        let (thread, file) = (&mut self.thread, &self.files[file]);
+        match step {
+            Read => thread.read(file).await,
+            SeekEnd => thread.seek_end(file).await,
+            Fstat => thread.stat(file.inode()).await,
+            Write => {
                 let data =
                     Bytes::from_iter((0..thread.rng.usize(1..4)).map(|_| thread.rng.alphanumeric() as u8));
                 let offset = thread.rng.u64(..4);
-                return thread.write(file, offset, data).await;
+                thread.write(file, offset, data).await
             }
-            (Open | Read | Fstat, _) => return self.open(path, OpenMode::MAP_READ).await,
-            (Create | Write, _) => {
-                let mode = self.mix.write_modes[thread.rng.usize(..self.mix.write_modes.len())];
-                return self.open(path, mode).await;
+            _ => {
+                let set = any_change(step, &mut thread.rng);
+                thread.set_attr(file.inode(), (step == Truncate).then(|| file.handle()), set).await
             }
-            (Stat | StatDir, _) => {
+        }
+    }
+
+    async fn use_path(&mut self, step: Step, [path, other]: &[Path; 2]) -> Result<()> {
+        let thread = &mut self.thread;
+        match step {
+            Open | Read | SeekEnd | Fstat => self.files.push(thread.open(path, Opening(O_RDONLY)).await?),
+            Map => self.files.push(thread.map(path).await?),
+            Create | Write | Overwrite => {
+                let flags = self.mix.write_flags[thread.rng.usize(..self.mix.write_flags.len())];
+                let flags = flags | O_CREAT | if step == Overwrite { O_TRUNC } else { 0 };
+                self.files.push(thread.open(path, Opening(flags)).await?);
+            }
+            Hold => self.held = Some(thread.resolve(path).await?),
+            StatHeld => thread.stat(self.held.take().as_ref().unwrap_or(&self.cwd).inode()).await?,
+            Stat | StatDir => {
                 let dentry = thread.resolve(path).await?;
-                return thread.stat(dentry.inode()).await;
+                thread.stat(dentry.inode()).await?;
             }
-            (Chdir, _) => {
+            List => {
+                let dir = thread.walk(path).await?;
+                thread.list(dir.inode()).await?;
+            }
+            Chdir => {
                 let dentry = thread.resolve(path).await?;
                 thread.check_permission(dentry.inode()).await?;
                 self.cwd = dentry;
-                return Ok(());
             }
-            (Reclaim, _) => {
-                if thread.rng.u8(..8) == 0 {
-                    thread.machine.vfs.reclaim(&mut thread.rng);
+            Reclaim if thread.happens(8) => thread.machine.vfs.reclaim(&mut thread.rng),
+            Reclaim => {}
+            Mkdir => thread.mkdir(path).await?,
+            Link => thread.link(path, other).await?,
+            Unlink | Rmdir => thread.remove(path).await?,
+            Rename | MoveDir => thread.rename(path, other).await?,
+            Truncate | SetTimeBack | Chmod | Chown | ChmodDir => {
+                let (dentry, set) = (thread.resolve(path).await?, any_change(step, &mut thread.rng));
+                if step == Truncate {
+                    thread.check_permission(dentry.inode()).await?;
                 }
-                return Ok(());
+                thread.set_attr(dentry.inode(), None, set).await?;
+                if step == ChmodDir {
+                    dentry.until.take();
+                }
             }
-            (Mkdir, _) => return thread.mkdir(path).await,
-            (Unlink | Rmdir, _) => return thread.remove(path).await,
-            (Rename | MoveDir, _) => return thread.rename_path(path, other).await,
-            (Truncate, _) => set.size = Some(thread.rng.u64(..8)),
-            (SetTimeBack, _) => set.mtime = Some(SetTime::At(Timestamp(1))),
-            (Chmod | ChmodDir, _) => set.perm = Some(0o666 | thread.rng.u16(..0o1000)),
         }
-        let dentry = thread.resolve(path).await?;
-        thread.set_attr(dentry.inode(), set).await
-    }
-
-    async fn open(&mut self, path: &Path, mode: OpenMode) -> Result<()> {
-        self.files.push(self.thread.open(path, mode).await?);
         Ok(())
     }
 
@@ -239,5 +294,16 @@ impl Program {
         let mut pick =
             |names: &[&str]| Name::new(names[rng.usize(..names.len())].as_bytes()).expect("it is short");
         Path { start, dirs: (0..depth).map(|_| pick(&DIRS[..self.mix.dirs])).collect(), name: pick(last) }
+    }
+}
+
+/// Everybody keeps the right to read and write.
+fn any_change(step: Step, rng: &mut Rng) -> SetAttr {
+    let none = SetAttr::default();
+    match step {
+        Truncate => SetAttr { size: Some(rng.u64(..8)), ..none },
+        SetTimeBack => SetAttr { mtime: Some(SetTime::At(Timestamp(1))), ..none },
+        Chown => SetAttr { uid: Some(rng.u32(1000..1004)), ..none },
+        _ => SetAttr { perm: Some(0o666 | rng.u16(..0o1000)), ..none },
     }
 }

@@ -4,23 +4,25 @@
 
 use std::fmt::Debug;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{CallId, Caller, Handle, NewInode, Piece, SetAttr, op};
 use deputy_kernel_cache::{Dentry, NodeId, SLACK};
-use deputy_proto::{Ino, probe};
+use deputy_proto::{Ino, Name, Target, probe};
 use deputy_serve::{
-    AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Opening, Origin, Receipt, Result, Server,
-    SetAttrRequest, WriteRequest,
+    AttrReply, Cacheable, DirEntry, EntryReply, Errno, LookupReply, OpenReply, Opening, Origin, Receipt,
+    Result, Server, SetAttrRequest, WriteRequest,
 };
 use futures_channel::oneshot;
 
-use super::machine::Daemon;
-use super::scheduler::Side;
+use super::machine::{Daemon, Request};
 use super::thread::Thread;
 use crate::time::{any_span, millis, secs};
 
 const CALLER: Caller = Caller { uid: 1000, gid: 100 };
+/// So few that a listing takes several requests.
+const ENTRIES_PER_READDIR: usize = 4;
 
 /// A reply, and the receipt for it if the kernel may cache it.
 type Answer<T> = (T, Option<Receipt>);
@@ -35,27 +37,24 @@ fn cacheable<T>(outcome: Result<Cacheable<T>>) -> Result<Answer<T>> {
 
 impl Thread {
     pub(super) async fn fuse_lookup(&mut self, dentry: Dentry) -> Result<LookupReply> {
-        self.asks_about(dentry.parent);
-        let reply = self.request(async |server, origin| cacheable(server.lookup(origin, dentry).await)).await;
-        if let Ok(LookupReply::Found(found)) = &reply {
-            self.machine.entries_sent.borrow_mut().entry(found.node).or_default().insert(self.id, self.now());
-        }
-        reply
+        self.request(async |server, origin| cacheable(server.lookup(origin, dentry).await)).await
     }
 
     pub(super) async fn fuse_getattr(&mut self, node: NodeId, handle: Option<Handle>) -> Result<AttrReply> {
-        self.asks_about(node);
         self.request(async move |server, origin| cacheable(server.getattr(origin, node, handle).await)).await
     }
 
-    pub(super) async fn fuse_setattr(&mut self, node: NodeId, set: SetAttr) -> Result<AttrReply> {
-        self.asks_about(node);
-        let request = SetAttrRequest { node, handle: None, set, drops_privileges: false };
+    pub(super) async fn fuse_setattr(
+        &mut self,
+        node: NodeId,
+        handle: Option<Handle>,
+        set: SetAttr,
+    ) -> Result<AttrReply> {
+        let request = SetAttrRequest { node, handle, set, drops_privileges: false };
         self.request(async move |server, origin| cacheable(server.setattr(origin, request).await)).await
     }
 
     pub(super) async fn fuse_mkdir(&mut self, dentry: Dentry) -> Result<EntryReply> {
-        self.asks_about(dentry.parent);
         self.request(async |server, origin| {
             cacheable(server.make(origin, dentry, 0o777, NewInode::Dir).await)
         })
@@ -67,13 +66,15 @@ impl Thread {
         dentry: Dentry,
         flags: Opening,
     ) -> Result<(OpenReply, EntryReply)> {
-        self.asks_about(dentry.parent);
         self.request(async move |server, origin| cacheable(server.create(origin, dentry, 0o666, flags).await))
             .await
     }
 
+    pub(super) async fn fuse_link(&mut self, ino: Ino, dentry: Dentry) -> Result<EntryReply> {
+        self.request(async move |server, origin| cacheable(server.link(origin, ino, dentry).await)).await
+    }
+
     pub(super) async fn fuse_remove(&mut self, dentry: Dentry, is_dir: bool) -> Result<()> {
-        self.asks_about(dentry.parent);
         self.request(async move |server, origin| match is_dir {
             true => plain(server.rmdir(origin, dentry).await),
             false => plain(server.unlink(origin, dentry).await),
@@ -82,7 +83,6 @@ impl Thread {
     }
 
     pub(super) async fn fuse_rename(&mut self, from: Dentry, to: Dentry) -> Result<()> {
-        self.asks_about(from.parent);
         self.request(async |server, origin| cacheable(server.rename(origin, from, to, true).await)).await
     }
 
@@ -99,21 +99,8 @@ impl Thread {
         Ok(bytes.clone())
     }
 
-    /// Some writers are killed while they wait.
     pub(super) async fn fuse_write(&mut self, write: WriteRequest) -> Result<()> {
-        let id = CallId(self.machine.next_number().into());
-        if self.rng.u8(..4) == 0 {
-            self.machine.dying.borrow_mut().insert(self.id);
-            let patience = any_span(&mut self.rng, millis(20));
-            self.machine.spawn_daemon(async move |machine| {
-                machine.scheduler.sleep(patience).await;
-                machine.server.interrupt(id);
-            });
-        }
-        let result =
-            self.request_as(id, async |server, origin| plain(server.write(origin, write).await)).await;
-        self.machine.dying.borrow_mut().remove(&self.id);
-        result
+        self.request(async |server, origin| cacheable(server.write(origin, write).await)).await
     }
 
     pub(super) async fn fuse_flush(&mut self, handle: Handle) -> Result<()> {
@@ -129,52 +116,93 @@ impl Thread {
         self.request(release).await.expect("it cannot fail");
     }
 
-    fn asks_about(&mut self, node: NodeId) {
-        self.machine.misplaced.borrow_mut().extend(self.unplaced.take().filter(|&unplaced| unplaced == node));
+    pub(super) async fn fuse_opendir(&mut self, dir: NodeId) -> Result<Handle> {
+        self.request(async move |server, origin| plain(server.opendir(origin, dir).await)).await
+    }
+
+    pub(super) async fn fuse_readdir(
+        &mut self,
+        dir: NodeId,
+        handle: Handle,
+        offset: u64,
+    ) -> Result<Vec<(Name, Target)>> {
+        self.request(async move |server, origin| {
+            let mut entries = Vec::new();
+            let add = |DirEntry { name, target, .. }: DirEntry<'_>| {
+                let fits = entries.len() < ENTRIES_PER_READDIR;
+                entries.extend(Name::new(name).filter(|_| fits).map(|name| (name, target)));
+                fits
+            };
+            server.readdir(origin, dir, handle, offset, add).await?;
+            plain(Ok(entries))
+        })
+        .await
+    }
+
+    /// Nobody waits for it.
+    pub(super) fn fuse_releasedir(&self, handle: Handle) {
+        self.machine.spawn_daemon(async move |machine| machine.server.releasedir(handle));
     }
 
     async fn request<T: Debug + 'static>(
         &mut self,
         serve: impl AsyncFnOnce(&Server<Daemon>, Origin) -> Result<Answer<T>> + 'static,
     ) -> Result<T> {
-        self.request_as(CallId(self.machine.next_number().into()), serve).await
-    }
-
-    async fn request_as<T: Debug + 'static>(
-        &mut self,
-        id: CallId,
-        serve: impl AsyncFnOnce(&Server<Daemon>, Origin) -> Result<Answer<T>> + 'static,
-    ) -> Result<T> {
-        let ((sender, receiver), machine, thread) = (oneshot::channel(), Rc::clone(&self.machine), self.id);
-        let is_late = self.late_reply_odds > 0 && self.rng.u32(..self.late_reply_odds) == 0;
-        let stall = match is_late {
-            true => SLACK + any_span(&mut self.rng, secs(4)),
-            false if self.rng.u8(..64) == 0 => SLACK * self.rng.u32(..8) / 8,
-            false => millis(0),
-        };
-        self.machine.scheduler.spawn(Side::Daemon, async move {
-            machine.preempt().await;
+        let (machine, thread, stall) = (Rc::clone(&self.machine), self.id, self.any_stall());
+        let (id, (sender, receiver)) = (CallId(machine.next_number().into()), oneshot::channel());
+        machine.requests.borrow_mut().insert(id, Request { thread, has_failed: false });
+        if self.happens(self.odds.killed) {
+            self.kill_soon(id);
+        }
+        self.machine.spawn_daemon(async move |machine| {
+            let outcome = serve(&machine.server, machine.server.origin(id, CALLER, thread)).await;
             let (reply, receipt) =
-                match serve(&machine.server, machine.server.origin(id, CALLER, thread)).await {
-                    Ok((reply, receipt)) => (Ok(reply), receipt),
-                    Err(errno) => (Err(errno), None),
-                };
-            if receipt.is_some() {
-                is_late.then(|| probe::reached("mount: a reply was late"));
-                machine.scheduler.sleep(stall).await;
-            }
+                outcome.map_or_else(|errno| (Err(errno), None), |(reply, receipt)| (Ok(reply), receipt));
+            let answered = machine.now();
+            machine.scheduler.sleep(stall).await;
             machine.trace(|| format!("{thread:?} is sent {reply:?}"));
-            machine.woken.borrow_mut().insert(thread);
-            drop(sender.send(reply));
+            machine.threads.borrow_mut().entry(thread).and_modify(|status| status.is_asleep = false);
+            drop(sender.send((reply, answered, machine.requests.borrow_mut().remove(&id))));
             if let Some(receipt) = receipt {
+                machine.may_preempt().await;
                 machine.server.sent(receipt).await;
             }
         });
-        let reply = receiver.await.expect("every request is answered");
-        self.was_answered_late = is_late;
+        let (reply, answered, request) = self.asleep(receiver).await.expect("every request is answered");
+        let was_killed = self.set(|status| std::mem::take(&mut status.is_dying));
+        let is_judged =
+            |&errno: &Errno| request.is_some_and(|it| it.has_failed) || was_killed && errno == Errno::INTR;
+        self.answered = answered;
+        if let Err(errno) = reply {
+            self.judged_error = Some(errno).filter(is_judged);
+        }
         self.preempt().await;
-        self.machine.woken.borrow_mut().remove(&self.id);
         self.trace(|| "wakes".into());
         reply
+    }
+
+    /// How long the daemon's thread is held up between making a reply and sending it.
+    fn any_stall(&mut self) -> Duration {
+        if self.happens(self.odds.answered_late) {
+            probe::reached("mount: a reply was late");
+            SLACK + any_span(&mut self.rng, secs(4))
+        } else if self.happens(64) {
+            SLACK * self.rng.u32(..8) / 8
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// The kernel goes on waiting for the reply, and the daemon is reminded until it has sent one.
+    fn kill_soon(&mut self, id: CallId) {
+        let (thread, patience) = (self.id, any_span(&mut self.rng, secs(2)));
+        self.machine.spawn_daemon(async move |machine| {
+            machine.scheduler.sleep(patience).await;
+            while machine.requests.borrow().contains_key(&id) {
+                machine.threads.borrow_mut().entry(thread).and_modify(|status| status.is_dying = true);
+                machine.server.interrupt(id);
+                machine.scheduler.sleep(millis(100)).await;
+            }
+        });
     }
 }

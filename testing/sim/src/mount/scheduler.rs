@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
@@ -70,20 +70,30 @@ impl Scheduler {
         if task.future.as_mut().poll(&mut Context::from_waker(&task.waker)).is_pending() {
             self.tasks.borrow_mut().insert(id, task);
         }
+        self.running.set(None);
+    }
+
+    /// For work that is no task, and must not wait.
+    pub(super) fn run_at_once(&self, now: Time, work: impl Future<Output = ()>) {
+        self.now.set(now);
+        assert!(pin!(work).poll(&mut Context::from_waker(Waker::noop())).is_ready(), "it has waited");
+    }
+
+    pub(super) fn is_in_task(&self) -> bool {
+        self.running.get().is_some()
     }
 
     pub(super) fn take_due(&self) -> Vec<(TaskId, Duration)> {
         std::mem::take(&mut self.due.lock().expect("it has one thread"))
     }
 
-    pub(super) fn running(&self) -> TaskId {
-        self.running.get().expect("only tasks ask")
-    }
-
     /// In true time.
     pub(super) async fn sleep(&self, span: Duration) {
         let end = self.now() + span;
-        self.due.lock().expect("it has one thread").push((self.running(), span));
+        self.due
+            .lock()
+            .expect("it has one thread")
+            .push((self.running.get().expect("only tasks sleep"), span));
         let mut has_yielded = false;
         poll_fn(|_| match std::mem::replace(&mut has_yielded, true) && self.now() >= end {
             true => Poll::Ready(()),

@@ -2,46 +2,59 @@
 
 use std::rc::Rc;
 
-use deputy_kernel_cache::{NodeId, Tid};
-use deputy_proto::Instant;
+use deputy_kernel_cache::{SLACK, Tid};
+use deputy_proto::{Instant, probe};
+use deputy_serve::Errno;
 use fastrand::Rng;
 
-use super::machine::{Machine, Output};
-use crate::oracle::{Gap, Sighting, Since};
+use super::inode::Inode;
+use super::lock::{Guard, Lock};
+use super::machine::{Machine, Output, ThreadStatus};
+use crate::oracle::Sighting;
+use crate::time::{any_span, secs};
+
+/// How often a thread has bad luck: once in so many chances, or never if zero.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Odds {
+    /// It gets no processor for seconds.
+    pub starved: u32,
+    /// Its reply is held up in the daemon for longer than the timeouts allow for.
+    pub answered_late: u32,
+    /// It is sent a fatal signal while it waits for a reply.
+    pub killed: u32,
+}
 
 /// A program's, or the daemon's own.
 pub(super) struct Thread {
     pub machine: Rc<Machine>,
     pub id: Tid,
     pub rng: Rng,
-    /// What its system call must reflect.
-    pub since: Since,
-    pub began: Instant,
+    pub odds: Odds,
     /// Its system call is starting over after `ESTALE`, and trusts no dentry.
     pub is_retrying: bool,
-    /// A directory that it has just been sent, and has not put where the daemon said.
-    pub unplaced: Option<NodeId>,
-    /// It has failed to move a directory in a way that the daemon could not foresee.
-    pub has_lost_a_move: bool,
-    pub was_answered_late: bool,
-    /// One reply in so many is held up in the daemon for longer than its timeouts allow for. Zero for none.
-    pub late_reply_odds: u32,
+    /// When the daemon chose the timeouts of its latest reply.
+    pub answered: Instant,
+    /// Its latest error, if the oracle has judged that already: as the client core's answer, or by a sighting.
+    pub judged_error: Option<Errno>,
+}
+
+impl Drop for Thread {
+    fn drop(&mut self) {
+        self.machine.threads.borrow_mut().remove(&self.id);
+    }
 }
 
 impl Thread {
-    pub(super) fn new(machine: Rc<Machine>) -> Thread {
+    pub(super) fn new(machine: Rc<Machine>, odds: Odds) -> Thread {
         let (id, rng) = (Tid(machine.next_number()), machine.rng.borrow_mut().fork());
         Thread {
             machine,
             id,
             rng,
-            since: Since::default(),
-            began: Instant::default(),
+            odds,
             is_retrying: false,
-            unplaced: None,
-            has_lost_a_move: false,
-            was_answered_late: false,
-            late_reply_odds: 0,
+            answered: Instant::default(),
+            judged_error: None,
         }
     }
 
@@ -49,22 +62,64 @@ impl Thread {
         self.machine.now()
     }
 
+    pub(super) fn set<T>(&self, change: impl FnOnce(&mut ThreadStatus) -> T) -> T {
+        change(self.machine.threads.borrow_mut().entry(self.id).or_default())
+    }
+
+    pub(super) async fn asleep<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.set(|status| status.is_asleep = true);
+        let result = wait.await;
+        self.set(|status| status.is_asleep = false);
+        result
+    }
+
     pub(super) fn trace(&self, line: impl FnOnce() -> String) {
         self.machine.trace(|| format!("{:?} {}", self.id, line()));
     }
 
     pub(super) fn relies_on(&self, sighting: Sighting) {
-        self.relies_on_but_for(None, sighting);
+        self.trace(|| format!("relies on {sighting:?}"));
+        self.machine.output(Output::Judge(self.id, sighting));
     }
 
-    /// `gap` is set if the thread has just lost a race that the daemon has no defence against.
-    pub(super) fn relies_on_but_for(&self, gap: Option<Gap>, sighting: Sighting) {
-        self.trace(|| format!("relies on {sighting:?}, gap: {gap:?}"));
-        self.machine.output(Output::Judge(self.since, sighting, gap));
+    /// The kernel fails the system call by itself, and is right to if `sighting` is true.
+    pub(super) fn refuse(&mut self, errno: Errno, sighting: Sighting) -> Errno {
+        self.relies_on(sighting);
+        *self.judged_error.insert(errno)
+    }
+
+    pub(super) fn happens(&mut self, odds: u32) -> bool {
+        odds > 0 && self.rng.u32(..odds) == 0
     }
 
     /// Lets other threads run, as the kernel may at any point.
     pub(super) async fn preempt(&mut self) {
+        if self.happens(self.odds.starved) {
+            probe::reached("mount: a caller was starved");
+            self.machine.scheduler.sleep(SLACK / 2 + any_span(&mut self.rng, secs(8))).await;
+        }
         self.machine.preempt().await;
+    }
+
+    pub(super) async fn lock(&mut self, lock: &Lock) -> Guard {
+        self.may_preempt().await;
+        self.asleep(lock.exclusive()).await
+    }
+
+    pub(super) async fn lock_shared(&mut self, lock: &Lock) -> Guard {
+        self.may_preempt().await;
+        self.asleep(lock.shared()).await
+    }
+
+    pub(super) async fn lock_page(&mut self, inode: &Inode) -> Guard {
+        self.may_preempt().await;
+        inode.page_lock.exclusive().await
+    }
+
+    /// Between two steps that mostly follow each other at once.
+    pub(super) async fn may_preempt(&mut self) {
+        if self.happens(4) {
+            self.preempt().await;
+        }
     }
 }

@@ -1,27 +1,25 @@
-//! The model kernel's inodes and dentries. An `Rc` stands for one of its references.
+//! The model kernel's dentries, and its tables of those and of inodes. An `Rc` stands for one of its references.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
-use std::time::Duration;
 
-use bytes::Bytes;
 use deputy_kernel_cache::{self as cache, NodeId};
 use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
-use deputy_serve::{AttrReply, EntryReply};
+use deputy_serve::EntryReply;
 use fastrand::Rng;
 
+use super::inode::{Attributes, Fields, Forgets, Inode};
 use super::lock::Lock;
-use crate::oracle::Gap;
-
-/// The `FUSE_FORGET`s that have not been sent yet.
-type Forgets = Rc<RefCell<Vec<(NodeId, u64)>>>;
 
 pub(super) struct Vfs {
     pub root: Rc<Dentry>,
+    /// Those that are *hashed*, so that a walk can find them.
     dentries: RefCell<BTreeMap<cache::Dentry, Rc<Dentry>>>,
     inodes: RefCell<BTreeMap<NodeId, Weak<Inode>>>,
-    /// Names that a thread is looking up for the first time. Others wait for its result.
+    /// A directory has only one dentry, hashed or not.
+    dirs: RefCell<BTreeMap<NodeId, Weak<Dentry>>>,
+    /// Names that a thread is looking up for the first time. Others wait on its lock for the result.
     pub in_lookup: RefCell<BTreeMap<cache::Dentry, Rc<Lock>>>,
     /// Held by a rename between directories.
     pub rename_lock: Lock,
@@ -30,113 +28,12 @@ pub(super) struct Vfs {
     forgets: Forgets,
 }
 
-pub(super) struct Inode {
-    pub node: NodeId,
-    pub ino: Ino,
-    pub lock: Lock,
-    pub attributes: RefCell<Attributes>,
-    /// Files are small enough for one page.
-    pub page: RefCell<Option<Bytes>>,
-    pub page_lock: Lock,
-    /// The kernel has seen this directory removed.
-    pub is_dead: Cell<bool>,
-    /// How many writes have begun, and how many ended.
-    pub writes: Cell<(u32, u32)>,
-    /// A directory has only one.
-    pub dentry: RefCell<Weak<Dentry>>,
-    lookups: Cell<u64>,
-    forgets: Forgets,
-}
-
-pub(super) struct Attributes {
-    pub attr: Attr,
-    pub until: Instant,
-    /// The kernel knows that the size, times or link count have changed since.
-    pub is_modified: bool,
-    /// A truncation, or a write past the end, is under way.
-    pub is_size_unstable: bool,
-    /// A reply to a request that was sent before this is discarded.
-    version: u64,
-    /// The same, counting only what other threads have caused.
-    pub thread_version: u64,
-    /// The last reply was discarded for another thread, so the daemon is wrong to count on it.
-    has_lost_a_race: bool,
-    /// These attributes are the outcome of a race that the daemon can't win, and may be wrong until then.
-    pub gap: Option<(Gap, Instant)>,
-}
-
 pub(super) struct Dentry {
     /// The root has none.
-    pub place: RefCell<Option<(Rc<Dentry>, Name)>>,
+    place: RefCell<Option<(Rc<Dentry>, Name)>>,
     /// `None` if it is negative.
     pub inode: Option<Rc<Inode>>,
     pub until: Cell<Instant>,
-    /// The version at which it was last given a name.
-    pub placed: Cell<u64>,
-}
-
-/// What the kernel made of an [`AttrReply`].
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Update {
-    Cached,
-    /// The size or mtime has changed, so the page must be dropped next.
-    CachedOverOldPage,
-    Discarded(Cause),
-}
-
-/// What has touched an inode while a request about it was in flight.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Cause {
-    /// Another thread's request: its reply, or an invalidation that the daemon had to send with it.
-    Thread,
-    /// An invalidation that the daemon chose the time of.
-    Purge,
-}
-
-impl Drop for Inode {
-    fn drop(&mut self) {
-        self.forgets.borrow_mut().push((self.node, self.lookups.get()));
-    }
-}
-
-impl Inode {
-    fn new(node: NodeId, reply: &AttrReply, forgets: &Forgets) -> Inode {
-        let attributes = Attributes {
-            attr: reply.attr,
-            until: Instant::default(),
-            is_modified: false,
-            is_size_unstable: false,
-            version: 0,
-            thread_version: 0,
-            has_lost_a_race: false,
-            gap: None,
-        };
-        let (lock, page, page_lock, is_dead, writes, dentry, lookups) = Default::default();
-        let (ino, attributes, forgets) = (reply.ino, attributes.into(), Rc::clone(forgets));
-        Inode { node, ino, lock, attributes, page, page_lock, is_dead, writes, dentry, lookups, forgets }
-    }
-
-    pub(super) fn attr(&self) -> Attr {
-        self.attributes.borrow().attr
-    }
-
-    /// Returns whether there was a page.
-    pub(super) fn write_page(&self, offset: u64, data: &[u8]) -> bool {
-        let Some(page) = &mut *self.page.borrow_mut() else { return false };
-        let (mut bytes, range) = (page.to_vec(), offset as usize..offset as usize + data.len());
-        bytes.resize(bytes.len().max(range.end), 0);
-        bytes[range].copy_from_slice(data);
-        *page = bytes.into();
-        true
-    }
-
-    pub(super) fn gap(&self, now: Instant) -> Option<Gap> {
-        self.attributes.borrow().gap.filter(|&(_, until)| now < until).map(|(gap, _)| gap)
-    }
-
-    pub(super) fn is_dir(&self) -> bool {
-        self.attr().kind == Kind::Dir
-    }
 }
 
 impl Dentry {
@@ -149,19 +46,12 @@ impl Dentry {
         self.place.borrow().as_ref().map(|(parent, _)| Rc::clone(parent))
     }
 
-    pub(super) fn key(&self) -> cache::Dentry {
-        let place = self.place.borrow();
-        let (parent, name) = place.as_ref().expect("it is not the root");
-        parent.child_key(name)
+    fn key(&self) -> Option<cache::Dentry> {
+        self.place.borrow().as_ref().map(|(parent, name)| parent.child_key(name))
     }
 
     pub(super) fn child_key(&self, name: &Name) -> cache::Dentry {
         cache::Dentry { parent: self.inode().node, name: name.clone() }
-    }
-
-    /// Whether it, or any directory above it, has been given a name since `version`.
-    pub(super) fn has_moved_since(&self, version: u64) -> bool {
-        self.placed.get() > version || self.parent().is_some_and(|parent| parent.has_moved_since(version))
     }
 
     pub(super) fn is_within(self: &Rc<Dentry>, ancestor: &Rc<Dentry>) -> bool {
@@ -173,37 +63,31 @@ impl Dentry {
 impl Vfs {
     pub(super) fn new() -> Vfs {
         let (time, node, forgets) = (Timestamp::default(), NodeId::of(Ino::ROOT), Forgets::default());
-        let attr = Attr {
-            kind: Kind::Dir,
-            perm: 0,
-            uid: 0,
-            gid: 0,
-            nlink: 2,
-            size: 0,
-            atime: time,
-            mtime: time,
-            ctime: time,
-        };
-        let root =
-            Rc::new(Inode::new(node, &AttrReply { ino: Ino::ROOT, attr, timeout: Duration::ZERO }, &forgets));
+        let (perm, uid, gid, nlink, size) = Default::default();
+        let attr =
+            Attr { kind: Kind::Dir, perm, uid, gid, nlink, size, atime: time, mtime: time, ctime: time };
+        let root = Rc::new(Inode::new(node, Ino::ROOT, attr, Rc::clone(&forgets)));
         let inodes = RefCell::new(BTreeMap::from([(node, Rc::downgrade(&root))]));
-        let root = Rc::new(Dentry {
-            place: None.into(),
-            inode: Some(root),
-            until: Cell::default(),
-            placed: Cell::default(),
-        });
-        let (dentries, in_lookup, rename_lock, attr_version) = Default::default();
-        Vfs { root, dentries, inodes, in_lookup, rename_lock, attr_version, forgets }
+        let root = Rc::new(Dentry { place: None.into(), inode: Some(root), until: Cell::default() });
+        let (dentries, dirs, in_lookup, rename_lock, attr_version) = Default::default();
+        Vfs { root, dentries, inodes, dirs, in_lookup, rename_lock, attr_version, forgets }
     }
 
     pub(super) fn attr_version(&self) -> u64 {
         self.attr_version.get()
     }
 
-    fn next_version(&self) -> u64 {
-        self.attr_version.set(self.attr_version() + 1);
-        self.attr_version()
+    /// Changes an inode's attributes in such a way that the replies on their way are discarded.
+    pub(super) fn modify(&self, inode: &Inode, change: impl FnOnce(&mut Attributes)) {
+        let cached = &mut *inode.attributes.borrow_mut();
+        change(cached);
+        self.attr_version.update(|version| version + 1);
+        cached.version = self.attr_version();
+    }
+
+    /// `FUSE_NOTIFY_INVAL_INODE`, pages aside. It misses an inode that a reply has yet to make.
+    pub(super) fn invalidate_attributes(&self, node: NodeId) -> Option<Rc<Inode>> {
+        self.inode(node).inspect(|inode| self.modify(inode, |cached| cached.invalid = Fields::All))
     }
 
     pub(super) fn inode(&self, node: NodeId) -> Option<Rc<Inode>> {
@@ -211,12 +95,11 @@ impl Vfs {
     }
 
     /// Takes the reference that an entry gives.
-    pub(super) fn get_inode(&self, entry: &EntryReply) -> Rc<Inode> {
-        let inode = self
-            .inode(entry.node)
-            .unwrap_or_else(|| Rc::new(Inode::new(entry.node, &entry.attributes, &self.forgets)));
-        self.inodes.borrow_mut().insert(entry.node, Rc::downgrade(&inode));
-        inode.lookups.set(inode.lookups.get() + 1);
+    pub(super) fn get_inode(&self, &EntryReply { node, attributes, .. }: &EntryReply) -> Rc<Inode> {
+        let new = || Rc::new(Inode::new(node, attributes.ino, attributes.attr, Rc::clone(&self.forgets)));
+        let inode = self.inode(node).unwrap_or_else(new);
+        self.inodes.borrow_mut().insert(node, Rc::downgrade(&inode));
+        inode.lookups.update(|count| count + 1);
         inode
     }
 
@@ -229,79 +112,54 @@ impl Vfs {
         self.forgets.take()
     }
 
-    /// Caches the reply to a request that was sent at version `sent`, unless that may be out of date.
-    pub(super) fn update(&self, now: Instant, inode: &Inode, reply: &AttrReply, sent: u64) -> Update {
-        let cached = &mut *inode.attributes.borrow_mut();
-        if cached.version > sent || cached.is_size_unstable {
-            cached.has_lost_a_race |= cached.thread_version > sent || cached.is_size_unstable;
-            return Update::Discarded(if cached.has_lost_a_race { Cause::Thread } else { Cause::Purge });
-        }
-        cached.has_lost_a_race = false;
-        let old = std::mem::replace(&mut cached.attr, reply.attr);
-        (cached.until, cached.is_modified) = (now + reply.timeout, false);
-        cached.gap = None;
-        cached.version = self.next_version();
-        cached.thread_version = cached.version;
-        if (old.size, old.mtime) == (reply.attr.size, reply.attr.mtime) {
-            Update::Cached
-        } else {
-            Update::CachedOverOldPage
-        }
-    }
-
-    /// The kernel has changed an inode through a request of its own, or seen a short read.
-    pub(super) fn modify(&self, inode: &Inode, change: impl FnOnce(&mut Attributes)) {
-        let cached = &mut *inode.attributes.borrow_mut();
-        change(cached);
-        cached.version = self.next_version();
-        cached.thread_version = cached.version;
-    }
-
-    pub(super) fn is_unchanged_since(&self, inode: &Inode, version: u64) -> bool {
-        let cached = inode.attributes.borrow();
-        cached.version <= version && !cached.is_size_unstable
-    }
-
-    pub(super) fn entries_changed(&self, dir: &Inode) {
-        let cached = &mut *dir.attributes.borrow_mut();
-        cached.is_modified = true;
-    }
-
-    /// `FUSE_NOTIFY_INVAL_INODE`, pages aside.
-    pub(super) fn invalidate_attributes(&self, node: NodeId, cause: Cause) {
-        if let Some(inode) = self.inode(node) {
-            let cached = &mut *inode.attributes.borrow_mut();
-            (cached.until, cached.version) = (Instant::default(), self.next_version());
-            if cause == Cause::Thread {
-                cached.thread_version = cached.version;
-            }
-        }
-    }
-
     pub(super) fn dentry(&self, key: &cache::Dentry) -> Option<Rc<Dentry>> {
         self.dentries.borrow().get(key).cloned()
     }
 
-    /// Puts a dentry under a new name, in place of whatever was there.
-    pub(super) fn link(&self, dentry: &Rc<Dentry>, parent: &Rc<Dentry>, name: &Name) {
-        self.unlink(dentry);
-        dentry.placed.set(self.next_version());
-        dentry.place.replace(Some((Rc::clone(parent), name.clone())));
-        self.dentries.borrow_mut().insert(dentry.key(), Rc::clone(dentry));
+    pub(super) fn dentry_of_dir(&self, node: NodeId) -> Option<Rc<Dentry>> {
+        self.dirs.borrow().get(&node)?.upgrade()
     }
 
-    /// No path leads to it any more. Whoever has a reference keeps it.
-    pub(super) fn unlink(&self, dentry: &Rc<Dentry>) {
-        if dentry.parent().is_some()
-            && self.dentry(&dentry.key()).is_some_and(|linked| Rc::ptr_eq(&linked, dentry))
-        {
-            self.dentries.borrow_mut().remove(&dentry.key());
+    /// It has no name yet.
+    pub(super) fn new_dentry(&self, inode: Option<Rc<Inode>>) -> Rc<Dentry> {
+        let dentry = Rc::new(Dentry { place: None.into(), inode, until: Cell::default() });
+        let dir = dentry.inode.as_ref().filter(|inode| inode.is_dir());
+        self.dirs.borrow_mut().extend(dir.map(|dir| (dir.node, Rc::downgrade(&dentry))));
+        dentry
+    }
+
+    /// Hashes a dentry under a new name, in place of whatever was there. It keeps the time that it has left.
+    pub(super) fn link(&self, dentry: &Rc<Dentry>, parent: &Rc<Dentry>, name: &Name) {
+        self.unhash(dentry);
+        dentry.place.replace(Some((Rc::clone(parent), name.clone())));
+        self.dentries.borrow_mut().insert(parent.child_key(name), Rc::clone(dentry));
+    }
+
+    /// `d_invalidate`. No path leads to it any more, and what nothing refers to below it goes. Whoever has a reference keeps it.
+    pub(super) fn invalidate(&self, dentry: &Rc<Dentry>) {
+        self.unhash(dentry);
+        if dentry.inode.as_ref().is_some_and(|inode| inode.is_dir()) {
+            while self.prune(|below| below.is_within(dentry)) {}
+        }
+    }
+
+    fn unhash(&self, dentry: &Rc<Dentry>) {
+        let is_hashed = |key: &_| self.dentry(key).is_some_and(|hashed| Rc::ptr_eq(&hashed, dentry));
+        if let Some(key) = dentry.key().filter(is_hashed) {
+            self.dentries.borrow_mut().remove(&key);
         }
     }
 
     /// Memory pressure drops some of the dentries that nothing refers to, and their inodes with them.
     pub(super) fn reclaim(&self, rng: &mut Rng) {
-        self.dentries.borrow_mut().retain(|_, dentry| Rc::strong_count(dentry) > 1 || rng.bool());
+        self.prune(|_| rng.bool());
         self.inodes.borrow_mut().retain(|_, inode| inode.strong_count() > 0);
+        self.dirs.borrow_mut().retain(|_, dentry| dentry.strong_count() > 0);
+    }
+
+    /// Returns whether any went.
+    fn prune(&self, mut is_chosen: impl FnMut(&Rc<Dentry>) -> bool) -> bool {
+        let dentries = &mut *self.dentries.borrow_mut();
+        dentries.extract_if(.., |_, dentry| Rc::strong_count(dentry) == 1 && is_chosen(dentry)).count() > 0
     }
 }

@@ -68,6 +68,11 @@ impl History {
         self.moments[moment.0..].iter().rev()
     }
 
+    /// Each moment from `moment` back, with the state just before it.
+    pub(crate) fn changes_back_from(&self, moment: Moment) -> impl Iterator<Item = (Moment, &Tree)> {
+        self.moments[..moment.0].iter().enumerate().rev().map(|(index, before)| (Moment(index + 1), before))
+    }
+
     pub(crate) fn has_ended(&self, shard: ShardId, session: SessionId) -> bool {
         self.ended.contains(&(shard, session))
     }

@@ -28,7 +28,7 @@ use deputy_shard::Shard;
 
 pub(crate) use answers::lists;
 pub(crate) use health::{PATROL, RECALL_TIMEOUT};
-pub(crate) use sightings::{Gap, Sighting, Since};
+pub(crate) use sightings::{Read, Sighting, Write};
 pub(crate) use tree::Tree;
 pub use turns::OpenMiss;
 
@@ -43,6 +43,7 @@ use locks::Locks;
 use losses::Losses;
 use open_modes::OpenModes;
 use order::Order;
+use sightings::SystemCalls;
 use tree::Op;
 use turns::Turns;
 
@@ -128,6 +129,7 @@ pub(crate) struct Oracle {
     locks: Locks,
     open_modes: OpenModes,
     order: Order,
+    system_calls: SystemCalls,
     /// When a session was last evicted.
     last_verdict: Option<Time>,
     pub open_misses: BTreeMap<CallId, OpenMiss>,
@@ -152,6 +154,7 @@ impl Oracle {
             locks,
             open_modes: OpenModes::default(),
             order: Order::default(),
+            system_calls: SystemCalls::default(),
             health,
             full_until: Time::ZERO,
         }
@@ -344,6 +347,7 @@ impl Oracle {
             self.history.record(Change { client, call, op, made, wall, batch, print, guards, returned });
         pending.recorded = Some((batch, change.print.subject));
         self.order.record(&change, pending.stamp, (!spans_shards).then_some(stamp), &before);
+        self.system_calls.note_change(call, self.history.moment());
         self.open_modes.record(&before, &change);
         self.dir_times.note_sizes(&change.print.dirs, self.history.current());
         let unnamed = change.op.places().last().and_then(|place| before.entry(place));

@@ -1,112 +1,149 @@
 //! What a system call on a mount has relied on, from the kernel's caches or not. It must have been true during the call.
+//!
+//! The client core makes a change before the kernel hears of it. So until the system call behind it has returned, other
+//! calls on that mount may see the state from before, provided that no other change has been made to the same thing.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use deputy_client::Handle;
-use deputy_proto::{Attr, Ino, Kind, Place, probe};
+use deputy_client::{CallId, Handle};
+use deputy_kernel_cache::Tid;
+use deputy_proto::{Attr, Ino, Kind, Name, Place, Target};
+use deputy_serve::Errno;
 
-use super::history::{Moment, Stamp};
+use super::history::{History, Moment, Stamp};
+use super::tree::{Node, Tree};
 use super::{Oracle, broken};
 use crate::network::ClientId;
-
-/// When a system call began.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Since {
-    moment: Moment,
-    stamp: Stamp,
-}
-
-impl Since {
-    /// It need not see the changes of calls that have not returned, which began at these times.
-    pub(crate) fn but_for(self, unfinished: impl Iterator<Item = Since>) -> Since {
-        Since { moment: unfinished.map(|other| other.moment).fold(self.moment, Moment::min), ..self }
-    }
-}
 
 #[derive(Debug)]
 pub(crate) enum Sighting {
     Entry(Place, Option<Ino>),
+    Listing(Ino, Vec<(Name, Target)>),
     Permissions(Ino, Attr),
     Stat(Ino, Attr),
-    /// Of the whole file.
-    Read(Handle, Ino, Bytes),
-    /// The kernel has failed a call because it could not follow a directory's move.
-    Eloop,
-    SecondEstale,
+    Size(Ino, u64),
+    Read(Read),
+    Removed(Ino),
+    /// `dir`, which a path from `start` has led to, is `above` or lies below it.
+    Within {
+        dir: Ino,
+        above: Ino,
+        start: Ino,
+    },
+    /// The call has failed, and neither the client core nor another sighting accounts for that.
+    Failure(Errno),
 }
 
-/// The races between two threads of one kernel that `docs/SEMANTICS.md` lists as gaps. In each of the first two, the
-/// kernel has discarded the getattr that the thread asked for. A stale answer is then counted, and fails no seed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Gap {
-    /// It applies only if the file has ever been made shorter.
-    ReadAfterTruncation,
-    Permissions,
-    /// The reply to a setattr has put an older size back.
-    ReadAfterSetattr,
-    /// The daemon was paused before sending a reply, and has not yet taken it back.
-    LateReply,
-    /// Another thread has looked up or moved the same directory during the call, or such a race has left the daemon
-    /// wrong about where the kernel has it.
-    Move,
+/// Of a whole file.
+#[derive(Debug)]
+pub(crate) struct Read {
+    pub handle: Handle,
+    pub ino: Ino,
+    pub bytes: Bytes,
+    /// The same mount's writes that overlapped it.
+    pub writes: Vec<Write>,
+}
+
+/// A write, as the kernel sees it.
+#[derive(Clone, Debug)]
+pub(crate) struct Write {
+    pub end: u64,
+    /// The bytes up to `end`, unless they bypass the page cache. As on ext4, they are in the page before the write has ended.
+    pub in_page: Bytes,
+}
+
+/// The system calls in progress on all mounts.
+#[derive(Default)]
+pub(super) struct SystemCalls(BTreeMap<(ClientId, Tid), SystemCall>);
+
+struct SystemCall {
+    moment: Moment,
+    stamp: Stamp,
+    /// The changes of the same mount's system calls that had not returned when this one began.
+    unreturned: Vec<Moment>,
+    /// What it has asked of the client core, and the changes that have come of that.
+    calls: Vec<CallId>,
+    changes: Vec<Moment>,
+    /// The names that it has found.
+    found: Vec<Place>,
+}
+
+impl SystemCalls {
+    /// `call` has led to the state at `moment`.
+    pub(super) fn note_change(&mut self, call: CallId, moment: Moment) {
+        self.0.values_mut().filter(|it| it.calls.contains(&call)).for_each(|it| it.changes.push(moment));
+    }
+}
+
+impl SystemCall {
+    /// What `look` finds in each state of the tree that this call may see.
+    fn views<'a, T: PartialEq>(&self, history: &'a History, look: impl Fn(&'a Tree) -> T) -> Vec<T> {
+        let mut views = Vec::from_iter(history.since(self.moment).map(&look));
+        let Some(&oldest) = self.unreturned.iter().min() else { return views };
+        for (change, before) in
+            history.changes_back_from(self.moment).take_while(|&(change, _)| change >= oldest)
+        {
+            let view = look(before);
+            if views.last() != Some(&view) && !self.unreturned.contains(&change) {
+                break;
+            }
+            views.push(view);
+        }
+        views
+    }
 }
 
 impl Oracle {
-    pub(crate) fn since_now(&self) -> Since {
-        Since { moment: self.history.moment(), stamp: self.stamp }
+    pub(crate) fn enter_system_call(&mut self, client: ClientId, thread: Tid) {
+        let others = self.system_calls.0.iter().filter(|&(&(other, _), _)| other == client);
+        let unreturned = others.flat_map(|(_, other)| &other.changes).copied().collect();
+        let (moment, stamp, (calls, changes, found)) =
+            (self.history.moment(), self.stamp, Default::default());
+        self.system_calls
+            .0
+            .insert((client, thread), SystemCall { moment, stamp, unreturned, calls, changes, found });
     }
 
-    pub(crate) fn judge_sighting(
-        &mut self,
-        client: ClientId,
-        since: Since,
-        sighting: &Sighting,
-        gap: Option<Gap>,
-    ) {
-        if let Sighting::Read(handle, ..) = sighting
-            && self.account(client).descriptors[handle].doomed.is_some_and(|doomed| doomed <= since.stamp)
+    pub(crate) fn leave_system_call(&mut self, client: ClientId, thread: Tid) {
+        self.system_calls.0.remove(&(client, thread));
+    }
+
+    /// The daemon is about to make `call` for a request from `thread`.
+    pub(crate) fn note_caller(&mut self, client: ClientId, thread: Tid, call: CallId) {
+        self.system_calls.0.entry((client, thread)).and_modify(|it| it.calls.push(call));
+    }
+
+    pub(crate) fn judge_sighting(&mut self, client: ClientId, thread: Tid, sighting: Sighting) {
+        let stamp = self.system_calls.0[&(client, thread)].stamp;
+        if let Sighting::Read(Read { handle, .. }) = &sighting
+            && self.account(client).descriptors[handle].doomed.is_some_and(|doomed| doomed <= stamp)
         {
             broken!(Loud, "{client:?} answered {sighting:?} on a file that had lost changes");
         }
-        if self.was_true(since.moment, sighting) {
-            return;
+        if !self.was_true((client, thread), &sighting) {
+            broken!(Fresh, "a system call of {thread:?} on {client:?} relied on {sighting:?}");
         }
-        let gap = match (gap, sighting) {
-            (Some(Gap::ReadAfterTruncation), &Sighting::Read(_, ino, _)) if self.has_shrunk(ino) => {
-                "mount: GAP, a stale read after a truncation"
-            }
-            (Some(Gap::Move), _) => "mount: GAP, a call failed on a moved directory",
-            (Some(Gap::Permissions), _) => "mount: GAP, stale permissions",
-            (Some(Gap::ReadAfterSetattr), Sighting::Read(..)) => {
-                "mount: GAP, a stale read after a slow setattr"
-            }
-            (Some(Gap::LateReply), _) => "mount: GAP, a late reply before it was taken back",
-            // Another mount put the file there between the kernel's lookup and its request, so it updated another's count.
-            (None, &Sighting::Stat(ino, attr))
-                if self.removers.get(&ino) == Some(&client)
-                    && attr.kind == Kind::File
-                    && self.was_true(since.moment, &Sighting::Stat(ino, Attr { nlink: 0, ..attr })) =>
-            {
-                "mount: GAP, the link count of a file that the kernel removed unawares"
-            }
-            _ => broken!(Fresh, "a system call on {client:?} relied on {sighting:?}"),
-        };
-        probe::reached(gap);
+        if let Sighting::Entry(place, Some(_)) = sighting {
+            self.system_calls.0.entry((client, thread)).and_modify(|it| it.found.push(place));
+        }
     }
 
-    fn has_shrunk(&self, ino: Ino) -> bool {
-        let newest_first = self.history.since(Moment::default()).filter_map(|tree| tree.get(ino));
-        !newest_first.map(|file| Reverse(file.data.len())).is_sorted()
-    }
-
-    fn was_true(&mut self, since: Moment, sighting: &Sighting) -> bool {
-        let states = |ino| Vec::from_iter(self.history.since(since).filter_map(|tree| tree.get(ino)));
+    fn was_true(&mut self, caller: (ClientId, Tid), sighting: &Sighting) -> bool {
+        let (call, history) = (&self.system_calls.0[&caller], &self.history);
+        let states = |ino| Vec::from_iter(call.views(history, |tree| tree.get(ino)).into_iter().flatten());
+        let entries = |place: &Place| call.views(history, |tree| tree.entry(place).map(|target| target.ino));
+        let contents =
+            |ino| call.views(history, |tree| tree.get(ino).map(|node| &node.data)).into_iter().flatten();
         match *sighting {
-            Sighting::Entry(ref place, ino) => {
-                self.history.since(since).any(|tree| tree.entry(place).map(|it| it.ino) == ino)
+            Sighting::Entry(ref place, ino) => entries(place).contains(&ino),
+            Sighting::Listing(dir, ref listed) => states(dir)
+                .iter()
+                .any(|state| state.entries.iter().eq(listed.iter().map(|(name, target)| (name, target)))),
+            Sighting::Permissions(ino, Attr { perm, uid, gid, .. }) => {
+                let access = |node: &Node| (node.perm, node.uid, node.gid);
+                call.views(history, |tree| tree.get(ino).map(access)).contains(&Some((perm, uid, gid)))
             }
-            Sighting::Permissions(ino, attr) => states(ino).iter().any(|state| state.perm == attr.perm),
             // The present, as the client core was seen to give it.
             Sighting::Stat(ino, attr) if attr.kind == Kind::Dir && attr.nlink == 1 => {
                 states(ino).iter().any(|state| state.has_settings(&attr))
@@ -115,16 +152,38 @@ impl Oracle {
                 self.dir_times.fits(ino, &attr, &states(ino))
             }
             Sighting::Stat(ino, attr) => states(ino).iter().any(|state| state.has(&attr)),
-            // The size and the page may be from two moments of the call.
-            Sighting::Read(_, ino, ref bytes) => {
-                let is_in = |data: &Bytes| {
-                    bytes.iter().enumerate().all(|(at, byte)| data.get(at).unwrap_or(&0) == byte)
-                };
-                let states = states(ino);
-                states.iter().any(|state| state.data.len() == bytes.len())
-                    && states.iter().any(|state| is_in(&state.data))
+            Sighting::Size(ino, size) => contents(ino).any(|data| data.len() as u64 == size),
+            // As on ext4, the size and the page may be from two moments of the call.
+            Sighting::Read(ref read) => {
+                (contents(read.ino).any(|data| data.len() == read.bytes.len()) || read.ends_with_a_write())
+                    && contents(read.ino).any(|data| read.shows(data))
             }
-            Sighting::Eloop | Sighting::SecondEstale => false,
+            Sighting::Removed(ino) => call.views(history, |tree| tree.is_removed(ino)).contains(&true),
+            Sighting::Within { dir, above, start } => {
+                start != Ino::ROOT || call.views(history, |tree| tree.is_within(dir, above)).contains(&true)
+            }
+            Sighting::Failure(errno) => {
+                errno == Errno::NOENT && call.found.iter().any(|place| entries(place).contains(&None))
+            }
         }
+    }
+}
+
+impl Read {
+    /// The kernel raises its size to the end of each write. It has chosen an append's offset before it asks, so that end is
+    /// off if another mount has changed the size, and no reply can say so.
+    fn ends_with_a_write(&self) -> bool {
+        self.writes.iter().any(|write| write.end == self.bytes.len() as u64)
+    }
+
+    /// Whether its bytes are those of a page that holds `data`.
+    fn shows(&self, data: &[u8]) -> bool {
+        self.bytes.iter().enumerate().all(|(at, byte)| {
+            let written = |Write { end, in_page }: &Write| {
+                in_page.get((at + in_page.len()).checked_sub(*end as usize)?).copied()
+            };
+            data.get(at).unwrap_or(&0) == byte
+                || self.writes.iter().any(|write| written(write) == Some(*byte))
+        })
     }
 }

@@ -391,6 +391,11 @@ impl World {
                 let delay = if is_blocked { secs(20) } else { any_span(&mut self.rng, millis(20)) };
                 self.agenda.after(delay, Event::Client(client, ClientEvent::Purged(id)));
             }
+            Released { ino } => {
+                trace!(self, "{client:?} has released {ino}");
+                let now = self.now();
+                self.drive_mount(client, |mount| mount.released(now, ino));
+            }
             Evicted { .. } => {
                 trace!(self, "{client:?} {event:?}");
                 self.drive_mount(client, |mount| mount.notify(Notice::Evicted));

@@ -1,6 +1,6 @@
 //! Clients with a kernel in front of them.
 
-use deputy_client::Config;
+use deputy_client::{CallId, Config};
 use deputy_kernel_cache::KERNEL_TTL;
 
 use super::clients::Waiter;
@@ -36,13 +36,17 @@ impl World {
     }
 
     pub(super) fn poll_mount(&mut self, client: ClientId, task: TaskId) {
-        let (now, since) = (self.now(), self.oracle.since_now());
-        self.drive_mount(client, |mount| mount.poll(now, since, task));
+        let now = self.now();
+        self.drive_mount(client, |mount| mount.poll(now, task));
     }
 
     fn obey_mount(&mut self, client: ClientId, output: Output) {
         match output {
-            Output::Call(id, caller, call) => self.call(client, Waiter::Daemon(id), caller, call, None),
+            Output::Call(id, thread, caller, call) => {
+                thread
+                    .inspect(|&thread| self.oracle.note_caller(client, thread, CallId(self.last_call.0 + 1)));
+                self.call(client, Waiter::Daemon(id), caller, call, None);
+            }
             Output::Signal(id, signal) => {
                 if let Some(id) = self.machine(client).call_of(Waiter::Daemon(id)) {
                     self.on_client_event(client, ClientEvent::Interrupt(id, signal));
@@ -51,7 +55,9 @@ impl World {
             Output::Close(handle) => self.close(client, handle),
             Output::Purged(id) => self.on_client_event(client, ClientEvent::Purged(id)),
             Output::Forget(ino) => self.forget(client, ino),
-            Output::Judge(since, sighting, gap) => self.oracle.judge_sighting(client, since, &sighting, gap),
+            Output::Enter(thread) => self.oracle.enter_system_call(client, thread),
+            Output::Judge(thread, sighting) => self.oracle.judge_sighting(client, thread, sighting),
+            Output::Leave(thread) => self.oracle.leave_system_call(client, thread),
             Output::Trace(line) => trace!(self, "{client:?} {line}"),
         }
     }

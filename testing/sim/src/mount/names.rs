@@ -1,0 +1,172 @@
+//! The model kernel's system calls that list and change directories. The comments name functions in `fs/namei.c`.
+
+use std::rc::Rc;
+
+use deputy_serve::{Errno, Result};
+
+use super::inode::{Fields, Inode};
+use super::lock::Guard;
+use super::thread::Thread;
+use super::vfs::Dentry;
+use super::walk::{Lookup, Path};
+use crate::oracle::Sighting;
+
+impl Thread {
+    /// From `opendir` to `closedir`.
+    pub(super) async fn list(&mut self, dir: &Inode) -> Result<()> {
+        self.check_permission(dir).await?;
+        let (handle, mut entries) = (self.fuse_opendir(dir.node).await?, Vec::new());
+        let result: Result<()> = async {
+            loop {
+                let _lock = self.lock_shared(&dir.lock).await;
+                self.check_alive(dir)?;
+                let more = self.fuse_readdir(dir.node, handle, entries.len() as u64).await?;
+                if more.is_empty() {
+                    return Ok(());
+                }
+                entries.extend(more);
+            }
+        }
+        .await;
+        if result.is_ok() {
+            self.relies_on(Sighting::Listing(dir.ino, entries.split_off(2)));
+        }
+        self.fuse_releasedir(handle);
+        result
+    }
+
+    pub(super) async fn mkdir(&mut self, path: &Path) -> Result<()> {
+        let (dir, _lock) = self.begin_create(path).await?;
+        let entry = self.fuse_mkdir(dir.child_key(&path.name)).await?;
+        self.file_entry(&dir, &path.name, &entry, None).await?;
+        self.entries_changed(dir.inode());
+        Ok(())
+    }
+
+    pub(super) async fn link(&mut self, old: &Path, new: &Path) -> Result<()> {
+        let source = self.resolve(old).await?;
+        let ((dir, _lock), inode) = (self.begin_create(new).await?, source.inode());
+        let _inode_lock = self.lock(&inode.lock).await;
+        if inode.attr().nlink == 0 {
+            return Err(self.refuse(Errno::NOENT, Sighting::Removed(inode.ino)));
+        }
+        let entry = self.fuse_link(inode.ino, dir.child_key(&new.name)).await;
+        let entry =
+            entry.inspect_err(|&errno| _ = (errno == Errno::INTR).then(|| inode.invalidate(Fields::All)))?;
+        self.file_entry(&dir, &new.name, &entry, None).await?;
+        self.entries_changed(dir.inode());
+        Ok(())
+    }
+
+    /// `filename_create` and `may_create`. Returns the directory, locked.
+    async fn begin_create(&mut self, path: &Path) -> Result<(Rc<Dentry>, Guard)> {
+        let dir = self.walk(path).await?;
+        let lock = self.lock(&dir.inode().lock).await;
+        if self.lookup(&dir, &path.name, Lookup::Target).await?.inode.is_some() {
+            return Err(*self.judged_error.insert(Errno::EXIST));
+        }
+        self.may_change(dir.inode()).await?;
+        Ok((dir, lock))
+    }
+
+    /// `may_create` and `may_delete`, which ask for the directory's attributes under its lock.
+    pub(super) async fn may_change(&mut self, dir: &Inode) -> Result<()> {
+        self.check_alive(dir)?;
+        self.check_permission(dir).await
+    }
+
+    /// `unlink` or `rmdir`.
+    pub(super) async fn remove(&mut self, path: &Path) -> Result<()> {
+        let dir = self.walk(path).await?;
+        let _lock = self.lock(&dir.inode().lock).await;
+        let victim = self.find(&dir, &path.name, Lookup::Locked).await?;
+        self.may_change(dir.inode()).await?;
+        let _victim_lock = self.lock(&victim.inode().lock).await;
+        let result = self.fuse_remove(dir.child_key(&path.name), victim.inode().is_dir()).await;
+        self.drop_if_in_doubt(result, &[&victim])?;
+        self.entries_changed(dir.inode());
+        self.removed(&victim);
+        Ok(())
+    }
+
+    pub(super) async fn rename(&mut self, from: &Path, to: &Path) -> Result<()> {
+        let (machine, old_dir, new_dir) =
+            (Rc::clone(&self.machine), self.walk(from).await?, self.walk(to).await?);
+        let (is_move, mut locks) = (!Rc::ptr_eq(&old_dir, &new_dir), Vec::new());
+        // `lock_rename`
+        if is_move {
+            locks.push(self.lock(&machine.vfs.rename_lock).await);
+        }
+        let dirs = if old_dir.is_within(&new_dir) { [&new_dir, &old_dir] } else { [&old_dir, &new_dir] };
+        for dir in &dirs[..1 + usize::from(is_move)] {
+            locks.push(self.lock(&dir.inode().lock).await);
+        }
+        let source = self.find(&old_dir, &from.name, Lookup::Locked).await?;
+        let target = self.lookup(&new_dir, &to.name, Lookup::Target).await?;
+        for (dir, above, path, errno) in
+            [(&new_dir, &source, to, Errno::INVAL), (&old_dir, &target, from, Errno::NOTEMPTY)]
+        {
+            if dir.is_within(above) {
+                // Only the steps of the path are checked. Above its start, the kernel goes by the parents that it last knew.
+                let sighting = Sighting::Within {
+                    dir: dir.inode().ino,
+                    above: above.inode().ino,
+                    start: path.start.inode().ino,
+                };
+                return Err(self.refuse(errno, sighting));
+            }
+        }
+        if target.inode.as_ref().is_some_and(|inode| Rc::ptr_eq(inode, source.inode())) {
+            return Ok(());
+        }
+        // `vfs_rename`
+        self.may_change(old_dir.inode()).await?;
+        self.may_change(new_dir.inode()).await?;
+        if source.inode().is_dir() && is_move {
+            self.check_permission(source.inode()).await?;
+        }
+        let locks_source = is_move || !source.inode().is_dir();
+        let mut children = Vec::from_iter(source.inode.iter().filter(|_| locks_source).chain(&target.inode));
+        children.sort_by_key(|inode| (!inode.is_dir()).then_some(inode.node));
+        for inode in children {
+            locks.push(self.lock(&inode.lock).await);
+        }
+        let result = self.fuse_rename(old_dir.child_key(&from.name), new_dir.child_key(&to.name)).await;
+        self.drop_if_in_doubt(result, &[&source, &target])?;
+        source.inode().invalidate(Fields::Times);
+        dirs.into_iter().for_each(|dir| self.entries_changed(dir.inode()));
+        self.removed(&target);
+        self.may_preempt().await;
+        machine.vfs.link(&source, &new_dir, &to.name);
+        Ok(())
+    }
+
+    /// `fuse_dir_changed`
+    pub(super) fn entries_changed(&self, dir: &Inode) {
+        dir.invalidate(self.machine.linux.invalidated_by_new_entries());
+    }
+
+    /// After `EINTR` the kernel does not know what has happened.
+    fn drop_if_in_doubt(&self, result: Result<()>, dentries: &[&Rc<Dentry>]) -> Result<()> {
+        if result == Err(Errno::INTR) {
+            dentries
+                .iter()
+                .filter(|it| it.inode.is_some())
+                .for_each(|dentry| self.machine.vfs.invalidate(dentry));
+        }
+        result
+    }
+
+    /// `fuse_entry_unlinked`, on the inode that the kernel has in mind. The daemon may have removed another.
+    fn removed(&self, victim: &Rc<Dentry>) {
+        let Some(inode) = &victim.inode else { return };
+        let is_dir = inode.is_dir();
+        self.machine.vfs.modify(inode, |cached| {
+            cached.attr.nlink = if is_dir { 0 } else { cached.attr.nlink.saturating_sub(1) };
+        });
+        inode.invalidate(Fields::Times);
+        inode.is_dead.set(is_dir);
+        victim.until.take();
+        self.machine.vfs.invalidate(victim);
+    }
+}
