@@ -157,6 +157,14 @@ impl Reply<'_> {
         !is_reader || !self.cache.unsettled.contains(node)
     }
 
+    /// After [`open`](Self::open) of a reader: a ticket with which the reply must be held, if the kernel's size may be wrong.
+    /// Mappings and `splice` go by that size, and ask for no attributes.
+    pub fn hold_open(&self, ino: Ino) -> Option<Ticket> {
+        let node = NodeId::of(ino);
+        (self.cache.unsettled.doubts_essentials(node) && Defence::SettleAtOpen.is_on())
+            .then_some(Ticket { node, serial: self.cache.serial })
+    }
+
     pub fn finish(self) -> Sending {
         let Reply { cache, request: Request { thread, .. }, now, effects, .. } = self;
         if effects == Effects::default() || !thread.is_visible() {

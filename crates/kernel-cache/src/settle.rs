@@ -20,7 +20,7 @@ use crate::inodes::{Doubts, Essentials};
 use crate::recipients::{Recipient, Serial};
 use crate::request::NodeId;
 
-/// A held getattr, for [`KernelCache::poll_hold`](crate::KernelCache::poll_hold).
+/// A held getattr or open, for [`KernelCache::poll_hold`](crate::KernelCache::poll_hold).
 #[derive(Clone, Copy, Debug)]
 pub struct Ticket {
     pub(crate) node: NodeId,
@@ -65,6 +65,14 @@ struct State {
 impl Unsettled {
     pub(crate) fn contains(&self, node: NodeId) -> bool {
         self.0.contains_key(&node)
+    }
+
+    /// A round that is under way counts, whatever it is for.
+    pub(crate) fn doubts_essentials(&self, node: NodeId) -> bool {
+        let is_in_doubt = |state: &State| {
+            state.running.is_some() || state.pending.is_some_and(|(doubts, _)| doubts.essentials)
+        };
+        self.0.get(&node).is_some_and(is_in_doubt)
     }
 
     pub(crate) fn add(&mut self, node: NodeId, mut doubts: Doubts, serial: Serial) {

@@ -76,6 +76,7 @@ pub enum Defence {
     HoldGetattrOverStaleNames,
     SettleEssentials,
     SettlePages,
+    SettleAtOpen,
     AwaitOverwriters,
     DistrustWrittenPages,
     DistrustFailedWrites,
@@ -96,7 +97,7 @@ impl Defence {
         &[
             InvalidateNames, InvalidateInodes, NoTimeoutAfterPurge, NoTimeoutUnlessUndoable,
             AwaitRecipients, ShortenTimeouts, RetractLateReplies, NoteLateNames,
-            HoldGetattrOverStaleNames, SettleEssentials, SettlePages, AwaitOverwriters,
+            HoldGetattrOverStaleNames, SettleEssentials, SettlePages, SettleAtOpen, AwaitOverwriters,
             DistrustWrittenPages, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
             NoMoveIntoItself, LookAgainAfterRename,

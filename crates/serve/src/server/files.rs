@@ -69,7 +69,15 @@ pub struct WriteRequest {
 impl<H: Host> Server<H> {
     pub async fn open(&self, origin: Origin, ino: Ino, opening: Opening) -> Result<Cacheable<OpenReply>> {
         let Opened { stat, handle, mode } = self.call(origin, op::Open { ino, mode: opening.mode() }).await?;
-        Ok(self.reply(origin, |cache| opening.admit(cache, &stat, handle, mode)).await)
+        let say = |cache: &mut Reply<'_>| {
+            (opening.admit(cache, &stat, handle, mode), cache.hold_open(ino).filter(|_| opening.can_read()))
+        };
+        let opened = self.reply(origin, say).await;
+        if let (_, Some(ticket)) = opened.reply {
+            // A thread that is being killed will only close the file.
+            let _ = Box::pin(self.hold(origin.request.thread, ticket)).await;
+        }
+        Ok(opened.map(|(open, _)| open))
     }
 
     /// If another mount has just made the name, `ESTALE` has the kernel look again and check permissions.
