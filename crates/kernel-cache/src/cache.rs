@@ -38,17 +38,22 @@ pub struct KernelCache {
     next_sweep: Instant,
 }
 
-/// An `rmdir` in progress: the nodes that the kernel may take to be removed by it.
-pub struct Rmdir(Vec<NodeId>);
+/// An `rmdir` in progress.
+pub struct Rmdir {
+    /// The directory that the kernel has in mind, and will mark as removed if the call succeeds: see `moves.rs`.
+    pub victim: Option<Ino>,
+    nodes: Vec<NodeId>,
+}
 
 /// A rename in progress.
 pub struct Rename {
     pub(crate) from: Dentry,
     pub(crate) to: Dentry,
     pub(crate) source: Occupants,
-    /// The directory that it would replace.
+    /// As for an [`Rmdir`].
+    pub victim: Option<Ino>,
     target: Option<NodeId>,
-    thread: Tid,
+    request: Request,
 }
 
 impl KernelCache {
@@ -117,20 +122,35 @@ impl KernelCache {
         }
     }
 
-    pub fn begin_rmdir(&self, dentry: &Dentry) -> Rmdir {
-        Rmdir(self.nodes.occupants(dentry).nodes)
+    /// Refuses, so that the kernel looks again, if it may have either of two directories in mind.
+    pub fn begin_rmdir(&mut self, request: Request, dentry: &Dentry) -> Result<Rmdir, FsError> {
+        let found = self.moves.found_at(request.thread, dentry);
+        let mut nodes = Vec::from_iter(found.map(|found| found.node));
+        if !self.moves.is_starting_over(request.thread) || found.is_none() {
+            nodes.extend(self.nodes.occupants(dentry).nodes);
+        }
+        let mut dirs = nodes.iter().map(|&node| self.ino(node));
+        let dir = dirs.next();
+        if dirs.any(|other| Some(other) != dir) && request.thread.is_visible() {
+            return Err(self.refuse(request));
+        }
+        Ok(Rmdir { victim: dir.filter(|_| request.thread.is_visible()), nodes })
     }
 
     /// To be told before the kernel is.
     pub fn rmdir_succeeded(&mut self, now: Instant, rmdir: Rmdir) {
-        for node in rmdir.0 {
+        for node in rmdir.nodes {
             self.invalidate_aliases(now, node);
             self.nodes.retire(node);
         }
     }
 
-    /// Refuses a rename whose two lookups may have found one directory, through two nodes. After a success the kernel
-    /// would take that directory for removed.
+    fn refuse(&mut self, request: Request) -> FsError {
+        self.moves.call_ended(&mut self.nodes, request, None, Progress::Stale);
+        FsError::Stale
+    }
+
+    /// Refuses to rename a directory to its own name, which the kernel has found through two nodes of its parent.
     pub fn begin_rename(
         &mut self,
         now: Instant,
@@ -140,30 +160,30 @@ impl KernelCache {
     ) -> Result<Rename, FsError> {
         let source = self.nodes.occupants(&from);
         // The kernel always looks a rename's target up, and last.
-        let target = self.moves.last_found(request.thread).filter(|&node| self.nodes.may_be_at(node, &to));
-        let refusal = target.and_then(|target| match source.latest {
-            // With its lookups done again, it sees that there is nothing to do.
-            _ if self.place(&from) == self.place(&to) => Some(FsError::Stale),
-            Some(moved) if moved != self.ino(target) => None,
-            // The source has been seen gone since it was looked up.
-            _ => Some(FsError::NotFound),
-        });
-        if let Some(error) = refusal {
-            self.call_ended(now, request, None, CallKind::Other, refusal);
-            return Err(error);
+        let found = self.moves.found_at(request.thread, &to);
+        let (target, victim) =
+            (found.map(|it| it.node), found.filter(|it| !it.is_decoy).map(|it| self.ino(it.node)));
+        if victim.is_some() && self.place(&from) == self.place(&to) {
+            self.moves.want_decoy(request, self.place(&to));
+            return Err(self.refuse(request));
         }
         self.moves.begin_rename(&from, &to);
         self.nodes.cached_until(to.parent, now + KERNEL_TTL);
         self.names.begin_rename(self.ino(to.parent), to.name.clone());
         self.filed(request.began, request.thread);
         self.carry(now, &from, &to);
-        Ok(Rename { from, to, source, target, thread: request.thread })
+        Ok(Rename { from, to, source, victim, target, request })
+    }
+
+    /// It is about to get `ESTALE`.
+    pub fn rename_starts_over(&mut self, rename: &Rename) {
+        self.moves.want_decoy(rename.request, self.place(&rename.to));
     }
 
     /// To be told before the kernel is. A rename that has succeeded comes back, for [`Reply::renamed`](crate::Reply::renamed).
     pub fn end_rename(&mut self, now: Instant, rename: Rename, has_succeeded: bool) -> Option<Rename> {
         for &node in rename.source.nodes.iter().chain(&rename.target).chain([&rename.to.parent]) {
-            self.changed_through(now, node, rename.thread);
+            self.changed_through(now, node, rename.request.thread);
         }
         if !has_succeeded {
             self.unlist(&rename);
@@ -362,6 +382,15 @@ impl KernelCache {
             self.inodes.changed(now, node);
             self.unsettled.set_latest(node, None);
             self.stale_attributes.push(node);
+        }
+    }
+
+    /// This mount has taken a name from the inode. The kernel invalidates the one that it had in mind, which may be another.
+    pub fn unnamed(&mut self, now: Instant, ino: Ino) {
+        for node in self.nodes.of(ino).filter(|_| Defence::InvalidateUnnamed.is_on()) {
+            self.inodes.changed(now, node);
+            self.unsettled.set_latest(node, None);
+            self.stale_attributes.extend((self.inodes.trusted_until(node) > now).then_some(node));
         }
     }
 

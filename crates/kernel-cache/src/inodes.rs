@@ -121,6 +121,11 @@ impl Inodes {
         self.0.get(&node).is_some_and(|inode| inode.version <= stat.version && inode.changed_at < Some(asked))
     }
 
+    /// If so, the client core may have answered before this mount's change.
+    pub(crate) fn has_changed_since(&self, node: NodeId, asked: Instant) -> bool {
+        self.0.get(&node).is_some_and(|inode| inode.changed_at >= Some(asked))
+    }
+
     /// This mount has changed the inode, in a way that the reply does not show.
     pub(crate) fn changed(&mut self, now: Instant, node: NodeId) {
         self.0.get_mut(&node).into_iter().for_each(|inode| inode.changed_at = Some(now));
@@ -163,6 +168,10 @@ impl Inodes {
     pub(crate) fn trust(&mut self, node: NodeId, until: Instant) -> bool {
         let inode = self.0.get_mut(&node).filter(|inode| !inode.was_open_at_eviction);
         inode.map(|inode| inode.trusted_until = inode.trusted_until.max(until)).is_some()
+    }
+
+    pub(crate) fn trusted_until(&self, node: NodeId) -> Instant {
+        self.0.get(&node).map(|inode| inode.trusted_until).unwrap_or_default()
     }
 
     /// Its attributes are about to be invalidated. Returns until when the kernel would have used them.

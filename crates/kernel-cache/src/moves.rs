@@ -7,11 +7,15 @@
 //!
 //! So each system call gets one try at a move, and new nodes from then on. We are not told how a try went.
 //! But it comes with no timeout for the attributes, so a thread that got through asks about that node next.
+//!
+//! After an `rmdir`, or a rename onto a directory, the kernel marks the node that it looked up as removed, and never again
+//! finds anything in it. So the call must not succeed if another mount has since moved that directory away. A rename
+//! is then made to start over, and is given a *decoy* for its target: a new node, which nobody else is told of.
 
 use std::time::Duration;
 
 use deputy_proto::probe::Defence;
-use deputy_proto::{Ino, Instant};
+use deputy_proto::{Ino, Instant, Place};
 use rustc_hash::FxHashMap;
 
 use crate::nodes::Nodes;
@@ -19,8 +23,6 @@ use crate::request::{Dentry, NodeId, Request, SLACK, Tid};
 
 /// A thread that has been silent for this long has gone. One that starts over may wait for locks first.
 const SILENCE: Duration = Duration::from_secs(600);
-/// Between looking its target up and asking us, a rename only checks permissions.
-const TARGET_MEMORY: Duration = Duration::from_secs(30);
 
 /// What the end of a call says about the system call behind it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,9 +40,17 @@ pub(crate) struct Moves {
     /// Threads whose system call may have had its try, and when each was last heard from.
     attempts: FxHashMap<Tid, (Attempt, Instant)>,
     /// The directory that each thread has just looked up. For a rename, that is the target.
-    found: FxHashMap<Tid, (NodeId, Instant)>,
+    found: FxHashMap<Tid, (Dentry, Chosen, Instant)>,
+    /// The target of each rename that is starting over.
+    decoys: FxHashMap<Tid, (Place, Instant)>,
     /// Renames between directories that are under way. One holds the lock, and may move any ancestor.
     renames: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Chosen {
+    pub(crate) node: NodeId,
+    pub(crate) is_decoy: bool,
 }
 
 /// How a thread's one try at a move stands.
@@ -66,7 +76,16 @@ impl Moves {
         request: Request,
         ino: Ino,
         dentry: &Dentry,
-    ) -> NodeId {
+    ) -> Chosen {
+        let is_target =
+            |(place, _): &(Place, _)| place.dir == nodes.ino(dentry.parent) && place.name == dentry.name;
+        if self.decoys.get(&request.thread).is_some_and(is_target) {
+            return Chosen { node: nodes.add_decoy(ino, dentry), is_decoy: true };
+        }
+        Chosen { node: self.choose_real(nodes, request, ino, dentry), is_decoy: false }
+    }
+
+    fn choose_real(&mut self, nodes: &mut Nodes, request: Request, ino: Ino, dentry: &Dentry) -> NodeId {
         self.reconsider(nodes, request, dentry);
         // Within one parent the kernel moves a node without locks.
         let is_here = |&id: &NodeId| {
@@ -87,7 +106,7 @@ impl Moves {
 
     fn try_move(&mut self, nodes: &mut Nodes, request: Request, id: NodeId, to: &Dentry) -> Option<NodeId> {
         let node = nodes.location(id).filter(|_| nodes.is_usable(id))?;
-        let has_had_its_try = matches!(self.attempts.get(&request.thread), Some((Attempt::StartingOver, _)));
+        let has_had_its_try = self.is_starting_over(request.thread);
         let may_try = request.thread.is_visible()
             && !(has_had_its_try && Defence::OneMovePerSystemCall.is_on())
             && (self.renames == 0 || !Defence::NoMoveDuringRename.is_on())
@@ -124,15 +143,27 @@ impl Moves {
     }
 
     /// The thread is told of this directory under some name, or of none.
-    pub(crate) fn looked_up(&mut self, request: Request, dir: Option<NodeId>) {
+    pub(crate) fn looked_up(&mut self, request: Request, dentry: &Dentry, dir: Option<Chosen>) {
         match dir {
-            Some(dir) => self.found.insert(request.thread, (dir, request.began)),
+            Some(dir) => self.found.insert(request.thread, (dentry.clone(), dir, request.began)),
             None => self.found.remove(&request.thread),
         };
     }
 
-    pub(crate) fn last_found(&self, thread: Tid) -> Option<NodeId> {
-        self.found.get(&thread).map(|&(dir, _)| dir).filter(|_| thread.is_visible())
+    /// The directory that the thread's latest lookup found, if that was of `dentry`.
+    pub(crate) fn found_at(&self, thread: Tid, dentry: &Dentry) -> Option<Chosen> {
+        self.found.get(&thread).filter(|(at, ..)| at == dentry && thread.is_visible()).map(|&(_, dir, _)| dir)
+    }
+
+    pub(crate) fn is_starting_over(&self, thread: Tid) -> bool {
+        matches!(self.attempts.get(&thread), Some((Attempt::StartingOver, _)))
+    }
+
+    /// The thread's rename onto `target` is about to get `ESTALE`.
+    pub(crate) fn want_decoy(&mut self, request: Request, target: Place) {
+        if request.thread.is_visible() && Defence::DecoyTargets.is_on() {
+            self.decoys.insert(request.thread, (target, request.began));
+        }
     }
 
     pub(crate) fn begin_rename(&mut self, from: &Dentry, to: &Dentry) {
@@ -163,14 +194,18 @@ impl Moves {
         };
         let attempt = match progress {
             Progress::Walking => attempt,
-            Progress::Arrived => None,
+            Progress::Arrived => {
+                self.decoys.remove(&request.thread);
+                None
+            }
             Progress::Stale => Some(Attempt::StartingOver),
         };
         self.attempts.extend(attempt.map(|attempt| (request.thread, (attempt, request.began))));
     }
 
     pub(crate) fn sweep(&mut self, now: Instant) {
-        self.found.retain(|_, (_, asked)| now.since(*asked) < TARGET_MEMORY);
+        self.found.retain(|_, (.., asked)| now.since(*asked) < SILENCE);
+        self.decoys.retain(|_, (_, asked)| now.since(*asked) < SILENCE);
         self.attempts.retain(|_, (_, seen)| now.since(*seen) < SILENCE);
     }
 }

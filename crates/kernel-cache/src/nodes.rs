@@ -98,10 +98,6 @@ impl Nodes {
         Some(Location { at: at.as_ref(), moving_to: moving_to.as_ref(), used_until: *used_until })
     }
 
-    pub(crate) fn may_be_at(&self, node: NodeId, dentry: &Dentry) -> bool {
-        self.location(node).is_some_and(|location| location.dentries().any(|other| other == dentry))
-    }
-
     /// Whether this mount has renamed a directory into or out of `node` since `then`.
     pub(crate) fn has_rename_since(&self, node: NodeId, then: Instant) -> bool {
         self.all.get(&node).is_some_and(|node| node.renamed_at > then)
@@ -140,9 +136,19 @@ impl Nodes {
 
     /// A node that the kernel does not have, and so can put anywhere.
     pub(crate) fn add(&mut self, ino: Ino, dentry: &Dentry) -> NodeId {
+        self.add_as(ino, dentry, self.is_primary(dentry.parent))
+    }
+
+    /// The same, but it is given out only this once.
+    pub(crate) fn add_decoy(&mut self, ino: Ino, dentry: &Dentry) -> NodeId {
+        let node = self.add_as(ino, dentry, false);
+        self.retire(node);
+        node
+    }
+
+    fn add_as(&mut self, ino: Ino, dentry: &Dentry, is_primary: bool) -> NodeId {
         let mut node = NodeId::of(ino);
         if self.of(ino).any(|node| self.all.contains_key(&node)) {
-            let is_primary = self.is_primary(dentry.parent);
             let aliases =
                 self.aliased.entry(ino).or_insert(Aliases { nodes: vec![node], is_contended: false });
             node = NodeId(NodeId::FIRST_ALIAS + self.aliases_issued);

@@ -77,9 +77,12 @@ impl Reply<'_> {
 
     pub fn entry(&mut self, purpose: EntryFor, dentry: Dentry, found: &Found) -> Entry {
         let (KernelCache { inodes, nodes, moves, .. }, stat) = (&mut *self.cache, &found.stat);
-        let dir = (stat.attr.kind == Kind::Dir).then(|| moves.choose(nodes, self.request, stat.ino, &dentry));
+        let chosen =
+            (stat.attr.kind == Kind::Dir).then(|| moves.choose(nodes, self.request, stat.ino, &dentry));
+        let dir = chosen.map(|chosen| chosen.node);
         nodes.looked_up(&dentry, dir);
-        moves.looked_up(self.request, dir);
+        moves.looked_up(self.request, &dentry, chosen);
+        self.may_be_cached &= chosen.is_none_or(|chosen| !chosen.is_decoy);
         let node = dir.unwrap_or(NodeId::of(stat.ino));
         let is_first = inodes.looked_up(node, stat);
         self.observe(node, stat);
@@ -95,7 +98,7 @@ impl Reply<'_> {
     /// `ttl` is the client core's.
     pub fn negative_entry(&mut self, dentry: Dentry, ttl: Duration) -> Duration {
         self.cache.nodes.looked_up(&dentry, None);
-        self.cache.moves.looked_up(self.request, None);
+        self.cache.moves.looked_up(self.request, &dentry, None);
         self.dentry(dentry, ttl, None)
     }
 
@@ -196,10 +199,13 @@ impl Reply<'_> {
     fn attributes(&mut self, node: NodeId, stat: &Stat, can_be_undone: bool) -> Duration {
         let (timeout, now, is_dir) = (self.timeout(stat.ttl), self.now, stat.attr.kind == Kind::Dir);
         let cache = &mut *self.cache;
-        let is_withheld = is_dir && !cache.nodes.describe(node, now, now + KERNEL_TTL)
-            || is_dir && cache.dir_replies.has_changed_since(stat.ino, self.request.began)
-            || is_dir && cache.names.has_stale(now, stat.ino)
+        let is_withheld_from_dir = is_dir
+            && (!cache.nodes.describe(node, now, now + KERNEL_TTL)
+                || cache.dir_replies.has_changed_since(stat.ino, self.request.began)
+                || cache.names.has_stale(now, stat.ino));
+        let is_withheld = is_withheld_from_dir
             || cache.unsettled.contains(node)
+            || can_be_undone && cache.inodes.has_changed_since(node, self.request.began)
             || !can_be_undone && Defence::NoTimeoutUnlessUndoable.is_on();
         if is_withheld || timeout.is_zero() || !cache.inodes.trust(node, now + timeout + SLACK) {
             return Duration::ZERO;

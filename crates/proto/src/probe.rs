@@ -88,6 +88,9 @@ pub enum Defence {
     NoMoveDuringRename,
     NoMoveIntoItself,
     LookAgainAfterRename,
+    SpareMovedVictims,
+    DecoyTargets,
+    InvalidateUnnamed,
 }
 
 impl Defence {
@@ -100,7 +103,7 @@ impl Defence {
             HoldGetattrOverStaleNames, SettleEssentials, SettlePages, SettleAtOpen, AwaitOverwriters,
             DistrustWrittenPages, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
-            NoMoveIntoItself, LookAgainAfterRename,
+            NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets, InvalidateUnnamed,
         ]
     };
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use deputy_client::{
     Call, Caller, Done, FsError, Handle, LookupResult, Losses, NewInode, Operation, Piece, Position, SetAttr,
-    Stat, op,
+    Stat, Victim, op,
 };
 use deputy_proto::{Ino, Name, OpenMode, Place, Target};
 
@@ -209,11 +209,11 @@ impl Fs {
     }
 
     pub async fn unlink(&self, path: &str) -> FsResult<()> {
-        self.call(op::Unlink { place: self.locate(path).await? }).await
+        self.call(op::Unlink { place: self.locate(path).await? }).await.map(drop)
     }
 
     pub async fn rmdir(&self, path: &str) -> FsResult<()> {
-        self.call(op::Rmdir { place: self.locate(path).await? }).await
+        self.call(op::Rmdir { place: self.locate(path).await?, victim: Victim::Any }).await.map(drop)
     }
 
     pub async fn link(&self, old: &str, new: &str) -> FsResult<()> {
@@ -223,7 +223,7 @@ impl Fs {
 
     pub async fn rename(&self, from: &str, to: &str) -> FsResult<()> {
         let (from, to) = (self.locate(from).await?, self.locate(to).await?);
-        self.call(op::Rename { from, to, replace: true }).await
+        self.call(op::Rename { from, to, victim: Victim::Any }).await.map(drop)
     }
 
     pub async fn fsync_dir(&self, path: &str) -> FsResult<()> {

@@ -8,7 +8,8 @@ use std::task::{Context, Poll, Waker};
 use anyhow::{Context as _, bail};
 use bytes::Bytes;
 use deputy_client::{
-    Call, Done, FsError, Handle, LookupResult, NewInode, Operation, Piece, Position, SetAttr, SetTime, op,
+    Call, Done, FsError, Handle, LookupResult, NewInode, Operation, Piece, Position, SetAttr, SetTime,
+    Victim, op,
 };
 use deputy_proto::{Ino, Lock, LockFamily, LockOwner, MAX_FILE_BYTES, Mode, Name, OpenMode, Place};
 
@@ -93,15 +94,17 @@ impl System {
                 let make = op::Make { place: place.clone(), perm: 0o755, inode: NewInode::Dir };
                 self.name(self.call(make).await?.stat.ino, place).await?
             }
-            ["rm", path] => self.call(op::Unlink { place: self.existing(path).await?.0 }).await?,
-            ["rmdir", path] => self.call(op::Rmdir { place: self.existing(path).await?.0 }).await?,
+            ["rm", path] => _ = self.call(op::Unlink { place: self.existing(path).await?.0 }).await?,
+            ["rmdir", path] => {
+                _ = self.call(op::Rmdir { place: self.existing(path).await?.0, victim: Victim::Any }).await?
+            }
             ["ln", from, to] => self
                 .call(op::Link { ino: self.resolve(from).await?, place: self.locate(to).await?.0 })
                 .await
                 .map(drop)?,
             ["mv", from, to] => {
                 let ((from, ino), (to, _)) = (self.existing(from).await?, self.locate(to).await?);
-                self.call(op::Rename { from, to: to.clone(), replace: true }).await?;
+                self.call(op::Rename { from, to: to.clone(), victim: Victim::Any }).await?;
                 self.name(ino, to).await?
             }
             ["fsync", path] => {

@@ -1,7 +1,7 @@
 //! The arguments of calls.
 
 use bytes::Bytes;
-use deputy_proto::{Kind, Timestamp};
+use deputy_proto::{Ino, Kind, Timestamp};
 
 /// The caller's own number for a call. No two calls in progress may share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,6 +27,22 @@ pub enum NewInode {
         kind: Kind,
         device: u64,
     },
+}
+
+/// What a call may remove or replace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Victim {
+    Any,
+    /// `RENAME_NOREPLACE`
+    None,
+    /// The name must be this inode's. If it is not, a call that would have succeeded fails as stale.
+    Only(Ino),
+}
+
+impl Victim {
+    pub fn is_other_than(self, found: Option<Ino>) -> bool {
+        matches!(self, Victim::Only(ino) if found != Some(ino))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -6,9 +6,9 @@
 use bytes::Bytes;
 use deputy_proto::{Ino, LockOwner, OpenMode, Place, Space};
 
-use super::args::{self, Allocation, Handle, NewInode, Position};
+use super::args::{self, Allocation, Handle, NewInode, Position, Victim};
 use super::loss::{LossId, Losses};
-use super::results::{Created, Done, Found, FromDone, Listing, LookupResult, Opened, Piece, Stat};
+use super::results::{Created, Done, Found, FromDone, Listing, LookupResult, Opened, Piece, Stat, Unnamed};
 
 /// A call whose type says what it returns. The core queues every operation as a [`Call`] and ends it with a [`Done`].
 pub trait Operation: Into<Call> + 'static {
@@ -77,10 +77,9 @@ operations! {
     /// `open` with `O_CREAT`.
     Create { place: Place, perm: u16, exclusive: bool, truncate: bool, mode: OpenMode } -> Created;
     Link { ino: Ino, place: Place } -> Found;
-    Unlink { place: Place } -> ();
-    Rmdir { place: Place } -> ();
-    /// Without `replace`, fails if `to` exists.
-    Rename { from: Place, to: Place, replace: bool } -> ();
+    Unlink { place: Place } -> Unnamed;
+    Rmdir { place: Place, victim: Victim } -> Unnamed;
+    Rename { from: Place, to: Place, victim: Victim } -> Unnamed;
 
     Open { ino: Ino, mode: OpenMode } -> Opened;
     /// Never waits.

@@ -58,6 +58,14 @@ pub struct Created {
     pub mode: OpenMode,
 }
 
+/// The inodes that a removal or a rename has taken a name from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unnamed {
+    /// What was removed or moved.
+    pub ino: Ino,
+    pub replaced: Option<Ino>,
+}
+
 /// Part of what a read returns.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Piece {
@@ -109,6 +117,7 @@ results! {
     Listing(Listing),
     Created(Created),
     Opened(Opened),
+    Unnamed(Unnamed),
     OpenedDir(Handle),
     Data(Vec<Piece>),
     Conflict(Option<Lock>),

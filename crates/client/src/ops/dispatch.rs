@@ -4,7 +4,7 @@ use deputy_proto::probe::{self, Bug};
 
 use super::attempt::Attempt;
 use super::{files, locks, lookup, names, stat_fs, sync, txn};
-use crate::api::{Call, Done, Operation, Position, op};
+use crate::api::{Call, Done, Operation, Position, Victim, op};
 use crate::calls::Stage;
 use crate::runtime::{OpError, OpResult};
 
@@ -44,11 +44,9 @@ fn operate(at: &mut Attempt<'_>, call: &Call) -> OpResult<Done> {
             done::<op::Create>(names::create(at, place, perm, exclusive, truncate, mode))
         }
         Call::Link { ino, ref place } => done::<op::Link>(names::link(at, ino, place)),
-        Call::Unlink { ref place } => done::<op::Unlink>(names::remove(at, place, false)),
-        Call::Rmdir { ref place } => done::<op::Rmdir>(names::remove(at, place, true)),
-        Call::Rename { ref from, ref to, replace } => {
-            done::<op::Rename>(names::rename(at, from, to, replace))
-        }
+        Call::Unlink { ref place } => done::<op::Unlink>(names::remove(at, place, false, Victim::Any)),
+        Call::Rmdir { ref place, victim } => done::<op::Rmdir>(names::remove(at, place, true, victim)),
+        Call::Rename { ref from, ref to, victim } => done::<op::Rename>(names::rename(at, from, to, victim)),
 
         Call::SetAttr { ino, handle, ref set } => done::<op::SetAttr>(files::set_attr(at, ino, handle, set)),
         Call::Open { ino, mode } => done::<op::Open>(files::open(at, ino, mode, false)),

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::attempt::Attempt;
 use super::{files, txn};
-use crate::api::{Caller, Created, Done, Found, FsError, NewInode, Opened, Stat};
+use crate::api::{Caller, Created, Done, Found, FsError, NewInode, Opened, Stat, Unnamed, Victim};
 use crate::cache::{Dentry, Node};
 use crate::runtime::{OpResult, Wait};
 use crate::writeback::record::Creation;
@@ -179,13 +179,17 @@ pub(super) fn link(at: &mut Attempt<'_>, ino: Ino, place: &Place) -> OpResult<Fo
     Ok(found)
 }
 
-pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool) -> OpResult<()> {
+pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool, victim: Victim) -> OpResult<Unnamed> {
     let target = at.ensure_name(place)?.ok_or(FsError::NotFound)?;
     let removed = ensure_removable(at, place.dir, target, is_dir)?;
+    if victim.is_other_than(Some(target.ino)) {
+        return Err(FsError::Stale.into());
+    }
+    let unnamed = Unnamed { ino: target.ino, replaced: None };
     let change = Change::Unlink { place: place.clone(), removed, time: change_time(at, place.dir) };
-    make_change(at, change, ())?;
+    make_change(at, change, unnamed)?;
     at.read_ahead.on_removed();
-    Ok(())
+    Ok(unnamed)
 }
 
 fn ensure_removable(at: &mut Attempt<'_>, dir: Ino, target: Target, is_dir: bool) -> OpResult<Removal> {
@@ -199,7 +203,7 @@ fn ensure_removable(at: &mut Attempt<'_>, dir: Ino, target: Target, is_dir: bool
     Ok(Removal { target, retained: true })
 }
 
-pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, replace: bool) -> OpResult<()> {
+pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Victim) -> OpResult<Unnamed> {
     // All clients take two names in the same order.
     let (source, existing) = if (from.dir, &from.name) <= (to.dir, &to.name) {
         ensure_names(at, from, to)?
@@ -207,9 +211,10 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, replace: bo
         ensure_names(at, to, from).map(|(existing, source)| (source, existing))?
     };
     let target = source.ok_or(FsError::NotFound)?;
+    let unnamed = Unnamed { ino: target.ino, replaced: existing.map(|old| old.ino) };
     match existing {
-        Some(_) if !replace => return Err(FsError::Exists.into()),
-        Some(same) if same.ino == target.ino => return Ok(()),
+        Some(_) if victim == Victim::None => return Err(FsError::Exists.into()),
+        Some(same) if same.ino == target.ino => return Ok(unnamed),
         _ => {}
     }
     let is_dir = target.kind == Kind::Dir;
@@ -217,9 +222,13 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, replace: bo
         ensure_no_cycle(at, target.ino, from.dir, to.dir)?;
     }
     let replaced = existing.map(|old| ensure_removable(at, to.dir, old, is_dir)).transpose()?;
+    if victim.is_other_than(unnamed.replaced) {
+        return Err(FsError::Stale.into());
+    }
     at.ensure_whole(target.ino, Mode::Write)?;
     let time = change_time(at, from.dir).max(change_time(at, to.dir));
-    make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time }, ())
+    make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time }, unnamed)?;
+    Ok(unnamed)
 }
 
 /// Holding one name while waiting for another in the same directory could deadlock through the shard's queue, so the

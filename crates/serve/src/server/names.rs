@@ -1,13 +1,14 @@
 //! Looking names up, making them and moving them.
 
 use bytes::Bytes;
-use deputy_client::{Found, LookupResult, NewInode, op};
+use deputy_client::{Found, LookupResult, NewInode, Operation, Unnamed, Victim, op};
 use deputy_kernel_cache::{Dentry, Entry, EntryFor, NodeId, Reply};
 use deputy_proto::Ino;
+use deputy_proto::probe::Defence;
 
 use super::attributes::attr_reply;
 use super::{Origin, Server};
-use crate::errno::{Result, errno};
+use crate::errno::{Errno, Result, errno};
 use crate::host::Host;
 use crate::reply::{Cacheable, EntryReply, LookupReply};
 
@@ -72,13 +73,23 @@ impl<H: Host> Server<H> {
     }
 
     pub async fn unlink(&self, origin: Origin, dentry: Dentry) -> Result<()> {
-        self.call(origin.about(dentry.parent), op::Unlink { place: self.place(&dentry) }).await
+        let unnamed =
+            self.call(origin.about(dentry.parent), op::Unlink { place: self.place(&dentry) }).await?;
+        self.note_unnamed(unnamed).await;
+        Ok(())
     }
 
     pub async fn rmdir(&self, origin: Origin, dentry: Dentry) -> Result<()> {
-        let rmdir = self.inspect_cache(|cache| cache.begin_rmdir(&dentry));
-        self.call(origin.about(dentry.parent), op::Rmdir { place: self.place(&dentry) }).await?;
+        let rmdir = self.with(|cache| cache.begin_rmdir(origin.request, &dentry)).await;
+        let rmdir = rmdir.map_err(|error| errno(error, false))?;
+        let call = |victim| op::Rmdir { place: self.place(&dentry), victim };
+        let unnamed = match self.call_sparing(origin.about(dentry.parent), rmdir.victim, call).await {
+            // The name was free for a moment, when its directory was moved away.
+            Err(Errno::STALE) if rmdir.victim.is_some() => return Err(Errno::NOENT),
+            outcome => outcome?,
+        };
         self.with(|cache| cache.rmdir_succeeded(self.host.now(), rmdir)).await;
+        self.note_unnamed(unnamed).await;
         Ok(())
     }
 
@@ -90,13 +101,48 @@ impl<H: Host> Server<H> {
         to: Dentry,
         replace: bool,
     ) -> Result<Cacheable<()>> {
-        let call = op::Rename { from: self.place(&from), to: self.place(&to), replace };
-        let origin = origin.about(from.parent);
+        let (old, new, origin) = (self.place(&from), self.place(&to), origin.about(from.parent));
         let rename = self.with(|cache| cache.begin_rename(self.host.now(), origin.request, from, to)).await;
         let rename = rename.map_err(|error| errno(error, false))?;
-        let outcome = self.call(origin, call).await;
+        let call = |victim| op::Rename {
+            from: old.clone(),
+            to: new.clone(),
+            victim: if replace { victim } else { Victim::None },
+        };
+        let outcome = self.call_sparing(origin, rename.victim, call).await;
+        if outcome == Err(Errno::STALE) {
+            self.with(|cache| cache.rename_starts_over(&rename)).await;
+        }
         let rename = self.with(|cache| cache.end_rename(self.host.now(), rename, outcome.is_ok())).await;
-        outcome?;
+        self.note_unnamed(outcome?).await;
         Ok(self.reply(origin, |cache| cache.renamed(rename.expect("a rename that worked is returned"))).await)
+    }
+
+    /// For a call after which the kernel will mark the directory `victim` as removed. Fails with `ESTALE` if that would be untrue.
+    async fn call_sparing<O: Operation>(
+        &self,
+        origin: Origin,
+        victim: Option<Ino>,
+        call: impl Fn(Victim) -> O,
+    ) -> Result<O::Output> {
+        if let Some(ino) = victim.filter(|_| Defence::SpareMovedVictims.is_on()) {
+            match self.call(origin, call(Victim::Only(ino))).await {
+                Err(Errno::STALE) if self.is_removed(origin, ino).await? => {}
+                outcome => return outcome,
+            }
+        }
+        self.call(origin, call(Victim::Any)).await
+    }
+
+    async fn is_removed(&self, origin: Origin, ino: Ino) -> Result<bool> {
+        match self.call(origin, op::GetAttr { ino }).await {
+            Err(Errno::STALE | Errno::NOENT) => Ok(true),
+            outcome => outcome.map(|stat| stat.attr.nlink == 0),
+        }
+    }
+
+    async fn note_unnamed(&self, Unnamed { ino, replaced }: Unnamed) {
+        let inodes = [ino].into_iter().chain(replaced);
+        self.with(|cache| inodes.for_each(|ino| cache.unnamed(self.host.now(), ino))).await;
     }
 }

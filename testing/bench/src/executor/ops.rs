@@ -6,7 +6,7 @@ use std::io::Write;
 use bytes::Bytes;
 use deputy_client::{
     Created, FsError, Handle, Listing, LookupResult, NewInode, Opened, Piece, Position, SetAttr, SetTime,
-    Stat, op,
+    Stat, Victim, op,
 };
 use deputy_proto::{Entries, Ino, Kind, MAX_NAME_BYTES, Name, OpenMode, Place, Timestamp};
 
@@ -84,22 +84,22 @@ impl Session {
 
     pub(crate) async fn unlink(&self, dir: Ino, name: &Name) -> Result<(), Fault> {
         match self.call(op::Unlink { place: place(dir, name) }).await {
-            Ok(()) => self.changed(),
+            Ok(_) => self.changed(),
             Err(error) => Err(Fault::of(format_args!("unlink {dir}/{name}"), error)),
         }
     }
 
     pub(crate) async fn rmdir(&self, dir: Ino, name: &Name) -> Result<(), Fault> {
-        match self.call(op::Rmdir { place: place(dir, name) }).await {
-            Ok(()) => self.changed(),
+        match self.call(op::Rmdir { place: place(dir, name), victim: Victim::Any }).await {
+            Ok(_) => self.changed(),
             Err(error) => Err(Fault::of(format_args!("rmdir {dir}/{name}"), error)),
         }
     }
 
     pub(crate) async fn rename(&self, from: (Ino, &Name), to: (Ino, &Name)) -> Result<(), Fault> {
-        let call = op::Rename { from: place(from.0, from.1), to: place(to.0, to.1), replace: true };
+        let call = op::Rename { from: place(from.0, from.1), to: place(to.0, to.1), victim: Victim::Any };
         match self.call(call).await {
-            Ok(()) => self.changed(),
+            Ok(_) => self.changed(),
             Err(error) => {
                 Err(Fault::of(format_args!("rename {}/{} to {}/{}", from.0, from.1, to.0, to.1), error))
             }

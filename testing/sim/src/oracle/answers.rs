@@ -29,6 +29,7 @@ pub(crate) fn fits_change(op: &Op, subject: Option<Ino>, done: &Done) -> bool {
         Call::Create { .. } => matches!(done, Done::Created(_)),
         Call::Open { .. } => matches!(done, Done::Opened(_)),
         Call::SetAttr { .. } => matches!(done, Done::Stat(_)),
+        Call::Unlink { .. } | Call::Rmdir { .. } | Call::Rename { .. } => matches!(done, Done::Unnamed(_)),
         _ => matches!(done, Done::Unit),
     };
     shaped && stat_in(done).is_none_or(|stat| Some(stat.ino) == subject)
@@ -56,7 +57,7 @@ pub(crate) fn fits_success(tree: &Tree, op: &Op, done: &Done) -> bool {
             let rest = node.data.get(offset as usize..).unwrap_or_default();
             matches!(&pieces[..], [Piece::Bytes(data)] if *data == rest[..rest.len().min(len as usize)])
         }
-        (Call::Rename { .. } | Call::Allocate { .. }, Done::Unit) => true,
+        (Call::Rename { .. }, Done::Unnamed(_)) | (Call::Allocate { .. }, Done::Unit) => true,
         _ => false,
     }
 }

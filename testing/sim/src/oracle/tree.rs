@@ -6,7 +6,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use deputy_client::{Allocation, Call, Caller, FsError, NewInode, Position, SetAttr, SetTime};
+use deputy_client::{Allocation, Call, Caller, FsError, NewInode, Position, SetAttr, SetTime, Victim};
 use deputy_proto::{Attr, Ino, Kind, Name, Place, Target, Timestamp};
 use rpds::RedBlackTreeMap;
 
@@ -27,7 +27,7 @@ impl Op {
             | Call::Create { place, .. }
             | Call::Link { place, .. }
             | Call::Unlink { place }
-            | Call::Rmdir { place } => vec![place],
+            | Call::Rmdir { place, .. } => vec![place],
             Call::Rename { from, to, .. } => vec![from, to],
             _ => Vec::new(),
         }
@@ -197,16 +197,18 @@ impl Tree {
                 object(self.entry(place).is_none(), NotFound);
                 object(is_dir(self.entry(place)), IsDir);
             }
-            Call::Rmdir { place } => {
+            Call::Rmdir { place, victim } => {
+                object(victim.is_other_than(self.entry(place).map(|it| it.ino)), Stale);
                 object(self.entry(place).is_none(), NotFound);
                 object(is_other(self.entry(place)), NotDir);
                 object(is_full(self.entry(place)), NotEmpty);
             }
-            Call::Rename { from, to, replace } => {
+            Call::Rename { from, to, victim } => {
                 let (moved, old) = (self.entry(from), self.entry(to));
                 object(moved.is_none() || self.is_removed(to.dir), NotFound);
-                object(!replace && old.is_some(), Exists);
+                object(*victim == Victim::None && old.is_some(), Exists);
                 if moved != old {
+                    object(victim.is_other_than(old.map(|it| it.ino)), Stale);
                     object(is_dir(moved) && is_other(old), NotDir);
                     object(is_other(moved) && is_dir(old), IsDir);
                     object(is_full(old), NotEmpty);
@@ -272,7 +274,7 @@ impl Tree {
                 self.node(*ino).nlink += 1;
                 self.enter(place, Target { ino: *ino, kind: self.0[ino].kind }, &mut print);
             }
-            (Call::Unlink { place } | Call::Rmdir { place }, None) => self.unlink(place, &mut print),
+            (Call::Unlink { place } | Call::Rmdir { place, .. }, None) => self.unlink(place, &mut print),
             (Call::Rename { from, to, .. }, None) if self.entry(from) != self.entry(to) => {
                 self.unlink(to, &mut print);
                 let moved = self.withdraw(from, &mut print).expect("there was no objection");

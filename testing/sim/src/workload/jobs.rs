@@ -1,6 +1,6 @@
 //! Workloads with a shape: what a build farm does, and what it might do by accident.
 
-use deputy_client::{Call, NewInode};
+use deputy_client::{Call, NewInode, Victim};
 use deputy_proto::{Ino, Kind, Place};
 
 use super::Worker;
@@ -41,7 +41,7 @@ impl Worker {
             } else {
                 let (temp, name) = (place(dir, format!(".f{file}")), place(dir, format!("f{file}")));
                 self.write_file(temp.clone()).await?;
-                self.fs.call(Call::Rename { from: temp, to: name, replace: true }).await?;
+                self.fs.call(Call::Rename { from: temp, to: name, victim: Victim::Any }).await?;
             }
         }
         let synced = self.fs.syncfs().await;
@@ -76,7 +76,11 @@ impl Worker {
             0 => return self.maybe_sync(dir).await,
             1..3 => {
                 let home = self.top(&format!("home{}", self.client)).await?;
-                Call::Rename { from: temp, to: place(home, format!("o{}", self.rng.u8(..4))), replace: true }
+                Call::Rename {
+                    from: temp,
+                    to: place(home, format!("o{}", self.rng.u8(..4))),
+                    victim: Victim::Any,
+                }
             }
             _ => Call::Unlink { place: temp },
         };
@@ -100,7 +104,7 @@ impl Worker {
             match self.pick(&places).filter(|_| dirs.len() > 5) {
                 _ if !self.goes_on().await => break,
                 Some(from) => {
-                    self.fs.call(Call::Rename { from, to: to.clone(), replace: true }).await?;
+                    self.fs.call(Call::Rename { from, to: to.clone(), victim: Victim::Any }).await?;
                     places.push(to);
                 }
                 None => dirs.push(self.dir(to).await?),
@@ -117,7 +121,7 @@ impl Worker {
         let file = place(slot.ino, format!("f{}", self.rng.u8(..2)));
         match self.rng.u8(..5) {
             0 => self.remove_tree(name, slot.ino).await,
-            1 => self.fs.call(Call::Rmdir { place: name }).await.map(drop),
+            1 => self.fs.call(Call::Rmdir { place: name, victim: Victim::Any }).await.map(drop),
             2 => self.fs.call(Call::Unlink { place: file }).await.map(drop),
             _ => self.write_file(file).await.and(self.maybe_sync(slot.ino).await),
         }
@@ -132,10 +136,10 @@ impl Worker {
         self.write_file(moved.clone()).await?;
         self.write_file(linked.clone()).await?;
         self.write_file(place(top, "native")).await?;
-        self.fs.call(Call::Rename { from: moved, to: place(top, "moved"), replace: true }).await?;
+        self.fs.call(Call::Rename { from: moved, to: place(top, "moved"), victim: Victim::Any }).await?;
         let ino = self.fs.lookup(linked).await?.ino;
         self.fs.call(Call::Link { ino, place: place(top, "linked") }).await?;
-        self.fs.call(Call::Rename { from: out, to: place(top, "out"), replace: true }).await?;
+        self.fs.call(Call::Rename { from: out, to: place(top, "out"), victim: Victim::Any }).await?;
         while self.goes_on().await && !self.one_in(12) {
             let name = ["moved", "linked", "native"][self.rng.usize(..3)];
             match self.rng.u8(..8) {
@@ -146,7 +150,7 @@ impl Worker {
             }
         }
         let to = place(home, format!("final{number}"));
-        self.fs.call(Call::Rename { from: draft, to, replace: true }).await.map(drop)
+        self.fs.call(Call::Rename { from: draft, to, victim: Victim::Any }).await.map(drop)
     }
 
     pub(super) async fn log(&mut self) -> FsResult<()> {
@@ -212,6 +216,6 @@ impl Worker {
                 Box::pin(self.remove_tree(child, target.ino)).await?;
             }
         }
-        self.fs.call(Call::Rmdir { place: name }).await.map(drop)
+        self.fs.call(Call::Rmdir { place: name, victim: Victim::Any }).await.map(drop)
     }
 }

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use deputy_client::{
     Allocation, Call, Created, Done, FsError, Handle, NewInode, Opened, Position, SetAttr, SetTime, Stat,
+    Victim,
 };
 use deputy_proto::{Ino, Kind, Lock, LockFamily, LockOwner, Mode, OpenMode, Place, Timestamp};
 
@@ -122,10 +123,12 @@ impl Worker {
                 Call::Link { ino: self.pick(&memory.files).filter(|_| !self.one_in(4)).unwrap_or(ino), place }
             }
             25..28 => Call::Unlink { place },
-            28..30 => Call::Rmdir { place },
-            30..35 => {
-                Call::Rename { from: place, to: self.any_place(memory, names), replace: !self.one_in(5) }
-            }
+            28..30 => Call::Rmdir { place, victim: Victim::Any },
+            30..35 => Call::Rename {
+                from: place,
+                to: self.any_place(memory, names),
+                victim: if self.one_in(5) { Victim::None } else { Victim::Any },
+            },
             35 | 40..43 => Call::Open { ino: self.pick(&memory.files)?, mode: self.any_open_mode() },
             36 => Call::OpenDir { dir: place.dir },
             37 | 38 => Call::Fsync { handle: self.pick(&memory.open_dirs)? },

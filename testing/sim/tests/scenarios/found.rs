@@ -1,6 +1,6 @@
 //! Bugs that a seed has found, each cut down to a script, since a seed's story changes with the code.
 
-use deputy_client::{NewInode, SetAttr, op};
+use deputy_client::{NewInode, SetAttr, Victim, op};
 use deputy_proto::Reply;
 use deputy_sim::{Signal, millis, place};
 
@@ -278,7 +278,7 @@ fn a_name_that_is_renamed_out_from_under_a_purge_is_purged_at_its_new_place() {
         world.spawn(b, async |fs| fs.call(Call::Unlink { place: absent }).await);
         let recalls = world.counters(a).recalls;
         world.await_that("the purge had begun", |world| world.counters(a).recalls > recalls);
-        must(&mut world, a, async |fs| fs.call(Call::Rename { from, to, replace: true }).await);
+        must(&mut world, a, async |fs| fs.call(Call::Rename { from, to, victim: Victim::Any }).await);
         must(&mut world, b, async |fs| fs.call(Call::Unlink { place: moved }).await);
         world.audit();
     }
@@ -304,7 +304,7 @@ fn a_call_that_needs_several_busy_rights_queues_only_once() {
         });
     }
     world.run_for(secs(1));
-    let rename = Call::Rename { from: place(dirs[3], "d"), to: place(dirs[2], "d"), replace: true };
+    let rename = Call::Rename { from: place(dirs[3], "d"), to: place(dirs[2], "d"), victim: Victim::Any };
     must(&mut world, mover, async |fs| fs.call(rename).await);
 }
 
