@@ -73,6 +73,7 @@ pub enum Defence {
     ShortenTimeouts,
     RetractLateReplies,
     NoteLateNames,
+    KeepRightUntilBirth,
     HoldGetattrOverStaleNames,
     SettleEssentials,
     SettlePages,
@@ -103,7 +104,8 @@ impl Defence {
             HoldGetattrOverStaleNames, SettleEssentials, SettlePages, SettleAtOpen, AwaitOverwriters,
             DistrustWrittenPages, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
-            NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets, InvalidateUnnamed,
+            KeepRightUntilBirth, NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets,
+            InvalidateUnnamed,
         ]
     };
 

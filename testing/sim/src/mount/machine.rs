@@ -87,6 +87,7 @@ pub(crate) enum Output {
     Signal(CallId, Signal),
     Close(Handle),
     Purged(PurgeId),
+    CachedLonger(Ino),
     Forget(Ino),
     /// A thread begins a system call.
     Enter(Tid),
