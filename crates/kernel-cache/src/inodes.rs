@@ -1,6 +1,7 @@
 //! The inodes that the kernel has, until it forgets them, and what it has been told of each.
 
 use std::ops::BitOrAssign;
+use std::time::Duration;
 
 use deputy_client::Stat;
 use deputy_proto::probe::Defence;
@@ -106,8 +107,23 @@ impl Inodes {
             essentials: inode.essentials != essentials,
             pages: inode.may_have_pages && inode.version != stat.version,
         };
-        (inode.essentials, inode.version) = (essentials, inode.version.max(stat.version));
+        if stat.version >= inode.version {
+            (inode.essentials, inode.version) = (essentials, stat.version);
+        }
         doubts
+    }
+
+    /// `stat`, with the essentials of any later answer that has overtaken it.
+    pub(crate) fn bring_up_to_date(&self, node: NodeId, stat: Stat) -> Stat {
+        let Some(inode) = self.0.get(&node).filter(|inode| inode.version > stat.version) else { return stat };
+        let Essentials { perm, uid, gid, size } = inode.essentials;
+        let size = if stat.attr.kind == Kind::File { size } else { stat.attr.size };
+        Stat {
+            attr: Attr { perm, uid, gid, size, ..stat.attr },
+            version: inode.version,
+            ttl: Duration::ZERO,
+            ..stat
+        }
     }
 
     /// Whether another mount may have changed the inode since the client core last described it.

@@ -78,6 +78,16 @@ impl Reply<'_> {
         self.cache.nodes.has_rename_since(parent, self.request.began) && Defence::LookAgainAfterRename.is_on()
     }
 
+    /// What to say of an inode in a reply that the kernel can't discard. A thread of the daemon may be slow to bring the client
+    /// core's answer here, and must not put back what a round has replaced meanwhile.
+    pub fn up_to_date(&self, node: NodeId, stat: Stat) -> Stat {
+        if Defence::UpdateOvertakenAnswers.is_on() {
+            self.cache.inodes.bring_up_to_date(node, stat)
+        } else {
+            stat
+        }
+    }
+
     pub fn entry(&mut self, purpose: EntryFor, dentry: Dentry, found: &Found) -> Entry {
         let (KernelCache { inodes, nodes, moves, .. }, stat) = (&mut *self.cache, &found.stat);
         let chosen =
@@ -138,7 +148,7 @@ impl Reply<'_> {
     /// one only if that need not be asked: another mount's unsaved work would make it slow.
     pub fn own(&mut self, node: NodeId, stat: Option<Stat>, is_setattr: bool) -> Option<Stat> {
         stat.iter().for_each(|stat| self.observe(node, stat));
-        let stat = stat.or(self.cache.unsettled.latest(node))?;
+        let stat = self.up_to_date(node, stat.or(self.cache.unsettled.latest(node))?);
         self.cache.unsettled.tell(node, (&stat.attr).into());
         self.effects.overwrites = is_setattr.then_some(node);
         Some(stat)

@@ -79,6 +79,7 @@ pub enum Defence {
     SettlePages,
     SettleAtOpen,
     AwaitOverwriters,
+    UpdateOvertakenAnswers,
     DistrustWrittenPages,
     DistrustFailedWrites,
     AskAfterEviction,
@@ -105,7 +106,7 @@ impl Defence {
             DistrustWrittenPages, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
             KeepRightUntilBirth, NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets,
-            InvalidateUnnamed,
+            InvalidateUnnamed, UpdateOvertakenAnswers,
         ]
     };
 

@@ -44,6 +44,8 @@ impl Cache {
         let is_complete = node.whole.is_some();
         if span == Span::Whole {
             node.whole = Some(mode);
+            // A directory that was split has been described with later versions than its own.
+            node.version = if is_complete { node.version } else { version };
         }
         if let (Body::Dir(dir), Some(entries)) = (&mut node.body, entries) {
             match span {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_client::{Caller, Handle, SetAttr, Stat, op};
-use deputy_kernel_cache::NodeId;
+use deputy_kernel_cache::{NodeId, Reply};
 use deputy_proto::{Ino, Kind, Space};
 
 use super::{Origin, Server};
@@ -81,7 +81,11 @@ impl<H: Host> Server<H> {
         let perm = if drops_privileges { self.unprivileged_perm(origin, ino).await? } else { None };
         let set = SetAttr { perm: set.perm.or(perm), ..set };
         let stat = self.call(origin, op::SetAttr { ino, handle, set }).await?;
-        Ok(self.reply(origin, |cache| attr_reply(&stat, cache.setattr(node, &stat))).await)
+        let say = |cache: &mut Reply<'_>| {
+            let stat = cache.up_to_date(node, stat);
+            attr_reply(&stat, cache.setattr(node, &stat))
+        };
+        Ok(self.reply(origin, say).await)
     }
 
     pub async fn statfs(&self, origin: Origin) -> Result<StatFs> {

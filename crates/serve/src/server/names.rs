@@ -18,7 +18,11 @@ pub(super) fn entry_reply(
     dentry: Dentry,
     found: &Found,
 ) -> EntryReply {
-    let Entry { node, entry_timeout, attr_timeout } = cache.entry(purpose, dentry, found);
+    let mut found = *found;
+    if purpose == EntryFor::Change {
+        found.stat = cache.up_to_date(NodeId::of(found.stat.ino), found.stat);
+    }
+    let Entry { node, entry_timeout, attr_timeout } = cache.entry(purpose, dentry, &found);
     EntryReply { node, timeout: entry_timeout, attributes: attr_reply(&found.stat, attr_timeout) }
 }
 
