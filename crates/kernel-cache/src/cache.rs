@@ -65,6 +65,12 @@ impl KernelCache {
         Place { dir: self.ino(dentry.parent), name: dentry.name.clone() }
     }
 
+    /// Whether the kernel may have the directory `ino` under another parent than that of `dentry`.
+    pub fn has_elsewhere(&self, ino: Ino, dentry: &Dentry) -> bool {
+        let mut locations = self.nodes.of(ino).filter_map(|node| self.nodes.location(node));
+        locations.any(|location| location.dentries().any(|at| at.parent != dentry.parent))
+    }
+
     /// How many inodes the kernel has.
     pub fn inodes(&self) -> usize {
         self.inodes.len()

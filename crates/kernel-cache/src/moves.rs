@@ -11,6 +11,7 @@
 //! After an `rmdir`, or a rename onto a directory, the kernel marks the node that it looked up as removed, and never again
 //! finds anything in it. So the call must not succeed if another mount has since moved that directory away. A rename
 //! is then made to start over, and is given a *decoy* for its target: a new node, which nobody else is told of.
+//! A `rename` must keep its second pass for that, so it gets no try at a move. Under its own locks, most would fail anyway.
 
 use std::time::Duration;
 
@@ -76,16 +77,24 @@ impl Moves {
         request: Request,
         ino: Ino,
         dentry: &Dentry,
+        may_move: bool,
     ) -> Chosen {
         let is_target =
             |(place, _): &(Place, _)| place.dir == nodes.ino(dentry.parent) && place.name == dentry.name;
         if self.decoys.get(&request.thread).is_some_and(is_target) {
             return Chosen { node: nodes.add_decoy(ino, dentry), is_decoy: true };
         }
-        Chosen { node: self.choose_real(nodes, request, ino, dentry), is_decoy: false }
+        Chosen { node: self.choose_real(nodes, request, ino, dentry, may_move), is_decoy: false }
     }
 
-    fn choose_real(&mut self, nodes: &mut Nodes, request: Request, ino: Ino, dentry: &Dentry) -> NodeId {
+    fn choose_real(
+        &mut self,
+        nodes: &mut Nodes,
+        request: Request,
+        ino: Ino,
+        dentry: &Dentry,
+        may_move: bool,
+    ) -> NodeId {
         self.reconsider(nodes, request, dentry);
         // Within one parent the kernel moves a node without locks.
         let is_here = |&id: &NodeId| {
@@ -98,7 +107,7 @@ impl Moves {
             nodes.place(node, Some(dentry.clone()), None);
             return node;
         }
-        let primary = nodes.of(ino).last();
+        let primary = nodes.of(ino).last().filter(|_| may_move);
         primary
             .and_then(|node| self.try_move(nodes, request, node, dentry))
             .unwrap_or_else(|| nodes.add(ino, dentry))

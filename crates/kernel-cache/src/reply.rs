@@ -26,6 +26,7 @@ pub struct Reply<'a> {
     request: Request,
     now: Instant,
     may_be_cached: bool,
+    may_move: bool,
     effects: Effects,
 }
 
@@ -57,7 +58,7 @@ impl KernelCache {
         let is_overtaken = self.last_purge >= Some(request.began) && Defence::NoTimeoutAfterPurge.is_on();
         // We could never tell when a thread that we can't see has filed it.
         let may_be_cached = !is_overtaken && request.thread.is_visible();
-        Reply { cache: self, request, now, may_be_cached, effects: Effects::default() }
+        Reply { cache: self, request, now, may_be_cached, may_move: true, effects: Effects::default() }
     }
 
     /// `now` must be read after the kernel has taken the reply.
@@ -78,6 +79,11 @@ impl Reply<'_> {
         self.cache.nodes.has_rename_since(parent, self.request.began) && Defence::LookAgainAfterRename.is_on()
     }
 
+    /// The caller is in a `rename`, so it gets no try at a move: see `moves.rs`.
+    pub fn forbid_move(&mut self) {
+        self.may_move = !Defence::NoMoveInRename.is_on();
+    }
+
     /// What to say of an inode in a reply that the kernel can't discard. A thread of the daemon may be slow to bring the client
     /// core's answer here, and must not put back what a round has replaced meanwhile.
     pub fn up_to_date(&self, node: NodeId, stat: Stat) -> Stat {
@@ -90,8 +96,8 @@ impl Reply<'_> {
 
     pub fn entry(&mut self, purpose: EntryFor, dentry: Dentry, found: &Found) -> Entry {
         let (KernelCache { inodes, nodes, moves, .. }, stat) = (&mut *self.cache, &found.stat);
-        let chosen =
-            (stat.attr.kind == Kind::Dir).then(|| moves.choose(nodes, self.request, stat.ino, &dentry));
+        let chosen = (stat.attr.kind == Kind::Dir)
+            .then(|| moves.choose(nodes, self.request, stat.ino, &dentry, self.may_move));
         let dir = chosen.map(|chosen| chosen.node);
         nodes.looked_up(&dentry, dir);
         moves.looked_up(self.request, &dentry, chosen);

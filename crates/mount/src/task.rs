@@ -1,6 +1,7 @@
 //! What can be found out about the thread that made a request.
 
 use std::time::Duration;
+use std::{fs, thread};
 
 use deputy_kernel_cache::Tid;
 use procfs::process::Process;
@@ -25,6 +26,15 @@ const HARMLESS: [i32; 8] = [
 /// Words in the names of the kernel's functions in which a thread can sleep while it files a reply: for a page's lock, or
 /// for memory. Other sleeps must not count, since they may last until the mount answers somebody else.
 const FILING_WAITS: [&str; 4] = ["folio", "page", "reclaim", "congestion"];
+
+const RENAMES: &[libc::c_long] = &[
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+    libc::SYS_renameat,
+    libc::SYS_renameat2,
+];
+const MAX_LOOKS: u32 = 4;
+const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 
 impl From<Tid> for Task {
     fn from(thread: Tid) -> Task {
@@ -62,6 +72,19 @@ impl Task {
     /// An exiting thread gives up its memory before it closes its files.
     pub(crate) fn is_exiting(self) -> bool {
         self.process().and_then(|process| process.status().ok()).is_some_and(|status| status.vmsize.is_none())
+    }
+
+    /// For a thread that waits for a lookup. The kernel names its system call only once it has gone to sleep.
+    pub(crate) fn is_renaming(self) -> bool {
+        let path = format!("/proc/{0}/task/{0}/syscall", self.0);
+        for _ in 0..MAX_LOOKS {
+            let Ok(call) = fs::read_to_string(&path) else { return false };
+            match call.split(' ').next().and_then(|number| number.parse().ok()) {
+                Some(number) => return RENAMES.contains(&number),
+                None => thread::sleep(LOOK_INTERVAL),
+            }
+        }
+        false
     }
 
     /// How long it has run, unless it has gone, or sleeps as no thread does that is filing a reply.

@@ -87,6 +87,7 @@ pub enum Defence {
     ListRenamedNames,
     InvalidateAliases,
     OneMovePerSystemCall,
+    NoMoveInRename,
     NoMoveDuringRename,
     NoMoveIntoItself,
     LookAgainAfterRename,
@@ -106,7 +107,7 @@ impl Defence {
             DistrustWrittenPages, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
             KeepRightUntilBirth, NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets,
-            InvalidateUnnamed, UpdateOvertakenAnswers,
+            InvalidateUnnamed, UpdateOvertakenAnswers, NoMoveInRename,
         ]
     };
 

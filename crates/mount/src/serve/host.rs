@@ -176,6 +176,10 @@ impl Callers for Linux {
         Task::from(thread).is_exiting()
     }
 
+    fn is_renaming(&self, thread: Tid) -> bool {
+        Task::from(thread).is_renaming()
+    }
+
     fn may_keep_privileges(&self, thread: Tid, uid: u32) -> bool {
         Task::from(thread).may_keep_privileges(uid)
     }

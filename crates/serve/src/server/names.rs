@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use deputy_client::{Found, LookupResult, NewInode, Operation, Unnamed, Victim, op};
 use deputy_kernel_cache::{Dentry, Entry, EntryFor, NodeId, Reply};
-use deputy_proto::Ino;
 use deputy_proto::probe::Defence;
+use deputy_proto::{Ino, Kind};
 
 use super::attributes::attr_reply;
 use super::{Origin, Server};
@@ -31,9 +31,18 @@ impl<H: Host> Server<H> {
         loop {
             let result =
                 self.call(origin.about(dentry.parent), op::Lookup { place: self.place(&dentry) }).await?;
+            let is_moved = |found: &Found| {
+                found.stat.attr.kind == Kind::Dir
+                    && self.inspect_cache(|cache| cache.has_elsewhere(found.stat.ino, &dentry))
+            };
+            let is_moved_in_rename = matches!(&result, LookupResult::Found(found) if is_moved(found))
+                && self.host.is_renaming(origin.request.thread);
             let say = |cache: &mut Reply<'_>| match result {
                 _ if cache.must_look_again(dentry.parent) => None,
                 LookupResult::Found(found) => {
+                    if is_moved_in_rename {
+                        cache.forbid_move();
+                    }
                     Some(LookupReply::Found(entry_reply(cache, EntryFor::Lookup, dentry.clone(), &found)))
                 }
                 LookupResult::Absent { ttl } => {

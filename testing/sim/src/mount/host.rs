@@ -143,6 +143,10 @@ impl Callers for Daemon {
         false
     }
 
+    fn is_renaming(&self, thread: Tid) -> bool {
+        self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_renaming)
+    }
+
     fn may_keep_privileges(&self, _: Tid, _: u32) -> bool {
         false
     }

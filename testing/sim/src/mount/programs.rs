@@ -191,6 +191,7 @@ impl Program {
             ),
         });
 
+        self.thread.set(|status| status.is_renaming = matches!(step, Rename | MoveDir));
         self.thread.machine.output(Output::Enter(self.thread.id));
         (self.thread.is_retrying, self.thread.judged_error) = (false, None);
         let mut result = match file {
