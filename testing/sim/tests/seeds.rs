@@ -156,13 +156,9 @@ fn assert_needed(defences: impl Iterator<Item = Defence>) {
 
 /// Seeds that need these are too rare for a test, or unknown: see `journal/kernel-model.md`.
 const NOT_TESTED: &[Defence] = &[
-    Defence::NoTimeoutAfterInvalidation,
-    Defence::DistrustUntilOpenReturns,
     Defence::ListRenamesInProgress,
     Defence::HoldGetattrOverStaleNames,
     Defence::NoMoveIntoItself,
-    Defence::AlterMtime,
-    Defence::DistrustPagesAfterSetattr,
     Defence::NoMoveDuringRename,
     Defence::LookAgainAfterRename,
 ];

@@ -40,6 +40,8 @@ pub(super) struct Attributes {
     pub invalid: Fields,
     /// A truncation, or a write past the end, is under way.
     pub is_size_unstable: bool,
+    /// The kernel has lowered the link count by itself, since the last reply that it filed.
+    pub has_counted_down: bool,
     /// A reply to a request that was sent before this is discarded.
     pub version: u64,
 }
@@ -64,9 +66,17 @@ impl Drop for Inode {
 
 impl Inode {
     pub(super) fn new(node: NodeId, ino: Ino, attr: Attr, forgets: Forgets) -> Inode {
-        let (until, meant_until, is_size_unstable, version) = Default::default();
-        let attributes =
-            Attributes { attr, until, meant_until, invalid: Fields::None, is_size_unstable, version }.into();
+        let (until, meant_until, is_size_unstable, has_counted_down, version) = Default::default();
+        let attributes = Attributes {
+            attr,
+            until,
+            meant_until,
+            invalid: Fields::None,
+            is_size_unstable,
+            has_counted_down,
+            version,
+        }
+        .into();
         let (lock, page, page_lock, is_dead, writes, lookups) = Default::default();
         Inode { node, ino, lock, attributes, page, page_lock, is_dead, writes, lookups, forgets }
     }

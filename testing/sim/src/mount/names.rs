@@ -48,7 +48,8 @@ impl Thread {
         let ((dir, _lock), inode) = (self.begin_create(new).await?, source.inode());
         let _inode_lock = self.lock(&inode.lock).await;
         if inode.attr().nlink == 0 {
-            return Err(self.refuse(Errno::NOENT, Sighting::Removed(inode.ino)));
+            let is_kernels_count = inode.attributes.borrow().has_counted_down;
+            return Err(self.refuse(Errno::NOENT, Sighting::NoLinks { ino: inode.ino, is_kernels_count }));
         }
         let entry = self.fuse_link(inode.ino, dir.child_key(&new.name)).await;
         let entry =
@@ -163,6 +164,7 @@ impl Thread {
         let is_dir = inode.is_dir();
         self.machine.vfs.modify(inode, |cached| {
             cached.attr.nlink = if is_dir { 0 } else { cached.attr.nlink.saturating_sub(1) };
+            cached.has_counted_down = true;
         });
         inode.invalidate(Fields::Times);
         inode.is_dead.set(is_dir);

@@ -25,6 +25,12 @@ pub(crate) enum Sighting {
     Size(Ino, u64),
     Read(Read),
     Removed(Ino),
+    /// `link` has found a link count of zero. After an `unlink` or a `rename` the kernel lowers the count of the file that it
+    /// had looked up, though the name may have become another's, and `link` does not ask again.
+    NoLinks {
+        ino: Ino,
+        is_kernels_count: bool,
+    },
     /// `dir`, which a path from `start` has led to, is `above` or lies below it.
     Within {
         dir: Ino,
@@ -158,7 +164,10 @@ impl Oracle {
                 (contents(read.ino).any(|data| data.len() == read.bytes.len()) || read.ends_with_a_write())
                     && contents(read.ino).any(|data| read.shows(data))
             }
-            Sighting::Removed(ino) => call.views(history, |tree| tree.is_removed(ino)).contains(&true),
+            Sighting::NoLinks { is_kernels_count: true, .. } => true,
+            Sighting::Removed(ino) | Sighting::NoLinks { ino, .. } => {
+                call.views(history, |tree| tree.is_removed(ino)).contains(&true)
+            }
             Sighting::Within { dir, above, start } => {
                 start != Ino::ROOT || call.views(history, |tree| tree.is_within(dir, above)).contains(&true)
             }
