@@ -29,6 +29,7 @@ mod servers;
 mod shards;
 mod sizes;
 mod space;
+mod stress;
 mod subdir;
 mod tools;
 mod tree;

@@ -1,0 +1,326 @@
+//! The kernel's races. One mount keeps changing something, while threads on another look for a stale answer or a needless
+//! error. Some of them get so little of a processor that they file the mount's replies seconds late.
+
+mod stage;
+
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::{Arc, Barrier, mpsc};
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
+
+use deputy_local::Node;
+use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags, ResolveFlags, accessat, openat, openat2, statat};
+use rustix::io::{Errno, Result};
+use rustix::process::Uid;
+
+use self::stage::Pace::{Free, Starved};
+use self::stage::{Pace, Scene, Stage};
+
+const NOBODY: Uid = Uid::from_raw_unchecked(65534);
+
+fn open(dir: impl AsFd, path: impl AsRef<Path>, flags: OFlags) -> Result<OwnedFd> {
+    openat(dir, path.as_ref(), flags | OFlags::CLOEXEC, Mode::empty())
+}
+
+fn can_open(path: impl AsRef<Path>) -> Result<()> {
+    open(CWD, path, OFlags::RDONLY).map(drop)
+}
+
+fn exists(dir: impl AsFd, name: &str) -> Result<()> {
+    accessat(dir, name, Access::EXISTS, AtFlags::empty())
+}
+
+/// Of the descriptor itself, if `path` is empty.
+fn size(dir: impl AsFd, path: impl AsRef<Path>) -> Result<u64> {
+    Ok(statat(dir, path.as_ref(), AtFlags::EMPTY_PATH)?.st_size.cast_unsigned())
+}
+
+fn fails_if(is_so: bool, error: Errno) -> Result<()> {
+    if is_so { Err(error) } else { Ok(()) }
+}
+
+fn toggled(change: u64) -> Result<()> {
+    fails_if(change.is_multiple_of(2), Errno::NOENT)
+}
+
+fn watched_directory(stage: &Stage) -> Arc<OwnedFd> {
+    Arc::new(open(CWD, &stage.scene.here, OFlags::PATH).unwrap())
+}
+
+/// Changes are far apart, so names get their full timeouts. Each starved thread has a name that nobody else puts right.
+#[test]
+fn a_lookup_that_is_filed_late_leaves_no_stale_name() {
+    const NAMES: u32 = 24;
+    let mut stage = Stage::new();
+    let dir = watched_directory(&stage);
+    stage.repeat(Free(1_000_000), |scene| {
+        sleep(Duration::from_secs(2));
+        scene.change(|change| (0..NAMES).for_each(|name| scene.toggle(&name.to_string(), change)));
+    });
+    for (name, dir) in (0..NAMES).map(|name| (name.to_string(), Arc::clone(&dir))) {
+        stage.repeat(Starved, move |scene| {
+            scene.judge("O_PATH", || open(&dir, &name, OFlags::PATH).map(drop), toggled);
+            scene.judge("access", || exists(&dir, &name), toggled);
+        });
+    }
+    // This keeps the directory's attributes in the cache.
+    stage.repeat(Free(3000), move |_| _ = exists(&dir, "other"));
+    stage.run(25);
+}
+
+/// Those that change names ask for the directory's attributes while they hold the lock that expiring a name needs.
+#[test]
+fn names_are_fresh_and_no_call_fails_while_the_directorys_lock_is_busy() {
+    let mut stage = Stage::new();
+    let dir = watched_directory(&stage);
+    stage.changer(|scene, change| scene.toggle("x", change));
+    for (number, pace) in [Free(1000), Free(1000), Starved].into_iter().enumerate() {
+        let [first, second] = ["a", "b"].map(|name| stage.scene.here.join(format!("{name}{number}")));
+        stage.repeat(pace, move |_| {
+            File::create(&first).unwrap();
+            fs::rename(&first, &second).unwrap();
+            fs::remove_file(&second).unwrap();
+        });
+    }
+    stage.callers(Uid::ROOT, move |scene| {
+        scene.judge("access", || exists(&dir, "x"), toggled);
+        size(&dir, "").unwrap();
+    });
+    stage.run(5);
+}
+
+/// Odd changes take all permissions on `changed` away from other users.
+fn permissions(changed: &'static str) -> Stage {
+    let mut stage = Stage::new();
+    fs::create_dir(stage.scene.there.join("d")).unwrap();
+    stage.scene.chmod("d", 0o755);
+    stage.scene.create("d/f");
+    stage.changer(move |scene, change| scene.chmod(changed, if change % 2 == 1 { 0o700 } else { 0o755 }));
+    stage.callers(NOBODY, |scene| {
+        scene.judge(
+            "open",
+            || can_open(scene.here.join("d/f")),
+            |change| fails_if(change % 2 == 1, Errno::ACCESS),
+        );
+    });
+    stage
+}
+
+#[test]
+fn a_permission_check_sees_a_files_new_mode() {
+    permissions("d/f").run(5);
+}
+
+#[test]
+fn a_permission_check_sees_a_files_new_mode_beside_a_writer() {
+    let mut stage = permissions("d/f");
+    let mut file = File::options().read(true).write(true).open(stage.scene.here.join("d/f")).unwrap();
+    stage.repeat(Free(300), move |_| file.write_all(b"x").unwrap());
+    stage.run(5);
+}
+
+/// A walk that never waits also samples the nanoseconds in which the kernel files a reply.
+#[test]
+fn a_permission_check_sees_a_directorys_new_mode() {
+    let mut stage = permissions("d");
+    let here = watched_directory(&stage);
+    stage.repeat_as(NOBODY, Free(0), move |scene| {
+        let (flags, how) = (OFlags::PATH | OFlags::CLOEXEC, ResolveFlags::CACHED);
+        let (changes, answer) = scene.bracket(|| openat2(&here, "d/f", flags, Mode::empty(), how).map(drop));
+        scene.verdict("a cached walk", answer.is_err() || changes.into_iter().any(|it| it % 2 == 0), &answer);
+    });
+    stage.run(8);
+}
+
+/// An odd change fills the file with one byte, and an even one cuts it. The first byte is left to the `neighbour`.
+fn contents(pace: Pace, mut neighbour: impl FnMut(&Scene, &File) + Send + 'static) {
+    let byte = |change: u64| 1 + ((change - 1) / 2 % 250) as u8;
+    let mut stage = Stage::new();
+    let theirs = stage.scene.create("f");
+    let make = move |_: &Scene, change| match change % 2 {
+        1 => theirs.write_all_at(&vec![byte(change); size_after(change) as usize], 0).unwrap(),
+        _ => theirs.set_len(size_after(change)).unwrap(),
+    };
+    stage.scene.change(|change| make(&stage.scene, change));
+    stage.changer(make);
+    let ours = Arc::new(File::options().read(true).write(true).open(stage.scene.here.join("f")).unwrap());
+    let reader = Arc::clone(&ours);
+    stage.callers(Uid::ROOT, move |scene| {
+        let mut bytes = [0; 4096];
+        let read = || {
+            let len = reader.read_at(&mut bytes, 0)?;
+            let rest = bytes[..len].iter().skip(1);
+            std::io::Result::Ok((len as u64, rest.clone().min().copied(), rest.max().copied()))
+        };
+        scene.judge_between_changes("read", read, |it| (size_after(it), Some(byte(it)), Some(byte(it))));
+    });
+    stage.repeat(Free(1000), |scene| {
+        scene.judge("stat", || size(CWD, scene.here.join("f")), |it| Ok(size_after(it)))
+    });
+    stage.repeat(pace, move |scene| neighbour(scene, &ours));
+    stage.run(5);
+}
+
+fn size_after(change: u64) -> u64 {
+    change % 997 + if change % 2 == 1 { 3000 } else { 100 }
+}
+
+/// `lseek` holds the inode's lock while it waits for its attributes.
+#[test]
+fn a_read_sees_a_write_or_a_truncation_beside_a_writer_that_seeks() {
+    contents(Free(300), |scene, mut file| {
+        file.write_all_at(b"x", 0).unwrap();
+        scene.judge("lseek", || file.seek(SeekFrom::End(0)).unwrap(), size_after);
+    });
+}
+
+/// The kernel never discards that reply, however old its size is by then.
+#[test]
+fn a_read_sees_a_write_or_a_truncation_beside_a_slow_change_of_times() {
+    contents(Starved, |_, file| file.set_modified(SystemTime::now()).unwrap());
+}
+
+/// No other mount takes part. A descriptor that can't read bypasses the page cache.
+#[test]
+fn a_read_sees_a_write_through_another_descriptor() {
+    for can_read in [false, true] {
+        let mut stage = Stage::new();
+        let path = stage.scene.here.join("f");
+        fs::write(&path, 0u64.to_le_bytes()).unwrap();
+        let (writer, reader) =
+            (File::options().read(can_read).write(true).open(&path).unwrap(), File::open(&path).unwrap());
+        stage.repeat(Free(100), move |scene| {
+            scene.change(|it| writer.write_all_at(&it.to_le_bytes(), 0).unwrap())
+        });
+        stage.callers(Uid::ROOT, move |scene| {
+            let mut bytes = [0; 8];
+            let read = || reader.read_exact_at(&mut bytes, 0).map(|()| u64::from_le_bytes(bytes));
+            scene.judge_between_changes("read", read, |change| change);
+        });
+        stage.run(3);
+    }
+}
+
+/// Until then the kernel has no inode whose attributes could be invalidated.
+#[test]
+fn a_file_that_changes_before_the_reply_that_makes_its_inode_is_filed_is_not_stale() {
+    let mut stage = Stage::new();
+    for number in 0..16 {
+        let dir = format!("d{number}");
+        fs::create_dir(stage.scene.here.join(&dir)).unwrap();
+        let (here, there) = (stage.scene.here.join(&dir), stage.scene.there.join(&dir));
+        let (sender, changed) = mpsc::sync_channel(1);
+        let [mut ours, mut theirs] = [(); 2].map(|()| (0..).map(|name: u32| name.to_string()));
+        stage.repeat(Starved, move |scene| {
+            let file = File::create_new(here.join(ours.next().unwrap())).unwrap();
+            if changed.recv().is_ok() {
+                scene.judge("fstat", || size(&file, ""), |_| Ok(1));
+            }
+        });
+        stage.repeat(Free(0), move |scene| {
+            let path = there.join(theirs.next().unwrap());
+            while !scene.is_over() {
+                if let Ok(file) = File::options().write(true).open(&path) {
+                    scene.change(|_| file.set_len(1).unwrap());
+                    _ = sender.send(());
+                    return;
+                }
+                sleep(Duration::from_millis(20));
+            }
+        });
+    }
+    stage.run(8);
+}
+
+/// The kernel takes a link off the inode that it had looked up, which need not be the one that loses it.
+#[test]
+fn a_file_that_is_renamed_over_a_name_as_that_is_removed_shows_its_link_count() {
+    let mut stage = Stage::new();
+    fs::create_dir(stage.scene.there.join("d")).unwrap();
+    stage.scene.create("kept");
+    let links = |dir: &Path| statat(CWD, dir.join("kept"), AtFlags::empty()).unwrap().st_nlink;
+    stage.repeat(Free(300), move |scene| _ = links(&scene.here));
+    let (sender, rounds) = mpsc::sync_channel::<Arc<Barrier>>(0);
+    stage.repeat(Free(0), move |scene| {
+        let Ok(end) = rounds.recv() else { return };
+        sleep(Duration::from_micros(fastrand::u64(..3000)));
+        fs::remove_file(scene.here.join("d/victim")).unwrap();
+        end.wait();
+    });
+    stage.repeat(Free(0), move |scene| {
+        let [victim, spare] = ["d/victim", "spare"].map(|name| scene.there.join(name));
+        _ = fs::remove_file(&victim);
+        File::create(&victim).unwrap();
+        fs::hard_link(scene.there.join("kept"), &spare).unwrap();
+        let end = Arc::new(Barrier::new(2));
+        if sender.send(Arc::clone(&end)).is_ok() {
+            sleep(Duration::from_micros(fastrand::u64(..3000)));
+            scene.change(|_| fs::rename(&spare, &victim).unwrap());
+            end.wait();
+            scene.judge("stat", || links(&scene.here), |_| links(&scene.there));
+        }
+    });
+    stage.run(8);
+}
+
+#[test]
+fn a_directory_that_moves_to_and_fro_is_found_where_it_is_with_no_needless_error() {
+    let mut stage = Stage::new();
+    ["p/d", "q"].into_iter().for_each(|dir| fs::create_dir_all(stage.scene.there.join(dir)).unwrap());
+    ["p/d/f", "p/r"].into_iter().for_each(|name| drop(stage.scene.create(name)));
+    let places = ["p/d", "q/d"];
+    stage.changer(move |scene, change| {
+        let [from, to] = [change + 1, change].map(|it| scene.there.join(places[it as usize % 2]));
+        fs::rename(from, to).unwrap();
+    });
+    // The kernel can't just forget a directory that is in use.
+    let mut _in_use = None;
+    stage.repeat(Free(300), move |scene| {
+        _in_use = places.iter().find_map(|place| open(CWD, scene.here.join(place), OFlags::PATH).ok());
+    });
+    stage.callers(Uid::ROOT, move |scene| {
+        for (parity, place) in (0..).zip(places) {
+            let open = || can_open(scene.here.join(place).join("f"));
+            scene.judge("open", open, |change| fails_if(change % 2 != parity, Errno::NOENT));
+        }
+    });
+    // These take the locks that the kernel needs for following a move.
+    stage.repeat(Free(1000), |scene| {
+        let [p, q] = ["p/r", "q/r"].map(|path| scene.here.join(path));
+        fs::rename(&p, &q).and_then(|()| fs::rename(&q, &p)).unwrap();
+    });
+    stage.run(8);
+}
+
+/// The kernel goes on answering while the mount is stopped, and the other mount changes everything once its lease has ended.
+#[test]
+fn nothing_outlasts_the_lease_of_a_mount_that_is_paused() {
+    const FILES: [&str; 3] = ["opened", "named", "held"];
+    let mut stage = Stage::new();
+    FILES.into_iter().for_each(|name| drop(stage.scene.create(name)));
+    let dir = watched_directory(&stage);
+    stage.repeat(Free(0), |scene| {
+        sleep(Duration::from_millis(2500));
+        scene.cluster.pause(&[Node::Mount(0)]);
+        scene.change(|change| {
+            let resize = |name| File::options().write(true).open(scene.there.join(name))?.set_len(change);
+            FILES.into_iter().try_for_each(resize).unwrap();
+            scene.toggle("x", change);
+        });
+        sleep(Duration::from_millis(300));
+        scene.cluster.resume(&[Node::Mount(0)]);
+    });
+    // A call waits for the mount once its part of the cache has run out, so each kind has a thread of its own.
+    let (opened, held) =
+        (File::open(stage.scene.here.join("opened")).unwrap(), open(&dir, "held", OFlags::PATH).unwrap());
+    let named = Arc::clone(&dir);
+    stage.repeat(Free(50_000), move |scene| scene.judge("access", || exists(&dir, "x"), toggled));
+    stage.repeat(Free(50_000), move |scene| scene.judge("stat", || size(&named, "named"), Ok));
+    stage.repeat(Free(50_000), move |scene| scene.judge("fstat", || size(&opened, ""), Ok));
+    stage.repeat(Free(50_000), move |scene| scene.judge("fstat of O_PATH", || size(&held, ""), Ok));
+    stage.run(10);
+}
