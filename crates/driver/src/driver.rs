@@ -153,11 +153,6 @@ impl Driver {
         self.with_state(|state, _| state.agent.tell(|core| core.inherit_loss()));
     }
 
-    /// See [`on_cached_longer`](deputy_client::Client::on_cached_longer).
-    pub fn cached_longer(&self, ino: Ino) {
-        self.with_state(|state, now| state.agent.tell(|core| core.on_cached_longer(now, ino)));
-    }
-
     pub fn counters(&self) -> Counters {
         self.0.shared.lock().agent.core().counters()
     }

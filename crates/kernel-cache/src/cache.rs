@@ -213,7 +213,9 @@ impl KernelCache {
         {
             self.names.add_late(TimedName { dir, name: to.name.clone(), ..*old }, serial, recipient);
         }
-        self.close_if_stale(now, dir);
+        if self.names.has_stale(now, dir) {
+            self.close(dir);
+        }
     }
 
     /// `FUSE_FORGET`. Returns the inode, if those were the kernel's last references to it.
@@ -221,7 +223,6 @@ impl KernelCache {
         let ino = self.ino(node);
         self.nodes.forget(node, lookups);
         if !self.inodes.forget(node, lookups) {
-            self.recipients.partly_forgotten(node);
             return None;
         }
         self.unsettled.forget(node);
@@ -252,16 +253,15 @@ impl KernelCache {
     pub fn released(&mut self, now: Instant, ino: Ino) {
         self.last_purge = Some(now);
         self.retract_late_replies(now);
-        self.names.mark_stale(ino);
-        self.close_if_stale(now, ino);
+        for dir in self.names.mark_stale(now, ino) {
+            self.close(dir);
+        }
     }
 
     /// Makes the kernel ask before it next uses a name in `dir`, and has those expired.
-    fn close_if_stale(&mut self, now: Instant, dir: Ino) {
-        if self.names.has_stale(now, dir) {
-            self.stale_attributes.extend(self.nodes.of(dir));
-            self.queue.push(dir, None);
-        }
+    fn close(&mut self, dir: Ino) {
+        self.stale_attributes.extend(self.nodes.of(dir));
+        self.queue.push(dir, None);
     }
 
     /// A session has been evicted. A descriptor that was open may have failed for good, which only a request can tell.
@@ -281,23 +281,19 @@ impl KernelCache {
 
     pub fn next_invalidation(&mut self, now: Instant) -> Option<Invalidation> {
         let (ino, purges) = self.queue.start()?;
-        let (nodes, mut names) = (self.nodes.begin_invalidation(ino), self.names.take(ino, now));
-        let (mut recipients, mut trusted) = (Vec::from_iter(self.names.awaited(ino)), Vec::new());
-        for (recipient, name) in self.recipients.names().filter(|(_, name)| name.dir == ino) {
+        let (mut names, mut recipients) =
+            (self.names.take(ino, now), Vec::from_iter(self.names.awaited(ino)));
+        for (recipient, name) in self.recipients.names().filter(|(_, name)| name.rests_on(ino)) {
             recipients.push(recipient);
-            names.push(name.name.clone());
+            names.extend((name.dir == ino).then(|| name.name.clone()));
         }
         names.sort_unstable();
         names.dedup();
-        for &(node, _) in &nodes {
-            let makers = Vec::from_iter(self.recipients.may_make(node));
-            let until = self.inodes.distrust(node);
-            if (until > now || !makers.is_empty()) && Defence::InvalidateInodes.is_on() {
-                trusted.push((node, until));
-            }
-            recipients.extend(makers);
-        }
         recipients.retain(|_| Defence::AwaitRecipients.is_on());
+        let nodes = self.nodes.begin_invalidation(ino);
+        let trusted = nodes.iter().map(|&(node, _)| (node, self.inodes.distrust(node)));
+        let trusted =
+            trusted.filter(|&(_, until)| until > now && Defence::InvalidateInodes.is_on()).collect();
         Some(Invalidation { ino, recipients, purges, trusted, nodes, names, serial: self.serial })
     }
 
@@ -320,13 +316,6 @@ impl KernelCache {
         self.retract_late_replies(now);
         self.has_watcher = !self.recipients.is_empty();
         self.has_watcher.then(|| self.recipients.silent(now))
-    }
-
-    /// The inodes that a late reply is yet to make, with a timeout that nothing can take back until then. At each
-    /// [`watch`](Self::watch), the client core must be told that the kernel caches them for longer.
-    pub fn late_births(&self) -> Vec<Ino> {
-        let late = self.recipients.late_births().filter(|_| Defence::KeepRightUntilBirth.is_on());
-        late.map(|node| self.ino(node)).collect()
     }
 
     pub fn has_filed(&self, recipient: Recipient) -> bool {

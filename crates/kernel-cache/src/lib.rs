@@ -15,7 +15,7 @@
 //! 1. **Gate.** Attributes get a timeout only in a reply that an invalidation can undo (`reply.rs`).
 //! 2. **Purge.** Before a right goes, its attributes are invalidated and its names expired (`invalidation.rs`).
 //! 3. **Late.** A reply that is not filed in time is taken back (`recipients.rs`). A name can't be, so once its right has
-//!    gone, its directory's getattrs are held until it is dead (`names.rs`). Nor can a new inode, so its right is kept.
+//!    gone, its directory's getattrs are held until it is dead (`names.rs`).
 //! 4. **Settle.** After a change that the kernel did not see, the inode's getattrs are held until the kernel is known to be
 //!    right. Then it does not matter whether their replies are discarded (`settle.rs`).
 //! 5. **Place.** A directory that the kernel can't follow to its new place gets a second node (`nodes.rs`, `moves.rs`).

@@ -40,7 +40,6 @@ pub(crate) struct Effects {
     pub(crate) name: Option<TimedName>,
     /// Its attributes get a timeout.
     pub(crate) trusts: Option<NodeId>,
-    pub(crate) birth: Birth,
     /// Its attributes or pages are changed, in a way that no invalidation prevents.
     pub(crate) overwrites: Option<NodeId>,
 }
@@ -50,16 +49,15 @@ pub(crate) struct TimedName {
     pub(crate) dir: Ino,
     pub(crate) name: Name,
     pub(crate) timeout: Duration,
+    /// What it points to, if the same reply gave that a timeout. Should the reply make the kernel's inode, an
+    /// invalidation that comes first finds nothing, so those attributes are as hard to take back as the name.
+    pub(crate) child: Option<Ino>,
 }
 
-/// Whether the kernel makes the trusted inode from this reply. If so, an invalidation that comes first finds nothing.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Birth {
-    #[default]
-    No,
-    /// It is a lookup of an inode that the kernel has, unless that has just been reclaimed.
-    Unlikely,
-    Likely,
+impl TimedName {
+    pub(crate) fn rests_on(&self, ino: Ino) -> bool {
+        self.dir == ino || self.child == Some(ino)
+    }
 }
 
 struct Unfiled {
@@ -149,25 +147,6 @@ impl Recipients {
 
     pub(crate) fn overwriting(&self, node: NodeId) -> Vec<Recipient> {
         self.select(|unfiled| unfiled.effects.overwrites == Some(node)).map(|(it, _)| it).collect()
-    }
-
-    pub(crate) fn may_make(&self, node: NodeId) -> impl Iterator<Item = Recipient> {
-        self.select(move |it| it.effects.trusts == Some(node) && it.effects.birth != Birth::No)
-            .map(|(it, _)| it)
-    }
-
-    /// The kernel has given up some of its references to `node`, perhaps all that it had filed.
-    pub(crate) fn partly_forgotten(&mut self, node: NodeId) {
-        for Unfiled { effects, .. } in self.0.values_mut() {
-            if effects.trusts == Some(node) && effects.birth == Birth::Unlikely {
-                effects.birth = Birth::Likely;
-            }
-        }
-    }
-
-    pub(crate) fn late_births(&self) -> impl Iterator<Item = NodeId> {
-        self.select(|it| it.is_late && it.effects.birth == Birth::Likely)
-            .filter_map(|(_, effects)| effects.trusts)
     }
 
     pub(crate) fn names(&self) -> impl Iterator<Item = (Recipient, &TimedName)> {

@@ -1,11 +1,8 @@
 //! Choosing the timeouts of one reply, and noting what it tells the kernel.
 //!
 //! An invalidation undoes attributes only if the kernel would discard their reply, should that be filed later. It does so for
-//! a getattr, and for a lookup of an inode that it has. It never discards the reply to a setattr or a link, nor the one from
-//! which it makes an inode. So those give attributes no timeout.
-//!
-//! The exception is an inode that this mount has just created: every `open` would pay for a getattr. Its right is kept until
-//! that reply has been filed.
+//! a getattr, and for a lookup of an inode that it has. It never discards the reply to a setattr or to a call that makes a
+//! name, nor the one from which it makes an inode. So those give attributes no timeout.
 
 use std::time::Duration;
 
@@ -15,7 +12,7 @@ use deputy_proto::{Ino, Instant, Kind};
 
 use crate::cache::{KernelCache, Rename};
 use crate::inodes::Write;
-use crate::recipients::{Birth, Effects, Recipient, TimedName};
+use crate::recipients::{Effects, Recipient, TimedName};
 use crate::request::{Dentry, KERNEL_TTL, NodeId, Request, SLACK};
 use crate::settle::Ticket;
 
@@ -109,21 +106,16 @@ impl Reply<'_> {
         if purpose == EntryFor::Change || self.cache.unsettled.contains(node) {
             self.effects.overwrites = Some(node);
         }
-        let birth = match (purpose, is_first) {
-            (EntryFor::Lookup, false) => Some(Birth::Unlikely),
-            (EntryFor::Change, true) => Some(Birth::Likely),
-            _ => None,
-        };
-        let attr_timeout = self.attributes(node, stat, birth.is_some());
-        self.effects.birth = birth.filter(|_| !attr_timeout.is_zero()).unwrap_or_default();
-        Entry { node, attr_timeout, entry_timeout: self.dentry(dentry, found.ttl) }
+        let attr_timeout = self.attributes(node, stat, purpose == EntryFor::Lookup && !is_first);
+        let child = (!attr_timeout.is_zero()).then_some(stat.ino);
+        Entry { node, attr_timeout, entry_timeout: self.dentry(dentry, found.ttl, child) }
     }
 
     /// `ttl` is the client core's.
     pub fn negative_entry(&mut self, dentry: Dentry, ttl: Duration) -> Duration {
         self.cache.nodes.looked_up(&dentry, None);
         self.cache.moves.looked_up(self.request, &dentry, None);
-        self.dentry(dentry, ttl)
+        self.dentry(dentry, ttl, None)
     }
 
     /// The kernel will move the dentry, and its timeout with it, whatever the reply says.
@@ -223,14 +215,15 @@ impl Reply<'_> {
     fn attributes(&mut self, node: NodeId, stat: &Stat, can_be_undone: bool) -> Duration {
         let (timeout, now, is_dir) = (self.timeout(stat.ttl), self.now, stat.attr.kind == Kind::Dir);
         let cache = &mut *self.cache;
-        let is_withheld = cache.unsettled.contains(node)
-            || can_be_undone && cache.inodes.has_changed_since(node, self.request.began)
-            || !can_be_undone && Defence::NoTimeoutUnlessUndoable.is_on();
-        let is_shut = is_dir
+        let is_withheld_from_dir = is_dir
             && (!cache.nodes.describe(node, now, now + KERNEL_TTL)
                 || cache.dir_replies.has_changed_since(stat.ino, self.request.began)
                 || cache.names.has_stale(now, stat.ino));
-        if is_withheld || is_shut || timeout.is_zero() || !cache.inodes.trust(node, now + timeout + SLACK) {
+        let is_withheld = is_withheld_from_dir
+            || cache.unsettled.contains(node)
+            || can_be_undone && cache.inodes.has_changed_since(node, self.request.began)
+            || !can_be_undone && Defence::NoTimeoutUnlessUndoable.is_on();
+        if is_withheld || timeout.is_zero() || !cache.inodes.trust(node, now + timeout + SLACK) {
             return Duration::ZERO;
         }
         if is_dir {
@@ -241,12 +234,12 @@ impl Reply<'_> {
         timeout
     }
 
-    fn dentry(&mut self, dentry: Dentry, ttl: Duration) -> Duration {
+    fn dentry(&mut self, dentry: Dentry, ttl: Duration, child: Option<Ino>) -> Duration {
         let may_cache = self.cache.nodes.may_cache(dentry.parent, self.now);
         let timeout = if may_cache { self.timeout(ttl) } else { Duration::ZERO };
         if !timeout.is_zero() {
             let dir = self.list(&dentry);
-            self.effects.name = Some(TimedName { dir, name: dentry.name, timeout });
+            self.effects.name = Some(TimedName { dir, name: dentry.name, timeout, child });
         }
         timeout
     }

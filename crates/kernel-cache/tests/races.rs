@@ -194,43 +194,19 @@ fn late_attributes_are_invalidated_at_once_and_again_when_they_are_filed() {
 
 #[test]
 fn a_late_name_holds_nobody_up_until_its_right_goes_and_then_until_it_is_expired() {
-    let mut mount = Mount::default();
-    mount.starve();
-    mount.watch(Some(Duration::ZERO));
-    assert!(mount.getattr(root()).is_ok());
-    mount.cache.released(mount.now, Ino::ROOT);
-    assert_eq!(mount.cache.poll_stale_attributes(), Some(ROOT));
-    let ticket = mount.getattr(root()).unwrap_err();
-    mount.now += 10 * KERNEL_TTL;
-    assert!(mount.is_held(ticket));
-    let (awaited, told) = mount.invalidate();
-    assert!(awaited.contains(&THREAD) && told.contains(&r#"ExpireEntry(NodeId(1), "f")"#.into()));
-    assert!(!mount.is_held(ticket));
-}
-
-#[test]
-fn the_right_on_an_inode_is_kept_until_the_reply_that_makes_it_has_been_filed() {
-    let create = |mount: &mut Mount| {
-        let found = Found { stat: file(0), ttl: Duration::ZERO };
-        assert!(
-            !mount
-                .reply(|reply| reply.entry(EntryFor::Change, dentry(ROOT, "f"), &found))
-                .attr_timeout
-                .is_zero()
-        );
-        mount.now += 10 * KERNEL_TTL;
-    };
-    let find_after_reclaim = |mount: &mut Mount| {
-        mount.starve();
-        assert_eq!(mount.cache.forget(NODE, 1), None);
-    };
-    for make in [create as fn(&mut Mount), find_after_reclaim] {
+    for released in [Ino::ROOT, FILE] {
         let mut mount = Mount::default();
-        make(&mut mount);
+        mount.starve();
         mount.watch(Some(Duration::ZERO));
-        assert_eq!(mount.cache.late_births(), [FILE]);
-        assert_eq!(mount.purge(FILE), (vec![THREAD], vec!["NodeId(10)".into()]));
-        assert_eq!(mount.cache.late_births(), []);
+        assert!(mount.getattr(root()).is_ok());
+        mount.cache.released(mount.now, released);
+        assert_eq!(mount.cache.poll_stale_attributes(), Some(ROOT));
+        let ticket = mount.getattr(root()).unwrap_err();
+        mount.now += 10 * KERNEL_TTL;
+        assert!(mount.is_held(ticket));
+        let (awaited, told) = mount.invalidate();
+        assert!(awaited.contains(&THREAD) && told.contains(&r#"ExpireEntry(NodeId(1), "f")"#.into()));
+        assert!(!mount.is_held(ticket));
     }
 }
 

@@ -73,7 +73,6 @@ pub enum Defence {
     ShortenTimeouts,
     RetractLateReplies,
     NoteLateNames,
-    KeepRightUntilBirth,
     HoldGetattrOverStaleNames,
     SettleEssentials,
     SettlePages,
@@ -106,8 +105,8 @@ impl Defence {
             HoldGetattrOverStaleNames, SettleEssentials, SettlePages, SettleAtOpen, AwaitOverwriters,
             DistrustWrittenPages, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
-            KeepRightUntilBirth, NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets,
-            InvalidateUnnamed, UpdateOvertakenAnswers, NoMoveInRename,
+            NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets, InvalidateUnnamed,
+            UpdateOvertakenAnswers, NoMoveInRename,
         ]
     };
 

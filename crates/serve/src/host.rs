@@ -43,7 +43,6 @@ pub trait ClientCore {
     fn close(&self, handle: Handle);
     fn forget(&self, ino: Ino);
     fn on_purged(&self, id: PurgeId);
-    fn on_cached_longer(&self, ino: Ino);
 }
 
 /// What the daemon can do to the kernel, other than replying.

@@ -117,13 +117,6 @@ impl Cache {
         true
     }
 
-    pub(crate) fn on_cached_longer(&mut self, now: Instant, ino: Ino) {
-        let expiry = now + self.kernel_ttl.unwrap_or_default();
-        if let Some(node) = self.get_mut(ino) {
-            node.kernel_expiry = node.kernel_expiry.max(expiry);
-        }
-    }
-
     /// The kernel has no such inode any more. If it has no name either, no reply can be about to give it one.
     pub(crate) fn on_forgotten(&mut self, ino: Ino) {
         if self.is_orphan(ino) {

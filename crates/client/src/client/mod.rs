@@ -181,11 +181,6 @@ impl Client {
         }
     }
 
-    /// A TTL that the attributes of `ino` were given has not begun yet. Its right waits for a purge, or for a whole TTL from now.
-    pub fn on_cached_longer(&mut self, now: Now, ino: Ino) {
-        self.base.cache.on_cached_longer(now.instant, ino);
-    }
-
     pub fn on_timer(&mut self, now: Now) {
         self.base.rt.set_now(now);
         self.base.rt.on_timer();

@@ -138,10 +138,6 @@ impl ClientCore for Linux {
     fn on_purged(&self, id: PurgeId) {
         self.driver.purged(id);
     }
-
-    fn on_cached_longer(&self, ino: Ino) {
-        self.driver.cached_longer(ino);
-    }
 }
 
 impl Kernel for Linux {

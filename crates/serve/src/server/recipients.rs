@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_kernel_cache::{CHECK_INTERVAL, KernelCache, Recipient};
+use deputy_kernel_cache::{CHECK_INTERVAL, Recipient};
 
 use super::Server;
 use crate::host::Host;
@@ -18,9 +18,6 @@ impl<H: Host> Server<H> {
             self.host.sleep(CHECK_INTERVAL).await;
             let Some(mut silent) = self.with(|cache| cache.watch(self.host.now())).await else { return };
             self.keep_unfiled(&mut silent).await;
-            self.inspect_cache(KernelCache::late_births)
-                .into_iter()
-                .for_each(|ino| self.host.on_cached_longer(ino));
         }
     }
 

@@ -58,10 +58,6 @@ impl ClientCore for Daemon {
         self.machine().output(Output::Forget(ino));
     }
 
-    fn on_cached_longer(&self, ino: Ino) {
-        self.machine().output(Output::CachedLonger(ino));
-    }
-
     fn on_purged(&self, id: PurgeId) {
         self.machine().output(Output::Purged(id));
     }

@@ -88,7 +88,6 @@ pub(crate) enum Output {
     Signal(CallId, Signal),
     Close(Handle),
     Purged(PurgeId),
-    CachedLonger(Ino),
     Forget(Ino),
     /// A thread begins a system call.
     Enter(Tid),

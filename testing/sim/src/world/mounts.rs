@@ -54,7 +54,6 @@ impl World {
             }
             Output::Close(handle) => self.close(client, handle),
             Output::Purged(id) => self.on_client_event(client, ClientEvent::Purged(id)),
-            Output::CachedLonger(ino) => self.drive(client, |core, now| core.on_cached_longer(now, ino)),
             Output::Forget(ino) => self.forget(client, ino),
             Output::Enter(thread) => self.oracle.enter_system_call(client, thread),
             Output::Judge(thread, sighting) => self.oracle.judge_sighting(client, thread, sighting),
