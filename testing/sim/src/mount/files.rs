@@ -39,15 +39,20 @@ impl File {
 
 impl Thread {
     pub(super) async fn open(&mut self, path: &Path, flags: Opening) -> Result<File> {
-        let dentry = if flags.0 & libc::O_CREAT == 0 {
-            self.resolve(path).await?
-        } else {
-            match self.find_or_create(path, flags).await? {
-                (dentry, Some(open)) => return Ok(File { dentry, flags, open }),
-                (dentry, None) => dentry,
-            }
+        let (dentry, created) = match flags.0 & libc::O_CREAT {
+            0 => (self.resolve(path).await?, None),
+            _ => self.find_or_create(path, flags).await?,
         };
-        self.open_dentry(dentry, flags).await
+        let Some(open) = created else { return self.open_dentry(dentry, flags).await };
+        let checked = self.check_permission(dentry.inode()).await;
+        self.keep_if(checked, File { dentry, flags, open }).await
+    }
+
+    async fn keep_if(&mut self, result: Result<()>, file: File) -> Result<File> {
+        if result.is_err() {
+            self.fuse_release(file.inode().ino, file.handle(), file.flags).await;
+        }
+        result.map(|()| file)
     }
 
     async fn open_dentry(&mut self, dentry: Rc<Dentry>, flags: Opening) -> Result<File> {
@@ -56,14 +61,12 @@ impl Thread {
             self.fuse_open(dentry.inode().ino, Opening(flags.0 & !(libc::O_CREAT | libc::O_TRUNC))).await?;
         let file = File { dentry, flags, open };
         self.finish_open(file.inode(), open).await;
-        if flags.0 & libc::O_TRUNC != 0
-            && let Err(errno) =
-                self.set_attr(file.inode(), None, SetAttr { size: Some(0), ..SetAttr::default() }).await
-        {
-            self.fuse_release(file.inode().ino, open.handle, flags).await;
-            return Err(errno);
+        if flags.0 & libc::O_TRUNC == 0 {
+            return Ok(file);
         }
-        Ok(file)
+        let truncated =
+            self.set_attr(file.inode(), None, SetAttr { size: Some(0), ..SetAttr::default() }).await;
+        self.keep_if(truncated, file).await
     }
 
     /// `lookup_open` and `fuse_create_open`. A file that is created is open already.
