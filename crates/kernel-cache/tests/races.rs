@@ -365,5 +365,24 @@ fn a_directory_found_inside_its_former_child_gets_an_alias_and_no_rename_onto_it
     assert!(mount.lookup_dir(b, "a", 2).is_alias());
     let request = mount.request();
     let rename = mount.cache.begin_rename(mount.now, request, dentry(ROOT, "a"), dentry(b, "a"));
-    assert_eq!(rename.err(), Some(FsError::NotFound));
+    // The client core can't find one directory under both names, so it will not take this for the victim of the first.
+    assert_eq!(rename.unwrap().victim, Some(Ino(2)));
+}
+
+#[test]
+fn a_directory_that_is_renamed_to_its_own_name_through_two_parents_gets_a_decoy() {
+    let mut mount = Mount::default();
+    let a = mount.lookup_dir(ROOT, "a", 2);
+    let b = mount.lookup_dir(a, "b", 3);
+    let alias = mount.lookup_dir(b, "a", 2);
+    let rename = |mount: &mut Mount| {
+        mount.lookup_dir(a, "c", 4);
+        let (target, request) = (mount.lookup_dir(alias, "c", 4), mount.request());
+        let rename = mount.cache.begin_rename(mount.now, request, dentry(a, "c"), dentry(alias, "c"));
+        (target, rename.map(|rename| rename.victim))
+    };
+    let ((real, first), (decoy, second)) = (rename(&mut mount), rename(&mut mount));
+    assert_eq!((first, second), (Err(FsError::Stale), Ok(None)));
+    mount.thread = OTHER;
+    assert!(decoy != real && decoy != mount.lookup_dir(alias, "c", 4));
 }

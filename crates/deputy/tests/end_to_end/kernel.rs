@@ -93,6 +93,7 @@ fn block_a_purge(cluster: &TestCluster) -> [JoinHandle<io::Result<()>>; 2] {
     fs::write(here.join("held"), "").unwrap();
     fs::write(cluster.mount(2).join("dir/held"), "by another").unwrap();
     fs::metadata(&there).unwrap();
+    fs::metadata(here.join("held")).unwrap();
     cluster.pause(&[Node::Mount(2)]);
 
     // A rename makes the kernel look its target up again, whatever it has cached.
