@@ -1,6 +1,6 @@
 //! A lock moves only after what was done under it, and is never left behind by a call that gave up.
 
-use deputy_client::Done;
+use deputy_client::{Done, Victim};
 use deputy_proto::{Reply, ServerId};
 use deputy_sim::{Signal, millis};
 
@@ -54,7 +54,7 @@ fn a_rename_across_shards_whose_caller_is_killed_takes_no_effect_after_its_lock_
         let (from, to) = if is_outward { (near, far) } else { (far, near) };
         let rename = must(&mut world, a, async move |fs| {
             fs.call(flock(ours, Mode::Write, true)).await?;
-            Ok(Call::Rename { from: fs.locate(&from).await?, to: fs.locate(&to).await?, replace: true })
+            Ok(Call::Rename { from: fs.locate(&from).await?, to: fs.locate(&to).await?, victim: Victim::Any })
         });
         let holder = world.spawn(a, async move |fs| {
             let _ = fs.call_within(millis(100), Signal::Kill, rename).await;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use deputy_client::Victim;
 use deputy_proto::{Ino, ServerId};
 use deputy_sim::{Task, Time, millis, place};
 
@@ -369,7 +370,7 @@ fn a_mount_that_dies_in_a_rename_across_shards_costs_one_patience() {
         let (renamer, from, to) = (farm.holders[0], farm.dirs[0], farm.dirs[1]);
         work(&mut farm.world, renamer, to, "both");
         assert_eq!(syncfs(&mut farm.world, renamer), Ok(()));
-        let rename = Call::Rename { from: place(from, "saved"), to: place(to, "moved"), replace: true };
+        let rename = Call::Rename { from: place(from, "saved"), to: place(to, "moved"), victim: Victim::Any };
         farm.world.spawn(renamer, async move |fs| fs.call(rename).await);
         farm.world.run_for(moment);
         farm.world.crash_client(renamer);

@@ -1,6 +1,6 @@
 //! A silent holder of read rights forfeits them, and keeps its session, its work and its locks.
 
-use deputy_client::NewInode;
+use deputy_client::{NewInode, Victim};
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Ino, OpenMode, Reply};
 use deputy_sim::{millis, place};
@@ -236,7 +236,9 @@ fn an_unsaved_move_outlasts_its_anchors_and_still_closes_no_cycle() {
         must(&mut world, reader, async |fs| fs.rename("other/from/x", "d/p/q/x").await);
         world.pause(reader);
         let (from, to) = (place(d, "p"), place(if closes_a_cycle { moved } else { other }, "p"));
-        must(&mut world, writer, async move |fs| fs.call(Call::Rename { from, to, replace: true }).await);
+        must(&mut world, writer, async move |fs| {
+            fs.call(Call::Rename { from, to, victim: Victim::Any }).await
+        });
         world.resume(reader);
         assert_eq!(syncfs(&mut world, reader), if closes_a_cycle { LOST } else { Ok(()) });
         let inside =
