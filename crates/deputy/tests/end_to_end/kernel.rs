@@ -93,6 +93,8 @@ fn block_a_purge(cluster: &TestCluster) -> [JoinHandle<io::Result<()>>; 2] {
     fs::write(here.join("held"), "").unwrap();
     fs::write(cluster.mount(2).join("dir/held"), "by another").unwrap();
     fs::metadata(&there).unwrap();
+    // The first settles the file, which expires its name again.
+    fs::metadata(here.join("held")).unwrap();
     fs::metadata(here.join("held")).unwrap();
     cluster.pause(&[Node::Mount(2)]);
 
