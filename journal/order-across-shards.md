@@ -36,7 +36,8 @@ Options, all weighed on paper:
 
 The last also replaced a special case: moving a directory used to wait for earlier moves on other shards, lest losing one should close a cycle.
 
-The farm pays a test of a flag or two for each change. It moves files in from scratch directories but never modifies them there, and renames no directory, so it makes no hold.
+The farm pays a test of a flag or two for each change. It moves files in from scratch directories but never modifies them there, and renames no directory, so it makes no hold:
+a breakpoint counted none in 1.5 million changes (64 sessions, 8 shards, empty files). In a profile of that run, the new functions that are not inlined had 0.3% of the load generator's samples.
 
 ## A change that itself spans shards
 
@@ -64,7 +65,10 @@ A shard that answers renewals and commits slowly counts as progress. The first v
 The oracle works out from its own tree what each change must follow, and checks that when the batch is applied. About a third of the seeds make a hold, and one in 400 ends a session for one.
 It allows a session to end, by a goodbye or an eviction, if it had unsaved changes when its client learnt that another session was over. It can't be more exact, since a client may order more than it must.
 
-Two wake-ups were missed at first, both found by the audit of sleeping calls: what a call must follow can shrink while it waits.
+The checker knows where a file surely had a name, from the call that gave it one until anybody tried to take it away. Its usual jobs would seldom show a violation, since their own
+writes hold up their signals too. So one builder's job in four publishes with no contents on the signal's shard. That caught the planted `OvertakeOtherShard` in 156 s.
+
+Three wake-ups were missed at first, and found by the audit of sleeping calls: what a call must follow can shrink while it waits.
 
 ## Locks
 

@@ -13,28 +13,24 @@ pub(super) struct Birth {
     pub at: Entry,
     /// When somebody first tried to take that name from it.
     pub named_until: Time,
-    /// The same, or to give it a second name.
-    pub only_name_until: Time,
 }
 
 impl Births {
     pub(super) fn new(ops: &[Op]) -> Births {
-        let (mut vacated, mut linked) = (FxHashMap::default(), FxHashMap::default());
+        let mut vacated = FxHashMap::default();
         for op in ops {
             match op.call {
                 Call::Unlink { at } => _ = vacated.entry(at).or_insert(op.start),
                 Call::Rename { from, to, .. } => {
                     [from, to].into_iter().for_each(|at| _ = vacated.entry(at).or_insert(op.start));
                 }
-                Call::Link { ino, .. } => _ = linked.entry(ino).or_insert(op.start),
                 _ => {}
             }
         }
         let birth = |(id, op): (OpId, &Op)| {
             let Call::Create { at, ino: Some(ino), .. } = op.call else { return None };
             let named_until = vacated.get(&at).copied().unwrap_or(Time::NEVER);
-            let only_name_until = linked.get(&ino).map_or(named_until, |&time| named_until.min(time));
-            Some((ino, Birth { op: id, at, named_until, only_name_until }))
+            Some((ino, Birth { op: id, at, named_until }))
         };
         Births(ops.iter().enumerate().filter_map(birth).collect())
     }

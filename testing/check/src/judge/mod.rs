@@ -28,6 +28,7 @@ mod turns;
 mod unique;
 mod verdict;
 mod waits;
+mod whereabouts;
 
 use rayon::prelude::*;
 

@@ -248,6 +248,43 @@ fn no_done_follows_a_lost_part_even_if_nobody_was_told() {
 }
 
 #[test]
+fn no_done_follows_a_lost_write_to_a_file_that_was_moved_or_linked_in() {
+    let (from, to) = (Entry { dir: OTHER_DIR, ..at(0) }, at(0));
+    let made = || Script::new().ok(A, Call::Create { at: from, kind: Kind::File, ino: Some(FILE) });
+    let broken = |script: Script| {
+        let published = script.syncs(A).ok(A, write(1, None)).ok(A, create(1, 11)).evicted(A);
+        published.sees(B, 1, 11).ok(B, read(Cell::Empty)).broken()
+    };
+    assert_eq!(broken(made()), HELD);
+    assert_eq!(broken(made().ok(A, rename(from, to, 10))), [Prefix]);
+    let linked = || made().ok(A, Call::Link { from, to, ino: FILE });
+    assert_eq!(broken(linked()), [Prefix]);
+    assert_eq!(broken(linked().ok(B, Call::Unlink { at: to }).syncs(B)), HELD);
+}
+
+#[test]
+fn no_write_follows_a_lost_name_beside_its_file() {
+    let script = created().syncs(A).ok(A, create(1, 11)).ok(A, write(1, None)).evicted(A);
+    assert_eq!(script.misses(B, 1).ok(B, read(holds(1))).broken(), [Prefix]);
+}
+
+#[test]
+fn no_directory_is_renamed_without_the_changes_below_it() {
+    let (top, kind) = (Ino(3), Kind::Directory);
+    let [from, to, aside] = [0, 1, 2].map(|name| Entry { dir: OTHER_DIR, ..at(name) });
+    for (place, broken) in [(Entry { dir: top, ..at(0) }, &[Prefix][..]), (aside, &[])] {
+        let script = Script::new()
+            .ok(A, Call::Create { at: from, kind, ino: Some(top) })
+            .ok(A, Call::Create { at: place, kind, ino: Some(DIR) })
+            .syncs(A)
+            .ok(A, create(0, 10))
+            .ok(A, Call::Rename { from, to, ino: Some(top), kind, replace: false })
+            .evicted(A);
+        assert_eq!(script.ok(B, Call::Lookup { at: to, ino: Some(top) }).misses(B, 0).broken(), broken);
+    }
+}
+
+#[test]
 fn a_removal_follows_a_lost_part_only_once_that_is_accepted() {
     let broken = |meanwhile: fn(Script) -> Script| {
         let lost = Script::new().ok(A, create(1, 11)).syncs(A).ok(A, create(0, 10)).at_second(10);

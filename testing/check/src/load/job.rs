@@ -12,6 +12,9 @@ const MOST_DIRECTORIES: usize = 6;
 impl Acting {
     pub(super) fn job(&mut self) -> Step {
         let Some(round) = self.enter_round()? else { return Ok(()) };
+        if self.actor.role == Role::Builder && self.one_in(4) {
+            return self.publish_across_shards(&round);
+        }
         let mut job = Job { dirs: Vec::new(), files: Vec::new() };
         let Some(top) = self.new_directory(&round, 0)? else { return Ok(()) };
         job.dirs.push(top);
@@ -40,7 +43,7 @@ impl Acting {
         if self.rng.bool() { self.syncfs() } else { Ok(()) }
     }
 
-    fn new_directory(&mut self, within: &Open, parent: usize) -> Result<Option<JobDir>, Trouble> {
+    pub(super) fn new_directory(&mut self, within: &Open, parent: usize) -> Result<Option<JobDir>, Trouble> {
         let name = self.own_name();
         self.calls.make(within, name, Kind::Directory)?;
         Ok(self.calls.open(within, name, Kind::Directory)?.map(|open| JobDir { open, parent, name }))

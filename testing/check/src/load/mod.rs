@@ -21,6 +21,7 @@ mod job;
 mod job_tree;
 mod plan;
 mod probe;
+mod publisher;
 mod recorder;
 mod scratch;
 mod shift;
