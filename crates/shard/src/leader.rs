@@ -216,6 +216,7 @@ impl Leader {
                     stage,
                     pending: None,
                     has_asked_ahead: false,
+                    may_have_died: false,
                 };
                 let is_queued = self.arbiter.enqueue(ino, waiter);
                 return (!is_queued).then(|| answer(id, saved, Answer::Exhausted));
@@ -474,7 +475,9 @@ impl Leader {
                 self.clients.send(session, answer(query, saved, Answer::Space(space)), out);
             }
             Event::Decided(rights) => self.arbiter.on_decided(rights),
-            Event::RecallClosed { holder, id, how } => self.arbiter.on_recall_closed(holder, id, how),
+            Event::RecallClosed { holder, id, how } => {
+                self.arbiter.on_recall_closed(self.clock.now(), holder, id, how)
+            }
             Event::Extended { session, timer } => self.arbiter.on_extended(session, timer),
             Event::GaveUp { session, mount } => self.report_given_up(session, mount, state, out),
             Event::LockWanted(holders) => self.inquire_after(holders, state, out),
@@ -490,7 +493,7 @@ impl Leader {
             }
             Event::Resolved => self.arbiter.on_doubt_resolved(),
             Event::Ended(session) => {
-                self.arbiter.on_ended(session);
+                self.arbiter.on_ended(self.clock.now(), session);
                 self.clients.remove(session);
             }
         }

@@ -9,6 +9,7 @@
 //! Waiters for a right are served in order. A reader that can do with a glimpse does not queue behind them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use deputy_namespace::Inode;
 use deputy_proto::probe::{self, Bug};
@@ -32,6 +33,8 @@ use crate::state::{Closing, State};
 const RIGHTS_PER_ENTRY: usize = 1 << 15;
 
 pub(super) struct Arbiter {
+    /// A recall that takes this long has nearly used up its holder's patience.
+    long_stall: Duration,
     chooser: Chooser,
     queues: Queues,
     recalls: Recalls,
@@ -59,6 +62,7 @@ pub(super) struct Round<'a> {
 impl Arbiter {
     pub(super) fn new(config: &Config, state: &State) -> Arbiter {
         Arbiter {
+            long_stall: config.patience() * 4 / 5,
             chooser: Chooser::new(config.policy, config.shards),
             queues: Queues::default(),
             recalls: Recalls::inherit(state),
@@ -107,8 +111,8 @@ impl Arbiter {
         self.given.entry(ino).or_default().insert(waiter, rights);
     }
 
-    pub(super) fn on_recall_closed(&mut self, holder: SessionId, id: RecallId, how: Closing) {
-        let Some(ino) = self.recalls.close(holder, id) else { return };
+    pub(super) fn on_recall_closed(&mut self, now: Instant, holder: SessionId, id: RecallId, how: Closing) {
+        let Some(ino) = self.close(now, holder, id) else { return };
         self.queues.wake(ino);
         if how == (Closing::Acknowledged { is_complete: true }) {
             return;
@@ -129,12 +133,21 @@ impl Arbiter {
         self.queues.drop_session(session);
     }
 
-    pub(super) fn on_ended(&mut self, session: SessionId) {
+    pub(super) fn on_ended(&mut self, now: Instant, session: SessionId) {
         for id in Vec::from_iter(self.recalls.to(session).map(|(id, _)| id)) {
-            self.recalls.close(session, id);
+            self.close(now, session, id);
         }
         self.queues.drop_session(session);
         self.queues.wake_all();
+    }
+
+    /// Returns the inode that the recall was about, if any.
+    fn close(&mut self, now: Instant, holder: SessionId, id: RecallId) -> Option<Ino> {
+        let (ino, opened) = self.recalls.close(holder, id)?;
+        if now.since(opened) >= self.long_stall {
+            self.queues.waiters(ino).for_each(|waiter| waiter.may_have_died = true);
+        }
+        Some(ino)
     }
 
     pub(super) fn on_extended(&mut self, holder: SessionId, timer: Timer) {
@@ -425,6 +438,11 @@ impl Arbiter {
         let (state, session, ino) = (round.state, waiter.session, right.ino);
         if state.sessions().is_lapsed(session) {
             // It asks again, behind its acknowledgement.
+            return Some(Answer::Granted(Vec::new()));
+        }
+        if waiter.may_have_died && right.mode == Mode::Write {
+            // Those behind it would have to wait out its patience too. If it lives it asks again, and keeps its place.
+            probe::reached("had a writer ask again after a long stall");
             return Some(Answer::Granted(Vec::new()));
         }
         if right.name().is_some()

@@ -32,6 +32,8 @@ pub(super) struct Waiter {
     pub(super) stage: Stage,
     pub(super) pending: Option<Pending>,
     pub(super) has_asked_ahead: bool,
+    /// It has sat through a long stall, and its client may have failed meanwhile.
+    pub(super) may_have_died: bool,
 }
 
 pub(super) enum Stage {
@@ -177,6 +179,7 @@ mod tests {
             stage: Stage::Glimpsing,
             pending: None,
             has_asked_ahead: false,
+            may_have_died: false,
         }
     }
 

@@ -84,11 +84,12 @@ impl Recalls {
         std::mem::take(&mut self.unlogged)
     }
 
-    /// Returns the inode that it was about, if any.
-    pub(super) fn close(&mut self, holder: SessionId, id: RecallId) -> Option<Ino> {
-        let Subject::Right { ino, .. } = self.open.remove(&(holder, id))?.subject else { return None };
+    /// Returns the inode that it was about, if any, and when it was sent.
+    pub(super) fn close(&mut self, holder: SessionId, id: RecallId) -> Option<(Ino, Instant)> {
+        let OpenRecall { subject, opened, .. } = self.open.remove(&(holder, id))?;
+        let Subject::Right { ino, .. } = subject else { return None };
         self.revoking.remove(&(ino, holder, id));
-        Some(ino)
+        Some((ino, opened))
     }
 
     pub(super) fn is_open(&self, holder: SessionId, id: RecallId) -> bool {
@@ -186,7 +187,7 @@ mod tests {
             [redundant(&recalls, now), redundant(&recalls, now + STALLED)],
             [[true, true], [true, false]]
         );
-        assert_eq!(recalls.close(holder, id), Some(Ino::ROOT));
+        assert_eq!(recalls.close(holder, id), Some((Ino::ROOT, now)));
         assert_eq!(redundant(&recalls, now), [false, false]);
     }
 }

@@ -12,6 +12,8 @@ fn a_log_replays_to_the_same_state_under_a_shorter_recall_timeout() {
     rig.take_root(dead);
     rig.take_root(heir);
     rig.wait(6 * SECOND, &[]);
+    // After so long a wait, it is told to ask again.
+    rig.take_root(heir);
     let saved = rig.create(heir, "saved");
 
     let mut restarted = Shard::new(config(SECOND));

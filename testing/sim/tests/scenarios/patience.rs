@@ -378,3 +378,21 @@ fn a_mount_that_dies_in_a_rename_across_shards_costs_one_patience() {
         farm.walk_within(ONE_HOLDER);
     }
 }
+
+#[test]
+fn writers_that_die_while_they_wait_for_a_dead_holder_are_not_waited_for_in_turn() {
+    let mut farm = Farm::new(1, 1, Duration::ZERO);
+    let (holder, dir) = (farm.holders[0], farm.dirs[0]);
+    farm.world.crash_client(holder);
+    let writer = farm.world.add_client();
+    farm.world.spawn(writer, async move |fs| fs.call(Call::Unlink { place: place(dir, "saved") }).await);
+    farm.world.run_for(millis(10));
+    // A reader waits as long if the kernel puts it behind this call.
+    let began = farm.world.now();
+    let task = farm.world.spawn(farm.reader, async move |fs| {
+        fs.call(Call::Unlink { place: place(dir, "saved") }).await.unwrap();
+    });
+    farm.world.run_for(secs(2));
+    farm.world.crash_client(writer);
+    farm.end_within(Walk { task, began }, ONE_HOLDER);
+}
