@@ -10,11 +10,14 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use deputy_local::{Node, Signal};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::io::Errno;
+use rustix::mm::ProtFlags;
 use rustix::process::{Pid, kill_process};
 
 use crate::coherence::{assert_no_eviction, shared_directory};
 use crate::harness::{TestCluster, bash, eventually, list, syncfs};
+use crate::open_files::Mapping;
 
 pub(crate) fn errno<T>(result: io::Result<T>) -> Option<Errno> {
     Errno::from_io_error(&result.err()?)
@@ -220,6 +223,65 @@ fn a_rename_that_waits_to_be_saved_leaves_no_stale_name() {
         rename.join().unwrap();
         assert_eq!(target(0).exists(), target(1).exists(), "round {round}");
     }
+}
+
+/// The kernel takes a link off the inode that it looked up, which need not be the one that loses it.
+#[test]
+fn a_file_that_is_renamed_over_a_name_as_that_is_removed_shows_its_link_count() {
+    let cluster = TestCluster::up("--mounts 3");
+    let [here, there] = shared_directory(&cluster);
+    bash(
+        &here,
+        "mkdir d ../far; touch d/victim kept; ln kept spare; truncate -s 8192 ../far/source; sync -f .",
+    );
+    let source = File::open(cluster.mount(2).join("far/source")).unwrap();
+    let victim = File::options().write(true).open(here.join("d/victim")).unwrap();
+    let (links, this) =
+        (|| fs::metadata(here.join("kept")).unwrap().nlink(), std::process::id().cast_signed());
+    cluster.pause(&[Node::Mount(2)]);
+    thread::scope(|scope| {
+        // This keeps the victim's lock while it waits for its bytes, and the unlink takes that lock after its lookup.
+        scope.spawn(|| {
+            victim.write_all_at(Mapping::new(&source, ProtFlags::READ).unwrap().bytes(), 0).unwrap()
+        });
+        eventually("the write waits", || is_waiting(this, "folio") || is_waiting(this, "page"));
+        let unlink = scope.spawn(|| fs::remove_file(here.join("d/victim")).unwrap());
+        eventually("unlink waits", || is_waiting(this, "unlink") || is_waiting(this, "rwsem"));
+        fs::rename(there.join("spare"), there.join("d/victim")).unwrap();
+        // Attributes are cached only once the other mount has been idle for long enough to share them.
+        for _ in 0..4 {
+            thread::sleep(Duration::from_millis(400));
+            assert_eq!(links(), 2);
+        }
+        cluster.resume(&[Node::Mount(2)]);
+        unlink.join().unwrap();
+        assert_eq!(links(), 1);
+    });
+}
+
+/// The mount brings the kernel up to date by calls on itself, which it usually reaches through its mount point.
+#[test]
+fn a_descriptor_stays_fresh_after_a_lazy_unmount_and_nothing_keeps_the_mount_alive_after_that() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_directory(&cluster);
+    let daemon = cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
+    fs::write(here.join("f"), "long and old").unwrap();
+    let file = File::open(here.join("f")).unwrap();
+    rustix::mount::unmount(cluster.mount(0), rustix::mount::UnmountFlags::DETACH).unwrap();
+    for contents in ["short", "longer again"] {
+        fs::write(there.join("f"), contents).unwrap();
+        let mut bytes = [0; 100];
+        let len = file.read_at(&mut bytes, 0).unwrap();
+        assert_eq!(&bytes[..len], contents.as_bytes());
+    }
+    // The kernel discards the reply to a held getattr, so only the mount's own can have told it this.
+    fs::set_permissions(there.join("f"), PermissionsExt::from_mode(0o400)).unwrap();
+    file.metadata().unwrap();
+    let cached = statx(&file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::MODE).unwrap();
+    assert_eq!(cached.stx_mode & 0o777, 0o400);
+    drop(file);
+    eventually("the daemon is gone", || !fs::exists(format!("/proc/{daemon}/fd/0")).unwrap_or(false));
+    assert!(!cluster.log(Node::Mount(0)).contains("ERROR"));
 }
 
 #[test]

@@ -35,6 +35,12 @@ impl Mapping {
         unsafe { self.0.add(offset).read_volatile() }
     }
 
+    /// Nothing may change the file meanwhile.
+    pub(crate) fn bytes(&self) -> &[u8] {
+        // SAFETY: exactly the mapping.
+        unsafe { std::slice::from_raw_parts(self.0, 2 * PAGE) }
+    }
+
     pub(crate) fn store(&self, offset: usize, byte: u8) {
         assert!(offset < 2 * PAGE);
         // SAFETY: within the mapping.
@@ -50,7 +56,7 @@ impl Mapping {
 #[expect(unsafe_code, reason = "as above")]
 impl Drop for Mapping {
     fn drop(&mut self) {
-        // SAFETY: exactly the mapping, of which no reference was given out.
+        // SAFETY: exactly the mapping, to which no reference is left.
         unsafe { mm::munmap(self.0.cast(), 2 * PAGE) }.unwrap();
     }
 }

@@ -8,9 +8,11 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::{Arc, Barrier, mpsc};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread::sleep;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use deputy_local::Node;
 use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags, ResolveFlags, accessat, openat, openat2, statat};
@@ -209,62 +211,35 @@ fn a_read_sees_a_write_through_another_descriptor() {
 #[test]
 fn a_file_that_changes_before_the_reply_that_makes_its_inode_is_filed_is_not_stale() {
     let mut stage = Stage::new();
-    for number in 0..16 {
+    for number in 0..24 {
         let dir = format!("d{number}");
         fs::create_dir(stage.scene.here.join(&dir)).unwrap();
-        let (here, there) = (stage.scene.here.join(&dir), stage.scene.there.join(&dir));
-        let (sender, changed) = mpsc::sync_channel(1);
-        let [mut ours, mut theirs] = [(); 2].map(|()| (0..).map(|name: u32| name.to_string()));
+        let (here, there) =
+            (open(CWD, stage.scene.here.join(&dir), OFlags::PATH).unwrap(), stage.scene.there.join(&dir));
+        // The file that is being created, and the latest that has been changed.
+        let [begun, changed] = [(); 2].map(|()| Arc::new(AtomicU64::new(0)));
+        let (latest, done) = (Arc::clone(&begun), Arc::clone(&changed));
         stage.repeat(Starved, move |scene| {
-            let file = File::create_new(here.join(ours.next().unwrap())).unwrap();
-            if changed.recv().is_ok() {
+            let name = begun.fetch_add(1, SeqCst) + 1;
+            // The scheduler makes a thread wait the longer, the more it has just run.
+            let began = Instant::now();
+            while began.elapsed() < Duration::from_micros(fastrand::u64(..3000)) {}
+            let file = open(&here, name.to_string(), OFlags::CREATE | OFlags::WRONLY).unwrap();
+            if changed.load(SeqCst) == name {
                 scene.judge("fstat", || size(&file, ""), |_| Ok(1));
             }
         });
-        stage.repeat(Free(0), move |scene| {
-            let path = there.join(theirs.next().unwrap());
-            while !scene.is_over() {
-                if let Ok(file) = File::options().write(true).open(&path) {
-                    scene.change(|_| file.set_len(1).unwrap());
-                    _ = sender.send(());
-                    return;
-                }
-                sleep(Duration::from_millis(20));
+        stage.repeat(Free(50_000), move |scene| {
+            let name = latest.load(SeqCst);
+            if done.load(SeqCst) < name
+                && let Ok(file) = File::options().write(true).open(there.join(name.to_string()))
+            {
+                scene.change(|_| file.set_len(1).unwrap());
+                done.store(name, SeqCst);
             }
         });
     }
-    stage.run(8);
-}
-
-/// The kernel takes a link off the inode that it had looked up, which need not be the one that loses it.
-#[test]
-fn a_file_that_is_renamed_over_a_name_as_that_is_removed_shows_its_link_count() {
-    let mut stage = Stage::new();
-    fs::create_dir(stage.scene.there.join("d")).unwrap();
-    stage.scene.create("kept");
-    let links = |dir: &Path| statat(CWD, dir.join("kept"), AtFlags::empty()).unwrap().st_nlink;
-    stage.repeat(Free(300), move |scene| _ = links(&scene.here));
-    let (sender, rounds) = mpsc::sync_channel::<Arc<Barrier>>(0);
-    stage.repeat(Free(0), move |scene| {
-        let Ok(end) = rounds.recv() else { return };
-        sleep(Duration::from_micros(fastrand::u64(..3000)));
-        fs::remove_file(scene.here.join("d/victim")).unwrap();
-        end.wait();
-    });
-    stage.repeat(Free(0), move |scene| {
-        let [victim, spare] = ["d/victim", "spare"].map(|name| scene.there.join(name));
-        _ = fs::remove_file(&victim);
-        File::create(&victim).unwrap();
-        fs::hard_link(scene.there.join("kept"), &spare).unwrap();
-        let end = Arc::new(Barrier::new(2));
-        if sender.send(Arc::clone(&end)).is_ok() {
-            sleep(Duration::from_micros(fastrand::u64(..3000)));
-            scene.change(|_| fs::rename(&spare, &victim).unwrap());
-            end.wait();
-            scene.judge("stat", || links(&scene.here), |_| links(&scene.there));
-        }
-    });
-    stage.run(8);
+    stage.run(15);
 }
 
 #[test]
