@@ -128,7 +128,8 @@ impl<H: Host> Server<H> {
             self.host.notify(Notification::Attributes(node)).await?;
             // That leaves the old deadline in the inode. As they file the next reply, recent kernels take the attributes for
             // valid just before they replace either. So that reply must come while the old ones are still true.
-            if !invalidation.purges.is_empty() && self.host.now() < until {
+            let is_handover = !invalidation.purges.is_empty() && !self.is_leaving.load(Ordering::SeqCst);
+            if is_handover && self.host.now() < until {
                 let _ = self.host.own_stat(node).await;
             }
         }
