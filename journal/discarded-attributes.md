@@ -12,40 +12,41 @@ The mount's replies were right. But `fuse_change_attributes` ignores a reply
 - if the inode's `attr_version` has moved since the request was made, which each write, each invalidation and each other reply does; or
 - while `FUSE_I_SIZE_UNSTABLE` is set, which lasts through a truncate or an extending write.
 
-The read then goes on with the old size, and with the old pages, since we had relied on that reply's mtime to drop them. Both calls wait for the same right, so the window
-was a whole recall. On Linux 7.3 `stat` also shows the old size during a truncate. That we know by experiment only: in the older sources that we read it uses the reply's.
+The read then goes on with the old size and pages, and a permission check with the old mode. Both calls wait for the same right, so the window
+was a whole recall. On Linux 7.3 `stat` also shows the old size during a truncate. That we know by experiment only: in the sources that we read it uses the reply's.
 
 The version is sampled, and the flag set, before we hear of either request. So no order of replies is safe.
 
 ## Options
 
-- *Order the replies:* getattrs after truncates, writes after getattrs. It would cure the script, but not a writer that was answered just before the getattr arrived. Not built, but for `stat`.
+- *Order the replies:* getattrs after truncates, writes after getattrs. It would cure the script, but not a writer that was answered just before the getattr arrived. Not built.
 - *Bypass the page cache for shared files.* That is chosen at `open`, often before the file is shared, and it refuses shared mappings. Not built.
-- *Make the discard harmless,* by putting the kernel right before the reply. Chosen; `kernel-cache/src/refresh.rs` has the steps.
+- *Make the discard harmless,* by putting the kernel right before the reply. Chosen, twice.
 
-Pages can be invalidated, and a store notification raises the size whatever is under way. Nothing lowers it but a reply that is taken. So for a file that has shrunk the mount
-finds the reader's descriptor in `/proc`, stats the file through itself, and repeats that until `AT_STATX_DONT_SYNC` shows the new size. Writes to the file are held a millisecond each meanwhile.
-A changed mode or owner takes the same path, because our notifications would otherwise make the kernel discard the only reply that tells of it.
+The first version (to cac6971) had a means for each field. It raised the size with a store notification from a null address, which the kernel applies before the copy fails. To lower it, it found the reader's descriptor in `/proc`
+and statted that, holding writes back a millisecond each. It changed the mtime to have pages dropped, and kept bounds on the size that the kernel might have. A permission check has no descriptor, so it was not
+covered: beside a writer, 401 checks in 959 changes were wrong.
 
-A file that only this mount changes meets none of this: the mount follows the kernel's size through its own writes and truncates. Another's change costs the next read a thread and up to two notifications, and the read after it a getattr.
+Now there is one means (`kernel-cache/src/settle.rs`). The mount notes the mode, owners and size that the kernel was last told. When the client core says something else, getattrs are held while the mount
+stats the inode through itself, until `AT_STATX_DONT_SYNC` shows that the kernel took the answer. `open_by_handle_at` finds any inode by its node id, so no caller's descriptor is needed.
+
+- **A busy writer** makes the kernel discard every `stat`. So after the first failure a setattr that changes nothing runs beside it, whose reply is always taken. Using only that would be simpler, but it needs the inode's lock,
+  and `lseek` holds that while it waits for its getattr.
+- **A late reply to a write or a setattr** would put older values back afterwards. The round waits for those first. The handover does not: a starved thread must not get its mount evicted.
+- **The mount's own request** is answered with what the held one was told, unless something may have overtaken that. Asking again would make the other mount flush twice for each `stat`.
+- **`open_by_handle_at` needs a descriptor of the mount,** and one that stayed open would keep `umount` from working. So it is opened for each use, through the mount point. A private second mount of the same file system never makes `umount` fail,
+  but makes it return before all is saved, which is worse. It is used only when the mount point leads elsewhere, as after `umount -l`. The permission check for that descriptor is answered with a reply that we have the kernel discard,
+  or a file's shard would depend on the root's.
+
+A file that only this mount changes needs no `stat`: the mount follows the kernel's size through its own writes and truncates. After a write to a file that has cached pages, the next getattr has them dropped, as the kernel would anyway for the new mtime.
 
 ## Wrong guesses
 
-- That a store of no bytes raises the size. `fuse_write_update_attr` wants at least one, and with none six of seven tests failed, one of which had passed before. The true last byte might have to come from the
-  object store, and could land on a newer one. So the byte is given at a null address: the kernel raises the size, and then fails the copy. A kernel that did those in the other order would fail `end_to_end/sizes.rs`.
-- That the size need not be raised after we have answered a truncate to that very size. Its thread may not have run yet. Two tests failed on the second run.
+- That the size matters only while the file is open. A `stat` beside a truncate shows the kernel's own, and a mapping goes by it without asking.
+- That the mount's own `stat` leaves no trace. `open_by_handle_at` expires the inode's dentry, so its name is looked up again.
 
 ## And one that it fails to discard
 
 Once in 36 runs the checker saw `fstat` of a directory miss an `unlink` by another thread of the same mount. After a change of names the kernel marks the directory's attributes invalid, but leaves
 `attr_version` alone, so an older reply whose thread runs later makes them valid again. With that thread on a crowded processor, a test saw it in each of four runs. Now a change invalidates the
 directory, which does move the version, if another thread has had its attributes since the last change. A directory that one thread uses costs no notification.
-
-## What is left
-
-Each needs a second thread to act within the microseconds between two steps of the kernel's, or a thread that we can't reach. None has been seen.
-
-- A `stat` of a file that another mount has shortened shows the old size if a truncate begins between our reply and the caller's next running.
-- A read that is already under way when another mount changes the size may get zeros between the old end and the new. The kernel fetches the page first and checks the size after.
-- A permission check uses the old mode if its reply is discarded, just after another mount's `chmod`, because of a write or a refresh by another thread.
-- `exec`, and a thread outside the mount's PID namespace, have no descriptor that we can find. After a shrink or a `chmod` they rely on the reply, as all reads used to.

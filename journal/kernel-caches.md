@@ -1,44 +1,109 @@
-# Letting the kernel cache without ever being stale
+# Letting the kernel cache without being stale
 
 **Problem.** With no caching, each component of each path costs a lookup and a getattr. With caching, the kernel answers by itself
 after a right has gone. Expiring a name blocks on the directory's lock, and `INC_EPOCH`, which does not, detaches bind mounts.
 
-**Choice.** Timeouts of at most a second; a list of the dentries that the kernel has cached; expire-only invalidation from a pool of threads; and if
-that blocks, the core waits the timeout out. With three programs looking names up without a break, the first change from another
-mount took 34 to 88 ms, later ones under 20 ms but for three of 40 to 69 ms (load average about 60 on 32 cores). In a scripted
-deadlock the purge blocked for 1.32 s and the handover went ahead. Two mounts that both cache a directory and create in it at
-the same instant pay that once.
+The first design had two dozen defences, each against one race, and a list of gaps that were "never seen". They were real. With no fault at all,
+callers at idle priority on a crowded core got stale lookups, and permission checks missed another mount's `chmod` even on free cores. Two wrong assumptions
+were behind most of it: that a woken thread runs within a second, and that a discarded reply could be kept from happening.
 
-## What the kernel's source says, and what follows
+## What the kernel does
 
-- **A timeout starts when the caller next runs, not when we reply**, and a revalidation holds no lock. A purge in between is undone.
-  So a purge first waits until each recent recipient has slept or run for a millisecond, as `/proc` shows.
-- **Invalidating an inode makes the kernel discard a getattr in flight**, size included, and a read then stops at the old end. So
-  pages can't be dropped by invalidating before the reply, which was the first plan. Instead the getattr that precedes a read reports
-  a different mtime, with no timeout, and the kernel drops the pages itself. No `stat` ever shows that time.
-  That is now only a fallback: [the kernel discards replies for other reasons too](discarded-attributes.md).
-- **A purge is such an invalidation too**, which we overlooked until a read gave EOF (see bugs.md). We can't know what is in flight, so
-  we make the loss harmless: a file is invalidated only if the kernel trusts its attributes, for then it has the true size. That needs
-  every answer with a timeout to be cached, so attributes get none for 250 ms after an invalidation. A descriptor opened
-  in that time used to bypass the page cache, which [now makes it refuse mappings](open-modes.md).
-- **`open` drops pages at its own pace.** A second opener that is told to keep them could read old ones, so they count as stale
-  until the first opener is heard from again.
-- **A rename moves a name's timeout.** The core carries the exposure over, and the mount lists the new name from the moment that the rename begins.
-- **A name is useless without its directory's attributes**, which can be expired without blocking. If we were paused between choosing
-  a timeout and sending it, the attributes are expired at once, and getattrs of the directory wait until the name has run out.
+Read in Linux 6.1 and in current sources, and tried on 6.1, 6.12 and 7.3.
 
-Writes on write-only and append descriptors bypass the page cache. It would put an append at the kernel's idea of the end, and split it.
+- **A reply is filed when its caller next runs, and its timeouts start then.** A revalidation holds no lock, so its late reply revives a name that has been expired meanwhile.
+- **The reply to a getattr or a lookup is discarded** if the inode was written, invalidated or described since the request was made, or while a truncate or an extending
+  write is under way. `stat` still shows it. A permission check or a read goes on with the old values.
+- **The reply to a setattr, a create or a link is never discarded,** and an invalidation misses an inode that a reply has yet to make.
+- **Attributes are checked before any name or page is used,** also from a working directory or a descriptor, and invalidating them never blocks.
 
-Each of these was switched off in turn, and a test failed: purging; expiring rather than removing; noting renamed names; the changed
-mtime; asking about descriptors that were open at an eviction. The last two needed stronger tests first. No test fails without the wait
-for recipients, and none reaches the late reply: both races are too narrow to hit from outside. [The model](kernel-model.md) hits both.
+The last makes attributes a gate, and the rules in `kernel-cache/src/lib.rs` follow from it.
+
+## Names: three options
+
+| Option | |
+|---|---|
+| Expire them before the handover, after waiting up to 1.25 s for their recipients to run | What we had. A longer starvation leaves a stale name |
+| Leave them alone at the handover. At the directory's next getattr, *unhash* those that have changed, so that a late reply lands on a dead dentry | Tried in a prototype over a tree in memory: no stale answer, and no need to watch threads |
+| **Expire them before the handover. Note which replies were late, and once their right has gone, hold the directory's getattrs until those are dead** | Chosen |
+
+Unhashing is the prettier idea, and it was the plan. Two things spoke against it.
+
+- It must know which names have changed, since unhashing a good one detaches what is mounted on it and breaks `getcwd`. The prototype had the whole directory at hand. A mount
+  would have to ask the shard about each name, which in a split directory recalls other writers, and waits if their work is not saved.
+- It needs the directory's lock, and the held getattr may come from the very thread that has it: `unlink` and `create` check permissions under the lock. Nothing in the request says so.
+  The prototype fails that getattr with `ESTALE`, which shows if a call is caught twice, and reads `/proc` to spare the calls that can't start over.
+
+Waiting needs neither. A held getattr goes on when the names have been expired *or* have timed out, counted from when they were filed, so no call fails and nothing deadlocks.
+The price is that we must know when a reply has been filed. Most threads say so with their next request. For the rest, `/proc` shows that they sleep, or have run for a millisecond.
+So watching threads did not go, as we had hoped. But it is now the one tool for all lateness, and has no time limit. A hold happens only when a thread was starved for over 250 ms *and* the right went away.
+
+A sleeping thread counts as having filed, unless it sleeps on a page or for memory. Counting every uninterruptible sleep, as before, would now be a deadlock: the parent of a `vfork` sleeps so, until
+a child that we hold has run.
+
+## Attributes and pages
+
+[Discarded replies](discarded-attributes.md) have a file of their own. In short: attributes get a timeout only in a reply that an invalidation can undo, and after a change that
+the kernel did not see, getattrs wait until the mount has seen for itself that the kernel is right.
+
+Recent kernels mark attributes valid just before they store the new deadline and mode. After an invalidation the old deadline is still there, so a walk that never
+sleeps passes the gate during those nanoseconds; the prototype's test saw that 5 times in 6,160 changes. So a purge ends with one `stat` of the mount's own, which gets no timeout, while the old mode is still true.
+
+## A trade-off: a timeout in the reply to a create
+
+`open` checks permissions right after a create, so without a timeout there each new file costs a getattr. With one, the kernel may make the inode seconds later, with attributes that no invalidation could reach.
+
+| | Requests for tar | Simulator, strict model |
+|---|---|---|
+| A timeout, and the right is kept until the reply has been filed (COMMIT_A) | 90,600 | 28 of 2,500 seeds fail: a starved creator gets its healthy mount evicted, or a lapsed lease leaves its descriptor stale |
+| **No timeout** (COMMIT_B) | TAR | no stale answer |
+
+We took the slower one. No other request of `tar`'s can be spared to pay for it: the kernel sends the lookup before a create whatever we say, and the flush is what makes `close` loud.
+
+## Numbers
+
+Requests, for 10,006 files in 672 directories, on Linux 7.3. They are counts, and were not timed.
+
+| | cac6971 | Now |
+|---|---|---|
+| `tar x` | 90,601 | TAR |
+| `rm -r` | 25,396 | RM |
+| `du`, after the timeouts have run out; at once again | 12,702; 2,691 | 12,702; 2,691 |
+| `du` on a new mount, whose first lookups give no timeout | 28,709 | 38,770 |
+| `grep -r` | 52,787 | 52,787 |
+
+Wrong answers in `end_to_end/stress`, on a busy 32-core machine. `DEPUTY_TEST_STRESS=10` runs it ten times as long.
+
+| | cac6971 | Now |
+|---|---|---|
+| Lookups by starved threads | 12, in 8 changes | 0 |
+| Permission checks after `chmod` of a file | 6, in 1,636 | 0 |
+| The same beside a writer | 401, in 959 | 0 |
+| After `chmod` of a directory | 28, in 4,457 | 0 |
+
+The other scenarios there pass on both. They guard against what the new design could break: an error under a busy lock or after a move, a stale answer while the mount is paused, a deadlock with `lseek`.
+
+## A waiting call holds its directory's lock
+
+With the store away, a call that asks for unsaved work waits, and the kernel holds the directory's lock meanwhile. A `stat` of a saved name needs that lock unless the kernel has a dentry for it.
+The stacks on a real mount, Linux 7.3:
+
+| Waits for the store | Beside it | A `stat` of a saved file |
+|---|---|---|
+| `rm` of an unsaved name, in the lookup of its own `lstat`, with the lock shared | | is answered |
+| A bare `unlink` of it, in its lookup, with the lock exclusive | | waits |
+| `stat` of it, in its lookup, with the lock shared | `rm` of a saved file | waits |
+| `ls`, in `readdir`, with the lock shared | `rm` of a saved file | waits |
+
+So the `rm` that is in the way has usually not reached the mount at all. It queues for the lock, and the kernel lets no reader pass it.
+
+The idea was to answer `ESTALE`, so that the call lets go and starts over, and to hold its next getattr, which comes before the lock. On a toy file system that works for `unlink`, once: a second `ESTALE` reaches the program.
+But the request that holds the lock is a lookup or a `readdir`. `getdents` never starts over, so `ls` fails. `bind` of a socket fails too, and its lookup looks like any other. And by the source,
+an error in a revalidation unhashes a good dentry. So the kernel does not allow a cure that fails no call, and none was built. Sparing lookups only for the system calls that `/proc` names would mend two of the three rows.
 
 ## What is left
 
-These are races inside the kernel that a daemon can narrow and not close. None has been seen.
+[SEMANTICS.md](../docs/SEMANTICS.md#what-the-kernel-forbids) lists what the kernel forbids. For the work that follows:
 
-- A mount is paused for a whole lease within the few instructions before a reply, and a program calls `fstat` in the microseconds
-  between that reply and its retraction.
-- A caller gets no processor for more than 350 ms between being woken and filing its answer, and the right goes back after that.
-- Timeouts are in jiffies, which stand still while a machine is suspended: up to a second of stale answers after waking.
-- [Replies that the kernel discards](discarded-attributes.md) and [following another mount's move of a directory](moved-directories.md) have files of their own.
+- Timeouts are still a second at most. Waiting a name out does not scale to timeouts of minutes. Those need unhashing after all, or only directories whose lock is idle.
+- Each handover of an inode whose attributes are cached costs up to six requests of the mount's own.
