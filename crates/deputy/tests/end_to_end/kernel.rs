@@ -97,8 +97,10 @@ fn block_a_purge(cluster: &TestCluster) -> [JoinHandle<io::Result<()>>; 2] {
     fs::write(cluster.mount(2).join("dir/held"), "by another").unwrap();
     fs::metadata(&there).unwrap();
     // The first settles the file, which expires its name again.
-    fs::metadata(here.join("held")).unwrap();
-    fs::metadata(here.join("held")).unwrap();
+    // The first settles the file, which expires its name. The second has that cached again.
+    (0..2).for_each(|_| assert!(here.join("held").exists()));
+    // The first settles the file, which expires its name. The second has that cached again.
+    (0..2).for_each(|_| assert!(here.join("held").exists()));
     cluster.pause(&[Node::Mount(2)]);
 
     // A rename makes the kernel look its target up again, whatever it has cached.
