@@ -55,8 +55,8 @@ sleeps passes the gate during those nanoseconds; the prototype's test saw that 5
 
 | | Requests for tar | Simulator, strict model |
 |---|---|---|
-| A timeout, and the right is kept until the reply has been filed (COMMIT_A) | 90,600 | 28 of 2,500 seeds fail: a starved creator gets its healthy mount evicted, or a lapsed lease leaves its descriptor stale |
-| **No timeout** (COMMIT_B) | TAR | no stale answer |
+| A timeout, and the right is kept until the reply has been filed (2e6da67) | 90,600 | 28 of 2,500 seeds fail: a starved creator gets its healthy mount evicted, or a lapsed lease leaves its descriptor stale |
+| **No timeout** (4eba1cf) | 101,275 | no stale answer |
 
 We took the slower one. No other request of `tar`'s can be spared to pay for it: the kernel sends the lookup before a create whatever we say, and the flush is what makes `close` loud.
 
@@ -66,8 +66,8 @@ Requests, for 10,006 files in 672 directories, on Linux 7.3. They are counts, an
 
 | | cac6971 | Now |
 |---|---|---|
-| `tar x` | 90,601 | TAR |
-| `rm -r` | 25,396 | RM |
+| `tar x` | 90,601 | 101,275 |
+| `rm -r` | 25,396 | 25,396 |
 | `du`, after the timeouts have run out; at once again | 12,702; 2,691 | 12,702; 2,691 |
 | `du` on a new mount, whose first lookups give no timeout | 28,709 | 38,770 |
 | `grep -r` | 52,787 | 52,787 |
