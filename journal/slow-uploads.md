@@ -20,12 +20,27 @@ The leader asks when a write of its own, no smaller, began a quarter of a second
 That compares orders and not times, so it needs no idea of how fast the store should be. A store that is slow or queues for everybody overtakes
 nothing, and gets nothing twice. And one party both asks for repeats and lays the blame, so nobody is blamed for a repeat that it held back.
 
-A holder is blamed after three such tests, when its patience has run out, and when a repeat has had as long as the tests took. While nothing overtakes it and the
+A holder is blamed after three such tests, when its patience has run out, and when its upload has taken four times as long as they did. While nothing overtakes it and the
 leader's own write is slow, its patience starts again. Up to three tests run side by side. With one at a time, a test that met the tail made the store look down, and
 two tests on a store of 2 s took 7 s.
 
 In the simulator (`scenarios/slow_store.rs`; writes take 5 ms, or 6 s if late), a reader of the new file waits under 0.5 s if the upload is late,
 under 0.9 s if a test or a repeat is late too, and under 1.3 s with three late writes. On a store where each write takes 0.3 to 4 s, it waits for one write, and none is repeated.
+
+## A store that is slow and uneven
+
+Here two aims collide: a holder that alone lacks the store must go within the recall timeout, and a healthy one must not go at all. Three tests can't tell a store whose writes take
+up to 4 s from one that takes up to 8. We ran 300 simulated cases for each figure. Each write takes from a quarter to twice the *usual* time, at random, and a `chmod` waits for one upload.
+
+| An upload may take | Usual 2 s: healthy holders evicted | Wait for one that lacks the store: median; 95% | Usual 3 s: evicted | 4 s | 5 s |
+|---|---|---|---|---|---|
+| Twice the quickest test | 4 | 4.1 s; 5.6 s | 17 | 22 | 23 |
+| Twice the median | 1 | 4.7 s; 7.0 s | 8 | 11 | 18 |
+| **Four times the second longest, but 4.4 s at most if no test took longer** | 0 | 4.8 s; 5.5 s | 10 | 13 | 6 |
+| The same, with six tests at once | 0 | 4.8 s; 4.9 s | 12 | 28 | 22 |
+
+(The first row also went by the median once that reached 4 s.) None evicts a healthy holder at a usual time of 1.5 s or less. **On a store that is both slower than 2 s and this uneven, 2 to 4 in 100 awaited
+uploads still cost a healthy holder its session.** Readers are past their limit there anyway, and the cure is a longer `--recall-timeout`: the 4.4 s is twice the patience.
 
 **What it costs.** A mount whose own link needs more than the patience for one pack looks like one that has lost the store, and the repeats don't help it.
 A client repeats only its two oldest uploads at a time for that reason.
@@ -47,4 +62,5 @@ tests of the `packs` crate cover this.
 
 - A test's object is garbage from the start, so in a directory the collector could remove its temporary file during a slow write. The test then failed, and the store counted as down.
 - One test served all holders, with the size of whichever asked first. It now has the size of the largest.
+- A test began the moment that an upload counted as slow, and counted only if it had. Each report moves the upload's age by a little, so half of the first tests asked for no repeat and were no witness.
 - The first version kept the time at which an upload began. On a new shard that can be before the lease clock's zero, so the first test came too early and a reader waited 0.65 s.

@@ -37,7 +37,11 @@ enum Service {
 
 impl Holdups {
     pub(super) fn new(config: Config) -> Holdups {
-        Holdups { config, store: StoreWatch::default(), peers: PeerWatch::new(config.id, config.shards) }
+        Holdups {
+            config,
+            store: StoreWatch::new(2 * config.patience()),
+            peers: PeerWatch::new(config.id, config.shards),
+        }
     }
 
     /// Weighs the report of a holder whose oldest recall has this `timer`. It may have another shard pinged.

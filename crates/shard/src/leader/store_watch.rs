@@ -15,9 +15,11 @@ use deputy_proto::{Instant, SessionId};
 
 use crate::output::StoreTest;
 
-/// A write that has taken this long is slow. It is also the head start that an upload has over a test.
+/// A write that has taken this long is slow.
 const SLOW_WRITE: Duration = Duration::from_millis(250);
-/// A store that has taken no write for this long is down, unless it was nearly as slow before.
+/// The least by which an upload must have begun before a test. It is well under that, since reports of its age jitter.
+const HEAD_START: Duration = Duration::from_millis(125);
+/// A store that takes this long over its first test is down.
 const STALLED_WRITE: Duration = Duration::from_millis(2500);
 const TEST_INTERVAL: Duration = Duration::from_millis(300);
 /// How many tests must overtake an upload before its holder is blamed. So many may also be under way at once.
@@ -38,6 +40,8 @@ pub(super) enum Verdict {
 
 #[derive(Default)]
 pub(super) struct StoreWatch {
+    /// The longest that a reader should wait for one upload.
+    longest_wait: Duration,
     /// What each holder is waiting for.
     uploads: BTreeMap<SessionId, Upload>,
     /// Oldest first.
@@ -57,18 +61,22 @@ struct Upload {
 }
 
 impl Upload {
-    /// Whether it had been slow for `span` at `time`.
-    fn was_slow_for(&self, span: Duration, time: Instant) -> bool {
-        time + self.age >= self.reported_at + SLOW_WRITE + span
+    /// Whether it had been under way for `span` at `time`.
+    fn had_lasted(&self, span: Duration, time: Instant) -> bool {
+        time + self.age >= self.reported_at + span
     }
 
     /// If `test` passes. A store that is nearly full may take a smaller object.
     fn is_overtaken_by(&self, test: &StoreTest) -> bool {
-        self.was_slow_for(Duration::ZERO, test.began) && test.bytes >= self.bytes
+        self.had_lasted(HEAD_START, test.began) && test.bytes >= self.bytes
     }
 }
 
 impl StoreWatch {
+    pub(super) fn new(longest_wait: Duration) -> StoreWatch {
+        StoreWatch { longest_wait, ..StoreWatch::default() }
+    }
+
     /// `holder` says that a recall waits for an upload of `bytes`, which has been under way for `age`.
     pub(super) fn note_upload(&mut self, now: Instant, holder: SessionId, age: Duration, bytes: u32) {
         self.uploads.insert(holder, Upload { bytes, reported_at: now, age: age.min(MAX_AGE) });
@@ -87,7 +95,7 @@ impl StoreWatch {
         if now < self.next_test_at || self.under_way.len() >= WITNESSES {
             return None;
         }
-        let slow = self.uploads.values().filter(|upload| upload.was_slow_for(Duration::ZERO, now));
+        let slow = self.uploads.values().filter(|upload| upload.had_lasted(SLOW_WRITE, now));
         let test = StoreTest { began: now, bytes: slow.map(|upload| upload.bytes).max()? };
         self.next_test_at = now + TEST_INTERVAL;
         self.under_way.push(test);
@@ -114,7 +122,7 @@ impl StoreWatch {
         self.passed.push_back((test, took));
         self.passed.drain(..self.passed.len().saturating_sub(WITNESSES));
         let overtaken = self.uploads.iter().filter(|(_, upload)| upload.is_overtaken_by(&test));
-        overtaken.map(|(&holder, _)| (holder, took + SLOW_WRITE / 2)).collect()
+        overtaken.map(|(&holder, _)| (holder, took + HEAD_START)).collect()
     }
 
     /// `None` unless `holder` is waiting for an upload.
@@ -123,15 +131,15 @@ impl StoreWatch {
         Some(match self.passed.iter().filter(|(test, _)| upload.is_overtaken_by(test)).count() {
             _ if self.is_down(now) => Verdict::StoreIsSlow,
             0 if self.stuck_for(now) >= SLOW_WRITE => Verdict::StoreIsSlow,
-            // On a slow store, a repeat takes as long again as the test that asked for it.
-            WITNESSES if upload.was_slow_for(2 * self.usual_time(), now) => Verdict::Overtaken,
+            WITNESSES if upload.had_lasted(self.allowance(now), now) => Verdict::Overtaken,
             _ => Verdict::Undecided,
         })
     }
 
     pub(super) fn is_down(&self, now: Instant) -> bool {
-        self.failed_at.is_some_and(|at| now.since(at) < BELIEVED_FOR)
-            || self.stuck_for(now) >= STALLED_WRITE.max(2 * self.usual_time())
+        let slowest = self.passed.iter().map(|&(_, took)| took).max();
+        let stall = slowest.map_or(STALLED_WRITE, |took| self.longest_wait.max(2 * took));
+        self.failed_at.is_some_and(|at| now.since(at) < BELIEVED_FOR) || self.stuck_for(now) >= stall
     }
 
     /// The age of the oldest test that is under way, and that no later one has overtaken.
@@ -140,11 +148,16 @@ impl StoreWatch {
         self.under_way.iter().find(is_leading).map_or(Duration::ZERO, |test| now.since(test.began))
     }
 
-    /// The median of the latest tests.
-    fn usual_time(&self) -> Duration {
-        let mut times = Vec::from_iter(self.passed.iter().map(|&(_, took)| took));
+    /// For how long an overtaken upload is still not its holder's fault. A store's times vary widely, so that is many
+    /// times the usual. It is cut short for a reader's sake only if the store itself could serve that reader in time.
+    fn allowance(&self, now: Instant) -> Duration {
+        // Those under way count, or the quick ones would speak for all.
+        let so_far = self.under_way.iter().map(|test| now.since(test.began));
+        let mut times = Vec::from_iter(self.passed.iter().map(|&(_, took)| took).chain(so_far));
         times.sort();
-        times.get(times.len() / 2).copied().unwrap_or_default()
+        // The longest may have met the tail.
+        let [.., usual, longest] = times[..] else { return Duration::ZERO };
+        if longest < self.longest_wait { (4 * usual).min(self.longest_wait) } else { 4 * usual }
     }
 }
 
@@ -159,7 +172,7 @@ mod tests {
     /// the one that `store` gives, and may fail. Returns when the verdict changed, and when repeats were asked for.
     fn follow(store: impl Fn(u64) -> (u64, bool)) -> (Vec<(u64, Verdict)>, Vec<u64>) {
         let (mut watch, mut tests, mut verdicts, mut repeats) =
-            (StoreWatch::default(), vec![], vec![], vec![]);
+            (StoreWatch::new(Duration::from_millis(4400)), vec![], vec![], vec![]);
         for millis in (0..10_000).step_by(50) {
             let age = Duration::from_millis(millis);
             let now = Instant(0) + age;
@@ -190,7 +203,7 @@ mod tests {
     #[test]
     fn on_a_slow_store_one_repeat_has_time_to_end() {
         let (verdicts, repeats) = follow(|began| (began + 2000, true));
-        assert_eq!(verdicts, [(0, Undecided), (500, StoreIsSlow), (2250, Undecided), (4250, Overtaken)]);
+        assert_eq!(verdicts, [(0, Undecided), (500, StoreIsSlow), (2250, Undecided), (4400, Overtaken)]);
         assert_eq!(repeats[0], 2250);
     }
 
@@ -204,7 +217,7 @@ mod tests {
     #[test]
     fn a_store_that_hangs_after_two_tests_is_down() {
         let (verdicts, _) = follow(|began| (if began < 800 { began + 50 } else { u64::MAX }, true));
-        assert_eq!(verdicts, [(0, Undecided), (3350, StoreIsSlow)]);
+        assert_eq!(verdicts, [(0, Undecided), (5250, StoreIsSlow)]);
     }
 
     #[test]
@@ -219,6 +232,6 @@ mod tests {
         watch.note_upload(now, HOLDER, STALLED_WRITE, 1);
         let test = watch.tick(now).unwrap();
         watch.note_upload(now, HOLDER.next(), STALLED_WRITE, 2);
-        assert_eq!(watch.on_tested(now, test, true), [(HOLDER, SLOW_WRITE / 2)]);
+        assert_eq!(watch.on_tested(now, test, true), [(HOLDER, HEAD_START)]);
     }
 }

@@ -89,3 +89,13 @@ fn a_holder_that_alone_lacks_a_store_that_takes_two_seconds_goes_within_the_reca
     assert!(world.run_until(secs(5), |_| listing.is_done()));
     assert_eq!(world.join(listing).unwrap(), ["old"]);
 }
+
+#[test]
+fn a_store_whose_writes_take_anything_from_half_a_second_to_four_evicts_nobody() {
+    for seed in 0..100 {
+        let ((mut world, a, b), mut rng) = (cluster(), fastrand::Rng::with_seed(seed));
+        world.script_store((0..100).map(|_| millis(rng.u64(500..4000))));
+        assert!(read_a_new_file(&mut world, (a, b)) < secs(5));
+        assert_eq!(evictions(&mut world), 0, "seed {seed}");
+    }
+}

@@ -320,7 +320,8 @@ fn a_holder_that_alone_lacks_a_slow_store_is_evicted_on_time() {
     let (mut world, a, b) = cluster_with(Settings { upload: secs(2), ..Settings::default() }, |_| ());
     world.set_cut_from_store(a, true);
     must(&mut world, a, async |fs| fs.put("d/f", "stuck").await);
-    assert_eq!(ls(&mut world, b, "d"), ["old"]);
+    let waited = time(&mut world, b, async |fs| fs.ls("d").await.map(|names| assert_eq!(names, ["old"])));
+    assert!(waited < secs(5), "{waited:?}");
 }
 
 #[test]
