@@ -213,9 +213,7 @@ impl KernelCache {
         {
             self.names.add_late(TimedName { dir, name: to.name.clone(), ..*old }, serial, recipient);
         }
-        if self.names.has_stale(now, dir) {
-            self.close(dir);
-        }
+        self.close_if_stale(now, dir);
     }
 
     /// `FUSE_FORGET`. Returns the inode, if those were the kernel's last references to it.
@@ -253,15 +251,16 @@ impl KernelCache {
     pub fn released(&mut self, now: Instant, ino: Ino) {
         self.last_purge = Some(now);
         self.retract_late_replies(now);
-        for dir in self.names.mark_stale(now, ino) {
-            self.close(dir);
-        }
+        self.names.mark_stale(ino);
+        self.close_if_stale(now, ino);
     }
 
     /// Makes the kernel ask before it next uses a name in `dir`, and has those expired.
-    fn close(&mut self, dir: Ino) {
-        self.stale_attributes.extend(self.nodes.of(dir));
-        self.queue.push(dir, None);
+    fn close_if_stale(&mut self, now: Instant, dir: Ino) {
+        if self.names.has_stale(now, dir) {
+            self.stale_attributes.extend(self.nodes.of(dir));
+            self.queue.push(dir, None);
+        }
     }
 
     /// A session has been evicted. A descriptor that was open may have failed for good, which only a request can tell.
@@ -283,10 +282,11 @@ impl KernelCache {
         let (ino, purges) = self.queue.start()?;
         let (mut names, mut recipients) =
             (self.names.take(ino, now), Vec::from_iter(self.names.awaited(ino)));
-        for (recipient, name) in self.recipients.names().filter(|(_, name)| name.rests_on(ino)) {
+        for (recipient, name) in self.recipients.names().filter(|(_, name)| name.dir == ino) {
             recipients.push(recipient);
-            names.extend((name.dir == ino).then(|| name.name.clone()));
+            names.push(name.name.clone());
         }
+        recipients.extend(self.nodes.of(ino).flat_map(|node| self.recipients.making(node)));
         names.sort_unstable();
         names.dedup();
         recipients.retain(|_| Defence::AwaitRecipients.is_on());

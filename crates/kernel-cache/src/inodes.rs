@@ -62,6 +62,9 @@ pub(crate) struct Inodes(FxHashMap<NodeId, Inode>);
 struct Inode {
     /// FUSE's lookup count.
     lookups: u64,
+    /// The kernel has asked for its attributes, and has given up no reference since. Being sent an entry proves nothing:
+    /// that reply may not be filed yet, or have been given back with a `FORGET` that is on its way.
+    is_in_kernel: bool,
     /// The latest that the client core has said, with this mount's writes since.
     essentials: Essentials,
     version: u64,
@@ -85,18 +88,22 @@ impl Inodes {
         self.0.contains_key(&node)
     }
 
-    /// A reply gives the kernel a reference. Returns whether it is the first, from which the kernel makes its inode.
+    /// A reply gives the kernel a reference. Returns whether it has the inode already, so far as we know.
     pub(crate) fn looked_up(&mut self, node: NodeId, stat: &Stat) -> bool {
         let new = || Inode { essentials: (&stat.attr).into(), version: stat.version, ..Inode::default() };
         let inode = self.0.entry(node).or_insert_with(new);
         inode.lookups += 1;
-        inode.lookups == 1
+        if Defence::NoTimeoutUntilAsked.is_on() { inode.is_in_kernel } else { inode.lookups > 1 }
+    }
+
+    pub(crate) fn asked_about(&mut self, node: NodeId) {
+        self.0.get_mut(&node).into_iter().for_each(|inode| inode.is_in_kernel = true);
     }
 
     /// Returns whether those were the kernel's last references.
     pub(crate) fn forget(&mut self, node: NodeId, lookups: u64) -> bool {
         let Some(inode) = self.0.get_mut(&node) else { return false };
-        inode.lookups = inode.lookups.saturating_sub(lookups);
+        (inode.lookups, inode.is_in_kernel) = (inode.lookups.saturating_sub(lookups), false);
         inode.lookups == 0 && self.0.remove(&node).is_some()
     }
 

@@ -116,14 +116,9 @@ impl Names {
         self.late.extend(Vec::from_iter(carried));
     }
 
-    /// A right on `ino` has gone. Returns the directories in which that has made a name stale.
-    pub(crate) fn mark_stale(&mut self, now: Instant, ino: Ino) -> Vec<Ino> {
-        let affected = self.late.iter_mut().filter(|late| late.name.rests_on(ino) && late.may_be_live(now));
-        let mark = |late: &mut LateName| {
-            late.is_stale = true;
-            late.name.dir
-        };
-        affected.map(mark).collect()
+    /// A right on `dir` has gone.
+    pub(crate) fn mark_stale(&mut self, dir: Ino) {
+        self.late.iter_mut().filter(|late| late.name.dir == dir).for_each(|late| late.is_stale = true);
     }
 
     pub(crate) fn has_stale(&self, now: Instant, dir: Ino) -> bool {

@@ -40,6 +40,8 @@ pub(crate) struct Effects {
     pub(crate) name: Option<TimedName>,
     /// Its attributes get a timeout.
     pub(crate) trusts: Option<NodeId>,
+    /// The same, in a lookup. Should the kernel have just reclaimed the inode, an invalidation that comes first finds nothing.
+    pub(crate) may_make: Option<NodeId>,
     /// Its attributes or pages are changed, in a way that no invalidation prevents.
     pub(crate) overwrites: Option<NodeId>,
 }
@@ -49,15 +51,6 @@ pub(crate) struct TimedName {
     pub(crate) dir: Ino,
     pub(crate) name: Name,
     pub(crate) timeout: Duration,
-    /// What it points to, if the same reply gave that a timeout. Should the reply make the kernel's inode, an
-    /// invalidation that comes first finds nothing, so those attributes are as hard to take back as the name.
-    pub(crate) child: Option<Ino>,
-}
-
-impl TimedName {
-    pub(crate) fn rests_on(&self, ino: Ino) -> bool {
-        self.dir == ino || self.child == Some(ino)
-    }
 }
 
 struct Unfiled {
@@ -147,6 +140,10 @@ impl Recipients {
 
     pub(crate) fn overwriting(&self, node: NodeId) -> Vec<Recipient> {
         self.select(|unfiled| unfiled.effects.overwrites == Some(node)).map(|(it, _)| it).collect()
+    }
+
+    pub(crate) fn making(&self, node: NodeId) -> impl Iterator<Item = Recipient> {
+        self.select(move |unfiled| unfiled.effects.may_make == Some(node)).map(|(it, _)| it)
     }
 
     pub(crate) fn names(&self) -> impl Iterator<Item = (Recipient, &TimedName)> {

@@ -100,22 +100,22 @@ impl Reply<'_> {
         moves.looked_up(self.request, &dentry, chosen);
         self.may_be_cached &= chosen.is_none_or(|chosen| !chosen.is_decoy);
         let node = dir.unwrap_or(NodeId::of(stat.ino));
-        let is_first = inodes.looked_up(node, stat);
+        let is_in_kernel = inodes.looked_up(node, stat);
         self.observe(node, stat);
         // Whoever files a new size goes on to cut the pages to it.
         if purpose == EntryFor::Change || self.cache.unsettled.contains(node) {
             self.effects.overwrites = Some(node);
         }
-        let attr_timeout = self.attributes(node, stat, purpose == EntryFor::Lookup && !is_first);
-        let child = (!attr_timeout.is_zero()).then_some(stat.ino);
-        Entry { node, attr_timeout, entry_timeout: self.dentry(dentry, found.ttl, child) }
+        let attr_timeout = self.attributes(node, stat, purpose == EntryFor::Lookup && is_in_kernel);
+        self.effects.may_make = self.effects.trusts;
+        Entry { node, attr_timeout, entry_timeout: self.dentry(dentry, found.ttl) }
     }
 
     /// `ttl` is the client core's.
     pub fn negative_entry(&mut self, dentry: Dentry, ttl: Duration) -> Duration {
         self.cache.nodes.looked_up(&dentry, None);
         self.cache.moves.looked_up(self.request, &dentry, None);
-        self.dentry(dentry, ttl, None)
+        self.dentry(dentry, ttl)
     }
 
     /// The kernel will move the dentry, and its timeout with it, whatever the reply says.
@@ -131,6 +131,7 @@ impl Reply<'_> {
     /// Returns the timeout, or else a ticket with which the reply must be held.
     pub fn getattr(&mut self, node: NodeId, stat: &Stat) -> Result<Duration, Ticket> {
         self.observe(node, stat);
+        self.cache.inodes.asked_about(node);
         if self.cache.unsettled.contains(node) || self.cache.must_hold_for_names(self.now, node) {
             return Err(Ticket { node, serial: self.cache.serial });
         }
@@ -234,12 +235,12 @@ impl Reply<'_> {
         timeout
     }
 
-    fn dentry(&mut self, dentry: Dentry, ttl: Duration, child: Option<Ino>) -> Duration {
+    fn dentry(&mut self, dentry: Dentry, ttl: Duration) -> Duration {
         let may_cache = self.cache.nodes.may_cache(dentry.parent, self.now);
         let timeout = if may_cache { self.timeout(ttl) } else { Duration::ZERO };
         if !timeout.is_zero() {
             let dir = self.list(&dentry);
-            self.effects.name = Some(TimedName { dir, name: dentry.name, timeout, child });
+            self.effects.name = Some(TimedName { dir, name: dentry.name, timeout });
         }
         timeout
     }

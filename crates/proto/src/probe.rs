@@ -69,6 +69,7 @@ pub enum Defence {
     InvalidateInodes,
     NoTimeoutAfterPurge,
     NoTimeoutUnlessUndoable,
+    NoTimeoutUntilAsked,
     AwaitRecipients,
     ShortenTimeouts,
     RetractLateReplies,
@@ -106,7 +107,7 @@ impl Defence {
             DistrustWrittenPages, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
             NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets, InvalidateUnnamed,
-            UpdateOvertakenAnswers, NoMoveInRename,
+            UpdateOvertakenAnswers, NoMoveInRename, NoTimeoutUntilAsked,
         ]
     };
 
