@@ -77,7 +77,7 @@ impl Moves {
         request: Request,
         ino: Ino,
         dentry: &Dentry,
-        may_move: bool,
+        may_move: impl Fn(NodeId) -> bool,
     ) -> Chosen {
         let is_target =
             |(place, _): &(Place, _)| place.dir == nodes.ino(dentry.parent) && place.name == dentry.name;
@@ -93,7 +93,7 @@ impl Moves {
         request: Request,
         ino: Ino,
         dentry: &Dentry,
-        may_move: bool,
+        may_move: impl Fn(NodeId) -> bool,
     ) -> NodeId {
         self.reconsider(nodes, request, dentry);
         // Within one parent the kernel moves a node without locks.
@@ -107,7 +107,7 @@ impl Moves {
             nodes.place(node, Some(dentry.clone()), None);
             return node;
         }
-        let primary = nodes.of(ino).last().filter(|_| may_move);
+        let primary = nodes.of(ino).last().filter(|&node| may_move(node));
         primary
             .and_then(|node| self.try_move(nodes, request, node, dentry))
             .unwrap_or_else(|| nodes.add(ino, dentry))

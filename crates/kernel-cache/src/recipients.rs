@@ -42,6 +42,8 @@ pub(crate) struct Effects {
     pub(crate) trusts: Option<NodeId>,
     /// The same, in a lookup. Should the kernel have just reclaimed the inode, an invalidation that comes first finds nothing.
     pub(crate) may_make: Option<NodeId>,
+    /// The kernel moves this directory to the reply's name, from wherever it has it by then.
+    pub(crate) places: Option<NodeId>,
     /// Its attributes or pages are changed, in a way that no invalidation prevents.
     pub(crate) overwrites: Option<NodeId>,
 }
@@ -144,6 +146,10 @@ impl Recipients {
 
     pub(crate) fn making(&self, node: NodeId) -> impl Iterator<Item = Recipient> {
         self.select(move |unfiled| unfiled.effects.may_make == Some(node)).map(|(it, _)| it)
+    }
+
+    pub(crate) fn is_placing(&self, node: NodeId) -> bool {
+        self.0.values().any(|unfiled| unfiled.effects.places == Some(node))
     }
 
     pub(crate) fn names(&self) -> impl Iterator<Item = (Recipient, &TimedName)> {

@@ -92,10 +92,14 @@ impl Reply<'_> {
     }
 
     pub fn entry(&mut self, purpose: EntryFor, dentry: Dentry, found: &Found) -> Entry {
-        let (KernelCache { inodes, nodes, moves, .. }, stat) = (&mut *self.cache, &found.stat);
+        let (KernelCache { inodes, nodes, moves, recipients, .. }, stat) = (&mut *self.cache, &found.stat);
+        // A reply that has yet to be filed would move the node back.
+        let may_move =
+            |node| self.may_move && !(recipients.is_placing(node) && Defence::NoMoveBeforeFiling.is_on());
         let chosen = (stat.attr.kind == Kind::Dir)
-            .then(|| moves.choose(nodes, self.request, stat.ino, &dentry, self.may_move));
+            .then(|| moves.choose(nodes, self.request, stat.ino, &dentry, may_move));
         let dir = chosen.map(|chosen| chosen.node);
+        self.effects.places = dir;
         nodes.looked_up(&dentry, dir);
         moves.looked_up(self.request, &dentry, chosen);
         self.may_be_cached &= chosen.is_none_or(|chosen| !chosen.is_decoy);

@@ -88,6 +88,7 @@ pub enum Defence {
     InvalidateAliases,
     OneMovePerSystemCall,
     NoMoveInRename,
+    NoMoveBeforeFiling,
     NoMoveDuringRename,
     NoMoveIntoItself,
     LookAgainAfterRename,
@@ -107,7 +108,7 @@ impl Defence {
             DistrustWrittenPages, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
             NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets, InvalidateUnnamed,
-            UpdateOvertakenAnswers, NoMoveInRename, NoTimeoutUntilAsked,
+            UpdateOvertakenAnswers, NoMoveInRename, NoTimeoutUntilAsked, NoMoveBeforeFiling,
         ]
     };
 
