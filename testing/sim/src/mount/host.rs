@@ -37,8 +37,14 @@ impl ClientCore for Daemon {
         let thread = machine.requests.borrow().get(&id).map(|request| request.thread);
         machine.output(Output::Call(id, thread, caller, call));
         let result = receiver.await.expect("every call is answered");
-        machine.requests.borrow_mut().entry(id).and_modify(|request| request.has_failed = result.is_err());
-        machine.may_preempt().await;
+        let stall = machine.requests.borrow_mut().get_mut(&id).map(|request| {
+            request.has_failed = result.is_err();
+            std::mem::take(&mut request.stall)
+        });
+        match stall.filter(|stall| !stall.is_zero()) {
+            Some(stall) => machine.scheduler.sleep(stall).await,
+            None => machine.may_preempt().await,
+        }
         result
     }
 

@@ -10,8 +10,13 @@ use deputy_proto::{Attr, Ino, Instant, Kind};
 use super::lock::Lock;
 use crate::oracle::Write;
 
-/// The `FUSE_FORGET`s that have not been sent yet.
-pub(super) type Forgets = Rc<RefCell<Vec<(NodeId, u64)>>>;
+#[derive(Default)]
+pub(super) struct Forgets {
+    /// The `FUSE_FORGET`s that have not been sent yet.
+    pub unsent: RefCell<Vec<(NodeId, u64)>>,
+    /// How many inodes have gone that still had links.
+    pub evictions: Cell<u64>,
+}
 
 pub(super) struct Inode {
     pub node: NodeId,
@@ -27,7 +32,7 @@ pub(super) struct Inode {
     /// Each write that has begun, and how many of them have returned.
     pub writes: RefCell<(Vec<Write>, usize)>,
     pub lookups: Cell<u64>,
-    forgets: Forgets,
+    forgets: Rc<Forgets>,
 }
 
 pub(super) struct Attributes {
@@ -60,12 +65,13 @@ pub(super) enum Fields {
 
 impl Drop for Inode {
     fn drop(&mut self) {
-        self.forgets.borrow_mut().push((self.node, self.lookups.get()));
+        self.forgets.unsent.borrow_mut().push((self.node, self.lookups.get()));
+        self.forgets.evictions.update(|count| count + u64::from(self.attr().nlink > 0));
     }
 }
 
 impl Inode {
-    pub(super) fn new(node: NodeId, ino: Ino, attr: Attr, forgets: Forgets) -> Inode {
+    pub(super) fn new(node: NodeId, ino: Ino, attr: Attr, forgets: Rc<Forgets>) -> Inode {
         let (until, meant_until, is_size_unstable, has_counted_down, version) = Default::default();
         let attributes = Attributes {
             attr,

@@ -14,6 +14,11 @@ impl Linux {
         self == Linux::V7
     }
 
+    /// Whether an inode that a lookup makes starts invalid, if any inode has been reclaimed since the request.
+    pub(super) fn distrusts_lookup_over_reclaim(self) -> bool {
+        self == Linux::V7
+    }
+
     /// Whether a write with `FOPEN_DIRECT_IO` drops the pages that it covers, before and after.
     pub(super) fn drops_pages_at_direct_write(self) -> bool {
         self == Linux::V7

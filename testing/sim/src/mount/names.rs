@@ -104,16 +104,14 @@ impl Thread {
         }
         let source = self.find(&old_dir, &from.name, Lookup::Locked).await?;
         let target = self.lookup(&new_dir, &to.name, Lookup::Target).await?;
-        for (dir, above, path, errno) in
-            [(&new_dir, &source, to, Errno::INVAL), (&old_dir, &target, from, Errno::NOTEMPTY)]
-        {
+        for (dir, above, errno) in [(&new_dir, &source, Errno::INVAL), (&old_dir, &target, Errno::NOTEMPTY)] {
             if dir.is_within(above) {
-                // Only the steps of the path are checked. Above its start, the kernel goes by the parents that it last knew.
-                let sighting = Sighting::Within {
-                    dir: dir.inode().ino,
-                    above: above.inode().ino,
-                    start: path.start.inode().ino,
-                };
+                let steps = std::iter::successors(Some(Rc::clone(dir)), |below| below.parent());
+                let steps = steps
+                    .take_while(|step| !Rc::ptr_eq(step, above))
+                    .filter_map(|step| step.place())
+                    .collect();
+                let sighting = Sighting::Within { dir: dir.inode().ino, above: above.inode().ino, steps };
                 return Err(self.refuse(errno, sighting));
             }
         }

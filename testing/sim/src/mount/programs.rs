@@ -93,24 +93,32 @@ pub(crate) struct Mix {
 
 impl Mix {
     pub(crate) fn draw(rng: &mut Rng) -> Mix {
-        let (changes, depth): (&[Step], _) = match rng.u8(..8) {
+        let (changes, depth): (&[Step], _) = match rng.u8(..9) {
             0 => (&[Create, Write, Write, Write], 0),
             1 => (&[Create, Overwrite, Write, Write, Write, SetTimeBack, Truncate, Chmod], 0),
             2 => (&[Create, Write, Write, Chmod, Chmod, Chown, ChmodDir, Mkdir], 0),
             3 => (&[Create, Create, Link, Unlink, Rename, Rename, Mkdir, ChmodDir], 1),
             4 => (&[Create, Create, Unlink, Rename, Mkdir, Rmdir], 1),
             5 | 6 => (&[Mkdir, MoveDir, MoveDir, MoveDir, Create, Unlink], 2),
+            7 => (&[Create, Link, Link, Unlink, Rename, Rename], 0),
             _ => (ALL_CHANGES, 2),
         };
         let mut pick = |odds: [u32; 4]| odds[rng.usize(..4)];
         let odds = Odds {
             starved: pick([0, 0, 30, 200]),
-            answered_late: pick([0, 0, 0, 100]),
+            answered_late: pick([0, 0, 30, 200]),
             killed: pick([0, 0, 4, 32]),
         };
         let write_flags =
             [&[O_WRONLY | O_APPEND][..], &[O_RDWR], &[O_WRONLY | O_APPEND, O_WRONLY, O_RDWR]][rng.usize(..3)];
-        Mix { changes, depth, dirs: rng.usize(2..=3), files: rng.usize(1..=depth + 1), odds, write_flags }
+        Mix {
+            changes,
+            depth,
+            dirs: rng.usize(2..=3),
+            files: if changes.contains(&Link) { 3 } else { rng.usize(1..=depth + 1) },
+            odds,
+            write_flags,
+        }
     }
 }
 

@@ -150,7 +150,10 @@ impl Thread {
     ) -> Result<T> {
         let (machine, thread, stall) = (Rc::clone(&self.machine), self.id, self.any_stall());
         let (id, (sender, receiver)) = (CallId(machine.next_number().into()), oneshot::channel());
-        machine.requests.borrow_mut().insert(id, Request { thread, has_failed: false });
+        machine
+            .requests
+            .borrow_mut()
+            .insert(id, Request { thread, has_failed: false, stall: self.any_stall() });
         if self.happens(self.odds.killed) {
             self.kill_soon(id);
         }
@@ -181,7 +184,7 @@ impl Thread {
         reply
     }
 
-    /// How long the daemon's thread is held up between making a reply and sending it.
+    /// How long the daemon's thread is held up at one point.
     fn any_stall(&mut self) -> Duration {
         if self.happens(self.odds.answered_late) {
             probe::reached("mount: a reply was late");

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use deputy_kernel_cache::{self as cache, NodeId};
-use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
+use deputy_proto::{Attr, Ino, Instant, Kind, Name, Place, Timestamp};
 use deputy_serve::EntryReply;
 use fastrand::Rng;
 
@@ -25,7 +25,7 @@ pub(super) struct Vfs {
     pub rename_lock: Lock,
     /// Counts the changes to any inode's attributes. Each request notes it as it is sent.
     attr_version: Cell<u64>,
-    forgets: Forgets,
+    forgets: Rc<Forgets>,
 }
 
 pub(super) struct Dentry {
@@ -46,6 +46,13 @@ impl Dentry {
         self.place.borrow().as_ref().map(|(parent, _)| Rc::clone(parent))
     }
 
+    pub(super) fn place(&self) -> Option<Place> {
+        self.place
+            .borrow()
+            .as_ref()
+            .map(|(parent, name)| Place { dir: parent.inode().ino, name: name.clone() })
+    }
+
     fn key(&self) -> Option<cache::Dentry> {
         self.place.borrow().as_ref().map(|(parent, name)| parent.child_key(name))
     }
@@ -62,7 +69,7 @@ impl Dentry {
 
 impl Vfs {
     pub(super) fn new() -> Vfs {
-        let (time, node, forgets) = (Timestamp::default(), NodeId::of(Ino::ROOT), Forgets::default());
+        let (time, node, forgets) = (Timestamp::default(), NodeId::of(Ino::ROOT), Rc::<Forgets>::default());
         let (perm, uid, gid, nlink, size) = Default::default();
         let attr =
             Attr { kind: Kind::Dir, perm, uid, gid, nlink, size, atime: time, mtime: time, ctime: time };
@@ -103,13 +110,18 @@ impl Vfs {
         inode
     }
 
+    /// `evict_ctr`
+    pub(super) fn evictions(&self) -> u64 {
+        self.forgets.evictions.get()
+    }
+
     /// Gives it back unused.
     pub(super) fn forget(&self, node: NodeId) {
-        self.forgets.borrow_mut().push((node, 1));
+        self.forgets.unsent.borrow_mut().push((node, 1));
     }
 
     pub(super) fn take_forgets(&self) -> Vec<(NodeId, u64)> {
-        self.forgets.take()
+        self.forgets.unsent.take()
     }
 
     pub(super) fn dentry(&self, key: &cache::Dentry) -> Option<Rc<Dentry>> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use deputy_proto::{Name, Place, probe};
 use deputy_serve::{EntryReply, Errno, LookupReply, Result};
 
-use super::inode::Inode;
+use super::inode::{Fields, Inode};
 use super::lock::Lock;
 use super::thread::Thread;
 use super::vfs::Dentry;
@@ -28,6 +28,13 @@ pub(super) enum Lookup {
     Locked,
     /// The same, in order to make or replace the name. The kernel trusts no dentry for that.
     Target,
+}
+
+/// What a lookup notes as it is sent.
+#[derive(Clone, Copy)]
+pub(super) struct Sent {
+    version: u64,
+    evictions: u64,
 }
 
 impl Thread {
@@ -107,7 +114,10 @@ impl Thread {
         }
         let lookup = Rc::<Lock>::default();
         machine.vfs.in_lookup.borrow_mut().insert(key.clone(), Rc::clone(&lookup));
-        let (_lookup, sent) = (lookup.exclusive().await, machine.vfs.attr_version());
+        let (_lookup, sent) = (
+            lookup.exclusive().await,
+            Sent { version: machine.vfs.attr_version(), evictions: machine.vfs.evictions() },
+        );
         let dentry = match self.fuse_lookup(key.clone()).await {
             Ok(LookupReply::Found(found)) => self.file_entry(dir, name, &found, Some(sent)).await,
             Ok(LookupReply::Absent { timeout }) => {
@@ -147,11 +157,15 @@ impl Thread {
         dir: &Rc<Dentry>,
         name: &Name,
         entry: &EntryReply,
-        sent: Option<u64>,
+        sent: Option<Sent>,
     ) -> Result<Rc<Dentry>> {
         let vfs = &Rc::clone(&self.machine).vfs;
-        let inode = vfs.get_inode(entry);
-        self.file_attributes(&inode, &entry.attributes, sent).await;
+        let (is_new, inode) = (vfs.inode(entry.node).is_none(), vfs.get_inode(entry));
+        self.file_attributes(&inode, &entry.attributes, sent.map(|sent| sent.version)).await;
+        let has_reclaimed = sent.is_some_and(|sent| sent.evictions != vfs.evictions());
+        if is_new && has_reclaimed && self.machine.linux.distrusts_lookup_over_reclaim() {
+            inode.invalidate(Fields::All);
+        }
         self.may_preempt().await;
         let dentry = match vfs.dentry_of_dir(inode.node) {
             Some(elsewhere) => self.check_move(&elsewhere, dir).map(|()| elsewhere)?,

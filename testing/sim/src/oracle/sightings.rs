@@ -31,11 +31,12 @@ pub(crate) enum Sighting {
         ino: Ino,
         is_kernels_count: bool,
     },
-    /// `dir`, which a path from `start` has led to, is `above` or lies below it.
+    /// `rename` has found that `dir` lies below `above`, by these `steps`. It asks about none that is not part of its paths, and
+    /// takes such a directory to be where it was last seen.
     Within {
         dir: Ino,
         above: Ino,
-        start: Ino,
+        steps: Vec<Place>,
     },
     /// The call has failed, and neither the client core nor another sighting accounts for that.
     Failure(Errno),
@@ -168,8 +169,9 @@ impl Oracle {
             Sighting::Removed(ino) | Sighting::NoLinks { ino, .. } => {
                 call.views(history, |tree| tree.is_removed(ino)).contains(&true)
             }
-            Sighting::Within { dir, above, start } => {
-                start != Ino::ROOT || call.views(history, |tree| tree.is_within(dir, above)).contains(&true)
+            Sighting::Within { dir, above, ref steps } => {
+                steps.iter().any(|step| !call.found.contains(step))
+                    || call.views(history, |tree| tree.is_within(dir, above)).contains(&true)
             }
             Sighting::Failure(errno) => {
                 errno == Errno::NOENT && call.found.iter().any(|place| entries(place).contains(&None))
