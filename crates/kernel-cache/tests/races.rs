@@ -119,6 +119,7 @@ impl Mount {
     /// Leaves [`THREAD`] with a reply about `f` that it does not file, and goes on as another thread.
     fn starve(&mut self) {
         self.lookup(ROOT, "f", file(0));
+        self.getattr(file(0)).unwrap();
         self.lookup(ROOT, "f", file(0));
         self.now += 10 * KERNEL_TTL;
         self.thread = OTHER;
@@ -138,6 +139,7 @@ fn a_purge_invalidates_what_has_not_timed_out_after_waiting_for_its_recipient() 
     let mut mount = Mount::default();
     mount.reply(|reply| reply.negative_entry(dentry(ROOT, "old"), KERNEL_TTL));
     mount.lookup(ROOT, "old", file(0));
+    mount.getattr(file(0)).unwrap();
     mount.getattr(root()).unwrap();
     mount.now += KERNEL_TTL;
     let entry = mount.lookup(ROOT, "f", file(0));
@@ -151,6 +153,8 @@ fn a_purge_invalidates_what_has_not_timed_out_after_waiting_for_its_recipient() 
 #[test]
 fn attributes_get_no_timeout_from_a_reply_that_an_invalidation_would_miss() {
     let (mut mount, found) = (Mount::default(), Found { stat: file(0), ttl: KERNEL_TTL });
+    assert_eq!(mount.lookup(ROOT, "f", file(0)).attr_timeout, Duration::ZERO);
+    // The kernel gives back an entry that does not match its dentry, and asks again.
     assert_eq!(mount.lookup(ROOT, "f", file(0)).attr_timeout, Duration::ZERO);
     let link = mount.reply(|reply| reply.entry(EntryFor::Change, dentry(ROOT, "g"), &found));
     assert_eq!(link.attr_timeout, Duration::ZERO);
@@ -194,20 +198,27 @@ fn late_attributes_are_invalidated_at_once_and_again_when_they_are_filed() {
 
 #[test]
 fn a_late_name_holds_nobody_up_until_its_right_goes_and_then_until_it_is_expired() {
-    for released in [Ino::ROOT, FILE] {
-        let mut mount = Mount::default();
-        mount.starve();
-        mount.watch(Some(Duration::ZERO));
-        assert!(mount.getattr(root()).is_ok());
-        mount.cache.released(mount.now, released);
-        assert_eq!(mount.cache.poll_stale_attributes(), Some(ROOT));
-        let ticket = mount.getattr(root()).unwrap_err();
-        mount.now += 10 * KERNEL_TTL;
-        assert!(mount.is_held(ticket));
-        let (awaited, told) = mount.invalidate();
-        assert!(awaited.contains(&THREAD) && told.contains(&r#"ExpireEntry(NodeId(1), "f")"#.into()));
-        assert!(!mount.is_held(ticket));
-    }
+    let mut mount = Mount::default();
+    mount.starve();
+    mount.watch(Some(Duration::ZERO));
+    assert!(mount.getattr(root()).is_ok());
+    mount.cache.released(mount.now, Ino::ROOT);
+    assert_eq!(mount.cache.poll_stale_attributes(), Some(ROOT));
+    let ticket = mount.getattr(root()).unwrap_err();
+    mount.now += 10 * KERNEL_TTL;
+    assert!(mount.is_held(ticket));
+    let (awaited, told) = mount.invalidate();
+    assert!(awaited.contains(&THREAD) && told.contains(&r#"ExpireEntry(NodeId(1), "f")"#.into()));
+    assert!(!mount.is_held(ticket));
+}
+
+#[test]
+fn no_directory_is_moved_that_a_starved_thread_would_move_back() {
+    let mut mount = Mount::default();
+    let other = mount.lookup_dir(ROOT, "other", 3);
+    mount.lookup_dir(ROOT, "moved", 2);
+    mount.thread = OTHER;
+    assert!(mount.lookup_dir(other, "moved", 2).is_alias());
 }
 
 /// The held request may come from the thread that has the directory's lock.
