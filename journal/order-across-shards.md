@@ -53,7 +53,7 @@ The held batch and all after it must go too, and the cache shows them. Three way
 2. Forget the session at once. The kernel would still show the lost names, earlier work would be lost for nothing, and the shard would hold the rights until it evicted a client that seems dead.
 3. **Save what comes before, let the lease run out, and say goodbye.** By then the kernel has nothing cached, and the shard's answer takes the same path as an eviction.
 
-The price is a second loss up to a lease after the first. Accepting waits for it, or new jobs would start in between and be lost too. Meanwhile the holder reports no progress, so a reader is not kept waiting for work that can't come.
+The price is a second loss up to a lease after the first. Accepting fails until then, or new jobs would start in between and be lost too. (At first it waited, which would have blocked the mount's control socket for as long as the store was away.) Meanwhile the holder reports no progress, so a reader is not kept waiting for work that can't come.
 
 ## Whose fault a wait is
 

@@ -4,7 +4,7 @@ use deputy_proto::probe::{self, Bug};
 
 use super::attempt::Attempt;
 use super::{files, locks, lookup, names, stat_fs, sync, txn};
-use crate::api::{Call, Done, Operation, Position, Victim, op};
+use crate::api::{Call, Done, FsError, Operation, Position, Victim, op};
 use crate::calls::Stage;
 use crate::runtime::{OpError, OpResult};
 
@@ -65,10 +65,8 @@ fn operate(at: &mut Attempt<'_>, call: &Call) -> OpResult<Done> {
         Call::Fsync { handle } => done::<op::Fsync>(sync::sync(at, Some(handle))),
         Call::SyncAll => done::<op::SyncAll>(sync::sync(at, None)),
         Call::ShowLoss => done::<op::ShowLoss>(Ok(at.losses.get().clone())),
-        Call::AcceptLoss { seen } => {
-            at.wb.sessions.ensure_none_doomed()?;
-            done::<op::AcceptLoss>(Ok(at.losses.accept(seen)?))
-        }
+        Call::AcceptLoss { .. } if at.wb.sessions.is_any_doomed() => Err(FsError::Lost.into()),
+        Call::AcceptLoss { seen } => done::<op::AcceptLoss>(Ok(at.losses.accept(seen)?)),
 
         Call::Lock { handle, lock, wait } => {
             done::<op::Lock>(locks::lock(at.call, &mut at.wb, handle, lock, wait))

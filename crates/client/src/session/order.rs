@@ -3,7 +3,7 @@
 use deputy_proto::{Instant, Progress, Seq, ShardId};
 
 use super::Sessions;
-use crate::runtime::{OpResult, Runtime, Wait};
+use crate::runtime::{Runtime, Wait};
 use crate::stream::{Hold, Obstacle, Within};
 
 impl Sessions {
@@ -42,10 +42,9 @@ impl Sessions {
         }
     }
 
-    /// Blocks while a loss has yet to take with it the work that followed it on other shards.
-    pub(crate) fn ensure_none_doomed(&self) -> OpResult<()> {
-        let doomed = self.shards().find(|&shard| self[shard].stream().holds().doomed().is_some());
-        doomed.map_or(Ok(()), |shard| Err(Wait::Confirmation(shard).into()))
+    /// Whether a loss has yet to take with it the work that followed it on other shards.
+    pub(crate) fn is_any_doomed(&self) -> bool {
+        self.streams().any(|stream| stream.holds().doomed().is_some())
     }
 
     /// What keeps the first batch of `shard` that is not ready from being sent, traced through other streams to an

@@ -139,6 +139,7 @@ impl Session {
 
     pub(super) fn on_lost_elsewhere(&mut self, rt: &mut Runtime, shard: ShardId) {
         self.stream.on_lost_elsewhere(shard);
+        self.transmit(rt);
         if self.stream.is_at_dead_end() {
             rt.set_timer(rt.now());
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use deputy_local::Node;
 use deputy_proto::Ino;
 
-use crate::harness::{Cover, TestCluster, bash, eventually, list, succeed, syncfs};
+use crate::harness::{Cover, TestCluster, accept_loss, bash, eventually, list, succeed, syncfs};
 use crate::loss::assert_lost;
 use crate::shards::{directories_on_two_shards, inode};
 
@@ -87,6 +87,8 @@ fn done_is_lost_with_the_result_when_only_the_results_shard_evicts_the_mount() {
     assert_lost(syncfs(&job.ours));
     assert_eq!(job.seen(), BEFORE);
     eventually("the job's mount agrees", || !job.ours.join("p/DONE").exists());
+    accept_loss(&job.cluster.mount(0));
+    bash(&job.ours, "touch p/DONE; sync -f .");
 }
 
 #[test]

@@ -78,7 +78,7 @@ impl Server {
             Request::AcceptLoss { seen } => {
                 ensure!(is_owner, "only root or the mount's owner may accept a loss");
                 if self.call(op::AcceptLoss { seen: LossId(seen) }).is_err() {
-                    bail!("more has been lost since; nothing is accepted, so look again");
+                    bail!("more has been lost since, or is about to be; nothing is accepted, so look again");
                 }
                 warn!(through = seen, "the loss has been accepted");
                 Ok(Value::Null)

@@ -129,7 +129,9 @@ fn a_loss_cannot_be_accepted_before_all_that_it_takes_with_it_is_known() {
     world.await_that("the client had heard", |world| world.counters(a).evictions > 0);
     world.heal();
     let accept = |world: &mut World| world.run(a, async |fs| fs.accept_loss().await);
-    assert_eq!([accept(&mut world), accept(&mut world)], [LOST, Ok(())]);
+    assert_eq!(accept(&mut world), LOST);
+    world.await_that("the other session had ended too", |world| world.counters(a).evictions > 1);
+    assert_eq!(accept(&mut world), Ok(()));
     must(&mut world, a, async |fs| fs.touch("d/p/DONE").await.and(fs.syncfs().await));
     world.audit();
 }
