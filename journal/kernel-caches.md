@@ -58,7 +58,7 @@ sleeps passes the gate during those nanoseconds; the prototype's test saw that 5
 | A timeout, and the right is kept until the reply has been filed (2e6da67) | 90,600 | 28 of 2,500 seeds fail: a starved creator gets its healthy mount evicted, or a lapsed lease leaves its descriptor stale |
 | **No timeout** (4eba1cf) | 101,275 | no stale answer |
 
-We took the slower one. No other request of `tar`'s can be spared to pay for it: the kernel sends the lookup before a create whatever we say, and the flush is what makes `close` loud.
+We took the slower one. On real mounts a timeout there gave 33 stale answers in 15 s, with no fault, when the handover waited only for the usual time. No other request of `tar`'s can be spared to pay for it: the kernel sends the lookup before a create whatever we say, and the flush is what makes `close` loud.
 
 ## Numbers
 
@@ -80,6 +80,7 @@ Wrong answers in `end_to_end/stress`, on a busy 32-core machine. `DEPUTY_TEST_ST
 | Permission checks after `chmod` of a file | 6, in 1,636 | 0 |
 | The same beside a writer | 401, in 959 | 0 |
 | After `chmod` of a directory | 28, in 4,457 | 0 |
+| `fstat` by a starved creator, after another mount has resized the new file | 37, of 40 judged | 0 |
 
 The other scenarios there pass on both. They guard against what the new design could break: an error under a busy lock or after a move, a stale answer while the mount is paused, a deadlock with `lseek`.
 

@@ -219,11 +219,14 @@ fn a_file_that_changes_before_the_reply_that_makes_its_inode_is_filed_is_not_sta
         // The file that is being created, and the latest that has been changed.
         let [begun, changed] = [(); 2].map(|()| Arc::new(AtomicU64::new(0)));
         let (latest, done) = (Arc::clone(&begun), Arc::clone(&changed));
+        // With the name's absence cached, the create is the first request for which its thread has to be woken.
+        let (next, dir) = (Arc::clone(&begun), here.try_clone().unwrap());
+        stage.repeat(Free(100_000), move |_| _ = exists(&dir, &(next.load(SeqCst) + 1).to_string()));
         stage.repeat(Starved, move |scene| {
             let name = begun.fetch_add(1, SeqCst) + 1;
             // The scheduler makes a thread wait the longer, the more it has just run.
-            let began = Instant::now();
-            while began.elapsed() < Duration::from_micros(fastrand::u64(..3000)) {}
+            let end = Instant::now() + Duration::from_micros(fastrand::u64(..3000));
+            while Instant::now() < end {}
             let file = open(&here, name.to_string(), OFlags::CREATE | OFlags::WRONLY).unwrap();
             if changed.load(SeqCst) == name {
                 scene.judge("fstat", || size(&file, ""), |_| Ok(1));
