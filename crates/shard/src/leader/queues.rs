@@ -1,14 +1,17 @@
 //! The queries that are waiting for a right or a glimpse, in one queue for each inode.
 //!
-//! Each queue is ordered by the age of the calls, so one that needs several rights queues only once. Whatever might
-//! help a waiter *wakes* its queue, and the arbiter then looks at all of that queue afresh. So it does not matter why
+//! Each queue is ordered by the age of the calls, so one that needs several rights queues only once. But nobody passes a reader
+//! that has stalled, since a few old calls that keep asking again would starve it.
+//!
+//! Whatever might help a waiter *wakes* its queue, and the arbiter then looks at all of that queue afresh. So it does not matter why
 //! a right went away.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_proto::{Ino, Instant, Intent, MAX_QUERIES, QueryId, RecallId, SessionId};
+use deputy_proto::{Ino, Instant, Intent, MAX_QUERIES, Mode, QueryId, RecallId, SessionId};
 use rustc_hash::FxHashMap;
 
+use super::recalls::STALLED;
 use crate::right::Right;
 
 /// A leader's own number for a waiter, since a client may repeat a query's.
@@ -52,6 +55,10 @@ pub(super) enum Pending {
 }
 
 impl Waiter {
+    fn is_reader(&self) -> bool {
+        !matches!(self.intent, Intent::Anchor | Intent::Change { .. } | Intent::Whole(Mode::Write))
+    }
+
     pub(super) fn flushes(&self) -> &[(SessionId, RecallId)] {
         if let Stage::Flushing(flushes) = &self.stage { flushes } else { &[] }
     }
@@ -112,7 +119,11 @@ impl Queues {
         }
         *count += 1;
         let queue = self.queues.entry(ino).or_default();
-        queue.insert(queue.partition_point(|other| other.rank <= waiter.rank), waiter);
+        let stays_ahead = |other: &Waiter| {
+            other.rank <= waiter.rank
+                || other.is_reader() && waiter.queued_at.since(other.queued_at) >= STALLED
+        };
+        queue.insert(queue.iter().rposition(stays_ahead).map_or(0, |last| last + 1), waiter);
         self.woken.insert(ino);
         true
     }
