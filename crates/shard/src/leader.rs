@@ -276,11 +276,23 @@ impl Leader {
         }
     }
 
-    pub(crate) fn on_note(&mut self, now: Instant, from: ShardId, note: Note, out: &mut VecDeque<Output>) {
+    pub(crate) fn on_note(
+        &mut self,
+        now: Instant,
+        from: ShardId,
+        note: Note,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
         let (is_prompt, now) = (self.is_prompt(now), self.clock.now());
-        // The call that waits for this shard is on that one, so its client may never be heard here.
-        if let Note::InDoubt { hears_clients: true, .. } = note {
-            self.earshot.on_newcomer(now, Duration::ZERO);
+        if let Note::InDoubt { txn, hears_clients, has_evicted } = note {
+            // The call that waits for this shard is on that one, so its client may never be heard here.
+            if hears_clients {
+                self.earshot.on_newcomer(now, Duration::ZERO);
+            }
+            if let Some(session) = state.sessions().get(txn.session).filter(|_| has_evicted) {
+                self.watchdog.on_given_up_elsewhere(now, session.mount());
+            }
         }
         match note {
             Note::GaveUp { mount } => self.watchdog.on_given_up_elsewhere(now, mount),
@@ -380,7 +392,10 @@ impl Leader {
     fn repeat_notes(&self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
         let hears_clients = !self.earshot.is_lull(now);
         for to in (0..self.config.shards).map(ShardId) {
-            let doubts = state.txns().doubts_for(to).map(|txn| Note::InDoubt { txn, hears_clients });
+            let doubts = state.txns().doubts_for(to).map(|txn| {
+                let has_evicted = state.txns().preparer(txn).is_some_and(|it| !state.sessions().is_live(it));
+                Note::InDoubt { txn, hears_clients, has_evicted }
+            });
             let notes = state.txns().notes_for(to).take(NOTES_AT_ONCE).chain(doubts.take(NOTES_AT_ONCE));
             out.extend(notes.map(|note| Output::Note { to, note }));
         }

@@ -88,7 +88,7 @@ impl Shard {
 
     pub fn on_note(&mut self, now: Instant, from: ShardId, note: Note) {
         if let Some(leader) = &mut self.leader {
-            leader.on_note(now, from, note, &mut self.outputs);
+            leader.on_note(now, from, note, &self.state, &mut self.outputs);
         }
     }
 

@@ -125,17 +125,21 @@ impl Watchdog {
         let Evidence { state, earshot, .. } = evidence;
         let (patience, silent_since) = (self.config.patience(), lease.renewed_at());
 
-        let out_of_patience = timer.deadline.max(self.reprieves.get(&session).copied().unwrap_or_default());
-        let long_silent = silent_since.max(earshot.working_since()) + self.config.longest_silence();
-        let given_up = state.sessions().get(session).and_then(|it| self.given_up.get(&it.mount()));
-        let silent_here_too = given_up.filter(|&&at| at > silent_since).map(|_| silent_since + patience);
-        let hopeless = silent_here_too.into_iter().fold(long_silent, Instant::min);
+        let reprieve = self.reprieves.get(&session).copied().unwrap_or_default();
+        let given_up_at = state.sessions().get(session).and_then(|it| self.given_up.get(&it.mount()));
+        let is_given_up = given_up_at.is_some_and(|&at| at > silent_since);
+
+        let hopeless_from = match is_given_up {
+            true => silent_since + patience,
+            false => silent_since.max(earshot.working_since()) + self.config.longest_silence(),
+        };
         let just_back = lease.returned_at().map(|at| at + patience).unwrap_or_default();
-        let due = out_of_patience.min(hopeless.max(just_back));
+        let due = timer.deadline.max(reprieve).min(hopeless_from.max(just_back));
 
         // However many leaders and connections come and go, a recall that shows no progress lasts one recall timeout.
         let regrouped =
-            self.regrouping.get(&session).map(|&until| until.min(timer.since + self.config.recall_timeout));
+            self.regrouping.get(&session).filter(|_| !is_given_up || lease.returned_at().is_some());
+        let regrouped = regrouped.map(|&until| until.min(timer.since + self.config.recall_timeout));
         due.max(regrouped.unwrap_or_default()).max(earshot.outage_end() + patience)
     }
 }

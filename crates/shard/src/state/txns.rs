@@ -80,6 +80,11 @@ impl Txns {
         self.in_doubt.range(from..).copied().take_while(move |txn| txn.coordinator == coordinator)
     }
 
+    /// The session that has prepared `txn` here.
+    pub(crate) fn preparer(&self, txn: TxnId) -> Option<SessionId> {
+        self.prepared.get(txn).map(|it| it.session)
+    }
+
     pub(crate) fn notes_for(&self, to: ShardId) -> impl Iterator<Item = Note> {
         self.outbox.get(&to).into_iter().flatten().copied()
     }

@@ -62,7 +62,7 @@ impl Forge<'_, '_> {
         Ok(match self.pick(5)? {
             0 => Note::Decided { txn: self.txn()?, committed: self.flag()? },
             1 => Note::Finished { txn: self.txn()? },
-            2 => Note::InDoubt { txn: self.txn()?, hears_clients: self.flag()? },
+            2 => Note::InDoubt { txn: self.txn()?, hears_clients: self.flag()?, has_evicted: self.flag()? },
             3 => Note::Removed { dir: self.ino()? },
             _ => Note::Unforwarded { dir: self.ino()? },
         })
