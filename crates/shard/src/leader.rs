@@ -308,6 +308,12 @@ impl Leader {
     }
 
     pub(crate) fn on_disconnect(&mut self, conn: ConnId) {
+        // Unless its silence is what ended the connection.
+        let is_lively =
+            |&it: &SessionId| self.presence(it).is_some_and(|(_, silence)| silence < self.config.patience());
+        if let Some(session) = self.clients.session_on(conn).filter(is_lively) {
+            self.watchdog.on_connection_changed(self.clock.now(), session);
+        }
         self.clients.disconnect(conn);
         self.audience.on_disconnect(conn);
     }
@@ -541,7 +547,7 @@ impl Leader {
     ) {
         let now = self.clock.now();
         if self.clients.session_on(conn) != Some(session) {
-            self.watchdog.on_reconnected(now, session);
+            self.watchdog.on_connection_changed(now, session);
         }
         let lease =
             self.clients.attach(conn, session, Lease::new(now, now + self.config.patience())).on_greeted(now);

@@ -29,6 +29,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(200);
 
 pub(super) struct Link {
     server: ServerId,
+    /// The server that last welcomed this client.
+    last_leader: Option<ServerId>,
     state: LinkState,
     /// Servers that have turned it away since the last welcome or timeout.
     attempts: u32,
@@ -78,6 +80,7 @@ impl Link {
     pub(super) fn new(server: ServerId) -> Link {
         Link {
             server,
+            last_leader: None,
             state: LinkState::Idle,
             attempts: 0,
             round_trip: Duration::ZERO,
@@ -158,7 +161,17 @@ impl Link {
         self.unanswered.iter().any(|hello| (hello.server, hello.sent) == (server, sent))
     }
 
-    pub(super) fn forget_hello(&mut self, server: ServerId) {
+    /// The connection to `server` has ended. Returns whether to try that server again before any other.
+    ///
+    /// A leader's connection may break while it still leads. If it has died, the next try fails at once.
+    pub(super) fn on_disconnect(&mut self, server: ServerId, now: Instant) -> bool {
+        let is_old = |hello: &Hello| hello.server == server && now.since(hello.sent) >= HELLO_TIMEOUT;
+        let had_lasted = self.is_attached() || self.unanswered.iter().any(is_old);
+        self.forget_hello(server);
+        had_lasted && self.last_leader == Some(server)
+    }
+
+    fn forget_hello(&mut self, server: ServerId) {
         self.unanswered.retain(|hello| hello.server != server);
     }
 
@@ -195,6 +208,7 @@ impl Link {
 
     pub(super) fn attach(&mut self, server: ServerId, welcome_took: Duration) {
         self.on_round_trip(welcome_took);
+        self.last_leader = Some(server);
         self.detach();
         (self.server, self.state, self.attempts) = (server, LinkState::Attached { reply_due_since: None }, 0);
     }

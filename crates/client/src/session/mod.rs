@@ -315,10 +315,9 @@ impl Sessions {
     /// Returns whether the session with `shard` was using that connection. If so it must be polled.
     pub(crate) fn on_disconnect(&mut self, rt: &mut Runtime, server: ServerId, shard: ShardId) -> bool {
         let link = &mut self[shard].link;
-        link.forget_hello(server);
-        // A leader's connection may break while it still leads. If it has died, the next try fails at once.
-        let hint = link.is_attached().then_some(server);
-        self.leave_server(rt, server, shard, hint)
+        let hint = link.on_disconnect(server, rt.now()).then_some(server);
+        let leaving = if hint.is_some() { link.server() } else { server };
+        self.leave_server(rt, leaving, shard, hint)
     }
 
     fn leave_server(

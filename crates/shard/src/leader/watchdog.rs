@@ -62,8 +62,8 @@ impl Watchdog {
         Watchdog { config, regrouping: regrouping.collect(), reprieves, given_up }
     }
 
-    /// The session has come on a new connection. Only now can it be sent its recalls, or send its answers again.
-    pub(super) fn on_reconnected(&mut self, now: Instant, session: SessionId) {
+    /// The session has lost its connection, or come on a new one. Recalls and answers have to be sent again.
+    pub(super) fn on_connection_changed(&mut self, now: Instant, session: SessionId) {
         self.regrouping.insert(session, now + self.config.patience());
     }
 
