@@ -32,6 +32,11 @@ impl Config {
         self.recall_timeout * 9 / 10
     }
 
+    /// How often a client renews a whole lease.
+    pub(crate) fn renewal_interval(&self) -> Duration {
+        self.recall_timeout * 9 / 50
+    }
+
     /// A client that is being served speaks well within this time, to renew its lease.
     pub(crate) fn longest_renewal_gap(&self) -> Duration {
         self.recall_timeout * 3 / 10

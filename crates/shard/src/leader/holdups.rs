@@ -65,18 +65,21 @@ impl Holdups {
             Progress::Uploading { age, bytes } => (self.test_store(now, holder, age, bytes), age),
             Progress::AwaitingShard { shard, age } => (self.test_shard(now, shard, out), age),
         };
+        // Through a long wait, reports come only with the ordinary renewals. Its silence begins when the next is due.
+        let until_next = if age >= 2 * patience { self.config.renewal_interval() } else { Duration::ZERO };
         let timer = match service {
             Service::Up => Timer::starting(now.before(age), patience),
             Service::Down => {
                 probe::reached("extended a recall through an outage");
-                Timer::starting(now, patience)
+                Timer::starting(now, until_next + patience)
             }
             // Enough for a short lease, so that its other work goes on while we find out.
             Service::Unknown => {
                 Timer::starting(now, patience / 5).max(Timer::starting(now.before(age), patience))
             }
         };
-        let reprieve = if matches!(service, Service::Unknown) { now + patience } else { timer.deadline };
+        let reprieve =
+            if matches!(service, Service::Unknown) { now + until_next + patience } else { timer.deadline };
         Some(Extension { timer, reprieve })
     }
 

@@ -184,6 +184,20 @@ fn a_holder_that_alone_lacks_a_store_with_writes_of_two_seconds_fits_in_the_reca
 }
 
 #[test]
+fn a_mount_that_pauses_for_two_seconds_while_it_waits_for_the_store_survives() {
+    for beat in beats() {
+        let mut farm = Farm::new(1, 1, Duration::ZERO);
+        farm.world.set_store_stalled(true);
+        work(&mut farm.world, farm.holders[0], farm.dirs[0], "stuck");
+        let _walk = farm.walk();
+        farm.world.run_for(secs(10) + beat);
+        farm.world.pause(farm.holders[0]);
+        farm.world.run_for(secs(2));
+        farm.assert_unharmed(0);
+    }
+}
+
+#[test]
 fn a_mount_that_pauses_for_two_seconds_just_as_it_is_asked_survives_a_neighbours_death() {
     for (shards, beat) in beats().flat_map(|beat| [(1, beat), (2, beat)]) {
         let mut farm = Farm::new(shards, 2, beat);
