@@ -53,6 +53,8 @@ pub(crate) struct NewRecall {
     pub(crate) id: RecallId,
     pub(crate) subject: Subject,
     pub(crate) timer: Timer,
+    /// Another shard has given the holder up, so a new leader need not wait for it to turn up.
+    pub(crate) is_given_up: bool,
 }
 
 /// How a recall stands for time.

@@ -443,8 +443,12 @@ impl Leader {
         }
         self.is_clock_due = false;
         self.pipeline.on_proposed(now);
-        let ((recalls, decisions), queries) =
+        let ((mut recalls, decisions), queries) =
             (self.arbiter.take_for_entry(), std::mem::take(&mut self.queries));
+        for recall in &mut recalls {
+            let lease = self.clients.lease(recall.holder);
+            recall.is_given_up = lease.is_some_and(|it| self.watchdog.is_given_up(state, recall.holder, it));
+        }
         Some(Entry { time, basis: state.basis(), queries, recalls, commands: self.intake.take(), decisions })
     }
 

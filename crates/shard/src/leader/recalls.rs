@@ -63,7 +63,7 @@ impl Recalls {
         self.sent += 1;
         let (id, timer) = (state.recalls().id(self.sent), new_timer(state, now));
         let message = message(id, &subject, also);
-        self.unlogged.push(NewRecall { holder, id, subject: subject.clone(), timer });
+        self.unlogged.push(NewRecall { holder, id, subject: subject.clone(), timer, is_given_up: false });
         self.insert(holder, id, OpenRecall { subject, opened: now, timer });
         (id, message)
     }

@@ -54,10 +54,13 @@ impl Watchdog {
     /// Takes over at the log's time. Each holder keeps the patience that it had left.
     pub(super) fn new(config: Config, state: &State, recalls: &Recalls) -> Watchdog {
         let start = state.time();
-        let regrouping = state.sessions().iter().map(|(session, _)| {
-            let left = recalls.timer(session).map_or(config.patience(), |timer| timer.deadline.since(start));
-            (session, start + REGROUPING + left)
-        });
+        let is_awaited = |&session: &SessionId| !state.recalls().to(session).any(|(_, it)| it.is_given_up);
+        let regrouping =
+            state.sessions().iter().map(|(session, _)| session).filter(is_awaited).map(|session| {
+                let left =
+                    recalls.timer(session).map_or(config.patience(), |timer| timer.deadline.since(start));
+                (session, start + REGROUPING + left)
+            });
         let (reprieves, given_up) = Default::default();
         Watchdog { config, regrouping: regrouping.collect(), reprieves, given_up }
     }
@@ -120,14 +123,19 @@ impl Watchdog {
         guilty.or(needs_witness.then_some(Verdict::NeedsWitness))
     }
 
+    /// Whether another shard has given the session's mount up, and it has not renewed here since.
+    pub(super) fn is_given_up(&self, state: &State, session: SessionId, lease: &Lease) -> bool {
+        let session = state.sessions().get(session).filter(|_| !self.given_up.is_empty());
+        session.and_then(|it| self.given_up.get(&it.mount())).is_some_and(|&at| at > lease.renewed_at())
+    }
+
     /// When the time is up for a holder whose oldest recall has this `timer`.
     fn due(&self, evidence: Evidence<'_>, session: SessionId, lease: &Lease, timer: Timer) -> Instant {
         let Evidence { state, earshot, .. } = evidence;
         let (patience, silent_since) = (self.config.patience(), lease.renewed_at());
 
         let reprieve = self.reprieves.get(&session).copied().unwrap_or_default();
-        let given_up_at = state.sessions().get(session).and_then(|it| self.given_up.get(&it.mount()));
-        let is_given_up = given_up_at.is_some_and(|&at| at > silent_since);
+        let is_given_up = self.is_given_up(state, session, lease);
 
         let hopeless_from = match is_given_up {
             true => silent_since + patience,

@@ -19,6 +19,7 @@ pub(crate) struct OpenRecall {
     pub(crate) subject: Subject,
     pub(crate) opened: Instant,
     pub(crate) timer: Timer,
+    pub(crate) is_given_up: bool,
 }
 
 impl Recalls {
@@ -44,8 +45,12 @@ impl Recalls {
         self.leaders = self.leaders.wrapping_add(leaders);
     }
 
-    pub(super) fn open(&mut self, NewRecall { holder, id, subject, timer }: NewRecall, now: Instant) {
-        self.open.insert((holder, id), OpenRecall { subject, opened: now, timer });
+    pub(super) fn open(
+        &mut self,
+        NewRecall { holder, id, subject, timer, is_given_up }: NewRecall,
+        now: Instant,
+    ) {
+        self.open.insert((holder, id), OpenRecall { subject, opened: now, timer, is_given_up });
     }
 
     pub(super) fn close(&mut self, holder: SessionId, id: RecallId) -> Option<Subject> {
@@ -57,7 +62,9 @@ impl Recalls {
     }
 
     pub(super) fn extend(&mut self, holder: SessionId, timer: Timer) {
-        self.open.range_mut(all_to(holder)).for_each(|(_, recall)| recall.timer = recall.timer.max(timer));
+        for (_, recall) in self.open.range_mut(all_to(holder)) {
+            (recall.timer, recall.is_given_up) = (recall.timer.max(timer), false);
+        }
     }
 }
 
