@@ -91,6 +91,11 @@ impl Lease {
         self.last_confirmed >= self.last_sent
     }
 
+    /// Whether enough time has passed to send a renewal beside the last.
+    pub(super) fn may_overlap(&self, now: Instant) -> bool {
+        now.since(self.last_sent) >= PROGRESS_INTERVAL
+    }
+
     /// Makes the next renewal due now, if half its interval has passed.
     pub(super) fn renew_early(&mut self, now: Instant) {
         if self.renew_at.since(now) <= self.renewal_interval / 2 {

@@ -215,7 +215,7 @@ impl Session {
 
     fn send_renewal(&mut self, rt: &mut Runtime, progress: Progress) {
         // A client that hears no replies must not keep its session alive. A distant one has several under way.
-        if self.lease.is_confirmed() || self.link.is_hearing(rt.now()) {
+        if self.lease.is_confirmed() || self.link.is_hearing(rt.now()) && self.lease.may_overlap(rt.now()) {
             self.lease.on_requested(rt.now());
             self.send(rt, Request::Renew { sent: rt.now(), progress, late: self.link.is_late() });
         }

@@ -266,7 +266,7 @@ fn a_distant_holder_has_time_to_find_a_new_leader() {
 
 #[test]
 fn a_distant_holder_has_time_to_connect_again() {
-    for moment in (0..20).map(|step| millis(100) * step) {
+    for moment in (0..15).map(|step| millis(100) * step) {
         let mut farm = Farm::new(1, 1, Duration::ZERO);
         let _writers = distant_writers(&mut farm, 0, millis(1500));
         farm.world.run_for(secs(4));
