@@ -1,7 +1,6 @@
 //! The rights on names in one directory. A directory that has any is *split*.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
 
 use deputy_proto::{Mode, Name, NameRange, SessionId, Span};
 use either::Either::{Left, Right};
@@ -89,16 +88,20 @@ impl Split {
     /// As much of `wanted` around `name` as `session` can write without troubling anyone.
     ///
     /// Another writer anywhere in it means that the prefix is not this client's own: then only the name.
-    /// Readers merely trim it.
+    /// Readers merely trim it. Those of `name` itself must have lost their rights, and are left out.
     pub(crate) fn room(&self, session: SessionId, name: &Name, wanted: &NameRange) -> NameRange {
         if self.overlapping(wanted).any(|(_, _, holder)| holder != session) {
             return NameRange::only(name);
         }
-        let here = (name.clone(), session);
+        let NameRange { start: here, end: next } = NameRange::only(name);
         let is_foreign = |&&(_, reader): &&(Name, SessionId)| reader != session;
-        let below =
-            self.readers.range(..&here).rev().find(is_foreign).map(|(read, _)| NameRange::only(read).end);
-        let above = self.readers.range((Excluded(&here), Unbounded)).find(is_foreign).map(|(read, _)| read);
+        let below = self
+            .readers
+            .range(..(here, SessionId(0)))
+            .rev()
+            .find(is_foreign)
+            .map(|(read, _)| NameRange::only(read).end);
+        let above = self.readers.range((next, SessionId(0))..).find(is_foreign).map(|(read, _)| read);
         NameRange {
             start: below.filter(|below| *below > wanted.start).unwrap_or_else(|| wanted.start.clone()),
             end: above.filter(|&above| *above < wanted.end).unwrap_or(&wanted.end).clone(),
@@ -193,6 +196,19 @@ mod tests {
 
     fn range(start: &str, end: &str) -> NameRange {
         NameRange { start: Name::new(start.as_bytes()).unwrap(), end: Name::new(end.as_bytes()).unwrap() }
+    }
+
+    /// The reader's session has ended, or lapsed, and its rights have not been cleared out yet.
+    #[test]
+    fn the_room_around_a_name_includes_it_whoever_has_read_it() {
+        for reader in [1, 3].map(SessionId) {
+            let mut split = Split::default();
+            for name in ["c", "m", "x"] {
+                split.grant(reader, Mode::Read, &range(name, &format!("{name}\0")));
+            }
+            let name = Name::new(b"m").unwrap();
+            assert_eq!(split.room(SessionId(2), &name, &range("a", "z")), range("c\0", "x"));
+        }
     }
 
     #[test]
