@@ -101,15 +101,13 @@ impl Oracle {
         // A synchronous client opens a file some time before it says so.
         let evicted = self.account(pending.client).evicted.get(&ino.origin());
         let unpinned = evicted.is_some_and(|&evicted| evicted > pending.stamp);
-        let has_met_loss = self.account(pending.client).losses.was_open_since(pending.stamp)
-            && matches!(done, Done::Created(_));
         let open = Descriptor {
             ino,
             is_dir: matches!(done, Done::OpenedDir(_)),
             opened: stamp,
             unpinned,
             doomed: None,
-            has_met_loss,
+            asked: pending.stamp,
         };
         if self.account(pending.client).descriptors.insert(handle, open).is_some() {
             broken!(Unique, "{handle:?} was given out while it was open");
@@ -270,7 +268,8 @@ impl Oracle {
                 is_refused_after_loss(call) && account.losses.was_open_since(pending.stamp)
                     || !matches!(call, Call::Unlock { .. })
                         && self.descriptor(pending).zip(handle_of(call)).is_some_and(|(open, handle)| {
-                            open.has_met_loss || self.open_modes.was_violated(*client, open.ino, handle)
+                            !open.is_dir && account.losses.has_added_since(open.asked)
+                                || self.open_modes.was_violated(*client, open.ino, handle)
                         })
             }
             _ if pending.recorded.is_some() => false,

@@ -30,15 +30,17 @@ pub(crate) struct Losses {
     /// The shards whose sessions the client has stopped using, and those that have ended one with something in it.
     left: BTreeSet<ShardId>,
     costly: BTreeSet<ShardId>,
-    /// When it last let go of a lock on each shard.
+    /// When its lease with each shard ends at the latest, and when it last let go of a lock there.
+    lease_ends: BTreeMap<ShardId, Time>,
     let_go: BTreeMap<ShardId, Time>,
     /// The open files that it has locked, and whether by a call whose caller was killed before the answer.
     locked: BTreeMap<Ino, bool>,
     /// When it last learnt of something that is, or for all it can tell may be, a loss.
     cause: Option<Time>,
 
-    /// What the client itself has said, and when it last went back to having no loss.
+    /// What the client itself has said, when it last added a loss, and when it last went back to having none.
     declared: deputy_client::Losses,
+    added: Stamp,
     cleared: Stamp,
 }
 
@@ -77,12 +79,19 @@ impl Losses {
         self.left.remove(&shard);
     }
 
-    /// The client has stopped using a session, whose lease was last `renewed` then.
-    pub(crate) fn leave(&mut self, now: Time, shard: ShardId, renewed: Time) {
+    pub(crate) fn renew(&mut self, shard: ShardId, until: Time) {
+        let end = self.lease_ends.entry(shard).or_default();
+        *end = until.max(*end);
+    }
+
+    /// The client has stopped using a session.
+    pub(crate) fn leave(&mut self, now: Time, shard: ShardId) {
         self.left.insert(shard);
         self.owed.iter_mut().for_each(|owed| _ = owed.unheard.take_if(|of| *of == shard));
-        // It can't tell whether a lock that it let go past the lease had been taken away by then.
-        let was_late = self.let_go.remove(&shard).is_some_and(|at| at + secs(1) >= renewed);
+        // It can't tell whether a lock that it let go past the lease had been taken away by then. It may have ignored
+        // the last renewal.
+        let lease_end = self.lease_ends.remove(&shard).unwrap_or_default();
+        let was_late = self.let_go.remove(&shard).is_some_and(|at| at + secs(1) >= lease_end);
         let unseen = self.locked.extract_if(.., |ino, _| ino.origin() == shard).filter(|it| it.1).count();
         if self.costly.remove(&shard) || was_late || unseen > 0 {
             self.cause = Some(now);
@@ -111,13 +120,13 @@ impl Losses {
 
 /// What the client says and does.
 impl Losses {
-    /// `calls` are those that it has in progress. Returns whether it has declared a new loss.
+    /// `calls` are those that it has in progress.
     pub(crate) fn declare<'a>(
         &mut self,
         (now, stamp): (Time, Stamp),
         losses: deputy_client::Losses,
         mut calls: impl Iterator<Item = &'a Call>,
-    ) -> bool {
+    ) {
         let is_new = losses.latest != self.declared.latest;
         if !losses.is_open() {
             if is_new || !calls.any(|call| matches!(call, Call::AcceptLoss { .. })) {
@@ -127,8 +136,12 @@ impl Losses {
         } else if self.cause != Some(now) && !calls.any(is_write_back) {
             broken!(Fair, "nothing was lost, and the client declares {losses:?}");
         }
+        self.added = if is_new { stamp } else { self.added };
         self.declared = losses;
-        is_new
+    }
+
+    pub(crate) fn has_added_since(&self, then: Stamp) -> bool {
+        self.added > then
     }
 
     /// Whether a call that `began` then has met a loss.

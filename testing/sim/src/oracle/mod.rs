@@ -92,8 +92,8 @@ struct Descriptor {
     unpinned: bool,
     /// When the file lost changes or locks.
     doomed: Option<Stamp>,
-    /// Whether the client has declared a loss since, and may count the file in that.
-    has_met_loss: bool,
+    /// When the call that opened it began. A loss that the client declares later may include the file.
+    asked: Stamp,
 }
 
 /// What the oracle knows of one client.
@@ -262,6 +262,10 @@ impl Oracle {
         self.account(client).renewed.insert(shard, now);
     }
 
+    pub(crate) fn note_lease(&mut self, client: ClientId, shard: ShardId, until: Time) {
+        self.account(client).losses.renew(shard, until);
+    }
+
     /// `client` hears that a session has ended, but not how much of it was saved.
     pub(crate) fn note_doubt(&mut self, now: Time, client: ClientId) {
         self.account(client).losses.doubt(now);
@@ -271,8 +275,7 @@ impl Oracle {
     pub(crate) fn note_losses(&mut self, now: Time, client: ClientId, losses: deputy_client::Losses) {
         let (stamp, account) = (self.next_stamp(), self.accounts.entry(client).or_default());
         let calls = self.calls.values().filter(|it| it.client == client).map(|it| &it.op.call);
-        let is_new = account.losses.declare((now, stamp), losses, calls);
-        account.descriptors.values_mut().for_each(|open| open.has_met_loss |= is_new && !open.is_dir);
+        account.losses.declare((now, stamp), losses, calls);
     }
 
     /// Takes in what a client has done, at the time of day `wall`.
@@ -287,8 +290,7 @@ impl Oracle {
             }
             Witness::Left { shard } => {
                 self.order.learn(client, shard);
-                let account = self.account(client);
-                account.losses.leave(now, shard, account.renewed.get(&shard).copied().unwrap_or_default());
+                self.account(client).losses.leave(now, shard);
             }
             other => unreachable!("only shards say {other:?}"),
         }

@@ -210,7 +210,9 @@ impl World {
         }
         trace!(self, "{client:?} <- {shard}@{server} {reply:?}");
         match reply {
-            Reply::Welcome { .. } | Reply::Renewed { .. } => {
+            Reply::Welcome { sent, lease, .. } | Reply::Renewed { sent, lease, .. } => {
+                let until = self.machine(client).clock.time_of(sent + lease);
+                self.oracle.note_lease(client, shard, until);
                 self.oracle.note_renewal(self.now(), client, shard)
             }
             Reply::Ended { saved: None, .. } => self.oracle.note_doubt(self.now(), client),
