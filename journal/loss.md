@@ -53,7 +53,8 @@ For each call that costs a look at each shard's stream, up to the first that has
 - Each mount has a file of its own. With one for each place, a mount stacked on another would remove the other's as it left.
 
 **The bare mount point.** `deputy up` and `deputy mount` both removed the dead mount first, and a `sync -f` in between succeeded on the local disk. Now the new mount goes in beneath the dead one
-(`MOVE_MOUNT_BENEATH`), which is then detached. Before Linux 6.5 it goes on top, and removes the dead one when it leaves. An operator's `umount`, or SIGTERM, still bares the directory, as they ask.
+(`MOVE_MOUNT_BENEATH`), which is then detached. Before Linux 6.5 it goes on top, and removes the dead one when it leaves. A review found the same hole in a restart by SIGTERM (141 of 75,514 syncs passed), so a mount
+that leaves a loss behind no longer unmounts itself. An operator's `umount` still bares the directory, and so does SIGTERM with nothing at stake.
 
 ## The command's channel
 

@@ -6,7 +6,7 @@ use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use deputy_client::Config;
 use deputy_cluster::{Cluster, ClusterOption};
 use deputy_driver::{Driver, Notice};
@@ -133,20 +133,20 @@ pub fn run(args: Args) -> Result<()> {
     let served = stopped.recv()?;
     ledger.begin_leaving();
     let saved = departure.leave();
-    let detached = attachment.detach();
-    let is_clean = ledger.close()?;
-    saved.map_err(|loss| anyhow!("{}: {loss}", path.display()))?;
-    served.context("the kernel's connection failed")?;
-    detached?;
-    if is_clean {
+    if ledger.close()? {
+        attachment.detach()?;
+        saved.map_err(|error| anyhow!("{}: {error}", path.display()))?;
+        served.context("the kernel's connection failed")?;
         info!(path = %path.display(), "unmounted; everything is saved");
-    } else {
-        warn!(
-            path = %path.display(),
-            "unmounted while programs held locks or may have mapped files for writing; the next mount here starts with a loss"
-        );
+        return Ok(());
     }
-    Ok(())
+    // As after a crash, programs get errors until the next mount is there. On the bare directory they would succeed.
+    drop(attachment);
+    let why = saved.err().unwrap_or("programs held locks, or may have mapped files for writing".into());
+    bail!(
+        "{}: {why}; unless it is unmounted, it fails every call until the next mount, which starts with a loss",
+        path.display()
+    )
 }
 
 /// Waits for the servers, unless the mount is stopped first.

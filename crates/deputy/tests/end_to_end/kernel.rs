@@ -16,7 +16,7 @@ use rustix::mm::ProtFlags;
 use rustix::process::{Pid, kill_process};
 
 use crate::coherence::{assert_no_eviction, shared_directory};
-use crate::harness::{TestCluster, bash, eventually, list, syncfs};
+use crate::harness::{TestCluster, bash, eventually, list, succeed, syncfs};
 use crate::open_files::Mapping;
 
 pub(crate) fn errno<T>(result: io::Result<T>) -> Option<Errno> {
@@ -323,7 +323,9 @@ fn a_mount_that_cannot_save_says_so() {
         end.status.code() == Some(1) && String::from_utf8_lossy(&end.stderr).contains("NOT SAVED"),
         "{end:?}"
     );
-    assert!(!deputy_local::mountpoint::is_mounted(&path).unwrap());
+    let synced = syncfs(&path);
+    succeed(Command::new("umount").arg(&path));
+    assert_eq!(synced.unwrap_err().kind(), std::io::ErrorKind::NotConnected);
 }
 
 #[test]

@@ -172,6 +172,9 @@ fn no_sync_reaches_the_bare_mount_point_while_a_dead_mount_is_replaced() {
     under_load(2, sync, || {
         for _ in 0..4 {
             cluster.revive();
+            // It leaves with the loss that it has inherited.
+            cluster.signal(&[MOUNT], Signal::TERM, Condition::Dead);
+            cluster.revive();
             cluster.kill(&[MOUNT]);
             mount_by_hand(&cluster, &mount);
             cluster.kill(&[MOUNT]);

@@ -10,7 +10,9 @@ use crate::harness::{DEPUTY, TestCluster, bash, eventually, fail, list, loss, su
 use crate::loss::{assert_lost, lose};
 
 fn mount_command(cluster: &TestCluster, k: u32, subdir: &str) -> Command {
-    fs::create_dir_all(cluster.mount(k)).unwrap();
+    if !mountpoint::is_mounted(&cluster.mount(k)).unwrap() {
+        fs::create_dir_all(cluster.mount(k)).unwrap();
+    }
     let mut command = cluster.command(&format!("mount --label mount-{k} --subdir {subdir}"));
     command.arg(cluster.mount(k));
     command
@@ -18,7 +20,7 @@ fn mount_command(cluster: &TestCluster, k: u32, subdir: &str) -> Command {
 
 fn mount(cluster: &TestCluster, k: u32, subdir: &str) -> PathBuf {
     cluster.start(Node::Mount(k), mount_command(cluster, k, subdir));
-    eventually("it is mounted", || mountpoint::is_mounted(&cluster.mount(k)).unwrap());
+    eventually("it is mounted", || cluster.log(Node::Mount(k)).contains("mounted"));
     cluster.mount(k)
 }
 
