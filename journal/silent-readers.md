@@ -45,8 +45,15 @@ The design said that any change fails a descriptor that mapped the file. But the
 `open` and `read`. And a mapping never kept a `write` out, so the pause has changed nothing there. What gets through is a mount that maps the file for stores and closes it again, all within the silence.
 Its stores then look like writes.
 
+A failed descriptor must be told to the kernel's side too, or its reads go on from the cached pages. Nothing can stop a mapping from using those.
+
 A pin for writing still counts, and its holder is evicted if that is in somebody's way. So is the holder of a wanted lock. Locks have their own table, so no right carries one yet.
 When one does, `is_settled_by_forfeit` must say no to it.
+
+## Found by the simulator
+
+A range of names is trimmed to spare its readers. A lapsed reader of the very name that was wanted trimmed that out too, so the writer asked for ever (seed 476).
+The code had assumed that such a reader is recalled first.
 
 ## Evidence
 

@@ -22,6 +22,7 @@ pub type CallResult = Result<Done, FsError>;
 pub enum Notice {
     Purge { id: PurgeId, ino: Ino },
     Released { ino: Ino },
+    DescriptorFailed { ino: Ino },
     Evicted { shard: ShardId, loss: Option<Loss> },
     Losses(Losses),
     Refused { server: ServerId, refusal: Refusal },
@@ -133,6 +134,7 @@ impl Agent {
                 Event::Send { server, shard, request } => Output::Send { server, shard, request },
                 Event::Purge { id, ino } => Output::Notice(Notice::Purge { id, ino }),
                 Event::Released { ino } => Output::Notice(Notice::Released { ino }),
+                Event::DescriptorFailed { ino } => Output::Notice(Notice::DescriptorFailed { ino }),
                 Event::Evicted { shard, loss } => Output::Notice(Notice::Evicted { shard, loss }),
                 Event::Losses(losses) => Output::Notice(Notice::Losses(losses)),
                 Event::Refused { server, refusal } => Output::Notice(Notice::Refused { server, refusal }),

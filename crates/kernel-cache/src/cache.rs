@@ -263,7 +263,7 @@ impl KernelCache {
         }
     }
 
-    /// A session has been evicted. A descriptor that was open may have failed for good, which only a request can tell.
+    /// A session has been evicted, or has forfeited its rights. A descriptor that was open may have failed for good, which only a request can tell.
     pub fn evicted(&mut self) {
         if Defence::AskAfterEviction.is_on() {
             self.inodes.evicted();

@@ -221,6 +221,10 @@ fn heed(mount: &Mount, view: &View, ledger: &Ledger, bell: &Bell, notice: Notice
     match notice {
         Notice::Purge { id, ino } => mount.purge(id, ino),
         Notice::Released { ino } => mount.host().released(ino),
+        Notice::DescriptorFailed { ino } => {
+            mount.evicted();
+            warn!(%ino, "another mount wrote or mapped a file while this one was silent; descriptors that run or map it fail");
+        }
         Notice::Evicted { shard, loss } => {
             mount.evicted();
             match loss {

@@ -277,6 +277,7 @@ impl Cluster {
                     let paths = loss.map(|loss| loss.paths).unwrap_or_default();
                     self.log(node, &format!("evicted, and lost [{}]", paths.join(" ")))
                 }
+                Event::DescriptorFailed { .. } => self.log(node, "a descriptor has failed"),
                 Event::Refused { refusal, .. } => self.log(node, &format!("refused: {refusal}")),
                 Event::Losses(_) => {}
                 Event::Purge { .. } | Event::Released { .. } => {

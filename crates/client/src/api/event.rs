@@ -35,6 +35,8 @@ pub enum Event {
     /// A right on `ino` has gone, under which the kernel was given timeouts that no purge has ended. They should have run
     /// out by now. Deal with any that have not before the next event, which may tell the shard.
     Released { ino: Ino },
+    /// A descriptor has failed for good, since its mode was violated while this client was silent.
+    DescriptorFailed { ino: Ino },
     /// A session was ended against this client's will, with or without a loss.
     Evicted { shard: ShardId, loss: Option<Loss> },
     /// A loss has been added, or all have been accepted. These are open now.

@@ -154,17 +154,24 @@ impl Handles {
         file.mapped.iter_mut().for_each(|mapped| mapped.on_released(extents.clone(), size));
     }
 
-    /// It holds `ino` again, which others have open in the mode `elsewhere`.
-    pub(crate) fn on_regained(&mut self, ino: Ino, extents: &Extents, size: u64, elsewhere: OpenMode) {
-        let Some(file) = self.files.get_mut(&ino) else { return };
+    /// It holds `ino` again, which others have open in the mode `elsewhere`. Returns whether that fails a descriptor.
+    pub(crate) fn on_regained(
+        &mut self,
+        ino: Ino,
+        extents: &Extents,
+        size: u64,
+        elsewhere: OpenMode,
+    ) -> bool {
+        let Some(file) = self.files.get_mut(&ino) else { return false };
         file.mapped.iter_mut().for_each(|mapped| mapped.on_regained(extents, size));
         let program = file.program.take();
-        if let Some(suspended) = self.suspended.remove(&ino) {
-            let is_rewritten = program.is_some_and(|was| was.1 != size || !was.0.iter().eq(extents.iter()));
-            for violated in suspended.resume(&mut file.modes, is_rewritten, elsewhere) {
-                self.descriptors.get_mut(&violated).expect("it has a mode").has_lost = true;
-            }
-        }
+        let Some(suspended) = self.suspended.remove(&ino) else { return false };
+        let is_rewritten = program.is_some_and(|was| was.1 != size || !was.0.iter().eq(extents.iter()));
+        let violated = suspended.resume(&mut file.modes, is_rewritten, elsewhere);
+        violated
+            .iter()
+            .for_each(|handle| self.descriptors.get_mut(handle).expect("it has a mode").has_lost = true);
+        !violated.is_empty()
     }
 
     /// A forfeit has left only the modes that write. Suspends the others, unless the file `is_written` by this client

@@ -5,6 +5,7 @@ use deputy_proto::{Body, Grant, Ino, Kind, Mode, ShardId};
 use rustc_hash::FxHashSet;
 
 use super::Writeback;
+use crate::api::Event;
 use crate::txn::Txns;
 
 impl Writeback<'_> {
@@ -38,8 +39,10 @@ impl Writeback<'_> {
 
     fn install(&mut self, shard: ShardId, grant: Grant) {
         let (ino, saved) = (grant.ino, self.stream(shard).saved());
-        if let Body::File(extents) = &grant.body {
-            self.handles.on_regained(ino, extents, grant.attr.size, grant.open_elsewhere);
+        if let Body::File(extents) = &grant.body
+            && self.handles.on_regained(ino, extents, grant.attr.size, grant.open_elsewhere)
+        {
+            self.rt.emit(Event::DescriptorFailed { ino });
         }
         if self.cache.install(self.rt, shard, saved, grant) {
             // The shard would go on counting them against this session's limit.

@@ -301,3 +301,20 @@ fn a_paused_mount_that_only_read_what_another_writes_keeps_its_work_and_its_open
     assert_eq!(fs::read(cluster.mount(1).join("job/unsaved")).unwrap(), b"work");
     assert_eq!(cluster.metric(Node::Mount(0), "deputy_mount_evictions_total"), 0.0);
 }
+
+#[test]
+fn a_descriptor_that_could_map_a_file_fails_if_another_mount_began_to_store_into_it_during_a_pause() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    bash(cluster.layout.root(), "echo cached > mnt1/f; sync -f mnt1; sleep 2");
+    let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("f"));
+    let reader = File::open(&here).unwrap();
+    reader.read_exact_at(&mut [0; 6], 0).unwrap();
+    cluster.pause(&[Node::Mount(0)]);
+    let _storing = File::options().read(true).write(true).open(there).unwrap();
+    cluster.resume(&[Node::Mount(0)]);
+
+    assert_eq!(fs::read(&here).unwrap(), b"cached\n");
+    let error = reader.read_exact_at(&mut [0; 6], 0).unwrap_err();
+    assert_eq!(Errno::from_io_error(&error), Some(Errno::IO));
+    syncfs(&cluster.mount(0)).unwrap();
+}

@@ -27,7 +27,7 @@ impl<H: Host> Server<H> {
         self.with(|cache| cache.released(self.host.now(), ino)).await;
     }
 
-    /// The client core's [`Evicted`](deputy_client::Event::Evicted).
+    /// The client core's [`Evicted`](deputy_client::Event::Evicted), or its [`DescriptorFailed`](deputy_client::Event::DescriptorFailed).
     pub fn evicted(&self) {
         self.cache.lock().evicted();
     }

@@ -143,6 +143,8 @@ impl Scheduler {
                 self.verdict.note(format!("refused by server {server}: {refusal}"));
             }
             PoolEvent::Notice(Notice::Losses(_)) => {}
+            // The call that uses it says so.
+            PoolEvent::Notice(Notice::DescriptorFailed { .. }) => {}
             PoolEvent::Notice(Notice::Purge { .. } | Notice::Released { .. }) => {
                 unreachable!("these clients have no cache in front")
             }

@@ -393,6 +393,7 @@ impl World {
                 let delay = if is_blocked { secs(20) } else { any_span(&mut self.rng, millis(20)) };
                 self.agenda.after(delay, Event::Client(client, ClientEvent::Purged(id)));
             }
+            DescriptorFailed { .. } => self.drive_mount(client, |mount| mount.notify(Notice::Evicted)),
             Released { ino } => {
                 trace!(self, "{client:?} has released {ino}");
                 let now = self.now();
