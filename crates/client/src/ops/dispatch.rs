@@ -11,17 +11,23 @@ use crate::runtime::{OpError, OpResult};
 /// With `synchronous`, a change returns only once it is saved.
 #[inline]
 pub(crate) fn run(at: &mut Attempt<'_>, call: &Call, synchronous: bool) -> OpResult<Done> {
+    let result = advance(at, call, synchronous);
+    if let Err(OpError::Failed(refusal)) = result
+        && let Call::Write { handle, position: Position::Mapped(_), .. } = *call
+    {
+        files::lose_stores(at, handle, refusal);
+    }
+    result
+}
+
+#[inline]
+fn advance(at: &mut Attempt<'_>, call: &Call, synchronous: bool) -> OpResult<Done> {
     let finished = match at.call.begin_attempt() {
         Stage::Acquiring => None,
         Stage::InTxn(stage) => txn::resume(at, stage)?,
         Stage::Syncing(stage) => return sync::resume(at, stage),
     };
     let result = finished.map_or_else(|| refuse_if_lost(at, call).and_then(|()| operate(at, call)), Ok);
-    if let Err(OpError::Failed(refusal)) = result
-        && let Call::Write { handle, position: Position::Mapped(_), .. } = *call
-    {
-        files::lose_stores(at, handle, refusal);
-    }
     if synchronous && is_change(call) { sync::return_when_saved(at, result?) } else { result }
 }
 

@@ -150,3 +150,21 @@ fn a_refused_write_back_is_a_loss() {
     });
     world.audit();
 }
+
+/// Seed 10833. The kernel drops the stores just the same.
+#[test]
+fn a_write_back_that_fails_while_it_waits_to_be_saved_is_a_loss_of_stores() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.synchronous = true);
+    let (handle, _) =
+        must(&mut world, a, async |fs| fs.open_in(OpenMode::MAP_WRITE, fs.stat("d/old").await?.ino).await);
+    world.isolate(a);
+    let write_back = Call::Write { handle, position: Position::Mapped(0), data: "new".into() };
+    let written = world.spawn(a, async |fs| fs.call(write_back).await.map(drop));
+    world.run_for(deputy_sim::millis(10));
+    assert_eq!(must(&mut world, b, async |fs| fs.cat("d/old").await), "old");
+    readmit(&mut world, a);
+    assert_eq!(world.join(written), LOST);
+    let losses = must(&mut world, a, async |fs| fs.losses().await).described;
+    assert_eq!(losses.last().unwrap().cause, LossCause::WriteBack(FsError::Lost));
+    world.audit();
+}
