@@ -58,6 +58,14 @@ No leader knows of a fetch, so `packs/src/hedge.rs` decides alone. It asks again
 while the latest fetch took half as long or more. Holding back wrongly costs only time here, so the option that failed for uploads will do. The simulator's fetches take no time, so only
 tests of the `packs` crate cover this.
 
+## A transaction behind a later upload
+
+A change across shards waits for earlier uploads before it begins. But another thread's write can get into the stream ahead of its prepare or its commit, and if the store stalls just then, so does that step.
+Two seeds in 8,000 showed it. In one, another mount's listing of the directory that was to move waited out the outage; a flush now passes a prepare, which has changed nothing.
+
+**Not mended:** with the commit stuck, the mount's own calls on the transaction's directories wait for the store, and so does anybody who needs a *right* on what a stuck prepare names. The rule that would mend both is to
+withdraw a step from a batch that has not been sent, and abort. Aborting whenever an upload is in the way would starve a mount that always has one.
+
 ## Found on the way
 
 - A test's object is garbage from the start, so in a directory the collector could remove its temporary file during a slow write. The test then failed, and the store counted as down.

@@ -10,7 +10,7 @@ use deputy_proto::{Ino, Mode, Name, NameRange, RecallKind, Record, Seq, Span, Tx
 
 use super::open::OpenRecall;
 use crate::runtime::Wait;
-use crate::stream::SLOW_UPLOAD;
+use crate::stream::{SLOW_UPLOAD, Stream};
 use crate::txn::Txns;
 use crate::writeback::Writeback;
 
@@ -37,6 +37,7 @@ pub(super) fn try_narrowing(wb: &mut Writeback<'_>, txns: &Txns, open: &mut Open
     uses.finishes.iter().for_each(|&txn| wb.append(shard).hand_back(Record::Doubt { txn }));
 
     let is_free = match &open.recall.span {
+        _ if kind == RecallKind::Flush && !has_news(ino, wb.stream(shard)) => true,
         _ if uses.changes_itself && (!is_dir || is_whole_in_way) => false,
         _ if !is_dir => {
             wb.cache.node_mut(ino).note_dependent(Seq(0));
@@ -63,6 +64,12 @@ pub(super) fn try_narrowing(wb: &mut Writeback<'_>, txns: &Txns, open: &mut Open
     wb.rt.waiters_mut().wake(Wait::Recall(ino));
     wb.rt.set_timer(wb.rt.now());
     false
+}
+
+/// Whether the records that are not ready have changed `ino`. A prepare needs its rights, but has changed nothing yet.
+fn has_news(ino: Ino, stream: &Stream) -> bool {
+    let uses = Uses::of(ino, stream.unready_records().filter(|it| !matches!(it, Record::Prepare { .. })));
+    uses.changes_itself || !uses.names.is_empty()
 }
 
 /// What the records that are not ready do to one inode.

@@ -99,3 +99,26 @@ fn a_store_whose_writes_take_anything_from_half_a_second_to_four_evicts_nobody()
         assert_eq!(evictions(&mut world), 0, "seed {seed}");
     }
 }
+
+#[test]
+fn a_rename_that_is_stuck_behind_a_later_upload_hides_no_saved_directory() {
+    let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+    let remote = remote_dir(&mut world, (a, b));
+    let source = remote.clone();
+    let (moved, file) = must(&mut world, a, async move |fs| {
+        let moved = fs.stat(&remote).await?.ino;
+        let file = fs.create(fs.locate(&format!("{remote}/log")).await?, true).await?;
+        fs.syncfs().await.map(|()| (moved, file))
+    });
+    world.run_for(secs(10));
+    // The rename waits for the first upload, and its prepare then joins the second.
+    world.script_store([millis(100)].into_iter().chain([secs(60); 100]));
+    must(&mut world, a, async move |fs| fs.append(file, "first").await);
+    let rename = world.spawn(a, async move |fs| fs.rename(&source, "d/moved").await);
+    world.run_for(millis(50));
+    must(&mut world, a, async move |fs| fs.append(file, "second").await);
+    world.run_for(secs(1));
+
+    let listing = world.spawn(b, async move |fs| fs.list(moved).await);
+    assert!(world.run_until(secs(1), |_| listing.is_done()) && !rename.is_done());
+}
