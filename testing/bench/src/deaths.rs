@@ -18,8 +18,9 @@ use crate::report;
 use crate::rounding::{rate, ratio};
 use crate::testbed::{Options, Testbed, Workspace, parse_seconds};
 
-/// In this time, a new client's renewals fall into step and so come to share packets.
-const SETTLING: Duration = Duration::from_secs(3);
+/// Four renewals at the default recall timeout.
+const SAMPLE: Duration = Duration::from_millis(3600);
+const MAX_SAMPLES: usize = 10;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -58,12 +59,9 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let mut cast =
         |role| actors.add_workers((0..deaths).map(|it| testbed.config(format_args!("{role} {it}"))));
     let (holders, readers) = (cast("holder")?, cast("reader")?);
-    sleep(SETTLING);
+    settle(bystanders)?;
 
-    let calm = packets_per_s(bystanders, || {
-        sleep(args.every * deaths);
-        Ok(())
-    })?;
+    let calm = idle_packets_per_s(bystanders, args.every * deaths)?;
     let mut waits = Vec::new();
     let with_deaths = packets_per_s(bystanders, || {
         for ((holder, reader), &dir) in holders.iter().zip(&readers).zip(&dirs) {
@@ -87,6 +85,26 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         longest_wait_ms: waits.iter().max().map(Duration::as_millis),
     };
     report::print(figures, &verdict, args.options.json)
+}
+
+/// Thousands of handshakes can set off elections, whose packets would make the calm period look busy.
+fn settle(sessions: &Executor) -> anyhow::Result<()> {
+    let mut last = 0;
+    for _ in 0..MAX_SAMPLES {
+        let rate = idle_packets_per_s(sessions, SAMPLE)?;
+        if rate.abs_diff(std::mem::replace(&mut last, rate)) <= rate / 20 {
+            return Ok(());
+        }
+    }
+    tracing::warn!("the sessions' traffic has not settled, so the figures will be rough");
+    Ok(())
+}
+
+fn idle_packets_per_s(sessions: &Executor, span: Duration) -> anyhow::Result<u64> {
+    packets_per_s(sessions, || {
+        sleep(span);
+        Ok(())
+    })
 }
 
 fn packets_per_s(sessions: &Executor, period: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<u64> {
