@@ -117,7 +117,12 @@ impl Leader {
     }
 
     pub(crate) fn resign(self, leader: Option<ServerId>, out: &mut VecDeque<Output>) {
-        self.clients.redirect_all(leader, out);
+        // That includes those whose greetings are still on their way to the log.
+        out.extend(
+            self.audience
+                .connections()
+                .map(|conn| Output::Reply { conn, reply: Reply::NotLeader { leader } }),
+        );
     }
 
     pub(crate) fn audience(&self) -> &Audience {

@@ -17,9 +17,9 @@ const OVERDUE: Duration = Duration::from_secs(1);
 const LATE: Duration = Duration::from_millis(1800);
 /// When it has said nothing for this long, the client starts afresh.
 const GIVEN_UP: Duration = Duration::from_secs(4);
-/// The pause before a hello is repeated. It backs off while no server answers, because many clients that keep
-/// reconnecting would only add to an overload.
-const MIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The pause before a hello is repeated. A repeat voids the first, so this is longer than any round trip that is not
+/// [`LATE`]. It backs off while no server answers, because many clients that keep reconnecting would only add to an overload.
+const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long to wait for a welcome before trying the next server too.
 const HELLO_TIMEOUT: Duration = Duration::from_millis(300);

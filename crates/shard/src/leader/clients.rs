@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use deputy_proto::{Batch, Instant, Reply, Seq, ServerId, SessionId};
+use deputy_proto::{Batch, Instant, Reply, Seq, SessionId};
 use rustc_hash::FxHashMap;
 
 use super::lease::Lease;
@@ -141,11 +141,5 @@ impl Clients {
             conn.into_iter().for_each(|conn| self.disconnect(conn));
         }
         out.extend(conn.map(|conn| Output::Reply { conn, reply }));
-    }
-
-    /// Sends every client off to look for the next leader.
-    pub(super) fn redirect_all(self, leader: Option<ServerId>, out: &mut VecDeque<Output>) {
-        let conns = self.all.into_values().filter_map(|client| client.conn);
-        out.extend(conns.map(|conn| Output::Reply { conn, reply: Reply::NotLeader { leader } }));
     }
 }

@@ -99,6 +99,11 @@ impl Audience {
         }
     }
 
+    /// Every connection that has sent this leader anything.
+    pub(crate) fn connections(&self) -> impl Iterator<Item = ConnId> {
+        self.heard_at.keys().copied()
+    }
+
     pub(crate) fn on_disconnect(&mut self, conn: ConnId) {
         self.heard_at.remove(&conn);
     }
