@@ -19,6 +19,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The times of a shared directory](directory-times.md)
 - [After a loss, a mount is read-only](loss.md); crashes, mounts of a subdirectory, and the hour's reconnect window
 - [Waiting and evicting on time, without `EBUSY`](nobody-fails-for-another.md)
+- [A fixed patience, instead of one time limit for all failures](patience.md)
 - [A slow upload is not the holder's failure](slow-uploads.md)
 - [A silent reader keeps its session](silent-readers.md)
 - [Spreading directories over shards](spreading-over-shards.md)

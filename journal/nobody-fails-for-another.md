@@ -56,6 +56,8 @@ evict nobody needlessly, but puts new state in the log that somebody has to coll
 
 ## One timeout for the whole call
 
+All of this section has since been replaced by [a fixed patience](patience.md).
+
 Deadlines are in the log now. That leaves two holders that fail in turn: the second has just renewed, and its lease has 4.5 s to run.
 
 But a lease protects the holder's *reads* from writers. A reader needs only that nothing more of the holder is saved. So the shard can *fence* it at any time, and let readers go on.

@@ -25,7 +25,7 @@ pub struct Cluster {
     pub shards: u16,
     /// Copies of each shard.
     pub replicas: u16,
-    /// How long a silent holder keeps a right that another client needs.
+    /// The longest that a reader should wait for failed holders. Each may be silent for 0.44 of it.
     #[serde(with = "humantime_serde")]
     pub recall_timeout: Duration,
     /// How long a silent session lasts if nobody needs what it holds.

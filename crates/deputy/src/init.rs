@@ -47,7 +47,7 @@ pub(crate) struct Settings {
     /// The bucket's region
     #[arg(long, value_name = "NAME", default_value = "us-east-1")]
     s3_region: String,
-    /// How long a silent client keeps a right that another needs [default: 5s]
+    /// The longest that a reader should wait for failed clients. Each may be silent for 0.44 of it [default: 5s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     recall_timeout: Option<Duration>,
     /// How long a silent client keeps its session if nobody needs its rights [default: 1h]

@@ -48,7 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         ensure!(!doomed.is_empty(), "no session has the label {label}");
     }
-    eprintln!("Waiting for leases to run out, which takes up to {:?}", cluster.recall_timeout);
+    eprintln!("Waiting for leases to run out, which takes less than {:?}", cluster.recall_timeout);
     // Only a leader remembers the request, so it is repeated until the session is gone.
     while !doomed.is_empty() {
         for (shard, id) in std::mem::take(&mut doomed) {

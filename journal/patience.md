@@ -1,0 +1,73 @@
+# A fixed patience, instead of one time limit for all failures
+
+**Problem.** At cac6971 a call had one recall timeout for all the holders that it met. The second got what the first had left, and at least half a second. Nobody may be evicted before
+its lease ends, so while any recall stalled, every lease on every shard was cut to that. A mount that was a second away, or paused for one, lost its work when a neighbour died, 5 times in 5.
+A death every 2 s doubled the packets of 4,000 unrelated workers. And the limit still broke, since a mount can't see where a system call begins: the accounting had grown four special cases.
+
+If a call meets k holders in turn, and each falls silent just before it is asked, forgiving a silence of g costs k times g. No accounting changes that.
+
+## The choice
+
+Every holder gets 2.2 s of the 5, and no lease is longer. The horizon, the logged limit on leases, the waits that calls carried and the notes about stalls are gone.
+
+| Figure | Why |
+|---|---|
+| Patience 0.44 of the timeout | It must outlast a pause of 2 s. With a tick to notice and one to hear a witness, a dead holder costs 2.3 s, and two cost 4.6. At 0.46 one would be at the limit of 2.5 s before any real network. |
+| A lease of 1.98 s, renewed every 0.9 s | The same renewals as before. The price: a job rides out 1 to 2 s without its servers, where it had 3.6 to 4.5. |
+| Silent for 0.9 of the timeout goes at once | With a whole timeout, mounts that died together would cost 5 s *and* their evictions. |
+
+`deputy bench deaths` counts the packets of 4,000 idle sessions on 8 shards. It gave 13,300 a second with a death every 2 s, which is the three packets in 0.9 s that renewals take.
+In the simulator, bystanders send exactly as many messages with deaths as without.
+
+## What the plain rule got wrong
+
+**One mount on two shards is two holders.** A job's directory is usually on another shard than its name, so one death would cost 4.6 s. Sessions share nothing across shards but a certificate and a label.
+A shard that evicts a silent mount now sends the others a hash of those, once. They evict nobody for it, and only give no new patience to a session that has been silent there too. If the note is lost, that costs time.
+
+**A dead holder looks like a dead network.** If the only mount on a shard dies, the shard hears nobody. Counting that as an outage would add 2 s to the commonest case, a reader that is new to the shard.
+So a lull is an outage only if an *old* session comes back from it. A newcomer says for how long it has been in touch with other shards, and silence counts from then. Without that,
+twelve mounts that died together on eight quiet shards would cost a patience on each.
+
+**A verdict needs a witness:** some client must have renewed after the holder's time ran out. Waiting for the next renewal adds up to 0.9 s. Having waiters renew quickly would add packets under overload,
+when many calls wait. So the leader *hails* the waiters, and only if it has heard nobody by the next tick, which a busy shard always has.
+At first any request was a witness. Three seeds in 2,000 then evicted everybody when only the leader's replies were cut, since deaf clients go on sending. Only renewals count, which a deaf client does not send.
+
+**Waiters die too.** `deputy check --storms in-turn` had a lookup of 6.2 s, over three mounts that failed 2 s apart. A mount that fails while it is queued behind a dead holder was granted the right, and had to be waited out in its turn:
+4.55 s in the scenario for it. After a long stall a writer is now told to ask again, and that scenario takes under 2.5 s.
+
+**Reports thin out.** A holder reports every 0.1 s, but in a long outage of the store only every 0.9 s. Patience from the last report then forgave a pause of only 1.3 s (seed 11420). It now runs from when the next is due.
+
+## Asking everybody at once
+
+When a call has stalled for half a second, the shard also has those flush that it will need next: the writer of the file behind a name, the holders in the way of a writer that queues behind others, and
+all who share a wanted lock. Each of these took two patiences or more, and takes under 3 s. Asking at once would cost every ordinary call messages.
+What a path leads to on other shards is not known in advance. That is where three in turn remain.
+
+## Distant mounts
+
+The client was the larger part of their trouble. It gave up on a leader after 1 s, and every renewal reset that timeout. So a mount 1.2 s away started afresh with each renewal, and ignored recalls meanwhile.
+Fitting the timeout to the round trip would have slowed its discovery of a new leader, and not helped when the distance changes. Now it stays, and greets the other servers as well.
+It also overlaps its renewals, at the usual pace, or it could not report on a recall in time.
+
+A new connection restarts a holder's patience, within one recall timeout in all. Two things can't be had:
+
+- A mount 1.5 s away that pauses for 1.9 s looks dead for 3.4 s. Forgiving that would make two dead ones cost 6.8 s. So distance comes out of the patience.
+- At 1.5 s, a connection that breaks twice during one recall needs up to 5.7 s. That mount is evicted at 5.
+
+## Coming back
+
+TCP backs off, by up to a second even on new kernels. [Dialling again after any silence](connections.md#coming-back-from-a-cut) would put every client of a slow server through a handshake.
+`TCP_USER_TIMEOUT` would end connections whose server has only stopped reading, and could never connect over a long route. So the dialer asks the kernel whether it is retransmitting. If so it tries another
+connection every half second, and drops the old one only when a new one gets through first.
+
+## Wrong guesses
+
+- That the flag for late clients was dead, since a lease is now shorter than their round trip. Without it, a holder 2.2 s away answered every recall just in time, and five `chmod`s took 25.6 s. It stayed.
+- That a greeting shows a mount to be alive. A deaf one greets for ever. Only the first after a renewal counts.
+- That any renewal could count as progress. A mount that has just gone deaf sends one more, and two of those in turn would cost 6.2 s.
+- That a leader's memory was enough for a mount that another shard had given up. With a handover every 2 s, one paused renamer cost 7.5 s. It is logged with the recall.
+- That the first seconds of `bench deaths` are calm. On a busy machine 12,000 handshakes set off elections, and deaths seemed to *save* two packets in five.
+
+## Evidence
+
+`sim/tests/scenarios/patience.rs` holds each limit at ten moments in the beat of the renewals. `scripts/bench-waits` times the same cases on real mounts.
