@@ -11,12 +11,14 @@ use std::thread;
 use std::time::Duration;
 
 use deputy_local::Node;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, RawDir, StatxFlags, statx};
 use rustix::io::Errno;
+use rustix::mm::ProtFlags;
 
 use crate::coherence::assert_no_eviction;
 use crate::harness::{TestCluster, bash, eventually, list, under_load};
 use crate::kernel::{errno, is_waiting};
+use crate::open_files::{Mapping, open_both_ways};
 
 /// A path that leads to what is open, wherever that is now.
 fn through(open: &File) -> PathBuf {
@@ -217,9 +219,52 @@ fn a_rename_never_replaces_a_directory_with_itself() {
         fs::create_dir(one.join("sub")).unwrap();
         fs::write(one.join("sub/file"), "").unwrap();
         let target = File::open(other.join("sub")).unwrap();
-        assert!(matches!(errno(fs::rename(one.join("sub"), other.join("sub"))), None | Some(Errno::STALE)));
+        fs::rename(one.join("sub"), other.join("sub")).unwrap();
         assert_eq!(list(&through(&target)), ["file"]);
     });
+}
+
+/// Runs `call` on mount 0, which looks `d/victim` up. Before it can make its request, mount 1 moves that directory away and puts
+/// another in its place. The kernel must not take the first for removed.
+fn with_the_victim_exchanged(call: impl FnOnce(&Path) -> io::Result<()> + Send) -> io::Result<()> {
+    let cluster = TestCluster::up("--mounts 3");
+    let (here, this) = (cluster.mount(0), std::process::id().cast_signed());
+    bash(&here, "mkdir -p d/victim d/source far; truncate -s 8192 far/buffer; sync -f .");
+    let (victim, buffer) =
+        (File::open(here.join("d/victim")).unwrap(), open_both_ways(&cluster.mount(2).join("far/buffer")));
+    cluster.pause(&[Node::Mount(2)]);
+    let result = thread::scope(|scope| {
+        // A listing keeps the directory's lock while it waits for its buffer, and `call` takes that lock after its lookups.
+        scope.spawn(|| {
+            let mut mapping = Mapping::new(&buffer, ProtFlags::READ | ProtFlags::WRITE).unwrap();
+            RawDir::new(&victim, mapping.buffer()).next().map(drop)
+        });
+        eventually("the listing waits", || is_waiting(this, "folio") || is_waiting(this, "page"));
+        let call = scope.spawn(|| call(&here.join("d")));
+        eventually("the call waits", || ["rmdir", "rename", "rwsem"].iter().any(|at| is_waiting(this, at)));
+        // Not by a child process, which would wait for the paused mount as it closed its copy of `buffer`.
+        let there = cluster.mount(1).join("d");
+        fs::rename(there.join("victim"), there.join("moved")).unwrap();
+        fs::create_dir(there.join("victim")).unwrap();
+        cluster.resume(&[Node::Mount(2)]);
+        call.join().unwrap()
+    });
+    fs::write(through(&victim).join("file"), "").unwrap();
+    assert_eq!(list(&here.join("d/moved")), ["file"]);
+    result
+}
+
+#[test]
+fn a_directory_that_is_moved_away_just_as_it_is_removed_stays_usable() {
+    assert_eq!(
+        errno(with_the_victim_exchanged(|dir| fs::remove_dir(dir.join("victim")))),
+        Some(Errno::NOENT)
+    );
+}
+
+#[test]
+fn a_directory_that_is_moved_away_just_as_it_is_replaced_stays_usable() {
+    with_the_victim_exchanged(|dir| fs::rename(dir.join("source"), dir.join("victim"))).unwrap();
 }
 
 #[test]

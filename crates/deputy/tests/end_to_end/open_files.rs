@@ -41,6 +41,11 @@ impl Mapping {
         unsafe { std::slice::from_raw_parts(self.0, 2 * PAGE) }
     }
 
+    pub(crate) fn buffer(&mut self) -> &mut [std::mem::MaybeUninit<u8>] {
+        // SAFETY: exactly the mapping.
+        unsafe { std::slice::from_raw_parts_mut(self.0.cast(), 2 * PAGE) }
+    }
+
     pub(crate) fn store(&self, offset: usize, byte: u8) {
         assert!(offset < 2 * PAGE);
         // SAFETY: within the mapping.
