@@ -136,7 +136,12 @@ impl Mount {
     pub(crate) fn poll(&self, now: Time, task: TaskId) {
         self.0.scheduler.poll(now, task);
         for (node, lookups) in self.0.vfs.take_forgets() {
-            self.0.spawn_daemon(async move |machine| machine.server.forget(node, lookups).await);
+            self.0.spawn_daemon(async move |machine| {
+                // The kernel lets other requests go first.
+                let delay = any_span(&mut machine.rng.borrow_mut(), MAX_PREEMPTION);
+                machine.scheduler.sleep(delay).await;
+                machine.server.forget(node, lookups).await;
+            });
         }
     }
 

@@ -105,7 +105,8 @@ impl Mix {
         };
         let mut pick = |odds: [u32; 4]| odds[rng.usize(..4)];
         let odds = Odds {
-            starved: pick([0, 0, 30, 200]),
+            delayed: pick([8, 24, 100, 0]),
+            starved: pick([0, 12, 50, 200]),
             answered_late: pick([0, 0, 30, 200]),
             killed: pick([0, 0, 4, 32]),
         };

@@ -17,7 +17,7 @@ use deputy_serve::{
 use futures_channel::oneshot;
 
 use super::machine::{Daemon, Request};
-use super::thread::Thread;
+use super::thread::{Thread, any_delay};
 use crate::time::{any_span, millis, secs};
 
 const CALLER: Caller = Caller { uid: 1000, gid: 100 };
@@ -189,8 +189,8 @@ impl Thread {
         if self.happens(self.odds.answered_late) {
             probe::reached("mount: a reply was late");
             SLACK + any_span(&mut self.rng, secs(4))
-        } else if self.happens(64) {
-            SLACK * self.rng.u32(..8) / 8
+        } else if self.happens(self.odds.delayed) {
+            any_delay(&mut self.rng)
         } else {
             Duration::ZERO
         }

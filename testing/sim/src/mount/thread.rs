@@ -1,6 +1,7 @@
 //! A thread in the model kernel.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use deputy_kernel_cache::{SLACK, Tid};
 use deputy_proto::{Instant, probe};
@@ -16,6 +17,8 @@ use crate::time::{any_span, secs};
 /// How often a thread has bad luck: once in so many chances, or never if zero.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Odds {
+    /// It, or the daemon's thread that serves it, is held up for about as long as another mount takes for a change.
+    pub delayed: u32,
     /// It gets no processor for seconds.
     pub starved: u32,
     /// Its reply is held up in the daemon for longer than the timeouts allow for.
@@ -36,6 +39,10 @@ pub(super) struct Thread {
     pub answered: Instant,
     /// Its latest error, if the oracle has judged that already: as the client core's answer, or by a sighting.
     pub judged_error: Option<Errno>,
+}
+
+pub(super) fn any_delay(rng: &mut Rng) -> Duration {
+    SLACK * rng.u32(..64) / 64
 }
 
 impl Drop for Thread {
@@ -97,6 +104,9 @@ impl Thread {
         if self.happens(self.odds.starved) {
             probe::reached("mount: a caller was starved");
             self.machine.scheduler.sleep(SLACK / 2 + any_span(&mut self.rng, secs(8))).await;
+        }
+        if self.happens(self.odds.delayed) {
+            self.machine.scheduler.sleep(any_delay(&mut self.rng)).await;
         }
         self.machine.preempt().await;
     }
