@@ -44,6 +44,8 @@ A file that only this mount changes needs no `stat`: the mount follows the kerne
 
 - That the size matters only while the file is open. A `stat` beside a truncate shows the kernel's own, and a mapping goes by it without asking.
 - That the mount's own `stat` leaves no trace. `open_by_handle_at` expires the inode's dentry, so its name is looked up again.
+- That the link count is only for show. The kernel lowers it by itself after an unlink, and refuses to link a file that has none. More getattrs made it common that a reply with the new count was filed
+  just before that: 42 of 442 links failed with `ENOENT` beside three readers. The kernel is now made to discard such a reply (`kernel-cache/src/links.rs`).
 
 ## And one that it fails to discard
 

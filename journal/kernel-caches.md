@@ -82,7 +82,7 @@ Wrong answers in `end_to_end/stress`, on a busy 32-core machine. `DEPUTY_TEST_ST
 | After `chmod` of a directory | 28, in 4,457 | 0 |
 | `fstat` by a starved creator, after another mount has resized the new file | 37, of 40 judged | 0 |
 
-The other scenarios there pass on both. They guard against what the new design could break: an error under a busy lock or after a move, a stale answer while the mount is paused, a deadlock with `lseek`.
+Under QEMU, on Debian's 6.1 and 6.12, the scenarios pass too, with a few hundred changes at most. 5.x kernels were not tried. The other scenarios there pass on both builds. They guard against what the new design could break: an error under a busy lock or after a move, a stale answer while the mount is paused, a deadlock with `lseek`, a link count that is too low.
 
 ## A waiting call holds its directory's lock
 

@@ -9,6 +9,7 @@ use deputy_proto::{Ino, Instant, Place};
 use crate::dir_replies::DirReplies;
 use crate::inodes::{Doubts, Essentials, Inodes};
 use crate::invalidation::{Invalidation, Queue};
+use crate::links::Links;
 use crate::moves::{Moves, Progress};
 use crate::names::Names;
 use crate::nodes::{Nodes, Occupants};
@@ -25,6 +26,7 @@ pub struct KernelCache {
     pub(crate) unsettled: Unsettled,
     pub(crate) recipients: Recipients,
     pub(crate) dir_replies: DirReplies,
+    pub(crate) links: Links,
     pub(crate) names: Names,
     pub(crate) nodes: Nodes,
     pub(crate) moves: Moves,
@@ -32,7 +34,7 @@ pub struct KernelCache {
     /// What the client core answered up to this time may have been purged since.
     pub(crate) last_purge: Option<Instant>,
     queue: Queue,
-    stale_attributes: Vec<NodeId>,
+    pub(crate) stale_attributes: Vec<NodeId>,
     has_watcher: bool,
     purges: u64,
     next_sweep: Instant,
@@ -144,7 +146,8 @@ impl KernelCache {
     }
 
     /// To be told before the kernel is.
-    pub fn rmdir_succeeded(&mut self, now: Instant, rmdir: Rmdir) {
+    pub fn rmdir_succeeded(&mut self, now: Instant, rmdir: Rmdir, removed: Ino) {
+        self.unnamed(now, removed);
         for node in rmdir.nodes {
             self.invalidate_aliases(now, node);
             self.nodes.retire(node);
@@ -224,6 +227,7 @@ impl KernelCache {
             return None;
         }
         self.unsettled.forget(node);
+        self.links.forget(node);
         self.nodes.of(ino).all(|node| !self.inodes.contains(node)).then_some(ino)
     }
 
@@ -392,12 +396,17 @@ impl KernelCache {
     }
 
     /// This mount has taken a name from the inode. The kernel invalidates the one that it had in mind, which may be another.
-    pub fn unnamed(&mut self, now: Instant, ino: Ino) {
+    pub(crate) fn unnamed(&mut self, now: Instant, ino: Ino) {
         for node in self.nodes.of(ino).filter(|_| Defence::InvalidateUnnamed.is_on()) {
             self.inodes.changed(now, node);
             self.unsettled.set_latest(node, None);
             self.stale_attributes.extend((self.inodes.trusted_until(node) > now).then_some(node));
         }
+    }
+
+    /// The client core is about to be asked for an unlink or a rename. It ends with [`Reply::removed`](crate::Reply::removed).
+    pub fn begin_removal(&mut self) {
+        self.links.begin_removal();
     }
 
     /// Undoes [`Reply::open`](crate::Reply::open) of a reader.

@@ -20,12 +20,13 @@
 //!    right. Then it does not matter whether their replies are discarded (`settle.rs`).
 //! 5. **Place.** A directory that the kernel can't follow to its new place gets a second node (`nodes.rs`, `moves.rs`).
 //!
-//! And `dir_replies.rs` keeps a late reply from hiding this mount's own change to a directory.
+//! Two races are with this mount's own changes: `dir_replies.rs` and `links.rs`.
 
 mod cache;
 mod dir_replies;
 mod inodes;
 mod invalidation;
+mod links;
 mod moves;
 mod names;
 mod nodes;

@@ -46,6 +46,8 @@ pub(crate) struct Effects {
     pub(crate) places: Option<NodeId>,
     /// Its attributes or pages are changed, in a way that no invalidation prevents.
     pub(crate) overwrites: Option<NodeId>,
+    /// The kernel takes one off its link count, and some may be left.
+    pub(crate) unlinks: Option<NodeId>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -150,6 +152,10 @@ impl Recipients {
 
     pub(crate) fn is_placing(&self, node: NodeId) -> bool {
         self.0.values().any(|unfiled| unfiled.effects.places == Some(node))
+    }
+
+    pub(crate) fn is_unlinking(&self, node: NodeId) -> bool {
+        self.0.values().any(|unfiled| unfiled.effects.unlinks == Some(node))
     }
 
     pub(crate) fn names(&self) -> impl Iterator<Item = (Recipient, &TimedName)> {

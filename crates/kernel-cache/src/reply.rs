@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use deputy_client::{Found, Stat};
+use deputy_client::{Found, Stat, Unnamed};
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Instant, Kind};
 
@@ -106,8 +106,11 @@ impl Reply<'_> {
         let node = dir.unwrap_or(NodeId::of(stat.ino));
         let is_in_kernel = inodes.looked_up(node, stat);
         self.observe(node, stat);
+        if purpose == EntryFor::Change {
+            self.overwrite(node);
+        }
         // Whoever files a new size goes on to cut the pages to it.
-        if purpose == EntryFor::Change || self.cache.unsettled.contains(node) {
+        if self.cache.unsettled.contains(node) {
             self.effects.overwrites = Some(node);
         }
         let attr_timeout = self.attributes(node, stat, purpose == EntryFor::Lookup && is_in_kernel);
@@ -120,6 +123,15 @@ impl Reply<'_> {
         self.cache.nodes.looked_up(&dentry, None);
         self.cache.moves.looked_up(self.request, &dentry, None);
         self.dentry(dentry, ttl)
+    }
+
+    /// The unlink or rename has ended. `victim` picks the inode that has lost a link, if it has succeeded.
+    pub fn removed(&mut self, unnamed: Option<Unnamed>, victim: impl FnOnce(Unnamed) -> Option<Ino>) {
+        self.cache.links.end_removal();
+        let Some(unnamed @ Unnamed { ino, replaced }) = unnamed else { return };
+        [ino].into_iter().chain(replaced).for_each(|ino| self.cache.unnamed(self.now, ino));
+        self.effects.unlinks =
+            victim(unnamed).map(NodeId::of).filter(|&node| self.cache.links.had_several(node));
     }
 
     /// The kernel will move the dentry, and its timeout with it, whatever the reply says.
@@ -143,7 +155,8 @@ impl Reply<'_> {
     }
 
     /// For a getattr whose hold is over. Its answer is old by now, so it gets no timeout.
-    pub fn after_hold(&mut self, Ticket { node, .. }: Ticket) {
+    pub fn after_hold(&mut self, Ticket { node, .. }: Ticket, stat: &Stat) {
+        self.discard_if_too_early(node, stat);
         self.cache.nodes.describe(node, self.now, self.now + KERNEL_TTL);
     }
 
@@ -152,6 +165,7 @@ impl Reply<'_> {
     pub fn own(&mut self, node: NodeId, stat: Option<Stat>, is_setattr: bool) -> Option<Stat> {
         stat.iter().for_each(|stat| self.observe(node, stat));
         let stat = self.up_to_date(node, stat.or(self.cache.unsettled.latest(node))?);
+        self.discard_if_too_early(node, &stat);
         self.cache.unsettled.tell(node, (&stat.attr).into());
         self.effects.overwrites = is_setattr.then_some(node);
         Some(stat)
@@ -208,6 +222,16 @@ impl Reply<'_> {
         doubts.essentials |= is_unsure && stat.attr.kind == Kind::File;
         self.cache.doubt(node, doubts);
         self.cache.unsettled.set_latest(node, is_latest.then_some(*stat));
+        let is_discarded = self.discard_if_too_early(node, stat);
+        self.cache.links.told(node, &stat.attr, is_latest && !is_discarded);
+    }
+
+    /// See `links.rs`. The invalidation goes out before the reply.
+    fn discard_if_too_early(&mut self, node: NodeId, stat: &Stat) -> bool {
+        let KernelCache { links, recipients, stale_attributes, .. } = &mut *self.cache;
+        let is_too_early = links.is_too_early(node, &stat.attr, || recipients.is_unlinking(node));
+        stale_attributes.extend(is_too_early.then_some(node));
+        is_too_early
     }
 
     fn overwrite(&mut self, node: NodeId) {

@@ -298,7 +298,7 @@ impl Filesystem for Adapter {
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(dentry(dir, name), reply);
         let (server, origin) = self.begin(request);
-        acknowledge(reply, server.unlink(origin, dentry));
+        self.answer_cacheable(reply, server.unlink(origin, dentry), |reply, ()| reply.ok());
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {

@@ -68,7 +68,7 @@ impl<H: Host> Server<H> {
             Err(ticket) => ticket,
         };
         Box::pin(self.hold(origin.request.thread, ticket)).await?;
-        let reply = self.reply(origin, |cache| cache.after_hold(ticket)).await;
+        let reply = self.reply(origin, |cache| cache.after_hold(ticket, &stat)).await;
         Ok(reply.map(|()| attr_reply(&stat, Duration::ZERO)))
     }
 

@@ -1,7 +1,7 @@
 //! Looking names up, making them and moving them.
 
 use bytes::Bytes;
-use deputy_client::{Found, LookupResult, NewInode, Operation, Unnamed, Victim, op};
+use deputy_client::{Found, LookupResult, NewInode, Operation, Victim, op};
 use deputy_kernel_cache::{Dentry, Entry, EntryFor, NodeId, Reply};
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Kind};
@@ -85,11 +85,12 @@ impl<H: Host> Server<H> {
         Ok(self.reply(origin, |cache| entry_reply(cache, EntryFor::Change, dentry, &found)).await)
     }
 
-    pub async fn unlink(&self, origin: Origin, dentry: Dentry) -> Result<()> {
-        let unnamed =
-            self.call(origin.about(dentry.parent), op::Unlink { place: self.place(&dentry) }).await?;
-        self.note_unnamed(unnamed).await;
-        Ok(())
+    pub async fn unlink(&self, origin: Origin, dentry: Dentry) -> Result<Cacheable<()>> {
+        self.cache.lock().begin_removal();
+        let outcome = self.call(origin.about(dentry.parent), op::Unlink { place: self.place(&dentry) }).await;
+        let reply =
+            self.reply(origin, |cache| cache.removed(outcome.ok(), |unnamed| Some(unnamed.ino))).await;
+        outcome.map(|_| reply)
     }
 
     pub async fn rmdir(&self, origin: Origin, dentry: Dentry) -> Result<()> {
@@ -101,8 +102,7 @@ impl<H: Host> Server<H> {
             Err(Errno::STALE) if rmdir.victim.is_some() => return Err(Errno::NOENT),
             outcome => outcome?,
         };
-        self.with(|cache| cache.rmdir_succeeded(self.host.now(), rmdir)).await;
-        self.note_unnamed(unnamed).await;
+        self.with(|cache| cache.rmdir_succeeded(self.host.now(), rmdir, unnamed.ino)).await;
         Ok(())
     }
 
@@ -122,13 +122,18 @@ impl<H: Host> Server<H> {
             to: new.clone(),
             victim: if replace { victim } else { Victim::None },
         };
+        self.cache.lock().begin_removal();
         let outcome = self.call_sparing(origin, rename.victim, call).await;
         if outcome == Err(Errno::STALE) {
             self.with(|cache| cache.rename_starts_over(&rename)).await;
         }
         let rename = self.with(|cache| cache.end_rename(self.host.now(), rename, outcome.is_ok())).await;
-        self.note_unnamed(outcome?).await;
-        Ok(self.reply(origin, |cache| cache.renamed(rename.expect("a rename that worked is returned"))).await)
+        let say = |cache: &mut Reply<'_>| {
+            cache.removed(outcome.ok(), |unnamed| unnamed.replaced);
+            rename.into_iter().for_each(|rename| cache.renamed(rename));
+        };
+        let reply = self.reply(origin, say).await;
+        outcome.map(|_| reply)
     }
 
     /// For a call after which the kernel will mark the directory `victim` as removed. Fails with `ESTALE` if that would be untrue.
@@ -152,10 +157,5 @@ impl<H: Host> Server<H> {
             Err(Errno::STALE | Errno::NOENT) => Ok(true),
             outcome => outcome.map(|stat| stat.attr.nlink == 0),
         }
-    }
-
-    async fn note_unnamed(&self, Unnamed { ino, replaced }: Unnamed) {
-        let inodes = [ino].into_iter().chain(replaced);
-        self.with(|cache| inodes.for_each(|ino| cache.unnamed(self.host.now(), ino))).await;
     }
 }

@@ -77,7 +77,7 @@ impl Thread {
     pub(super) async fn fuse_remove(&mut self, dentry: Dentry, is_dir: bool) -> Result<()> {
         self.request(async move |server, origin| match is_dir {
             true => plain(server.rmdir(origin, dentry).await),
-            false => plain(server.unlink(origin, dentry).await),
+            false => cacheable(server.unlink(origin, dentry).await),
         })
         .await
     }

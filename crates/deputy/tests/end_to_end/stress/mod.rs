@@ -245,6 +245,23 @@ fn a_file_that_changes_before_the_reply_that_makes_its_inode_is_filed_is_not_sta
     stage.run(15);
 }
 
+/// The kernel lowers the count by itself after an unlink, and refuses to link a file that seems to have none.
+#[test]
+fn a_file_that_is_linked_and_unlinked_beside_readers_can_always_be_linked_again() {
+    let mut stage = Stage::new();
+    let theirs = stage.scene.create("f");
+    stage.changer(move |_, _| theirs.write_all_at(b"x", 0).unwrap());
+    for _ in 0..3 {
+        stage.repeat(Free(1000), |scene| drop(fs::read(scene.here.join("f")).unwrap()));
+    }
+    stage.repeat(Free(1000), |scene| {
+        let [old, new] = ["f", "g"].map(|name| scene.here.join(name));
+        let link = || rustix::fs::link(&old, &new).and_then(|()| rustix::fs::unlink(&new));
+        scene.judge("link", link, |_| Ok(()));
+    });
+    stage.run(8);
+}
+
 #[test]
 fn a_directory_that_moves_to_and_fro_is_found_where_it_is_with_no_needless_error() {
     let mut stage = Stage::new();

@@ -1,0 +1,55 @@
+//! Keeping the kernel from counting a removed link twice.
+//!
+//! As it files the reply to an unlink or a rename, the kernel takes one off the victim's link count by itself. If another reply
+//! has just brought the new count, a file with one link left seems to have none, and `link` refuses it with `ENOENT`.
+//! So until the removal has been filed, the kernel is made to discard any reply that says 1 of a file that had more.
+
+use deputy_proto::{Attr, Kind};
+use rustc_hash::FxHashSet;
+
+use crate::request::NodeId;
+
+#[derive(Default)]
+pub(crate) struct Links {
+    /// The files of which the kernel may have a count above 1.
+    several: FxHashSet<NodeId>,
+    /// Removals that the client core has been asked for. Until it answers, we don't know their victims.
+    removals: u32,
+}
+
+impl Links {
+    pub(crate) fn begin_removal(&mut self) {
+        self.removals += 1;
+    }
+
+    pub(crate) fn end_removal(&mut self) {
+        self.removals -= 1;
+    }
+
+    pub(crate) fn had_several(&self, node: NodeId) -> bool {
+        self.several.contains(&node)
+    }
+
+    /// Whether a reply with `attr` must be discarded. `is_losing_one` says if a removal of that very file is not filed yet.
+    pub(crate) fn is_too_early(
+        &self,
+        node: NodeId,
+        attr: &Attr,
+        is_losing_one: impl FnOnce() -> bool,
+    ) -> bool {
+        attr.nlink == 1 && self.had_several(node) && (self.removals > 0 || is_losing_one())
+    }
+
+    /// The kernel is being told this. If it `is_current`, no removal can be hiding behind it.
+    pub(crate) fn told(&mut self, node: NodeId, attr: &Attr, is_current: bool) {
+        if attr.nlink > 1 && attr.kind != Kind::Dir {
+            self.several.insert(node);
+        } else if is_current {
+            self.forget(node);
+        }
+    }
+
+    pub(crate) fn forget(&mut self, node: NodeId) {
+        self.several.remove(&node);
+    }
+}
