@@ -93,6 +93,8 @@ impl Reply<'_> {
 
     pub fn entry(&mut self, purpose: EntryFor, dentry: Dentry, found: &Found) -> Entry {
         let (KernelCache { inodes, nodes, moves, recipients, .. }, stat) = (&mut *self.cache, &found.stat);
+        // A call that has made the directory must not start over.
+        self.may_move &= purpose == EntryFor::Lookup;
         // A reply that has yet to be filed would move the node back.
         let may_move =
             |node| self.may_move && !(recipients.is_placing(node) && Defence::NoMoveBeforeFiling.is_on());
