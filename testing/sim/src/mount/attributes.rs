@@ -77,7 +77,7 @@ impl Thread {
     fn store_attributes(&self, inode: &Inode, reply: &AttrReply) -> Attr {
         let old = inode.attr();
         self.machine.vfs.modify(inode, |cached| {
-            (cached.attr, cached.invalid, cached.has_counted_down) = (reply.attr, Fields::None, false);
+            (cached.attr, cached.invalid, cached.has_lost_anothers_link) = (reply.attr, Fields::None, false);
             (cached.until, cached.meant_until) =
                 (self.now() + reply.timeout, self.answered + reply.timeout + SLACK);
         });

@@ -45,8 +45,8 @@ pub(super) struct Attributes {
     pub invalid: Fields,
     /// A truncation, or a write past the end, is under way.
     pub is_size_unstable: bool,
-    /// The kernel has lowered the link count by itself, since the last reply that it filed.
-    pub has_counted_down: bool,
+    /// Since the last reply that it filed, the kernel has lowered the link count for a name that was another file's by then.
+    pub has_lost_anothers_link: bool,
     /// A reply to a request that was sent before this is discarded.
     pub version: u64,
 }
@@ -72,14 +72,14 @@ impl Drop for Inode {
 
 impl Inode {
     pub(super) fn new(node: NodeId, ino: Ino, attr: Attr, forgets: Rc<Forgets>) -> Inode {
-        let (until, meant_until, is_size_unstable, has_counted_down, version) = Default::default();
+        let (until, meant_until, is_size_unstable, has_lost_anothers_link, version) = Default::default();
         let attributes = Attributes {
             attr,
             until,
             meant_until,
             invalid: Fields::None,
             is_size_unstable,
-            has_counted_down,
+            has_lost_anothers_link,
             version,
         }
         .into();

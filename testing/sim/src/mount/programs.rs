@@ -93,14 +93,15 @@ pub(crate) struct Mix {
 
 impl Mix {
     pub(crate) fn draw(rng: &mut Rng) -> Mix {
-        let (changes, depth): (&[Step], _) = match rng.u8(..9) {
+        let (changes, depth): (&[Step], _) = match rng.u8(..10) {
             0 => (&[Create, Write, Write, Write], 0),
             1 => (&[Create, Overwrite, Write, Write, Write, SetTimeBack, Truncate, Chmod], 0),
             2 => (&[Create, Write, Write, Chmod, Chmod, Chown, ChmodDir, Mkdir], 0),
             3 => (&[Create, Create, Link, Unlink, Rename, Rename, Mkdir, ChmodDir], 1),
             4 => (&[Create, Create, Unlink, Rename, Mkdir, Rmdir], 1),
             5 | 6 => (&[Mkdir, MoveDir, MoveDir, MoveDir, Create, Unlink], 2),
-            7 => (&[Create, Link, Link, Unlink, Rename, Rename], 0),
+            7 => (&[Create, Link, Link, Unlink, Unlink, Rename, Chmod], 0),
+            8 => (&[Mkdir, Mkdir, MoveDir, MoveDir, MoveDir, Rmdir], 1),
             _ => (ALL_CHANGES, 2),
         };
         let mut pick = |odds: [u32; 4]| odds[rng.usize(..4)];

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use deputy_kernel_cache::{SLACK, Tid};
-use deputy_proto::{Instant, probe};
+use deputy_proto::{Ino, Instant, probe};
 use deputy_serve::Errno;
 use fastrand::Rng;
 
@@ -37,6 +37,8 @@ pub(super) struct Thread {
     pub is_retrying: bool,
     /// When the daemon chose the timeouts of its latest reply.
     pub answered: Instant,
+    /// The inode that really lost the name which its latest request removed or replaced. The kernel is not told.
+    pub removed: Option<Ino>,
     /// Its latest error, if the oracle has judged that already: as the client core's answer, or by a sighting.
     pub judged_error: Option<Errno>,
 }
@@ -61,6 +63,7 @@ impl Thread {
             odds,
             is_retrying: false,
             answered: Instant::default(),
+            removed: None,
             judged_error: None,
         }
     }

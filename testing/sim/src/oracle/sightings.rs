@@ -29,7 +29,7 @@ pub(crate) enum Sighting {
     /// had looked up, though the name may have become another's, and `link` does not ask again.
     NoLinks {
         ino: Ino,
-        is_kernels_count: bool,
+        has_lost_anothers_link: bool,
     },
     /// `rename` has found that `dir` lies below `above`, by these `steps`. It asks about none that is not part of its paths, and
     /// takes such a directory to be where it was last seen.
@@ -165,7 +165,7 @@ impl Oracle {
                 (contents(read.ino).any(|data| data.len() == read.bytes.len()) || read.ends_with_a_write())
                     && contents(read.ino).any(|data| read.shows(data))
             }
-            Sighting::NoLinks { is_kernels_count: true, .. } => true,
+            Sighting::NoLinks { has_lost_anothers_link: true, .. } => true,
             Sighting::Removed(ino) | Sighting::NoLinks { ino, .. } => {
                 call.views(history, |tree| tree.is_removed(ino)).contains(&true)
             }
