@@ -1,5 +1,7 @@
 //! Random runs. To run more, or others: `cargo run -p deputy-sim -- --first 2000 --count 100000`.
 
+use std::sync::Mutex;
+
 use deputy_proto::probe::{self, Bug, Defence};
 use deputy_sim::{Promise, has_mounts, run_seed, run_seeds, try_seed};
 
@@ -142,32 +144,32 @@ fn a_replica_that_goes_by_its_own_limits_is_caught() {
     assert_caught(Bug::ApplyOwnLimits, Promise::Tidy);
 }
 
-/// Leaves out each of `defences` in turn. Some seed with mounts must then fail that passes with it.
-fn assert_needed(defences: impl Iterator<Item = Defence>) {
-    for defence in defences.filter(|defence| !NOT_TESTED.contains(defence)) {
-        let fails_with = |bug, seed| {
-            probe::plant(bug);
-            try_seed(seed).is_err_and(|story| story.starts_with("Fresh:") || story.starts_with("Loud:"))
-        };
-        let is_caught = |seed| fails_with(Some(Bug::Without(defence)), seed) && !fails_with(None, seed);
-        assert!(seeds(true).take(10_000).any(is_caught), "no seed needs {defence:?}");
-    }
+/// Some seed with mounts must fail without `defence`, and pass with it.
+fn assert_needed(defence: Defence) {
+    let fails_with = |bug, seed| {
+        probe::plant(bug);
+        try_seed(seed).is_err_and(|story| story.starts_with("Fresh:") || story.starts_with("Loud:"))
+    };
+    let is_caught = |&seed: &u64| fails_with(Some(Bug::Without(defence)), seed) && !fails_with(None, seed);
+    let seed = seeds(true).take(10_000).find(is_caught);
+    println!("{defence:?} is needed by seed {}", seed.unwrap_or_else(|| panic!("no seed needs {defence:?}")));
 }
 
 /// Seeds that need these are too rare for a test, or unknown: see `journal/kernel-model.md`.
 const NOT_TESTED: &[Defence] = &[
-    Defence::ListRenamesInProgress,
-    Defence::HoldGetattrOverStaleNames,
-    Defence::NoMoveIntoItself,
+    Defence::NoTimeoutUntilAsked,
+    Defence::NoMoveBeforeFiling,
     Defence::NoMoveDuringRename,
     Defence::LookAgainAfterRename,
 ];
 
 #[test]
 fn a_mount_without_any_one_of_its_defences_is_caught() {
+    let defences = Mutex::new(Defence::ALL.iter().copied().filter(|defence| !NOT_TESTED.contains(defence)));
+    let next = || defences.lock().unwrap().next();
     std::thread::scope(|scope| {
-        for first in 0..4 {
-            scope.spawn(move || assert_needed(Defence::ALL.iter().copied().skip(first).step_by(4)));
+        for _ in 0..6 {
+            scope.spawn(|| std::iter::from_fn(next).for_each(assert_needed));
         }
     });
 }
