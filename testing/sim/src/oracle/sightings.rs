@@ -24,6 +24,7 @@ pub(crate) enum Sighting {
     Stat(Ino, Attr),
     Size(Ino, u64),
     Read(Read),
+    /// The kernel has marked this directory as removed. Nothing undoes that, not even an eviction that takes the removal back.
     Removed(Ino),
     /// `link` has found a link count of zero. After an `unlink` or a `rename` the kernel lowers the count of the file that it
     /// had looked up, though the name may have become another's, and `link` does not ask again.
@@ -73,7 +74,7 @@ struct SystemCall {
     calls: Vec<CallId>,
     changes: Vec<Moment>,
     /// The names that it has found.
-    found: Vec<Place>,
+    found: Vec<(Place, Ino)>,
 }
 
 impl SystemCalls {
@@ -131,9 +132,16 @@ impl Oracle {
         if !self.was_true((client, thread), &sighting) {
             broken!(Fresh, "a system call of {thread:?} on {client:?} relied on {sighting:?}");
         }
-        if let Sighting::Entry(place, Some(_)) = sighting {
-            self.system_calls.0.entry((client, thread)).and_modify(|it| it.found.push(place));
+        if let Sighting::Entry(place, Some(ino)) = sighting {
+            self.system_calls.0.entry((client, thread)).and_modify(|it| it.found.push((place, ino)));
         }
+    }
+
+    fn has_lost_removal(&self, client: ClientId, ino: Ino) -> bool {
+        let mut states = self.history.since(Moment::default()).filter_map(|tree| tree.get(ino));
+        self.removers.get(&ino) == Some(&client)
+            && !self.history.current().is_removed(ino)
+            && states.any(|dir| dir.nlink == 0)
     }
 
     fn was_true(&mut self, caller: (ClientId, Tid), sighting: &Sighting) -> bool {
@@ -165,16 +173,23 @@ impl Oracle {
                 (contents(read.ino).any(|data| data.len() == read.bytes.len()) || read.ends_with_a_write())
                     && contents(read.ino).any(|data| read.shows(data))
             }
+            // So a program that was inside it may find it empty for good, though none that enters it by name.
+            Sighting::Removed(ino)
+                if self.has_lost_removal(caller.0, ino)
+                    && call.found.iter().all(|&(_, found)| found != ino) =>
+            {
+                true
+            }
             Sighting::NoLinks { has_lost_anothers_link: true, .. } => true,
             Sighting::Removed(ino) | Sighting::NoLinks { ino, .. } => {
                 call.views(history, |tree| tree.is_removed(ino)).contains(&true)
             }
             Sighting::Within { dir, above, ref steps } => {
-                steps.iter().any(|step| !call.found.contains(step))
+                steps.iter().any(|step| call.found.iter().all(|(place, _)| place != step))
                     || call.views(history, |tree| tree.is_within(dir, above)).contains(&true)
             }
             Sighting::Failure(errno) => {
-                errno == Errno::NOENT && call.found.iter().any(|place| entries(place).contains(&None))
+                errno == Errno::NOENT && call.found.iter().any(|(place, _)| entries(place).contains(&None))
             }
         }
     }
