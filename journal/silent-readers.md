@@ -55,6 +55,9 @@ When one does, `is_settled_by_forfeit` must say no to it.
 A range of names is trimmed to spare its readers. A lapsed reader of the very name that was wanted trimmed that out too, so the writer asked for ever (seed 476).
 The code had assumed that such a reader is recalled first.
 
+A dead mount could cost one call two patiences: one for its read rights, and then one for its pin or a right to write (seeds 1451 and 11736 at the time). A lapsed session now counts as
+given up, like one that another shard has evicted. So if it is still silent, the next recall of what it writes evicts it at once.
+
 ## Evidence
 
 `sim/tests/scenarios/silent_readers.rs`, the transcript `silent-reader.txt`, and on real processes `open_files::a_paused_mount_that_only_read_what_another_writes_keeps_its_work_and_its_open_files`.

@@ -308,7 +308,8 @@ impl Arbiter {
             // store, so it queues for a right instead.
             waiter.stage = Stage::Acquiring { has_displaced: false };
         }
-        if waiter.pending.is_some() || is_flushing(waiter) {
+        // A flush is of no use once the inode has left, and may be stuck behind an upload.
+        if waiter.pending.is_some() || is_flushing(waiter) && state.tree().get(ino).is_some() {
             return None;
         }
         let Some(inode) = state.tree().get(ino) else {

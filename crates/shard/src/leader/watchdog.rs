@@ -3,8 +3,8 @@
 //! A holder gets the same patience whoever else has failed. It runs from the recall, or from the holder's last sign of progress.
 //! Time in which the holder could not have been heard does not count: see `earshot`, and [`REGROUPING`].
 //!
-//! It is not given again to one that has already let it pass: one that has been silent for nearly a whole recall timeout, or that
-//! another shard has just given up. So mounts that die together cost one timeout in all, and one mount costs one patience.
+//! It is not given again to one that has already let it pass: one that has been silent for nearly a whole recall timeout, that has
+//! forfeited its read rights, or that another shard has just given up. So mounts that die together cost one timeout in all, and one mount costs one patience.
 
 use std::time::Duration;
 
@@ -54,7 +54,10 @@ impl Watchdog {
     /// Takes over at the log's time. Each holder keeps the patience that it had left.
     pub(super) fn new(config: Config, state: &State, recalls: &Recalls) -> Watchdog {
         let start = state.time();
-        let is_awaited = |&session: &SessionId| !state.recalls().to(session).any(|(_, it)| it.is_given_up);
+        // One that has let a whole patience pass, here or elsewhere, is probably not looking for a leader.
+        let is_awaited = |&session: &SessionId| {
+            !state.sessions().is_lapsed(session) && !state.recalls().to(session).any(|(_, it)| it.is_given_up)
+        };
         let regrouping =
             state.sessions().iter().map(|(session, _)| session).filter(is_awaited).map(|session| {
                 let left =
@@ -123,8 +126,12 @@ impl Watchdog {
         guilty.or(needs_witness.then_some(Verdict::NeedsWitness))
     }
 
-    /// Whether another shard has given the session's mount up, and it has not renewed here since.
+    /// Whether it has let a patience pass already: it is lapsed, or another shard has given its mount up and it has not
+    /// renewed here since.
     pub(super) fn is_given_up(&self, state: &State, session: SessionId, lease: &Lease) -> bool {
+        if state.sessions().is_lapsed(session) {
+            return true;
+        }
         let session = state.sessions().get(session).filter(|_| !self.given_up.is_empty());
         session.and_then(|it| self.given_up.get(&it.mount())).is_some_and(|&at| at > lease.renewed_at())
     }

@@ -276,3 +276,14 @@ fn one_that_has_forfeited_is_still_evicted_for_what_it_writes() {
     assert_eq!((syncfs(&mut world, reader), evictions(&mut world), forfeits(&world)), (LOST, 1, 1));
     world.audit();
 }
+
+#[test]
+fn a_new_leader_gives_one_that_has_forfeited_no_time_to_find_it() {
+    let (mut world, writer, reader, _) = with_a_reader(|_| ());
+    world.crash_client(reader);
+    must(&mut world, writer, async |fs| fs.touch("d/new").await);
+    world.rotate_leader(ShardId(0));
+    world.run_for(millis(200));
+    let listing = world.spawn(writer, async |fs| fs.ls("job").await);
+    assert!(world.run_until(millis(2500), |_| listing.is_done()));
+}

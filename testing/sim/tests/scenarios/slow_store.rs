@@ -1,6 +1,8 @@
 //! A slow upload is not its holder's failure, unless the leader's own writes keep overtaking it and its repeats.
 
-use deputy_sim::millis;
+use deputy_client::NewInode;
+use deputy_proto::OpenMode;
+use deputy_sim::{millis, place};
 
 use super::*;
 
@@ -121,4 +123,38 @@ fn a_rename_that_is_stuck_behind_a_later_upload_hides_no_saved_directory() {
 
     let listing = world.spawn(b, async move |fs| fs.list(moved).await);
     assert!(world.run_until(secs(1), |_| listing.is_done()) && !rename.is_done());
+}
+
+#[test]
+fn a_directory_that_has_moved_to_another_shard_is_found_while_the_store_is_away() {
+    for moment in every_moment() {
+        let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+        remote_dir(&mut world, (a, b));
+        let (log, _) =
+            must(&mut world, a, async |fs| fs.open_in(OpenMode::WRITE, fs.stat("d/old").await?.ino).await);
+        world.run_for(secs(5));
+        let dirs = must(&mut world, b, async |fs| {
+            fs.touch("d/first").await?;
+            Ok([
+                fs.mkdir("d/p").await?,
+                fs.mkdir("d/q").await?,
+                fs.mkdir("d/r").await?,
+                fs.mkdir("d/s").await?,
+            ])
+        });
+        world.run_for(secs(5));
+        world.set_store_stalled(true);
+        world.set_notes_lost(true);
+        // The first entry moves a directory, if its hash says so. The write gets ahead of the outcome.
+        for dir in dirs {
+            world.spawn(a, async move |fs| fs.make(place(dir, "first"), NewInode::File).await);
+        }
+        world.run_for(2 * moment);
+        world.spawn(a, async move |fs| fs.append(log, "stuck").await);
+        world.run_for(millis(20));
+        let lookups = dirs.map(|dir| world.spawn(b, async move |fs| fs.lookup(place(dir, "absent")).await));
+        world.run_for(millis(20));
+        world.set_notes_lost(false);
+        assert!(world.run_until(secs(3), |_| lookups.iter().all(|it| it.is_done())), "{moment:?}");
+    }
 }
