@@ -76,9 +76,9 @@ impl Reply<'_> {
         self.cache.nodes.has_rename_since(parent, self.request.began) && Defence::LookAgainAfterRename.is_on()
     }
 
-    /// The caller is in a `rename`, so it gets no try at a move: see `moves.rs`.
+    /// The caller is making a name, so it gets no try at a move: see `moves.rs`.
     pub fn forbid_move(&mut self) {
-        self.may_move = !Defence::NoMoveInRename.is_on();
+        self.may_move = !Defence::NoMoveWhileNaming.is_on();
     }
 
     /// What to say of an inode in a reply that the kernel can't discard. A thread of the daemon may be slow to bring the client

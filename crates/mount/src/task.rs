@@ -27,11 +27,24 @@ const HARMLESS: [i32; 8] = [
 /// for memory. Other sleeps must not count, since they may last until the mount answers somebody else.
 const FILING_WAITS: [&str; 4] = ["folio", "page", "reclaim", "congestion"];
 
-const RENAMES: &[libc::c_long] = &[
+const NAME_MAKERS: &[libc::c_long] = &[
     #[cfg(target_arch = "x86_64")]
     libc::SYS_rename,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_mkdir,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_mknod,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_symlink,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_link,
     libc::SYS_renameat,
     libc::SYS_renameat2,
+    libc::SYS_mkdirat,
+    libc::SYS_mknodat,
+    libc::SYS_symlinkat,
+    libc::SYS_linkat,
+    libc::SYS_bind,
 ];
 const MAX_LOOKS: u32 = 4;
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
@@ -75,12 +88,12 @@ impl Task {
     }
 
     /// For a thread that waits for a lookup. The kernel names its system call only once it has gone to sleep.
-    pub(crate) fn is_renaming(self) -> bool {
+    pub(crate) fn is_making_name(self) -> bool {
         let path = format!("/proc/{0}/task/{0}/syscall", self.0);
         for _ in 0..MAX_LOOKS {
             let Ok(call) = fs::read_to_string(&path) else { return false };
             match call.split(' ').next().and_then(|number| number.parse().ok()) {
-                Some(number) => return RENAMES.contains(&number),
+                Some(number) => return NAME_MAKERS.contains(&number),
                 None => thread::sleep(LOOK_INTERVAL),
             }
         }

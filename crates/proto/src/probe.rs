@@ -87,7 +87,7 @@ pub enum Defence {
     ListRenamedNames,
     InvalidateAliases,
     OneMovePerSystemCall,
-    NoMoveInRename,
+    NoMoveWhileNaming,
     NoMoveBeforeFiling,
     NoMoveDuringRename,
     NoMoveIntoItself,
@@ -108,7 +108,7 @@ impl Defence {
             DistrustWrittenPages, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
             NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets, InvalidateUnnamed,
-            UpdateOvertakenAnswers, NoMoveInRename, NoTimeoutUntilAsked, NoMoveBeforeFiling,
+            UpdateOvertakenAnswers, NoMoveWhileNaming, NoTimeoutUntilAsked, NoMoveBeforeFiling,
         ]
     };
 

@@ -65,8 +65,8 @@ pub trait Callers {
     /// Whether it is closing its files on the way out.
     fn is_exiting(&self, thread: Tid) -> bool;
 
-    /// Whether the system call that it waits in is a `rename`.
-    fn is_renaming(&self, thread: Tid) -> bool;
+    /// Whether the system call that it waits in makes a name, other than by `open`: `rename`, `mkdir`, `link` and the like.
+    fn is_making_name(&self, thread: Tid) -> bool;
 
     /// Whether a file that it changes keeps its setuid and setgid bits.
     fn may_keep_privileges(&self, thread: Tid, uid: u32) -> bool;

@@ -151,17 +151,12 @@ fn assert_needed(defence: Defence) {
         try_seed(seed).is_err_and(|story| story.starts_with("Fresh:") || story.starts_with("Loud:"))
     };
     let is_caught = |&seed: &u64| fails_with(Some(Bug::Without(defence)), seed) && !fails_with(None, seed);
-    let seed = seeds(true).take(10_000).find(is_caught);
+    let seed = seeds(true).take(20_000).find(is_caught);
     println!("{defence:?} is needed by seed {}", seed.unwrap_or_else(|| panic!("no seed needs {defence:?}")));
 }
 
 /// Seeds that need these are too rare for a test, or unknown: see `journal/kernel-model.md`.
-const NOT_TESTED: &[Defence] = &[
-    Defence::NoTimeoutUntilAsked,
-    Defence::NoMoveBeforeFiling,
-    Defence::NoMoveDuringRename,
-    Defence::LookAgainAfterRename,
-];
+const NOT_TESTED: &[Defence] = &[Defence::NoMoveDuringRename, Defence::LookAgainAfterRename];
 
 #[test]
 fn a_mount_without_any_one_of_its_defences_is_caught() {

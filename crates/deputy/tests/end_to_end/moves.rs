@@ -107,6 +107,24 @@ fn moved_directories_are_found_while_a_rename_is_stuck() {
     });
 }
 
+/// The kernel does not start such a call over, as it does others, if it can't follow the move.
+#[test]
+fn mkdir_finds_a_moved_directory_while_the_old_parent_is_locked() {
+    let cluster = TestCluster::up("--mounts 3");
+    let here = cluster.mount(0);
+    bash(&here, "mkdir -p old/moved new; touch old/held");
+    let _open = File::open(here.join("old/moved")).unwrap();
+    bash(&cluster.mount(1), "mv old/moved new");
+    fs::write(cluster.mount(2).join("old/held"), "by another").unwrap();
+    cluster.pause(&[Node::Mount(2)]);
+    let held = here.join("old/held");
+    let unlink = thread::spawn(move || fs::remove_file(held));
+    eventually("unlink waits", || is_waiting(std::process::id().cast_signed(), "answer"));
+    assert_eq!(errno(fs::create_dir(here.join("new/moved"))), Some(Errno::EXIST));
+    cluster.resume(&[Node::Mount(2)]);
+    unlink.join().unwrap().unwrap();
+}
+
 #[test]
 fn moved_directories_are_found_while_their_old_parent_is_locked() {
     let cluster = TestCluster::up("--mounts 3");

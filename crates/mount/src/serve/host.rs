@@ -172,8 +172,8 @@ impl Callers for Linux {
         Task::from(thread).is_exiting()
     }
 
-    fn is_renaming(&self, thread: Tid) -> bool {
-        Task::from(thread).is_renaming()
+    fn is_making_name(&self, thread: Tid) -> bool {
+        Task::from(thread).is_making_name()
     }
 
     fn may_keep_privileges(&self, thread: Tid, uid: u32) -> bool {

@@ -35,12 +35,12 @@ impl<H: Host> Server<H> {
                 found.stat.attr.kind == Kind::Dir
                     && self.inspect_cache(|cache| cache.has_elsewhere(found.stat.ino, &dentry))
             };
-            let is_moved_in_rename = matches!(&result, LookupResult::Found(found) if is_moved(found))
-                && self.host.is_renaming(origin.request.thread);
+            let must_not_move = matches!(&result, LookupResult::Found(found) if is_moved(found))
+                && self.host.is_making_name(origin.request.thread);
             let say = |cache: &mut Reply<'_>| match result {
                 _ if cache.must_look_again(dentry.parent) => None,
                 LookupResult::Found(found) => {
-                    if is_moved_in_rename {
+                    if must_not_move {
                         cache.forbid_move();
                     }
                     Some(LookupReply::Found(entry_reply(cache, EntryFor::Lookup, dentry.clone(), &found)))

@@ -150,8 +150,8 @@ impl Callers for Daemon {
         false
     }
 
-    fn is_renaming(&self, thread: Tid) -> bool {
-        self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_renaming)
+    fn is_making_name(&self, thread: Tid) -> bool {
+        self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_making_name)
     }
 
     fn may_keep_privileges(&self, _: Tid, _: u32) -> bool {

@@ -52,7 +52,7 @@ pub(super) struct Machine {
 #[derive(Default)]
 pub(super) struct ThreadStatus {
     pub is_own: bool,
-    pub is_renaming: bool,
+    pub is_making_name: bool,
     /// It has been sent a fatal signal.
     pub is_dying: bool,
     /// It waits for a reply, a timer or an inode's lock. A wait for a page does not count.

@@ -65,7 +65,10 @@ impl Thread {
     async fn begin_create(&mut self, path: &Path) -> Result<(Rc<Dentry>, Guard)> {
         let dir = self.walk(path).await?;
         let lock = self.lock(&dir.inode().lock).await;
-        if self.lookup(&dir, &path.name, Lookup::Target).await?.inode.is_some() {
+        let found = self.lookup(&dir, &path.name, Lookup::Target).await;
+        // Its callers return this error as it is.
+        self.can_start_over = found.is_ok();
+        if found?.inode.is_some() {
             return Err(*self.judged_error.insert(Errno::EXIST));
         }
         self.may_change(dir.inode()).await?;

@@ -201,14 +201,15 @@ impl Program {
             ),
         });
 
-        self.thread.set(|status| status.is_renaming = matches!(step, Rename | MoveDir));
+        self.thread.set(|status| status.is_making_name = matches!(step, Rename | MoveDir | Mkdir | Link));
+        self.thread.can_start_over = true;
         self.thread.machine.output(Output::Enter(self.thread.id));
         (self.thread.is_retrying, self.thread.judged_error) = (false, None);
         let mut result = match file {
             Some(file) => self.use_descriptor(step, file).await,
             None => self.use_path(step, &paths).await,
         };
-        if result == Err(Errno::STALE) && file.is_none() && step != StatHeld {
+        if result == Err(Errno::STALE) && file.is_none() && step != StatHeld && self.thread.can_start_over {
             (self.thread.is_retrying, self.thread.judged_error) = (true, None);
             result = self.use_path(step, &paths).await;
         }

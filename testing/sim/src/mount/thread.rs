@@ -35,6 +35,7 @@ pub(super) struct Thread {
     pub odds: Odds,
     /// Its system call is starting over after `ESTALE`, and trusts no dentry.
     pub is_retrying: bool,
+    pub can_start_over: bool,
     /// When the daemon chose the timeouts of its latest reply.
     pub answered: Instant,
     /// The inode that really lost the name which its latest request removed or replaced. The kernel is not told.
@@ -62,6 +63,7 @@ impl Thread {
             rng,
             odds,
             is_retrying: false,
+            can_start_over: true,
             answered: Instant::default(),
             removed: None,
             judged_error: None,
