@@ -409,6 +409,15 @@ impl KernelCache {
         self.links.begin_removal();
     }
 
+    /// Returns whether one is needed, for a file that has just lost one of several names: see `links.rs`.
+    pub fn begin_recount(&mut self, node: NodeId) -> bool {
+        self.inodes.contains(node) && Defence::RecountLinks.is_on() && self.links.begin_recount(node)
+    }
+
+    pub fn end_recount(&mut self, node: NodeId) {
+        self.links.end_recount(node);
+    }
+
     /// Undoes [`Reply::open`](crate::Reply::open) of a reader.
     pub fn close_reader(&mut self, ino: Ino) {
         self.inodes.close_reader(NodeId::of(ino));

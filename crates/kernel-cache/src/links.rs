@@ -3,6 +3,9 @@
 //! As it files the reply to an unlink or a rename, the kernel takes one off the victim's link count by itself. If another reply
 //! has just brought the new count, a file with one link left seems to have none, and `link` refuses it with `ENOENT`.
 //! So until the removal has been filed, the kernel is made to discard any reply that says 1 of a file that had more.
+//!
+//! The kernel may also have a 1 from before another mount gave the file a second name. Then the removal's reply waits for a
+//! *recount*: the mount stats the file itself, and answers 2, until the kernel has taken that.
 
 use deputy_proto::{Attr, Kind};
 use rustc_hash::FxHashSet;
@@ -13,6 +16,7 @@ use crate::request::NodeId;
 pub(crate) struct Links {
     /// The files of which the kernel may have a count above 1.
     several: FxHashSet<NodeId>,
+    recounts: FxHashSet<NodeId>,
     /// Removals that the client core has been asked for. Until it answers, we don't know their victims.
     removals: u32,
 }
@@ -28,6 +32,20 @@ impl Links {
 
     pub(crate) fn had_several(&self, node: NodeId) -> bool {
         self.several.contains(&node)
+    }
+
+    /// Returns whether one is needed, for a file that has just lost one of several names.
+    pub(crate) fn begin_recount(&mut self, node: NodeId) -> bool {
+        self.several.insert(node) && self.recounts.insert(node)
+    }
+
+    pub(crate) fn end_recount(&mut self, node: NodeId) {
+        self.recounts.remove(&node);
+    }
+
+    /// The link count to give the mount's own `stat`.
+    pub(crate) fn own_count(&self, node: NodeId, links: u32) -> u32 {
+        if self.recounts.contains(&node) { links.max(2) } else { links }
     }
 
     /// Whether a reply with `attr` must be discarded. `is_losing_one` says if a removal of that very file is not filed yet.

@@ -130,7 +130,7 @@ impl Reply<'_> {
     /// The unlink or rename has ended. `victim` picks the inode that has lost a link, if it has succeeded.
     pub fn removed(&mut self, unnamed: Option<Unnamed>, victim: impl FnOnce(Unnamed) -> Option<Ino>) {
         self.cache.links.end_removal();
-        let Some(unnamed @ Unnamed { ino, replaced }) = unnamed else { return };
+        let Some(unnamed @ Unnamed { ino, replaced, .. }) = unnamed else { return };
         [ino].into_iter().chain(replaced).for_each(|ino| self.cache.unnamed(self.now, ino));
         self.effects.unlinks =
             victim(unnamed).map(NodeId::of).filter(|&node| self.cache.links.had_several(node));
@@ -165,8 +165,12 @@ impl Reply<'_> {
     /// For a request that the mount has made of itself, which gets no timeout. Given no `stat` from the client core, returns
     /// one only if that need not be asked: another mount's unsaved work would make it slow.
     pub fn own(&mut self, node: NodeId, stat: Option<Stat>, is_setattr: bool) -> Option<Stat> {
-        stat.iter().for_each(|stat| self.observe(node, stat));
-        let stat = self.up_to_date(node, stat.or(self.cache.unsettled.latest(node))?);
+        let mut answer = stat.or(self.cache.unsettled.latest(node))?;
+        answer.attr.nlink = self.cache.links.own_count(node, answer.attr.nlink);
+        if stat.is_some() {
+            self.observe(node, &answer);
+        }
+        let stat = self.up_to_date(node, answer);
         self.discard_if_too_early(node, &stat);
         self.cache.unsettled.tell(node, (&stat.attr).into());
         self.effects.overwrites = is_setattr.then_some(node);

@@ -95,6 +95,7 @@ pub enum Defence {
     SpareMovedVictims,
     DecoyTargets,
     InvalidateUnnamed,
+    RecountLinks,
 }
 
 impl Defence {
@@ -109,6 +110,7 @@ impl Defence {
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
             NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets, InvalidateUnnamed,
             UpdateOvertakenAnswers, NoMoveWhileNaming, NoTimeoutUntilAsked, NoMoveBeforeFiling,
+            RecountLinks,
         ]
     };
 

@@ -51,10 +51,17 @@ pub trait Kernel {
 
     /// Stats an inode from a thread of the daemon's own, which sends it a getattr. Then returns what the kernel has cached.
     /// Fails with `ESTALE` if the kernel has no such inode.
-    async fn own_stat(&self, node: NodeId) -> Result<Essentials>;
+    async fn own_stat(&self, node: NodeId) -> Result<Cached>;
 
     /// Likewise sends the daemon a setattr that changes nothing, once the inode's lock is free. The future may be dropped.
     async fn own_setattr(&self, node: NodeId) -> Result<()>;
+}
+
+/// The kernel's own copy of an inode's attributes.
+#[derive(Clone, Copy, Debug)]
+pub struct Cached {
+    pub essentials: Essentials,
+    pub links: u32,
 }
 
 /// What can be found out about the thread behind a request.

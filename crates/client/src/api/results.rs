@@ -64,6 +64,8 @@ pub struct Unnamed {
     /// What was removed or moved.
     pub ino: Ino,
     pub replaced: Option<Ino>,
+    /// Whether a file was removed or replaced that has other names.
+    pub has_links_left: bool,
 }
 
 /// Part of what a read returns.

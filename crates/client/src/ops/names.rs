@@ -185,11 +185,16 @@ pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool, victim: 
     if victim.is_other_than(Some(target.ino)) {
         return Err(FsError::Stale.into());
     }
-    let unnamed = Unnamed { ino: target.ino, replaced: None };
+    let unnamed = Unnamed { ino: target.ino, replaced: None, has_links_left: has_other_names(at, target) };
     let change = Change::Unlink { place: place.clone(), removed, time: change_time(at, place.dir) };
     make_change(at, change, unnamed)?;
     at.read_ahead.on_removed();
     Ok(unnamed)
+}
+
+/// `target` must be held.
+fn has_other_names(at: &Attempt<'_>, target: Target) -> bool {
+    target.kind != Kind::Dir && at.wb.cache[target.ino].attr().nlink > 1
 }
 
 fn ensure_removable(at: &mut Attempt<'_>, dir: Ino, target: Target, is_dir: bool) -> OpResult<Removal> {
@@ -211,7 +216,7 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Vic
         ensure_names(at, to, from).map(|(existing, source)| (source, existing))?
     };
     let target = source.ok_or(FsError::NotFound)?;
-    let unnamed = Unnamed { ino: target.ino, replaced: existing.map(|old| old.ino) };
+    let unnamed = Unnamed { ino: target.ino, replaced: existing.map(|old| old.ino), has_links_left: false };
     match existing {
         Some(_) if victim == Victim::None => return Err(FsError::Exists.into()),
         Some(same) if same.ino == target.ino => return Ok(unnamed),
@@ -225,6 +230,7 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Vic
     if victim.is_other_than(unnamed.replaced) {
         return Err(FsError::Stale.into());
     }
+    let unnamed = Unnamed { has_links_left: existing.is_some_and(|old| has_other_names(at, old)), ..unnamed };
     at.ensure_whole(target.ino, Mode::Write)?;
     let time = change_time(at, from.dir).max(change_time(at, to.dir));
     make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time }, unnamed)?;

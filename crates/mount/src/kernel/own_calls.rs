@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 
 use deputy_kernel_cache::{Essentials, NodeId, Tid};
 use deputy_proto::Ino;
+use deputy_serve::Cached;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, chownat, open, openat, statx};
@@ -47,14 +48,16 @@ impl OwnCalls {
     }
 
     /// Asks the daemon through the kernel, and then asks the kernel alone.
-    pub(crate) fn stat(&self, node: NodeId) -> io::Result<Essentials> {
+    pub(crate) fn stat(&self, node: NodeId) -> io::Result<Cached> {
         let cached = self.with_inode(node, |inode| {
             let stat = |how| statx(inode, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS);
             stat(AtFlags::STATX_FORCE_SYNC).and_then(|_| stat(AtFlags::STATX_DONT_SYNC))
         })?;
         let is_file = FileType::from_raw_mode(cached.stx_mode.into()).is_file();
         let size = if is_file { cached.stx_size } else { 0 };
-        Ok(Essentials { perm: cached.stx_mode & 0o7777, uid: cached.stx_uid, gid: cached.stx_gid, size })
+        let essentials =
+            Essentials { perm: cached.stx_mode & 0o7777, uid: cached.stx_uid, gid: cached.stx_gid, size };
+        Ok(Cached { essentials, links: cached.stx_nlink })
     }
 
     pub(crate) fn setattr(&self, node: NodeId) -> io::Result<()> {

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Done, FsError, Handle, PurgeId};
 use deputy_driver::Driver;
-use deputy_kernel_cache::{Essentials, NodeId, Notification, Tid};
+use deputy_kernel_cache::{NodeId, Notification, Tid};
 use deputy_proto::{Ino, Instant};
-use deputy_serve::{Callers, ClientCore, Errno, Job, Kernel, Result, Runtime, Server};
+use deputy_serve::{Cached, Callers, ClientCore, Errno, Job, Kernel, Result, Runtime, Server};
 use fuser::{Filesystem, INodeNo, Notifier, Session};
 use futures_channel::oneshot;
 use futures_timer::Delay;
@@ -154,7 +154,7 @@ impl Kernel for Linux {
         }
     }
 
-    async fn own_stat(&self, node: NodeId) -> Result<Essentials> {
+    async fn own_stat(&self, node: NodeId) -> Result<Cached> {
         self.unblock(move |channel| channel.own_calls.stat(node)).await
     }
 

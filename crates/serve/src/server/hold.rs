@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use deputy_client::op;
 use deputy_kernel_cache::{Hold, NodeId, Notification, Settle, Ticket, Tid};
+use deputy_proto::Ino;
 use futures_channel::oneshot;
 use futures_util::future::{Either, select};
 use parking_lot::Mutex;
@@ -81,10 +82,22 @@ impl<H: Host> Server<H> {
         self.holds.wake_all();
     }
 
+    /// Before the kernel is told that `victim` has lost one of several names: see `links.rs` in `deputy_kernel_cache`.
+    pub(super) async fn recount(&self, victim: Ino) {
+        let node = NodeId::of(victim);
+        if !self.with(|cache| cache.begin_recount(node)).await {
+            return;
+        }
+        while self.host.own_stat(node).await.is_ok_and(|cached| cached.links == 1) {
+            self.host.sleep(RETRY_INTERVAL).await;
+        }
+        self.cache.lock().end_recount(node);
+    }
+
     /// Also true if the inode or the connection has gone. Any other failure costs time, and not a wrong answer.
     async fn stat_is_taken(&self, node: NodeId) -> bool {
         match self.host.own_stat(node).await {
-            Ok(cached) => self.inspect_cache(|cache| cache.has_taken(node, cached)),
+            Ok(cached) => self.inspect_cache(|cache| cache.has_taken(node, cached.essentials)),
             Err(Errno::STALE | Errno::NOTCONN | Errno::CONNABORTED) => true,
             Err(error) => {
                 tracing::error!(ino = %self.ino(node), %error, "cannot bring the kernel up to date; trying again");

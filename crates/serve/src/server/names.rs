@@ -1,7 +1,7 @@
 //! Looking names up, making them and moving them.
 
 use bytes::Bytes;
-use deputy_client::{Found, LookupResult, NewInode, Operation, Victim, op};
+use deputy_client::{Found, LookupResult, NewInode, Operation, Unnamed, Victim, op};
 use deputy_kernel_cache::{Dentry, Entry, EntryFor, NodeId, Reply};
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Kind};
@@ -88,6 +88,9 @@ impl<H: Host> Server<H> {
     pub async fn unlink(&self, origin: Origin, dentry: Dentry) -> Result<Cacheable<()>> {
         self.cache.lock().begin_removal();
         let outcome = self.call(origin.about(dentry.parent), op::Unlink { place: self.place(&dentry) }).await;
+        if let Ok(Unnamed { ino, has_links_left: true, .. }) = outcome {
+            Box::pin(self.recount(ino)).await;
+        }
         let reply =
             self.reply(origin, |cache| cache.removed(outcome.ok(), |unnamed| Some(unnamed.ino))).await;
         outcome.map(|_| reply)
@@ -124,6 +127,9 @@ impl<H: Host> Server<H> {
         };
         self.cache.lock().begin_removal();
         let outcome = self.call_sparing(origin, rename.victim, call).await;
+        if let Ok(Unnamed { replaced: Some(ino), has_links_left: true, .. }) = outcome {
+            Box::pin(self.recount(ino)).await;
+        }
         if outcome == Err(Errno::STALE) {
             self.with(|cache| cache.rename_starts_over(&rename)).await;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use deputy_client::{Call, CallId, Caller, Done, Handle, PurgeId, SetAttr, Unnamed};
 use deputy_kernel_cache::{Dentry, Essentials, NodeId, Notification, Tid};
 use deputy_proto::{Ino, Instant, probe};
-use deputy_serve::{Callers, ClientCore, Errno, Job, Kernel, Result, Runtime};
+use deputy_serve::{Cached, Callers, ClientCore, Errno, Job, Kernel, Result, Runtime};
 use futures_channel::oneshot;
 
 use super::machine::{Daemon, Output};
@@ -40,7 +40,7 @@ impl ClientCore for Daemon {
         let result = receiver.await.expect("every call is answered");
         let stall = machine.requests.borrow_mut().get_mut(&id).map(|request| {
             request.has_failed = result.is_err();
-            if let Ok(Done::Unnamed(Unnamed { ino, replaced })) = result {
+            if let Ok(Done::Unnamed(Unnamed { ino, replaced, .. })) = result {
                 // A rename between two names of one file removes neither.
                 request.removed = if is_rename { replaced.filter(|&old| old != ino) } else { Some(ino) };
             }
@@ -122,12 +122,12 @@ impl Kernel for Daemon {
         Ok(())
     }
 
-    async fn own_stat(&self, node: NodeId) -> Result<Essentials> {
+    async fn own_stat(&self, node: NodeId) -> Result<Cached> {
         self.in_kernel(async move |thread| {
             let inode = thread.machine.vfs.inode(node).ok_or(Errno::STALE)?;
             thread.refresh(&inode, None).await?;
             thread.may_preempt().await;
-            Ok(Essentials::from(&inode.attr()))
+            Ok(Cached { essentials: Essentials::from(&inode.attr()), links: inode.attr().nlink })
         })
         .await
     }
