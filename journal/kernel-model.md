@@ -3,80 +3,84 @@
 **Problem.** The mount's races with the kernel are microseconds wide. Tests on real mounts reach few of them, so nothing would have
 noticed if a defence stopped working, and longer timeouts would make each stale answer last longer.
 
-**Choice.** The decisions are in `kernel-cache`, which does no I/O. One seed in four of the simulator runs it over the real client core and
-under a model of Linux's FUSE client (`testing/sim/src/mount`), with the usual faults. Programs make system calls by path, and the oracle
-judges every name, permission, `stat` and read that a call relied on, cached or not. `deputy-sim --mounts` runs only those seeds.
+**Choice.** One seed in four of the simulator runs [the mount's own serving code](serving-core.md) over the real client core and
+under a model of Linux's FUSE client (`testing/sim/src/mount`), with the usual faults. Programs make system calls, and the oracle
+judges every name, listing, permission, `stat`, size, read and error that a call relied on, cached or not. Any that was never true during the call
+fails the seed. `deputy-sim --mounts` runs only those seeds.
+
+The first model counted six kinds of stale answer as races that no daemon could win, and starved no thread for more than 90 ms. That was a wrong guess: they
+were real, and [can be won](kernel-caches.md). Under this model, the mount of that time failed 49 of 1,000 seeds on a stale name or permission alone.
 
 ## What the model takes from Linux
 
-- A reply enters the cache only when its caller next runs, up to 90 ms later, and its timeout starts then. Revalidation holds no lock.
-- A getattr's reply is discarded if the inode's attribute version has moved, and its size is ignored during a truncate or an extending write.
-- Invalidating a dentry waits for the directory's lock, which a program holds while it waits for the mount.
-- A rename moves a dentry with its timeout. Moving a directory at lookup only tries its locks, and a call starts over once after `ESTALE`.
-- `open` drops pages at its own pace. Dentries and inodes are reclaimed, and forgotten, at any time.
-- The kernel goes on answering from its caches while the daemon is paused, and the daemon may be paused just before a reply.
+It was written from `fs/fuse`, `fs/namei.c` and `fs/dcache.c`, and its comments name the functions. One mount in four has Linux 6.1, and the rest Linux 7 (`linux.rs`).
 
-**Left out:** `readdir`, `mmap`, hard and symbolic links, `lseek`, callers that are killed, and files of more than one page, so also readahead.
-The daemon is `deputy-serve`, the code that a real mount runs, with the simulator as its host.
-The model comes from reading the kernel's source. Only one of its findings was also reproduced on a real mount.
+- A reply enters the cache only when its caller next runs, up to 8 s later, and its timeout starts then. Revalidation holds no lock.
+- A reply to a getattr or a lookup is discarded if the inode's attribute version has moved, or its size is unstable. A permission check then goes by the old attributes.
+  The reply to a setattr, a create or a link never is. An invalidation misses an inode that a reply has yet to make.
+- Locks are fair, so a waiting invalidation holds up later lookups. Permissions are checked again under a directory's lock, and `lseek` asks under the file's.
+- An expired dentry stays hashed, and a late reply revives it. One that is unhashed stays dead. A rename moves a dentry with its timeout.
+- Moving a directory at lookup only tries its locks. A call starts over once after `ESTALE`, and `mkdir` and `link` not at all if it is their last lookup that fails.
+- After a removal the kernel lowers the link count of the inode that it looked up, and marks a directory as dead, whatever the daemon removed.
+- Dentries and inodes are reclaimed at any time, and the daemon hears of that later. Callers are killed while they wait.
+- The kernel goes on answering while the daemon is paused. One thread of the daemon may stall for seconds, before it makes a reply or before it sends it.
+
+**Left out:** stores through mappings, symbolic links, `..`, locks, `fallocate`, callers outside the PID namespace, and files of more than one page, so also readahead.
+So are the nanoseconds in which recent kernels take old attributes for valid; nothing here tests the mount's defence against those.
+
+## What passes that is not true
+
+Each is in [the semantics](../docs/SEMANTICS.md), with its reason. The first is an assumption of the model (`attributes.rs`), and the rest are in `oracle/sightings.rs`.
+
+| | Only if |
+|---|---|
+| Attributes that would outlive the lease time out early | Their reply was sent or filed over 250 ms late, and the daemon is paused or went on less than 400 ms ago. One seed in 4,000 came to that |
+| A call sees the state from before a change | That change is by a system call on the same mount which has not returned, and nothing else has changed the same thing since |
+| A read has its size and its bytes from two moments, or bytes or the end of a write | The moments are in the call; the write is on the same mount, and overlaps it |
+| `rename` sees a cycle | It goes through a parent that the call did not look up |
+| `link` finds no links | The kernel has just lowered the count for a name that had become another file's |
+| A directory is dead | This mount removed it, an eviction took that back, and the call did not enter it by name |
 
 ## Has it teeth?
 
-Each `Defence` was left out in turn (`DEPUTY_PLANTED_BUG='Without(AwaitRecipients)'`), for 1,000 seeds that pass with it.
+`a_mount_without_any_one_of_its_defences_is_caught` leaves each `Defence` out in turn, and finds a seed that fails without it and passes with it.
+To count them: `DEPUTY_PLANTED_BUG='Without(SettlePages)' deputy-sim --mounts --count 100`. These counts were taken while the model was still growing.
 
-| Without | Seeds that fail | Without | Seeds that fail |
-|---|---|---|---|
-| `InvalidateInodes` | 687 | `DropPagesAtOpen` | 6 |
-| `InvalidateNames` | 311 | `NoTimeoutOverStalePages` | 6 |
-| `OneMovePerSystemCall` | 215 | `RetractLateReplies` | 6 |
-| `SpareUntrustedAttributes` | 39 | `ShortenTimeouts` | 4 |
-| `AwaitRecipients` | 22 | `HoldGetattrOverStaleNames` | 4 |
-| `NoTimeoutAfterPurge` | 19 | `InvalidateAliases` | 3 |
-| `RefreshBeforeGetattr` | 17 | `NoMoveIntoItself` | 3 |
-| `ListRenamedNames` | 14 | `NoTimeoutAfterInvalidation` | 1 |
-| `DistrustFailedWrites` | 10 | `DistrustUntilOpenReturns` | 1 |
-| `AskAfterEviction` | 7 | `ListRenamesInProgress` | 1 |
-
-A test in `seeds.rs` finds a seed for fifteen of these. It skips five that take too long (`NOT_TESTED`), and **four that are not caught**:
-
-- `DistrustPagesAfterSetattr` needs about 4,000 seeds for one failure.
-- `AlterMtime` is only a fallback, now that [pages are dropped before the reply](discarded-attributes.md).
-- `NoMoveDuringRename` and `LookAgainAfterRename`: no seed has needed them. A change near either must be argued by hand.
+| Seeds that fail | Without |
+|---|---|
+| Over 1 in 10 | `InvalidateInodes`, `InvalidateNames`, `SettleEssentials`, `SettlePages` |
+| 1 to 9 in 100 | `DistrustWrittenPages`, `ShortenTimeouts`, `NoTimeoutUnlessUndoable`, `AskAfterEviction`, `NoteLateNames`, `OneMovePerSystemCall`, `NoTimeoutAfterPurge`, `HoldGetattrOverStaleNames`, `SpareMovedVictims`, `AwaitRecipients`, `RetractLateReplies`, `ListRenamedNames` |
+| 1 to 6 in 1,000 | `AwaitOverwriters`, `DecoyTargets`, `InvalidateUnnamed`, `InvalidateAliases`, `NoMoveWhileNaming`, `UpdateOvertakenAnswers`, `SettleAtOpen`, `DistrustFailedWrites`, `ListRenamesInProgress`, `NoMoveIntoItself` |
+| Fewer | `NoTimeoutUntilAsked`, `NoMoveBeforeFiling`, `RecountLinks` |
+| **None in 1,700** | `NoMoveDuringRename` and `LookAgainAfterRename`, which the test skips. A change near either must be argued by hand |
 
 ## What it found
 
-Each of these is fixed, and has a test in `kernel-cache/tests/races.rs`.
+All of these were in the design that had just passed the stress test on real mounts, and are fixed.
 
-- A late reply was invalidated before its recipient had cached it, so it stayed.
-- A directory's attributes could be discarded by an invalidation as a file's can, but only files were protected.
-- While an invalidation waited for a directory's lock, the directory's attributes stayed in the cache. They now go first.
-- The reply to a setattr hid the mtime of a write that a page refill had overtaken.
-- An older reply, cached after a newer one, was taken for a truncation, which cut a read short.
-
-It showed a directory's times from before the kernel's own change in 11 of 10,000 seeds, and has shown none since `dir_replies.rs`.
-
-It also found that two readers on one mount could get a short read of a file that another mount appends to. On real mounts, 20 of
-about 6,900 reads were short. Repeating the getattr until the kernel takes it cured that, but left a stale read after a truncation in 315 of
-12,000 seeds. [Refreshing the kernel before the reply](discarded-attributes.md) leaves 9 in 10,000, so that is what the mount does.
-
-## What it counts, and does not fail
-
-These are races between two threads of one kernel, for which we know no cure in a daemon. The oracle excuses a stale answer only
-if the model saw that very race in that call (`Gap`, in `oracle/sightings.rs`), or for the link count, if that kernel removed the file.
-A change to the mount should not make these numbers grow.
-
-| Gap | Seeds in 10,000 |
+| | Seeds |
 |---|---|
-| A permission check used the old mode, because its getattr was discarded | 119 |
-| A read after another mount's truncation was stale, because its getattr was discarded | 9 |
-| A call failed with `ESTALE` or `ELOOP`, because two threads raced to follow a directory's move | 5 |
-| The slow reply to a setattr put an older size back | 1 |
-| A file kept its link count, since another mount put it under a name between the kernel's lookup and its unlink or rename | 1 |
-| A late reply was used before the daemon could take it back | 0 (2 in another run) |
+| `rmdir` or `rename` made the kernel take [the wrong directory](moved-directories.md#the-wrong-victim) for removed, for good | 13 of 600 ended in a wrong `ENOENT` |
+| A mapping went by a size from before another mount's append, since `open` settled only pages | 3 of 600 |
+| A file that was removed in the place of another kept its link count | 1 of 600 |
+| A setattr's answer was overtaken inside the daemon, and put the old mode back | 1 of 1,000 |
+| A rename had used its second pass on a move, and then showed `ESTALE` | 2 of 1,000 |
+| A lookup gave attributes a timeout, and its reply made the inode after the invalidation had missed it | 1 of 4,000 |
+| A starved thread moved a directory back, behind the daemon's back | 1 of 4,000 |
+| Another mount gave a file a second name as this one removed the first, and `link` then found no links | 1 of 2,500 |
 
-## Open
+It also settled a trade-off. A create's reply can give attributes a timeout, which saves a getattr for each file, if the right is kept until that reply is filed (2e6da67).
+But then a starved creator made a healthy mount miss its recall: 28 of 2,500 seeds ended in an eviction or an overlong wait. 4eba1cf took it back.
 
-The numbers above are from before the client was split into parts and fencing was removed. Then, three of 10,000 seeds with mounts failed,
-outside `kernel-cache`. In one, the client core lost track of a moved name's timeout: the rename was across shards, and one session was
-evicted between its commit and its return. In two, a reader waited more than six seconds. Since then, two of 8,000 have failed:
-in 28683 a lookup waits too long, and in 20379 a healthy client is evicted. Neither cause is known.
+## What it missed
+
+Real mounts found two errors that the model let through.
+
+- `link` failed because a removal was counted twice. The oracle excused any count that the kernel had lowered by itself, which was wider than the reason for it.
+- `mkdir` showed `ESTALE`. The model started every call over, and Linux does not.
+
+## What is left
+
+Before Linux 6.13, an inode can be reclaimed just as a lookup of it is answered. If that reply is then filed over a second late, and another mount has changed the inode
+meanwhile, its attributes are stale until the mount sees that the thread has run, which takes up to 100 ms. The model has this, and no seed has shown it. Giving timeouts in getattrs alone would
+end it, at the price of a second request for each name that is looked up again.

@@ -46,23 +46,33 @@ machine; 52 to 72 µs in all). Five parts were switched off in turn, and a test 
 - *A getattr proves that the move worked.* Not for `../../new/dir` from inside `dir`: the second walk passes through it too. If the node was
   in use, the same lookup by the same thread within 250 ms now counts as starting over.
 - *A rename's two lookups find different directories.* With two nodes they can find the same one. The kernel then marks the target as removed,
-  and finds nothing in it ever again. Such a rename is now refused, with `ENOENT` if the source has gone and `ESTALE`, for a second pass, if
-  both names are one.
+  and finds nothing in it ever again. Such a rename is now refused: see below.
 - *A rename moves what we last answered for its source.* Another thread's check of that name takes no lock, and can come between. If more than
   one node may be there, all are retired.
 - *An old node can be used again when its directory comes back.* Not if a newer one lies below it: the kernel sees a cycle, and gives `ENOTEMPTY`.
+
+## The wrong victim
+
+[The model](kernel-model.md) showed that a race listed here as never seen is common. If another mount moves a directory away between the lookup and the request of an `rmdir`,
+or of a rename onto it, the kernel marks it as removed all the same. Whoever is inside then finds nothing in it, for good. Now the client core is told which directory the kernel has in mind.
+
+- If another has the name and that one is removed too, the call goes ahead.
+- Otherwise `rmdir` gives `ENOENT`, since the name was free for a moment.
+- A rename must succeed, so it starts over, and finds a *decoy* as its target: a node that nobody else is given, for the kernel to mark. Trying the same again would show `ESTALE` at the second race.
+  A decoy also lets a directory be renamed to its own name through two nodes of its parent.
+
+That needs the second pass, so a rename gets no try at a move. Nor do `mkdir` and the like, which never start over for their last name: on real mounts, 12 in 40,122 calls showed `ESTALE`.
+Nothing in a lookup says what it is for, so the mount reads `/proc/TID/syscall`, only when it has found a directory in a new place.
 
 ## What is left
 
 - The kernel checks a rename for cycles before it asks us, so stale ancestry still gives `EINVAL` or `ENOTEMPTY`.
 - A program that holds a node which was left behind keeps the old `..`. A new node is sometimes given needlessly, because a cached name that
   has changed makes the kernel ask twice as well.
-- Renaming a directory to its own name, by paths through two nodes of its parent, gives `ESTALE`.
 
 These follow from the kernel's source, and have not been seen:
 
-- If another mount moves a directory away and puts another in its place, between the lookup and the request of an `rmdir` or a rename
-  onto it, the kernel marks the wrong one as removed. Its name leads to a new node, but whoever has it open finds nothing in it.
+- A caller whose system call can't be read, as with `io_uring` or from another PID namespace, is not spared as above.
 - A system call starts over only once. If a failed move has used that up, a create that then loses a race gives `ESTALE`.
 - A second walk that leads through the directory itself is not recognised if it takes over 250 ms, or the first took over 1.25 s. Nor do we
   foresee a loop made by a whole rename between our answer and the kernel's filing it.
