@@ -4,11 +4,11 @@
 //! has just brought the new count, a file with one link left seems to have none, and `link` refuses it with `ENOENT`.
 //! So until the removal has been filed, the kernel is made to discard any reply that says 1 of a file that had more.
 //!
-//! The kernel may also have a 1 from before another mount gave the file a second name. Then the removal's reply waits for a
+//! The kernel may also have a count from before another mount gave the file more names. Then the removal's reply waits for a
 //! *recount*: the mount stats the file itself, and answers 2, until the kernel has taken that.
 
 use deputy_proto::{Attr, Kind};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::request::NodeId;
 
@@ -16,6 +16,8 @@ use crate::request::NodeId;
 pub(crate) struct Links {
     /// The files of which the kernel may have a count above 1.
     several: FxHashSet<NodeId>,
+    /// The least that it can have, where that is above 1. It may have discarded any reply that raised the count.
+    floors: FxHashMap<NodeId, u32>,
     recounts: FxHashSet<NodeId>,
     /// Removals that the client core has been asked for. Until it answers, we don't know their victims.
     removals: u32,
@@ -36,7 +38,17 @@ impl Links {
 
     /// Returns whether one is needed, for a file that has just lost one of several names.
     pub(crate) fn begin_recount(&mut self, node: NodeId) -> bool {
-        self.several.insert(node) && self.recounts.insert(node)
+        self.several.insert(node);
+        let floor = self.floors.remove(&node);
+        self.floors.extend(floor.filter(|&floor| floor > 2).map(|floor| (node, floor - 1)));
+        floor.is_none() && self.recounts.insert(node)
+    }
+
+    /// The kernel is being told this in a reply that it will not discard.
+    pub(crate) fn set_floor(&mut self, node: NodeId, attr: &Attr) {
+        if attr.nlink > 1 && attr.kind != Kind::Dir {
+            self.floors.insert(node, attr.nlink);
+        }
     }
 
     pub(crate) fn end_recount(&mut self, node: NodeId) {
@@ -60,6 +72,9 @@ impl Links {
 
     /// The kernel is being told this. If it `is_current`, no removal can be hiding behind it.
     pub(crate) fn told(&mut self, node: NodeId, attr: &Attr, is_current: bool) {
+        if self.floors.get(&node).is_some_and(|&floor| attr.nlink < floor) {
+            self.floors.remove(&node);
+        }
         if attr.nlink > 1 && attr.kind != Kind::Dir {
             self.several.insert(node);
         } else if is_current {
@@ -69,5 +84,6 @@ impl Links {
 
     pub(crate) fn forget(&mut self, node: NodeId) {
         self.several.remove(&node);
+        self.floors.remove(&node);
     }
 }

@@ -106,8 +106,11 @@ impl Reply<'_> {
         moves.looked_up(self.request, &dentry, chosen);
         self.may_be_cached &= chosen.is_none_or(|chosen| !chosen.is_decoy);
         let node = dir.unwrap_or(NodeId::of(stat.ino));
-        let is_in_kernel = inodes.looked_up(node, stat);
+        let (is_new, is_in_kernel) = (!inodes.contains(node), inodes.looked_up(node, stat));
         self.observe(node, stat);
+        if is_new || purpose == EntryFor::Change {
+            self.cache.links.set_floor(node, &stat.attr);
+        }
         if purpose == EntryFor::Change {
             self.overwrite(node);
         }

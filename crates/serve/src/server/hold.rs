@@ -88,7 +88,7 @@ impl<H: Host> Server<H> {
         if !self.with(|cache| cache.begin_recount(node)).await {
             return;
         }
-        while self.host.own_stat(node).await.is_ok_and(|cached| cached.links == 1) {
+        while self.host.own_stat(node).await.is_ok_and(|cached| cached.links < 2) {
             self.host.sleep(RETRY_INTERVAL).await;
         }
         self.cache.lock().end_recount(node);
