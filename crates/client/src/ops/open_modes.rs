@@ -19,6 +19,11 @@ const CLOSE_GRACE: Duration = Duration::from_millis(250);
 
 /// Makes sure of the right that `mode` takes. Returns `mode`, without its mappings if those would conflict.
 pub(super) fn ensure_open_mode(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -> OpResult<OpenMode> {
+    // If it took the right back meanwhile, two such calls would pass it to and fro for as long as they wait.
+    if let Some(query) = at.wb.sessions.queries().find_open_modes(at.call.ticket()) {
+        at.call.note_missing(ino);
+        return Err(Wait::Answer(query).into());
+    }
     let elsewhere =
         at.ensure_whole(ino, if mode.writes { Mode::Write } else { Mode::Read })?.open_elsewhere();
     if !mode.conflicts_with(elsewhere) || probe::planted(Bug::IgnoreOpenModes) {

@@ -69,6 +69,8 @@ impl Queries {
             | (Subject::Right(_, Intent::Change { name: asked, .. }), Intent::Change { name, .. }) => {
                 asked == name
             }
+            // That answer grants nothing, and serves only the call that asked.
+            (_, Intent::Open(_)) => false,
             (Subject::Right(_, asked), _) => asked == intent,
             _ => false,
         })
@@ -80,6 +82,13 @@ impl Queries {
 
     pub(crate) fn find_lock(&self, owner: Ticket) -> Option<QueryId> {
         self.find(|query| query.owner == Some(owner) && matches!(query.subject, Subject::Lock(..)))
+    }
+
+    /// The call's query about how others have a file open.
+    pub(crate) fn find_open_modes(&self, owner: Ticket) -> Option<QueryId> {
+        self.find(|query| {
+            query.owner == Some(owner) && matches!(query.subject, Subject::Right(_, Intent::Open(_)))
+        })
     }
 
     pub(crate) fn sent_by(&self, owner: Ticket) -> impl Iterator<Item = (QueryId, ShardId)> {

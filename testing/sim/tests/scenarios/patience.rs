@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use deputy_client::Victim;
-use deputy_proto::{Ino, ServerId};
+use deputy_proto::{Ino, OpenMode, ServerId};
 use deputy_sim::{Task, Time, millis, place};
 
 use super::*;
@@ -415,4 +415,21 @@ fn writers_that_die_while_they_wait_for_a_dead_holder_are_not_waited_for_in_turn
     farm.world.run_for(secs(2));
     farm.world.crash_client(writer);
     farm.end_within(Walk { task, began }, ONE_HOLDER);
+}
+
+#[test]
+fn opens_that_wait_for_a_dead_mounts_pin_do_not_fight_over_the_file_meanwhile() {
+    let mapping = OpenMode { writes: true, executes: false, maps: Some(Mode::Write) };
+    let (mut world, dead, a) = cluster();
+    let b = world.add_client();
+    let ino = must(&mut world, dead, async |fs| fs.stat("d/old").await).ino;
+    must(&mut world, dead, async move |fs| fs.open_in(mapping, ino).await);
+    must(&mut world, a, async |fs| fs.chmod("d/old", 0o666).await);
+    world.crash_client(dead);
+    let queries = |world: &World| world.counters(a).queries + world.counters(b).queries;
+    let before = queries(&world);
+    let opens = [a, b].map(|client| world.spawn(client, async move |fs| fs.open_in(mapping, ino).await));
+    assert!(world.run_until(ONE_HOLDER, |_| opens.iter().all(Task::is_done)));
+    assert!(queries(&world) - before < 20, "{} queries", queries(&world) - before);
+    world.audit();
 }
