@@ -35,6 +35,8 @@ At first any request was a witness. Three seeds in 2,000 then evicted everybody 
 **Waiters die too.** `deputy check --storms in-turn` had a lookup of 6.2 s, over three mounts that failed 2 s apart. A mount that fails while it is queued behind a dead holder was granted the right, and had to be waited out in its turn:
 4.55 s in the scenario for it. After a long stall a writer is now told to ask again, and that scenario takes under 2.5 s.
 
+**Opens fought while they waited.** Two that were asking after a dead mount's pin took the file from each other for the whole wait (645 queries), and so met every other mount that died meanwhile. Each now waits for its answer first.
+
 **Reports thin out.** A holder reports every 0.1 s, but in a long outage of the store only every 0.9 s. Patience from the last report then forgave a pause of only 1.3 s (seed 11420). It now runs from when the next is due.
 
 ## Asking everybody at once
@@ -49,10 +51,11 @@ The client was the larger part of their trouble. It gave up on a leader after 1 
 Fitting the timeout to the round trip would have slowed its discovery of a new leader, and not helped when the distance changes. Now it stays, and greets the other servers as well.
 It also overlaps its renewals, at the usual pace, or it could not report on a recall in time.
 
-A new connection restarts a holder's patience, within one recall timeout in all. Two things can't be had:
+A new connection restarts a holder's patience. At first that stopped at one recall timeout in all, or new leaders would keep a dead or deaf holder for ever. But seed 32 evicted a mount 1.3 s away
+that had chased four leaders. So a holder whose greeting says that it hears the servers gets up to two timeouts. The reader then waits too long, and nobody loses work.
+That mount had also ignored the welcome of its fourth leader, since the third's had come first. A mount 1.5 s away whose connections break twice in one recall hears nobody for too long, and is still evicted.
 
-- A mount 1.5 s away that pauses for 1.9 s looks dead for 3.4 s. Forgiving that would make two dead ones cost 6.8 s. So distance comes out of the patience.
-- At 1.5 s, a connection that breaks twice during one recall needs up to 5.7 s. That mount is evicted at 5.
+One thing can't be had. A mount 1.5 s away that pauses for 1.9 s looks dead for 3.4 s, and forgiving that would make two dead ones cost 6.8 s. So distance comes out of the patience.
 
 ## Coming back
 

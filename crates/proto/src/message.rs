@@ -31,7 +31,7 @@ pub enum Request {
         sent: Instant,
         resume: Option<SessionId>,
         label: String,
-        /// For how long the client has had a lease from some shard without a break. So long, its network has worked.
+        /// For how long the client has been hearing from servers without a break. So long, its network has worked.
         in_touch_for: Duration,
     },
     /// Renews the lease. `late` says that the last reply took seconds to reach the client.

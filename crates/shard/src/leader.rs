@@ -165,6 +165,13 @@ impl Leader {
             Request::Hello { resume: None, in_touch_for, .. } => {
                 self.earshot.on_newcomer(self.clock.now(), in_touch_for)
             }
+            Request::Hello { resume: Some(session), in_touch_for, .. }
+                if !in_touch_for.is_zero()
+                    && self.clients.session_on(conn).is_none()
+                    && state.sessions().get(session).is_some_and(|it| it.is_owned_by(who)) =>
+            {
+                self.on_holder_back(session)
+            }
             // A client renews only while it hears replies. Anything else may come from one that we can't reach.
             Request::Renew { .. } => self.earshot.on_client(self.clock.now()),
             _ => {}
@@ -255,6 +262,16 @@ impl Leader {
             self.holdups.weigh(self.clock.now(), session, progress, logged, out)?;
         self.watchdog.reprieve(session, reprieve);
         (logged.max(timer) != logged).then(|| self.extension(session, timer))
+    }
+
+    /// A holder that hears the servers is chasing a leader or a connection, and a distant one may need longer for that than
+    /// a silent one gets in all. So its recall timeout starts again, but not after the first has ended.
+    fn on_holder_back(&mut self, holder: SessionId) {
+        let recalls = self.arbiter.recalls();
+        let (Some(timer), Some(asked)) = (recalls.timer(holder), recalls.first_asked(holder)) else { return };
+        let since = self.clock.now().min(asked + self.config.recall_timeout);
+        let command = self.extension(holder, Timer { since, ..timer });
+        self.intake.push(command);
     }
 
     fn extension(&mut self, session: SessionId, timer: Timer) -> Command {

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use deputy_proto::{Instant, MAX_LABEL_BYTES, Request, SessionId};
 
+/// A client that is looking for a leader hears some server more often than this, if its network works.
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+
 pub(super) struct Greeting {
     label: String,
-    /// The latest stretch of time in which some shard's lease was always valid.
+    /// The latest stretch of time in which it always had some lease, or had just heard a server.
     in_touch: (Instant, Instant),
 }
 
@@ -16,9 +19,13 @@ impl Greeting {
         Greeting { label, in_touch: Default::default() }
     }
 
+    pub(super) fn on_redirected(&mut self, now: Instant) {
+        self.on_lease(now, now);
+    }
+
     pub(super) fn on_lease(&mut self, now: Instant, expires_at: Instant) {
         let (since, until) = self.in_touch;
-        self.in_touch = (if now < until { since } else { now }, until.max(expires_at));
+        self.in_touch = (if now < until { since } else { now }, until.max(expires_at).max(now + LONGEST_GAP));
     }
 
     pub(super) fn hello(&self, sent: Instant, resume: Option<SessionId>) -> Request {

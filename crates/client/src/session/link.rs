@@ -41,7 +41,7 @@ pub(super) struct Link {
     scout: Option<Scout>,
     /// Hellos are told apart by when they were sent, so no two may share a time.
     last_hello: Instant,
-    /// The latest hello to each server that has not replied, since the last welcome.
+    /// The latest hello to each server that has not replied, since the last one that was welcomed.
     unanswered: Vec<Hello>,
     /// Since when each server has left hellos unanswered, on this connection or earlier ones.
     silent_since: BTreeMap<ServerId, Instant>,
@@ -206,10 +206,13 @@ impl Link {
             .is_some_and(|since| now.since(*since) >= HELLO_TIMEOUT / 2 + 2 * round_trip.max(self.round_trip))
     }
 
-    pub(super) fn attach(&mut self, server: ServerId, welcome_took: Duration) {
-        self.on_round_trip(welcome_took);
+    /// `server` has welcomed the hello that was `sent` then. A later one may yet be welcomed by its successor.
+    pub(super) fn attach(&mut self, server: ServerId, sent: Instant, now: Instant) {
+        self.on_round_trip(now.since(sent));
         self.last_leader = Some(server);
-        self.detach();
+        self.unanswered.retain(|hello| hello.sent > sent);
+        self.silent_since.clear();
+        self.scout = None;
         (self.server, self.state, self.attempts) = (server, LinkState::Attached { reply_due_since: None }, 0);
     }
 
@@ -293,7 +296,7 @@ mod tests {
     #[test]
     fn a_client_stays_with_an_overdue_leader_while_it_greets_the_others() {
         let mut link = Link::new(SERVERS[1]);
-        link.attach(SERVERS[1], Duration::ZERO);
+        link.attach(SERVERS[1], ms(0), ms(0));
         link.expect_reply(ms(0));
         let greeted =
             [999, 1000, 1299, 1300].map(|now| link.scout(ms(now), &SERVERS).map(|(server, _)| server.0));

@@ -228,7 +228,7 @@ impl Sessions {
         // The leader owes no reply to the requests that are sent from here, so they bypass `Session::send`.
         match reply {
             Reply::Welcome { sent, session: id, saved, lease }
-                if session.link.awaits_welcome(server, sent) =>
+                if session.link.awaits_welcome(server, sent) && session.id().is_none_or(|own| own == id) =>
             {
                 self.queries.cancel(rt, shard);
                 session.on_welcome(rt, server, id, sent, lease);
@@ -250,6 +250,7 @@ impl Sessions {
                 return Some(Inbound::Ended { saved });
             }
             Reply::NotLeader { leader } => {
+                self.greeting.on_redirected(rt.now());
                 if session.link.on_not_leader(server, leader, rt.now()) {
                     rt.emit(Event::Send { server, shard, request: Request::Stranded });
                 }

@@ -232,7 +232,7 @@ impl Session {
         probe::witness(|| Witness::Joined { shard: self.shard, session: id });
         self.id = Some(id);
         self.lease.on_welcome(sent, lease);
-        self.link.attach(server, rt.now().since(sent));
+        self.link.attach(server, sent, rt.now());
         rt.waiters_mut().wake(Wait::Attach(self.shard));
         rt.waiters_mut().wake(Wait::Lease(self.shard));
     }

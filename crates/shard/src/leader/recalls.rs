@@ -111,6 +111,11 @@ impl Recalls {
         self.open.range(all_to(holder)).map(|(_, recall)| recall.timer).reduce(Timer::min)
     }
 
+    /// When the oldest of `holder`'s recalls was sent.
+    pub(super) fn first_asked(&self, holder: SessionId) -> Option<Instant> {
+        self.open.range(all_to(holder)).map(|(_, recall)| recall.opened).min()
+    }
+
     pub(super) fn has_stalled(&self, holder: SessionId, now: Instant) -> bool {
         self.open.range(all_to(holder)).any(|(_, recall)| now.since(recall.opened) >= STALLED)
     }

@@ -39,7 +39,7 @@ impl Session {
         MountKey(FxBuildHasher.hash_one((self.owner.0, &self.label)))
     }
 
-    pub(super) fn is_owned_by(&self, who: Principal) -> bool {
+    pub(crate) fn is_owned_by(&self, who: Principal) -> bool {
         self.owner == who
     }
 
