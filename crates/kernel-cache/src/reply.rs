@@ -115,7 +115,7 @@ impl Reply<'_> {
             self.overwrite(node);
         }
         // Whoever files a new size goes on to cut the pages to it.
-        if self.cache.unsettled.contains(node) {
+        if stat.attr.kind == Kind::File && self.cache.unsettled.contains(node) {
             self.effects.overwrites = Some(node);
         }
         let attr_timeout = self.attributes(node, stat, purpose == EntryFor::Lookup && is_in_kernel);
