@@ -67,7 +67,8 @@ All of these were in the design that had just passed the stress test on real mou
 | A rename had used its second pass on a move, and then showed `ESTALE` | 2 of 1,000 |
 | A lookup gave attributes a timeout, and its reply made the inode after the invalidation had missed it | 1 of 4,000 |
 | A starved thread moved a directory back, behind the daemon's back | 1 of 4,000 |
-| Another mount gave a file a second name as this one removed the first, and `link` then found no links | 1 of 2,500 |
+| After a rename between two decoys, the daemon noted the real node in the wrong place, and an `open` showed `ESTALE` | 1 of 3,500 |
+| Another mount gave a file a second name as this one removed the first, and `link` then found no links | 2 of 6,000 |
 
 It also settled a trade-off. A create's reply can give attributes a timeout, which saves a getattr for each file, if the right is kept until that reply is filed (2e6da67).
 But then a starved creator made a healthy mount miss its recall: 28 of 2,500 seeds ended in an eviction or an overlong wait. 4eba1cf took it back.

@@ -167,12 +167,15 @@ impl KernelCache {
         from: Dentry,
         to: Dentry,
     ) -> Result<Rename, FsError> {
-        let source = self.nodes.occupants(&from);
         // The kernel always looks a rename's target up, and last.
         let found = self.moves.found_at(request.thread, &to);
         let (target, victim) =
             (found.map(|it| it.node), found.filter(|it| !it.is_decoy).map(|it| self.ino(it.node)));
-        if victim.is_some() && self.place(&from) == self.place(&to) {
+        let is_own_name = self.place(&from) == self.place(&to);
+        // Then it has found a decoy under both names, and moves no other node.
+        let source =
+            if is_own_name && target.is_some() { Occupants::default() } else { self.nodes.occupants(&from) };
+        if victim.is_some() && is_own_name {
             self.moves.want_decoy(request, self.place(&to));
             return Err(self.refuse(request));
         }

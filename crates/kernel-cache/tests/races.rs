@@ -41,11 +41,17 @@ struct Mount {
     now: Instant,
     /// Who makes the requests.
     thread: Tid,
+    is_making_name: bool,
 }
 
 impl Default for Mount {
     fn default() -> Mount {
-        Mount { cache: KernelCache::default(), now: Instant::default(), thread: THREAD }
+        Mount {
+            cache: KernelCache::default(),
+            now: Instant::default(),
+            thread: THREAD,
+            is_making_name: false,
+        }
     }
 }
 
@@ -71,7 +77,9 @@ impl Mount {
     fn lookup(&mut self, parent: NodeId, name: &str, stat: Stat) -> Entry {
         let request = self.request();
         self.cache.call_ended(self.now, request, Some(parent), CallKind::PathWalk, None);
+        let is_making_name = self.is_making_name;
         self.reply_to(request, |reply| {
+            is_making_name.then(|| reply.forbid_move());
             reply.entry(EntryFor::Lookup, dentry(parent, name), &Found { stat, ttl: KERNEL_TTL })
         })
     }
@@ -386,14 +394,21 @@ fn a_directory_that_is_renamed_to_its_own_name_through_two_parents_gets_a_decoy(
     let a = mount.lookup_dir(ROOT, "a", 2);
     let b = mount.lookup_dir(a, "b", 3);
     let alias = mount.lookup_dir(b, "a", 2);
+    mount.is_making_name = true;
     let rename = |mount: &mut Mount| {
         mount.lookup_dir(a, "c", 4);
         let (target, request) = (mount.lookup_dir(alias, "c", 4), mount.request());
         let rename = mount.cache.begin_rename(mount.now, request, dentry(a, "c"), dentry(alias, "c"));
-        (target, rename.map(|rename| rename.victim))
+        let victim = rename.as_ref().map(|rename| rename.victim).map_err(|&error| error);
+        if let Some(rename) = rename.ok().and_then(|rename| mount.cache.end_rename(mount.now, rename, true)) {
+            mount.reply(|reply| reply.renamed(rename));
+        }
+        (target, victim)
     };
     let ((real, first), (decoy, second)) = (rename(&mut mount), rename(&mut mount));
     assert_eq!((first, second), (Err(FsError::Stale), Ok(None)));
     mount.thread = OTHER;
+    // The first node is still under the first parent, so it needs no move to be found there.
+    assert_eq!(mount.lookup_dir(a, "c", 4), NodeId(4));
     assert!(decoy != real && decoy != mount.lookup_dir(alias, "c", 4));
 }
