@@ -12,7 +12,7 @@ pub(crate) const PATROL: Duration = millis(250);
 /// How long after a fault has ended all must work again: time for timeouts, back-off and elections.
 const RECOVERY: Duration = secs(8);
 /// How long after a fault of the servers, or of its own client, a reader's clock stays stopped.
-const AFTERMATH: Duration = secs(8);
+const AFTERMATH: Duration = secs(2);
 /// The same for the store, which takes only another try, and for a handover.
 const SHORT_AFTERMATH: Duration = millis(500);
 pub(crate) const RECALL_TIMEOUT: Duration = secs(5);
@@ -52,6 +52,8 @@ pub(crate) struct Health {
     unwell: Spells,
     /// When each client was far away. That costs time, but it is no failure.
     distant: Spells,
+    /// How far, in its latest spell.
+    round_trips: BTreeMap<ClientId, Duration>,
 }
 
 impl Health {
@@ -71,13 +73,19 @@ impl Health {
         self.slow_store = Some(now);
     }
 
-    /// `client` is in trouble, and may be until the next patrol.
+    /// `client` is in trouble, and may be until the next patrol. If it is far away too, an answer that the trouble
+    /// holds up is a round trip later still, and no shard can tell the sum from one longer silence.
     pub(crate) fn note_unwell(&mut self, now: Time, client: ClientId) {
-        self.unwell.note(client, now..now + PATROL);
+        self.unwell.note(client, now..now + PATROL + self.round_trip(now, client).unwrap_or_default());
+    }
+
+    fn round_trip(&self, now: Time, client: ClientId) -> Option<Duration> {
+        self.round_trips.get(&client).copied().filter(|_| self.distant.last_end(client) >= Some(now))
     }
 
     pub(crate) fn note_distant(&mut self, now: Time, client: ClientId, round_trip: Duration) {
         self.distant.note(client, now..now + PATROL + round_trip);
+        self.round_trips.insert(client, round_trip);
     }
 
     /// How much of the time from `since` on `client` has spent in trouble.
@@ -89,7 +97,7 @@ impl Health {
     pub(crate) fn may_be_waited_for(&self, now: Time, client: ClientId) -> bool {
         match self.unwell.of(client).last().filter(|spell| now <= spell.end) {
             Some(spell) => now <= spell.start + RECALL_TIMEOUT,
-            None => self.distant.last_end(client) >= Some(now),
+            None => self.round_trip(now, client).is_some(),
         }
     }
 

@@ -34,7 +34,7 @@ pub use turns::OpenMiss;
 
 use crate::network::ClientId;
 use crate::process::Signal;
-use crate::time::{Time, millis, secs};
+use crate::time::{Time, secs};
 use dir_times::DirTimes;
 use front::Front;
 use health::Health;
@@ -130,8 +130,6 @@ pub(crate) struct Oracle {
     open_modes: OpenModes,
     order: Order,
     system_calls: SystemCalls,
-    /// When a session was last evicted.
-    last_verdict: Option<Time>,
     pub open_misses: BTreeMap<CallId, OpenMiss>,
     pub health: Health,
     /// Until when a call may hear that the servers are full. Only a script fills them, and it knows which calls must fail.
@@ -142,7 +140,6 @@ impl Oracle {
     pub(crate) fn new() -> Oracle {
         let (stamp, calls, abandoned, accounts, dir_times, removers, locks, health) = Default::default();
         Oracle {
-            last_verdict: None,
             open_misses: BTreeMap::new(),
             stamp,
             history: History::new(),
@@ -306,7 +303,7 @@ impl Oracle {
                     changed.extend(self.history.apply(batch))
                 }
                 Witness::Ended { shard, session, evicted } => self.end_session(now, shard, session, evicted),
-                Witness::Forfeited { shard, session, number } => self.forfeit(now, shard, session, number),
+                Witness::Forfeited { shard, session, number } => self.forfeit(shard, session, number),
                 other => unreachable!("only clients say {other:?}"),
             }
         }
@@ -371,32 +368,19 @@ impl Oracle {
         }
     }
 
-    /// A client loses its session only if it has failed. If a reader has used up its time on another failed
-    /// client, half a second of silence is enough, which may begin a renewal before the trouble.
-    fn check_cause(&self, now: Time, client: ClientId, shard: ShardId, session: SessionId) {
+    /// A client loses its session only if it has failed. Nobody else's trouble shortens that, and distance is no failure.
+    fn check_cause(&self, client: ClientId, shard: ShardId, session: SessionId) {
         let account = &self.accounts[&client];
-        let is_used_up = |call: &Pending| {
-            // These may wait for as long as they like, so they hurry nobody.
-            let is_patient = matches!(call.op.call, Call::Lock { .. } | Call::Fsync { .. } | Call::SyncAll);
-            call.client != client && !is_patient && now >= call.began + RECALL_TIMEOUT * 4 / 5
-        };
-        let lately = now.saturating_sub(RECALL_TIMEOUT);
-        let has_failed =
-            |&other: &ClientId| other != client && self.health.unwell_for(other, lately) >= secs(3);
-        let follows_another = self.last_verdict.is_some_and(|last| now < last + secs(2))
-            || self.accounts.keys().any(has_failed);
-        let enough =
-            if follows_another || self.calls.values().any(is_used_up) { millis(350) } else { secs(2) };
         // The verdict may have been held up by an outage, during which no lease was renewed either.
         let renewed = account.renewed.get(&shard).copied().unwrap_or_default();
-        let was_unwell = self.health.unwell_for(client, renewed.saturating_sub(secs(8))) >= enough;
+        let was_unwell = self.health.unwell_for(client, renewed.saturating_sub(secs(8))) >= secs(2);
         if !was_unwell && !account.banished.contains(&(shard, session)) {
             broken!(Fair, "{client:?} was healthy, and shard {shard} evicted it");
         }
     }
 
     /// That loses nothing, but takes as good a cause as an eviction. Each replica reports it, at any later time.
-    fn forfeit(&mut self, now: Time, shard: ShardId, session: SessionId, number: u64) {
+    fn forfeit(&mut self, shard: ShardId, session: SessionId, number: u64) {
         let Some(client) = self.owner(shard, session).filter(|_| !self.history.has_ended(shard, session))
         else {
             return;
@@ -404,7 +388,7 @@ impl Oracle {
         let (stamp, forfeited) = (self.next_stamp(), &mut self.account(client).forfeited);
         if forfeited.get(&shard).is_none_or(|&(_, of, last)| (of, last) < (session, number)) {
             forfeited.insert(shard, (stamp, session, number));
-            self.check_cause(now, client, shard, session);
+            self.check_cause(client, shard, session);
             self.open_modes.forfeit(stamp, client, shard);
         }
     }
@@ -416,8 +400,7 @@ impl Oracle {
         let Some(client) = self.owner(shard, session) else { return };
         let follows_loss = self.order.may_follow_loss(client, shard, session);
         if evicted && !follows_loss {
-            self.check_cause(now, client, shard, session);
-            self.last_verdict = Some(now);
+            self.check_cause(client, shard, session);
         }
         let account = self.accounts.get_mut(&client).expect("just seen");
         if evicted || follows_loss {

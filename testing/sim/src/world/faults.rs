@@ -176,6 +176,9 @@ impl World {
     /// Tells the oracle what is wrong just now.
     pub(super) fn note_troubles(&mut self) {
         let now = self.now();
+        for (&client, &round_trip) in &self.network.distances {
+            self.oracle.health.note_distant(now, client, round_trip);
+        }
         let cut_off = self.network.cuts.iter().map(|&(from, to)| from.min(to));
         let lagging = self.network.lagging(now);
         let dead = self.crashed.iter().copied().filter(|&client| self.oracle.has_session(client));
@@ -189,9 +192,6 @@ impl World {
                 Node::Client(client) => self.oracle.health.note_unwell(now, client),
                 Node::Server(_) => self.oracle.health.note_outage(now),
             }
-        }
-        for (&client, &round_trip) in &self.network.distances {
-            self.oracle.health.note_distant(now, client, round_trip);
         }
         if self.store.has_long_tail {
             self.oracle.health.note_slow_store(now);
