@@ -8,12 +8,15 @@ use deputy_replica::Limits;
 use deputy_shard::{Build, Policy};
 use fastrand::Rng;
 
+use crate::oracle::RECALL_TIMEOUT;
 use crate::time::{any_span, millis, secs};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub servers: u32,
     pub shards: u16,
+    /// The oracle's limits are those for the usual one, whatever this is.
+    pub recall_timeout: Duration,
     pub reconnect_window: Duration,
     pub limits: Limits,
     /// What the servers say that they run.
@@ -39,6 +42,7 @@ impl Default for Settings {
         Settings {
             servers: 3,
             shards: 1,
+            recall_timeout: RECALL_TIMEOUT,
             reconnect_window: secs(45),
             limits: Limits::default(),
             build: Build::default(),
@@ -63,6 +67,7 @@ impl Settings {
         Settings {
             servers: pick(rng, &[3, 3, 3, 4, 5]),
             shards: pick(rng, &[1, 2, 2, 3, 4]),
+            recall_timeout: RECALL_TIMEOUT,
             reconnect_window: secs(pick(rng, &[10, 10, 10, 45])),
             limits: draw_limits(rng),
             build: Build::default(),

@@ -135,11 +135,6 @@ fn a_recall_timeout_that_restarts_with_each_leader_is_caught() {
 }
 
 #[test]
-fn a_saved_file_that_waits_for_the_store_is_caught() {
-    assert_caught(Bug::AnswerBehindStore, Promise::Progress);
-}
-
-#[test]
 fn a_replica_that_goes_by_its_own_limits_is_caught() {
     assert_caught(Bug::ApplyOwnLimits, Promise::Tidy);
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, ReplicaEvent, World, trace};
 use crate::network::{ClientId, Node, Packet, PipeId};
-use crate::oracle::{RECALL_TIMEOUT, broken};
+use crate::oracle::broken;
 use crate::settings::{Settings, draw_policy};
 use crate::time::{Clock, Time, millis};
 
@@ -125,7 +125,7 @@ impl World {
         let server = self.server(id);
         (server.life, server.clock, server.has_power) = (server.life + 1, clock, true);
         for shard in self.shards() {
-            let Settings { shards, reconnect_window, build, .. } = self.settings;
+            let Settings { shards, recall_timeout, reconnect_window, build, .. } = self.settings;
             let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
             let policy =
                 if self.settings.varies_policy { draw_policy(&mut self.rng) } else { Policy::default() };
@@ -133,14 +133,7 @@ impl World {
             let replica = Replica::start(
                 clock.instant(self.now()),
                 deputy_replica::Config { shard, server: id, servers, seed, limits },
-                deputy_shard::Config {
-                    id: shard,
-                    shards,
-                    build,
-                    recall_timeout: RECALL_TIMEOUT,
-                    reconnect_window,
-                    policy,
-                },
+                deputy_shard::Config { id: shard, shards, build, recall_timeout, reconnect_window, policy },
                 self.server(id).disks[usize::from(shard.0)].load(),
             );
             let (writes, jobs, alarm) = Default::default();

@@ -1,7 +1,7 @@
 //! Bugs that a seed has found, each cut down to a script, since a seed's story changes with the code.
 
 use deputy_client::{NewInode, SetAttr, Victim, op};
-use deputy_proto::Reply;
+use deputy_proto::{Reply, ServerId};
 use deputy_sim::{Signal, millis, place};
 
 use super::*;
@@ -342,4 +342,64 @@ fn statfs_counts_each_shard_once_though_a_session_ends_meanwhile() {
         assert_eq!(world.join(counting), 3);
     }
     assert_eq!(evictions(&mut world), 1);
+}
+
+/// Seed 28683 at cac6971. The reader waited out the renamer on one shard, and then again on the other.
+#[test]
+fn a_paused_renamer_costs_one_wait_while_the_other_shard_changes_leaders() {
+    for (moment, is_leaving) in every_moment().flat_map(|moment| [(moment, false), (moment, true)]) {
+        let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+        let mut ends = [format!("{}/moving", remote_dir(&mut world, (a, b))), "d/moving".into()];
+        ends.rotate_left(is_leaving.into());
+        let ([from, to], [source, _]) = (ends.clone(), ends);
+        must(&mut world, a, async move |fs| fs.touch(&source).await.and(fs.syncfs().await));
+        world.run_for(secs(10));
+        world.spawn(a, async move |fs| fs.rename(&from, &to).await);
+        world.run_for(moment);
+        world.pause(a);
+        let (began, lookup) = (world.now(), world.spawn(b, async |fs| fs.stat("d/moving").await));
+        while !world.run_until(secs(2), |_| lookup.is_done()) {
+            world.rotate_leader(ShardId(1));
+        }
+        assert!(world.now() - began <= secs(5), "{moment:?}: it took {:?}", world.now() - began);
+    }
+}
+
+/// Seed 20379 at cac6971. The holder gave up on the leader, and was recalled while it tried the other servers.
+#[test]
+fn a_holder_that_is_looking_for_a_leader_which_had_only_paused_is_not_evicted() {
+    for pause in (8..24).map(|step| millis(100) * step) {
+        let (mut world, dead, reader) = cluster_with(Settings { servers: 5, ..Settings::default() }, |_| ());
+        let holder = world.add_client();
+        must(&mut world, holder, async |fs| fs.mkdir("d/e").await.and(fs.put("d/e/f", "kept").await));
+        world.run_for(secs(5));
+        must(&mut world, dead, async |fs| fs.chmod("d", 0o700).await);
+        world.crash_client(dead);
+        let listing = world.spawn(reader, async |fs| fs.ls("d/e").await);
+        world.run_for(secs(2));
+        // Two of the five that the holder tries stay silent.
+        pause_servers(&mut world);
+        world.run_for(pause);
+        (0..3).for_each(|server| world.resume(ServerId(server)));
+        assert_eq!((world.join(listing).unwrap(), syncfs(&mut world, holder)), (vec!["f".into()], Ok(())));
+        assert_eq!(world.counters(holder).evictions, 0, "{pause:?}");
+    }
+}
+
+/// Seed 2695 at e9cbb66. Each rename asked again as soon as it had lost the name, and went ahead for being older.
+#[test]
+fn renames_that_wait_for_the_store_and_fight_over_a_name_do_not_keep_its_directory_from_being_listed() {
+    let (mut world, stuck, reader) = cluster();
+    let renamers = [world.add_client(), world.add_client()];
+    must(&mut world, stuck, async |fs| {
+        fs.mkdir("e").await.and(fs.rename("d/old", "e/old").await).and(fs.syncfs().await)
+    });
+    world.set_store_stalled(true);
+    must(&mut world, stuck, async |fs| fs.append(fs.open(fs.stat("e/old").await?.ino).await?, "stuck").await);
+    for (renamer, to) in renamers.into_iter().zip(["d/x", "d/y"]) {
+        world.spawn(renamer, async move |fs| fs.rename("e/old", to).await);
+    }
+    world.run_for(secs(5));
+    let listing = world.spawn(reader, async |fs| fs.ls("e").await);
+    assert!(world.run_until(secs(1), |_| listing.is_done()), "it waits behind the renames");
 }

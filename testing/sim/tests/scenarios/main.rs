@@ -8,6 +8,7 @@ mod builds;
 mod dir_times;
 mod eviction;
 mod found;
+mod judges;
 mod limits;
 mod locks;
 mod loss;

@@ -1,0 +1,92 @@
+//! The oracle's own rules on waits, held against cases in which the verdict is known.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use deputy_proto::OpenMode;
+use deputy_proto::probe::{self, Bug};
+use deputy_sim::millis;
+
+use super::*;
+
+/// The message of the violation that ends `script`.
+#[track_caller]
+fn violation(script: impl FnOnce()) -> String {
+    *catch_unwind(AssertUnwindSafe(script)).expect_err("the oracle saw nothing").downcast().unwrap()
+}
+
+#[test]
+fn a_saved_file_that_waits_for_the_store_is_caught() {
+    let read_beside_a_stuck_write = || {
+        let (mut world, a, b) = cluster();
+        world.set_store_stalled(true);
+        must(&mut world, a, async |fs| fs.put("d/new", "stuck").await);
+        must(&mut world, b, async |fs| fs.stat("d/old").await);
+    };
+    read_beside_a_stuck_write();
+    probe::plant(Some(Bug::AnswerBehindStore));
+    let story = violation(read_beside_a_stuck_write);
+    assert!(story.starts_with("Progress: ClientId(1) has waited"), "{story}");
+}
+
+type Trouble = fn(&mut World, ClientId);
+const CRAWLS: Trouble = |world, client| world.set_distance(client, millis(1500));
+const DIES: Trouble = World::crash_client;
+
+/// One writer holds `d/old`, others queue for it, and each then meets its trouble. Last, one more client opens the file.
+/// Returns the writers too.
+fn open_behind(troubles: &[Trouble], settings: Settings) -> (World, Vec<ClientId>) {
+    let (mut world, _, opener) = cluster_with(settings, |_| ());
+    let writers = Vec::from_iter(troubles.iter().map(|_| world.add_client()));
+    let ino = must(&mut world, opener, async |fs| fs.stat("d/old").await).ino;
+    for &writer in &writers {
+        must(&mut world, writer, async |fs| fs.stat("d/old").await);
+    }
+    world.run_for(secs(10));
+    let write = async move |fs: Fs| fs.open_in(OpenMode::WRITE, ino).await;
+    for (&writer, trouble) in writers.iter().zip(troubles) {
+        world.spawn(writer, write);
+        world.run_for(millis(50));
+        trouble(&mut world, writer);
+    }
+    must(&mut world, opener, write);
+    (world, writers)
+}
+
+fn counting() -> Settings {
+    Settings { counts_open_misses: true, ..Settings::default() }
+}
+
+#[test]
+fn holders_that_crawl_in_turn_are_named_and_counted() {
+    let (world, holders) = open_behind(&[CRAWLS; 5], counting());
+    assert_eq!(Vec::from_iter(world.open_misses().map(|miss| &miss.holders)), [&holders]);
+}
+
+#[test]
+fn an_open_miss_is_no_pass() {
+    let story = violation(|| drop(open_behind(&[CRAWLS; 5], Settings::default())));
+    assert!(story.starts_with("Progress:") && story.ends_with("in turn"), "{story}");
+}
+
+// The oracle's limit stays the same, so servers with more patience than usual break it.
+
+#[test]
+fn two_holders_in_turn_excuse_no_long_wait() {
+    let patient = Settings { recall_timeout: secs(15), ..counting() };
+    let story = violation(|| drop(open_behind(&[CRAWLS, DIES], patient)));
+    assert!(story.starts_with("Progress:") && story.contains("has waited since"), "{story}");
+}
+
+#[test]
+fn three_holders_that_died_together_excuse_no_long_wait() {
+    let (mut world, first, reader) =
+        cluster_with(Settings { recall_timeout: secs(15), ..counting() }, |_| ());
+    let writers = [first, world.add_client(), world.add_client()];
+    world.run_for(secs(10));
+    for (number, &writer) in writers.iter().cycle().take(6).enumerate() {
+        must(&mut world, writer, async move |fs| fs.touch(&format!("d/{number}-name")).await);
+    }
+    writers.into_iter().for_each(|writer| world.crash_client(writer));
+    let story = violation(|| drop(ls(&mut world, reader, "d")));
+    assert!(story.starts_with("Progress:") && story.contains("has waited since"), "{story}");
+}
