@@ -96,9 +96,6 @@ fn block_a_purge(cluster: &TestCluster) -> [JoinHandle<io::Result<()>>; 2] {
     fs::write(here.join("held"), "").unwrap();
     fs::write(cluster.mount(2).join("dir/held"), "by another").unwrap();
     fs::metadata(&there).unwrap();
-    // The first settles the file, which expires its name again.
-    // The first settles the file, which expires its name. The second has that cached again.
-    (0..2).for_each(|_| assert!(here.join("held").exists()));
     // The first settles the file, which expires its name. The second has that cached again.
     (0..2).for_each(|_| assert!(here.join("held").exists()));
     cluster.pause(&[Node::Mount(2)]);
