@@ -47,6 +47,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 **Contents**
 - [The format of packs](pack-format.md)
 - [Collecting packs](collection.md)
+- [Contents for the farm's load generator](farm-contents.md)
 
 **The kernel**
 - [Getting syncfs to the mount](syncfs.md)

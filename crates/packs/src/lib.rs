@@ -25,6 +25,6 @@ pub use blocks::BlockSet;
 pub use collector::{Collector, Source};
 pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs, ReadError};
 pub use scrub::{Condition, Depth, Fault};
-pub use store::{Store, StoreError};
+pub use store::{Store, StoreError, StoreSize};
 pub use sweep::{Round, ShardSnapshot, Sweeper};
 pub use tester::StoreTester;

@@ -34,6 +34,12 @@ impl StoreError {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreSize {
+    pub objects: u64,
+    pub bytes: u64,
+}
+
 /// The store, and the threads that wait for it. Clones share both; the last one abandons what is in flight.
 #[derive(Clone)]
 pub struct Store {
@@ -81,6 +87,17 @@ impl Store {
     /// Whether any client of this cluster has a pack in the store. Blocks.
     pub fn has_packs(&self) -> Result<bool, StoreError> {
         self.runtime().block_on(self.objects.in_time(self.objects.has_packs()))?
+    }
+
+    /// What the packs of a cluster with this many shards take up, garbage included. Lists them all, and blocks.
+    pub fn size(&self, shards: u16) -> Result<StoreSize, StoreError> {
+        let mut size = StoreSize::default();
+        for shard in (0..shards).map(ShardId) {
+            let packs = self.runtime().block_on(self.objects.in_time(self.objects.list(shard)))??.packs;
+            size.objects += packs.len() as u64;
+            size.bytes += packs.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        }
+        Ok(size)
     }
 
     pub(crate) fn runtime(&self) -> &Runtime {

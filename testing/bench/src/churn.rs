@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use deputy_proto::{Ino, Name};
 use fastrand::Rng;
 
+use crate::contents::Contents;
 use crate::executor::{Session, name};
 use crate::fault::Fault;
 
@@ -61,7 +61,7 @@ impl Churn {
             Naming::Random(rng) => random_name(rng),
             Naming::Scattered => scattered_name(self.created),
         };
-        let ino = session.create(self.dir, &name, &Bytes::new()).await?;
+        let ino = session.create(self.dir, &name, Contents::EMPTY).await?;
         self.live.push_back((name, ino));
         self.created += 1;
         Ok(None)

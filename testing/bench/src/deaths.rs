@@ -7,11 +7,11 @@ use std::num::NonZero;
 use std::thread::sleep;
 use std::time::Duration;
 
-use bytes::Bytes;
 use deputy_driver::now;
 use deputy_proto::Ino;
 use serde::Serialize;
 
+use crate::contents::Contents;
 use crate::executor::{Executor, Pending, Worker, name, wait_for_all};
 use crate::fault::{Fault, require};
 use crate::report;
@@ -117,7 +117,7 @@ fn packets_per_s(sessions: &Executor, period: impl FnOnce() -> anyhow::Result<()
 /// `holder` saves a file in `dir` and dies. Gives the time that `reader` takes to list it.
 fn outlast(holder: &Worker, reader: &Worker, dir: Ino) -> anyhow::Result<Pending<Result<Duration, Fault>>> {
     holder.run(async move |session| {
-        session.create(dir, &name(format_args!("saved")), &Bytes::new()).await?;
+        session.create(dir, &name(format_args!("saved")), Contents::EMPTY).await?;
         session.sync().await.map(|()| session.die())
     })?;
     Ok(reader.start(async move |session| {

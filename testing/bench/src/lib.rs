@@ -5,6 +5,7 @@
 //! the count can be held against the servers' own. Connecting and cleaning up lie outside that window.
 
 mod churn;
+mod contents;
 mod deaths;
 mod executor;
 mod farm;

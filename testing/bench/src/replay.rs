@@ -15,13 +15,13 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use bytes::Bytes;
 use deputy_client::Config;
 use deputy_driver::now;
 use deputy_local::{Layout, Node, Signal};
 use deputy_proto::{Ino, Instant, Name};
 use serde::Serialize;
 
+use crate::contents::Contents;
 use crate::executor::{Session, name, wait_for_all};
 use crate::fault::Fault;
 use crate::report;
@@ -206,10 +206,10 @@ impl Chains {
         let ([a, b], mut made) = (files(), Vec::new());
         for number in 0..count as usize {
             let subdir = session.mkdir(dir, &chain(number)).await?;
-            let first = session.create(subdir, &a, &Bytes::new()).await?;
+            let first = session.create(subdir, &a, Contents::EMPTY).await?;
             session.link(first, subdir, &b).await?;
             session.unlink(subdir, &a).await?;
-            made.push([subdir, session.create(subdir, &a, &Bytes::new()).await?, first]);
+            made.push([subdir, session.create(subdir, &a, Contents::EMPTY).await?, first]);
             session.step().await;
         }
         Ok(Chains { dir, made })

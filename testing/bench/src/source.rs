@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::LazyLock;
 
-use bytes::Bytes;
 use deputy_proto::{Name, Timestamp};
 use fastrand::Rng;
+
+use crate::contents::{Contents, Seed};
 
 /// Of every file, as an archive would give it.
 pub(crate) const SOURCE_MTIME: Timestamp = Timestamp(1_670_796_918_000_000_000);
@@ -18,19 +18,12 @@ const SHARES: [f64; 15] = [0.0, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.
 const FILES_IN_DIR: Quantiles = [0, 0, 1, 2, 3, 4, 6, 8, 11, 18, 32, 52, 156, 484, 2541];
 const FILE_NAME_BYTES: Quantiles = [3, 5, 6, 8, 9, 10, 12, 13, 15, 17, 21, 24, 32, 43, 60];
 const DIR_NAME_BYTES: Quantiles = [1, 3, 3, 3, 4, 5, 5, 6, 7, 8, 10, 12, 16, 21, 23];
-/// The very largest files are cut down, which keeps the mean right.
+/// The very largest files are cut down, which keeps the mean right. The very smallest have room to differ.
 const FILE_BYTES: Quantiles =
-    [0, 253, 446, 959, 1621, 2525, 3873, 5912, 9050, 14843, 28830, 48143, 125_130, 1_149_712, 4 << 20];
+    [16, 253, 446, 959, 1621, 2525, 3873, 5912, 9050, 14843, 28830, 48143, 125_130, 1_149_712, 4 << 20];
 /// A new directory's parent is an earlier one's parent this often, else any directory. That gives
 /// Linux's few crowded parents, its seven leaves in ten, and its depth.
 const SIBLING_SHARE: f64 = 0.6;
-
-/// Every file's contents are some stretch of these bytes, so writing them costs the generator no copy.
-static CORPUS: LazyLock<Bytes> = LazyLock::new(|| {
-    let mut bytes = vec![0; 16 << 20];
-    Rng::with_seed(0).fill(&mut bytes);
-    Bytes::from_static(bytes.leak())
-});
 
 pub(crate) struct Source {
     /// In the order of an archive: the root first, and each directory before what is below it.
@@ -50,16 +43,7 @@ pub(crate) struct SourceDir {
 pub(crate) struct SourceFile {
     /// Ends in `.c` or `.h`. No other name in the tree has a dot.
     pub(crate) name: Name,
-    span: Range<u32>,
-}
-
-impl SourceFile {
-    pub(crate) fn contents(&self) -> Bytes {
-        if self.span.is_empty() {
-            return Bytes::new();
-        }
-        CORPUS.slice(self.span.start as usize..self.span.end as usize)
-    }
+    pub(crate) contents: Contents,
 }
 
 impl Source {
@@ -86,8 +70,8 @@ impl Source {
             let first_file = source.files.len();
             for name in names(rng, sizes[dir], &FILE_NAME_BYTES, &[".c", ".h"]) {
                 let len = if with_contents { draw(rng, &FILE_BYTES) } else { 0 };
-                let start = if with_contents { rng.u32(..CORPUS.len() as u32 - len) } else { 0 };
-                source.files.push(SourceFile { name, span: start..start + len });
+                let contents = Contents::new(Seed(seed).part(source.files.len() as u64), len as usize);
+                source.files.push(SourceFile { name, contents });
             }
             let files = first_file..source.files.len();
             source.dirs.push(SourceDir { parent, name, subdirs: Vec::new(), files });
@@ -143,7 +127,7 @@ mod tests {
     fn medians_and_means_are_those_of_linux() {
         let Source { dirs, files } = Source::new(1, 78_599, true);
         assert_eq!(files.len(), 78_599);
-        assert_like((3873.0, 16635.0), files.iter().map(|file| file.contents().len()));
+        assert_like((3873.0, 16635.0), files.iter().map(|file| file.contents.len()));
         assert_like((12.0, 12.7), files.iter().map(|file| file.name.len()));
         assert_like((7.0, 16.4), dirs.iter().map(|dir| dir.files.len() + dir.subdirs.len()));
         let depth =

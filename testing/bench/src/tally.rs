@@ -21,7 +21,7 @@ pub(crate) struct Tally {
     pub(crate) wire_bytes: u64,
     /// Writes to those sockets.
     pub(crate) packets: u64,
-    /// What the load generator's own threads used.
+    /// What the load generator's whole process used, hashing and uploading included.
     pub(crate) cpu: Duration,
     pub(crate) timeline: Vec<Second>,
 }

@@ -46,7 +46,7 @@ pub(crate) struct Testbed {
     pub(crate) cluster: Cluster,
     pub(crate) servers: Servers,
     credentials: Credentials,
-    store: Store,
+    pub(crate) store: Store,
     threads: usize,
     synchronous: bool,
 }
@@ -65,8 +65,18 @@ impl Testbed {
         })
     }
 
-    /// Threads enough for `sessions`, with no workers yet.
+    /// Threads enough for `sessions`, with no workers yet. Each thread has a cache of contents to itself, so that most
+    /// reads of another's files reach the store.
     pub(crate) fn executor(&self, sessions: usize) -> anyhow::Result<Executor> {
+        self.executor_with(sessions, || self.packs(DEFAULT_CACHE_BYTES))
+    }
+
+    /// The same, but each thread reaches the store through what `packs` returns.
+    pub(crate) fn executor_with(
+        &self,
+        sessions: usize,
+        packs: impl Fn() -> Packs,
+    ) -> anyhow::Result<Executor> {
         const OTHER_FILES: usize = 256;
         let needed = sessions * self.cluster.servers.len() + OTHER_FILES;
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -74,15 +84,18 @@ impl Testbed {
             needed as u64 <= limit,
             "--sessions needs {needed} open files, and the limit is {limit}: use more processes"
         );
-        Executor::new((0..self.threads.min(sessions)).map(|_| self.pool()).collect::<Result<_, _>>()?)
+        Executor::new((0..self.threads.min(sessions)).map(|_| self.pool(packs())).collect::<Result<_, _>>()?)
     }
 
-    /// Each thread has a cache of contents to itself, so that most reads of another's files reach the store.
-    fn pool(&self) -> anyhow::Result<Pool> {
+    pub(crate) fn packs(&self, cache_bytes: usize) -> Packs {
+        Packs::new(self.store.clone(), cache_bytes)
+    }
+
+    fn pool(&self, packs: Packs) -> anyhow::Result<Pool> {
         let addresses = self.cluster.servers.iter().map(|server| (server.id, server.address.to_string()));
         let dialer = Dialer::new(&self.credentials, addresses.collect(), self.cluster.added_round_trip)
             .context("cannot wait on sockets")?;
-        Ok(Pool::new(dialer, Packs::new(self.store.clone(), DEFAULT_CACHE_BYTES)))
+        Ok(Pool::new(dialer, packs))
     }
 
     /// A mount's settings, but for the kernel's cache.

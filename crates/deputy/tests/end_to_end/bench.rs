@@ -33,7 +33,7 @@ fn assert_servers_agree(report: &Value) {
 #[test]
 fn the_farm_counts_what_the_servers_count() {
     let cluster = TestCluster::up("--shards 3 --mounts 0");
-    for options in ["", "--contents --rate 2000", "--scheduler", "--sync"] {
+    for options in ["--empty", "--rate 2000", "--empty --scheduler", "--empty --sync"] {
         assert_servers_agree(&bench(
             &cluster,
             &format!("farm --sessions 8 --seconds 2 --files 50 {options}"),
@@ -42,10 +42,22 @@ fn the_farm_counts_what_the_servers_count() {
 }
 
 #[test]
+fn the_farm_counts_bytes_written_uploaded_and_stored() {
+    let cluster = TestCluster::up("--shards 2 --mounts 0");
+    let bytes = |option: &str| {
+        let report =
+            bench(&cluster, &format!("farm --sessions 2 --seconds 2 --files 50 --rate 1000 {option}"));
+        ["written_bytes", "uploaded_bytes", "stored_bytes"].map(|key| report[key].as_u64().unwrap())
+    };
+    assert_eq!(bytes("--empty"), [0; 3]);
+    let [written, uploaded, stored] = bytes("--no-repeats");
+    assert!(uploaded > written / 2 && uploaded <= written && stored > 0, "{written}, {uploaded}, {stored}");
+}
+
+#[test]
 fn a_worker_that_has_lost_work_accepts_that_and_goes_on() {
     let cluster = TestCluster::up("--shards 1 --mounts 0");
-    let mut farm =
-        cluster.command("bench farm --sessions 1 --seconds 15 --files 50 --contents --rate 500 --json");
+    let mut farm = cluster.command("bench farm --sessions 1 --seconds 15 --files 50 --rate 500 --json");
     let farm = farm.stdout(Stdio::piped()).spawn().unwrap();
     eventually("the jobs are under way", || cluster.changes() > 500);
     without_store(&cluster, || {
@@ -69,8 +81,9 @@ fn two_processes_run_one_farm() {
     let cluster = TestCluster::up("--shards 2 --mounts 0");
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
     let parts = [0, 4].map(|first| {
-        let words =
-            format!("bench farm --sessions 4 --seconds 1 --start-at {start} --first-session {first} --json");
+        let words = format!(
+            "bench farm --empty --sessions 4 --seconds 1 --start-at {start} --first-session {first} --json"
+        );
         let path = cluster.scratch().join(first.to_string());
         (cluster.command(&words).stdout(Stdio::from(fs::File::create(&path).unwrap())).spawn().unwrap(), path)
     });

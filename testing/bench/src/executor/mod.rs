@@ -8,7 +8,9 @@ mod scheduler;
 mod session;
 mod thread;
 
+use std::cell::Cell;
 use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use deputy_client::Config;
@@ -16,6 +18,7 @@ use deputy_driver::Pool;
 use deputy_net::ClientKey;
 use deputy_proto::Instant;
 pub(crate) use ops::name;
+use rustix::time::{ClockId, clock_gettime};
 pub(crate) use session::Session;
 
 use self::scheduler::Scheduler;
@@ -27,6 +30,8 @@ use crate::tally::{Tally, Verdict};
 pub(crate) struct Executor {
     threads: Vec<Mailbox>,
     workers: Vec<Worker>,
+    /// What the process had used when counting began.
+    cpu: Cell<Duration>,
 }
 
 /// One client, with its own connections and sessions.
@@ -44,7 +49,8 @@ impl Executor {
     /// Starts a thread for each pool.
     pub(crate) fn new(pools: Vec<Pool>) -> anyhow::Result<Executor> {
         let spawn = |pool| thread::spawn(pool).context("cannot start a load thread");
-        Ok(Executor { threads: pools.into_iter().map(spawn).collect::<Result<_, _>>()?, workers: Vec::new() })
+        let threads = pools.into_iter().map(spawn).collect::<Result<_, _>>()?;
+        Ok(Executor { threads, workers: Vec::new(), cpu: Cell::default() })
     }
 
     /// Adds workers, and waits until each has a session with every shard.
@@ -77,12 +83,13 @@ impl Executor {
 
     /// Counts from zero, with `start` as the beginning of the timeline.
     pub(crate) fn begin(&self, start: Instant) -> anyhow::Result<()> {
+        self.cpu.set(process_cpu());
         self.inspect(move |scheduler| scheduler.begin(start)).map(drop)
     }
 
     /// What has been counted since [`begin`](Executor::begin).
     pub(crate) fn tally(&self) -> anyhow::Result<Tally> {
-        let mut total = Tally::default();
+        let mut total = Tally { cpu: process_cpu() - self.cpu.get(), ..Tally::default() };
         self.inspect(Scheduler::tally)?.iter().for_each(|tally| total.merge(tally));
         Ok(total)
     }
@@ -111,6 +118,10 @@ impl Executor {
             Pending(receiver)
         }))
     }
+}
+
+fn process_cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 impl Drop for Executor {

@@ -3,7 +3,6 @@
 use std::fmt::{Arguments, Debug};
 use std::io::Write;
 
-use bytes::Bytes;
 use deputy_client::{
     Created, FsError, Handle, Listing, LookupResult, NewInode, Opened, Piece, Position, SetAttr, SetTime,
     Stat, Victim, op,
@@ -11,9 +10,10 @@ use deputy_client::{
 use deputy_proto::{Entries, Ino, Kind, MAX_NAME_BYTES, Name, OpenMode, Place, Timestamp};
 
 use super::Session;
+use crate::contents::Contents;
 use crate::fault::{Fault, require};
 
-/// How much one read or write moves.
+/// How much one read moves.
 const CHUNK_BYTES: usize = 128 << 10;
 
 /// Formats a name without allocating.
@@ -58,7 +58,7 @@ impl Session {
     }
 
     /// Creates a file that must not exist, writes it and closes it.
-    pub(crate) async fn create(&self, dir: Ino, name: &Name, contents: &Bytes) -> Result<Ino, Fault> {
+    pub(crate) async fn create(&self, dir: Ino, name: &Name, contents: Contents) -> Result<Ino, Fault> {
         self.create_with(dir, name, contents, None).await
     }
 
@@ -67,7 +67,7 @@ impl Session {
         &self,
         dir: Ino,
         name: &Name,
-        contents: &Bytes,
+        contents: Contents,
         mtime: Timestamp,
     ) -> Result<Ino, Fault> {
         let (perm, mtime) = (Some(0o644), Some(SetTime::At(mtime)));
@@ -159,7 +159,7 @@ impl Session {
     }
 
     /// Opens a file, reads it to its end and closes it.
-    pub(crate) async fn expect_contents(&self, ino: Ino, contents: &[u8]) -> Result<(), Fault> {
+    pub(crate) async fn expect_contents(&self, ino: Ino, contents: Contents) -> Result<(), Fault> {
         let handle = match self.call(op::Open { ino, mode: OpenMode::READ }).await {
             Ok(Opened { handle, .. }) => handle,
             Err(error) => return Err(Fault::of(format_args!("open {ino}"), error)),
@@ -203,7 +203,7 @@ impl Session {
         &self,
         dir: Ino,
         name: &Name,
-        contents: &Bytes,
+        contents: Contents,
         set: Option<SetAttr>,
     ) -> Result<Ino, Fault> {
         let call = op::Create {
@@ -226,11 +226,10 @@ impl Session {
         &self,
         ino: Ino,
         handle: Handle,
-        contents: &Bytes,
+        contents: Contents,
         set: Option<SetAttr>,
     ) -> Result<(), FsError> {
-        for offset in (0..contents.len()).step_by(CHUNK_BYTES) {
-            let data = contents.slice(offset..contents.len().min(offset + CHUNK_BYTES));
+        for (offset, data) in contents.pieces() {
             self.scheduler().tally.written_bytes += data.len() as u64;
             self.call(op::Write { handle, position: Position::At(offset as u64), data }).await?;
         }
@@ -240,7 +239,7 @@ impl Session {
         Ok(())
     }
 
-    async fn compare(&self, ino: Ino, handle: Handle, contents: &[u8]) -> Result<(), Fault> {
+    async fn compare(&self, ino: Ino, handle: Handle, contents: Contents) -> Result<(), Fault> {
         let mut offset = 0;
         loop {
             let call =
@@ -252,7 +251,7 @@ impl Session {
             let full = offset + CHUNK_BYTES;
             for piece in pieces {
                 match piece {
-                    Piece::Bytes(bytes) if contents[offset..].starts_with(&bytes) => offset += bytes.len(),
+                    Piece::Bytes(bytes) if contents.has_at(offset, &bytes) => offset += bytes.len(),
                     _ => return Err(Fault::Wrong(format!("file {ino} has wrong bytes after {offset}"))),
                 }
             }

@@ -9,7 +9,6 @@ use deputy_client::Config;
 use deputy_driver::{CallResult, Notice, Pool, PoolEvent};
 use deputy_net::ClientKey;
 use deputy_proto::Instant;
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::numbers::Numbers;
 use crate::tally::{Tally, Verdict};
@@ -51,7 +50,6 @@ struct Totals {
     blocking_round_trips: u64,
     wire_bytes: u64,
     packets: u64,
-    cpu: Duration,
 }
 
 impl Scheduler {
@@ -156,7 +154,6 @@ impl Scheduler {
         let mut totals = Totals {
             wire_bytes: traffic.sent_bytes + traffic.received_bytes,
             packets: self.pool.dialer().writes(),
-            cpu: clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
             ..Totals::default()
         };
         for client in (0..self.clients.len() as u32).map(ClientKey) {
@@ -170,6 +167,5 @@ impl Scheduler {
         self.tally.blocking_round_trips += totals.blocking_round_trips - before.blocking_round_trips;
         self.tally.wire_bytes += totals.wire_bytes - before.wire_bytes;
         self.tally.packets += totals.packets - before.packets;
-        self.tally.cpu += totals.cpu - before.cpu;
     }
 }

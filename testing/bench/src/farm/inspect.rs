@@ -1,9 +1,9 @@
 //! Other sessions read samples of the jobs' trees back, finding them by path as a person would.
 
 use async_channel::{Receiver, Sender};
-use bytes::Bytes;
 use deputy_proto::{Ino, Name};
 
+use crate::contents::Contents;
 use crate::executor::Session;
 use crate::fault::{Fault, require};
 use crate::source::SOURCE_MTIME;
@@ -13,7 +13,8 @@ pub(super) struct Sample {
     /// From the jobs' parent down.
     pub(super) path: Vec<(Name, Ino)>,
     pub(super) entries: Vec<(Name, Ino)>,
-    pub(super) file: Option<(Name, Ino, Bytes)>,
+    pub(super) file: Option<(Name, Ino, Contents)>,
+    pub(super) object: Option<(Ino, Contents)>,
     pub(super) finding: Sender<Result<(), Fault>>,
 }
 
@@ -33,7 +34,10 @@ async fn check(session: &Session, jobs: Ino, sample: &Sample) -> Result<(), Faul
         let attr = session.expect_entry(dir, name, *ino).await?.attr;
         let is_right = attr.size == contents.len() as u64 && attr.mtime == SOURCE_MTIME;
         require!(is_right, "{dir}/{name} of {} bytes has the attributes {attr:?}", contents.len());
-        session.expect_contents(*ino, contents).await?;
+        session.expect_contents(*ino, *contents).await?;
+    }
+    if let Some((ino, contents)) = sample.object {
+        session.expect_contents(ino, contents).await?;
     }
     Ok(())
 }

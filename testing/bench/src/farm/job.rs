@@ -7,13 +7,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use deputy_proto::{Ino, Instant, Name};
 use fastrand::Rng;
 
 use super::Farm;
 use super::inspect::Sample;
 use super::measurement::Counts;
+use super::projects::Checkout;
 use super::scratch::{Imports, Scratch};
 use crate::executor::{Session, name};
 use crate::fault::Fault;
@@ -45,6 +45,7 @@ impl WorkerResult {
 /// The part of a source tree that exists. Each list is indexed as the source's is.
 struct Tree<'a> {
     source: &'a Source,
+    checkout: Checkout<'a>,
     dirs: Vec<Ino>,
     files: Vec<Ino>,
     /// By the number of the source file, over [`FILES_PER_OBJECT`].
@@ -104,10 +105,11 @@ impl Builder {
         let stagger = (farm.end.since(farm.start) / 20).min(Duration::from_secs(2));
         self.session.sleep_until(farm.start + stagger.mul_f64(self.rng.f64())).await;
         for number in 0.. {
-            let source = &farm.sources[self.rng.usize(..farm.sources.len())];
+            let checkout = farm.projects.check_out(self.session.recently().since(farm.start), &mut self.rng);
+            let source = checkout.source();
             let dirs = if number == 0 { self.rng.usize(1..=source.dirs.len()) } else { source.dirs.len() };
             self.job = name(format_args!("job{}.{number}", self.id));
-            match self.run_job(source, dirs).await {
+            match self.run_job(checkout, dirs).await {
                 Ok(()) => self.counts.jobs += 1,
                 Err(Fault::TimeUp) => break,
                 Err(fault) => self.recover(fault).await,
@@ -129,10 +131,11 @@ impl Builder {
         self.session.sleep_until(self.session.recently() + Duration::from_millis(100)).await;
     }
 
-    async fn run_job(&mut self, source: &Source, dirs: usize) -> Result<(), Fault> {
-        let root = self.make_job_dir().await?;
+    async fn run_job(&mut self, checkout: Checkout<'_>, dirs: usize) -> Result<(), Fault> {
+        let (source, root) = (checkout.source(), self.make_job_dir().await?);
         let mut tree = Tree {
             source,
+            checkout,
             dirs: vec![root],
             files: Vec::with_capacity(source.files.len()),
             objects: Vec::new(),
@@ -171,10 +174,9 @@ impl Builder {
                 tree.dirs.push(self.session.mkdir(tree.dirs[dir.parent], &dir.name).await?);
                 self.changed(1, Some(&mut tree.imports)).await?;
             }
-            for file in &source.files[dir.files.clone()] {
-                let contents = file.contents();
-                tree.files
-                    .push(self.session.extract(tree.dirs[index], &file.name, &contents, SOURCE_MTIME).await?);
+            for file in dir.files.clone() {
+                let (name, contents) = (&source.files[file].name, tree.checkout.contents(file));
+                tree.files.push(self.session.extract(tree.dirs[index], name, contents, SOURCE_MTIME).await?);
                 self.changed(1, Some(&mut tree.imports)).await?;
             }
         }
@@ -199,13 +201,13 @@ impl Builder {
             let home = source.dirs.partition_point(|dir| dir.files.end <= read);
             session.expect_absent(here, &tree.object_name(read, b".gch")).await?;
             session.expect_entry(tree.dirs[home], &source.files[read].name, tree.files[read]).await?;
-            session.expect_contents(tree.files[read], &source.files[read].contents()).await?;
+            session.expect_contents(tree.files[read], tree.checkout.contents(read)).await?;
         }
         let [object, temp, depends] =
             [".o", ".o.tmp", ".d"].map(|end| tree.object_name(file, end.as_bytes()));
         session.expect_absent(here, &object).await?;
-        session.create(here, &depends, &Bytes::new()).await?;
-        tree.objects.push(session.create(here, &temp, &source.files[file].contents()).await?);
+        session.create(here, &depends, self.farm.filling.temp_file()).await?;
+        tree.objects.push(session.create(here, &temp, tree.checkout.output(file)).await?);
         session.rename((here, &temp), (here, &object)).await?;
         session.unlink(here, &depends).await
     }
@@ -238,9 +240,14 @@ impl Builder {
         let mut path: Vec<_> = ancestry.map(|dir| (name_of(dir).clone(), tree.dirs[dir])).collect();
         path.reverse();
         let file = self.rng.choice(dirs[dir].files.clone());
-        let file = file.map(|file| (files[file].name.clone(), tree.files[file], files[file].contents()));
+        let file =
+            file.map(|file| (files[file].name.clone(), tree.files[file], tree.checkout.contents(file)));
+        let object = self.rng.choice(tree.compiled(dir).collect::<Vec<_>>());
+        let object = object
+            .and_then(|file| Some((*tree.objects.get(file / FILES_PER_OBJECT)?, tree.checkout.output(file))));
         let (finding, found) = async_channel::bounded(1);
-        if self.farm.inspectors.try_send(Sample { path, entries: tree.entries(dir), file, finding }).is_ok() {
+        let sample = Sample { path, entries: tree.entries(dir), file, object, finding };
+        if self.farm.inspectors.try_send(sample).is_ok() {
             found.recv().await.map_err(|_| Fault::TimeUp)??;
             self.counts.samples += 1;
         }

@@ -5,8 +5,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
+use deputy_packs::Counters;
+use procfs::process::Process;
 use serde::{Deserialize, Serialize};
 
+use super::storage::Reading;
 use crate::report::{self, Throughput};
 use crate::rounding::ratio;
 use crate::servers::Work;
@@ -36,6 +39,13 @@ pub(super) struct Measurement {
     sessions: usize,
     elapsed: Duration,
     tally: Tally,
+    uploads: u64,
+    uploaded_bytes: u64,
+    fetched_bytes: u64,
+    /// The load generator's, at its highest.
+    resident_bytes: u64,
+    /// Of several processes, only the first reads the store's size.
+    pub(super) store: Vec<Reading>,
     pub(super) counts: Counts,
     pub(super) work: Option<Work>,
     pub(super) verdict: Verdict,
@@ -50,13 +60,38 @@ struct Figures<'a> {
     samples_read_back: u64,
     scratch_share: f64,
     scratch_rename_share: f64,
+    /// By the jobs.
+    written_bytes: u64,
+    /// By their clients. What servers copy within the store is not counted.
+    uploaded_bytes: u64,
+    uploads: u64,
+    fetched_bytes: u64,
+    /// The store's size at the end and at its highest, garbage included.
+    stored_bytes: Option<u64>,
+    most_stored_bytes: Option<u64>,
+    stored_objects: Option<u64>,
+    client_memory_mb_per_session: f64,
+    store_by_second: &'a [Reading],
     #[serde(skip_serializing_if = "Option::is_none")]
     raw: Option<&'a Measurement>,
 }
 
 impl Measurement {
-    pub(super) fn new(sessions: usize, elapsed: Duration, tally: Tally) -> Measurement {
-        Measurement { sessions, elapsed, tally, ..Measurement::default() }
+    pub(super) fn new(sessions: usize, elapsed: Duration, tally: Tally, packs: Counters) -> Measurement {
+        let Counters { uploads, uploaded_bytes, fetched_bytes, .. } = packs;
+        let status = Process::myself().and_then(|process| process.status());
+        let resident_bytes = status.ok().and_then(|status| status.vmhwm).unwrap_or(0) * 1024;
+        let rest = Measurement::default();
+        Measurement {
+            sessions,
+            elapsed,
+            tally,
+            uploads,
+            uploaded_bytes,
+            fetched_bytes,
+            resident_bytes,
+            ..rest
+        }
     }
 
     pub(super) fn print(&self, is_part: bool, json: bool) -> anyhow::Result<()> {
@@ -69,6 +104,15 @@ impl Measurement {
             samples_read_back: samples,
             scratch_share: ratio(scratch_changes as f64, changes),
             scratch_rename_share: ratio(imports as f64, changes),
+            written_bytes: self.tally.written_bytes,
+            uploaded_bytes: self.uploaded_bytes,
+            uploads: self.uploads,
+            fetched_bytes: self.fetched_bytes,
+            stored_bytes: self.store.last().map(|reading| reading.bytes),
+            most_stored_bytes: self.store.iter().map(|reading| reading.bytes).max(),
+            stored_objects: self.store.last().map(|reading| reading.objects),
+            client_memory_mb_per_session: ratio(self.resident_bytes as f64 / 1e6, self.sessions as f64),
+            store_by_second: &self.store,
             raw: is_part.then_some(self),
         };
         let mut verdict = self.verdict.clone();
@@ -91,6 +135,11 @@ impl Measurement {
         self.sessions += other.sessions;
         self.elapsed = self.elapsed.max(other.elapsed);
         self.tally.merge(&other.tally);
+        self.uploads += other.uploads;
+        self.uploaded_bytes += other.uploaded_bytes;
+        self.fetched_bytes += other.fetched_bytes;
+        self.resident_bytes += other.resident_bytes;
+        self.store.extend(other.store);
         self.counts.merge(&other.counts);
         self.work = self.work.take().or(other.work);
         self.verdict.merge(other.verdict);

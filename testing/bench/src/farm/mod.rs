@@ -3,7 +3,10 @@
 mod inspect;
 mod job;
 mod measurement;
+mod projects;
 mod scratch;
+mod storage;
+mod zipf;
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -13,23 +16,26 @@ use std::time::Duration;
 use anyhow::ensure;
 use async_channel::{Receiver, Sender};
 use deputy_driver::now;
+use deputy_packs::DEFAULT_CACHE_BYTES;
 use deputy_proto::{Ino, Instant, Name};
 
 use self::inspect::Sample;
 use self::job::Builder;
 use self::measurement::Measurement;
 pub(crate) use self::measurement::{MergeArgs, merge};
+use self::projects::{Filling, Projects};
 use self::scratch::ScratchDirs;
+use self::storage::Gauge;
+use crate::contents::Seed;
 use crate::executor::{Pending, Session, name, wait_for_all};
 use crate::fault::Fault;
-use crate::source::Source;
 use crate::testbed::{Options, Testbed, Workspace, parse_seconds};
 
-/// Jobs choose among this many trees. A process with fewer workers keeps one for each: a full one takes 15 MB.
-const SOURCES: u64 = 8;
 const SESSIONS_PER_INSPECTOR: usize = 32;
 /// How long after the end of a farm of many processes the first of them reads the servers' counters.
 const STRAGGLERS: Duration = Duration::from_secs(10);
+/// The workers have one cache of contents between them. Each adds a mount's share to it, up to this many.
+const MAX_CACHE_SHARES: usize = 16;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -44,9 +50,12 @@ pub(crate) struct Args {
     /// Files in a source tree; the farm's full size is 200000
     #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     files: u32,
-    /// Give the files contents, 16.6 KB on average
+    /// Leave every file empty
     #[arg(long)]
-    contents: bool,
+    empty: bool,
+    /// Give every job sources that no other job has
+    #[arg(long, conflicts_with = "empty")]
+    no_repeats: bool,
     /// Have one session make every job's directory
     #[arg(long)]
     scheduler: bool,
@@ -70,7 +79,8 @@ pub(crate) struct Args {
 /// What every worker knows.
 struct Farm {
     seed: u64,
-    sources: Vec<Source>,
+    projects: Projects,
+    filling: Filling,
     /// The parent of every job's directory.
     jobs: Ino,
     scratch: ScratchDirs,
@@ -89,23 +99,29 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let sessions = args.sessions.get() as usize;
     let ids = (0..u64::from(args.sessions.get())).map(|index| u64::from(args.first_session) + index);
     let inspector_count = sessions.div_ceil(SESSIONS_PER_INSPECTOR);
-    let mut executor = testbed.executor(sessions + inspector_count)?;
+    let packs = testbed.packs(DEFAULT_CACHE_BYTES * sessions.min(MAX_CACHE_SHARES));
+    let mut executor = testbed.executor_with(sessions + inspector_count, || packs.clone())?;
+    // One thread with a cache of its own, so that what the inspectors read comes from the store.
+    let mut inspectorate = testbed.executor(1)?;
+    let filling = match args {
+        Args { empty: true, .. } => Filling::Empty,
+        Args { no_repeats: true, .. } => Filling::NoRepeats,
+        _ => Filling::Revisions,
+    };
     let workspace = Workspace::make(&testbed, &mut executor, args.start_at.map(|time| time.as_secs()))?;
     let jobs = workspace.dir(name(format_args!("jobs")))?;
     let scratch = (0..args.scratch_dirs.get()).map(|rank| name(format_args!("scratch{rank}")));
-    let scratch = ScratchDirs::new(workspace.dirs(scratch.collect())?, args.scratch_percent);
+    let scratch = ScratchDirs::new(workspace.dirs(scratch.collect())?, args.scratch_percent, filling);
     // With a process for each worker, idle sessions for the workspace and the inspectors would triple the leases that servers renew.
     let is_keeper_needed = args.start_at.is_none() || args.scheduler;
     if !is_keeper_needed {
         workspace.owner.start(Session::leave).wait()?;
     }
     let seed = args.options.seed;
-    let source = |index| {
-        Source::new(seed.wrapping_mul(SOURCES).wrapping_add(index), args.files as usize, args.contents)
-    };
-    let sources = ids.clone().take(SOURCES as usize).map(|id| source(id % SOURCES)).collect();
+    let run = args.start_at.map_or_else(Seed::fresh, |time| Seed(time.as_secs()));
+    let projects = Projects::new(Seed(seed), run, args.files as usize, filling);
     let workers = executor.add_workers(ids.clone().map(|id| testbed.config(format_args!("worker {id}"))))?;
-    let inspectors = executor.add_idle_workers((0..inspector_count).map(|_| testbed.config("inspector")));
+    let inspectors = inspectorate.add_idle_workers((0..inspector_count).map(|_| testbed.config("inspector")));
 
     let (samples, sampled) = async_channel::bounded(inspector_count);
     let (mailbox, ordered) = async_channel::bounded(sessions);
@@ -114,7 +130,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let start = start.unwrap_or_else(|| now().instant);
     let farm = Arc::new(Farm {
         seed,
-        sources,
+        projects,
+        filling,
         jobs,
         scratch,
         rate: args.rate,
@@ -124,6 +141,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         inspectors: samples,
     });
     executor.begin(start)?;
+    let gauge =
+        (args.first_session == 0).then(|| Gauge::start(testbed.store.clone(), testbed.cluster.shards, start));
     let scheduling =
         is_keeper_needed.then(|| workspace.owner.start(move |session| schedule(session, jobs, ordered)));
     let inspecting = inspectors.iter().map(|inspector| {
@@ -140,7 +159,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     scheduling.map(Pending::wait).transpose()?;
     let elapsed = now().instant.since(start);
 
-    let mut measurement = Measurement::new(sessions, elapsed, executor.tally()?);
+    let mut measurement = Measurement::new(sessions, elapsed, executor.tally()?, packs.counters());
+    measurement.store = gauge.map(Gauge::finish).unwrap_or_default();
     worker_results.iter().for_each(|worker_result| measurement.counts.merge(&worker_result.counts));
     wait_for_all(inspecting)?;
     if args.start_at.is_some() && before.is_some() {
@@ -155,6 +175,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         workspace.remove()?;
     }
     measurement.verdict = executor.shut_down()?;
+    measurement.verdict.merge(inspectorate.shut_down()?);
     measurement.print(args.start_at.is_some(), args.options.json)
 }
 

@@ -5,10 +5,11 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use deputy_proto::{Ino, Name};
 use fastrand::Rng;
 
+use super::projects::Filling;
+use super::zipf::Zipf;
 use crate::churn::random_name;
 use crate::executor::{Session, name};
 use crate::fault::Fault;
@@ -19,24 +20,14 @@ const LIVE_FILES: usize = 4;
 const CHANGES_PER_IMPORT: u64 = 1000;
 
 pub(super) struct ScratchDirs {
-    dirs: Vec<Ino>,
-    /// The sum of Zipf's weights up to each directory.
-    popularity: Vec<f64>,
+    dirs: Zipf<Ino>,
     percent: u64,
+    filling: Filling,
 }
 
 impl ScratchDirs {
-    pub(super) fn new(dirs: Vec<Ino>, percent: u8) -> ScratchDirs {
-        let popularity = (1..=dirs.len()).scan(0.0, |sum, rank| {
-            *sum += 1.0 / rank as f64;
-            Some(*sum)
-        });
-        ScratchDirs { popularity: popularity.collect(), dirs, percent: percent.into() }
-    }
-
-    fn choose(&self, rng: &mut Rng) -> Ino {
-        let point = rng.f64() * self.popularity[self.dirs.len() - 1];
-        self.dirs[self.popularity.partition_point(|&sum| sum < point)]
+    pub(super) fn new(dirs: Vec<Ino>, percent: u8, filling: Filling) -> ScratchDirs {
+        ScratchDirs { dirs: Zipf::new(dirs), percent: percent.into(), filling }
     }
 }
 
@@ -88,12 +79,12 @@ impl Scratch {
             }
             (Some((dir, temp, _)), None) => session.unlink(dir, &temp).await?,
             (None, _) => {
-                let dir = dirs.choose(&mut self.rng);
+                let dir = *dirs.dirs.choose(&mut self.rng);
                 let temp = match self.rng.bool() {
                     true => name(format_args!("{job}-{}.s", self.changes)),
                     false => random_name(&mut self.rng),
                 };
-                let ino = session.create(dir, &temp, &Bytes::new()).await?;
+                let ino = session.create(dir, &temp, dirs.filling.temp_file()).await?;
                 self.live.push_back((dir, temp, ino));
             }
         }
@@ -103,20 +94,5 @@ impl Scratch {
     /// Forgets the files that exist, or did before a fault, and returns their places.
     pub(super) fn abandon(&mut self) -> Vec<(Ino, Name)> {
         self.live.drain(..).map(|(dir, name, _)| (dir, name)).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn directories_are_chosen_by_zipf() {
-        let dirs = ScratchDirs::new((0..4).map(Ino).collect(), 5);
-        let (mut uses, rng) = ([0.0; 4], &mut Rng::with_seed(1));
-        (0..100_000).for_each(|_| uses[dirs.choose(rng).0 as usize] += 1.0);
-        for rank in 1..=4 {
-            assert!((0.95..1.05).contains(&(uses[rank - 1] * rank as f64 / uses[0])), "{uses:?}");
-        }
     }
 }

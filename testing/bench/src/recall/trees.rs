@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use bytes::Bytes;
 use deputy_proto::{Ino, Timestamp};
 use serde::Serialize;
 
+use crate::contents::Contents;
 use crate::executor::{Executor, Session, Worker, name, wait_for_all};
 use crate::fault::{Fault, require};
 use crate::rounding::{ratio, seconds};
@@ -69,7 +69,8 @@ pub(super) fn share(
 
     let began = deputy_driver::now().instant;
     let new = || name(format_args!("new.so"));
-    let ino = workspace.owner.run(async move |session| session.create(root, &new(), &Bytes::new()).await)?;
+    let ino =
+        workspace.owner.run(async move |session| session.create(root, &new(), Contents::EMPTY).await)?;
     let find = async move |session: Session| session.report(session.expect_entry(root, &new(), ino).await);
     wait_for_all(readers.iter().map(|reader| reader.start(find)))?;
     let seconds_until_all_see_a_change = seconds(deputy_driver::now().instant.since(began));
@@ -121,7 +122,7 @@ fn write(writer: &Worker, root: Ino, source: &Arc<Source>) -> anyhow::Result<()>
             let ino = if dirs.is_empty() { root } else { session.mkdir(dirs[dir.parent], &dir.name).await? };
             dirs.push(ino);
             for file in &source.files[dir.files.clone()] {
-                session.extract(ino, &file.name, &file.contents(), Timestamp::default()).await?;
+                session.extract(ino, &file.name, file.contents, Timestamp::default()).await?;
                 session.step().await;
             }
         }
@@ -142,7 +143,7 @@ async fn read(session: &Session, root: Ino, source: &Source) -> Result<(), Fault
         session.expect_absent(ino, &missing).await?;
         for file in &source.files[dir.files.clone()] {
             let stat = session.expect_entry(ino, &file.name, listed(&file.name)?.ino).await?;
-            session.expect_contents(stat.ino, &file.contents()).await?;
+            session.expect_contents(stat.ino, file.contents).await?;
             session.step().await;
         }
         for subdir in dir.subdirs.iter().rev().map(|&subdir| &source.dirs[subdir]) {
