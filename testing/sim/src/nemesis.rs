@@ -45,18 +45,24 @@ enum Fault {
     RotateLeaders,
     /// Strands one client, and another just as the first is given up.
     StrandInTurn,
+    /// For one to two seconds.
+    PauseClientBriefly,
+    /// Puts a client 0.2 to 1.5 s away.
+    MoveClientAway,
+    LongTail,
 }
 
 use Fault::*;
 
 /// Faults of clients appear more than once: only they lose anything.
 #[rustfmt::skip]
-const FAULTS: [Fault; 35] = [
+const FAULTS: [Fault; 40] = [
     CrashClient, PauseClient, PauseClient, CutClient, CutClient, CutClientFromOne, CutClientFromOne,
     LagClient, ResetClient, ResetClient, JumpClock, CrashServer, CutPower, CrashAllServers, DamageDisk,
     PauseServer, PauseAllServers, IsolateServer, CutServers, LagServer, ResetServer, SlowDisk, MoveShard,
     StallStore, CrashClient, CutClient, CutClientFromOne, EvictClient, LoseServer, CutServerFromClients,
     SlowAllDisks, StallStore, CutClientFromStore, RotateLeaders, StrandInTurn,
+    PauseClientBriefly, PauseClientBriefly, MoveClientAway, MoveClientAway, LongTail,
 ];
 
 /// The most clients that a run sees, crashed ones included.
@@ -183,6 +189,16 @@ impl Nemesis {
                         .at(world.now() + secs(3) * turn, Box::new(move |world| world.rotate_leader(shard)));
                 }
             }
+            PauseClientBriefly => {
+                world.pause(client);
+                let end = world.now() + millis(self.rng.u64(1000..2000));
+                self.remedies.at(end, Box::new(move |world| world.resume(client)));
+            }
+            MoveClientAway => {
+                world.set_distance(client, millis(self.rng.u64(200..=1500)));
+                self.later(world, move |world| world.set_distance(client, Duration::ZERO));
+            }
+            LongTail => world.set_store_tail(true),
             StrandInTurn => {
                 let next = clients[self.rng.usize(..clients.len())];
                 self.strand(world, client);
