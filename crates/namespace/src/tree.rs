@@ -140,6 +140,15 @@ impl Namespace {
         }
     }
 
+    /// Moves the times of a directory whose entries have just changed past any that were given for the change.
+    pub fn postdate(&mut self, dir: Ino) {
+        if let Some(inode) = self.inodes.get_mut(dir) {
+            self.undo.push(|| Undo::Header(dir, inode.attr, inode.access));
+            inode.attr.ctime = inode.attr.ctime.next();
+            inode.attr.mtime = inode.attr.ctime;
+        }
+    }
+
     /// Puts an inode in as it is, with no check.
     pub fn insert(&mut self, ino: Ino, inode: Inode) {
         self.usage.inodes += 1;

@@ -40,6 +40,17 @@ impl AddAssign<Duration> for Instant {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Timestamp(pub i64);
 
+impl Timestamp {
+    /// The least difference between two times. Python compares them as floats, which can't tell nanoseconds apart.
+    pub const STEP_NANOS: i64 = 1000;
+
+    /// The first time that every program can tell from this one.
+    #[must_use]
+    pub fn next(self) -> Timestamp {
+        Timestamp(self.0.saturating_add(Self::STEP_NANOS))
+    }
+}
+
 // Eight bytes, little-endian. The codec would otherwise make a varint of it, which is longer and slower for dates of today.
 impl Serialize for Timestamp {
     #[inline]

@@ -7,6 +7,8 @@ pub(crate) struct Dir {
     pub(super) entries: Entries,
     /// Disjoint and sorted. Empty under a right to write the whole directory.
     pub(super) name_rights: Vec<NameRight>,
+    /// The last batch that has changed it. A later one may need its rights for a transaction that never commits.
+    pub(super) last_change: Seq,
     /// Until then, others are taken to be changing it, and `stat` does not ask the shard. See `times`.
     pub(super) changing_until: Instant,
     /// Since when this client has held it with no contention. Zero if it created it.
@@ -58,6 +60,7 @@ impl NameRight {
 impl Dir {
     pub(super) fn new(uncontended_since: Instant) -> Dir {
         Dir {
+            last_change: Seq(0),
             entries: Entries::default(),
             name_rights: Vec::new(),
             changing_until: Instant::default(),

@@ -303,6 +303,9 @@ impl Node {
 
     pub(super) fn note_changed(&mut self, seq: Seq, record: Option<Slot>, now: Instant) {
         (self.last_batch, self.last_record, self.changed_at) = (seq, record, now);
+        if let Some(dir) = self.dir_mut() {
+            dir.last_change = seq;
+        }
     }
 
     /// Marks it as modified in the open batch `seq`, and returns what that batch must be told.

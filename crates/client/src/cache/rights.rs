@@ -74,7 +74,7 @@ impl Cache {
         else {
             return;
         };
-        if node.last_batch <= saved {
+        if node.dir().is_none_or(|dir| dir.last_change <= saved) {
             node.attr = *fresh;
         } else {
             // The shard had yet to merge this client's latest changes into what it sent.
@@ -151,5 +151,6 @@ impl Cache {
     pub(crate) fn relocate(&mut self, dir: Ino, home: ShardId, seq: Seq) {
         let node = self.node_mut(dir);
         (node.home, node.is_remote, node.created_in, node.last_batch) = (home, true, Seq(0), seq);
+        node.dir_mut().into_iter().for_each(|dir| dir.last_change = seq);
     }
 }

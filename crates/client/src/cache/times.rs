@@ -5,6 +5,7 @@
 //! - While names in a directory are held for writing, its true times are not known without asking every
 //!   writer. A client that does not hold all of it then shows the current time, and never the same one twice.
 //! - Each change is stamped later than the times that came with the right to make it.
+//! - If a silent client's right to read is taken, the shard postdates what that client has yet to save.
 
 use std::time::Duration;
 
@@ -18,8 +19,6 @@ use crate::runtime::{Runtime, Wait};
 /// How long a directory counts as changing before the shard is asked again. Asking is what brings its true
 /// times back.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The least difference between two times. Python compares them as floats, which can't tell nanoseconds apart.
-const STEP_NANOS: i64 = 1000;
 const MAX_EXTRA_NANOS: u128 = 1_000_000;
 
 impl Cache {
@@ -44,7 +43,7 @@ impl Cache {
         if attr.nlink == 0 || probe::planted(Bug::StaleDirTimes) {
             return attr;
         }
-        self.last_shown_time = wall_time.max(after(self.last_shown_time));
+        self.last_shown_time = wall_time.max(self.last_shown_time.next());
         Attr { nlink: 1, mtime: self.last_shown_time, ctime: self.last_shown_time, ..attr }
     }
 }
@@ -52,7 +51,7 @@ impl Cache {
 impl Node {
     /// The time for a change of entries in this directory.
     pub(crate) fn next_change_time(&self, rt: &Runtime) -> Timestamp {
-        let earliest = after(self.attr.ctime);
+        let earliest = self.attr.ctime.next();
         if earliest <= rt.wall_time() {
             return rt.wall_time();
         }
@@ -66,9 +65,5 @@ impl Node {
 /// The time of a directory with this client's unsaved changes, the last made at `own`. It is never the shard's time,
 /// which stands for the directory without them, and will again if they are lost.
 pub(super) fn with_unsaved_changes(own: Timestamp, saved: Timestamp) -> Timestamp {
-    own.max(Timestamp(saved.0.saturating_add(STEP_NANOS / 2)))
-}
-
-fn after(time: Timestamp) -> Timestamp {
-    Timestamp(time.0.saturating_add(STEP_NANOS))
+    own.max(Timestamp(saved.0.saturating_add(Timestamp::STEP_NANOS / 2)))
 }

@@ -67,6 +67,15 @@ impl State {
         }
     }
 
+    /// Follows a change of entries. A lapsed session may have shown that change's time as the mtime of a directory which it
+    /// read whole, and which others have changed since with slower clocks. That time must not come to stand for their changes too.
+    #[inline]
+    pub(super) fn postdate_if_lapsed(&mut self, id: SessionId, dir: Ino) {
+        if self.sessions.is_lapsed(id) && !self.holders().writes_whole(id, dir) {
+            self.tree.postdate(dir);
+        }
+    }
+
     /// A pin that a lapsed session made before it had heard. The right behind it may be gone.
     pub(super) fn pin_late(&mut self, id: SessionId, ino: Ino, mode: OpenMode) {
         probe::reached("took a pin from a lapsed session");

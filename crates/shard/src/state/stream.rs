@@ -134,6 +134,7 @@ impl State {
                     return Err(Overstep::NotItsNumber(target.ino));
                 }
                 self.tree.create(place, target, time, settings, edits, link, pack)?;
+                self.postdate_if_lapsed(id, place.dir);
             }
             Record::Update { ino, ref settings, ref edits } => {
                 self.require_whole(id, ino)?;
@@ -248,7 +249,8 @@ impl State {
                     self.rights.forget_inode(dir);
                     events.free(dir);
                 }
-                Effect::Entry { .. } | Effect::Linked { .. } | Effect::Renamed { .. } => {}
+                Effect::Entry { place, .. } => self.postdate_if_lapsed(id, place.dir),
+                Effect::Linked { .. } | Effect::Renamed { .. } => {}
             }
         }
     }

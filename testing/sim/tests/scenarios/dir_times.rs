@@ -1,6 +1,8 @@
 //! The times of a directory that several clients change. Their clocks are hours apart.
 
+use deputy_client::{NewInode, op};
 use deputy_proto::Attr;
+use deputy_sim::place;
 
 use super::*;
 
@@ -52,4 +54,34 @@ fn true_times_come_back_to_a_client_that_never_stops_using_the_directory() {
     let seen = attr(&mut world, walker);
     assert_eq!((seen.nlink, seen, seen), (8, attr(&mut world, a), attr(&mut world, b)));
     world.audit();
+}
+
+/// The holder has shown the time of its unsaved change. The other's change is saved first, with an earlier time.
+#[test]
+fn the_mtime_moves_when_another_changes_a_directory_behind_a_silent_writer_of_one_name() {
+    for is_swapped in [false, true] {
+        let (mut world, a, b) = cluster();
+        let (holder, other) = if is_swapped { (b, a) } else { (a, b) };
+        let dir = must(&mut world, other, async |fs| fs.mkdir("e").await);
+        let make = move |name| async move |fs: Fs| fs.make(place(dir, name), NewInode::File).await;
+        for (client, name) in [(other, "w"), (holder, "x"), (other, "y"), (holder, "mine")] {
+            must(&mut world, client, async |fs| fs.syncfs().await);
+            must(&mut world, client, make(name));
+        }
+        must(&mut world, holder, async move |fs| fs.list(dir).await);
+        world.isolate(holder);
+        let before = must(&mut world, holder, async move |fs| {
+            fs.call(op::Unlink { place: place(dir, "mine") }).await?;
+            fs.call(op::GetAttr { ino: dir }).await
+        });
+        must(&mut world, other, make("theirs"));
+        readmit(&mut world, holder);
+        world.run_for(secs(30));
+        assert_eq!(evictions(&mut world), 0);
+        assert_ne!(
+            must(&mut world, holder, async move |fs| fs.call(op::GetAttr { ino: dir }).await).attr.mtime,
+            before.attr.mtime
+        );
+        world.audit();
+    }
 }
