@@ -50,8 +50,9 @@ To count them: `DEPUTY_PLANTED_BUG='Without(SettlePages)' deputy-sim --mounts --
 |---|---|
 | Over 1 in 10 | `InvalidateInodes`, `InvalidateNames`, `SettleEssentials`, `SettlePages` |
 | 1 to 9 in 100 | `DistrustWrittenPages`, `ShortenTimeouts`, `NoTimeoutUnlessUndoable`, `AskAfterEviction`, `NoteLateNames`, `OneMovePerSystemCall`, `NoTimeoutAfterPurge`, `HoldGetattrOverStaleNames`, `SpareMovedVictims`, `AwaitRecipients`, `RetractLateReplies`, `ListRenamedNames` |
-| 1 to 6 in 1,000 | `AwaitOverwriters`, `DecoyTargets`, `InvalidateUnnamed`, `InvalidateAliases`, `NoMoveWhileNaming`, `UpdateOvertakenAnswers`, `SettleAtOpen`, `DistrustFailedWrites`, `ListRenamesInProgress`, `NoMoveIntoItself` |
-| Fewer | `NoTimeoutUntilAsked`, `NoMoveBeforeFiling`, `RecountLinks` |
+| 1 to 6 in 1,000 | `AwaitOverwriters`, `DecoyTargets`, `InvalidateUnnamed`, `InvalidateAliases`, `NoMoveWhileNaming`, `UpdateOvertakenAnswers`, `SettleAtOpen`, `DistrustFailedWrites`, `NoMoveIntoItself` |
+| Fewer | `RecountLinks` |
+| **Too few for the test, which skips them** | `NoTimeoutUntilAsked` and `NoMoveBeforeFiling` (2 in 2,500 each; both have a test in `kernel-cache/tests/races.rs`) and `ListRenamesInProgress` (1 in 1,000). A later search of eight minutes found no seed for any of the three |
 | **None in 1,700** | `NoMoveDuringRename` and `LookAgainAfterRename`, which the test skips. A change near either must be argued by hand |
 
 ## What it found

@@ -151,7 +151,13 @@ fn assert_needed(defence: Defence) {
 }
 
 /// Seeds that need these are too rare for a test, or unknown: see `journal/kernel-model.md`.
-const NOT_TESTED: &[Defence] = &[Defence::NoMoveDuringRename, Defence::LookAgainAfterRename];
+const NOT_TESTED: &[Defence] = &[
+    Defence::NoTimeoutUntilAsked,
+    Defence::NoMoveBeforeFiling,
+    Defence::ListRenamesInProgress,
+    Defence::NoMoveDuringRename,
+    Defence::LookAgainAfterRename,
+];
 
 #[test]
 fn a_mount_without_any_one_of_its_defences_is_caught() {
