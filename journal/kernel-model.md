@@ -81,8 +81,8 @@ Real mounts found two errors that the model let through.
 - `link` failed because a removal was counted twice. The oracle excused any count that the kernel had lowered by itself, which was wider than the reason for it.
 - `mkdir` showed `ESTALE`. The model started every call over, and Linux does not.
 
-## What is left
+## Old kernels
 
 Before Linux 6.13, an inode can be reclaimed just as a lookup of it is answered. If that reply is then filed over a second late, and another mount has changed the inode
-meanwhile, its attributes are stale until the mount sees that the thread has run, which takes up to 100 ms. The model has this, and no seed has shown it. Giving timeouts in getattrs alone would
-end it, at the price of a second request for each name that is looked up again.
+meanwhile, its attributes would be stale until the mount sees that the thread has run, which takes up to 100 ms. The model has this, and no seed has shown it. We first listed it among the things that the kernel forbids, which it is not. On those kernels only getattrs
+give timeouts now, at the price of a second request for each name that is looked up again.

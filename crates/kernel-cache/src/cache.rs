@@ -22,6 +22,7 @@ use crate::settle::{Hold, Settle, Ticket, Unsettled};
 /// that [watches](Self::watch) if that is [needed](Self::needs_watcher).
 #[derive(Default)]
 pub struct KernelCache {
+    pub(crate) reclaim: Reclaim,
     pub(crate) inodes: Inodes,
     pub(crate) unsettled: Unsettled,
     pub(crate) recipients: Recipients,
@@ -38,6 +39,16 @@ pub struct KernelCache {
     has_watcher: bool,
     purges: u64,
     next_sweep: Instant,
+}
+
+/// What a kernel does with the reply to a lookup, if it has reclaimed the inode since it asked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reclaim {
+    /// It distrusts the attributes, as Linux does since 6.13.
+    #[default]
+    Noticed,
+    /// It believes them, though an invalidation may have found no inode meanwhile.
+    Unnoticed,
 }
 
 /// An `rmdir` in progress.
@@ -59,6 +70,10 @@ pub struct Rename {
 }
 
 impl KernelCache {
+    pub fn new(reclaim: Reclaim) -> KernelCache {
+        KernelCache { reclaim, ..KernelCache::default() }
+    }
+
     pub fn ino(&self, node: NodeId) -> Ino {
         self.nodes.ino(node)
     }

@@ -35,7 +35,7 @@ mod reply;
 mod request;
 mod settle;
 
-pub use cache::{KernelCache, Rename, Rmdir};
+pub use cache::{KernelCache, Reclaim, Rename, Rmdir};
 pub use inodes::{Essentials, Write};
 pub use invalidation::{Invalidation, Notification};
 pub use recipients::{CHECK_INTERVAL, Recipient};

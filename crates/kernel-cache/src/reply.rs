@@ -2,7 +2,8 @@
 //!
 //! An invalidation undoes attributes only if the kernel would discard their reply, should that be filed later. It does so for
 //! a getattr, and for a lookup of an inode that it has. It never discards the reply to a setattr or to a call that makes a
-//! name, nor the one from which it makes an inode. So those give attributes no timeout.
+//! name, nor the one from which it makes an inode. So those give attributes no timeout, and nor does any lookup
+//! if the kernel may [reclaim](Reclaim) the inode unnoticed.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use deputy_client::{Found, Stat, Unnamed};
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Instant, Kind};
 
-use crate::cache::{KernelCache, Rename};
+use crate::cache::{KernelCache, Reclaim, Rename};
 use crate::inodes::Write;
 use crate::recipients::{Effects, Recipient, TimedName};
 use crate::request::{Dentry, KERNEL_TTL, NodeId, Request, SLACK};
@@ -118,7 +119,9 @@ impl Reply<'_> {
         if stat.attr.kind == Kind::File && self.cache.unsettled.contains(node) {
             self.effects.overwrites = Some(node);
         }
-        let attr_timeout = self.attributes(node, stat, purpose == EntryFor::Lookup && is_in_kernel);
+        let is_discardable =
+            purpose == EntryFor::Lookup && is_in_kernel && self.cache.reclaim == Reclaim::Noticed;
+        let attr_timeout = self.attributes(node, stat, is_discardable);
         self.effects.may_make = self.effects.trusts;
         Entry { node, attr_timeout, entry_timeout: self.dentry(dentry, found.ttl) }
     }

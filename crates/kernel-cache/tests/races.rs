@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use deputy_client::{Found, FsError, PurgeId, Stat};
 use deputy_kernel_cache::{
-    CHECK_INTERVAL, CallKind, Dentry, Entry, EntryFor, Hold, KERNEL_TTL, KernelCache, NodeId, Reply, Request,
-    SLACK, Settle, Ticket, Tid, Write,
+    CHECK_INTERVAL, CallKind, Dentry, Entry, EntryFor, Hold, KERNEL_TTL, KernelCache, NodeId, Reclaim, Reply,
+    Request, SLACK, Settle, Ticket, Tid, Write,
 };
 use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
 
@@ -168,6 +168,16 @@ fn attributes_get_no_timeout_from_a_reply_that_an_invalidation_would_miss() {
     assert_eq!(link.attr_timeout, Duration::ZERO);
     assert_eq!(mount.reply(|reply| reply.setattr(NODE, &file(0))), Duration::ZERO);
     assert!(mount.getattr(file(0)).unwrap() > Duration::ZERO);
+}
+
+#[test]
+fn no_lookup_gives_attributes_a_timeout_if_the_inode_may_be_reclaimed_unnoticed() {
+    for (reclaim, timeout) in [(Reclaim::Noticed, KERNEL_TTL - SLACK), (Reclaim::Unnoticed, Duration::ZERO)] {
+        let mut mount = Mount { cache: KernelCache::new(reclaim), ..Mount::default() };
+        mount.lookup(ROOT, "f", file(0));
+        mount.getattr(file(0)).unwrap();
+        assert_eq!(mount.lookup(ROOT, "f", file(0)).attr_timeout, timeout);
+    }
 }
 
 #[test]

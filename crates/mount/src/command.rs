@@ -18,7 +18,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::{error, info, warn};
 
-use crate::kernel::{Connection, OwnCalls, Restrictions, Transport, choose_transport};
+use crate::kernel::{Connection, OwnCalls, Restrictions, Transport, choose_transport, reclaim};
 use crate::loss::hook::{self, Bell};
 use crate::loss::ledger::Ledger;
 use crate::serve::{Adapter, Departure, Linux, Mount};
@@ -209,7 +209,7 @@ fn start(
         |stakes| ledger.set_stakes(stakes),
     )?;
     let host = Linux::new(driver, slot)?;
-    let mount = slot.get_or_init(|| Mount::new(host));
+    let mount = slot.get_or_init(|| Mount::new(host, reclaim()));
     if let Some(address) = &args.metrics {
         deputy_net::serve_metrics(address.as_str(), metrics::page(mount, packs))
             .with_context(|| format!("--metrics {address}"))?;

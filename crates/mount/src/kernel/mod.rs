@@ -7,9 +7,11 @@ mod guardian;
 mod loop_device;
 mod own_calls;
 mod syncfs;
+mod version;
 
 pub(crate) use alias_entry::Device;
 pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
 pub(crate) use connection::{Connection, DeviceNumber, Restrictions, Transport};
 pub(crate) use own_calls::{Errand, OwnCalls};
 pub(crate) use syncfs::choose_transport;
+pub(crate) use version::reclaim;

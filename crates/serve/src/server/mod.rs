@@ -13,7 +13,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use deputy_client::{Call, CallId, Caller, Operation};
-use deputy_kernel_cache::{CallKind, Dentry, KernelCache, NodeId, Request, Tid};
+use deputy_kernel_cache::{CallKind, Dentry, KernelCache, NodeId, Reclaim, Request, Tid};
 use deputy_proto::{Ino, Place};
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -66,8 +66,9 @@ struct Pending {
 }
 
 impl<H: Host> Server<H> {
-    pub fn new(host: H) -> Server<H> {
-        let (cache, calls, is_leaving, invalidators, holds, listings, lockers) = Default::default();
+    pub fn new(host: H, reclaim: Reclaim) -> Server<H> {
+        let cache = Mutex::new(KernelCache::new(reclaim));
+        let (calls, is_leaving, invalidators, holds, listings, lockers) = Default::default();
         Server { host, cache, calls, is_leaving, invalidators, holds, listings, lockers }
     }
 

@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use deputy_client::{Call, CallId, Caller, Done, Handle, PurgeId};
-use deputy_kernel_cache::Tid;
+use deputy_kernel_cache::{Reclaim, Tid};
 use deputy_proto::{Ino, Instant};
 use deputy_serve::Server;
 use fastrand::Rng;
@@ -104,10 +104,13 @@ impl Mount {
     pub(crate) fn new(clock: Clock, mut rng: Rng, is_traced: bool) -> Mount {
         let (scheduler, programs, requests, calls, threads) = Default::default();
         let (held_up_until, last_number, notices, outputs) = Default::default();
+        let linux = if rng.u8(..4) == 0 { Linux::V6_1 } else { Linux::V7 };
+        let reclaim =
+            if linux.distrusts_lookup_over_reclaim() { Reclaim::Noticed } else { Reclaim::Unnoticed };
         Mount(Rc::new_cyclic(|machine| Machine {
             vfs: Vfs::new(),
-            server: Server::new(Daemon(Weak::clone(machine))),
-            linux: if rng.u8(..4) == 0 { Linux::V6_1 } else { Linux::V7 },
+            server: Server::new(Daemon(Weak::clone(machine)), reclaim),
+            linux,
             rng: rng.into(),
             scheduler,
             clock,
