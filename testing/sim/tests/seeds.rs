@@ -1,9 +1,8 @@
 //! Random runs. To run more, or others: `cargo run -p deputy-sim -- --first 2000 --count 100000`.
 
-use std::sync::Mutex;
-
 use deputy_proto::probe::{self, Bug, Defence};
 use deputy_sim::{Promise, has_mounts, run_seed, run_seeds, try_seed};
+use rayon::iter::{ParallelBridge, ParallelIterator};
 
 fn seeds(with_mounts: bool) -> impl Iterator<Item = u64> {
     (0..u64::MAX).filter(move |&seed| has_mounts(seed) == with_mounts)
@@ -29,9 +28,12 @@ fn a_seed_replays_exactly() {
 
 /// A bug may show in several ways. Some seed must blame the promise that it was planted to break.
 fn assert_caught(bug: Bug, promise: Promise) {
-    probe::plant(Some(bug));
-    let is_caught = |seed| try_seed(seed).is_err_and(|story| story.starts_with(&format!("{promise:?}:")));
-    assert!(seeds(false).take(2000).any(is_caught), "no seed caught {bug:?}");
+    let is_caught = |&seed: &u64| {
+        probe::plant(Some(bug));
+        try_seed(seed).is_err_and(|story| story.starts_with(&format!("{promise:?}:")))
+    };
+    let seed = seeds(false).take(2000).par_bridge().find_any(is_caught);
+    println!("{bug:?} is caught by seed {}", seed.unwrap_or_else(|| panic!("no seed caught {bug:?}")));
 }
 
 #[test]
@@ -146,7 +148,7 @@ fn assert_needed(defence: Defence) {
         try_seed(seed).is_err_and(|story| story.starts_with("Fresh:") || story.starts_with("Loud:"))
     };
     let is_caught = |&seed: &u64| fails_with(Some(Bug::Without(defence)), seed) && !fails_with(None, seed);
-    let seed = seeds(true).take(20_000).find(is_caught);
+    let seed = seeds(true).take(20_000).par_bridge().find_any(is_caught);
     println!("{defence:?} is needed by seed {}", seed.unwrap_or_else(|| panic!("no seed needs {defence:?}")));
 }
 
@@ -161,11 +163,5 @@ const NOT_TESTED: &[Defence] = &[
 
 #[test]
 fn a_mount_without_any_one_of_its_defences_is_caught() {
-    let defences = Mutex::new(Defence::ALL.iter().copied().filter(|defence| !NOT_TESTED.contains(defence)));
-    let next = || defences.lock().unwrap().next();
-    std::thread::scope(|scope| {
-        for _ in 0..6 {
-            scope.spawn(|| std::iter::from_fn(next).for_each(assert_needed));
-        }
-    });
+    Defence::ALL.iter().copied().filter(|defence| !NOT_TESTED.contains(defence)).for_each(assert_needed);
 }
