@@ -58,5 +58,5 @@ hears that it is fenced waits for its kernel's caches to run out, and says goodb
 Its unsaved work is lost all the same: readers have gone ahead without it.
 
 Looking for that, we found a real gap. TCP doubles its pause between retransmissions, and the client core's new greetings queue behind the lost packet. After a cut of 3.7 s the answer came 3.1 s late, so a mount that was back well within
-its lease could be evicted. Sockets now set `TCP_RTO_MAX_MS` to a second, and `TCP_THIN_LINEAR_TIMEOUTS` for the first retries. Dialling again after a second of silence would also serve kernels before 6.15, but
+its lease could be evicted. Sockets now set `TCP_RTO_MAX_MS` to a second ([two for clients](patience.md#distance-as-tcp-meets-it)), and `TCP_THIN_LINEAR_TIMEOUTS` for the first retries. Dialling again after a second of silence would also serve kernels before 6.15, but
 would send every client of a merely slow server through a handshake. It was [built later](patience.md#coming-back), for lost packets only.

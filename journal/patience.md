@@ -57,6 +57,30 @@ That mount had also ignored the welcome of its fourth leader, since the third's 
 
 One thing can't be had. A mount 1.5 s away that pauses for 1.9 s looks dead for 3.4 s, and forgiving that would make two dead ones cost 6.8 s. So distance comes out of the patience.
 
+## Distance, as TCP meets it
+
+The simulator's links and the tests' relays delay bytes. The checker delays packets, and `deputy check --seed 1018` evicted a mount whose round trip had just gone from nothing to 1.36 s.
+`--storms distance` does only that, to three mounts at a time, at 1.3 to 1.5 s. `ss -ti` showed three ways in which TCP keeps a message in the *sender's* socket for up to a round trip, at either end:
+
+1. **Our own limit on its backoff.** `TCP_RTO_MAX_MS` also binds the first timeout. At 1 s, a longer route timed out again and again, each time with a window of one packet. Clients' connections now have 2 s.
+2. **The onset.** The timeout is still 0.2 s, so the first late packet counts as lost, and nothing new leaves until it is acknowledged. A recall and its answer then take two round trips: 2.7 s, against 2.2.
+3. **A full window.** Every small message is a packet, and the window counts packets. Replies were seen to wait 1.35 s for room, and an acknowledgement 0.9 s.
+
+No socket option cures the last two, and forgiving three round trips to everybody would make a dead holder cost 4.5 s. But the server's kernel can tell the cases apart. So for 2 s after a recall the server
+asks it, ten times a second. If retransmissions have ended, or the route is long and bytes pass both ways, the holder's patience starts again, as for a new connection and within the same recall timeout.
+A dead, paused or deaf mount shows neither sign, and a near one never has a long route.
+
+| Real processes on a busy machine | Mounts made distant | Evictions |
+|---|---|---|
+| Before | 15 | 6 |
+| The limit at 2 s, and new patience when retransmissions end | 45 | 2, and 2 forfeits |
+| And while bytes pass over a long route | 111 | 0, and no forfeit |
+
+The price is paid only beside distance or lost packets. A distant mount that stops just before it is asked is still heard for half a round trip, and so costs up to 3.1 s. One that is paused while its packets are being
+retransmitted gets its patience from when they arrive. A distant one that talks but does not answer is kept for up to the recall timeout. The simulator has no TCP, and sees none of this.
+
+The redial was a suspect, and never fired in these runs. It could have: a try that took a whole round trip overtook a connection that had meanwhile recovered. Now only a quick try does.
+
 ## Coming back
 
 TCP backs off, by up to a second even on new kernels. [Dialling again after any silence](connections.md#coming-back-from-a-cut) would put every client of a slow server through a handshake.

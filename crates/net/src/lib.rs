@@ -18,6 +18,7 @@ mod message;
 mod metrics;
 mod retransmission;
 mod role;
+mod route_watch;
 
 pub use addresses::{Addresses, Roster, resolve};
 pub use authority::Authority;
@@ -31,3 +32,4 @@ pub use link::{Link, LinkError, Scratch, Traffic};
 pub use message::{ToClient, ToServer};
 pub use metrics::serve_metrics;
 pub use role::Role;
+pub use route_watch::{RouteWatch, Sighting};

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::frames::{Inbox, Outbox};
 use crate::heartbeat::Liveness;
-use crate::retransmission::limit_backoff;
+use crate::retransmission::{LONGEST_PAUSE, LONGEST_PAUSE_FOR_CLIENTS, limit_backoff};
 use crate::role::identify;
 use crate::{Credentials, Greeting, Purpose, Role};
 
@@ -122,6 +122,11 @@ impl Link {
     pub(crate) fn replace_socket(&mut self, socket: TcpStream) -> io::Result<()> {
         self.socket = tune(socket)?;
         Ok(())
+    }
+
+    /// One end is a client, which may be far away.
+    pub fn allow_for_distance(&self) {
+        limit_backoff(self.socket.as_fd(), LONGEST_PAUSE_FOR_CLIENTS);
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
@@ -287,7 +292,7 @@ impl Link {
 
 fn tune(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
-    limit_backoff(socket.as_fd());
+    limit_backoff(socket.as_fd(), LONGEST_PAUSE);
     Ok(socket)
 }
 

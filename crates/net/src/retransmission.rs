@@ -6,17 +6,21 @@
 use std::ffi::c_int;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::Duration;
 
 /// Since Linux 6.15.
 const TCP_RTO_MAX_MS: c_int = 44;
 /// The least that the kernel allows.
-const LONGEST_PAUSE_MS: c_int = 1000;
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// The limit also binds the first wait for an acknowledgement. On a longer round trip every packet counts as lost, and holds up
+/// those behind it. So a client's is above any round trip at which it keeps its session.
+pub(crate) const LONGEST_PAUSE_FOR_CLIENTS: Duration = Duration::from_secs(2);
 
 /// An older kernel backs off as it always has. There a client relies on dialling afresh.
-pub(crate) fn limit_backoff(socket: BorrowedFd<'_>) {
+pub(crate) fn limit_backoff(socket: BorrowedFd<'_>, longest_pause: Duration) {
     // With few packets in flight, the first six pauses are not doubled at all.
     let _ = set_tcp_option(socket, libc::TCP_THIN_LINEAR_TIMEOUTS, 1);
-    let _ = set_tcp_option(socket, TCP_RTO_MAX_MS, LONGEST_PAUSE_MS);
+    let _ = set_tcp_option(socket, TCP_RTO_MAX_MS, longest_pause.as_millis() as c_int);
 }
 
 /// How a connection's packets are faring.
@@ -27,26 +31,48 @@ pub(crate) enum Delivery {
     Working,
 }
 
-#[allow(unsafe_code)]
-pub(crate) fn delivery(socket: BorrowedFd<'_>) -> Delivery {
-    const TCP_SYN_SENT: u8 = 2;
-    // The start of `struct tcp_info`: the state, the congestion state, and the timeouts since the last acknowledgement.
-    let mut info = [0u8; 3];
-    let mut len = info.len() as libc::socklen_t;
-    // SAFETY: the kernel writes at most `len` bytes to `info`, and both outlive the call. If it fails, they stay zero.
-    unsafe {
-        libc::getsockopt(
-            socket.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            libc::TCP_INFO,
-            info.as_mut_ptr().cast(),
-            &raw mut len,
-        )
-    };
-    match info {
-        [TCP_SYN_SENT, ..] => Delivery::Connecting,
-        [_, _, 1..=u8::MAX] => Delivery::Retransmitting,
-        _ => Delivery::Working,
+/// What the kernel says of a connection.
+#[derive(Clone, Copy)]
+pub(crate) struct TcpInfo {
+    pub(crate) delivery: Delivery,
+    /// How long it would wait for an acknowledgement.
+    pub(crate) timeout: Duration,
+    pub(crate) bytes_acked: u64,
+    pub(crate) bytes_received: u64,
+}
+
+/// The start of `struct tcp_info`, with names for the fields that are used.
+#[derive(Default)]
+#[repr(C)]
+struct RawTcpInfo {
+    state: u8,
+    _ca_state: u8,
+    /// The timeouts since the last acknowledgement.
+    retransmits: u8,
+    _flags: [u8; 5],
+    rto_us: u32,
+    _others: [u32; 27],
+    bytes_acked: u64,
+    bytes_received: u64,
+}
+
+impl TcpInfo {
+    #[allow(unsafe_code)]
+    pub(crate) fn of(socket: BorrowedFd<'_>) -> TcpInfo {
+        const TCP_SYN_SENT: u8 = 2;
+        let mut raw = RawTcpInfo::default();
+        let (address, mut len) = ((&raw mut raw).cast(), size_of::<RawTcpInfo>() as libc::socklen_t);
+        // SAFETY: the kernel writes at most `len` bytes to `raw`, and both outlive the call. If it fails, they stay zero.
+        unsafe {
+            libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, address, &raw mut len)
+        };
+        let delivery = match (raw.state, raw.retransmits) {
+            (TCP_SYN_SENT, _) => Delivery::Connecting,
+            (_, 0) => Delivery::Working,
+            _ => Delivery::Retransmitting,
+        };
+        let RawTcpInfo { rto_us, bytes_acked, bytes_received, .. } = raw;
+        TcpInfo { delivery, timeout: Duration::from_micros(rto_us.into()), bytes_acked, bytes_received }
     }
 }
 
@@ -56,4 +82,27 @@ fn set_tcp_option(socket: BorrowedFd<'_>, option: c_int, value: c_int) -> io::Re
     // SAFETY: the kernel reads `len` bytes at `address`, and they outlive the call.
     let result = unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, address, len) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[test]
+    fn the_kernels_figures_are_read_from_the_right_places() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut server, _) = listener.accept().unwrap();
+        server.write_all(&[0; 7]).unwrap();
+        client.read_exact(&mut [0; 7]).unwrap();
+        client.write_all(&[0; 3]).unwrap();
+        server.read_exact(&mut [0; 3]).unwrap();
+        let info = TcpInfo::of(server.as_fd());
+        assert_eq!((info.bytes_acked, info.bytes_received), (7, 3));
+        assert!(info.timeout >= Duration::from_millis(200));
+    }
 }

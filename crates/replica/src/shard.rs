@@ -12,6 +12,7 @@ pub enum ShardInput {
     Request { conn: ConnId, who: Principal, request: Request },
     Note { from: ShardId, note: Note },
     Disconnect(ConnId),
+    SlowRoute(ConnId),
     StoreTested { test: StoreTest, has_passed: bool },
 }
 
@@ -99,6 +100,7 @@ impl Machine for Shard {
             ShardInput::Note { from, note } => self.on_note(now, from, note),
             ShardInput::StoreTested { test, has_passed } => self.on_store_tested(now, test, has_passed),
             ShardInput::Disconnect(conn) => self.on_disconnect(conn),
+            ShardInput::SlowRoute(conn) => self.on_slow_route(conn),
         }
     }
 

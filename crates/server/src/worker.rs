@@ -5,12 +5,13 @@
 mod connection;
 mod feed;
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_net::{LinkError, Roster, Scratch, TickSchedule, ToClient, Traffic};
+use deputy_net::{LinkError, Roster, RouteWatch, Scratch, Sighting, TickSchedule, ToClient, Traffic};
 use deputy_proto::{Refusal, Reply, ShardId};
 use deputy_shard::ConnId;
 use mio::{Events, Poll, Token};
@@ -35,6 +36,8 @@ pub(crate) struct Worker {
     /// Slots to attend to. A slot may have been vacated or taken again since, which does no harm.
     to_read: Vec<usize>,
     to_flush: Vec<usize>,
+    /// The slots that have lately been sent a recall or an inquiry.
+    recalled: BTreeMap<usize, RouteWatch>,
     roster: Roster,
     scratch: Scratch,
     traffic: Traffic,
@@ -49,6 +52,7 @@ impl Worker {
             feeds: shared.shards.iter().cloned().map(Feed::new).collect(),
             to_read: Vec::new(),
             to_flush: Vec::new(),
+            recalled: BTreeMap::new(),
             roster: shared.membership.roster(),
             scratch: Scratch::default(),
             traffic: Traffic::default(),
@@ -84,7 +88,11 @@ impl Worker {
             // Shards can start on their input while replies are being written.
             self.feeds.iter_mut().for_each(Feed::submit);
 
-            schedule.take(Instant::now(), self.connections.capacity()).for_each(|slot| self.tick(slot));
+            let now = Instant::now();
+            if schedule.due() <= now {
+                self.report_slow_routes(now);
+            }
+            schedule.take(now, self.connections.capacity()).for_each(|slot| self.tick(slot));
             while let Some(slot) = self.to_flush.pop() {
                 self.flush(slot);
             }
@@ -96,6 +104,7 @@ impl Worker {
     fn on_mail(&mut self, mail: Mail) {
         match mail {
             Mail::Client { mut link, who, reservation, serial } => {
+                link.allow_for_distance();
                 let slot = self.connections.vacant_key();
                 if let Err(error) = link.register(self.poll.registry(), Token(slot)) {
                     return warn!(%error, "cannot take a client's connection");
@@ -111,7 +120,13 @@ impl Worker {
             }
             Mail::Reply { conn, shard, reply } => match (self.find(conn), reply) {
                 (Some(slot), Reply::Refused(refusal)) => self.refuse(slot, shard, refusal),
-                (Some(slot), reply) => self.send(slot, &ToClient::Reply(shard, reply)),
+                (Some(slot), reply) => {
+                    if matches!(reply, Reply::Recall(_) | Reply::Inquiry(_)) {
+                        let now = Instant::now();
+                        self.recalled.entry(slot).or_insert(RouteWatch::new(now)).prolong(now);
+                    }
+                    self.send(slot, &ToClient::Reply(shard, reply))
+                }
                 (None, _) => {}
             },
             Mail::Room(shard) => self.feeds[usize::from(shard.0)].is_owed_a_turn = true,
@@ -120,6 +135,18 @@ impl Worker {
                 (0..self.connections.capacity()).for_each(|slot| self.announce(slot));
             }
         }
+    }
+
+    /// Tells the shards of holders whose recalls or answers may still be on their way.
+    fn report_slow_routes(&mut self, now: Instant) {
+        self.recalled.retain(|&slot, watch| {
+            let connection = &self.connections[slot];
+            let sighting = watch.look(now, &connection.link);
+            if sighting == Sighting::SlowButWorking {
+                connection.report_slow_route(&mut self.feeds);
+            }
+            sighting != Sighting::Clear
+        });
     }
 
     fn find(&self, conn: ConnId) -> Option<usize> {
@@ -213,6 +240,7 @@ impl Worker {
 
     fn close(&mut self, slot: usize, reason: &LinkError) {
         let mut connection = self.connections.remove(slot);
+        self.recalled.remove(&slot);
         debug!(principal = %connection.who, %reason, "a client's connection has ended");
         self.traffic += connection.link.take_traffic();
         connection.leave_shards(&mut self.feeds);

@@ -340,6 +340,15 @@ impl Leader {
         self.audience.on_disconnect(conn);
     }
 
+    /// A recall or its answer may be held up on the way. That does not help a holder that has long been silent or late.
+    pub(crate) fn on_slow_route(&mut self, conn: ConnId) {
+        let (now, Some(session)) = (self.clock.now(), self.clients.session_on(conn)) else { return };
+        let longest = self.config.longest_silence();
+        if self.clients.lease(session).is_some_and(|lease| now.since(lease.renewed_at()) < longest) {
+            self.watchdog.on_connection_changed(now, session);
+        }
+    }
+
     /// Evicts a session once its lease has run out. False if there is no such session.
     pub(crate) fn evict(&mut self, session: SessionId) -> bool {
         self.clients.lease(session).map(|lease| lease.doom(EvictionReason::Operator)).is_some()

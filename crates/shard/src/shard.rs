@@ -105,6 +105,13 @@ impl Shard {
         }
     }
 
+    /// The transport has just seen that the route of `conn` is slow, but works.
+    pub fn on_slow_route(&mut self, conn: ConnId) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_slow_route(conn);
+        }
+    }
+
     /// Call often, on every replica: a new leader goes by what it last heard.
     pub fn set_headroom(&mut self, headroom: Headroom) {
         self.headroom = headroom;

@@ -13,6 +13,21 @@ fn the_promises_hold_through_a_minute_of_faults() {
     }
 }
 
+/// The checker delays packets, so TCP notices. The relays of `patience` delay only the bytes of a stream.
+#[test]
+fn mounts_that_are_suddenly_far_away_are_not_evicted() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut check = Command::new(env!("CARGO_BIN_EXE_deputy"));
+    check.arg("check").arg(dir.path()).args(["--seconds", "60", "--rate", "100", "--storms", "distance"]);
+    let has_passed = matches!(check.status().unwrap().code(), Some(0 | 3));
+    // An eviction that loses nothing may fail no call, and then the checker does not see it.
+    let log = |mount| std::fs::read_to_string(dir.path().join(format!("run-1/log/mount-{mount}.log")));
+    let evictions: usize = (0..8).map(|mount| log(mount).unwrap().matches("evicted;").count()).sum();
+    if !has_passed || evictions > 0 {
+        panic!("{evictions} evictions; the logs and records are kept in {}", dir.keep().display());
+    }
+}
+
 #[test]
 fn a_failed_check_keeps_its_report() {
     let dir = tempfile::tempdir().unwrap();

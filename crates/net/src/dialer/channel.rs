@@ -11,7 +11,7 @@ use rustix::net::sockopt::set_socket_linger;
 
 use super::ClientKey;
 use super::redial::{Outcome, Redial};
-use crate::retransmission::delivery;
+use crate::retransmission::TcpInfo;
 use crate::{Link, LinkError, MAX_GREETING_BYTES, Outbox, Scratch, ToClient, ToServer, Traffic, Verdict};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
@@ -81,6 +81,7 @@ impl Channel {
 
     /// The link is flushed when its socket becomes writable.
     pub(super) fn open(&mut self, mut link: Link) {
+        link.allow_for_distance();
         if let State::Waiting(outbox) = mem::replace(&mut self.state, State::Idle) {
             link.send_all(outbox);
         }
@@ -145,10 +146,12 @@ impl Channel {
         address: SocketAddr,
     ) -> Result<Option<&mut Link>, LinkError> {
         let State::Open { link, redial: Some(redial), .. } = &mut self.state else { return Ok(None) };
-        match redial.poll(now, address, delivery(link.as_fd())) {
+        match redial.poll(now, address, TcpInfo::of(link.as_fd()).delivery) {
             None => Ok(None),
             Some(Outcome::Connected(socket)) => {
-                Ok(link.replace_socket(socket).map(|()| Some(&mut **link))?)
+                link.replace_socket(socket)?;
+                link.allow_for_distance();
+                Ok(Some(link))
             }
             Some(Outcome::Overtaken) => {
                 // What is still in the socket must not arrive after what the next connection carries.

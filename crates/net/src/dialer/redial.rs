@@ -21,9 +21,9 @@ const MAX_TRIES: usize = 4;
 /// A connection's wait for its next byte.
 pub(super) struct Redial {
     next_try_at: Instant,
-    /// What was wrong when they began, and the tries that are under way, oldest first.
+    /// What was wrong when they began, and the tries that are under way, oldest first, each with its start.
     trouble: Delivery,
-    tries: VecDeque<TcpStream>,
+    tries: VecDeque<(Instant, TcpStream)>,
 }
 
 pub(super) enum Outcome {
@@ -50,8 +50,12 @@ impl Redial {
             self.trouble = delivery;
             self.tries.clear();
         }
-        if let Some(index) = self.tries.iter().position(|socket| socket.peer_addr().is_ok()) {
-            let socket = self.tries.drain(..).nth(index)?;
+        // If the route is long, the old packets were only late, and starting afresh would take four round trips.
+        if delivery == Delivery::Working {
+            self.tries.retain(|&(began, _)| now < began + INTERVAL);
+        }
+        if let Some(index) = self.tries.iter().position(|(_, socket)| socket.peer_addr().is_ok()) {
+            let (_, socket) = self.tries.drain(..).nth(index)?;
             let has_begun = self.trouble != Delivery::Connecting;
             return Some(if has_begun { Outcome::Overtaken } else { Outcome::Connected(socket) });
         }
@@ -59,9 +63,34 @@ impl Redial {
             self.next_try_at = now + INTERVAL;
             if self.trouble != Delivery::Working {
                 self.tries.drain(..self.tries.len().saturating_sub(MAX_TRIES - 1));
-                self.tries.extend(TcpStream::connect(address));
+                self.tries.extend(TcpStream::connect(address).map(|socket| (now, socket)));
             }
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_slow_try_overtakes_only_a_connection_that_is_still_unacknowledged() {
+        use Delivery::{Retransmitting, Working};
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, start) = (listener.local_addr().unwrap(), Instant::now());
+        for (took_ms, old, overtakes) in
+            [(1400, Working, false), (1400, Retransmitting, true), (100, Working, true)]
+        {
+            let mut redial = Redial::new(start);
+            assert!(redial.poll(start + INTERVAL, address, Retransmitting).is_none());
+            let _accepted = listener.accept().unwrap();
+            let outcome = redial.poll(start + INTERVAL + Duration::from_millis(took_ms), address, old);
+            assert_eq!(matches!(outcome, Some(Outcome::Overtaken)), overtakes, "after {took_ms} ms");
+            // The poll may have begun another try.
+            redial.tries.iter().for_each(|_| drop(listener.accept()));
+        }
     }
 }

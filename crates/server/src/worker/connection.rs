@@ -154,6 +154,12 @@ impl Connection {
         }
     }
 
+    pub(super) fn report_slow_route(&self, feeds: &mut [Feed]) {
+        for (shard, _) in self.shards.iter().filter(|(_, it)| it.is_known) {
+            feeds[usize::from(shard.0)].push(ShardInput::SlowRoute(self.id), size_of::<ShardInput>());
+        }
+    }
+
     pub(super) fn flush(&mut self, total: &mut Traffic) -> Result<(), LinkError> {
         let drained = self.link.flush()?;
         let traffic = self.link.take_traffic();

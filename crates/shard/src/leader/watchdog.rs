@@ -26,7 +26,7 @@ const SHORT_WINDOW: Duration = Duration::from_secs(45);
 
 pub(super) struct Watchdog {
     config: Config,
-    /// Until when each session is spared because it has had to find a new leader, or make a new connection.
+    /// Until when each session is spared because it has had to find a new leader or make a new connection, or is on a slow route.
     regrouping: FxHashMap<SessionId, Instant>,
     /// Until when each holder's latest report protects it.
     reprieves: FxHashMap<SessionId, Instant>,
@@ -68,7 +68,8 @@ impl Watchdog {
         Watchdog { config, regrouping: regrouping.collect(), reprieves, given_up }
     }
 
-    /// The session has lost its connection, or come on a new one. Recalls and answers have to be sent again.
+    /// The session has lost its connection, or come on a new one, or is on a slow route. Recalls and
+    /// answers have yet to make their way.
     pub(super) fn on_connection_changed(&mut self, now: Instant, session: SessionId) {
         self.regrouping.insert(session, now + self.config.patience());
     }

@@ -10,4 +10,5 @@ mod pins;
 mod rig;
 mod rights;
 mod settings;
+mod slow_routes;
 mod space;

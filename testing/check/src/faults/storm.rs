@@ -87,6 +87,8 @@ pub(crate) enum Kind {
     LongTail,
     /// Mounts are far away, or pause briefly, while a neighbour dies.
     Laggards,
+    /// Three mounts are suddenly 1.3 to 1.5 s away, and nothing else is wrong. This comes only if asked for.
+    Distance,
     /// Three mounts die, each just before a reader could get to it. This provokes the known miss, and comes only if asked for.
     InTurn,
     /// No mount reaches any server for 8 s.
@@ -201,6 +203,7 @@ impl Storms {
                 self.with_faults_on_mounts(tail, 5, 500..1500)
             }
             Kind::Laggards => self.laggards(),
+            Kind::Distance => self.distance(),
             Kind::InTurn => self.in_turn(),
             Kind::Blackout => {
                 let cut = both_ways(Impairment::Cut, Peers::Mounts);
@@ -238,6 +241,7 @@ impl Storms {
             | Kind::StoreAlone
             | Kind::MountWithoutStore
             | Kind::Laggards
+            | Kind::Distance
             | Kind::InTurn
             | Kind::HiddenLeader
             | Kind::SecondRestart => 5000..6000,
@@ -377,6 +381,15 @@ impl Storms {
                 .push(Blow { after: self.millis(1500..2500), ..self.blow(Action::Pause, mount, 1000..2000) });
         }
         blows
+    }
+
+    fn distance(&mut self) -> Vec<Blow> {
+        let mounts = self.mounts().into_iter().take(3);
+        let mut delay = |mount| {
+            let delay = Impairment::Delay { milliseconds: self.rng.u32(650..=750) };
+            self.blow(both_ways(delay, Peers::All), mount, 8000..16_000)
+        };
+        mounts.map(&mut delay).collect()
     }
 
     fn in_turn(&mut self) -> Vec<Blow> {
