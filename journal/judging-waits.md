@@ -22,7 +22,7 @@ Distance excuses no eviction. But a mount that is 1.5 s away and pauses for 1.5 
 | Count only the pause | Cannot be met |
 | Make faults of distant clients last 2 s at least | 6 of 4,000 seeds failed: a client that died with an answer on its way was evicted less than 2 s later. It also tests less. |
 | Judge an eviction by how long the fault turns out to last | Not built. It would excuse evicting a near client in the first moment of a long fault. |
-| **A fault of a distant client counts its length and the round trip** | Chosen. Nothing changes for a near client, nor for a distant one that is well. |
+| **A fault of a distant client counts its length and the round trip** | Chosen. The round trip counts once, however many faults there are. Nothing changes for a near client, nor for a distant one that is well. |
 
 We also thought that a distant client's broken connection would need an excuse, and wrote one. The shard now gives it time instead, and the excuse is gone. The checker's storms never put distance and silence on one mount.
 

@@ -16,6 +16,8 @@ const AFTERMATH: Duration = secs(2);
 /// The same for the store, which takes only another try, and for a handover.
 const SHORT_AFTERMATH: Duration = millis(500);
 pub(crate) const RECALL_TIMEOUT: Duration = secs(5);
+/// The most that one holder may cost a call.
+pub(super) const LONGEST_TURN: Duration = millis(2500);
 
 /// For each client, the stretches of time in which it had some kind of trouble.
 #[derive(Default)]
@@ -54,6 +56,8 @@ pub(crate) struct Health {
     distant: Spells,
     /// How far, in its latest spell.
     round_trips: BTreeMap<ClientId, Duration>,
+    /// Until when each client was last both unwell and far away, and how far.
+    both: BTreeMap<ClientId, (Time, Duration)>,
 }
 
 impl Health {
@@ -73,10 +77,10 @@ impl Health {
         self.slow_store = Some(now);
     }
 
-    /// `client` is in trouble, and may be until the next patrol. If it is far away too, an answer that the trouble
-    /// holds up is a round trip later still, and no shard can tell the sum from one longer silence.
+    /// `client` is in trouble, and may be until the next patrol.
     pub(crate) fn note_unwell(&mut self, now: Time, client: ClientId) {
-        self.unwell.note(client, now..now + PATROL + self.round_trip(now, client).unwrap_or_default());
+        self.unwell.note(client, now..now + PATROL);
+        self.both.extend(self.round_trip(now, client).map(|round_trip| (client, (now + PATROL, round_trip))));
     }
 
     fn round_trip(&self, now: Time, client: ClientId) -> Option<Duration> {
@@ -88,16 +92,21 @@ impl Health {
         self.round_trips.insert(client, round_trip);
     }
 
-    /// How much of the time from `since` on `client` has spent in trouble.
+    /// How much of the time from `since` on `client` has spent in trouble. If it was far away too, that counts once: an
+    /// answer that the trouble holds up is a round trip later still, and no shard can tell the sum from one longer silence.
     pub(crate) fn unwell_for(&self, client: ClientId, since: Time) -> Duration {
-        self.unwell.of(client).iter().map(|spell| spell.end.saturating_sub(spell.start.max(since))).sum()
+        let spells =
+            self.unwell.of(client).iter().map(|spell| spell.end.saturating_sub(spell.start.max(since)));
+        let round_trip = self.both.get(&client).filter(|(until, _)| *until > since).map(|both| both.1);
+        spells.chain(round_trip).sum()
     }
 
-    /// Whether `client` is far away, or has failed less than a recall timeout ago. After that, it is due no patience.
-    pub(crate) fn may_be_waited_for(&self, now: Time, client: ClientId) -> bool {
+    /// For how long `client` may hold up a call. One that failed a recall timeout ago is due no patience, and one that is
+    /// only far away needs a few round trips.
+    pub(crate) fn longest_turn(&self, now: Time, client: ClientId) -> Option<Duration> {
         match self.unwell.of(client).last().filter(|spell| now <= spell.end) {
-            Some(spell) => now <= spell.start + RECALL_TIMEOUT,
-            None => self.round_trip(now, client).is_some(),
+            Some(spell) => (now <= spell.start + RECALL_TIMEOUT).then_some(LONGEST_TURN),
+            None => self.round_trip(now, client).map(|round_trip| LONGEST_TURN.min(3 * round_trip + PATROL)),
         }
     }
 
@@ -135,5 +144,35 @@ impl Health {
         let trouble = self.own_trouble(client).max(self.latest_outage());
         let start = trouble.map_or(began, |trouble| began.max(trouble + RECOVERY));
         start + RECALL_TIMEOUT + (RECALL_TIMEOUT + secs(1)) * self.spells_since(start) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLIENT: ClientId = ClientId(0);
+
+    #[test]
+    fn distance_is_no_trouble_and_adds_to_trouble_only_once() {
+        let mut health = Health::default();
+        let counted = [false, true, true].into_iter().zip([0, 3, 6].map(secs)).map(|(is_unwell, now)| {
+            health.note_distant(now, CLIENT, secs(1));
+            if is_unwell {
+                health.note_unwell(now, CLIENT);
+            }
+            health.unwell_for(CLIENT, Time::ZERO)
+        });
+        assert_eq!(Vec::from_iter(counted), [0, 1250, 1500].map(millis));
+    }
+
+    #[test]
+    fn a_short_distance_explains_only_a_short_wait() {
+        let turns = [200, 1500].map(|round_trip| {
+            let mut health = Health::default();
+            health.note_distant(Time::ZERO, CLIENT, millis(round_trip));
+            health.longest_turn(Time::ZERO, CLIENT)
+        });
+        assert_eq!(turns, [Some(millis(850)), Some(LONGEST_TURN)]);
     }
 }

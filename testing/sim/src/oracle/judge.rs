@@ -203,6 +203,9 @@ impl Oracle {
                 let forfeited = self.account(*client).forfeited.get(&stat.ino.origin()).map(|&(at, ..)| at);
                 let forfeited = forfeited.filter(|at| at > stamp && matches!(op.call, Call::Create { .. }));
                 self.open_modes.open(*client, stat.ino, handle, mode, (ended, forfeited));
+                if pending.recorded.is_some() {
+                    self.open_modes.backdate(*client, stat.ino, *stamp);
+                }
             }
             _ => {}
         }
@@ -268,7 +271,7 @@ impl Oracle {
                 is_refused_after_loss(call) && account.losses.was_open_since(pending.stamp)
                     || !matches!(call, Call::Unlock { .. })
                         && self.descriptor(pending).zip(handle_of(call)).is_some_and(|(open, handle)| {
-                            !open.is_dir && account.losses.has_added_since(open.asked)
+                            !open.is_dir && account.losses.has_hit(open.ino, open.asked)
                                 || self.open_modes.was_violated(*client, open.ino, handle)
                         })
             }

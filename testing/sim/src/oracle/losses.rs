@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use deputy_client::{Call, LossId, Position};
-use deputy_proto::{Ino, ShardId};
+use deputy_proto::{Ino, PackId, ShardId};
 
 use super::broken;
 use super::history::{Change, Stamp};
@@ -24,6 +24,13 @@ struct Owed {
     shown_as: Option<LossId>,
 }
 
+/// A file that a session has changed, named or unnamed.
+struct Stake {
+    ino: Ino,
+    batch: PackId,
+    is_saved: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Losses {
     owed: Vec<Owed>,
@@ -37,6 +44,13 @@ pub(crate) struct Losses {
     locked: BTreeMap<Ino, bool>,
     /// When it last learnt of something that is, or for all it can tell may be, a loss.
     cause: Option<Time>,
+    /// When it last heard of a session's end, but not how much was saved.
+    doubted: Option<Time>,
+    /// The files that its present sessions have changed, and have ever locked.
+    stakes: Vec<Stake>,
+    ever_locked: BTreeSet<Ino>,
+    /// When each file last lost changes or locks, for all that the client can tell.
+    hit: BTreeMap<Ino, Stamp>,
 
     /// What the client itself has said, when it last added a loss, and when it last went back to having none.
     declared: deputy_client::Losses,
@@ -84,8 +98,22 @@ impl Losses {
         *end = until.max(*end);
     }
 
+    pub(crate) fn stake(&mut self, change: &Change, unnamed: Option<Ino>) {
+        let files = change.print.subject.into_iter().chain(unnamed);
+        self.stakes.extend(files.map(|ino| Stake { ino, batch: change.batch, is_saved: false }));
+    }
+
+    pub(crate) fn apply(&mut self, batch: PackId) {
+        self.stakes.iter_mut().for_each(|stake| stake.is_saved |= stake.batch == batch);
+    }
+
     /// The client has stopped using a session.
-    pub(crate) fn leave(&mut self, now: Time, shard: ShardId) {
+    pub(crate) fn leave(&mut self, (now, stamp): (Time, Stamp), shard: ShardId) {
+        let knows = self.doubted != Some(now);
+        let changed = self.stakes.extract_if(.., |stake| stake.batch.shard == shard);
+        let changed = changed.filter(|stake| !(stake.is_saved && knows)).map(|stake| stake.ino);
+        let locked = self.ever_locked.extract_if(.., |ino| ino.origin() == shard);
+        self.hit.extend(changed.chain(locked).map(|ino| (ino, stamp)));
         self.left.insert(shard);
         self.owed.iter_mut().for_each(|owed| _ = owed.unheard.take_if(|of| *of == shard));
         // It can't tell whether a lock that it let go past the lease had been taken away by then. It may have ignored
@@ -100,11 +128,12 @@ impl Losses {
 
     /// The client hears that a session has ended, but not how much of it was saved.
     pub(crate) fn doubt(&mut self, now: Time) {
-        self.cause = Some(now);
+        (self.cause, self.doubted) = (Some(now), Some(now));
     }
 
     pub(crate) fn lock(&mut self, ino: Ino, is_unseen: bool) {
         *self.locked.entry(ino).or_default() |= is_unseen;
+        self.ever_locked.insert(ino);
     }
 
     pub(crate) fn unlock(&mut self, now: Time, ino: Ino) {
@@ -125,23 +154,29 @@ impl Losses {
         &mut self,
         (now, stamp): (Time, Stamp),
         losses: deputy_client::Losses,
-        mut calls: impl Iterator<Item = &'a Call>,
+        mut calls: impl Iterator<Item = &'a Op> + Clone,
     ) {
+        let written_back =
+            Vec::from_iter(calls.clone().filter(|op| is_write_back(&op.call)).flat_map(|op| op.open));
         let is_new = losses.latest != self.declared.latest;
         if !losses.is_open() {
-            if is_new || !calls.any(|call| matches!(call, Call::AcceptLoss { .. })) {
+            if is_new || !calls.any(|op| matches!(op.call, Call::AcceptLoss { .. })) {
                 broken!(Loud, "a loss has ended that nobody accepted: {:?}", self.declared);
             }
             self.cleared = stamp;
-        } else if self.cause != Some(now) && !calls.any(is_write_back) {
+        } else if self.cause != Some(now) && written_back.is_empty() {
             broken!(Fair, "nothing was lost, and the client declares {losses:?}");
         }
-        self.added = if is_new { stamp } else { self.added };
+        if is_new {
+            self.added = stamp;
+            self.hit.extend(written_back.into_iter().map(|ino| (ino, stamp)));
+        }
         self.declared = losses;
     }
 
-    pub(crate) fn has_added_since(&self, then: Stamp) -> bool {
-        self.added > then
+    /// Whether the client has declared a loss since `then`, and `ino` may be part of that.
+    pub(crate) fn has_hit(&self, ino: Ino, then: Stamp) -> bool {
+        self.added > then && self.hit.get(&ino).is_some_and(|&at| at > then)
     }
 
     /// Whether a call that `began` then has met a loss.

@@ -92,7 +92,7 @@ struct Descriptor {
     unpinned: bool,
     /// When the file lost changes or locks.
     doomed: Option<Stamp>,
-    /// When the call that opened it began. A loss that the client declares later may include the file.
+    /// When the call that opened it began. A loss of the file's from then on may fail it.
     asked: Stamp,
 }
 
@@ -271,7 +271,7 @@ impl Oracle {
     /// `client` says that these are its open losses now.
     pub(crate) fn note_losses(&mut self, now: Time, client: ClientId, losses: deputy_client::Losses) {
         let (stamp, account) = (self.next_stamp(), self.accounts.entry(client).or_default());
-        let calls = self.calls.values().filter(|it| it.client == client).map(|it| &it.op.call);
+        let calls = self.calls.values().filter(|it| it.client == client).map(|it| &it.op);
         account.losses.declare((now, stamp), losses, calls);
     }
 
@@ -286,8 +286,9 @@ impl Oracle {
                 self.account(client).losses.join(shard);
             }
             Witness::Left { shard } => {
+                let (stamp, losses) = (self.next_stamp(), &mut self.account(client).losses);
+                losses.leave((now, stamp), shard);
                 self.order.learn(client, shard);
-                self.account(client).losses.leave(now, shard);
             }
             other => unreachable!("only shards say {other:?}"),
         }
@@ -300,6 +301,7 @@ impl Oracle {
             match witness {
                 Witness::Applied { batch } => {
                     self.order.apply(batch);
+                    self.accounts.values_mut().for_each(|account| account.losses.apply(batch));
                     changed.extend(self.history.apply(batch))
                 }
                 Witness::Ended { shard, session, evicted } => self.end_session(now, shard, session, evicted),
@@ -347,12 +349,14 @@ impl Oracle {
         pending.recorded = Some((batch, change.print.subject));
         self.order.record(&change, pending.stamp, (!spans_shards).then_some(stamp), &before);
         self.system_calls.note_change(call, self.history.moment());
-        self.open_modes.record(&before, &change);
+        let at = self.next_stamp();
+        self.open_modes.record(at, &before, &change);
         self.dir_times.note_sizes(&change.print.dirs, self.history.current());
         let unnamed = change.op.places().last().and_then(|place| before.entry(place));
         self.removers.extend(unnamed.filter(|_| !change.print.dirs.is_empty()).map(|old| (old.ino, client)));
         let account = self.accounts.entry(client).or_default();
         account.losses.check_change(&change);
+        account.losses.stake(&change, unnamed.map(|old| old.ino));
         account.last_change = self.stamp;
         account.front.follow(&before, self.history.current(), &change);
         self.check_fronts(now, &change.print.dirs);

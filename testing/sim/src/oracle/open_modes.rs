@@ -49,6 +49,8 @@ impl Open {
 pub(crate) struct OpenModes {
     files: BTreeMap<Ino, Vec<Open>>,
     pages: BTreeMap<(ClientId, Ino), Pages>,
+    /// When each client last changed each file's contents.
+    written: BTreeMap<Ino, BTreeMap<ClientId, Stamp>>,
 }
 
 /// Of a file that a client has opened for stores.
@@ -114,6 +116,13 @@ impl OpenModes {
         }
     }
 
+    /// `client` has had `ino` open `since` then, though the call has only now returned.
+    pub(crate) fn backdate(&mut self, client: ClientId, ino: Ino, since: Stamp) {
+        let mut writers = self.written.get(&ino).into_iter().flatten();
+        let is_overtaken = writers.any(|(&writer, &at)| writer != client && at > since);
+        self.pages.entry((client, ino)).and_modify(|pages| pages.is_overtaken |= is_overtaken);
+    }
+
     pub(crate) fn close(&mut self, now: Stamp, client: ClientId, ino: Ino, handle: Handle, was_last: bool) {
         let opens = self.files.get_mut(&ino).into_iter().flatten();
         for open in opens.filter(|open| (open.client, open.handle) == (client, handle)) {
@@ -173,9 +182,10 @@ impl OpenModes {
     }
 
     /// `change` has just been made to the tree `before`.
-    pub(crate) fn record(&mut self, before: &Tree, change: &Change) {
+    pub(crate) fn record(&mut self, now: Stamp, before: &Tree, change: &Change) {
         let (client, mode) = (change.client, mode_of(&change.op.call));
         let Some(ino) = change.print.subject.filter(|_| mode.writes) else { return };
+        self.written.entry(ino).or_default().insert(client, now);
         for (&(other, file), pages) in &mut self.pages {
             pages.is_overtaken |= other != client && file == ino;
         }

@@ -3,14 +3,13 @@
 //! Each holder gets its full patience, whoever has failed before it, so the third takes a call past its limit. Such a
 //! call has not passed. But it is counted apart from other failures, if the holders explain all of its wait.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use crate::network::ClientId;
 use crate::time::millis;
 
-/// The most that one holder may cost a call.
-const LONGEST_TURN: Duration = millis(2500);
 /// For all that lies between the turns.
 const MOST_UNEXPLAINED: Duration = millis(500);
 
@@ -49,15 +48,20 @@ impl Turns {
         self.waited
     }
 
-    /// The call has waited for `span` more, while these holders were in its way and in trouble.
-    pub(super) fn charge(&mut self, span: Duration, holders: &[ClientId]) {
-        for &holder in holders {
+    /// The call has waited for `span` more, while these holders were in its way and in trouble. Each comes with the
+    /// most that its trouble explains.
+    pub(super) fn charge(&mut self, span: Duration, holders: &BTreeMap<ClientId, Duration>) {
+        for (&holder, &longest) in holders {
             if self.turns.iter().all(|turn| turn.holder != holder) {
-                self.turns.push(Turn { holder, ends: self.waited + LONGEST_TURN, was_waited_for: false });
+                self.turns.push(Turn { holder, ends: self.waited + longest, was_waited_for: false });
             }
         }
         self.waited += span;
-        match self.turns.iter_mut().find(|turn| holders.contains(&turn.holder) && self.waited <= turn.ends) {
+        match self
+            .turns
+            .iter_mut()
+            .find(|turn| holders.contains_key(&turn.holder) && self.waited <= turn.ends)
+        {
             Some(turn) => turn.was_waited_for = true,
             None => self.unexplained += span,
         }
@@ -72,13 +76,14 @@ impl Turns {
 
 #[cfg(test)]
 mod tests {
+    use super::super::health::LONGEST_TURN;
     use super::*;
 
     /// Each stretch is so many quarters of a second, with the holders that were in the way.
     fn blamed(stretches: &[(u32, &[usize])]) -> Option<Vec<usize>> {
         let mut turns = Turns::default();
         for &(quarters, holders) in stretches {
-            let holders = Vec::from_iter(holders.iter().copied().map(ClientId));
+            let holders = BTreeMap::from_iter(holders.iter().map(|&it| (ClientId(it), LONGEST_TURN)));
             (0..quarters).for_each(|_| turns.charge(millis(250), &holders));
         }
         turns.three_in_turn().map(|holders| holders.into_iter().map(|it| it.0).collect())

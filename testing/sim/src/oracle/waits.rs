@@ -36,9 +36,11 @@ impl Oracle {
             let is_charged = (is_read(&op.call) || waits_for_a_lock)
                 && self.health.is_serving(now, *client, || waits_for_a_lock || self.needs_store(op));
             if is_charged {
-                let mut holders = self.recalled_holders(op, leaders);
-                holders.retain(|&holder| holder != *client && self.health.may_be_waited_for(now, holder));
-                turns.charge(PATROL.min(now - *began), &holders);
+                let holders =
+                    self.recalled_holders(op, leaders).into_iter().filter(|holder| holder != client);
+                let holders =
+                    holders.filter_map(|holder| Some((holder, self.health.longest_turn(now, holder)?)));
+                turns.charge(PATROL.min(now - *began), &holders.collect());
             }
             if let (Call::Lock { lock, .. }, Some(ino)) = (&op.call, op.open)
                 && self.locks.is_in_use((*client, ino, lock), &is_up)

@@ -1,7 +1,7 @@
 //! Running programs and shared mappings.
 
-use deputy_client::Handle;
-use deputy_proto::OpenMode;
+use deputy_client::{Handle, Position, op};
+use deputy_proto::{OpenMode, Reply};
 
 use super::*;
 
@@ -41,4 +41,26 @@ fn a_dead_clients_mapping_costs_the_next_one_a_wait_and_no_refusal() {
     let began = world.now();
     assert_eq!(open(&mut world, b, OpenMode::MAP_WRITE).unwrap().1, OpenMode::MAP_WRITE);
     assert!(world.now() - began < secs(6));
+}
+
+/// Seed 1601574 at dd06846. The oracle took the refusal for needless.
+#[test]
+fn a_page_is_stale_if_another_client_wrote_it_while_the_create_was_waiting_to_be_saved() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| config.synchronous = true);
+    world.drop_replies(a, Some(|reply| matches!(reply, Reply::Saved { .. })));
+    let creation = world.spawn(a, async |fs| {
+        let (place, mode) = (fs.locate("d/new").await?, OpenMode::MAP_WRITE);
+        fs.call(op::Create { place, perm: 0o666, exclusive: true, truncate: false, mode }).await
+    });
+    world.run_for(secs(1));
+    must(&mut world, b, async |fs| {
+        let (file, _) = fs.open_in(OpenMode::WRITE, fs.stat("d/new").await?.ino).await?;
+        fs.append(file, "theirs").await.and(fs.close(file).await)
+    });
+    assert!(!creation.is_done());
+    world.heal();
+    world.reset_connections(a);
+    let handle = world.join(creation).unwrap().handle;
+    let store = Call::Write { handle, position: Position::Mapped(0), data: "ours".into() };
+    assert_eq!(world.run(a, async |fs| fs.call(store).await).err(), Some(FsError::StalePage));
 }
