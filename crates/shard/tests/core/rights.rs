@@ -1,10 +1,11 @@
 //! Each record is checked against the rights as they stand at that record.
 
 use deputy_proto::{
-    Change, Ino, Intent, Kind, Mode, Name, NameRange, Place, Record, Refusal, Reply, Span, Target, Timestamp,
+    Answer, Change, Ino, Intent, Kind, Mode, Name, NameRange, Place, Query, QueryId, Record, Refusal, Reply,
+    Request, Span, Target, Timestamp,
 };
 
-use crate::rig::Rig;
+use crate::rig::{Rig, SECOND, config};
 
 fn name(text: &str) -> Name {
     Name::new(text.as_bytes()).unwrap()
@@ -43,4 +44,29 @@ fn a_range_that_covered_one_record_covers_no_other_name_and_nothing_after_its_re
     assert!(may_link(None, "a-2"));
     assert!(!may_link(None, "b-1"));
     assert!(!may_link(Some(Record::Release { ino: Ino::ROOT, span: Span::Names(own_prefix()) }), "a-2"));
+}
+
+#[test]
+fn an_older_call_jumps_the_queue_but_only_so_far() {
+    for (queued_later_by, jumps) in [(SECOND / 20, true), (SECOND / 4, false)] {
+        let mut rig = Rig::new();
+        let mut config = config(5 * SECOND);
+        config.policy.max_call_age = SECOND / 10;
+        rig.wait(SECOND, &[]);
+        rig.restart(config);
+        let [holder, first, liar] = [rig.join(), rig.join(), rig.join()];
+        rig.take_root(holder);
+        rig.take_root(first);
+        rig.wait(queued_later_by, &[]);
+        let (intent, call_age) = (Intent::Whole(Mode::Write), 1000 * SECOND);
+        let query = Query::Right { ino: Ino::ROOT, intent, also: Vec::new(), prefetch: 0, call_age };
+        rig.send(liar, Request::Query { id: QueryId(0), query });
+        rig.leave(holder);
+        let is_granted = |client| {
+            rig.replies(client)
+                .iter()
+                .any(|it| matches!(it, Reply::Answer { answer: Answer::Granted(_), .. }))
+        };
+        assert_eq!([first, liar].map(is_granted), [!jumps, jumps]);
+    }
 }

@@ -194,6 +194,16 @@ fn a_holder_that_has_long_been_deaf_is_evicted_as_soon_as_it_is_needed() {
     assert!(world.now() - began < secs(1));
 }
 
+#[test]
+fn a_deaf_holder_that_was_the_shards_only_client_costs_one_patience() {
+    let (mut world, a, b) = cluster();
+    world.drop_replies(a, Some(|_| true));
+    world.run_for(secs(8));
+    let began = world.now();
+    assert_eq!(ls(&mut world, b, "d"), ["old"]);
+    assert!(world.now() - began < Duration::from_millis(2500));
+}
+
 /// The kernel could not be purged of them, and each mount in a queue would add its timeouts to the wait.
 #[test]
 fn no_answer_may_be_cached_in_a_directory_where_a_call_is_stuck() {

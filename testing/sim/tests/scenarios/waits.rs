@@ -414,3 +414,46 @@ fn holders_that_lose_the_store_in_turn_share_one_recall_timeout() {
     assert_eq!(world.join(listing).unwrap(), ["f"]);
     assert!(world.now() - began < secs(5), "the reader took {:?}", world.now() - began);
 }
+
+#[test]
+fn two_holders_that_are_cut_off_in_turn_fit_in_the_recall_timeout_and_the_second_hears_of_its_loss() {
+    let (mut world, a, reader) = cluster();
+    let b = world.add_client();
+    let dir = must(&mut world, b, async |fs| {
+        let dir = fs.mkdir("d/e").await?;
+        fs.put("d/e/f", "saved").await.and(fs.syncfs().await).map(|()| dir)
+    });
+    world.run_for(secs(5));
+    must(&mut world, a, async |fs| fs.chmod("d", 0o700).await);
+    world.isolate(a);
+    let (began, listing) = (world.now(), world.spawn(reader, async |fs| fs.ls("d/e").await));
+    world.run_for(secs(2));
+    world.isolate(b);
+    let make = move |name| async move |fs: Fs| fs.make(place(dir, name), deputy_client::NewInode::File).await;
+    must(&mut world, b, make("lost"));
+
+    assert_eq!(world.join(listing).unwrap(), ["f"]);
+    assert!(world.now() - began < secs(5), "the reader took {:?}", world.now() - began);
+    // A kernel makes readers wait behind a writer, so it must not have a whole lease to wait out either.
+    assert!(time(&mut world, reader, make("rival")) < millis(500));
+    readmit(&mut world, b);
+    assert_eq!(syncfs(&mut world, b), LOST);
+    world.audit();
+}
+
+#[test]
+fn a_holder_that_comes_back_just_in_time_and_a_dead_one_fit_in_the_recall_timeout() {
+    let (mut world, a, reader) = cluster();
+    let b = world.add_client();
+    must(&mut world, b, async |fs| fs.mkdir("d/e").await.and(fs.touch("d/e/f").await).and(fs.syncfs().await));
+    world.run_for(secs(5));
+    must(&mut world, a, async |fs| fs.chmod("d", 0o700).await);
+    world.pause(a);
+    let (began, listing) = (world.now(), world.spawn(reader, async |fs| fs.ls("d/e").await));
+    world.run_for(secs(2));
+    world.crash_client(b);
+    world.resume(a);
+    assert_eq!(world.join(listing).unwrap(), ["f"]);
+    assert!(world.now() - began < secs(5), "it took {:?}", world.now() - began);
+    assert_eq!((syncfs(&mut world, a), world.counters(a).evictions), (Ok(()), 0));
+}
