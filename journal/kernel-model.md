@@ -69,6 +69,7 @@ All of these were in the design that had just passed the stress test on real mou
 | A lookup gave attributes a timeout, and its reply made the inode after the invalidation had missed it | 1 of 4,000 |
 | A starved thread moved a directory back, behind the daemon's back | 1 of 4,000 |
 | After a rename between two decoys, the daemon noted the real node in the wrong place, and an `open` showed `ESTALE` | 1 of 3,500 |
+| A rename that started over found its decoy as the source, since its target's path now led elsewhere. The daemon noted the real node as moved, and a later rename showed `ESTALE` | 1 of 2,800 |
 | Another mount gave a file a second name as this one removed the first, and `link` then found no links | 2 of 6,000 |
 
 It also settled a trade-off. A create's reply can give attributes a timeout, which saves a getattr for each file, if the right is kept until that reply is filed (2e6da67).

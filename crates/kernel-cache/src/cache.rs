@@ -187,9 +187,15 @@ impl KernelCache {
         let (target, victim) =
             (found.map(|it| it.node), found.filter(|it| !it.is_decoy).map(|it| self.ino(it.node)));
         let is_own_name = self.place(&from) == self.place(&to);
-        // Then it has found a decoy under both names, and moves no other node.
-        let source =
-            if is_own_name && target.is_some() { Occupants::default() } else { self.nodes.occupants(&from) };
+        let source = if is_own_name && target.is_some() {
+            // It has found a decoy under both names, and moves no other node.
+            Occupants::default()
+        } else if self.moves.gets_decoy(&self.nodes, request.thread, &from) {
+            // It moves a decoy, unless the thread is in a later call by now and has found the name cached.
+            self.nodes.possible_occupants(&from)
+        } else {
+            self.nodes.occupants(&from)
+        };
         if victim.is_some() && is_own_name {
             self.moves.want_decoy(request, self.place(&to));
             return Err(self.refuse(request));

@@ -80,12 +80,17 @@ impl Moves {
         dentry: &Dentry,
         may_move: impl Fn(NodeId) -> bool,
     ) -> Chosen {
-        let is_target =
-            |(place, _): &(Place, _)| place.dir == nodes.ino(dentry.parent) && place.name == dentry.name;
-        if self.decoys.get(&request.thread).is_some_and(is_target) {
+        if self.gets_decoy(nodes, request.thread, dentry) {
             return Chosen { node: nodes.add_decoy(ino, dentry), is_decoy: true };
         }
         Chosen { node: self.choose_real(nodes, request, ino, dentry, may_move), is_decoy: false }
+    }
+
+    /// Whether the thread is given a decoy under this name, whichever of its paths leads there now.
+    pub(crate) fn gets_decoy(&self, nodes: &Nodes, thread: Tid, dentry: &Dentry) -> bool {
+        let is_target =
+            |(place, _): &(Place, _)| place.dir == nodes.ino(dentry.parent) && place.name == dentry.name;
+        self.decoys.get(&thread).is_some_and(is_target)
     }
 
     fn choose_real(

@@ -57,7 +57,7 @@ pub(crate) struct Occupants {
     pub(crate) nodes: Vec<NodeId>,
     /// The directory that the latest reply gave, if any.
     pub(crate) latest: Option<Ino>,
-    /// A rename has since brought a retired node here.
+    /// A retired node may be here instead, as after a rename has brought one.
     is_unsure: bool,
 }
 
@@ -178,12 +178,24 @@ impl Nodes {
     }
 
     pub(crate) fn occupants(&self, dentry: &Dentry) -> Occupants {
-        let occupants = self.all.get(&dentry.parent).and_then(|dir| dir.children.get(&dentry.name));
-        let mut occupants = occupants.cloned().unwrap_or_default();
+        let mut occupants = self.noted_at(dentry);
         // Any reply displaces a retired node for good.
         let is_unsure = occupants.is_unsure;
         occupants.nodes.retain(|node| is_unsure || self.all.get(node).is_some_and(|node| !node.is_retired));
         occupants
+    }
+
+    /// The same, for a caller that may have found a retired node there.
+    pub(crate) fn possible_occupants(&self, dentry: &Dentry) -> Occupants {
+        Occupants { is_unsure: true, ..self.noted_at(dentry) }
+    }
+
+    fn noted_at(&self, dentry: &Dentry) -> Occupants {
+        self.all
+            .get(&dentry.parent)
+            .and_then(|dir| dir.children.get(&dentry.name))
+            .cloned()
+            .unwrap_or_default()
     }
 
     /// Replaces where the kernel has a node, and where it may have it instead.

@@ -422,3 +422,27 @@ fn a_directory_that_is_renamed_to_its_own_name_through_two_parents_gets_a_decoy(
     assert_eq!(mount.lookup_dir(a, "c", 4), NodeId(4));
     assert!(decoy != real && decoy != mount.lookup_dir(alias, "c", 4));
 }
+
+#[test]
+fn a_rename_that_finds_a_decoy_as_its_source_has_not_moved_the_real_node() {
+    let mut mount = Mount::default();
+    let a = mount.lookup_dir(ROOT, "a", 2);
+    let b = mount.lookup_dir(a, "b", 3);
+    let alias = mount.lookup_dir(b, "a", 2);
+    mount.is_making_name = true;
+    let real = mount.lookup_dir(a, "c", 4);
+    mount.lookup_dir(alias, "c", 4);
+    let request = mount.request();
+    assert!(mount.cache.begin_rename(mount.now, request, dentry(a, "c"), dentry(alias, "c")).is_err());
+
+    // On the second pass, the target's path leads to another directory.
+    let (decoy, request) = (mount.lookup_dir(a, "c", 4), mount.request());
+    assert_ne!(decoy, real);
+    let rename = mount.cache.begin_rename(mount.now, request, dentry(a, "c"), dentry(b, "c")).unwrap();
+    let rename = mount.cache.end_rename(mount.now, rename, true).unwrap();
+    mount.reply(|reply| reply.renamed(rename));
+
+    // The kernel would have to move either, and this caller can't start over.
+    mount.thread = OTHER;
+    assert!(![real, decoy].contains(&mount.lookup_dir(b, "c", 4)));
+}
