@@ -55,6 +55,9 @@ The held batch and all after it must go too, and the cache shows them. Three way
 
 The price is a second loss up to a lease after the first. Accepting fails until then, or new jobs would start in between and be lost too. (At first it waited, which would have blocked the mount's control socket for as long as the store was away.) Meanwhile the holder reports no progress, so a reader is not kept waiting for work that can't come.
 
+**No hold without a change.** A call could once fail after taking its hold, as a `truncate` of a directory did. The first remedy ignored a hold that had no work behind it when the loss came. But any later
+work in that batch was still lost for nothing, and seed 2540 showed it. Now a call is checked first, takes all of its holds or none, and then makes an edit that can't fail.
+
 ## Whose fault a wait is
 
 A recall that waits for a held batch reports what is at the end of the chain: an upload, or another shard and for how long that has been silent. The leader tests that service itself.

@@ -225,13 +225,13 @@ impl Node {
     }
 }
 
-/// Changes of attributes and contents, for use inside `Writeback::modify`. One that fails has changed nothing.
+/// Changes of attributes and contents, for use inside `Writeback::modify`. None can fail: a size or contents change only
+/// once [`Node::require_file`] and [`file_range`] have allowed it.
 impl Node {
-    pub(crate) fn set_attr(&mut self, set: &SetAttr, time: Timestamp) -> Result<(), FsError> {
+    pub(crate) fn set_attr(&mut self, set: &SetAttr, time: Timestamp) {
         if let Some(size) = set.size {
-            self.require_file()?;
-            let old_size = std::mem::replace(&mut self.attr.size, file_range(0, size)?.end);
-            self.contents_mut()?.clear(size..old_size);
+            let old_size = std::mem::replace(&mut self.attr.size, size);
+            self.contents_mut().expect("it is a file").clear(size..old_size);
             self.attr.mtime = time;
         }
         let resolve = |set| if let SetTime::At(at) = set { at } else { time };
@@ -242,36 +242,27 @@ impl Node {
         attr.atime = set.atime.map_or(attr.atime, resolve);
         attr.mtime = set.mtime.map_or(attr.mtime, resolve);
         attr.ctime = time;
-        Ok(())
     }
 
-    pub(crate) fn write(&mut self, offset: u64, data: Bytes, time: Timestamp) -> Result<(), FsError> {
-        let end = file_range(offset, data.len() as u64)?.end;
-        self.contents_mut()?.write(offset, data);
+    pub(crate) fn write(&mut self, offset: u64, data: Bytes, time: Timestamp) {
+        let end = offset + data.len() as u64;
+        self.contents_mut().expect("it is a file").write(offset, data);
         (self.attr.size, self.attr.mtime, self.attr.ctime) = (self.attr.size.max(end), time, time);
-        Ok(())
     }
 
-    pub(crate) fn allocate(
-        &mut self,
-        range: Range<u64>,
-        how: Allocation,
-        time: Timestamp,
-    ) -> Result<(), FsError> {
+    pub(crate) fn allocate(&mut self, range: Range<u64>, how: Allocation, time: Timestamp) {
         let size = if how.extend { self.attr.size.max(range.end) } else { self.attr.size };
-        let contents = self.contents_mut()?;
         if how.zero {
-            contents.clear(range);
+            self.contents_mut().expect("it is a file").clear(range);
         }
         if how.zero || size != self.attr.size {
             (self.attr.size, self.attr.mtime) = (size, time);
         }
         self.attr.ctime = time;
-        Ok(())
     }
 
-    fn contents_mut(&mut self) -> Result<&mut Contents, FsError> {
-        if let Body::File(contents) = &mut self.body { Ok(contents) } else { Err(FsError::IsDir) }
+    fn contents_mut(&mut self) -> Option<&mut Contents> {
+        if let Body::File(contents) = &mut self.body { Some(contents) } else { None }
     }
 }
 

@@ -13,9 +13,10 @@ use crate::runtime::{OpResult, Wait};
 /// Keeps a pack within what its offsets can express, however large a batch is allowed to be.
 const MAX_WRITE_BYTES: usize = 64 << 20;
 
-/// Makes sure that `ino` can be modified now, and returns its size. Given that, `grows` says whether the
-/// modification could add to its extents.
-fn ensure_writable(at: &mut Attempt<'_>, ino: Ino, grows: impl FnOnce(u64) -> bool) -> OpResult<u64> {
+/// Makes sure that `ino` can be modified now. Given its size, `grows` says whether that could add to its extents.
+///
+/// This may tie the shard's later work to another shard's, so the call must not fail after it.
+fn ensure_writable(at: &mut Attempt<'_>, ino: Ino, grows: impl FnOnce(u64) -> bool) -> OpResult<()> {
     let node = at.ensure_whole(ino, Mode::Write)?;
     let (home, size) = (node.home(), node.attr().size);
     if grows(size) {
@@ -25,8 +26,7 @@ fn ensure_writable(at: &mut Attempt<'_>, ino: Ino, grows: impl FnOnce(u64) -> bo
     at.wb.ensure_follows(home, at.wb.before_modifying(ino)).inspect_err(|_| {
         // What it must follow depends on what is known of its directory.
         at.wb.cache[ino].parent().into_iter().for_each(|dir| at.call.also_wake_on(Wait::Inode(dir)));
-    })?;
-    Ok(size)
+    })
 }
 
 pub(super) fn set_attr(
@@ -36,12 +36,14 @@ pub(super) fn set_attr(
     set: &SetAttr,
 ) -> OpResult<Stat> {
     handle.map(|handle| at.wb.handles.inode(handle)).transpose()?;
-    if set.size.is_some() {
+    if let Some(size) = set.size {
         ensure_open_mode(at, ino, OpenMode::WRITE)?;
+        at.wb.cache[ino].require_file()?;
+        file_range(0, size)?;
     }
     // A shard cannot tell a file that was cut and then extended from one with a hole punched in it.
     ensure_writable(at, ino, |size| set.size > Some(size))?;
-    at.wb.modify(at.call.id(), ino, 0, |node, time| node.set_attr(set, time))?;
+    at.wb.modify(at.call.id(), ino, 0, |node, time| node.set_attr(set, time));
     Ok(at.stat_for_kernel(ino))
 }
 
@@ -83,20 +85,22 @@ pub(super) fn write(at: &mut Attempt<'_>, handle: Handle, position: Position, da
     // The descriptor's own mode has lapsed if this client was evicted.
     let is_mapped = matches!(position, Position::Mapped(_));
     let mode = ensure_open_mode(at, ino, if is_mapped { OpenMode::MAP_WRITE } else { OpenMode::WRITE })?;
-    let size = ensure_writable(at, ino, |_| true)?;
+    at.wb.cache[ino].require_file()?;
+    let size = at.wb.cache[ino].attr().size;
     let offset = if let Position::At(offset) | Position::Mapped(offset) = position { offset } else { size };
     let range = file_range(offset, data.len() as u64)?;
 
-    let mapped = at.wb.handles.mapped(ino);
-    let is_stale = || mapped.as_ref().is_none_or(|mapped| mapped.is_stale(&range));
+    let mut is_stale = || at.wb.handles.mapped(ino).is_none_or(|mapped| mapped.is_stale(&range));
     if is_mapped && (mode.maps.is_none() || is_stale() && !probe::planted(Bug::WriteBackStalePage)) {
         probe::reached("refused to write a mapped page back");
         return Err(FsError::StalePage.into());
     }
-    if let Some(mapped) = mapped {
+    ensure_writable(at, ino, |_| true)?;
+    if let Some(mapped) = at.wb.handles.mapped(ino) {
         mapped.mark_fresh(range);
     }
-    Ok(at.wb.modify(at.call.id(), ino, data.len(), |node, time| node.write(offset, data.clone(), time))?)
+    at.wb.modify(at.call.id(), ino, data.len(), |node, time| node.write(offset, data.clone(), time));
+    Ok(())
 }
 
 /// The kernel has dropped stores that it could not write back, and the program that made them may never hear of it.
@@ -120,6 +124,8 @@ pub(super) fn allocate(
 ) -> OpResult<()> {
     let (ino, range) = (at.wb.handles.inode(handle)?, file_range(offset, len)?);
     ensure_open_mode(at, ino, OpenMode::WRITE)?;
+    at.wb.cache[ino].require_file()?;
     ensure_writable(at, ino, |_| true)?;
-    Ok(at.wb.modify(at.call.id(), ino, 0, |node, time| node.allocate(range, how, time))?)
+    at.wb.modify(at.call.id(), ino, 0, |node, time| node.allocate(range, how, time));
+    Ok(())
 }

@@ -66,10 +66,8 @@ impl Holds {
         self.queue.len() < before
     }
 
-    /// Whatever `shard` has not saved is lost. This stream has no work after the batch `last_work`.
-    pub(super) fn on_lost(&mut self, shard: ShardId, last_work: Seq) {
-        // A call can fail after it has had its hold.
-        self.queue.retain(|hold| hold.until_saved.0 != shard || hold.batch <= last_work);
+    /// Whatever `shard` has not saved is lost.
+    pub(super) fn on_lost(&mut self, shard: ShardId) {
         if let Some(&Hold { batch, .. }) = self.queue.iter().find(|hold| hold.until_saved.0 == shard) {
             self.doomed = Some(self.doomed.map_or(batch, |doomed| doomed.min(batch)));
             self.queue.retain(|hold| hold.batch < batch);
@@ -107,7 +105,7 @@ mod tests {
     #[test]
     fn a_loss_dooms_what_follows_it_and_nothing_earlier() {
         let mut holds = holds(&[(2, 1, 5), (4, 2, 4), (5, 1, 6)]);
-        holds.on_lost(ShardId(2), Seq(5));
+        holds.on_lost(ShardId(2));
         holds.on_saved(ShardId(1), Seq(6));
         assert_eq!((first_held(&holds), holds.doomed()), (Some(4), Some(Seq(4))));
     }

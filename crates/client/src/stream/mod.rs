@@ -381,7 +381,7 @@ impl Stream {
     }
 
     pub(crate) fn on_lost_elsewhere(&mut self, shard: ShardId) {
-        self.holds.on_lost(shard, self.last_work);
+        self.holds.on_lost(shard);
     }
 
     /// Whether it is doomed, and has saved all that it still could.

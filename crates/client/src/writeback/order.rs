@@ -65,18 +65,27 @@ impl Writeback<'_> {
 
 impl Writeback<'_> {
     /// Makes sure that what is recorded on `shard` from now on is saved only after the `earlier` batches, and sets those
-    /// on their way. Call last before the change is made.
+    /// on their way. Call last before the change is made: a hold for a call that then fails could cost unrelated work.
     #[inline]
-    pub(crate) fn ensure_follows(&mut self, shard: ShardId, earlier: Vec<(ShardId, Seq)>) -> OpResult<()> {
-        earlier.into_iter().filter(|&(of, _)| of != shard).try_for_each(|batch| self.follow(shard, batch))
+    pub(crate) fn ensure_follows(
+        &mut self,
+        shard: ShardId,
+        mut earlier: Vec<(ShardId, Seq)>,
+    ) -> OpResult<()> {
+        earlier.retain(|&batch| self.could_overtake(shard, batch));
+        if earlier.is_empty() { Ok(()) } else { self.follow(shard, &earlier) }
     }
 
-    fn follow(&mut self, shard: ShardId, (other, seq): (ShardId, Seq)) -> OpResult<()> {
-        if self.stream(shard).holds().cover((other, seq)) || probe::planted(Bug::OvertakeOtherShard) {
-            return Ok(());
-        }
-        self.ensure_sealed(other, seq);
-        if self.stream(other).holds().depth() >= MAX_DEPTH {
+    fn could_overtake(&self, shard: ShardId, batch: (ShardId, Seq)) -> bool {
+        batch.0 != shard
+            && !self.stream(shard).holds().cover(batch)
+            && !probe::planted(Bug::OvertakeOtherShard)
+    }
+
+    /// Takes all of its holds or none, since a call that waits may be interrupted.
+    fn follow(&mut self, shard: ShardId, earlier: &[(ShardId, Seq)]) -> OpResult<()> {
+        earlier.iter().for_each(|&(other, seq)| self.ensure_sealed(other, seq));
+        if earlier.iter().any(|&(other, _)| self.stream(other).holds().depth() >= MAX_DEPTH) {
             probe::reached("waited for a chain of held batches");
             return Err(Wait::Ready.into());
         }
@@ -85,7 +94,12 @@ impl Writeback<'_> {
             self.flush(shard);
         }
         probe::reached("held a batch behind another shard's");
-        self.sessions.hold(self.rt, shard, (other, seq));
+        for &batch in earlier {
+            // A hold replaces any on the same two shards, so a later batch must not give way to an earlier.
+            if self.could_overtake(shard, batch) {
+                self.sessions.hold(self.rt, shard, batch);
+            }
+        }
         Ok(())
     }
 }

@@ -5,7 +5,7 @@ use deputy_proto::probe::{self, Witness};
 use deputy_proto::{Change, Edits, Ino, Kind, Place, Record, Settings, ShardId, Target, Timestamp};
 
 use super::Writeback;
-use crate::api::{CallId, FsError};
+use crate::api::CallId;
 use crate::cache::Node;
 
 /// An inode to create, and its first name.
@@ -62,10 +62,10 @@ impl Writeback<'_> {
         call: CallId,
         ino: Ino,
         written_bytes: usize,
-        edit: impl FnOnce(&mut Node, Timestamp) -> Result<(), FsError>,
-    ) -> Result<(), FsError> {
+        edit: impl FnOnce(&mut Node, Timestamp),
+    ) {
         let node = self.cache.node_mut(ino);
-        edit(node, self.rt.wall_time())?;
+        edit(node, self.rt.wall_time());
         let shard = node.home();
         let stream = self.sessions[shard].append(self.rt);
         let modification = node.note_modified(ino, stream.open_seq(), written_bytes, self.rt.now());
@@ -76,7 +76,6 @@ impl Writeback<'_> {
         self.rt.waiters_mut().wake_inode(ino);
         self.note_work(call, shard, None, false);
         self.flush_if_full(shard);
-        Ok(())
     }
 
     #[inline]

@@ -1,5 +1,6 @@
 //! The two ways in which a job publishes keep their order, whichever shards its files are on.
 
+use deputy_client::SetAttr;
 use deputy_proto::ServerId;
 use deputy_sim::millis;
 
@@ -234,6 +235,23 @@ fn a_change_in_another_directory_does_not_wait() {
         world.heal();
         world.audit();
     }
+}
+
+#[test]
+fn a_call_that_fails_ties_no_later_work_to_another_shard() {
+    let (mut world, a, b) = job();
+    world.set_store_stalled(true);
+    must(&mut world, a, async |fs| {
+        append(&fs, "d/p/moved").await?;
+        let (ino, set) = (fs.stat("d/p").await?.ino, SetAttr { size: Some(0), ..SetAttr::default() });
+        assert_eq!(fs.call(Call::SetAttr { ino, handle: None, set }).await.err(), Some(FsError::IsDir));
+        fs.touch("d/q/new").await
+    });
+    world.evict(a, FAR);
+    world.run_for(secs(10));
+    world.heal();
+    must(&mut world, b, async |fs| fs.stat("d/q/new").await);
+    world.audit();
 }
 
 /// The file's node leaves the cache and comes back with no word of where its name is.
