@@ -66,6 +66,16 @@ Two seeds in 8,000 showed it. In one, another mount's listing of the directory t
 **Not mended:** with the commit stuck, the mount's own calls on the transaction's directories wait for the store, and so does anybody who needs a *right* on what a stuck prepare names. The rule that would mend both is to
 withdraw a step from a batch that has not been sent, and abort. Aborting whenever an upload is in the way would starve a mount that always has one.
 
+Two seeds in 11,300 show the first of those. `a_commit_that_is_stuck_behind_a_later_upload_hides_no_saved_directory_from_its_own_mount` scripts it, and fails; run it with `--run-ignored all`.
+No smaller remedy is whole. These were thought through, and not built:
+
+| Option | |
+|---|---|
+| Hold writes back between the prepare and the commit | They would wait for a shard that they don't need. With a limit on that, the miss is only rarer |
+| Record the commit only when no upload is in its way | A mount that always has one never commits |
+| Let reads see the state from before, until the commit is sent | Right for what is cached. But no grant on those inodes can be used meanwhile, so a name that is not cached still waits |
+| Withdraw the commit, once a call has waited for it | The one to build. The batch must never have been sent, the call must get longer for each try, and the oracle must learn that a batch can lose a change |
+
 ## Found on the way
 
 - A test's object is garbage from the start, so in a directory the collector could remove its temporary file during a slow write. The test then failed, and the store counted as down.

@@ -126,6 +126,27 @@ fn a_rename_that_is_stuck_behind_a_later_upload_hides_no_saved_directory() {
 }
 
 #[test]
+#[ignore = "fails: the second known miss in docs/SEMANTICS.md"]
+fn a_commit_that_is_stuck_behind_a_later_upload_hides_no_saved_directory_from_its_own_mount() {
+    for moment in every_moment() {
+        let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+        let remote = remote_dir(&mut world, (a, b));
+        let source = format!("{remote}/f");
+        let log = must(&mut world, a, async move |fs| {
+            let log = fs.create(fs.locate(&format!("{remote}/log")).await?, true).await?;
+            fs.syncfs().await.map(|()| log)
+        });
+        world.set_store_stalled(true);
+        world.spawn(a, async move |fs| fs.rename(&source, "d/moved").await);
+        world.run_for(2 * moment);
+        world.spawn(a, async move |fs| fs.append(log, "stuck").await);
+        world.run_for(secs(1));
+        let stat = world.spawn(a, async |fs| fs.stat("d").await);
+        assert!(world.run_until(secs(3), |_| stat.is_done()), "{moment:?}");
+    }
+}
+
+#[test]
 fn a_directory_that_has_moved_to_another_shard_is_found_while_the_store_is_away() {
     for moment in every_moment() {
         let (mut world, a, b) = cluster_with(sharded(2), |_| ());
