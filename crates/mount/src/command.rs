@@ -21,7 +21,7 @@ use tracing::{error, info, warn};
 use crate::kernel::{Connection, OwnCalls, Restrictions, Transport, choose_transport, reclaim};
 use crate::loss::hook::{self, Bell};
 use crate::loss::ledger::Ledger;
-use crate::serve::{Adapter, Departure, Linux, Mount};
+use crate::serve::{Adapter, Departure, Flushes, Linux, Mount};
 use crate::view::View;
 use crate::{control, metrics};
 
@@ -100,6 +100,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let (stop, stopped) = mpsc::sync_channel::<io::Result<()>>(2);
     let unmounted = stop.clone();
+    let flushes = Flushes { server: mount, departure, stop: stop.clone() };
     thread::Builder::new().name("session".into()).spawn(move || unmounted.send(session.run()))?;
     thread::Builder::new().name("signals".into()).spawn(move || {
         signals.forever().next();
@@ -110,6 +111,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(subdir) = view.subdir() {
         narrow(&mut connection, subdir, &stopped).inspect_err(|_| drop(departure.leave()))?;
     }
+    connection.serve_flushes(flushes)?;
     let inherits_loss = ledger.open()?;
     if inherits_loss {
         mount.host().driver.inherit_loss();

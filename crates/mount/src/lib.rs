@@ -20,3 +20,4 @@ mod view;
 
 pub use command::{Args, run};
 pub use control::loss as loss_command;
+pub use kernel::keeper;

@@ -31,5 +31,6 @@ mod sizes;
 mod space;
 mod stress;
 mod subdir;
+mod syncfs;
 mod tools;
 mod tree;

@@ -49,6 +49,8 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     ask::<()>(&args.mountpoint, &Request::AcceptLoss { seen: report.latest })?;
+    // Where syncfs arrives as a flush, one that the kernel made by itself may have failed since.
+    drain_kernel(&args.mountpoint);
     if !args.json {
         writeln!(out, "Accepted. Changes and syncs succeed again, and speak for none of this.")?;
     }

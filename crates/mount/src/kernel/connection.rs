@@ -14,6 +14,7 @@ use rustix::mount::{
     fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount, open_tree, unmount,
 };
 
+use super::disk::{Disk, Saver};
 use super::guardian::Guardian;
 use super::loop_device::LoopDevice;
 
@@ -24,6 +25,8 @@ const NAME: &str = "deputy";
 pub(crate) enum Transport {
     /// `fuseblk`, over a loop device.
     Block,
+    /// `fuseblk`, over a [`Disk`] whose flushes reach the daemon.
+    Flush,
     Plain,
 }
 
@@ -52,8 +55,9 @@ impl Restrictions {
 
 /// Belongs to the thread that opened it, and ends with that thread at the latest.
 pub(crate) struct Connection {
-    // Dropped first: letting go of the mount waits for an answer, unless the connection has ended.
+    // Dropped first: letting go of the mount waits for answers, unless these have ended.
     guardian: Option<Guardian>,
+    disk: Option<Disk>,
     mount: OwnedFd,
     id: DeviceNumber,
     transport: Transport,
@@ -85,13 +89,13 @@ impl Superblock {
 }
 
 /// Given a `device` that is in use, the kernel mounts the file system that it already has.
-fn new_mount(
+pub(super) fn new_mount(
     transport: Transport,
     source: &str,
     device: BorrowedFd<'_>,
     attributes: MountAttrFlags,
 ) -> Result<OwnedFd> {
-    let kind = if transport == Transport::Block { "fuseblk" } else { "fuse" };
+    let kind = if transport == Transport::Plain { "fuse" } else { "fuseblk" };
     let context = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)
         .with_context(|| format!("cannot make a {kind} file system, which takes root"))?;
     let settings = [
@@ -112,6 +116,11 @@ fn new_mount(
     Ok(fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?)
 }
 
+fn open_device() -> Result<File> {
+    let device = File::options().read(true).write(true).open(DEVICE);
+    device.with_context(|| format!("cannot open {DEVICE}, which takes root"))
+}
+
 impl Connection {
     /// Nothing is answered until the session runs.
     pub(crate) fn open<F: Filesystem>(
@@ -120,17 +129,28 @@ impl Connection {
         filesystem: F,
     ) -> Result<(Connection, Session<F>)> {
         let block = (transport == Transport::Block).then(LoopDevice::new).transpose()?;
-        let source = block.as_ref().map_or(NAME, |block| &block.path).to_owned();
-        let device = File::options().read(true).write(true).open(DEVICE);
-        let device = device.with_context(|| format!("cannot open {DEVICE}, which takes root"))?;
+        let keepers_device = (transport == Transport::Flush).then(open_device).transpose()?;
+        let disk = keepers_device.as_ref().map(|device| Disk::new(device.try_clone()?)).transpose()?;
+        let path = block.as_ref().map(|block| &block.path).or(disk.as_ref().map(|disk| &disk.path));
+        let source = path.map_or(NAME, |path| path).to_owned();
+        let device = open_device()?;
         let mount = new_mount(transport, &source, device.as_fd(), restrictions.attributes())?;
 
         let session = Session::from_fd(filesystem, device.into(), SessionACL::All, Default::default())?;
         let id = DeviceNumber::of_file(mount.as_fd())?;
-        let guardian = Guardian::start(id.0)
-            .inspect_err(|error| tracing::warn!(%error, "if killed, this mount may need `umount -f`"))
-            .ok();
-        Ok((Connection { guardian, mount, id, transport, source }, session))
+        // Should the keeper die, flushes wait for as long as programs can make changes.
+        let guardian = match Guardian::start(id.0, keepers_device) {
+            Err(error) if disk.is_some() => return Err(error),
+            guardian => guardian
+                .inspect_err(|error| tracing::warn!(%error, "if killed, this mount may need `umount -f`"))
+                .ok(),
+        };
+        Ok((Connection { guardian, disk, mount, id, transport, source }, session))
+    }
+
+    /// Does nothing on a transport without flushes.
+    pub(crate) fn serve_flushes(&self, saver: impl Saver) -> Result<()> {
+        self.disk.as_ref().map_or(Ok(()), |disk| disk.serve(saver)).context("cannot reach the keeper")
     }
 
     pub(crate) fn superblock(&self, device: OwnedFd) -> Superblock {
@@ -182,7 +202,8 @@ impl Connection {
             put(flags).with_context(|| format!("cannot mount on {}", path.display()))?;
         }
         Ok(Attachment {
-            _guardian: self.guardian,
+            guardian: self.guardian,
+            disk: self.disk,
             path: path.to_owned(),
             id: self.id,
             covers_dead_mount: follows_dead_mount && !is_beneath,
@@ -195,15 +216,21 @@ pub(crate) struct Subtree(OwnedFd);
 
 /// A connection that programs can see.
 pub(crate) struct Attachment {
-    _guardian: Option<Guardian>,
+    guardian: Option<Guardian>,
+    disk: Option<Disk>,
     path: PathBuf,
     id: DeviceNumber,
     covers_dead_mount: bool,
 }
 
 impl Attachment {
-    /// Unmounts, unless somebody has. Programs that still use the mount get errors.
+    /// Unmounts, unless somebody has. Programs that still use the mount get errors. Everything must have been saved.
     pub(crate) fn detach(self) -> Result<()> {
+        if let Some(disk) = self.disk {
+            disk.close();
+            // Unmounting flushes the disk, which the guardian could keep waiting for a dead keeper.
+            drop(self.guardian);
+        }
         if DeviceNumber::at(&self.path).ok() == Some(self.id) {
             match unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH) {
                 Ok(()) | Err(Errno::INVAL) => {}

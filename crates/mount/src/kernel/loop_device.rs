@@ -18,15 +18,19 @@ const ATTEMPTS: u32 = 1000;
 
 pub(super) struct LoopDevice {
     pub(super) path: String,
-    _in_use: File,
+    pub(super) file: File,
 }
 
 impl LoopDevice {
-    #[allow(unsafe_code)]
     pub(super) fn new() -> Result<LoopDevice> {
-        let control = open(CONTROL)?;
         let backing = memfd_create("deputy", MemfdFlags::CLOEXEC)?;
         ftruncate(&backing, BYTES)?;
+        LoopDevice::over(backing.into())
+    }
+
+    #[allow(unsafe_code)]
+    pub(super) fn over(backing: File) -> Result<LoopDevice> {
+        let control = open(CONTROL)?;
         // SAFETY: the structure is all integers.
         let mut config: loop_config = unsafe { std::mem::zeroed() };
         config.fd = backing.as_raw_fd().cast_unsigned();
@@ -49,7 +53,7 @@ impl LoopDevice {
             };
             // SAFETY: this request reads one `loop_config`.
             if unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE as _, &raw const config) } == 0 {
-                return Ok(LoopDevice { path, _in_use: device });
+                return Ok(LoopDevice { path, file: device });
             }
             let error = io::Error::last_os_error();
             if error.kind() != io::ErrorKind::ResourceBusy {

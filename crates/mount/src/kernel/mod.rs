@@ -3,7 +3,9 @@
 mod alias_entry;
 mod attr;
 mod connection;
+mod disk;
 mod guardian;
+pub mod keeper;
 mod loop_device;
 mod own_calls;
 mod syncfs;
@@ -12,6 +14,7 @@ mod version;
 pub(crate) use alias_entry::Device;
 pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
 pub(crate) use connection::{Connection, DeviceNumber, Restrictions, Transport};
+pub(crate) use disk::Saver;
 pub(crate) use own_calls::{Errand, OwnCalls};
 pub(crate) use syncfs::choose_transport;
 pub(crate) use version::reclaim;

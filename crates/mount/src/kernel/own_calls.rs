@@ -3,6 +3,7 @@
 //! `open_by_handle_at` finds an inode by its node id, with no path and no request. It needs a descriptor of the mount, the
 //! *anchor*. That would keep `umount` from working, so there is one only while a call is under way.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::PathBuf;
@@ -44,7 +45,7 @@ impl OwnCalls {
 
     /// Finds out whether this process is allowed such calls. It needs no server.
     pub(crate) fn prove(&self, root: BorrowedFd<'_>) -> io::Result<()> {
-        open_node(self.open_anchor(root)?.as_fd(), NodeId::of(Ino::ROOT)).map(drop)
+        open_node(self.open_anchor(root)?.as_fd(), NodeId::of(Ino::ROOT), libc::O_PATH).map(drop)
     }
 
     /// Asks the daemon through the kernel, and then asks the kernel alone.
@@ -64,13 +65,20 @@ impl OwnCalls {
         self.with_inode(node, |inode| chownat(inode, "", None, None, AtFlags::EMPTY_PATH))
     }
 
+    /// As any program would. This is for use during a `syncfs`, which a private mount would wait for. So it fails if the
+    /// mount is no longer in its place.
+    pub(crate) fn fsync(&self, node: NodeId) -> io::Result<()> {
+        let top = self.top_in_place().ok_or_else(|| io::Error::other("the mount has left its place"))?;
+        File::from(open_node(self.open_anchor(top.as_fd())?.as_fd(), node, libc::O_RDONLY)?).sync_all()
+    }
+
     fn with_inode<T>(
         &self,
         node: NodeId,
         call: impl FnOnce(BorrowedFd<'_>) -> Result<T, Errno>,
     ) -> io::Result<T> {
         let anchor = self.anchor()?;
-        let inode = open_node(anchor.as_fd(), node)?;
+        let inode = open_node(anchor.as_fd(), node, libc::O_PATH)?;
         Ok(self.run(Errand::Inode, || call(inode.as_fd()))?)
     }
 
@@ -79,14 +87,17 @@ impl OwnCalls {
         if let Some(anchor) = shared.upgrade() {
             return Ok(anchor);
         }
-        let is_ours = |top: &OwnedFd| DeviceNumber::of_file(top.as_fd()) == Ok(self.superblock.number());
-        let top = open(&self.mountpoint, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok().filter(is_ours);
         // The mount may have been moved, covered or lazily unmounted. A private one is only second best, since an
         // `umount` that comes meanwhile would not wait for everything to be saved.
-        let top = top.map_or_else(|| self.superblock.mount_again(), Ok)?;
+        let top = self.top_in_place().map_or_else(|| self.superblock.mount_again(), Ok)?;
         let anchor = Arc::new(self.open_anchor(top.as_fd())?);
         *shared = Arc::downgrade(&anchor);
         Ok(anchor)
+    }
+
+    fn top_in_place(&self) -> Option<OwnedFd> {
+        let is_ours = |top: &OwnedFd| DeviceNumber::of_file(top.as_fd()) == Ok(self.superblock.number());
+        open(&self.mountpoint, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok().filter(is_ours)
     }
 
     /// `O_PATH` will not do.
@@ -105,12 +116,12 @@ impl OwnCalls {
 
 /// Fails with `ESTALE` if the kernel has no such inode.
 #[allow(unsafe_code)]
-fn open_node(anchor: BorrowedFd<'_>, node: NodeId) -> io::Result<OwnedFd> {
+fn open_node(anchor: BorrowedFd<'_>, node: NodeId, access: i32) -> io::Result<OwnedFd> {
     const FILEID_INO64_GEN: u32 = 0x81;
     let (bytes, generation) = (12, 0);
     // A `struct file_handle`, with what FUSE puts into one.
     let mut handle = [bytes, FILEID_INO64_GEN, (node.0 >> 32) as u32, node.0 as u32, generation];
-    let flags = libc::O_PATH | libc::O_CLOEXEC;
+    let flags = access | libc::O_CLOEXEC;
     // SAFETY: the handle is aligned, and as long as it says.
     let file = unsafe { libc::open_by_handle_at(anchor.as_raw_fd(), handle.as_mut_ptr().cast(), flags) };
     // SAFETY: the descriptor is new.

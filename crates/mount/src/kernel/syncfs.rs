@@ -2,12 +2,16 @@
 //!
 //! On an ordinary FUSE mount the kernel reports success by itself, and nothing has been saved. It asks
 //! the daemon on a `fuseblk` mount since Linux 6.18, and on any mount if it offers `FUSE_HAS_SYNCFS`.
+//! Before that it only flushes the block device, and until Linux 6.5 it tells every caller if that fails.
 //! The trial is made on a throwaway file system that nobody else can see, so it needs no server.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{io, thread};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, OpenFlags,
     ReplyAttr, ReplyEmpty, ReplyOpen, Request,
@@ -16,12 +20,14 @@ use rustix::fs::{Mode, OFlags, openat, syncfs};
 
 use super::attr::NO_INODE;
 use super::connection::{Connection, Restrictions, Transport};
+use super::disk::Saver;
 
 /// The error says why each transport failed. `fuseblk` comes first, since only there `umount` waits for us.
 pub(crate) fn choose_transport() -> Result<Transport> {
     let Err(block) = prove(Transport::Block) else { return Ok(Transport::Block) };
+    let Err(flush) = prove_flushes() else { return Ok(Transport::Flush) };
     let Err(plain) = prove(Transport::Plain) else { return Ok(Transport::Plain) };
-    bail!("with fuseblk, {block:#}; with fuse, {plain:#}")
+    bail!("with fuseblk, {block:#}; by flushes, {flush:#}; with fuse, {plain:#}")
 }
 
 fn prove(transport: Transport) -> Result<()> {
@@ -33,6 +39,34 @@ fn prove(transport: Transport) -> Result<()> {
         Err(error) => Err(error.into()),
         Ok(()) => bail!("the kernel answers syncfs by itself"),
     }
+}
+
+fn prove_flushes() -> Result<()> {
+    let (connection, session) = Connection::open(Transport::Flush, Restrictions::default(), Witness)?;
+    thread::Builder::new().name("witness".into()).spawn(|| session.run())?;
+    let succeeds = Arc::new(AtomicBool::new(true));
+    connection.serve_flushes(Switch(Arc::clone(&succeeds)))?;
+    let open = || openat(connection.root(), ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
+    let (caller, bystander) = (open()?, open()?);
+    syncfs(&caller)?;
+    succeeds.store(false, SeqCst);
+    ensure!(syncfs(&caller).is_err(), "syncfs does not wait for them");
+    succeeds.store(true, SeqCst);
+    // Callers that come together share a flush, so its failure must be recorded for every open file.
+    let _ = syncfs(&caller);
+    ensure!(syncfs(&bystander).is_err(), "a failure reaches only one caller of syncfs");
+    Ok(syncfs(&bystander)?)
+}
+
+/// Whether flushes succeed.
+struct Switch(Arc<AtomicBool>);
+
+impl Saver for Switch {
+    fn save(&mut self) -> Option<bool> {
+        Some(self.0.load(SeqCst))
+    }
+
+    fn keeper_died(self) {}
 }
 
 /// An error that no kernel would make up. Seeing it proves that failures get back to the caller too.

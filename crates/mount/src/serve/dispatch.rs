@@ -347,7 +347,10 @@ impl Filesystem for Adapter {
         self.answer_cacheable(
             reply,
             server.create(origin, dentry, mode.bits(), Opening(flags.0)),
-            send_created,
+            move |reply, (open, entry)| {
+                server.host().mappable_files.opened(open.handle, entry.node, flags);
+                send_created(reply, (open, entry));
+            },
         );
     }
 
@@ -360,7 +363,14 @@ impl Filesystem for Adapter {
         reply: ReplyOpen,
     ) {
         let (server, origin) = self.begin(request);
-        self.answer_cacheable(reply, server.open(origin, Ino(ino.0), Opening(flags.0)), send_opened);
+        self.answer_cacheable(
+            reply,
+            server.open(origin, Ino(ino.0), Opening(flags.0)),
+            move |reply, open| {
+                server.host().mappable_files.opened(open.handle, NodeId(ino.0), flags);
+                send_opened(reply, open);
+            },
+        );
     }
 
     fn read(
@@ -451,6 +461,7 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         let (server, origin) = self.begin(request);
+        server.host().mappable_files.released(handle(file));
         acknowledge(reply, server.release(origin, Ino(ino.0), handle(file), Opening(flags.0)).map(Ok));
     }
 

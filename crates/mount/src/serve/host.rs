@@ -16,6 +16,7 @@ use fuser::{Filesystem, INodeNo, Notifier, Session};
 use futures_channel::oneshot;
 use futures_timer::Delay;
 
+use super::mappable::MappableFiles;
 use super::tasks::{Pool, run};
 use crate::kernel::{Device, Errand, OwnCalls};
 use crate::placement::Placement;
@@ -27,6 +28,7 @@ pub(crate) type Mount = Server<Linux>;
 pub(crate) struct Linux {
     pub(crate) driver: Driver,
     pub(crate) placement: Placement,
+    pub(super) mappable_files: MappableFiles,
     mount: &'static OnceLock<Mount>,
     pool: Arc<Pool>,
     channel: OnceLock<Arc<Channel>>,
@@ -47,6 +49,7 @@ impl Linux {
         Ok(Linux {
             driver,
             placement: Placement::default(),
+            mappable_files: MappableFiles::default(),
             mount,
             pool: Pool::start()?,
             channel: OnceLock::new(),

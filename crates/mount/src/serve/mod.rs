@@ -1,11 +1,14 @@
 //! The shell around `deputy-serve`, which decides what each request is answered.
 
 mod dispatch;
+mod flushes;
 mod host;
 mod leaving;
+mod mappable;
 mod replies;
 mod tasks;
 
 pub(crate) use dispatch::Adapter;
+pub(crate) use flushes::Flushes;
 pub(crate) use host::{Linux, Mount};
 pub(crate) use leaving::Departure;

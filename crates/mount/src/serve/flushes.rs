@@ -1,0 +1,58 @@
+//! `syncfs`, where it arrives as a flush of the mount's disk.
+
+use std::io;
+use std::sync::mpsc::{self, SyncSender};
+
+use deputy_client::{CallId, Caller};
+use deputy_kernel_cache::Tid;
+use futures_util::FutureExt;
+
+use super::host::Mount;
+use super::leaving::Departure;
+use super::tasks::run;
+use crate::kernel::Saver;
+
+/// The kernel's requests have even numbers.
+const OWN_CALL: CallId = CallId(3);
+
+pub(crate) struct Flushes {
+    pub(crate) server: &'static Mount,
+    pub(crate) departure: &'static Departure,
+    /// Ends the mount.
+    pub(crate) stop: SyncSender<io::Result<()>>,
+}
+
+impl Flushes {
+    /// `syncfs` has begun to write mapped pages back, but the flush can overtake them. Only `fsync` waits for them.
+    fn await_mapped_pages(&self) -> io::Result<()> {
+        let host = self.server.host();
+        host.mappable_files.nodes().into_iter().try_for_each(|node| match host.own_calls().fsync(node) {
+            // The file has gone.
+            Err(error) if matches!(error.raw_os_error(), Some(libc::ESTALE | libc::ENOENT)) => Ok(()),
+            result => result,
+        })
+    }
+
+    fn syncfs(&self) -> bool {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let origin = self.server.origin(OWN_CALL, Caller::default(), Tid(0));
+        run(self.server.syncfs(origin).map(move |outcome| _ = sender.send(outcome)));
+        receiver.recv().expect("every call is answered").is_ok()
+    }
+}
+
+impl Saver for Flushes {
+    fn save(&mut self) -> Option<bool> {
+        let pages = self.await_mapped_pages();
+        let is_saved = self.syncfs();
+        if is_saved && let Err(error) = &pages {
+            tracing::warn!(%error, "syncfs fails, since it cannot wait for the files that may be mapped");
+        }
+        // A mount that is leaving refuses calls, though it may yet save everything.
+        Some(is_saved && pages.is_ok()).filter(|&is_saved| is_saved || !self.departure.has_begun())
+    }
+
+    fn keeper_died(self) {
+        let _ = self.stop.try_send(Err(io::Error::other("the keeper died, so syncfs would not arrive")));
+    }
+}
