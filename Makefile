@@ -29,6 +29,7 @@ ifneq ($(shell cargo nextest --version 2>/dev/null),)
 else
 	cargo test --locked --workspace --no-fail-fast
 endif
+	scripts/test-old-kernel
 
 # Built apart, so that target/release/deputy never has the bugs in it.
 planted-bugs:

@@ -16,6 +16,45 @@ root, and by then programs can see a mount that might have to be synchronous. So
 never attached. It answers `syncfs` with `EDOM`, and the caller must get that error. The real mount is also made detached, and
 moved into place when it serves.
 
+## Before Linux 6.18
+
+**Problem.** There a mount had to save every change before answering, on nearly every distribution in use.
+
+**The way in.** `sync_filesystem` ends by flushing the block device, and waits for it. So the loop device is put over a file of a
+second, tiny FUSE file system, and its one sector is kept dirty. The write of that sector is the `syncfs`.
+
+- *Dirty always, not from the first change on.* When the write arrives, the sector is dirtied again, and only then does saving begin. A
+  caller either finds it dirty and writes it, or waits for a write whose saving has yet to begin. No change needs a hook, and a lost
+  lock is reported too. The price is one sync for each of the kernel's own write-backs, about every 30 s, and up to two for a `syncfs`.
+  Dirtying takes the page's lock. A caller holds that for long only if the page is dirty and being written, and at that moment it is clean.
+- *A process of its own, the keeper.* Were it a thread, the daemon's death would fail one last write, and the next `syncfs` on the dead
+  mount would succeed. The keeper fails writes until it can open the device exclusively, which shows that the file system has gone. For
+  that the systemd unit has `KillMode=process`. The guardian holds the keeper's `/dev/fuse`, so if the keeper dies, flushes wait until
+  the mount has ended. The keeper is an I/O flusher (`PR_SET_IO_FLUSHER`), so neither reclaim nor throttling makes it wait for its own write.
+- *Mapped pages.* These kernels count a FUSE page as written once it has been copied for the daemon, so the flush can overtake it.
+  Only `fsync` and `close` wait for the daemon. So before saving, the daemon calls `fsync` on each file that is open for both reading and writing.
+  It must go by the mount's path: a private mount needs the superblock's lock, which the caller of `syncfs` holds.
+- *The proof* fails a flush, and then requires an error on a second descriptor while flushes succeed. That shows that the failure was
+  recorded on the superblock, where every open file finds it. Until 6.5 a failed write of the device does that.
+
+**`--subdir`.** Before 6.15 a detached mount cannot be cloned. A thread attaches it in a mount namespace of its own, clones it there, and ends.
+
+**Tests.** `scripts/test-old-kernel` boots Debian's 6.1 under emulation. Only 6.1 and 6.12 have been run; the other versions named here are from memory of the source.
+
+### What is left: 6.6 to 6.17
+
+Debian's 6.12 waits for the flush, but fails the proof, and so runs synchronously. A failed write only sets a flag on the device, which the first
+caller clears: of eight at once, one was told. For the same reason this transport cannot be forced on a new kernel. The superblock's error can still
+be set there by failing the write-back of a hidden file of the mount. The difficulty is to reach that file when it matters:
+
+| How | What goes wrong |
+|---|---|
+| By the mount's path, at each failure | Not after the daemon's death, nor after a lazy unmount. |
+| Leave one write-back unanswered, to fail when the connection ends | Each descriptor is told once; after that, callers that come together can see success. From 6.16, `syncfs` would wait for that write-back. |
+| The keeper maps the file through a private mount, for good | Works in every state. But the superblock never goes, so `umount` no longer waits for the save, and the keeper must find out by other means when to let go. |
+
+The third is the one to try, holding the mount only while something is at stake.
+
 ## A killed daemon could hang for good
 
 Found by reading `fuse_reverse_inval_entry`. A thread that expires a name waits, unkillably, for the directory's lock. A program may

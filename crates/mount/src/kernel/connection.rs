@@ -10,9 +10,11 @@ use fuser::{Filesystem, Session, SessionACL};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statfs, statx};
 use rustix::io::Errno;
 use rustix::mount::{
-    FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, fsconfig_create,
-    fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount, open_tree, unmount,
+    FsMountFlags, FsOpenFlags, MountAttrFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags,
+    UnmountFlags, fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, mount_change,
+    move_mount, open_tree, unmount,
 };
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::disk::{Disk, Saver};
 use super::guardian::Guardian;
@@ -166,21 +168,22 @@ impl Connection {
     }
 
     /// Returns a function that finds `subdir`, and makes a mount of it for [`narrow`](Self::narrow). It waits
-    /// for the servers. The kernel confines programs to such a mount as it does to any bind mount.
+    /// for the servers, and needs a thread of its own. The kernel confines programs to such a mount as it does to any bind mount.
     pub(crate) fn finder(&self, subdir: PathBuf) -> Result<impl FnOnce() -> Result<Subtree> + use<>> {
         let root = self.mount.try_clone()?;
         Ok(move || {
             let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-            let dir = match openat2(root, &subdir, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS) {
+            let dir = match openat2(&root, &subdir, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS) {
                 Err(Errno::LOOP) => bail!("--subdir {}: the path may not contain symlinks", subdir.display()),
                 dir => dir.with_context(|| format!("--subdir {}", subdir.display()))?,
             };
             let flags = OpenTreeFlags::OPEN_TREE_CLONE
                 | OpenTreeFlags::OPEN_TREE_CLOEXEC
                 | OpenTreeFlags::AT_EMPTY_PATH;
-            Ok(Subtree(
-                open_tree(dir, "", flags).context("cannot mount a subdirectory, which takes Linux 6.15")?,
-            ))
+            let clone = || open_tree(&dir, "", flags);
+            // Before Linux 6.15 only a mount that is attached can be cloned.
+            let subtree = clone().or_else(|_| attach_out_of_sight(root.as_fd()).and_then(|()| clone()));
+            Ok(Subtree(subtree.context("cannot mount a subdirectory")?))
         })
     }
 
@@ -209,6 +212,15 @@ impl Connection {
             covers_dead_mount: follows_dead_mount && !is_beneath,
         })
     }
+}
+
+/// Gives this thread a mount namespace of its own, and puts `mount` there until the thread ends.
+#[allow(unsafe_code)]
+fn attach_out_of_sight(mount: BorrowedFd<'_>) -> Result<(), Errno> {
+    // SAFETY: the table of descriptors stays shared.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
+    mount_change("/", MountPropagationFlags::PRIVATE)?;
+    move_mount(mount, "", CWD, "/", MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
 }
 
 /// A mount of one directory of a connection.

@@ -14,7 +14,17 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 
-use super::keeper::word;
+/// The words between keeper and daemon, a byte each. Before them comes a line from the keeper: the disk's path, or an error.
+pub(super) mod word {
+    /// The disk is mounted. The keeper repeats this once the sector is dirty.
+    pub(crate) const BEGIN: u8 = b'b';
+    /// The keeper's question.
+    pub(crate) const SAVE: u8 = b'?';
+    pub(crate) const SAVED: u8 = b'y';
+    pub(crate) const FAILED: u8 = b'n';
+    /// Everything is saved, and nothing can change any more. This answers all questions.
+    pub(crate) const FAREWELL: u8 = b'f';
+}
 
 /// Once this is dropped, or the daemon dies, every flush fails.
 pub(super) struct Disk {

@@ -1,4 +1,4 @@
-//! The process behind a [`Disk`](super::Disk). It keeps the disk's one sector dirty, and serves the writes of it.
+//! The process behind a [`Disk`](super::disk::Disk). It keeps the disk's one sector dirty, and serves the writes of it.
 //!
 //! The disk is a loop device over the only file of a small FUSE file system. When the sector's write arrives, the keeper
 //! first dirties it again, and only then asks the daemon to save. So whoever flushes the disk either finds the sector
@@ -30,20 +30,9 @@ use rustix::process::configure_io_flusher_behavior;
 
 use super::attr::NO_INODE;
 use super::connection::{Transport, new_mount};
+use super::disk::word;
 use super::loop_device::LoopDevice;
 use crate::task::Task;
-
-/// The words between keeper and daemon, a byte each. Before them comes a line from the keeper: the disk's path, or an error.
-pub(super) mod word {
-    /// The disk is mounted. The keeper repeats this once the sector is dirty.
-    pub(crate) const BEGIN: u8 = b'b';
-    /// The keeper's question.
-    pub(crate) const SAVE: u8 = b'?';
-    pub(crate) const SAVED: u8 = b'y';
-    pub(crate) const FAILED: u8 = b'n';
-    /// Everything is saved, and nothing can change any more. This answers all questions.
-    pub(crate) const FAREWELL: u8 = b'f';
-}
 
 const SECTOR: [u8; 512] = [0; _];
 const FILE: INodeNo = INodeNo(2);
@@ -56,18 +45,8 @@ pub fn run() -> Result<()> {
     let (disk, session, _device) =
         make_disk(&socket, Arc::clone(&dirtied)).inspect_err(|error| _ = writeln!(socket, "{error:#}"))?;
     writeln!(socket, "{}", disk.path)?;
-    let (path, mut word) = (disk.path.clone(), [0]);
-    let begin = |disk: LoopDevice| {
-        socket.read_exact(&mut word)?;
-        let mut dirtied = dirtied.lock();
-        let disk = dirtied.insert(disk);
-        disk.file.write_all_at(&SECTOR, 0)?;
-        // From now on the page is up to date. Otherwise a reader could lock it, and wait behind a write.
-        disk.file.read_exact_at(&mut [0], 0)?;
-        socket.set_read_timeout(Some(POLL_INTERVAL))?;
-        socket.write_all(&word)
-    };
-    if { begin }(disk).is_ok() {
+    let path = disk.path.clone();
+    if begin(&socket, disk, &dirtied).is_ok() {
         retry_on_intr(|| poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], None))?;
         // A file system holds its device exclusively.
         while open(&path, OFlags::RDONLY | OFlags::EXCL, Mode::empty()).is_err() {
@@ -78,6 +57,16 @@ pub fn run() -> Result<()> {
     let disk = dirtied.lock().take();
     drop(disk);
     Ok(session.join().expect("it does not panic")?)
+}
+
+/// Waits until the disk is mounted, and dirties it for the first time.
+fn begin(mut socket: &UnixStream, disk: LoopDevice, dirtied: &Mutex<Option<LoopDevice>>) -> io::Result<()> {
+    socket.read_exact(&mut [0])?;
+    socket.set_read_timeout(Some(POLL_INTERVAL))?;
+    // From now on the page is up to date. Otherwise a reader could lock it, and wait behind a write.
+    disk.file.read_exact_at(&mut [0], 0)?;
+    dirtied.lock().insert(disk).file.write_all_at(&SECTOR, 0)?;
+    socket.write_all(&[word::BEGIN])
 }
 
 fn make_disk(
