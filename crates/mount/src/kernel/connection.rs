@@ -237,13 +237,9 @@ pub(crate) struct Attachment {
 
 impl Attachment {
     /// Unmounts, unless somebody has. Programs that still use the mount get errors. Everything must have been saved.
-    pub(crate) fn detach(self) -> Result<()> {
-        if let Some(disk) = self.disk {
-            disk.close();
-            // Unmounting flushes the disk, which the guardian could keep waiting for a dead keeper.
-            drop(self.guardian);
-        }
+    pub(crate) fn detach(mut self) -> Result<()> {
         if DeviceNumber::at(&self.path).ok() == Some(self.id) {
+            self.close_disk();
             match unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH) {
                 Ok(()) | Err(Errno::INVAL) => {}
                 Err(error) => {
@@ -254,7 +250,17 @@ impl Attachment {
         while self.covers_dead_mount && is_dead_mount(&self.path) {
             remove_dead_mount(&self.path)?;
         }
+        // Only now, so that somebody's `umount` returns with no dead mount left.
+        self.close_disk();
         Ok(())
+    }
+
+    /// Unmounting flushes the disk, and waits for this. Without it the guardian could keep it waiting for a dead keeper.
+    fn close_disk(&mut self) {
+        if let Some(disk) = self.disk.take() {
+            disk.close();
+            self.guardian = None;
+        }
     }
 }
 
