@@ -25,7 +25,7 @@ second, tiny FUSE file system, and its one sector is kept dirty. The write of th
 
 - *Dirty always, not from the first change on.* When the write arrives, the sector is dirtied again, and only then does saving begin. A
   caller either finds it dirty and writes it, or waits for a write whose saving has yet to begin. No change needs a hook, and a lost
-  lock is reported too. The price is one sync for each of the kernel's own write-backs, about every 30 s, and up to two for a `syncfs`.
+  lock is reported too. The price is one sync for each of the kernel's own write-backs, which can come every 5 s, and up to two for a `syncfs`.
   Dirtying takes the page's lock. A caller holds that for long only if the page is dirty and being written, and at that moment it is clean.
 - *A process of its own, the keeper.* Were it a thread, the daemon's death would fail one last write, and the next `syncfs` on the dead
   mount would succeed. The keeper fails writes until it can open the device exclusively, which shows that the file system has gone. For
@@ -33,6 +33,8 @@ second, tiny FUSE file system, and its one sector is kept dirty. The write of th
   the mount has ended. The keeper is an I/O flusher (`PR_SET_IO_FLUSHER`), so neither reclaim nor throttling makes it wait for its own write.
 - *Mapped pages.* These kernels count a FUSE page as written once it has been copied for the daemon, so the flush can overtake it.
   Only `fsync` and `close` wait for the daemon. So before saving, the daemon calls `fsync` on each file that is open for both reading and writing.
+  At first that was an ordinary open. But the kernel's own flushes then took rights from other mounts and dropped pages, which
+  `stores_that_are_refused_after_an_eviction_are_a_loss` noticed. Now the client core never hears of it.
   It must go by the mount's path: a private mount needs the superblock's lock, which the caller of `syncfs` holds.
 - *The proof* fails a flush, and then requires an error on a second descriptor while flushes succeed. That shows that the failure was
   recorded on the superblock, where every open file finds it. Until 6.5 a failed write of the device does that.

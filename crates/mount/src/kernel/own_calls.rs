@@ -24,6 +24,8 @@ use super::connection::{DeviceNumber, Superblock};
 pub(crate) enum Errand {
     /// It opens the top of the mount, and must not wait for the servers.
     Anchor,
+    /// It opens a file only to wait for its pages, and must neither ask the servers nor change what the kernel has cached.
+    Pages,
     Inode,
 }
 
@@ -65,11 +67,14 @@ impl OwnCalls {
         self.with_inode(node, |inode| chownat(inode, "", None, None, AtFlags::EMPTY_PATH))
     }
 
-    /// As any program would. This is for use during a `syncfs`, which a private mount would wait for. So it fails if the
+    /// Returns when the daemon has answered the write-backs of a file's mapped pages.
+    ///
+    /// This is for use during a `syncfs`, which a private mount would wait for. So it fails if the
     /// mount is no longer in its place.
-    pub(crate) fn fsync(&self, node: NodeId) -> io::Result<()> {
+    pub(crate) fn await_pages(&self, node: NodeId) -> io::Result<()> {
         let top = self.top_in_place().ok_or_else(|| io::Error::other("the mount has left its place"))?;
-        File::from(open_node(self.open_anchor(top.as_fd())?.as_fd(), node, libc::O_RDONLY)?).sync_all()
+        let anchor = self.open_anchor(top.as_fd())?;
+        self.run(Errand::Pages, || File::from(open_node(anchor.as_fd(), node, libc::O_RDONLY)?).sync_all())
     }
 
     fn with_inode<T>(

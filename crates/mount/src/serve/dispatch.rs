@@ -60,8 +60,8 @@ const MAX_WRITE_BYTES: u32 = 1 << 20;
 /// Read-ahead that waits for the store must not hold up other files'.
 const MAX_BACKGROUND_REQUESTS: u16 = 1024;
 
-/// The handle of the directory that the daemon opens as its anchor. The client core counts up from zero.
-const ANCHOR: FileHandle = FileHandle(u64::MAX);
+/// The handle of what the daemon opens on its own errands. The client core counts up from zero.
+const OWN_HANDLE: FileHandle = FileHandle(u64::MAX);
 
 pub(crate) struct Adapter {
     pub(crate) server: &'static Mount,
@@ -108,8 +108,13 @@ impl Adapter {
         (self.server, self.server.origin(CallId(request.request_id().0), caller, Tid(request.pid())))
     }
 
-    fn is_for_anchor(&self, request: &Request) -> bool {
-        self.server.host().own_calls().errand(Tid(request.pid())) == Some(Errand::Anchor)
+    /// What the daemon is opening, if the request is its own and none of the client core's business.
+    fn own_opening(&self, request: &Request) -> Option<FileType> {
+        match self.server.host().own_calls().errand(Tid(request.pid()))? {
+            Errand::Anchor => Some(FileType::Directory),
+            Errand::Pages => Some(FileType::RegularFile),
+            Errand::Inode => None,
+        }
     }
 
     fn answer_cacheable<R: Refuse, T: Send + 'static>(
@@ -195,12 +200,10 @@ impl Filesystem for Adapter {
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
-        if self.is_for_anchor(request) {
+        if let Some(kind) = self.own_opening(request) {
             // Root needs no permission, so the answer does not matter as long as the kernel discards it.
             return match self.server.host().invalidate_attributes(NodeId(ino.0)) {
-                Ok(()) => {
-                    reply.attr(&Duration::ZERO, &FileAttr { ino, kind: FileType::Directory, ..NO_INODE })
-                }
+                Ok(()) => reply.attr(&Duration::ZERO, &FileAttr { ino, kind, ..NO_INODE }),
                 Err(errno) => reply.refuse(errno),
             };
         }
@@ -362,6 +365,9 @@ impl Filesystem for Adapter {
         _drop_privileges: bool,
         reply: ReplyOpen,
     ) {
+        if self.own_opening(request).is_some() {
+            return reply.opened(OWN_HANDLE, FopenFlags::FOPEN_KEEP_CACHE);
+        }
         let (server, origin) = self.begin(request);
         self.answer_cacheable(
             reply,
@@ -446,6 +452,9 @@ impl Filesystem for Adapter {
         owner: fuser::LockOwner,
         reply: ReplyEmpty,
     ) {
+        if file == OWN_HANDLE {
+            return reply.ok();
+        }
         let (server, origin) = self.begin(request);
         acknowledge(reply, server.flush(origin, handle(file), owner.0));
     }
@@ -460,12 +469,18 @@ impl Filesystem for Adapter {
         _flush: bool,
         reply: ReplyEmpty,
     ) {
+        if file == OWN_HANDLE {
+            return reply.ok();
+        }
         let (server, origin) = self.begin(request);
         server.host().mappable_files.released(handle(file));
         acknowledge(reply, server.release(origin, Ino(ino.0), handle(file), Opening(flags.0)).map(Ok));
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, file: FileHandle, _data_only: bool, reply: ReplyEmpty) {
+        if file == OWN_HANDLE {
+            return reply.ok();
+        }
         let (server, origin) = self.begin(request);
         acknowledge(reply, server.fsync(origin, handle(file)));
     }
@@ -487,8 +502,8 @@ impl Filesystem for Adapter {
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        if self.is_for_anchor(request) {
-            return reply.opened(ANCHOR, FopenFlags::empty());
+        if self.own_opening(request).is_some() {
+            return reply.opened(OWN_HANDLE, FopenFlags::empty());
         }
         let (server, origin) = self.begin(request);
         answer(reply, server.opendir(origin, NodeId(dir.0)), |reply, handle| {
@@ -515,7 +530,7 @@ impl Filesystem for Adapter {
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, file: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        if file != ANCHOR {
+        if file != OWN_HANDLE {
             self.server.releasedir(handle(file));
         }
         reply.ok();

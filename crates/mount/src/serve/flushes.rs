@@ -26,10 +26,12 @@ impl Flushes {
     /// `syncfs` has begun to write mapped pages back, but the flush can overtake them. Only `fsync` waits for them.
     fn await_mapped_pages(&self) -> io::Result<()> {
         let host = self.server.host();
-        host.mappable_files.nodes().into_iter().try_for_each(|node| match host.own_calls().fsync(node) {
-            // The file has gone.
-            Err(error) if matches!(error.raw_os_error(), Some(libc::ESTALE | libc::ENOENT)) => Ok(()),
-            result => result,
+        host.mappable_files.nodes().into_iter().try_for_each(|node| {
+            match host.own_calls().await_pages(node) {
+                // It has been closed since, and the kernel has forgotten it.
+                Err(error) if error.raw_os_error() == Some(libc::ESTALE) => Ok(()),
+                result => result,
+            }
         })
     }
 
