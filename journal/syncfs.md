@@ -33,6 +33,7 @@ second, tiny FUSE file system, and its one sector is kept dirty. The write of th
   the mount has ended. The keeper is an I/O flusher (`PR_SET_IO_FLUSHER`), so neither reclaim nor throttling makes it wait for its own write.
 - *Mapped pages.* These kernels count a FUSE page as written once it has been copied for the daemon, so the flush can overtake it.
   Only `fsync` and `close` wait for the daemon. So before saving, the daemon calls `fsync` on each file that is open for both reading and writing.
+  Without that, `stores_through_mappings_are_saved` loses confirmed stores on 6.1.
   At first that was an ordinary open. But the kernel's own flushes then took rights from other mounts and dropped pages, which
   `stores_that_are_refused_after_an_eviction_are_a_loss` noticed. Now the client core never hears of it.
   It must go by the mount's path: a private mount needs the superblock's lock, which the caller of `syncfs` holds.
