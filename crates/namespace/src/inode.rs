@@ -148,33 +148,30 @@ impl Inode {
         pack: PackId,
         mut before: impl FnMut(&Extents, Range<u64>),
     ) {
-        match (&self.contents, edits) {
-            (Contents::None, []) => return,
-            // Most files are written once, from the start.
-            (Contents::None, &[Edit::Put { offset: 0, len, pack_offset }])
-                if (1..=self.attr.size).contains(&len.into()) =>
-            {
-                before(&Extents::default(), 0..len.into());
-                let PackId { shard, session, batch } = pack;
-                self.contents = Contents::Small { shard, session, batch, pack_offset, len };
-                return;
-            }
-            _ => {}
+        if matches!((&self.contents, edits), (Contents::None, [])) {
+            return;
+        }
+        // Most files are written once, from the start.
+        if let (Contents::None, [only]) = (&self.contents, edits)
+            && let Some(Extent { offset: 0, len, pack, pack_offset }) = only.extent(pack)
+            && (1..=self.attr.size).contains(&len.into())
+        {
+            before(&Extents::default(), 0..len.into());
+            let PackId { shard, session, batch } = pack;
+            self.contents = Contents::Small { shard, session, batch, pack_offset, len };
+            return;
         }
         let cut = Edit::Clear { start: self.attr.size, end: u64::MAX };
         self.change_extents(|extents| {
             for edit in edits.iter().chain([&cut]) {
-                match *edit {
-                    Edit::Clear { start, end } if start >= end => {}
-                    Edit::Clear { start, end } => {
-                        before(extents, start..end);
-                        extents.clear(start..end);
-                    }
-                    Edit::Put { offset, len, pack_offset } => {
-                        let extent = Extent { offset, len, pack, pack_offset };
-                        before(extents, offset..extent.end());
-                        extents.put(extent);
-                    }
+                if let Some(extent) = edit.extent(pack) {
+                    before(extents, extent.offset..extent.end());
+                    extents.put(extent);
+                } else if let Edit::Clear { start, end } = *edit
+                    && start < end
+                {
+                    before(extents, start..end);
+                    extents.clear(start..end);
                 }
             }
         });

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use deputy_proto::{
-    Attr, Change, Edit, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES, PackId, Place, SessionId, Settings,
-    ShardId, Target, Timestamp, Usage,
+    Attr, Change, Edit, Extent, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES, PackId, Place, SessionId,
+    Settings, ShardId, Target, Timestamp, Usage,
 };
 
 use crate::inode::entry_bytes;
@@ -391,7 +391,7 @@ fn check_contents(target: Target, settings: &Settings, edits: &[Edit]) -> Result
     require(is_file || edits.is_empty(), InvalidChange::WrongKind(target.ino))?;
     let fits = |edit: &Edit| match *edit {
         Edit::Clear { .. } => true,
-        Edit::Put { offset, len, pack_offset } => {
+        Edit::Put { offset, len, pack_offset } | Edit::Point(Extent { offset, len, pack_offset, .. }) => {
             offset <= MAX_FILE_BYTES - u64::from(len) && pack_offset.checked_add(len).is_some()
         }
     };

@@ -89,15 +89,44 @@ impl Ino {
     }
 }
 
-/// The object that holds the file contents written in one batch.
+/// An object that holds file contents.
 ///
-/// Only that batch can make a file point into it. So once the batch is applied, or can no longer be,
-/// the part of the pack that is in use only ever shrinks: garbage collection needs no lock and no reference count.
+/// A *private* pack is named for a batch, and only that batch can make a file point into it. Any batch can point into a
+/// [shared](PackId::shared) one, until that is [retired](crate::Retired). Either way there comes a time after which
+/// the part that is in use only ever shrinks: garbage collection needs no lock and no reference count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PackId {
     pub shard: ShardId,
     pub session: SessionId,
     pub batch: Seq,
+}
+
+impl PackId {
+    /// What shared packs have in place of a shard. No cluster has that many.
+    pub const SHARED: ShardId = ShardId(u16::MAX);
+    const REMAINDER: u64 = 1 << 63;
+
+    /// The `number`th pack that the index's `leader`th leader has had a server write.
+    pub fn shared(leader: u32, number: u64) -> PackId {
+        PackId { shard: Self::SHARED, session: SessionId(leader), batch: Seq(number) }
+    }
+
+    pub fn is_shared(self) -> bool {
+        self.shard == Self::SHARED
+    }
+
+    /// The pack for those of a batch's bytes that are in no shared pack. It has a name of its own, since the batch may yet
+    /// have to upload them all, and a write to the store may land at any later time.
+    #[must_use]
+    pub fn remainder(self) -> PackId {
+        PackId { batch: Seq(self.batch.0 | Self::REMAINDER), ..self }
+    }
+
+    /// The pack that this is the [remainder](PackId::remainder) of, or else itself.
+    #[must_use]
+    pub fn whole(self) -> PackId {
+        PackId { batch: Seq(self.batch.0 & !Self::REMAINDER), ..self }
+    }
 }
 
 /// A change that spans shards. Its outcome is decided in the stream of `session` at `coordinator`.

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attr, DecodeError, Entries, Grant, Ino, Inquiry, Instant, Intent, Lock, OpenMode, QueryId, Recall,
-    Record, Seq, ServerId, SessionId, ShardId, TxnId,
+    Attr, Chunk, ChunkHash, DecodeError, Entries, Grant, Ino, Inquiry, Instant, Intent, Lock, OpenMode,
+    PackId, QueryId, Recall, Record, Seq, ServerId, SessionId, ShardId, TxnId, Whereabouts,
 };
 
 /// Inode numbers are granted in multiples of this.
@@ -61,6 +61,17 @@ pub enum Request {
     /// To the leader: `server` has answered a ping.
     Reached {
         server: ServerId,
+    },
+    /// To the leader of [the index's shard](crate::INDEX_SHARD): where the bytes with these hashes are. The client would
+    /// put them in `pack`. No answer is owed: a client that gets none uploads them.
+    Find {
+        pack: PackId,
+        hashes: Vec<ChunkHash>,
+    },
+    /// To the same: `pack` is durable, and has these `chunks`. It is only a hint, and no reply comes.
+    Offer {
+        pack: PackId,
+        chunks: Vec<Chunk>,
     },
 }
 
@@ -190,6 +201,16 @@ pub enum Reply {
     },
     /// The leader is about to give up on a silent client, and wants to be sure that it can hear others. Renew at once.
     Hail,
+    /// Answers a [`Request::Find`], hash by hash.
+    Found {
+        pack: PackId,
+        whereabouts: Vec<Whereabouts>,
+    },
+    /// `batch` points into a retired pack, and will never be applied in that form. The shard drops what follows it, in both
+    /// lanes. The client uploads the batch's whole pack, and sends again all that is not confirmed.
+    Bounced {
+        batch: Seq,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Attr, Ino, LockOwner, Name, OpenMode, RecallId, Settings, ShardId, Span, Target, Timestamp, TxnId,
+    Attr, Extent, Ino, LockOwner, Name, OpenMode, PackId, RecallId, Settings, ShardId, Span, Target,
+    Timestamp, TxnId,
 };
 
 /// The longest target that a symlink may have.
@@ -100,12 +101,21 @@ pub enum Record {
 }
 
 impl Record {
+    /// The packs that its [`Edit::Point`]s name.
+    pub fn packs_pointed_into(&self) -> impl Iterator<Item = PackId> {
+        let edits = match self {
+            Record::Create { edits, .. } | Record::Update { edits, .. } => &edits[..],
+            _ => &[],
+        };
+        edits.iter().filter_map(|edit| if let Edit::Point(extent) = edit { Some(extent.pack) } else { None })
+    }
+
     /// Whether this could make the tree take more memory.
     pub fn grows(&self) -> bool {
         match self {
             Record::Create { .. } => true,
             Record::Update { settings, edits, .. } => edits.iter().any(|edit| match *edit {
-                Edit::Put { .. } => true,
+                Edit::Put { .. } | Edit::Point(_) => true,
                 // A hole in the middle cuts an extent in two.
                 Edit::Clear { end, .. } => end < settings.size,
             }),
@@ -227,4 +237,17 @@ pub enum Edit {
     Clear { start: u64, end: u64 },
     /// Points into the pack of this record's batch. Several edits may point to the same bytes.
     Put { offset: u64, len: u32, pack_offset: u32 },
+    /// Points into a shared pack, or into the [remainder](PackId::remainder) of this record's batch.
+    Point(Extent),
+}
+
+impl Edit {
+    /// The extent that it adds, in a batch whose own pack is `own`.
+    pub fn extent(&self, own: PackId) -> Option<Extent> {
+        match *self {
+            Edit::Clear { .. } => None,
+            Edit::Put { offset, len, pack_offset } => Some(Extent { offset, len, pack: own, pack_offset }),
+            Edit::Point(extent) => Some(extent),
+        }
+    }
 }

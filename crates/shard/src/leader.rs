@@ -185,6 +185,7 @@ impl Leader {
             }
             (Request::Goodbye { session, unused }, _) => Command::Goodbye { conn, who, session, unused },
             (Request::Stranded | Request::Ping | Request::Reached { .. }, _) => return None,
+            (Request::Find { .. } | Request::Offer { .. }, _) => return None,
             (_, None) => return Some(Reply::NotLeader { leader: None }),
             (Request::Batch(batch), Some(session)) if self.clients.admit(session, &batch) => {
                 Command::Batch { session, batch }

@@ -1,0 +1,111 @@
+//! Storing equal bytes once: how a client finds bytes that the cluster has, and tells of those that it has uploaded.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{PackId, ShardId};
+
+/// The shard whose leader keeps the index of hashes.
+pub const INDEX_SHARD: ShardId = ShardId(0);
+/// Files are hashed in *chunks*, which end at every multiple of this in the file.
+pub const MAX_CHUNK_BYTES: u32 = 1 << 20;
+/// The most hashes in one question to the index, or in one offer.
+pub const MAX_CHUNKS: usize = 1 << 14;
+
+/// The BLAKE3 hash of a chunk. Nobody can find two chunks that have the same.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ChunkHash(pub [u8; 32]);
+
+impl ChunkHash {
+    /// The hash of `parts`, end to end.
+    pub fn of<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> ChunkHash {
+        let mut hasher = blake3::Hasher::new();
+        for part in parts {
+            hasher.update(part);
+        }
+        ChunkHash(hasher.finalize().into())
+    }
+
+    /// Enough of it for a hint.
+    pub fn prefix(&self) -> u64 {
+        u64::from_be_bytes(std::array::from_fn(|at| self.0[at]))
+    }
+}
+
+impl fmt::Debug for ChunkHash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "#{:016x}", self.prefix())
+    }
+}
+
+/// `len` bytes of a pack, from `offset`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub hash: ChunkHash,
+    pub offset: u32,
+    pub len: u32,
+}
+
+/// What the index knows of one hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Whereabouts {
+    /// A server has put bytes with this hash there, so a file may [point](crate::Edit::Point) at them.
+    Shared { pack: PackId, offset: u32 },
+    /// Somebody is uploading or copying them. It is worth asking again in a moment.
+    Coming,
+    /// The asker should upload them. For a while, others are told that they are coming.
+    Unknown,
+}
+
+/// The shared packs that no file may newly point into: all before `horizon`, except those that are `spared`.
+///
+/// In that form it is as large as the set of packs in use, however many there have been.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retired {
+    horizon: Option<PackId>,
+    spared: BTreeSet<PackId>,
+}
+
+impl Retired {
+    pub fn all_before(horizon: PackId, except: impl IntoIterator<Item = PackId>) -> Retired {
+        Retired { horizon: Some(horizon), spared: except.into_iter().filter(|&it| it < horizon).collect() }
+    }
+
+    pub fn contains(&self, pack: PackId) -> bool {
+        pack.is_shared() && Some(pack) < self.horizon && !self.spared.contains(&pack)
+    }
+
+    #[must_use]
+    pub fn union(&self, other: &Retired) -> Retired {
+        let is_spared = |pack: &PackId| !self.contains(*pack) && !other.contains(*pack);
+        let spared = self.spared.union(&other.spared).copied().filter(is_spared).collect();
+        Retired { horizon: self.horizon.max(other.horizon), spared }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn retired() -> impl Strategy<Value = Retired> {
+        let pack = |number| PackId::shared(1, number);
+        (0..12u64, prop::collection::vec(0..12u64, 0..8)).prop_map(move |(horizon, except)| {
+            Retired::all_before(pack(horizon), except.into_iter().map(pack))
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn a_union_has_what_either_has(a in retired(), b in retired()) {
+            let union = a.union(&b);
+            for pack in (0..13).map(|number| PackId::shared(1, number)) {
+                prop_assert_eq!(union.contains(pack), a.contains(pack) || b.contains(pack));
+            }
+            prop_assert_eq!(union.union(&a), union);
+        }
+    }
+}
