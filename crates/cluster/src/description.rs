@@ -31,6 +31,9 @@ pub struct Cluster {
     /// How long a silent session lasts if nobody needs what it holds.
     #[serde(with = "humantime_serde")]
     pub reconnect_window: Duration,
+    /// How long bytes that were written more than once are kept for the next writer, when no file has them.
+    #[serde(with = "humantime_serde", default = "usual_shared_pack_grace")]
+    pub shared_pack_grace: Duration,
     /// Added to every round trip between a client and a server, to try a network out on one machine.
     #[serde(with = "humantime_serde", default, skip_serializing_if = "Duration::is_zero")]
     pub added_round_trip: Duration,
@@ -84,6 +87,10 @@ pub enum Invalid {
     RoundTrip,
 }
 
+fn usual_shared_pack_grace() -> Duration {
+    Duration::from_secs(180)
+}
+
 impl Cluster {
     /// A new cluster of one shard, with a fresh id and the default timeouts.
     pub fn new(base: PathBuf, servers: Vec<Server>) -> Cluster {
@@ -94,6 +101,7 @@ impl Cluster {
             replicas: servers.len().min(3) as u16,
             recall_timeout: Duration::from_secs(5),
             reconnect_window: Duration::from_secs(3600),
+            shared_pack_grace: usual_shared_pack_grace(),
             added_round_trip: Duration::ZERO,
             credentials: "credentials".into(),
             store: Store::Directory { path: "store".into() },

@@ -53,6 +53,9 @@ pub(crate) struct Settings {
     /// How long a silent client keeps its session if nobody needs its rights [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     reconnect_window: Option<Duration>,
+    /// How long repeated bytes that no file has are kept for the next writer [default: 3m]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    shared_pack_grace: Option<Duration>,
 }
 
 impl Settings {
@@ -62,6 +65,7 @@ impl Settings {
         cluster.replicas = self.replicas.unwrap_or(cluster.replicas);
         cluster.recall_timeout = self.recall_timeout.unwrap_or(cluster.recall_timeout);
         cluster.reconnect_window = self.reconnect_window.unwrap_or(cluster.reconnect_window);
+        cluster.shared_pack_grace = self.shared_pack_grace.unwrap_or(cluster.shared_pack_grace);
         if let Some(store) = &self.store {
             cluster.store = self.parse_store(store).with_context(|| format!("--store {store}"))?;
         }

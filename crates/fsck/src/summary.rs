@@ -129,7 +129,8 @@ impl Summary {
             self.relocated.push(ino);
         }
         for extent in inode.extents() {
-            let is_claimed = extent.pack.shard == self.shard && !snapshot.may_yet_claim(extent.pack);
+            let is_claimed = extent.pack.is_shared()
+                || extent.pack.shard == self.shard && !snapshot.may_yet_claim(extent.pack);
             if !is_claimed || extent.offset.saturating_add(extent.len.into()) > inode.attr.size {
                 self.report(Violation::BadExtent { ino, extent });
             }

@@ -62,10 +62,7 @@ pub enum Violation {
     Reissuable(Ino),
     #[error("inode {ino} has an extent past its end, or in a pack that it cannot have claimed: {extent:?}")]
     BadExtent { ino: Ino, extent: Extent },
-    #[error(
-        "inode {ino}: {} bytes from {} cannot be read from pack {}/{}-{}: {why}",
-        extent.len, extent.offset, extent.pack.shard, extent.pack.session, extent.pack.batch
-    )]
+    #[error("inode {ino}: {} bytes from {} cannot be read from pack {}: {why}", extent.len, extent.offset, extent.pack)]
     Unreadable { ino: Ino, extent: Extent, why: String },
     #[error("the replicas of shard {shard} on servers {one} and {other} differ at the same point in its log")]
     ReplicasDiffer { shard: ShardId, one: ServerId, other: ServerId },

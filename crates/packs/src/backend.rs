@@ -2,7 +2,10 @@
 //!
 //! ```text
 //! <cluster>/deputy-store                  the marker
-//! <cluster>/<shard>/<session>-<batch>     a pack
+//! <cluster>/<shard>/<session>-<batch>     a private pack
+//! <cluster>/<shard>/<session>-<batch>r    a remainder
+//! <cluster>/shared/<leader>-<number>      a shared pack; only servers write here
+//! <cluster>/shared/0-<shard>              a shard's census of shared packs
 //! ```
 //!
 //! Cluster ids are random, so clusters that share a bucket never see each other's packs. The marker is
@@ -13,6 +16,7 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use deputy_proto::{PackId, Seq, SessionId, ShardId};
+use rustc_hash::FxHashMap;
 
 pub(crate) const MARKER: &str = "deputy-store";
 
@@ -24,6 +28,17 @@ pub(crate) struct Listing {
     /// Each with its size as stored.
     pub(crate) packs: Vec<(PackId, u64)>,
     pub(crate) temp_files: Vec<TempFile>,
+}
+
+impl Listing {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.packs.is_empty() && self.temp_files.is_empty()
+    }
+
+    /// A pack that a rewrite is replacing may show only as a temporary file, and must not be taken for dead.
+    pub(crate) fn sizes(&self) -> FxHashMap<PackId, u64> {
+        self.temp_files.iter().map(|it| (it.pack, 0)).chain(self.packs.iter().copied()).collect()
+    }
 }
 
 /// The temporary file of a write, `<pack>#<number>`. That write may or may not still be going on.
@@ -39,14 +54,19 @@ pub(crate) struct Slice {
     pub(crate) tag: Option<String>,
 }
 
+pub(crate) fn dir_name(shard: ShardId) -> String {
+    if shard == PackId::SHARED { "shared".into() } else { shard.to_string() }
+}
+
 pub(crate) fn pack_name(pack: PackId) -> String {
-    format!("{}-{}", pack.session, pack.batch)
+    format!("{}-{}{}", pack.session, pack.whole().batch, if pack == pack.whole() { "" } else { "r" })
 }
 
 pub(crate) fn pack_named(shard: ShardId, name: &str) -> Option<PackId> {
     let (session, batch) = name.split_once('-')?;
-    let pack = PackId { shard, session: SessionId(session.parse().ok()?), batch: Seq(batch.parse().ok()?) };
-    (pack_name(pack) == name).then_some(pack)
+    let (session, batch) = (session.parse().ok()?, batch.trim_end_matches('r').parse().ok()?);
+    let pack = PackId { shard, session: SessionId(session), batch: Seq(batch) };
+    [pack, pack.remainder()].into_iter().find(|&pack| pack_name(pack) == name)
 }
 
 pub(crate) fn missing_marker(cluster: impl Display) -> String {

@@ -2,7 +2,14 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 pub const BLOCK_BYTES: u32 = 4096;
+pub(crate) const CHECKSUM_BYTES: usize = 8;
+/// What a full block takes in the object.
+pub const SLOT_BYTES: u64 = BLOCK_BYTES as u64 + CHECKSUM_BYTES as u64;
+/// A rewrite must save at least this, and half the object.
+const MIN_SAVING_BYTES: u64 = 64 << 10;
 
 /// The blocks that hold `len` bytes from `offset`.
 pub fn blocks_of(offset: u32, len: u32) -> Range<u32> {
@@ -11,7 +18,7 @@ pub fn blocks_of(offset: u32, len: u32) -> Range<u32> {
 }
 
 /// A set of block numbers, at one bit each.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockSet(Vec<u64>);
 
 impl BlockSet {
@@ -26,6 +33,11 @@ impl BlockSet {
         }
     }
 
+    pub fn extend(&mut self, other: &BlockSet) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(word, more)| *word |= more);
+    }
+
     pub fn contains(&self, block: u32) -> bool {
         self.0.get(block as usize / 64).is_some_and(|word| word >> (block % 64) & 1 == 1)
     }
@@ -36,6 +48,16 @@ impl BlockSet {
 
     pub fn count(&self) -> u32 {
         self.0.iter().map(|word| word.count_ones()).sum()
+    }
+
+    /// What an object of `stored_bytes` would save by keeping only these blocks.
+    pub(crate) fn saving_bytes(&self, stored_bytes: u64) -> u64 {
+        stored_bytes.saturating_sub(u64::from(self.count()) * SLOT_BYTES)
+    }
+
+    /// Whether an object that needs only these blocks is worth deleting or rewriting.
+    pub fn is_little_of(&self, stored_bytes: u64) -> bool {
+        self.is_empty() || self.saving_bytes(stored_bytes) >= MIN_SAVING_BYTES.max(stored_bytes / 2)
     }
 }
 

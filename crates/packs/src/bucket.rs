@@ -11,7 +11,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 
-use crate::backend::{Listing, MARKER, MARKER_TEXT, Slice, missing_marker, pack_name, pack_named};
+use crate::backend::{Listing, MARKER, MARKER_TEXT, Slice, dir_name, missing_marker, pack_name, pack_named};
 use crate::http::Connector;
 
 type Result<T> = std::io::Result<T>;
@@ -130,7 +130,7 @@ impl Bucket {
     }
 
     fn shard_path(&self, shard: ShardId) -> Path {
-        self.root.clone().join(shard.to_string())
+        self.root.clone().join(dir_name(shard))
     }
 
     fn marker(&self) -> Path {

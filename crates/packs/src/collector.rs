@@ -7,9 +7,7 @@ use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use deputy_proto::ShardId;
-
-use crate::{ShardSnapshot, Store, Sweeper};
+use crate::{Source, Sweeper};
 
 /// The pause after a round is at least this many times what its marking took.
 const REST_FACTOR: u32 = 20;
@@ -17,22 +15,15 @@ const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 /// Rounds that find nothing slow down to this: an S3 service charges for listings.
 const IDLE_PAUSE: Duration = Duration::from_secs(16);
 
-/// What the collector needs of a replica.
-pub trait Source: Send + 'static {
-    /// Whether collecting is this replica's job. Two may think so at once; it only wastes effort.
-    fn is_leading(&mut self) -> bool;
-    fn snapshot(&mut self) -> Option<impl ShardSnapshot>;
-}
-
 /// Dropping this ends the thread once its round is over, without waiting for that.
 pub struct Collector {
     _alive: mpsc::Sender<()>,
 }
 
 impl Collector {
-    pub fn start(store: Store, shard: ShardId, mut source: impl Source) -> io::Result<Collector> {
+    pub fn start(mut sweeper: Sweeper, mut source: impl Source + Send + 'static) -> io::Result<Collector> {
         let (alive, dropped) = mpsc::channel();
-        let mut sweeper = Sweeper::new(store, shard);
+        let shard = sweeper.shard();
         std::thread::Builder::new().name(format!("collector-{shard}")).spawn(move || {
             let mut pause = SHORTEST_PAUSE;
             while dropped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
@@ -41,7 +32,7 @@ impl Collector {
                     continue;
                 }
                 let slower = (2 * pause).min(IDLE_PAUSE);
-                pause = match sweeper.sweep(|| source.snapshot()) {
+                pause = match sweeper.sweep(&mut source) {
                     Ok(round) => {
                         let is_idle = round.deleted + round.compacted + round.deferred == 0;
                         if !is_idle {

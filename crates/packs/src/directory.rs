@@ -16,7 +16,9 @@ use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
-use crate::backend::{Listing, MARKER, MARKER_TEXT, Slice, TempFile, missing_marker, pack_name, pack_named};
+use crate::backend::{
+    Listing, MARKER, MARKER_TEXT, Slice, TempFile, dir_name, missing_marker, pack_name, pack_named,
+};
 
 const READ_DIR: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
@@ -51,7 +53,7 @@ impl Directory {
 
     /// `None` if nothing has been written to that shard yet.
     fn open_shard(&self, root: &File, shard: ShardId) -> io::Result<Option<File>> {
-        let dir = unless_missing(openat(root, shard.to_string(), READ_DIR, Mode::empty()))?.map(File::from);
+        let dir = unless_missing(openat(root, dir_name(shard), READ_DIR, Mode::empty()))?.map(File::from);
         match &dir {
             Some(dir) if dir.metadata()?.dev() != root.metadata()?.dev() => {
                 Err(io::Error::other(format!("another file system is mounted on the packs of shard {shard}")))
@@ -63,7 +65,7 @@ impl Directory {
     /// On success the pack is durable.
     pub(crate) fn put(&self, pack: PackId, parts: &[Bytes]) -> io::Result<()> {
         let root = self.open()?;
-        let is_new = match mkdirat(&root, pack.shard.to_string(), Mode::from_raw_mode(0o777)) {
+        let is_new = match mkdirat(&root, dir_name(pack.shard), Mode::from_raw_mode(0o777)) {
             Err(Errno::EXIST) => false,
             made => made.map(|()| true)?,
         };
@@ -111,7 +113,9 @@ impl Directory {
         else {
             return Ok(false);
         };
-        for shard in names(&root)?.iter().filter_map(|name| name.parse().ok()).map(ShardId) {
+        for shard in
+            names(&root)?.iter().filter_map(|name| name.parse().ok()).map(ShardId).chain([PackId::SHARED])
+        {
             let Some(dir) = self.open_shard(&root, shard)? else { continue };
             if names(&dir)?.iter().any(|name| pack_named(shard, name).is_some()) {
                 return Ok(true);

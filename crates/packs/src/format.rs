@@ -20,13 +20,11 @@ use deputy_proto::PackId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::BlockSet;
-pub use crate::blocks::{BLOCK_BYTES, blocks_of};
+use crate::blocks::CHECKSUM_BYTES;
+pub use crate::blocks::{BLOCK_BYTES, SLOT_BYTES, blocks_of};
 
 const MAGIC: &[u8; 4] = b"DPAK";
 const VERSION: u32 = 1;
-const CHECKSUM_BYTES: usize = 8;
-/// What a full block takes in the object.
-pub const SLOT_BYTES: u64 = BLOCK_BYTES as u64 + CHECKSUM_BYTES as u64;
 const FIXED_HEADER_BYTES: usize = 16;
 const RUN_BYTES: usize = 8;
 

@@ -1,14 +1,16 @@
 //! File contents, kept as packs in an object store.
 //!
-//! A client writes and reads through [`Packs`]. The leader of each shard runs a [`Collector`].
-//! Both reach the directory or bucket through a [`Store`].
+//! A client writes and reads through [`Packs`]. The leader of each shard runs a [`Collector`], and the one with the
+//! index of hashes a [`Sharer`]. All reach the directory or bucket through a [`Store`].
 
 mod backend;
 mod blocks;
 mod bucket;
 mod cache;
+mod census;
 mod collector;
 mod directory;
+mod exchange;
 mod fetch;
 pub mod format;
 mod hedge;
@@ -17,14 +19,19 @@ mod packs;
 mod parts;
 mod retry;
 mod scrub;
+pub mod shared;
+mod sharer;
 mod store;
 mod sweep;
 mod tester;
+mod whole;
 
 pub use blocks::BlockSet;
-pub use collector::{Collector, Source};
+pub use census::{Census, Usage};
+pub use collector::Collector;
 pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs, ReadError};
 pub use scrub::{Condition, Depth, Fault};
+pub use sharer::Sharer;
 pub use store::{Store, StoreError, StoreSize};
-pub use sweep::{Round, ShardSnapshot, Sweeper};
+pub use sweep::{Round, ShardSnapshot, Source, Sweeper};
 pub use tester::StoreTester;

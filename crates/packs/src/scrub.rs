@@ -1,13 +1,15 @@
 //! Scrubbing: reading packs from the store to see what it really holds of them, for `fsck`.
 
-use deputy_proto::PackId;
+use deputy_proto::{Chunk, ChunkHash, PackId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
 use crate::fetch::{self, CHUNK_BLOCKS, ChunkId, Failure};
 use crate::format::{Block, Damage, Layout, blocks_of};
+use crate::sharer::list_in;
 use crate::store::Objects;
-use crate::{Store, StoreError};
+use crate::whole::Contents;
+use crate::{Store, StoreError, shared};
 
 const CONCURRENT_PACKS: usize = 32;
 
@@ -27,6 +29,8 @@ pub enum Fault {
     NoBytes,
     #[error("the pack is damaged: {0}")]
     Damaged(Damage),
+    #[error("the shared pack has other bytes than its list of hashes says")]
+    WrongHash,
 }
 
 /// The state of one pack.
@@ -36,6 +40,8 @@ struct Readable {
     layout: Layout,
     /// In order.
     damaged: Vec<u32>,
+    /// A shared pack's chunks that pass their checksums, and do not have their hashes.
+    false_chunks: Vec<Chunk>,
 }
 
 impl Condition {
@@ -44,6 +50,11 @@ impl Condition {
         match &self.0 {
             Err(fault) => Some(*fault),
             Ok(Readable { layout, .. }) if !layout.holds(offset, len) => Some(Fault::NoBytes),
+            Ok(Readable { false_chunks, .. })
+                if false_chunks.iter().any(|it| it.offset < offset + len && offset < it.offset + it.len) =>
+            {
+                Some(Fault::WrongHash)
+            }
             Ok(Readable { damaged, .. }) => {
                 let blocks = blocks_of(offset, len);
                 let first = damaged.get(damaged.partition_point(|&block| block < blocks.start));
@@ -90,5 +101,13 @@ async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Readab
             );
         }
     }
-    Ok(Readable { layout, damaged })
+    let mut false_chunks = Vec::new();
+    if depth == Depth::Contents && pack.is_shared() {
+        let contents = Contents::read(objects, pack, shared::MAX_BYTES).await?;
+        let is_false = |chunk: &Chunk| {
+            contents.slice(chunk.offset, chunk.len).is_some_and(|it| ChunkHash::of([&it[..]]) != chunk.hash)
+        };
+        false_chunks.extend(list_in(&contents).into_iter().flatten().filter(is_false));
+    }
+    Ok(Readable { layout, damaged, false_chunks })
 }

@@ -10,7 +10,7 @@ use deputy_cluster::Cluster;
 use deputy_proto::{PackId, ShardId};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::backend::{Listing, Slice, pack_name};
+use crate::backend::{Listing, Slice};
 use crate::bucket::Bucket;
 use crate::directory::Directory;
 use crate::format::ChecksumSeed;
@@ -205,7 +205,7 @@ impl Objects {
 
     /// For messages.
     pub(crate) fn path(&self, pack: PackId) -> String {
-        format!("{}/{}/{}/{}", self.name, self.cluster, pack.shard, pack_name(pack))
+        format!("{}/{}/{pack}", self.name, self.cluster)
     }
 
     pub(crate) fn error(&self, why: impl Display) -> StoreError {

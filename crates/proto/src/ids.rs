@@ -129,6 +129,20 @@ impl PackId {
     }
 }
 
+/// Its path in the store.
+impl fmt::Display for PackId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let dir: &dyn fmt::Display = if self.is_shared() { &"shared" } else { &self.shard };
+        write!(
+            f,
+            "{dir}/{}-{}{}",
+            self.session,
+            self.whole().batch,
+            if *self == self.whole() { "" } else { "r" }
+        )
+    }
+}
+
 /// A change that spans shards. Its outcome is decided in the stream of `session` at `coordinator`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId {

@@ -60,6 +60,12 @@ pub enum Bug {
     ApplyOwnLimits,
     /// Saved: a build refuses removals, which the one before it accepted.
     RefuseRemovals,
+    /// Fresh: a server shares bytes under the hash that a client claims for them.
+    TrustOfferedHash,
+    /// Saved: a shard applies a batch that points into a retired pack.
+    PointIntoRetiredPack,
+    /// Saved: a shared pack is collected once the index's shard has retired it, whether or not the others have.
+    CollectBeforeAllRetire,
 }
 
 /// One thing that `deputy-kernel-cache` does to keep the kernel's caches fresh. Each is explained where it is used.

@@ -59,6 +59,13 @@ pub enum Whereabouts {
     Unknown,
 }
 
+/// A shared pack that a collector has found in the store.
+#[derive(Clone, Copy, Debug)]
+pub struct Stock {
+    pub pack: PackId,
+    pub is_mostly_dead: bool,
+}
+
 /// The shared packs that no file may newly point into: all before `horizon`, except those that are `spared`.
 ///
 /// In that form it is as large as the set of packs in use, however many there have been.

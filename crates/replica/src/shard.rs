@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use deputy_proto::{Instant, Note, Principal, Request, ServerId, ShardId};
+use deputy_proto::{Chunk, Instant, Note, PackId, Principal, Request, ServerId, ShardId};
 use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot, StoreTest};
 
 use crate::machine::Machine;
@@ -14,6 +14,7 @@ pub enum ShardInput {
     Disconnect(ConnId),
     SlowRoute(ConnId),
     StoreTested { test: StoreTest, has_passed: bool },
+    Listed { pack: PackId, list: Option<Vec<Chunk>> },
 }
 
 impl Machine for Shard {
@@ -99,6 +100,7 @@ impl Machine for Shard {
             ShardInput::Request { conn, who, request } => self.on_request(now, conn, who, request),
             ShardInput::Note { from, note } => self.on_note(now, from, note),
             ShardInput::StoreTested { test, has_passed } => self.on_store_tested(now, test, has_passed),
+            ShardInput::Listed { pack, list } => self.on_listed(pack, list),
             ShardInput::Disconnect(conn) => self.on_disconnect(conn),
             ShardInput::SlowRoute(conn) => self.on_slow_route(conn),
         }

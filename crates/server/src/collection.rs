@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use deputy_packs::{ShardSnapshot, Source};
-use deputy_proto::{Extent, PackId};
+use deputy_proto::{Extent, PackId, Retired, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
 use deputy_shard::{Shard, Snapshot};
@@ -24,6 +24,15 @@ impl Source for ReplicaSource {
         });
         answered.recv().ok()
     }
+
+    fn retire(&mut self, packs: &Retired) {
+        let packs = packs.clone();
+        self.0.with(move |replica| replica.machine_mut().retire(packs));
+    }
+
+    fn take_stock(&mut self, stock: Vec<Stock>) {
+        self.0.with(move |replica| replica.machine_mut().take_stock(&stock));
+    }
 }
 
 /// Only committed entries are applied, so this is never ahead of the truth.
@@ -32,6 +41,10 @@ struct Applied(Snapshot);
 impl ShardSnapshot for Applied {
     fn may_yet_claim(&self, pack: PackId) -> bool {
         self.0.may_yet_claim(pack)
+    }
+
+    fn retired(&self) -> &Retired {
+        self.0.retired()
     }
 
     fn extents(&self) -> impl Iterator<Item = Extent> {

@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, OnceLock};
 
-use deputy_packs::StoreTester;
-use deputy_proto::{Note, ServerId, ShardId};
+use deputy_packs::{Sharer, StoreTester};
+use deputy_proto::{Chunk, Note, PackId, ServerId, ShardId};
 use deputy_replica::{PeerMessage, ShardInput};
 use deputy_replica_host::{Handle, Sink};
-use deputy_shard::{Output, Shard};
+use deputy_shard::{IndexJob, Output, Shard};
 use tracing::warn;
 
 use crate::mailboxes::{Mailboxes, Replies};
@@ -21,6 +21,7 @@ pub(crate) struct Router {
     peers: Arc<Peers>,
     siblings: Siblings,
     store: StoreTester,
+    sharer: Sharer,
     replies: Replies,
     frames: Vec<(ServerId, PeerFrame)>,
     notes: Vec<(ShardId, Note)>,
@@ -33,9 +34,26 @@ impl Router {
         peers: Arc<Peers>,
         siblings: Siblings,
         store: StoreTester,
+        sharer: Sharer,
     ) -> Router {
         let replies = Replies::new(mailboxes.clone());
-        Router { shard, mailboxes, peers, siblings, store, replies, frames: Vec::new(), notes: Vec::new() }
+        Router {
+            shard,
+            mailboxes,
+            peers,
+            siblings,
+            store,
+            sharer,
+            replies,
+            frames: Vec::new(),
+            notes: Vec::new(),
+        }
+    }
+
+    /// What ends an [`IndexJob`] for `pack`.
+    fn on_listed(&self, pack: PackId) -> impl FnOnce(Option<Vec<Chunk>>) + Send + use<> {
+        let (siblings, index) = (self.siblings.clone(), usize::from(self.shard.0));
+        move |list| siblings.wait()[index].submit([ShardInput::Listed { pack, list }], 0)
     }
 }
 
@@ -54,6 +72,10 @@ impl Sink<Shard> for Router {
                     siblings.wait()[index].submit([ShardInput::StoreTested { test, has_passed }], 0);
                 });
             }
+            Output::Index(IndexJob::Copy { from, to, chunks }) => {
+                self.sharer.copy(from, to, chunks, self.on_listed(to))
+            }
+            Output::Index(IndexJob::ReadList(pack)) => self.sharer.read_list(pack, self.on_listed(pack)),
             Output::Evicted { session, label, reason } => {
                 warn!(shard = self.shard.0, session = session.0, label, %reason, "evicted a session");
             }

@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use deputy_cluster::Cluster;
 use deputy_net::{Credentials, Role, resolve};
-use deputy_packs::{Collector, Store, StoreTester};
+use deputy_packs::{Collector, Sharer, Store, StoreTester, Sweeper};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica_host::{Handle, Host, Identity, Sink};
 use deputy_shard::Shard;
@@ -94,8 +94,14 @@ impl Server {
             |shard| shard_config(cluster, shard),
             |shard| {
                 let tester = StoreTester::new(store.clone(), shard, id);
-                Box::new(Router::new(shard, mailboxes.clone(), peers.clone(), siblings.clone(), tester))
-                    as Box<dyn Sink<Shard>>
+                Box::new(Router::new(
+                    shard,
+                    mailboxes.clone(),
+                    peers.clone(),
+                    siblings.clone(),
+                    tester,
+                    Sharer(store.clone()),
+                )) as Box<dyn Sink<Shard>>
             },
         )?;
         let shards = siblings.get_or_init(|| host.handles().to_vec()).clone();
@@ -119,8 +125,12 @@ impl Server {
             counters,
             stopping: false.into(),
         });
-        let collect =
-            |(shard, replica)| Collector::start(shared.store.clone(), shard, ReplicaSource(replica));
+        let collect = |(shard, replica)| {
+            Collector::start(
+                Sweeper::new(shared.store.clone(), shard, cluster.shards),
+                ReplicaSource(replica),
+            )
+        };
         let _collectors =
             cluster.shard_ids().zip(shared.shards.clone()).map(collect).collect::<Result<_, _>>()?;
         let mut server = Server { shared: shared.clone(), threads: Vec::new(), _collectors, host };
@@ -175,14 +185,14 @@ fn identity(cluster: &Cluster, server: ServerId) -> Identity {
 }
 
 fn shard_config(cluster: &Cluster, id: ShardId) -> deputy_shard::Config {
-    let &Cluster { shards, recall_timeout, reconnect_window, .. } = cluster;
+    let &Cluster { shards, recall_timeout, reconnect_window, shared_pack_grace, .. } = cluster;
     deputy_shard::Config {
         id,
         shards,
         build: deputy_shard::Build::THIS,
         recall_timeout,
         reconnect_window,
-        policy: Default::default(),
+        policy: deputy_shard::Policy { shared_pack_grace, ..Default::default() },
     }
 }
 

@@ -60,6 +60,8 @@ pub struct Policy {
     pub max_call_age: Duration,
     /// The most ranges of inode numbers that one query gets.
     pub max_number_ranges: u32,
+    /// For how long a shared pack may be of little use before it is withdrawn. It is retired a third of that later.
+    pub shared_pack_grace: Duration,
     /// What it writes to the log when it takes over.
     pub limits: Limits,
 }
@@ -74,6 +76,7 @@ impl Default for Policy {
             spare_entries: 4096,
             max_call_age: Duration::from_secs(4),
             max_number_ranges: 256,
+            shared_pack_grace: Duration::from_secs(180),
             limits: Limits::default(),
         }
     }

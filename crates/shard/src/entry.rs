@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, Handback, Ino, Instant, Lock, Name, Note, Principal, QueryId, RecallId, RecallKind, SessionId,
-    ShardId, Span,
+    Batch, Handback, Ino, Instant, Lock, Name, Note, Principal, QueryId, RecallId, RecallKind, Retired,
+    SessionId, ShardId, Span,
 };
 use serde::{Deserialize, Serialize};
 
@@ -174,6 +174,8 @@ pub(crate) enum Command {
         from: ShardId,
         note: Note,
     },
+    /// No later batch may point into these.
+    Retire(Retired),
     /// Changes nothing, but every replica passes it at the same state.
     Audit {
         id: AuditId,

@@ -10,6 +10,7 @@
 //! | `holdups` | What a holder gains by reporting progress, or a wait for the store or another shard |
 //! | `earshot` | Whether any client can be heard |
 //! | `intake`, `pipeline` | Commands on their way to the log, and entries on their way through it |
+//! | `index` | Which bytes the cluster has already. Only one shard has it |
 //! | `reach` | Whether clients can reach this server |
 
 mod answers;
@@ -17,6 +18,7 @@ mod arbiter;
 mod clients;
 mod earshot;
 mod holdups;
+mod index;
 mod intake;
 mod lease;
 mod neighbours;
@@ -35,14 +37,16 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Answer, Instant, Intent, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH, MountKey, Note, Principal,
-    Progress, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, Seq, ServerId, SessionId, ShardId, Space,
+    Answer, Chunk, INDEX_SHARD, Instant, Intent, MAX_CHUNKS, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH,
+    MountKey, Note, PackId, Principal, Progress, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request,
+    Retired, Seq, ServerId, SessionId, ShardId, Space, Stock, Whereabouts,
 };
 
 use self::arbiter::{Arbiter, Round};
 use self::clients::Clients;
 use self::earshot::Earshot;
 use self::holdups::{Extension, Holdups};
+use self::index::Index;
 use self::intake::Intake;
 use self::lease::{Lease, LeaseClock};
 use self::pipeline::{Pipeline, Renewal, Renewals};
@@ -74,6 +78,8 @@ pub(crate) struct Leader {
     earshot: Earshot,
     intake: Intake,
     pipeline: Pipeline,
+    /// From when its first entry is applied, which gives it a number to name packs by.
+    index: Option<Index>,
     /// Whether to propose an entry even with nothing in it, to move the log's time on.
     is_clock_due: bool,
     notes_sent_at: Instant,
@@ -109,6 +115,7 @@ impl Leader {
             earshot: Earshot::new(start, &config),
             intake,
             pipeline: Pipeline::default(),
+            index: None,
             is_clock_due: false,
             notes_sent_at: start,
             queries: 0,
@@ -185,7 +192,15 @@ impl Leader {
             }
             (Request::Goodbye { session, unused }, _) => Command::Goodbye { conn, who, session, unused },
             (Request::Stranded | Request::Ping | Request::Reached { .. }, _) => return None,
-            (Request::Find { .. } | Request::Offer { .. }, _) => return None,
+            (Request::Find { pack, hashes }, _) => {
+                let found = self.with_index(out, |index, now| index.find(now, pack, &hashes));
+                let whereabouts = found.unwrap_or_else(|| vec![Whereabouts::Unknown; hashes.len()]);
+                return Some(Reply::Found { pack, whereabouts });
+            }
+            (Request::Offer { pack, chunks }, _) => {
+                self.with_index(out, |index, _| index.offer(pack, chunks));
+                return None;
+            }
             (_, None) => return Some(Reply::NotLeader { leader: None }),
             (Request::Batch(batch), Some(session)) if self.clients.admit(session, &batch) => {
                 Command::Batch { session, batch }
@@ -451,6 +466,36 @@ impl Leader {
     }
 }
 
+/// Shared packs.
+impl Leader {
+    pub(crate) fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>, out: &mut VecDeque<Output>) {
+        self.with_index(out, |index, now| index.on_listed(now, pack, list));
+    }
+
+    pub(crate) fn take_stock(&mut self, stock: &[Stock], state: &State, out: &mut VecDeque<Output>) {
+        let due = self.with_index(out, |index, now| index.take_stock(now, stock, state.retired()));
+        due.flatten().into_iter().for_each(|packs| self.retire(packs, state));
+    }
+
+    pub(crate) fn retire(&mut self, packs: Retired, state: &State) {
+        if !self.intake.is_full() && state.retired().union(&packs) != *state.retired() {
+            self.intake.push(Command::Retire(packs));
+        }
+    }
+
+    /// Lets the index work, if this leader has one, and starts the jobs that come of it.
+    fn with_index<T>(
+        &mut self,
+        out: &mut VecDeque<Output>,
+        work: impl FnOnce(&mut Index, Instant) -> T,
+    ) -> Option<T> {
+        let (now, index) = (self.clock.now(), self.index.as_mut()?);
+        let result = work(index, now);
+        index.start_jobs(now, out);
+        Some(result)
+    }
+}
+
 /// The log.
 impl Leader {
     pub(crate) fn propose(
@@ -495,6 +540,10 @@ impl Leader {
         let is_prompt = self.is_prompt(now);
         self.advance_clock(now);
         let renewals = self.pipeline.on_applied();
+        if self.config.id == INDEX_SHARD && self.index.is_none() {
+            self.index =
+                Some(Index::new(state.recalls().leader_number(), self.config.policy.shared_pack_grace));
+        }
         let (events, freed) = events.into_parts();
         events.into_iter().for_each(|event| self.on_event(event, state, out));
         freed.into_iter().for_each(|ino| self.arbiter.on_freed(ino));
@@ -679,6 +728,8 @@ fn exceeded_limit(request: &Request, state: &State) -> Option<&'static str> {
         {
             Some("the query reads too far ahead")
         }
+        Request::Find { hashes, .. } if hashes.len() > MAX_CHUNKS => Some("too many hashes"),
+        Request::Offer { chunks, .. } if chunks.len() > MAX_CHUNKS => Some("too many hashes"),
         // A bound may be longer than a name, but the bound that follows it could never be decoded.
         Request::Query {
             query: Query::Right { intent: Intent::Lookup { name, .. } | Intent::Change { name, .. }, .. },

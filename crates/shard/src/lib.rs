@@ -24,7 +24,7 @@ pub use config::{Config, Policy};
 pub use entry::{AuditId, Build, Mark};
 pub use leader::{Headroom, Reachability};
 pub use limits::Limits;
-pub use output::{ConnId, EvictionReason, Output, StoreTest};
+pub use output::{ConnId, EvictionReason, IndexJob, Output, StoreTest};
 pub use shard::Shard;
 pub use state::{ApplyError, RestoreError, Snapshot};
 pub use status::{Leftovers, SessionStatus, Status};

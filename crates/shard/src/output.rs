@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use deputy_proto::{Instant, Note, Reply, SessionId, ShardId};
+use deputy_proto::{Chunk, Instant, Note, PackId, Reply, SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// A client's connection. A server process never uses the same number twice.
@@ -18,8 +18,22 @@ pub enum Output {
     /// Write an object to the object store and delete it, then call
     /// [`on_store_tested`](crate::Shard::on_store_tested).
     TestStore(StoreTest),
+    /// Try this once, then call [`on_listed`](crate::Shard::on_listed).
+    Index(IndexJob),
     /// For the operator's log.
     Evicted { session: SessionId, label: String, reason: EvictionReason },
+}
+
+/// Work in the object store that ends with the list of a shared pack's chunks.
+#[derive(Debug)]
+pub enum IndexJob {
+    /// Write the shared pack `to`, with those `chunks` of `from` that really have their hashes.
+    Copy {
+        from: PackId,
+        to: PackId,
+        chunks: Vec<Chunk>,
+    },
+    ReadList(PackId),
 }
 
 /// One write to the object store, to see whether it works. Several may be under way.

@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Ino, Instant, Mode, Note, Principal, Reply, Request, ServerId, SessionId, ShardId, Span, decode, encode,
+    Chunk, Ino, Instant, Mode, Note, PackId, Principal, Reply, Request, Retired, ServerId, SessionId,
+    ShardId, Span, Stock, decode, encode,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
@@ -96,6 +97,27 @@ impl Shard {
     pub fn on_store_tested(&mut self, now: Instant, test: StoreTest, has_passed: bool) {
         if let Some(leader) = &mut self.leader {
             leader.on_store_tested(now, test, has_passed, &mut self.outputs);
+        }
+    }
+
+    /// Ends an [`Output::Index`], with the list of the shared `pack` unless it failed.
+    pub fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_listed(pack, list, &mut self.outputs);
+        }
+    }
+
+    /// Tells the index of all shared packs in the store. Call it now and then, or none is ever retired.
+    pub fn take_stock(&mut self, stock: &[Stock]) {
+        if let Some(leader) = &mut self.leader {
+            leader.take_stock(stock, &self.state, &mut self.outputs);
+        }
+    }
+
+    /// Logs the retirement of `packs`, if this replica leads. That is always safe.
+    pub fn retire(&mut self, packs: Retired) {
+        if let Some(leader) = &mut self.leader {
+            leader.retire(packs, &self.state);
         }
     }
 

@@ -23,12 +23,14 @@ mod txns;
 mod verdicts;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
-    Answer, Ino, Instant, Lock, Note, Principal, QueryId, RecallId, Refusal, Reply, SessionId, ShardId,
+    Answer, Ino, Instant, Lock, Note, Principal, QueryId, RecallId, Refusal, Reply, Retired, SessionId,
+    ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +81,7 @@ pub(crate) struct State {
     pins: Pins,
     locks: Locks,
     txns: Txns,
+    retired: Arc<Retired>,
     totals: Totals,
     verdicts: Verdicts,
     /// For audits: inodes whose names or place the latest entry changed, in a way that other shards can see.
@@ -148,6 +151,10 @@ impl State {
         &self.txns
     }
 
+    pub(crate) fn retired(&self) -> &Retired {
+        &self.retired
+    }
+
     pub(crate) fn totals(&self) -> Totals {
         self.totals
     }
@@ -194,6 +201,7 @@ impl State {
             pins: Pins::default(),
             locks: Locks::default(),
             txns: Txns::default(),
+            retired: Arc::default(),
             totals: Totals::default(),
             verdicts: Verdicts::default(),
             moved: Vec::new(),
@@ -313,6 +321,7 @@ impl State {
                 abandoned.into_iter().for_each(|id| self.void_recall(session, id, events));
             }
             Command::Note { from, note } => self.on_note(from, note, events),
+            Command::Retire(more) => self.retired = Arc::new(self.retired.union(&more)),
             Command::Lock { .. } | Command::Audit { .. } => {}
         }
     }

@@ -18,6 +18,9 @@ pub struct Settings {
     /// The oracle's limits are those for the usual one, whatever this is.
     pub recall_timeout: Duration,
     pub reconnect_window: Duration,
+    pub shared_pack_grace: Duration,
+    /// Of each hundred questions to the index, how many come just after a lie about their hashes.
+    pub lies: u32,
     pub limits: Limits,
     /// What the servers say that they run.
     pub build: Build,
@@ -44,6 +47,8 @@ impl Default for Settings {
             shards: 1,
             recall_timeout: RECALL_TIMEOUT,
             reconnect_window: secs(45),
+            shared_pack_grace: Policy::default().shared_pack_grace,
+            lies: 0,
             limits: Limits::default(),
             build: Build::default(),
             latency: Duration::from_micros(250),
@@ -77,6 +82,8 @@ impl Settings {
             clocks_drift: rng.bool(),
             varies_policy: rng.u8(..4) > 0,
             blocked_purges: pick(rng, &[0, 0, 5, 50]),
+            shared_pack_grace: pick(rng, &[Duration::ZERO, Duration::ZERO, millis(300), secs(5)]),
+            lies: pick(rng, &[0, 0, 0, 30]),
             forgets_evictions: false,
             counts_open_misses: true,
         }
@@ -124,6 +131,7 @@ pub(crate) fn draw_policy(rng: &mut Rng) -> Policy {
         max_call_age: pick(rng, &[secs(1), usual.max_call_age, secs(60)]),
         max_number_ranges: pick(rng, &[1, 3, usual.max_number_ranges]),
         limits,
+        ..usual
     }
 }
 

@@ -1,11 +1,13 @@
 //! The object store, and the collector that works on it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::Piece;
-use deputy_proto::{Extents, PackId, ShardId, probe};
+use deputy_packs::format::BLOCK_BYTES;
+use deputy_packs::{BlockSet, Census, shared};
+use deputy_proto::{Chunk, Extents, PackId, ShardId, probe};
 use deputy_shard::Snapshot;
 
 use crate::network::ClientId;
@@ -25,11 +27,17 @@ impl Pack {
     }
 }
 
+/// A shared pack that a server has made, and has yet to write.
+pub(crate) struct SharedCopy(PackId, Bytes);
+
 #[derive(Default)]
 pub(crate) struct Store {
     packs: BTreeMap<PackId, Pack>,
     /// The bytes of each pack that is being written, and how many writes of it are under way.
     writes: BTreeMap<PackId, (Bytes, usize)>,
+    pub censuses: BTreeMap<ShardId, Option<Census>>,
+    /// Every shared pack that has ever been written.
+    shared_names: BTreeSet<PackId>,
     /// How long the next writes take, whoever makes them.
     pub script: VecDeque<Duration>,
     pub repeats: usize,
@@ -107,7 +115,52 @@ impl Store {
         data
     }
 
-    /// Drops every byte that `snapshot` shows to be dead. It may be old, or a follower's.
+    pub(crate) fn stored_bytes(&self, id: PackId) -> u64 {
+        self.packs[&id].kept.iter().filter(|&&is_kept| is_kept).count() as u64
+    }
+
+    fn read_durable(&self, id: PackId, offset: u32, len: u32) -> Option<Bytes> {
+        let pack = self.packs.get(&id).filter(|pack| pack.uploader.is_none() && pack.has(offset, len))?;
+        Some(pack.bytes.slice(offset as usize..(offset + len) as usize))
+    }
+
+    pub(crate) fn copy(
+        &self,
+        from: PackId,
+        to: PackId,
+        chunks: &[Chunk],
+    ) -> Option<(SharedCopy, Vec<Chunk>)> {
+        let (parts, list) = shared::compose(chunks, |it| self.read_durable(from, it.offset, it.len))?;
+        Some((SharedCopy(to, parts.concat().into()), list))
+    }
+
+    pub(crate) fn write_shared(&mut self, SharedCopy(id, bytes): SharedCopy) {
+        probe::reached("sim: pack shared");
+        if !self.shared_names.insert(id) {
+            broken!(Unique, "{id} was written twice");
+        }
+        self.packs.insert(id, Pack { kept: vec![true; bytes.len()], bytes, uploader: None });
+    }
+
+    pub(crate) fn list(&self, id: PackId) -> Option<Vec<Chunk>> {
+        let pack = self.packs.get(&id)?;
+        shared::list(&pack.bytes[..pack.kept.iter().take_while(|&&is_kept| is_kept).count()])
+    }
+
+    pub(crate) fn census(&self, shard: ShardId) -> Option<Census> {
+        self.censuses.get(&shard).cloned().flatten()
+    }
+
+    /// Drops all blocks of a shared pack but the `live` ones.
+    pub(crate) fn reclaim(&mut self, id: PackId, live: &BlockSet) {
+        if live.is_empty() {
+            self.packs.remove(&id).into_iter().for_each(|_| probe::reached("sim: shared pack collected"));
+        } else if let Some(pack) = self.packs.get_mut(&id) {
+            (0..).zip(&mut pack.kept).for_each(|(at, is_kept)| *is_kept &= live.contains(at / BLOCK_BYTES));
+        }
+    }
+
+    /// Drops every byte of a private pack that `snapshot` shows to be dead. It may be old, or a follower's.
     pub(crate) fn collect(&mut self, shard: ShardId, snapshot: &Snapshot) {
         let settled = |id: &PackId| id.shard == shard && !snapshot.may_yet_claim(*id);
         let mut live: BTreeMap<_, _> = self.durable().filter(settled).map(|id| (id, Vec::new())).collect();

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use deputy_cluster::{Cluster, ClusterId};
 use deputy_packs::{Collector, Depth, Fault, Packs, ReadError, Round, ShardSnapshot, Source, Store, Sweeper};
-use deputy_proto::{PackId, ShardId};
+use deputy_proto::{PackId, Retired, ShardId, Stock};
 
-use crate::site::{MIB, SHARD, Shard, Site, eventually, pack, read};
+use crate::site::{MIB, SHARD, SHARDS, Shard, Site, eventually, pack, read};
 
 crate::on_both_stores!(
     only_packs_that_nothing_can_need_are_deleted,
@@ -17,16 +17,34 @@ crate::on_both_stores!(
     another_cluster_in_the_same_store_is_left_alone,
 );
 
+struct LateLeader {
+    is_leading: bool,
+}
+
+impl Source for LateLeader {
+    fn is_leading(&mut self) -> bool {
+        std::mem::replace(&mut self.is_leading, true)
+    }
+
+    fn snapshot(&mut self) -> Option<impl ShardSnapshot> {
+        self.is_leading.then(|| Shard::new(1, &[]))
+    }
+
+    fn retire(&mut self, _: &Retired) {}
+
+    fn take_stock(&mut self, _: Vec<Stock>) {}
+}
+
 fn sweep(sweeper: &mut Sweeper, shard: &Shard) -> Round {
-    sweeper.sweep(|| Some(shard.clone())).unwrap()
+    sweeper.sweep(&mut shard.clone()).unwrap()
 }
 
 fn only_packs_that_nothing_can_need_are_deleted(site: Site) {
     let [dead, used, unclaimed] = [1, 2, 3].map(pack);
     let elsewhere = PackId { shard: ShardId(SHARD.0 * 10), ..dead };
     [dead, used, unclaimed, elsewhere].into_iter().for_each(|pack| site.write(pack, 10_000));
-    let mut sweeper = Sweeper::new(site.store(), SHARD);
-    assert_eq!(sweeper.sweep(|| None::<Shard>).unwrap().deleted, 0);
+    let mut sweeper = Sweeper::new(site.store(), SHARD, SHARDS);
+    assert_eq!(sweeper.sweep(&mut LateLeader { is_leading: false }).unwrap().deleted, 0);
     assert_eq!(sweep(&mut sweeper, &Shard::new(2, &[(2, 9_999, 1)])).deleted, 1);
     let reader = site.client();
     assert_eq!(read(&reader, dead, 0, 1), Err(ReadError::Gone));
@@ -38,7 +56,7 @@ fn a_mostly_dead_pack_shrinks_under_its_readers(site: Site) {
     site.write(pack(1), 4 * MIB + 5);
     let files = [(1, 10_000, 5000), (1, MIB - 1, MIB), (1, 3 * MIB, 70_000), (1, 4 * MIB, 5)];
     // With no cache, this reader has only the layout that it remembers from last time.
-    let (reader, mut sweeper) = (Packs::new(site.store(), 0), Sweeper::new(site.store(), SHARD));
+    let (reader, mut sweeper) = (Packs::new(site.store(), 0), Sweeper::new(site.store(), SHARD, SHARDS));
     for live in [&files[..], &files[2..], &files[3..]] {
         let shard = Shard::new(1, live);
         assert_eq!(sweep(&mut sweeper, &shard).deferred, 1);
@@ -83,10 +101,10 @@ fn readers_and_rival_collectors_never_lose_a_live_byte(site: Site) {
             });
         }
         scope.spawn(|| {
-            let mut rival = Sweeper::new(site.store(), SHARD);
+            let mut rival = Sweeper::new(site.store(), SHARD, SHARDS);
             while_files_die().for_each(|dead| collect(&mut rival, dead.saturating_sub(10)));
         });
-        let mut sweeper = Sweeper::new(site.store(), SHARD);
+        let mut sweeper = Sweeper::new(site.store(), SHARD, SHARDS);
         for n in 1..=127 {
             dead.store(n, Ordering::SeqCst);
             if n % 4 == 0 {
@@ -103,7 +121,7 @@ fn a_damaged_pack_is_not_rewritten(site: Site) {
     let flip = |object: &mut Vec<u8>| object[100] ^= 1;
     site.write(pack(1), MIB);
     site.tamper(pack(1), flip);
-    let mut sweeper = Sweeper::new(site.store(), SHARD);
+    let mut sweeper = Sweeper::new(site.store(), SHARD, SHARDS);
     (0..3).for_each(|_| assert_eq!(sweep(&mut sweeper, &Shard::new(1, &[(1, 0, 10)])).freed_bytes, 0));
     site.tamper(pack(1), flip);
     assert_eq!(read(&site.client(), pack(1), 0, MIB), Ok(()));
@@ -114,7 +132,7 @@ fn another_cluster_in_the_same_store_is_left_alone(site: Site) {
     site.write(pack(1), 100);
     let other = Store::open(&Cluster { id: ClusterId::new_v4(), ..site.cluster.clone() }).unwrap();
     other.create().unwrap();
-    assert_eq!(sweep(&mut Sweeper::new(other, SHARD), &Shard::new(9, &[])), Round::default());
+    assert_eq!(sweep(&mut Sweeper::new(other, SHARD, SHARDS), &Shard::new(9, &[])), Round::default());
     assert_eq!(read(&site.client(), pack(1), 0, 100), Ok(()));
 }
 
@@ -125,28 +143,18 @@ fn half_written_files_go_with_their_packs_and_strangers_stay() {
     let beside = |batch, suffix| site.root().join(site.name(pack(batch)) + suffix);
     let files = [beside(1, "#1"), beside(2, "#1"), beside(3, "#1"), beside(1, ".bak")];
     files.iter().for_each(|file| fs::write(file, "half").unwrap());
-    sweep(&mut Sweeper::new(site.store(), SHARD), &Shard::new(2, &[(2, 0, 1)]));
+    sweep(&mut Sweeper::new(site.store(), SHARD, SHARDS), &Shard::new(2, &[(2, 0, 1)]));
     assert_eq!(files.map(|file| file.exists()), [false, true, true, true]);
     assert_eq!(read(&site.client(), pack(2), 0, 100), Ok(()));
 }
 
 #[test]
 fn a_collector_starts_work_when_its_replica_leads() {
-    struct LateLeader {
-        is_leading: bool,
-    }
-    impl Source for LateLeader {
-        fn is_leading(&mut self) -> bool {
-            std::mem::replace(&mut self.is_leading, true)
-        }
-
-        fn snapshot(&mut self) -> Option<impl ShardSnapshot> {
-            Some(Shard::new(1, &[]))
-        }
-    }
     let site = Site::directory();
     site.write(pack(1), 100);
     let store = site.store();
-    let _collector = Collector::start(store.clone(), SHARD, LateLeader { is_leading: false }).unwrap();
+    let _collector =
+        Collector::start(Sweeper::new(store.clone(), SHARD, SHARDS), LateLeader { is_leading: false })
+            .unwrap();
     eventually(|| !store.has_packs().unwrap());
 }

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use deputy_cluster::Cluster;
 use deputy_garage::Garage;
-use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Store};
-use deputy_proto::{Extent, PackId, Seq, SessionId, ShardId};
+use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Source, Store};
+use deputy_proto::{Extent, PackId, Retired, Seq, SessionId, ShardId, Stock};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -18,6 +18,7 @@ use tempfile::TempDir;
 
 pub(crate) const MIB: u32 = 1 << 20;
 pub(crate) const SHARD: ShardId = ShardId(3);
+pub(crate) const SHARDS: u16 = 4;
 /// Only so that a hang ends with a message.
 const PATIENCE: Duration = Duration::from_secs(180);
 
@@ -66,7 +67,7 @@ impl Site {
 
     /// The name of `pack` under the root.
     pub(crate) fn name(&self, pack: PackId) -> String {
-        format!("{}/{}/{}-{}", self.cluster.id, pack.shard, pack.session, pack.batch)
+        format!("{}/{pack}", self.cluster.id)
     }
 
     /// Changes the stored form of `pack` behind everyone's back.
@@ -116,18 +117,48 @@ impl Site {
 #[derive(Clone)]
 pub(crate) struct Shard {
     saved: Seq,
-    extents: Vec<Extent>,
+    pub(crate) extents: Vec<Extent>,
+    pub(crate) retired: Retired,
+    /// What it was last told.
+    pub(crate) stock: Vec<Stock>,
 }
 
 impl Shard {
     /// Each of `files` is a batch, an offset in its pack and a length.
     pub(crate) fn new(saved: u64, files: &[(u64, u32, u32)]) -> Shard {
         let extent = |&(batch, pack_offset, len)| Extent { offset: 0, len, pack: pack(batch), pack_offset };
-        Shard { saved: Seq(saved), extents: files.iter().map(extent).collect() }
+        Shard {
+            saved: Seq(saved),
+            extents: files.iter().map(extent).collect(),
+            retired: Retired::default(),
+            stock: Vec::new(),
+        }
+    }
+}
+
+impl Source for Shard {
+    fn is_leading(&mut self) -> bool {
+        true
+    }
+
+    fn snapshot(&mut self) -> Option<impl ShardSnapshot> {
+        Some(self.clone())
+    }
+
+    fn retire(&mut self, packs: &Retired) {
+        self.retired = self.retired.union(packs);
+    }
+
+    fn take_stock(&mut self, stock: Vec<Stock>) {
+        self.stock = stock;
     }
 }
 
 impl ShardSnapshot for Shard {
+    fn retired(&self) -> &Retired {
+        &self.retired
+    }
+
     fn may_yet_claim(&self, pack: PackId) -> bool {
         pack.batch > self.saved
     }

@@ -136,8 +136,10 @@ impl Clients {
     pub(super) fn send(&mut self, session: SessionId, reply: Reply, out: &mut VecDeque<Output>) {
         let Some(client) = self.all.get_mut(&session) else { return };
         let conn = client.conn;
-        if matches!(reply, Reply::Refused(_)) {
+        if matches!(reply, Reply::Refused(_) | Reply::Bounced { .. }) {
             client.allowance.void_charges();
+        }
+        if matches!(reply, Reply::Refused(_)) {
             conn.into_iter().for_each(|conn| self.disconnect(conn));
         }
         out.extend(conn.map(|conn| Output::Reply { conn, reply }));

@@ -36,6 +36,11 @@ impl Recalls {
         self.open.range(all_to(holder)).map(|(&(_, id), recall)| (id, recall))
     }
 
+    /// It differs for each leader whose first entry has been applied.
+    pub(crate) fn leader_number(&self) -> u64 {
+        self.leaders
+    }
+
     /// The id of the present leader's `number`th recall.
     pub(crate) fn id(&self, number: u64) -> RecallId {
         RecallId::new(self.leaders, number)

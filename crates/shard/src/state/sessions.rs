@@ -28,6 +28,8 @@ pub(crate) struct Session {
     last_dir: Ino,
     /// How often it has forfeited its read rights, and whether it has yet to acknowledge the last time.
     forfeits: (u64, bool),
+    /// Whether the batch after `saved` has bounced. Until that is saved, gaps in the stream are not the client's fault.
+    has_bounced: bool,
 }
 
 impl Session {
@@ -90,8 +92,16 @@ impl Session {
         self.is_used = true;
     }
 
+    pub(super) fn has_bounced(&self) -> bool {
+        self.has_bounced
+    }
+
+    pub(super) fn bounce_batch(&mut self) {
+        self.has_bounced = true;
+    }
+
     pub(super) fn save_batch(&mut self, changes: u64, last_dir: Option<Ino>) {
-        (self.saved, self.is_used) = (self.saved.next(), true);
+        (self.saved, self.is_used, self.has_bounced) = (self.saved.next(), true, false);
         (self.changes, self.last_dir) = (self.changes + changes, last_dir.unwrap_or(self.last_dir));
     }
 
@@ -129,10 +139,20 @@ impl Sessions {
         }
         self.newest = SessionId(self.newest.0.checked_add(1)?);
         self.opened_by.insert(owner, opened + 1);
-        let (saved, handed_back, numbers, is_used, changes, forfeits) = Default::default();
+        let (saved, handed_back, numbers, is_used, changes, forfeits, has_bounced) = Default::default();
         let last_dir = Ino::ROOT;
-        let session =
-            Session { owner, label, saved, handed_back, numbers, is_used, changes, last_dir, forfeits };
+        let session = Session {
+            owner,
+            label,
+            saved,
+            handed_back,
+            numbers,
+            is_used,
+            changes,
+            last_dir,
+            forfeits,
+            has_bounced,
+        };
         self.live.insert(self.newest, Box::new(session));
         Some(self.newest)
     }

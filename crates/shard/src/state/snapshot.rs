@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use deputy_namespace::{Inode, Namespace};
-use deputy_proto::{DecodeError, Extent, Ino, PackId, ShardId, decode_next, encode_into, stable_hash};
+use deputy_proto::{
+    DecodeError, Extent, Ino, PackId, Retired, ShardId, decode_next, encode_into, stable_hash,
+};
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -72,11 +74,15 @@ impl Snapshot {
         self.0.tree.iter().flat_map(|(_, inode)| inode.extents())
     }
 
-    /// Whether the batch that goes with `pack` could still be applied after this snapshot.
+    pub fn retired(&self) -> &Retired {
+        self.0.retired()
+    }
+
+    /// Whether the batch that goes with a private `pack` could still be applied after this snapshot.
     pub fn may_yet_claim(&self, pack: PackId) -> bool {
         let sessions = &self.0.sessions;
         !sessions.has_ended(pack.session)
-            && sessions.get(pack.session).is_none_or(|of| of.saved() < pack.batch)
+            && sessions.get(pack.session).is_none_or(|of| of.saved() < pack.whole().batch)
     }
 
     /// The state in pieces. The caller frames and checksums them.

@@ -27,6 +27,8 @@ pub(super) enum Overstep {
     Fragments,
     #[error("it put a change in a handback")]
     WrongLane,
+    #[error("it pointed into a private pack that is not its batch's: {0:?}")]
+    NotItsPack(PackId),
     #[error(transparent)]
     Tree(#[from] InvalidChange),
 }
@@ -43,8 +45,15 @@ impl State {
         };
         let records = match decode_after(saved, batch).and_then(has_room) {
             Ok(records) => records,
-            Err(refusal) => return events.push(|| Event::Reply(id, Reply::Refused(refusal))),
+            Err(refusal) => return self.refuse(id, refusal, events),
         };
+        if records.iter().flat_map(Record::packs_pointed_into).any(|pack| self.retired.contains(pack))
+            && !probe::planted(Bug::PointIntoRetiredPack)
+        {
+            probe::reached("bounced a batch");
+            self.sessions.get_mut(id).expect("just seen").bounce_batch();
+            return events.push(|| Event::Reply(id, Reply::Bounced { batch: batch.seq }));
+        }
         let is_removal = |record: &Record| matches!(record, Record::Change(Change::Unlink { .. }));
         if probe::planted(Bug::RefuseRemovals) && records.iter().any(is_removal) {
             return;
@@ -86,7 +95,7 @@ impl State {
             };
             let records = match records {
                 Ok(records) => records,
-                Err(refusal) => return events.push(|| Event::Reply(id, Reply::Refused(refusal))),
+                Err(refusal) => return self.refuse(id, refusal, events),
             };
             let pack = PackId { shard: self.id, session: id, batch: *after };
             let verdict = records.iter().try_for_each(|record| match record.only_gives_back() {
@@ -100,6 +109,13 @@ impl State {
             self.sessions.get_mut(id).expect("no record ends a session").save_handback();
         }
         events.push(|| Event::Reply(id, Reply::HandedBack { through: batch.seq }));
+    }
+
+    fn refuse(&self, id: SessionId, refusal: Refusal, events: &mut Events) {
+        let has_bounced = self.sessions.get(id).is_some_and(|session| session.has_bounced());
+        if !(has_bounced && matches!(refusal, Refusal::OutOfOrder { .. })) {
+            events.push(|| Event::Reply(id, Reply::Refused(refusal)));
+        }
     }
 
     fn on_overstep(&mut self, id: SessionId, overstep: &Overstep, events: &mut Events) {
@@ -126,6 +142,10 @@ impl State {
         let id = pack.session;
         if !matches!(record, Record::Create { .. } | Record::Update { .. } | Record::Change(_)) {
             *last = LastRange::default();
+        }
+        if let Some(other) = record.packs_pointed_into().find(|&it| !it.is_shared() && it != pack.remainder())
+        {
+            return Err(Overstep::NotItsPack(other));
         }
         match *record {
             Record::Create { ref place, target, time, ref settings, ref edits, ref link } => {

@@ -8,7 +8,7 @@ use deputy_shard::{Leftovers, Shard};
 
 use super::{Event, World};
 use crate::oracle::{broken, lists};
-use crate::time::{any_span, secs};
+use crate::time::{any_span, millis, secs};
 use crate::workload::read_tree;
 
 impl World {
@@ -29,8 +29,8 @@ impl World {
         }
         self.clients().into_iter().for_each(|client| self.unmount(client));
         self.await_quiet();
-        self.check_tree();
         self.check_store();
+        self.check_tree();
         let snapshots = Vec::from_iter(self.shards().map(|shard| self.shard(shard).snapshot()));
         if let Some(violation) = deputy_fsck::check(&snapshots).first() {
             broken!(Tidy, "fsck finds that {violation}");
@@ -121,6 +121,14 @@ impl World {
             let snapshot = self.shard(shard).snapshot();
             self.store.collect(shard, &snapshot);
             needed.extend(snapshot.extents().map(|extent| extent.pack));
+        }
+        let deadline = self.now() + secs(600);
+        while self.shared_packs().iter().any(|pack| !needed.contains(pack)) && self.now() < deadline {
+            for (leader, shard) in Vec::from_iter(self.shards().filter_map(|it| Some((self.leader(it)?, it))))
+            {
+                self.collect_shared(leader, shard, false);
+            }
+            self.run_for(millis(100));
         }
         if !self.store.durable().eq(needed.iter().copied()) {
             broken!(Tidy, "the store should hold {needed:?}, not {:?}", Vec::from_iter(self.store.durable()));

@@ -8,6 +8,7 @@ mod clients;
 mod faults;
 mod mounts;
 mod servers;
+mod sharing;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use deputy_client::{CallId, PurgeId};
 use deputy_proto::{PackId, ServerId, ShardId};
-use deputy_shard::StoreTest;
+use deputy_shard::{IndexJob, StoreTest};
 use fastrand::Rng;
 use rustc_hash::FxHasher;
 
@@ -32,6 +33,7 @@ use crate::store::Store;
 use crate::time::{Agenda, Time, any_span, millis, secs};
 use clients::Machine;
 use servers::Server;
+use sharing::Step;
 
 /// Set this variable to have a run tell all that happens in it.
 const TRACE_VARIABLE: &str = "DEPUTY_SIM_TRACE";
@@ -52,6 +54,7 @@ enum Event {
     },
     Patrol,
     Collect,
+    Sharing(Step),
 }
 
 enum ClientEvent {
@@ -68,6 +71,7 @@ enum ReplicaEvent {
     Logged,
     Finished,
     StoreTested(StoreTest),
+    Index(IndexJob),
 }
 
 macro_rules! trace {
@@ -134,6 +138,7 @@ impl World {
         world.settings.server_ids().into_iter().for_each(|server| world.restart(server));
         world.agenda.after(PATROL, Event::Patrol);
         world.agenda.after(secs(1), Event::Collect);
+        world.agenda.after(secs(1), Event::Sharing(Step::Round));
         world
     }
 
@@ -217,6 +222,7 @@ impl World {
             Event::Kernel(client, task) => return self.poll_mount(client, task),
             Event::Patrol => return self.patrol(),
             Event::Collect => return self.collect_somewhere(),
+            Event::Sharing(step) => return self.on_step(step),
         };
         if let Some(waiting) = self.paused.get_mut(&node) {
             return waiting.push(event);
@@ -227,7 +233,9 @@ impl World {
             Event::Replica { server, life, shard, event } => {
                 self.on_replica_event(server, life, shard, event)
             }
-            Event::Kernel(..) | Event::Patrol | Event::Collect => unreachable!("those belong to no node"),
+            Event::Kernel(..) | Event::Patrol | Event::Collect | Event::Sharing(_) => {
+                unreachable!("those belong to no node")
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_proto::{
-    Handback, Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe,
+    Handback, Instant, Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe,
 };
 use deputy_replica::{Action, Job, LogWrite, MemoryDisk, PeerMessage, Replica, Role, initial_placement};
 use deputy_shard::{Build, ConnId, EvictionReason, Headroom, Output, Policy, Shard};
@@ -129,6 +129,7 @@ impl World {
             let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
             let policy =
                 if self.settings.varies_policy { draw_policy(&mut self.rng) } else { Policy::default() };
+            let policy = Policy { shared_pack_grace: self.settings.shared_pack_grace, ..policy };
             self.oracle.dir_times.note_policy(&policy);
             let replica = Replica::start(
                 clock.instant(self.now()),
@@ -263,6 +264,19 @@ impl World {
         &mut self.servers[server.0 as usize]
     }
 
+    /// Gives a replica, which must be up, some input.
+    pub(super) fn with_shard<T>(
+        &mut self,
+        server: ServerId,
+        shard: ShardId,
+        input: impl FnOnce(&mut Shard, Instant) -> T,
+    ) -> T {
+        let time = self.now();
+        let now = self.server(server).clock.instant(time);
+        self.wake(server, shard);
+        input(self.hosted(server, shard).replica.machine_mut(), now)
+    }
+
     fn hosted(&mut self, server: ServerId, shard: ShardId) -> &mut Hosted {
         &mut self.server(server).hosted[usize::from(shard.0)]
     }
@@ -280,6 +294,11 @@ impl World {
         match (self.network.ends(pipe).0, packet) {
             (Node::Client(client), Packet::Frame(frame)) => {
                 let (shard, request): (ShardId, Request) = decode(&frame).expect("requests decode");
+                if let Request::Find { hashes, .. } = &request
+                    && self.rng.u32(..100) < self.settings.lies
+                {
+                    self.lie_about(server, hashes);
+                }
                 let machine = self.hosted(server, shard).replica.machine_mut();
                 machine.on_request(now, conn, Principal(client.0 as u128), request);
                 self.wake(server, shard);
@@ -325,6 +344,10 @@ impl World {
             ReplicaEvent::StoreTested(test) => {
                 hosted.replica.machine_mut().on_store_tested(server.clock.instant(time), test, !is_stalled);
                 false
+            }
+            ReplicaEvent::Index(job) => {
+                let (pack, list) = self.do_index_job(job);
+                return self.with_shard(id, shard, |shard, _| shard.on_listed(pack, list));
             }
             ReplicaEvent::Logged => {
                 let write = hosted.writes.pop_front().expect("one was under way");
@@ -425,6 +448,10 @@ impl World {
             Output::TestStore(test) => {
                 let due = self.now() + self.store_delay();
                 self.plan(server, shard, due, ReplicaEvent::StoreTested(test));
+            }
+            Output::Index(job) => {
+                let due = self.now() + self.about(self.settings.upload);
+                self.plan(server, shard, due, ReplicaEvent::Index(job));
             }
             Output::Note { .. } if self.loses_notes => {}
             Output::Note { to, note } => {

@@ -1,0 +1,62 @@
+//! Which parts of the shared packs are in use, shard by shard. No I/O happens here.
+//!
+//! A shard that has retired a pack adds no pointer into it, so whatever its census shows of that pack is all that it will
+//! ever need. So *any* census of each shard will do, however old, and whoever took it. They need not be of one moment.
+
+use std::collections::BTreeMap;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Extent, PackId, Retired};
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockSet, shared};
+
+/// What one snapshot of a shard says of some shared packs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    retired: Retired,
+    /// It says nothing of a pack that is not here.
+    used: BTreeMap<PackId, BlockSet>,
+}
+
+/// What all shards together say of one.
+pub struct Usage {
+    pub live: BlockSet,
+    /// Whether `live` can only shrink from now on, so that the rest may be collected.
+    pub is_settled: bool,
+}
+
+impl Census {
+    /// It is not complete until it has [counted](Census::count) every extent of the snapshot that `retired` comes from.
+    pub fn begin(retired: Retired, packs: impl IntoIterator<Item = PackId>) -> Census {
+        Census { retired, used: packs.into_iter().map(|pack| (pack, BlockSet::default())).collect() }
+    }
+
+    pub fn count(&mut self, extent: &Extent) {
+        if let Some(used) = self.used.get_mut(&extent.pack) {
+            // A client may point anywhere, but can't make the set large.
+            let len = extent.len.min(shared::MAX_BYTES.saturating_sub(extent.pack_offset));
+            used.insert_bytes(extent.pack_offset, len);
+        }
+    }
+
+    pub fn retired(&self) -> &Retired {
+        &self.retired
+    }
+
+    pub fn packs(&self) -> impl Iterator<Item = PackId> {
+        self.used.keys().copied()
+    }
+
+    /// `all` has a place for each shard. `None` unless each has counted `pack`.
+    pub fn usage(all: &[Option<Census>], pack: PackId) -> Option<Usage> {
+        let mut usage = Usage { live: BlockSet::default(), is_settled: true };
+        for (shard, census) in all.iter().enumerate() {
+            let census = census.as_ref()?;
+            usage.live.extend(census.used.get(&pack)?);
+            usage.is_settled &=
+                census.retired.contains(pack) || shard > 0 && probe::planted(Bug::CollectBeforeAllRetire);
+        }
+        Some(usage)
+    }
+}

@@ -1,0 +1,52 @@
+//! Reading and writing a pack in one request, with no cache and no second try, as servers do.
+
+use bytes::Bytes;
+use deputy_proto::PackId;
+
+use crate::StoreError;
+use crate::fetch::{self, Failure};
+use crate::format::{BLOCK_BYTES, Block, Layout, blocks_of};
+use crate::parts::{Parts, join};
+use crate::store::Objects;
+
+/// The start of a pack, or all of it.
+pub(crate) struct Contents {
+    blocks: Vec<Block>,
+    len: u32,
+}
+
+impl Contents {
+    /// About the first `max_bytes` of `pack`: at least that many, unless it has been compacted.
+    pub(crate) async fn read(objects: &Objects, pack: PackId, max_bytes: u32) -> Result<Contents, Failure> {
+        let (seed, wanted) = (objects.checksum_seed(pack), blocks_of(0, max_bytes));
+        let object =
+            fetch::get(objects, pack, 0..Layout::whole(u32::MAX).locate(wanted.clone()).end).await?.bytes;
+        let layout = Layout::parse(seed, &object).map_err(Failure::Damaged)?;
+        let blocks = 0..wanted.end.min(layout.block_count());
+        let stored = object.slice(layout.locate(blocks.clone()).start as usize..);
+        let len = layout.content_bytes().min(max_bytes);
+        Ok(Contents { blocks: layout.decode_blocks(seed, blocks, stored), len })
+    }
+
+    pub(crate) fn len(&self) -> u32 {
+        self.len
+    }
+
+    /// `None` unless all those bytes are there, and intact.
+    pub(crate) fn slice(&self, offset: u32, len: u32) -> Option<Bytes> {
+        let intact = |block| match self.blocks.get(block as usize) {
+            Some(Block::Intact(bytes)) => Some(bytes),
+            _ => None,
+        };
+        offset.checked_add(len).filter(|&end| end <= self.len)?;
+        join(blocks_of(offset, len).map_while(intact), (offset % BLOCK_BYTES) as usize, len as usize)
+    }
+}
+
+pub(crate) async fn write(objects: &Objects, pack: PackId, parts: Vec<Bytes>) -> Result<(), StoreError> {
+    let (parts, seed) = (Parts::new(parts), objects.checksum_seed(pack));
+    let layout = Layout::whole(parts.len() as u32);
+    let blocks = layout.encode_blocks(seed, 0..layout.block_count(), &mut parts.reader());
+    drop(parts);
+    objects.put(pack, vec![layout.header(seed).into(), blocks.into()]).await
+}

@@ -1,0 +1,165 @@
+//! The shared packs that are not retired: what is in them, and which of them should be.
+//!
+//! A pack that has been of little use for a grace period is *withdrawn*: nobody is sent to it any more. It is retired a
+//! while later, when the batches of those who were sent to it have been applied. Nothing here bears on safety.
+//! A batch that is later still bounces, and a pack is collected only if every shard has logged its retirement.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deputy_proto::{Chunk, ChunkHash, Instant, PackId, Retired, Stock, Whereabouts, probe};
+use rustc_hash::FxHashMap;
+
+/// Each takes about 100 bytes. Beyond this, nothing more is shared until some is retired.
+const MAX_CHUNKS: usize = 1 << 22;
+
+pub(super) struct Catalogue {
+    grace: Duration,
+    packs: BTreeMap<PackId, Entry>,
+    /// For a hash's prefix, a pack and a place in its list.
+    chunks: FxHashMap<u64, (PackId, u32)>,
+    /// Packs of earlier leaders, whose lists have yet to be read.
+    unread: Vec<PackId>,
+}
+
+struct Entry {
+    stage: Stage,
+    /// When most of it was last seen to be in use, or had been asked for.
+    useful_at: Instant,
+    has_been_in_store: bool,
+}
+
+enum Stage {
+    Unread,
+    /// A job is under way.
+    Expected,
+    Open(List),
+    Withdrawn(Instant),
+}
+
+struct List {
+    /// Each with whether it has been asked for since the count began.
+    chunks: Vec<(Chunk, bool)>,
+    bytes: u64,
+    asked_bytes: u64,
+}
+
+impl List {
+    /// Returns whether that makes half of the bytes. The count then begins again.
+    fn note_asked(&mut self, at: usize) -> bool {
+        let (chunk, was_asked) = &mut self.chunks[at];
+        if !std::mem::replace(was_asked, true) {
+            self.asked_bytes += u64::from(chunk.len);
+        }
+        let is_half = 2 * self.asked_bytes >= self.bytes;
+        if is_half {
+            self.asked_bytes = 0;
+            self.chunks.iter_mut().for_each(|(_, was_asked)| *was_asked = false);
+        }
+        is_half
+    }
+}
+
+impl Catalogue {
+    pub(super) fn new(grace: Duration) -> Catalogue {
+        Catalogue { grace, packs: BTreeMap::new(), chunks: FxHashMap::default(), unread: Vec::new() }
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.chunks.len() >= MAX_CHUNKS
+    }
+
+    pub(super) fn has(&self, hash: &ChunkHash) -> bool {
+        self.chunks.contains_key(&hash.prefix())
+    }
+
+    pub(super) fn find(&mut self, now: Instant, hash: &ChunkHash) -> Option<Whereabouts> {
+        let &(pack, at) = self.chunks.get(&hash.prefix())?;
+        let Some(Entry { stage: Stage::Open(list), useful_at, .. }) = self.packs.get_mut(&pack) else {
+            return None;
+        };
+        let chunk = Some(list.chunks[at as usize].0).filter(|chunk| chunk.hash == *hash)?;
+        if list.note_asked(at as usize) {
+            *useful_at = now;
+        }
+        Some(Whereabouts::Shared { pack, offset: chunk.offset })
+    }
+
+    /// `pack` is being written.
+    pub(super) fn expect(&mut self, now: Instant, pack: PackId) {
+        self.packs.insert(pack, Entry { stage: Stage::Expected, useful_at: now, has_been_in_store: false });
+    }
+
+    pub(super) fn next_unread(&mut self) -> Option<PackId> {
+        let pack = self.unread.pop()?;
+        self.packs.get_mut(&pack)?.stage = Stage::Expected;
+        Some(pack)
+    }
+
+    pub(super) fn on_listed(&mut self, now: Instant, pack: PackId, list: Option<Vec<Chunk>>) {
+        let Some(entry) = self.packs.get_mut(&pack).filter(|it| matches!(it.stage, Stage::Expected)) else {
+            return;
+        };
+        let Some(list) = list else {
+            entry.stage = Stage::Unread;
+            return;
+        };
+        for (at, chunk) in (0..).zip(&list) {
+            self.chunks.entry(chunk.hash.prefix()).or_insert((pack, at));
+        }
+        let bytes = list.iter().map(|chunk| u64::from(chunk.len)).sum();
+        let chunks = list.into_iter().map(|chunk| (chunk, false)).collect();
+        (entry.stage, entry.useful_at) = (Stage::Open(List { chunks, bytes, asked_bytes: 0 }), now);
+    }
+
+    pub(super) fn take_stock(&mut self, now: Instant, stock: &[Stock], retired: &Retired) {
+        let stock: BTreeMap<_, _> = stock.iter().map(|it| (it.pack, it.is_mostly_dead)).collect();
+        for &pack in stock.keys().filter(|&&pack| !retired.contains(pack)) {
+            self.packs.entry(pack).or_insert(Entry {
+                stage: Stage::Unread,
+                useful_at: now,
+                has_been_in_store: true,
+            });
+        }
+        self.unread.clear();
+        self.packs.retain(|&pack, entry| {
+            let is_mostly_dead = stock.get(&pack).copied();
+            if is_mostly_dead == Some(false) {
+                entry.useful_at = now;
+            }
+            let is_lost = entry.has_been_in_store && is_mostly_dead.is_none();
+            entry.has_been_in_store |= is_mostly_dead.is_some() && !matches!(entry.stage, Stage::Expected);
+            if is_lost || retired.contains(pack) || now.since(entry.useful_at) >= self.grace {
+                entry.withdraw(now, pack, &mut self.chunks);
+            }
+            if matches!(entry.stage, Stage::Unread) && entry.has_been_in_store {
+                self.unread.push(pack);
+            }
+            !retired.contains(pack)
+        });
+    }
+
+    /// If it is time to retire any pack, all the others.
+    pub(super) fn to_spare(&self, now: Instant) -> Option<impl Iterator<Item = PackId>> {
+        let is_due = move |entry: &Entry| matches!(entry.stage, Stage::Withdrawn(at) if now.since(at) >= self.grace / 3);
+        let others = self.packs.iter().filter(move |(_, entry)| !is_due(entry)).map(|(&pack, _)| pack);
+        self.packs.values().any(is_due).then_some(others)
+    }
+}
+
+impl Entry {
+    fn withdraw(&mut self, now: Instant, pack: PackId, chunks: &mut FxHashMap<u64, (PackId, u32)>) {
+        match std::mem::replace(&mut self.stage, Stage::Withdrawn(now)) {
+            already @ Stage::Withdrawn(_) => self.stage = already,
+            Stage::Unread | Stage::Expected => {}
+            Stage::Open(list) => {
+                probe::reached("withdrew a shared pack");
+                for prefix in list.chunks.iter().map(|(chunk, _)| chunk.hash.prefix()) {
+                    if chunks.get(&prefix).is_some_and(|&(holder, _)| holder == pack) {
+                        chunks.remove(&prefix);
+                    }
+                }
+            }
+        }
+    }
+}

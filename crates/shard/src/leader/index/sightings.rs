@@ -1,0 +1,127 @@
+//! What clients have said of bytes that are in no shared pack: who is uploading them, and which private pack has them.
+//!
+//! Most bytes are never seen again, so the older half of all this is forgotten whenever the newer half is full.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use deputy_proto::{Chunk, ChunkHash, Instant, PackId, Whereabouts};
+
+/// A generation takes about 100 bytes for each.
+const CHUNKS_PER_GENERATION: usize = 1 << 19;
+/// For how long others are told to wait for a client that was told to upload.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Sightings {
+    newer: Generation,
+    older: Generation,
+}
+
+#[derive(Default)]
+struct Generation {
+    /// By the hash's prefix. Clients choose those, so this is no hash table.
+    latest: BTreeMap<u64, Sighting>,
+    offers: BTreeMap<PackId, Offer>,
+    /// The chunks of all offers that it has had.
+    offered: usize,
+    /// Offers that wait to be copied.
+    wanted: VecDeque<PackId>,
+}
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    /// The whole pack of the batch that claimed the chunk, or the pack that was offered with it.
+    pack: PackId,
+    claimed_until: Instant,
+    /// Whether another batch has had the same chunk.
+    is_repeated: bool,
+}
+
+struct Offer {
+    /// Taken when the copy begins.
+    chunks: Vec<Chunk>,
+    is_wanted: bool,
+}
+
+impl Sightings {
+    pub(super) fn ask(&mut self, now: Instant, asker: PackId, hash: &ChunkHash) -> Whereabouts {
+        let mut claim = Sighting { pack: asker, claimed_until: now + CLAIM_LIFETIME, is_repeated: false };
+        match self.latest(hash) {
+            None => {}
+            Some(own) if own.pack.whole() == asker => return Whereabouts::Unknown,
+            Some(other) if self.want(other.pack) => return Whereabouts::Coming,
+            Some(other) if now < other.claimed_until => {
+                self.note(hash, Sighting { is_repeated: true, ..other });
+                return Whereabouts::Coming;
+            }
+            Some(_) => claim.is_repeated = true,
+        }
+        self.note(hash, claim);
+        Whereabouts::Unknown
+    }
+
+    /// A pack with a chunk that has been seen before is wanted at once: its files may be gone before anybody asks again.
+    pub(super) fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {
+        if self.is_on_offer(pack) {
+            return;
+        }
+        let mut is_repeated = false;
+        chunks.retain(|chunk| {
+            match self.latest(&chunk.hash) {
+                None => {}
+                Some(own) if own.pack.whole() == pack.whole() => is_repeated |= own.is_repeated,
+                Some(other) if self.want(other.pack) => return false,
+                Some(_) => is_repeated = true,
+            }
+            self.note(&chunk.hash, Sighting { pack, claimed_until: Instant::default(), is_repeated: false });
+            true
+        });
+        if !chunks.is_empty() {
+            self.newer.offered += chunks.len();
+            self.newer.offers.insert(pack, Offer { chunks, is_wanted: false });
+        }
+        if is_repeated {
+            self.want(pack);
+        }
+    }
+
+    /// It stays on offer, so that its chunks are still coming, until it is withdrawn.
+    pub(super) fn next_wanted(&mut self) -> Option<(PackId, Vec<Chunk>)> {
+        [&mut self.older, &mut self.newer].into_iter().find_map(|generation| {
+            let pack = generation.wanted.pop_front()?;
+            Some((pack, std::mem::take(&mut generation.offers.get_mut(&pack)?.chunks)))
+        })
+    }
+
+    pub(super) fn withdraw(&mut self, pack: PackId) {
+        self.newer.offers.remove(&pack);
+        self.older.offers.remove(&pack);
+    }
+
+    /// Has `pack` copied, if it is on offer, and says whether it is.
+    fn want(&mut self, pack: PackId) -> bool {
+        [&mut self.newer, &mut self.older].into_iter().any(|generation| {
+            let Some(offer) = generation.offers.get_mut(&pack) else { return false };
+            if !std::mem::replace(&mut offer.is_wanted, true) {
+                generation.wanted.push_back(pack);
+            }
+            true
+        })
+    }
+
+    fn is_on_offer(&self, pack: PackId) -> bool {
+        self.newer.offers.contains_key(&pack) || self.older.offers.contains_key(&pack)
+    }
+
+    fn latest(&self, hash: &ChunkHash) -> Option<Sighting> {
+        self.newer.latest.get(&hash.prefix()).or_else(|| self.older.latest.get(&hash.prefix())).copied()
+    }
+
+    fn note(&mut self, hash: &ChunkHash, sighting: Sighting) {
+        if self.newer.latest.len().max(self.newer.offered) >= CHUNKS_PER_GENERATION {
+            self.older = std::mem::take(&mut self.newer);
+        }
+        self.newer.latest.insert(hash.prefix(), sighting);
+    }
+}

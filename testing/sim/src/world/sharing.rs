@@ -1,0 +1,126 @@
+//! The servers' work on shared packs: the index's jobs, and collectors that may pause between any two steps.
+
+use std::time::Duration;
+
+use deputy_packs::{BlockSet, Census, Usage};
+use deputy_proto::{
+    Chunk, ChunkHash, INDEX_SHARD, PackId, Principal, Request, ServerId, ShardId, Stock, probe,
+};
+use deputy_shard::{ConnId, IndexJob};
+
+use super::{Event, World, trace};
+use crate::store::SharedCopy;
+use crate::time::{any_span, millis, secs};
+
+/// What has been decided, and reaches the store some time later.
+pub(super) enum Step {
+    /// A round of some collector.
+    Round,
+    Write(SharedCopy),
+    Publish(ShardId, Option<Census>),
+    Reclaim(PackId, BlockSet),
+}
+
+impl World {
+    pub fn shared_packs(&self) -> Vec<PackId> {
+        self.store.durable().filter(|pack| pack.is_shared()).collect()
+    }
+
+    /// The bytes of all packs, private and shared.
+    pub fn stored_bytes(&self) -> u64 {
+        self.store.durable().map(|pack| self.store.stored_bytes(pack)).sum()
+    }
+
+    /// Returns the shared pack, and its list if the job has worked.
+    pub(super) fn do_index_job(&mut self, job: IndexJob) -> (PackId, Option<Vec<Chunk>>) {
+        trace!(self, "index job {job:?}");
+        match job {
+            IndexJob::ReadList(pack) => (pack, self.store.list(pack).filter(|_| !self.store.is_stalled)),
+            IndexJob::Copy { from, to, chunks } => {
+                let Some((copy, list)) = self.store.copy(from, to, &chunks) else { return (to, None) };
+                // A write that has timed out may land all the same.
+                if self.store.is_stalled {
+                    self.take_step(Step::Write(copy), true);
+                    return (to, None);
+                }
+                self.store.write_shared(copy);
+                (to, Some(list))
+            }
+        }
+    }
+
+    /// Just before `server` is asked for `hashes`, a liar tells it that some other bytes have them.
+    pub(super) fn lie_about(&mut self, server: ServerId, hashes: &[ChunkHash]) {
+        let packs = Vec::from_iter(self.store.durable());
+        let Some(pack) = self.rng.choice(packs) else { return };
+        probe::reached("sim: a client lied about a hash");
+        let len = self.store.stored_bytes(pack) as u32;
+        let chunks = hashes.iter().map(|&hash| Chunk { hash, offset: 0, len }).collect();
+        self.with_shard(server, INDEX_SHARD, |shard, now| {
+            shard.on_request(now, ConnId(u64::MAX), Principal(u128::MAX), Request::Offer { pack, chunks })
+        });
+    }
+
+    pub(super) fn on_step(&mut self, step: Step) {
+        match step {
+            Step::Round => {
+                let server = ServerId(self.rng.u32(..self.settings.servers));
+                let shard = ShardId(self.rng.u16(..self.settings.shards));
+                // Any replica's view will do, but only a leader can log anything.
+                let server = self.leader(shard).filter(|_| self.rng.u8(..4) > 0).unwrap_or(server);
+                self.collect_shared(server, shard, true);
+                let pause = any_span(&mut self.rng, millis(400));
+                self.agenda.after(millis(20) + pause, Event::Sharing(Step::Round));
+            }
+            Step::Write(copy) => self.store.write_shared(copy),
+            Step::Publish(shard, census) => drop(self.store.censuses.insert(shard, census)),
+            Step::Reclaim(pack, live) => {
+                trace!(self, "collector leaves {} blocks of {pack}", live.count());
+                self.store.reclaim(pack, &live);
+            }
+        }
+    }
+
+    /// What `deputy_packs::Sweeper` does in a round, for shared packs.
+    pub(super) fn collect_shared(&mut self, server: ServerId, shard: ShardId, may_pause: bool) {
+        if self.replica(server, shard).is_none() || self.paused.contains_key(&server.into()) {
+            return;
+        }
+        let (stored, first) = (self.shared_packs(), self.store.census(INDEX_SHARD));
+        let mut to_count = if shard == INDEX_SHARD { stored.clone() } else { Vec::new() };
+        if let Some(first) = first.filter(|_| shard != INDEX_SHARD) {
+            to_count.extend(first.packs());
+            self.with_shard(server, shard, |shard, _| shard.retire(first.retired().clone()));
+        }
+        let census = (!to_count.is_empty()).then(|| {
+            let snapshot = self.with_shard(server, shard, |shard, _| shard.snapshot());
+            let mut census = Census::begin(snapshot.retired().clone(), to_count);
+            snapshot.extents().for_each(|extent| census.count(&extent));
+            census
+        });
+        self.take_step(Step::Publish(shard, census), may_pause);
+        if shard != INDEX_SHARD {
+            return;
+        }
+        let censuses = Vec::from_iter(self.shards().map(|shard| self.store.census(shard)));
+        let mut stock = Vec::new();
+        for pack in stored {
+            let (usage, stored_bytes) = (Census::usage(&censuses, pack), self.store.stored_bytes(pack));
+            let is_mostly_dead = usage.as_ref().is_some_and(|it| it.live.is_little_of(stored_bytes));
+            stock.push(Stock { pack, is_mostly_dead });
+            if let Some(Usage { live, is_settled: true }) = usage {
+                self.take_step(Step::Reclaim(pack, live), may_pause);
+            }
+        }
+        self.with_shard(server, shard, |shard, _| shard.take_stock(&stock));
+    }
+
+    fn take_step(&mut self, step: Step, may_pause: bool) {
+        let pause = if may_pause && self.rng.u8(..8) == 0 {
+            any_span(&mut self.rng, secs(8))
+        } else {
+            Duration::ZERO
+        };
+        if pause.is_zero() { self.on_step(step) } else { self.agenda.after(pause, Event::Sharing(step)) }
+    }
+}
