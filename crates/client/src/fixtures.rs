@@ -57,7 +57,11 @@ pub(crate) fn file(ino: Ino) -> Target {
 }
 
 pub(crate) fn update(ino: Ino) -> Record {
-    Record::Update { ino, settings: settings(), edits: Edits::new() }
+    update_with(ino, Edits::new())
+}
+
+pub(crate) fn update_with(ino: Ino, edits: Edits) -> Record {
+    Record::Update { ino, settings: settings(), edits }
 }
 
 /// A grant on [`DIR`], in which each of `names` points to [`FILE`].

@@ -86,6 +86,7 @@ impl Agent {
 
     pub(crate) fn on_stored(&mut self, now: Now, answer: Stored) {
         match answer {
+            Stored::Hashed(hashed) => self.tell(|core| core.on_hashed(now, hashed)),
             Stored::Uploaded(pack) => self.tell(|core| core.on_uploaded(now, pack)),
             Stored::Fetched { id, attempt, index, result } => {
                 let Some(mut read) = self.reads.remove(&id) else { return };
@@ -118,6 +119,11 @@ impl Agent {
                     }
                     None => Output::Done { id, outcome: result },
                 },
+                Event::Hash(job) => {
+                    let address = self.address.clone();
+                    self.packs.compute(move || address.post(Stored::Hashed(job.run())));
+                    continue;
+                }
                 Event::Upload { pack, parts } => {
                     let address = self.address.clone();
                     self.packs.upload(pack, parts, move || address.post(Stored::Uploaded(pack)));

@@ -92,11 +92,21 @@ impl Packs {
             upload_turns: Semaphore::new(MAX_UPLOADS),
             urgent_turns: Semaphore::new(MAX_URGENT_UPLOADS),
             fetch_turns: Semaphore::new(MAX_FETCHES),
+            compute_turns: Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)),
             hedge: Hedge::new(),
             outage: Outage::default(),
             state: Mutex::new(state),
         };
         Packs { inner: Arc::new(inner), _store: store }
+    }
+
+    /// Runs `job`, which keeps a processor busy, on a thread that nothing else waits for. Jobs start in order.
+    pub fn compute(&self, job: impl FnOnce() + Send + 'static) {
+        let inner = self.inner.clone();
+        self.inner.runtime.spawn(async move {
+            let _turn = inner.compute_turns.acquire().await;
+            inner.runtime.spawn_blocking(job).await
+        });
     }
 
     /// Stores `parts`, end to end, and calls `done` once they are durable. They can be read at once.
@@ -181,6 +191,7 @@ struct Inner {
     upload_turns: Semaphore,
     urgent_turns: Semaphore,
     fetch_turns: Semaphore,
+    compute_turns: Semaphore,
     hedge: Hedge,
     outage: Outage,
     state: Mutex<State>,

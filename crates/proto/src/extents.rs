@@ -27,7 +27,8 @@ impl Extent {
         self.offset + u64::from(self.len)
     }
 
-    fn clipped(&self, range: &Range<u64>) -> Option<Extent> {
+    /// Its part in `range`, if any.
+    pub fn clipped(&self, range: &Range<u64>) -> Option<Extent> {
         let (offset, end) = (self.offset.max(range.start), self.end().min(range.end));
         (offset < end).then(|| Extent {
             offset,

@@ -103,11 +103,9 @@ pub enum Record {
 impl Record {
     /// The packs that its [`Edit::Point`]s name.
     pub fn packs_pointed_into(&self) -> impl Iterator<Item = PackId> {
-        let edits = match self {
-            Record::Create { edits, .. } | Record::Update { edits, .. } => &edits[..],
-            _ => &[],
-        };
-        edits.iter().filter_map(|edit| if let Edit::Point(extent) = edit { Some(extent.pack) } else { None })
+        self.edits()
+            .iter()
+            .filter_map(|edit| if let Edit::Point(extent) = edit { Some(extent.pack) } else { None })
     }
 
     /// Whether this could make the tree take more memory.
@@ -123,6 +121,13 @@ impl Record {
                 change.grows()
             }
             _ => false,
+        }
+    }
+
+    pub fn edits(&self) -> &[Edit] {
+        match self {
+            Record::Create { edits, .. } | Record::Update { edits, .. } => edits,
+            _ => &[],
         }
     }
 

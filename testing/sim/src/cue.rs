@@ -39,7 +39,9 @@ impl Cue {
             | Request::Goodbye { .. }
             | Request::Stranded
             | Request::Ping
-            | Request::Reached { .. } => None,
+            | Request::Reached { .. }
+            | Request::Find { .. }
+            | Request::Offer { .. } => None,
         }
     }
 }

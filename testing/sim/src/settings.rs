@@ -28,6 +28,8 @@ pub struct Settings {
     pub latency: Duration,
     pub disk_sync: Duration,
     pub upload: Duration,
+    /// The longest that a batch takes to hash.
+    pub hashing: Duration,
     pub clocks_drift: bool,
     /// Each replica has a policy of its own, and another after each restart, as if each were a different build.
     pub varies_policy: bool,
@@ -54,6 +56,7 @@ impl Default for Settings {
             latency: Duration::from_micros(250),
             disk_sync: millis(1),
             upload: millis(5),
+            hashing: millis(1),
             clocks_drift: false,
             varies_policy: false,
             blocked_purges: 0,
@@ -79,6 +82,7 @@ impl Settings {
             latency: any_span(rng, millis(16)),
             disk_sync: any_span(rng, millis(16)),
             upload: any_span(rng, millis(100)),
+            hashing: pick(rng, &[millis(1), millis(20), millis(400)]),
             clocks_drift: rng.bool(),
             varies_policy: rng.u8(..4) > 0,
             blocked_purges: pick(rng, &[0, 0, 5, 50]),
@@ -142,6 +146,7 @@ pub(crate) fn draw_client(rng: &mut Rng, config: &mut deputy_client::Config) {
     config.linger = pick(rng, &[Duration::ZERO, millis(5), config.linger, config.linger, secs(1)]);
     config.batch_records = pick(rng, &[1, 3, 16, config.batch_records, config.batch_records]);
     config.batch_bytes = pick(rng, &[1, 64, config.batch_bytes, config.batch_bytes]);
+    config.min_shared_bytes = pick(rng, &[1, 1, 1, config.min_shared_bytes]);
     config.min_backlog_records = pick(rng, &[1, 4, config.min_backlog_records]);
     config.max_backlog_bytes = pick(rng, &[16, 4096, config.max_backlog_bytes, config.max_backlog_bytes]);
     config.cache_items = pick(rng, &[4, 24, config.cache_items, config.cache_items]);

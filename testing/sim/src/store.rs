@@ -15,8 +15,7 @@ use crate::oracle::broken;
 
 struct Pack {
     bytes: Bytes,
-    /// The client that has the bytes in memory, until they are durable.
-    uploader: Option<ClientId>,
+    is_durable: bool,
     /// For each byte, whether the collector has left it.
     kept: Vec<bool>,
 }
@@ -48,10 +47,10 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub(crate) fn begin_upload(&mut self, client: ClientId, id: PackId, parts: &[Bytes]) {
+    pub(crate) fn begin_upload(&mut self, id: PackId, parts: &[Bytes]) {
         let bytes = Bytes::from(parts.concat());
         self.writes.insert(id, (bytes.clone(), 1));
-        let pack = Pack { kept: vec![true; bytes.len()], bytes, uploader: Some(client) };
+        let pack = Pack { kept: vec![true; bytes.len()], bytes, is_durable: false };
         if self.packs.insert(id, pack).is_some() {
             broken!(Unique, "{id:?} was written twice");
         }
@@ -67,18 +66,18 @@ impl Store {
         let (is_first, (bytes, under_way)) =
             (self.is_uploading(id), self.writes.remove(&id).expect("it began"));
         self.writes.extend((under_way > 1).then(|| (id, (bytes.clone(), under_way - 1))));
-        if self.packs.insert(id, Pack { kept: vec![true; bytes.len()], bytes, uploader: None }).is_none() {
+        if self.packs.insert(id, Pack { kept: vec![true; bytes.len()], bytes, is_durable: true }).is_none() {
             probe::reached("sim: a late write brought a collected pack back");
         }
         is_first
     }
 
     pub(crate) fn is_uploading(&self, id: PackId) -> bool {
-        self.packs.get(&id).is_some_and(|pack| pack.uploader.is_some())
+        self.packs.get(&id).is_some_and(|pack| !pack.is_durable)
     }
 
     pub(crate) fn durable(&self) -> impl Iterator<Item = PackId> {
-        self.packs.iter().filter(|(_, pack)| pack.uploader.is_none()).map(|(id, _)| *id)
+        self.packs.iter().filter(|(_, pack)| pack.is_durable).map(|(id, _)| *id)
     }
 
     /// The bytes that `pieces` stand for. A right covers a read, so they must be there as it returns.
@@ -89,8 +88,7 @@ impl Store {
                 Piece::Bytes(ref bytes) => data.extend_from_slice(bytes),
                 Piece::Zeros(len) => data.resize(data.len() + len as usize, 0),
                 Piece::Packed { pack, offset, len } => {
-                    let readable =
-                        |it: &&Pack| it.uploader.is_none_or(|by| by == client) && it.has(offset, len);
+                    let readable = |it: &&Pack| it.is_durable && it.has(offset, len);
                     let Some(pack) = self.packs.get(&pack).filter(readable) else {
                         broken!(Saved, "{client:?} was sent to read {piece:?}, which is not in the store");
                     };
@@ -120,7 +118,7 @@ impl Store {
     }
 
     fn read_durable(&self, id: PackId, offset: u32, len: u32) -> Option<Bytes> {
-        let pack = self.packs.get(&id).filter(|pack| pack.uploader.is_none() && pack.has(offset, len))?;
+        let pack = self.packs.get(&id).filter(|pack| pack.is_durable && pack.has(offset, len))?;
         Some(pack.bytes.slice(offset as usize..(offset + len) as usize))
     }
 
@@ -139,7 +137,7 @@ impl Store {
         if !self.shared_names.insert(id) {
             broken!(Unique, "{id} was written twice");
         }
-        self.packs.insert(id, Pack { kept: vec![true; bytes.len()], bytes, uploader: None });
+        self.packs.insert(id, Pack { kept: vec![true; bytes.len()], bytes, is_durable: true });
     }
 
     pub(crate) fn list(&self, id: PackId) -> Option<Vec<Chunk>> {

@@ -266,6 +266,7 @@ impl Cluster {
                     );
                 }
                 Event::Expedite { .. } => {}
+                Event::Hash(job) => self.drive_client(client, |core, now| core.on_hashed(now, job.run())),
                 Event::UploadAgain { pack } => {
                     self.send(node, Node::Store, Message::Upload { from: client, pack })
                 }

@@ -29,6 +29,8 @@ pub struct Config {
     pub batch_records: u32,
     /// A batch is sealed when it has this many bytes of contents.
     pub batch_bytes: usize,
+    /// A batch with fewer bytes of contents uploads them without asking whether the cluster has them.
+    pub min_shared_bytes: usize,
     /// Unsaved records allowed for each shard, however little credit a crowded shard gives.
     pub min_backlog_records: u32,
     /// Unsaved bytes allowed for each shard, however small a window it gives, short of none. Only for benchmarks: if the
@@ -51,6 +53,7 @@ impl Config {
             linger: Duration::from_millis(100),
             batch_records: 1024,
             batch_bytes: 8 << 20,
+            min_shared_bytes: 1024,
             min_backlog_records: 64,
             min_window_bytes: 0,
             max_backlog_bytes: 128 << 20,

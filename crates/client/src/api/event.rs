@@ -5,6 +5,7 @@ use deputy_proto::{Ino, PackId, Refusal, Request, ServerId, SessionId, ShardId};
 
 use super::args::CallId;
 use super::error::FsError;
+use super::hashing::HashJob;
 use super::loss::{Loss, Losses};
 use super::results::Done;
 
@@ -21,8 +22,9 @@ pub enum Event {
     /// Send this, in order, connecting first if need be. If that fails, or anything sent or received on
     /// the connection may have been dropped, call `on_disconnect`.
     Send { server: ServerId, shard: ShardId, request: Request },
-    /// Store these bytes, end to end, then call `on_uploaded`. Keep trying until it works, and serve
-    /// reads of the pack from memory meanwhile.
+    /// Run this on a thread that serves no calls, then call `on_hashed`.
+    Hash(HashJob),
+    /// Store these bytes, end to end, then call `on_uploaded`. Keep trying until it works.
     Upload { pack: PackId, parts: Vec<Bytes> },
     /// Write a pack that is still uploading once more, beside the first try. Call `on_uploaded` when either has worked.
     UploadAgain { pack: PackId },
@@ -61,6 +63,9 @@ pub struct Counters {
     /// Records that were unsaved when the latest recall arrived.
     pub unsaved_at_last_recall: u64,
     pub evictions: u64,
+    /// Bytes of contents that were looked for in the cluster, and those of them that it had.
+    pub hashed_bytes: u64,
+    pub found_bytes: u64,
     /// Lost, and not yet accepted. At least 1 while there is any loss.
     pub lost_records: u64,
     pub unsaved_records: u64,

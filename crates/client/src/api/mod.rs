@@ -4,14 +4,18 @@ mod args;
 mod config;
 mod error;
 mod event;
+mod hashing;
 mod loss;
 pub mod op;
+mod pack_bytes;
 mod results;
 
 pub use args::{Allocation, CallId, Caller, Handle, NewInode, Position, SetAttr, SetTime, Victim};
 pub use config::{Config, Now};
 pub use error::FsError;
 pub use event::{Counters, Event, PurgeId};
+pub use hashing::{HashJob, Hashed};
 pub use loss::{Loss, LossCause, LossId, Losses, Stakes};
 pub use op::{Call, Operation};
+pub(crate) use pack_bytes::PackBytes;
 pub use results::{Created, Done, Found, Listing, LookupResult, Opened, Piece, Stat, Unnamed};

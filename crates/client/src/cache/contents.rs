@@ -6,8 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use deputy_proto::{Edit, Edits, Extent, Extents, PackId};
 
-use crate::api::Piece;
-use crate::stream::PackBuilder;
+use crate::api::{PackBytes, Piece};
 
 #[derive(Default)]
 pub(super) struct Contents {
@@ -32,6 +31,10 @@ impl Contents {
 
     pub(super) fn into_extents(self) -> Extents {
         self.extents
+    }
+
+    pub(super) fn extents_mut(&mut self) -> &mut Extents {
+        &mut self.extents
     }
 
     pub(super) fn write(&mut self, offset: u64, data: Bytes) {
@@ -80,7 +83,7 @@ impl Contents {
     }
 
     /// Moves the dirty bytes into `pack`, and returns the edits that tell the shard of it.
-    pub(super) fn write_out(&mut self, id: PackId, pack: &mut PackBuilder) -> Edits {
+    pub(super) fn write_out(&mut self, id: PackId, pack: &mut PackBytes) -> Edits {
         let Some(dirty) = self.dirty.take() else { return Edits::new() };
         let mut edits: Edits =
             dirty.cleared.iter().map(|range| Edit::Clear { start: range.start, end: range.end }).collect();
@@ -137,7 +140,7 @@ mod tests {
         let mut contents = Contents::default();
         contents.write(0, "aaaa".into());
         contents.write(2, "bbbb".into());
-        let edits = contents.write_out(PACK, &mut PackBuilder::default());
+        let edits = contents.write_out(PACK, &mut PackBytes::default());
         assert_eq!(edits[..], [Edit::Put { offset: 0, len: 6, pack_offset: 0 }]);
     }
 
@@ -145,7 +148,7 @@ mod tests {
     fn a_read_joins_packed_bytes_dirty_bytes_and_holes() {
         let mut contents = Contents::default();
         contents.write(0, "aaaa".into());
-        contents.write_out(PACK, &mut PackBuilder::default());
+        contents.write_out(PACK, &mut PackBytes::default());
         contents.write(3, "bb".into());
         let packed = Piece::Packed { pack: PACK, offset: 1, len: 2 };
         assert_eq!(contents.read(1..7), [packed, Piece::Bytes("bb".into()), Piece::Zeros(2)]);

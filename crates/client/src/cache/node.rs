@@ -220,6 +220,11 @@ impl Node {
         }
     }
 
+    /// Only for naming another place that has the same bytes.
+    pub(crate) fn extents_mut(&mut self) -> Option<&mut Extents> {
+        self.contents_mut().map(Contents::extents_mut)
+    }
+
     pub(crate) fn into_extents(self) -> Option<Extents> {
         if let Body::File(contents) = self.body { Some(contents.into_extents()) } else { None }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use deputy_proto::{Ino, Instant, PackId, Reply, ServerId, ShardId};
 
 use crate::api::{
-    Call, CallId, Caller, Config, Counters, Done, Event, FsError, Handle, Now, PurgeId, Stakes,
+    Call, CallId, Caller, Config, Counters, Done, Event, FsError, Handle, Hashed, Now, PurgeId, Stakes,
 };
 use crate::cache::Cache;
 use crate::calls::Calls;
@@ -162,9 +162,15 @@ impl Client {
         self.resume_waiters();
     }
 
+    pub fn on_hashed(&mut self, now: Now, hashed: Hashed) {
+        self.base.rt.set_now(now);
+        self.base.sessions.on_hashed(&mut self.base.rt, hashed);
+        self.resume_waiters();
+    }
+
     pub fn on_uploaded(&mut self, now: Now, pack: PackId) {
         self.base.rt.set_now(now);
-        self.base.sessions[pack.shard].on_uploaded(&mut self.base.rt, pack);
+        self.base.sessions.on_uploaded(&mut self.base.rt, pack);
         self.resume_waiters();
     }
 

@@ -13,9 +13,10 @@ use crate::session::{Inbound, OpenQuery, Subject};
 
 impl Client {
     pub(super) fn route_reply(&mut self, server: ServerId, shard: ShardId, reply: Reply) {
-        let Some(inbound) = self.base.sessions.on_reply(&mut self.base.rt, server, shard, reply) else {
-            return;
-        };
+        let inbound = self.base.sessions.on_reply(&mut self.base.rt, server, shard, reply);
+        let diversions = self.base.sessions[shard].take_saved_diversions();
+        self.base.writeback().repoint(diversions);
+        let Some(inbound) = inbound else { return };
         match inbound {
             Inbound::Welcome => {
                 self.poll_session(shard);
@@ -96,7 +97,8 @@ impl Client {
         if probe::planted(Bug::ForgetLostLocks) {
             unlocked.clear();
         }
-        let stream = wb.sessions.remove(wb.rt, shard, saved);
+        let mut stream = wb.sessions.remove(wb.rt, shard, saved);
+        wb.repoint(stream.take_saved_diversions());
         let (known_saved, was_waiting_for_store) = (stream.saved(), stream.oldest_upload().is_some());
         let lost = LostWork::new(stream.into_unsaved());
         let loss = Loss {

@@ -21,6 +21,10 @@ impl MappedFile {
         self.last_held = Some((extents, size));
     }
 
+    pub(super) fn last_held_mut(&mut self) -> Option<&mut Extents> {
+        self.last_held.as_mut().map(|(extents, _)| extents)
+    }
+
     pub(crate) fn on_regained(&mut self, extents: &Extents, size: u64) {
         let Some((old, old_size)) = self.last_held.take() else { return };
         let mut changed: RangeSet<u64> = old.iter().chain(extents.iter()).map(span).collect();

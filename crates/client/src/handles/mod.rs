@@ -154,6 +154,14 @@ impl Handles {
         file.mapped.iter_mut().for_each(|mapped| mapped.on_released(extents.clone(), size));
     }
 
+    /// The copies of those extents that are kept for comparison.
+    pub(crate) fn released_extents_mut(&mut self, ino: Ino) -> impl Iterator<Item = &mut Extents> {
+        self.files.get_mut(&ino).into_iter().flat_map(|file| {
+            let mapped = file.mapped.as_deref_mut().and_then(MappedFile::last_held_mut);
+            file.program.as_deref_mut().map(|(extents, _)| extents).into_iter().chain(mapped)
+        })
+    }
+
     /// It holds `ino` again, which others have open in the mode `elsewhere`. Returns whether that fails a descriptor.
     pub(crate) fn on_regained(
         &mut self,

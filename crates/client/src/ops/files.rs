@@ -65,7 +65,9 @@ pub(super) fn read(
     fills_pages: bool,
 ) -> OpResult<Vec<Piece>> {
     let ino = at.wb.handles.inode(handle)?;
-    let pieces = at.ensure_whole(ino, Mode::Read)?.read(offset, len)?;
+    let node = at.ensure_whole(ino, Mode::Read)?;
+    let (home, pieces) = (node.home(), node.read(offset, len)?);
+    let pieces = at.wb.sessions.with_unsaved_bytes(home, pieces);
     if fills_pages && let Some(mapped) = at.wb.handles.mapped(ino) {
         mapped.mark_fresh(offset..offset.saturating_add(len.into()));
     }

@@ -78,6 +78,11 @@ impl Recalls {
             open().find(|open| open.awaits_batch).and_then(|open| sessions.holdup(shard, open.since, now));
         if let Some(holdup) = of_recall.or_else(|| inquiries.find_map(|open| open.holdup(sessions, now))) {
             holdup
+        } else if stream.has_unsaved_recall_ack()
+            && stream.has_stuck_handback()
+            && let Some(holdup) = sessions.holdup(shard, now, now)
+        {
+            holdup
         } else if open().next().is_some() || stream.has_unsaved_recall_ack() {
             Progress::Answering
         } else {

@@ -105,10 +105,14 @@ impl<'a> Responder<'a> {
         true
     }
 
-    /// Lets `shard` hear of a wait that began `since` then, and asks a shard that is the `holdup` for a sign of life.
+    /// Lets `shard` hear of a wait that began `since` then, and presses whatever is the `holdup`.
     fn report_soon(&mut self, shard: ShardId, holdup: Option<Progress>, since: Instant) {
-        if let Some(Progress::AwaitingShard { shard, .. }) = holdup {
-            self.wb.sessions[shard].renew_soon(self.wb.rt, since);
+        match holdup {
+            Some(Progress::AwaitingShard { shard, .. }) => {
+                self.wb.sessions[shard].renew_soon(self.wb.rt, since)
+            }
+            Some(Progress::Uploading { .. }) => self.wb.sessions.hurry_for_recall(self.wb.rt, since),
+            _ => {}
         }
         self.wb.sessions[shard].renew_soon(self.wb.rt, since);
     }

@@ -15,7 +15,8 @@ pub(crate) enum Wait {
     Saved(ShardId, Seq),
     /// The shard confirms any batch or handback, or restates the credit and the window.
     Confirmation(ShardId),
-    /// Any batch comes nearer to being ready: its pack reaches the object store, or one that it may follow is saved.
+    /// Any batch comes nearer to being ready: its bytes get further, or one that it may follow is saved.
+    /// Or bytes need be kept no longer.
     Ready,
     /// Another call takes the next of the shard's inode numbers.
     NumberTaken(ShardId),

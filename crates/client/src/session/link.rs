@@ -104,6 +104,11 @@ impl Link {
         matches!(self.state, LinkState::Attached { .. })
     }
 
+    /// Whether it is attached to a leader that is not overdue.
+    pub(super) fn is_answering(&self) -> bool {
+        self.is_attached() && self.scout.is_none()
+    }
+
     pub(super) fn is_using(&self, server: ServerId) -> bool {
         self.server == server
             && matches!(self.state, LinkState::Connecting { .. } | LinkState::Attached { .. })

@@ -5,6 +5,7 @@
 //! unsaved in it is lost. So is what other streams held back behind that: their sessions save what they still can,
 //! and say goodbye.
 
+mod contents;
 mod greeting;
 mod lease;
 mod link;
@@ -258,6 +259,7 @@ impl Sessions {
                 return Some(Inbound::TimersChanged);
             }
             Reply::Refused(refusal) => rt.emit(Event::Refused { server, refusal }),
+            Reply::Found { pack, whereabouts } => self.on_found(rt, pack, whereabouts),
             Reply::Delayed => session.link.on_delayed(server, rt.now()),
             Reply::Try { server } => rt.emit(Event::Send { server, shard, request: Request::Ping }),
             Reply::Pong if session.link.is_attached() => {
@@ -294,6 +296,10 @@ impl Sessions {
             Reply::Saved { through, credit, window } => {
                 session.on_limits(rt, credit, window);
                 session.on_saved(rt, through);
+            }
+            Reply::Bounced { batch } => {
+                session.on_bounced(rt, batch);
+                return Some(Inbound::TimersChanged);
             }
             Reply::HandedBack { through } => session.on_handbacks_saved(rt, through),
             Reply::Answer { id, saved, answer } => {
@@ -355,6 +361,7 @@ impl Sessions {
             let server = link.server();
             self.leave_server(rt, server, shard, None);
         }
+        self.advance_searches(rt, shard);
         let session = &mut self.sessions[usize::from(shard.0)];
         if let Some((server, sent)) = session.link.scout(rt.now(), &self.servers) {
             probe::reached("looked for another leader");

@@ -11,7 +11,7 @@ use super::link::{Link, LinkState};
 use super::numbers::Numbers;
 use crate::api::{Config, Event};
 use crate::runtime::{OpResult, Runtime, Wait};
-use crate::stream::{Stream, Window};
+use crate::stream::{Diversion, Stream, Window};
 
 /// A stream is steady for this long after the timer last sealed a batch, unless a sync comes first.
 const STEADY_FOR: Duration = Duration::from_secs(2);
@@ -83,16 +83,13 @@ impl Session {
         self.id.is_some() && self.flush_at.is_some()
     }
 
-    /// Seals the open handback and batch, starts the upload, and sends what needs none.
+    /// Seals the open handback and batch, sets its bytes on their way, and sends what is ready.
     /// Modified inodes must have been written out.
     pub(crate) fn flush(&mut self, rt: &mut Runtime) {
         let pack = self.open_pack();
         self.flush_at = None;
         self.stream.seal_handback();
-        let parts = self.stream.seal(rt.now());
-        if !parts.is_empty() {
-            rt.emit(Event::Upload { pack, parts });
-        }
+        self.stream.seal(rt, pack);
         self.transmit(rt);
     }
 
@@ -106,12 +103,39 @@ impl Session {
         self.steady_until = Instant::default();
     }
 
-    pub(crate) fn on_uploaded(&mut self, rt: &mut Runtime, pack: PackId) {
-        if self.id == Some(pack.session) {
-            self.stream.on_uploaded(pack.batch);
-            self.transmit(rt);
-            rt.waiters_mut().wake(Wait::Ready);
+    /// The stream that `pack` belongs to, unless its session is over.
+    pub(super) fn stream_of(&mut self, pack: PackId) -> Option<&mut Stream> {
+        (self.id == Some(pack.session)).then_some(&mut self.stream)
+    }
+
+    pub(super) fn hurry(&mut self, rt: &mut Runtime, through: Seq, deadline: Option<Instant>) {
+        self.stream.hurry(rt, through, deadline);
+    }
+
+    /// Returns the questions for the index.
+    pub(super) fn advance_searches(&mut self, rt: &mut Runtime, can_ask: bool) -> Vec<Request> {
+        let questions = self.stream.advance_searches(rt, can_ask);
+        self.transmit(rt);
+        questions
+    }
+
+    /// Returns what to tell the index.
+    pub(super) fn on_uploaded(&mut self, rt: &mut Runtime, pack: PackId) -> Option<Request> {
+        let offer = self.stream_of(pack)?.on_uploaded(pack);
+        self.transmit(rt);
+        rt.waiters_mut().wake(Wait::Ready);
+        offer
+    }
+
+    pub(super) fn on_bounced(&mut self, rt: &mut Runtime, batch: Seq) {
+        if self.stream.on_bounced(rt, batch) {
+            probe::reached("uploaded a batch that had bounced");
         }
+        self.transmit(rt);
+    }
+
+    pub(crate) fn take_saved_diversions(&mut self) -> Vec<Diversion> {
+        self.stream.take_saved_diversions()
     }
 
     /// Has its uploads go before those that nobody is waiting for.
@@ -123,11 +147,11 @@ impl Session {
 
     /// Sends the oldest uploads again, if they are `older_than` this.
     pub(crate) fn repeat_uploads(&self, rt: &mut Runtime, older_than: Duration) {
-        let (now, Some(session)) = (rt.now(), self.id) else { return };
-        let slow = self.stream.uploads().take_while(|(_, upload)| now.since(upload.began) >= older_than);
-        for (batch, _) in slow.take(MAX_REPEATS) {
+        let now = rt.now();
+        let slow = self.stream.uploads().filter(|upload| now.since(upload.began) >= older_than);
+        for pack in slow.filter_map(|upload| upload.pack).take(MAX_REPEATS) {
             probe::reached("repeated a slow upload");
-            rt.emit(Event::UploadAgain { pack: PackId { shard: self.shard, session, batch } });
+            rt.emit(Event::UploadAgain { pack });
         }
     }
 
@@ -263,7 +287,11 @@ impl Session {
 
     pub(super) fn on_saved(&mut self, rt: &mut Runtime, through: Seq) {
         if through > self.stream.saved() {
+            let dirty_bytes = self.stream.dirty_bytes();
             rt.counters_mut().saved_changes += self.stream.confirm(through);
+            if self.stream.dirty_bytes() < dirty_bytes {
+                rt.waiters_mut().wake(Wait::Ready);
+            }
             rt.waiters_mut().wake_saved(self.shard, through);
             rt.waiters_mut().wake(Wait::Confirmation(self.shard));
         }

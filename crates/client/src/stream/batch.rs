@@ -7,16 +7,18 @@
 
 use bytes::Bytes;
 use deputy_proto::{
-    Change, Edits, Ino, Instant, MAX_NAME_BYTES, MAX_REQUEST_BYTES, Progress, Record, Settings, Span, decode,
-    encode_into,
+    Change, Edits, Ino, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES, PackId, Record, Settings, Span,
+    decode, encode_into,
 };
 
-use super::pack::PackBuilder;
+use super::delivery::{Delivery, Upload};
 use super::releases::Releases;
+use crate::api::PackBytes;
+use crate::runtime::Runtime;
 
 /// The most that a record takes on the wire, its names aside, and the most that an edit takes.
 const RECORD_BYTES: usize = 96;
-const EDIT_BYTES: usize = 24;
+const EDIT_BYTES: usize = 40;
 /// Leaves room for the largest operation that can follow a check.
 const MAX_WIRE_BYTES: usize = MAX_REQUEST_BYTES - (1 << 20);
 
@@ -45,7 +47,7 @@ pub(crate) struct OpenBatch {
     /// Inodes that must be written out before it is sealed. Some may have been already.
     modified: Vec<Ino>,
     /// The bytes of the files that have been written out.
-    pack: PackBuilder,
+    pack: PackBytes,
     /// Bytes written, including those that have since been overwritten or removed.
     written_bytes: usize,
     /// At least what the records will take on the wire. Zero only while it is empty.
@@ -57,21 +59,9 @@ pub(super) struct SealedBatch {
     pub(super) records: Bytes,
     pub(super) count: usize,
     pub(super) wire_bytes: usize,
-    /// Present until its pack is durable.
-    pub(super) upload: Option<Upload>,
+    /// Present while its bytes must be kept.
+    pub(super) delivery: Option<Box<Delivery>>,
     pub(super) summary: Summary,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Upload {
-    pub(crate) bytes: u32,
-    pub(crate) began: Instant,
-}
-
-impl Upload {
-    pub(crate) fn progress(self, now: Instant) -> Progress {
-        Progress::Uploading { age: now.since(self.began), bytes: self.bytes }
-    }
 }
 
 impl OpenBatch {
@@ -125,8 +115,8 @@ impl OpenBatch {
     pub(crate) fn note_modified(&mut self, modification: Modification) {
         let Modification { ino, is_first, written_bytes } = modification;
         self.written_bytes += written_bytes;
-        // A write can add one edit, and cut an earlier one in two.
-        self.wire_bytes += 2 * EDIT_BYTES;
+        // A write can add one edit, and cut an earlier one in two. A diversion can cut it into chunks.
+        self.wire_bytes += (2 + written_bytes.div_ceil(MAX_CHUNK_BYTES as usize)) * EDIT_BYTES;
         if is_first {
             self.wire_bytes += RECORD_BYTES;
             self.modified.push(ino);
@@ -137,7 +127,7 @@ impl OpenBatch {
         std::mem::take(&mut self.modified)
     }
 
-    pub(crate) fn pack_mut(&mut self) -> &mut PackBuilder {
+    pub(crate) fn pack_mut(&mut self) -> &mut PackBytes {
         &mut self.pack
     }
 
@@ -169,16 +159,15 @@ impl OpenBatch {
         true
     }
 
-    /// Also returns the bytes of its pack.
-    pub(super) fn seal(self, now: Instant) -> (SealedBatch, Vec<Bytes>) {
+    /// Sets the bytes of its pack, which is called `own`, on their way.
+    pub(super) fn seal(self, rt: &mut Runtime, own: PackId, min_shared_bytes: usize) -> SealedBatch {
         let OpenBatch { records, modified, pack, wire_bytes, summary, .. } = self;
         debug_assert!(modified.is_empty(), "modified inodes are written out first");
         let mut encoded = Vec::with_capacity(wire_bytes);
         encode_into(&records, &mut encoded);
-        let upload = (pack.len() > 0).then_some(Upload { bytes: pack.len(), began: now });
-        let sealed =
-            SealedBatch { records: encoded.into(), count: records.len(), wire_bytes, upload, summary };
-        (sealed, pack.into_parts())
+        let delivery =
+            (pack.len() > 0).then(|| Box::new(Delivery::begin(rt, own, pack, &records, min_shared_bytes)));
+        SealedBatch { records: encoded.into(), count: records.len(), wire_bytes, delivery, summary }
     }
 
     /// Its records, and the inodes that may have modifications in no record.
@@ -188,6 +177,19 @@ impl OpenBatch {
 }
 
 impl SealedBatch {
+    /// Present until all of its bytes are durable.
+    pub(super) fn upload(&self) -> Option<Upload> {
+        self.delivery.as_ref()?.upload()
+    }
+
+    pub(super) fn kept_bytes(&self) -> usize {
+        self.delivery.as_ref().map_or(0, |delivery| delivery.len())
+    }
+
+    pub(super) fn records_to_send(&self) -> Bytes {
+        self.delivery.as_ref().and_then(|it| it.diverted_records()).unwrap_or(&self.records).clone()
+    }
+
     pub(super) fn decode(&self) -> Vec<Record> {
         decode(&self.records).expect("this client encoded it")
     }

@@ -78,6 +78,11 @@ impl Handbacks {
         Some(Handback { after: *after, batch })
     }
 
+    /// Whether any that is unsaved follows a batch later than this one.
+    pub(super) fn follow_more_than(&self, batch: Seq) -> bool {
+        self.sealed.iter().any(|sealed| sealed.after > batch)
+    }
+
     /// Starts sending from the first unsaved one again.
     pub(super) fn rewind(&mut self) {
         self.sent = 0;

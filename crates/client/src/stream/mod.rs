@@ -1,31 +1,39 @@
 //! What one session has yet to get saved: numbered batches of changes, and handbacks in a second lane.
 //!
 //! A batch is *open* while it takes records, then *sealed*. It is *ready* once neither it nor any batch before it
-//! waits for its pack to reach the object store, or is *held* until another shard has saved a batch. Only ready batches
+//! waits for its bytes to reach the object store, or is *held* until another shard has saved a batch. Only ready batches
 //! are sent, in order. Each is kept until the shard confirms it as *saved*, so that it can be replayed to a new leader.
 
 mod batch;
+mod delivery;
+mod diversion;
 mod handbacks;
 mod holds;
-mod pack;
 mod releases;
 mod remote;
+mod search;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_proto::{Batch, Ino, Instant, Recall, RecallKind, Record, Request, Seq, ShardId, Span};
+use deputy_proto::{
+    Batch, Chunk, Ino, Instant, PackId, Recall, RecallKind, Record, Request, Seq, ShardId, Span, Whereabouts,
+};
 
-pub(crate) use self::batch::{Modification, OpenBatch, Slot, Upload};
+pub(crate) use self::batch::{Modification, OpenBatch, Slot};
 use self::batch::{SealedBatch, Summary};
+pub(crate) use self::delivery::Upload;
+pub(crate) use self::diversion::Diversion;
 use self::handbacks::Handbacks;
 pub(crate) use self::holds::{Hold, Holds};
-pub(crate) use self::pack::PackBuilder;
 use self::releases::Releases;
 use self::remote::RemoteChanges;
 pub(crate) use self::remote::Within;
+use self::search::Search;
 use crate::api::Config;
+use crate::runtime::Runtime;
 
 /// An upload that has taken longer than this suggests that the object store is in trouble.
 pub(crate) const SLOW_UPLOAD: Duration = Duration::from_millis(500);
@@ -45,7 +53,9 @@ pub(crate) struct Stream {
     /// Sums over `sealed`.
     sealed_records: usize,
     sealed_wire_bytes: usize,
-    uploading_bytes: usize,
+    kept_bytes: usize,
+    /// Those of saved batches, until the cache has taken them.
+    saved_diversions: Vec<Diversion>,
 
     /// How many unsaved records the shard allows.
     credit: u32,
@@ -65,6 +75,7 @@ pub(crate) struct Stream {
 struct Limits {
     batch_records: usize,
     batch_bytes: usize,
+    min_shared_bytes: usize,
     min_credit: u32,
     min_window: u32,
 }
@@ -109,6 +120,8 @@ impl Stream {
         let limits = Limits {
             batch_records: config.batch_records as usize,
             batch_bytes: config.batch_bytes,
+            // Asking would add a round trip to each write of a synchronous client.
+            min_shared_bytes: if config.synchronous { usize::MAX } else { config.min_shared_bytes },
             min_credit: config.min_backlog_records.max(1),
             min_window: config.min_window_bytes,
         };
@@ -175,37 +188,109 @@ impl Stream {
         self.handbacks.seal(self.ready_through());
     }
 
-    /// Seals the open batch, unless it is empty, and returns the bytes to upload. Its modified inodes must have been
-    /// written out.
-    pub(crate) fn seal(&mut self, now: Instant) -> Vec<Bytes> {
-        if self.open.wire_bytes() == 0 {
-            return Vec::new();
+    /// Seals the open batch, unless it is empty, and sets the bytes of its `pack` on their way. Its modified inodes must
+    /// have been written out.
+    pub(crate) fn seal(&mut self, rt: &mut Runtime, pack: PackId) {
+        if self.open.wire_bytes() > 0 {
+            let batch = std::mem::take(&mut self.open).seal(rt, pack, self.limits.min_shared_bytes);
+            self.kept_bytes += batch.kept_bytes();
+            self.sealed_records += batch.count;
+            self.sealed_wire_bytes += batch.wire_bytes;
+            self.sealed.push_back(batch);
         }
-        let (batch, pack) = std::mem::take(&mut self.open).seal(now);
-        self.uploading_bytes += batch.upload.map_or(0, |upload| upload.bytes as usize);
-        self.sealed_records += batch.count;
-        self.sealed_wire_bytes += batch.wire_bytes;
-        self.sealed.push_back(batch);
-        pack
+    }
+}
+
+/// The bytes of its sealed batches.
+impl Stream {
+    fn index_of(&self, batch: Seq) -> Option<usize> {
+        let index = batch.0.checked_sub(self.saved.0 + 1)?;
+        (index < self.sealed.len() as u64).then_some(index as usize)
+    }
+
+    fn search_of(&mut self, batch: Seq) -> Option<&mut Search> {
+        let index = self.index_of(batch)?;
+        self.sealed[index].delivery.as_mut()?.search_mut()
+    }
+
+    pub(crate) fn on_hashed(&mut self, batch: Seq, chunks: Vec<Chunk>) {
+        if let Some(search) = self.search_of(batch) {
+            search.on_hashed(chunks);
+        }
+    }
+
+    pub(crate) fn on_found(&mut self, now: Instant, batch: Seq, whereabouts: Vec<Whereabouts>) {
+        if let Some(search) = self.search_of(batch) {
+            search.on_found(now, whereabouts);
+        }
+    }
+
+    /// Hurries the searches of the batches up to `through`. They take their next steps when the timer fires.
+    pub(crate) fn hurry(&mut self, rt: &mut Runtime, through: Seq, deadline: Option<Instant>) {
+        let awaited = self.sealed.iter_mut().take(through.0.saturating_sub(self.saved.0) as usize);
+        for search in awaited.skip(self.sent).filter_map(|batch| batch.delivery.as_mut()?.search_mut()) {
+            if search.hurry(rt.now(), deadline) {
+                rt.set_timer(rt.now());
+            }
+        }
+    }
+
+    /// Does what is due in each search, and returns the questions for the index.
+    pub(crate) fn advance_searches(&mut self, rt: &mut Runtime, can_ask: bool) -> Vec<Request> {
+        let mut questions = Vec::new();
+        for SealedBatch { delivery, records, .. } in self.sealed.iter_mut().skip(self.sent) {
+            questions.extend(delivery.as_mut().and_then(|delivery| delivery.advance(rt, records, can_ask)));
+        }
+        questions
+    }
+
+    /// Returns what to tell the index.
+    pub(crate) fn on_uploaded(&mut self, pack: PackId) -> Option<Request> {
+        let index = self.index_of(pack.whole().batch)?;
+        let delivery = &mut self.sealed[index].delivery;
+        let offer = delivery.as_mut()?.on_uploaded(pack);
+        self.kept_bytes -= delivery.take_if(|delivery| delivery.is_over()).map_or(0, |over| over.len());
+        offer
+    }
+
+    /// The shard will never apply `batch` as it was diverted, and has dropped all that followed. So this is the one case
+    /// in which a batch that was ready ceases to be. Returns false if that is no news.
+    pub(crate) fn on_bounced(&mut self, rt: &mut Runtime, batch: Seq) -> bool {
+        // What the open handback gives up may be needed by any batch that is ready now.
+        self.seal_handback();
+        let Some(index) = self.index_of(batch) else { return false };
+        let delivery = self.sealed[index].delivery.as_mut();
+        let Some(delivery) = delivery.filter(|it| it.diverted_records().is_some()) else { return false };
+        delivery.upload_whole(rt, Vec::new());
+        self.sent = self.sent.min(index);
+        self.handbacks.rewind();
+        true
+    }
+
+    /// Whether a handback can't be sent, since it follows a batch that has bounced.
+    pub(crate) fn has_stuck_handback(&self) -> bool {
+        self.handbacks.follow_more_than(self.ready_through())
+    }
+
+    /// The bytes in `range` of a batch's own pack, unless that is in the object store.
+    pub(crate) fn read(&self, batch: Seq, range: Range<u32>) -> Option<impl Iterator<Item = Bytes>> {
+        Some(self.sealed[self.index_of(batch)?].delivery.as_ref()?.read(range))
+    }
+
+    pub(crate) fn take_saved_diversions(&mut self) -> Vec<Diversion> {
+        std::mem::take(&mut self.saved_diversions)
     }
 }
 
 /// Sending it.
 impl Stream {
-    pub(crate) fn on_uploaded(&mut self, batch: Seq) {
-        let index = batch.0.checked_sub(self.saved.0 + 1);
-        if let Some(upload) = index.and_then(|index| self.sealed.get_mut(index as usize)?.upload.take()) {
-            self.uploading_bytes -= upload.bytes as usize;
-        }
-    }
-
     pub(crate) fn next_to_send(&mut self) -> Option<Request> {
         let last_sent = Seq(self.saved.0 + self.sent as u64);
         if let Some(handback) = self.handbacks.next_to_send(last_sent) {
             return Some(Request::Handback(handback));
         }
-        let is_ready = |batch: &&SealedBatch| batch.upload.is_none() && self.holds.allow(last_sent.next());
-        let records = self.sealed.get(self.sent).filter(is_ready)?.records.clone();
+        let is_ready = |batch: &&SealedBatch| batch.upload().is_none() && self.holds.allow(last_sent.next());
+        let records = self.sealed.get(self.sent).filter(is_ready)?.records_to_send();
         self.sent += 1;
         Some(Request::Batch(Batch { seq: last_sent.next(), records }))
     }
@@ -220,7 +305,7 @@ impl Stream {
 
     /// Only for a planted bug.
     pub(crate) fn swap_first_batches(&mut self) {
-        if self.sealed.len() >= 2 && self.uploading_bytes == 0 {
+        if self.sealed.len() >= 2 && self.kept_bytes == 0 {
             self.sealed.swap(0, 1);
         }
     }
@@ -232,6 +317,8 @@ impl Stream {
             (self.saved, self.sent) = (self.saved.next(), self.sent.saturating_sub(1));
             self.sealed_records -= batch.count;
             self.sealed_wire_bytes -= batch.wire_bytes;
+            self.kept_bytes -= batch.kept_bytes();
+            self.saved_diversions.extend(batch.delivery.and_then(|delivery| delivery.into_diversion()));
             changes += batch.summary.namespace_changes;
         }
         changes
@@ -280,9 +367,9 @@ impl Stream {
         self.sealed_records + self.open.len()
     }
 
-    /// Bytes of file contents that have not reached the object store.
+    /// Bytes of file contents that must be kept in memory.
     pub(crate) fn dirty_bytes(&self) -> usize {
-        self.uploading_bytes + self.open.written_bytes()
+        self.kept_bytes + self.open.written_bytes()
     }
 }
 
@@ -299,7 +386,7 @@ impl Stream {
     fn ready_through(&self) -> Seq {
         let last_sent = Seq(self.saved.0 + self.sent as u64);
         let unsent = self.sealed.iter().skip(self.sent).zip((last_sent.0 + 1..).map(Seq));
-        let ready = unsent.take_while(|&(batch, seq)| batch.upload.is_none() && self.holds.allow(seq));
+        let ready = unsent.take_while(|&(batch, seq)| batch.upload().is_none() && self.holds.allow(seq));
         ready.last().map_or(last_sent, |(_, seq)| seq)
     }
 
@@ -307,20 +394,19 @@ impl Stream {
         seq <= self.saved || seq <= self.ready_through()
     }
 
-    /// Those that are under way, oldest first, each with its batch.
-    pub(crate) fn uploads(&self) -> impl Iterator<Item = (Seq, Upload)> {
-        let unsent = self.sealed.iter().enumerate().skip(self.sent);
-        unsent.filter_map(|(index, batch)| Some((Seq(self.saved.0 + 1 + index as u64), batch.upload?)))
+    /// Those that are under way, in the order of their batches.
+    pub(crate) fn uploads(&self) -> impl Iterator<Item = Upload> {
+        self.sealed.iter().skip(self.sent).filter_map(SealedBatch::upload)
     }
 
     pub(crate) fn oldest_upload(&self) -> Option<Upload> {
-        self.uploads().next().map(|(_, upload)| upload)
+        self.uploads().min_by_key(|upload| upload.began)
     }
 
     /// What the first batch that is not ready has been waiting for longest, unless that is only to be sealed.
     pub(crate) fn obstacle(&self) -> Option<Obstacle> {
         let next = self.ready_through().next();
-        let upload = self.sealed.get((next.0 - self.saved.0 - 1) as usize).and_then(|batch| batch.upload);
+        let upload = self.sealed.get((next.0 - self.saved.0 - 1) as usize).and_then(SealedBatch::upload);
         let hold = self.holds.first().filter(|hold| hold.batch == next);
         hold.map(Obstacle::Hold).or(upload.map(Obstacle::Upload))
     }

@@ -1,11 +1,15 @@
 use super::*;
 use crate::fixtures::*;
 
+fn pack(batch: Seq) -> PackId {
+    PackId { shard: SHARD, session: deputy_proto::SessionId(1), batch }
+}
+
 fn seal_one(stream: &mut Stream, contents: &'static [u8]) {
     stream.push(update(FILE));
     stream.note_work(1, true);
     stream.open_batch().pack_mut().append(Bytes::from_static(contents));
-    stream.seal(ms(0));
+    stream.seal(&mut Runtime::default(), pack(stream.open_seq()));
 }
 
 fn hand_back_release(stream: &mut Stream) {
@@ -33,7 +37,7 @@ fn an_upload_holds_up_later_batches_and_no_handback() {
     assert!(stream.is_ready(Seq(1)) && !stream.is_ready(Seq(3)));
     assert_eq!((stream.dirty_bytes(), stream.unready_records().count()), (4, 2));
 
-    stream.on_uploaded(Seq(2));
+    stream.on_uploaded(pack(Seq(2)));
     assert_eq!(send(stream), ["batch 2", "batch 3"]);
     assert_eq!(stream.dirty_bytes(), 0);
 }

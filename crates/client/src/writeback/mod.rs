@@ -16,7 +16,7 @@ use crate::cache::Cache;
 use crate::handles::Handles;
 use crate::runtime::{OpResult, Runtime, Wait};
 use crate::session::Sessions;
-use crate::stream::{Stream, Window};
+use crate::stream::{Diversion, Stream, Window};
 
 /// It has no state of its own, and borrows these parts for the length of one input.
 pub(crate) struct Writeback<'a> {
@@ -54,9 +54,23 @@ impl Writeback<'_> {
         }
     }
 
+    /// For a batch that something waits for.
     fn ensure_sealed(&mut self, shard: ShardId, seq: Seq) {
         if seq == self.stream(shard).open_seq() {
             self.flush(shard);
+        }
+        self.sessions.hurry(self.rt, shard, seq);
+    }
+
+    /// Makes all extents that this client has of a file agree with the shard's, once diverted batches are saved.
+    pub(crate) fn repoint(&mut self, diversions: Vec<Diversion>) {
+        for diversion in diversions {
+            for (ino, range) in diversion.written() {
+                let cached = self.cache.get_mut(*ino).and_then(|node| node.extents_mut());
+                for extents in cached.into_iter().chain(self.handles.released_extents_mut(*ino)) {
+                    diversion.repoint(extents, range);
+                }
+            }
         }
     }
 

@@ -26,7 +26,7 @@ fn put(wb: &mut Writeback<'_>) -> Ino {
 
 fn finish_upload(wb: &mut Writeback<'_>) {
     let pack = deputy_proto::PackId { batch: Seq(1), ..wb.sessions[SHARD].open_pack() };
-    wb.sessions[SHARD].on_uploaded(wb.rt, pack);
+    wb.sessions.on_uploaded(wb.rt, pack);
 }
 
 #[test]

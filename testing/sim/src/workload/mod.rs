@@ -118,6 +118,7 @@ impl Worker {
         match self.rng.u8(..32) {
             0 => vec![b'='; 5000].into(),
             1..4 => Bytes::from_static(b"the same in every job"),
+            4..10 => format!("a source, revision {}", self.rng.u8(..3)).into(),
             _ => (0..self.rng.usize(1..24)).map(|_| self.rng.alphanumeric() as u8).collect(),
         }
     }

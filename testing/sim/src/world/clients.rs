@@ -187,6 +187,7 @@ impl World {
                     Signal::Kill => core.abandon(now, id),
                 });
             }
+            ClientEvent::Hashed(hashed) => self.drive(client, |core, now| core.on_hashed(now, hashed)),
             ClientEvent::Uploaded(pack) => self.drive(client, |core, now| core.on_uploaded(now, pack)),
             ClientEvent::Purged(id) => {
                 self.oracle.front(client).end_purge(id);
@@ -349,10 +350,9 @@ impl World {
             }
             self.oracle.witness_client(time, client, now.wall, witness);
         }
-        // A read may point into a pack that the same input went on to close.
         for event in &events {
             match event {
-                deputy_client::Event::Upload { pack, parts } => self.store.begin_upload(client, *pack, parts),
+                deputy_client::Event::Upload { pack, parts } => self.store.begin_upload(*pack, parts),
                 deputy_client::Event::UploadAgain { pack } => self.store.repeat_upload(*pack),
                 _ => {}
             }
@@ -378,7 +378,12 @@ impl World {
                 self.machine(client).requests += 1;
                 self.send(pipe, frame);
             }
+            Hash(job) => {
+                let delay = any_span(&mut self.rng, self.settings.hashing);
+                self.agenda.after(delay, Event::Client(client, ClientEvent::Hashed(job.run())));
+            }
             Upload { pack, .. } | UploadAgain { pack } => {
+                trace!(self, "{client:?} uploads {pack}");
                 self.give_cue(client, Cue::Upload);
                 let delay = self.store_delay();
                 self.agenda.after(delay, Event::Client(client, ClientEvent::Uploaded(pack)));

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use deputy_client::{CallId, PurgeId};
+use deputy_client::{CallId, Hashed, PurgeId};
 use deputy_proto::{PackId, ServerId, ShardId};
 use deputy_shard::{IndexJob, StoreTest};
 use fastrand::Rng;
@@ -62,6 +62,7 @@ enum ClientEvent {
     Resume { process: usize },
     Poll(TaskId),
     Interrupt(CallId, Signal),
+    Hashed(Hashed),
     Uploaded(PackId),
     Purged(PurgeId),
 }

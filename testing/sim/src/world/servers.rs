@@ -400,7 +400,9 @@ impl World {
         let witnesses = probe::take_witnesses();
         for &witness in &witnesses {
             trace!(self, "{shard}@{server} {witness:?}");
-            if matches!(witness, probe::Witness::Applied { batch } if self.store.is_uploading(batch)) {
+            if let probe::Witness::Applied { batch } = witness
+                && (self.store.is_uploading(batch) || self.store.is_uploading(batch.remainder()))
+            {
                 broken!(Saved, "{witness:?} before its pack was durable");
             }
         }

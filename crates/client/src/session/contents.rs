@@ -1,0 +1,84 @@
+//! Seeing the bytes of sealed batches to the object store, with the help of the index.
+//!
+//! The index is one shard's leader, so its messages take the link to that shard. None is owed an answer.
+
+use std::time::Duration;
+
+use deputy_proto::{INDEX_SHARD, Instant, PackId, Request, Seq, ShardId, Whereabouts};
+
+use super::Sessions;
+use super::link::LinkState;
+use crate::api::{Event, Hashed, Piece};
+use crate::runtime::Runtime;
+
+/// How long another client's recall may be kept waiting for hashes and for the index.
+const MAX_SEARCH_FOR_RECALL: Duration = Duration::from_millis(250);
+
+impl Sessions {
+    pub(crate) fn on_hashed(&mut self, rt: &mut Runtime, Hashed { pack, chunks }: Hashed) {
+        let index = &mut self.sessions[usize::from(INDEX_SHARD.0)];
+        if index.link.state() == LinkState::Idle && !self.is_closing {
+            // Too late for this batch, but not for those that follow.
+            index.send_hello(rt, &self.greeting);
+        }
+        if let Some(stream) = self[pack.shard].stream_of(pack) {
+            stream.on_hashed(pack.batch, chunks);
+            self.advance_searches(rt, pack.shard);
+        }
+    }
+
+    pub(super) fn on_found(&mut self, rt: &mut Runtime, pack: PackId, whereabouts: Vec<Whereabouts>) {
+        let session = self.sessions.get_mut(usize::from(pack.shard.0));
+        if let Some(stream) = session.and_then(|session| session.stream_of(pack)) {
+            stream.on_found(rt.now(), pack.batch, whereabouts);
+            self.advance_searches(rt, pack.shard);
+        }
+    }
+
+    pub(crate) fn on_uploaded(&mut self, rt: &mut Runtime, pack: PackId) {
+        if let Some(offer) = self[pack.shard].on_uploaded(rt, pack) {
+            self.tell_index(rt, offer);
+        }
+    }
+
+    /// A call of this client waits for the batches of `shard` up to `seq`.
+    pub(crate) fn hurry(&mut self, rt: &mut Runtime, shard: ShardId, seq: Seq) {
+        self[shard].hurry(rt, seq, None);
+    }
+
+    /// Another client has been waiting `since` then, for bytes that may be in any stream.
+    pub(crate) fn hurry_for_recall(&mut self, rt: &mut Runtime, since: Instant) {
+        let deadline = Some(since + MAX_SEARCH_FOR_RECALL);
+        self.sessions.iter_mut().for_each(|session| session.hurry(rt, Seq(u64::MAX), deadline));
+    }
+
+    pub(super) fn advance_searches(&mut self, rt: &mut Runtime, shard: ShardId) {
+        let can_ask = self[INDEX_SHARD].link.is_answering();
+        for question in self[shard].advance_searches(rt, can_ask) {
+            self.tell_index(rt, question);
+        }
+    }
+
+    fn tell_index(&self, rt: &mut Runtime, request: Request) {
+        let link = &self[INDEX_SHARD].link;
+        if link.is_attached() {
+            rt.emit(Event::Send { server: link.server(), shard: INDEX_SHARD, request });
+        }
+    }
+
+    /// Fills in the pieces whose packs are here, and may never be anywhere else.
+    pub(crate) fn with_unsaved_bytes(&self, shard: ShardId, pieces: Vec<Piece>) -> Vec<Piece> {
+        let (session, mut filled) = (&self[shard], Vec::with_capacity(pieces.len()));
+        for piece in pieces {
+            if let Piece::Packed { pack, offset, len } = piece
+                && (pack.shard, Some(pack.session)) == (shard, session.id())
+                && let Some(slices) = session.stream().read(pack.batch, offset..offset + len)
+            {
+                filled.extend(slices.map(Piece::Bytes));
+            } else {
+                filled.push(piece);
+            }
+        }
+        filled
+    }
+}

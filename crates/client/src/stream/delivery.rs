@@ -1,0 +1,167 @@
+//! The way of a sealed batch's bytes to the object store, if they need to go there at all.
+//!
+//! After a [search](super::search), the pack is either uploaded whole, or [diverted](super::diversion). Then its bytes are
+//! kept until the batch is saved, since a shared pack may be retired before the batch reaches its shard.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deputy_proto::{Chunk, Instant, PackId, Progress, Record, Request, Whereabouts, decode, encode, probe};
+
+use super::diversion::Diversion;
+use super::search::{Search, Step, chunks_of};
+use crate::api::{Event, HashJob, PackBytes};
+use crate::runtime::{Runtime, Wait};
+
+pub(crate) struct Delivery {
+    own: PackId,
+    bytes: Arc<PackBytes>,
+    stage: Stage,
+    /// When that stage began.
+    since: Instant,
+    /// With the records to send in place of the batch's own.
+    diverted: Option<(Diversion, Bytes)>,
+}
+
+enum Stage {
+    Searching(Search),
+    /// `chunks` are offered to the index afterwards.
+    Uploading {
+        pack: PackId,
+        len: u32,
+        chunks: Vec<Chunk>,
+    },
+    Durable,
+}
+
+/// Bytes that a batch is waiting for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Upload {
+    /// `None` during the search.
+    pub(crate) pack: Option<PackId>,
+    pub(crate) bytes: u32,
+    pub(crate) began: Instant,
+}
+
+impl Upload {
+    pub(crate) fn progress(self, now: Instant) -> Progress {
+        Progress::Uploading { age: now.since(self.began), bytes: self.bytes }
+    }
+}
+
+impl Delivery {
+    /// Begins with a search if `records` write at least `min_shared_bytes` that might be found.
+    pub(super) fn begin(
+        rt: &mut Runtime,
+        own: PackId,
+        bytes: PackBytes,
+        records: &[Record],
+        min_shared_bytes: usize,
+    ) -> Delivery {
+        let (bytes, stage) = (Arc::new(bytes), Stage::Searching(Search::new(rt.now())));
+        let mut delivery = Delivery { own, bytes, stage, since: rt.now(), diverted: None };
+        let chunks = chunks_of(records);
+        let sought: usize = chunks.iter().map(Range::len).sum();
+        if sought >= min_shared_bytes.max(1) {
+            rt.counters_mut().hashed_bytes += sought as u64;
+            rt.emit(Event::Hash(HashJob { pack: own, bytes: delivery.bytes.clone(), chunks }));
+        } else {
+            delivery.upload_whole(rt, Vec::new());
+        }
+        delivery
+    }
+
+    pub(super) fn upload(&self) -> Option<Upload> {
+        match self.stage {
+            Stage::Searching(_) => Some(Upload { pack: None, bytes: self.bytes.len(), began: self.since }),
+            Stage::Uploading { pack, len, .. } => {
+                Some(Upload { pack: Some(pack), bytes: len, began: self.since })
+            }
+            Stage::Durable => None,
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.bytes.len() as usize
+    }
+
+    /// Whether the batch's own pack is durable, so that nothing here is needed any more.
+    pub(super) fn is_over(&self) -> bool {
+        matches!(self.stage, Stage::Durable) && self.diverted.is_none()
+    }
+
+    pub(super) fn read(&self, range: Range<u32>) -> impl Iterator<Item = Bytes> {
+        self.bytes.slices(range)
+    }
+
+    pub(super) fn diverted_records(&self) -> Option<&Bytes> {
+        self.diverted.as_ref().map(|(_, records)| records)
+    }
+
+    pub(super) fn into_diversion(self) -> Option<Diversion> {
+        self.diverted.map(|(diversion, _)| diversion)
+    }
+
+    pub(super) fn search_mut(&mut self) -> Option<&mut Search> {
+        if let Stage::Searching(search) = &mut self.stage { Some(search) } else { None }
+    }
+
+    /// Does what is due in the search, and returns any question for the index. `records` are the batch's.
+    pub(super) fn advance(&mut self, rt: &mut Runtime, records: &Bytes, can_ask: bool) -> Option<Request> {
+        match self.search_mut()?.step(rt.now(), can_ask) {
+            Step::Wait { until } => until.into_iter().for_each(|at| rt.set_timer(at)),
+            Step::Ask(hashes) => {
+                // That sets the timer for the answer.
+                self.advance(rt, records, can_ask);
+                return Some(Request::Find { pack: self.own, hashes });
+            }
+            Step::Finish => {
+                rt.waiters_mut().wake(Wait::Ready);
+                if let Stage::Searching(search) = std::mem::replace(&mut self.stage, Stage::Durable) {
+                    self.upload_missing(rt, records, search.chunks());
+                }
+            }
+        }
+        None
+    }
+
+    fn upload_missing(&mut self, rt: &mut Runtime, records: &Bytes, chunks: &[(Chunk, Whereabouts)]) {
+        let missing = chunks.iter().filter(|(_, known)| !matches!(known, Whereabouts::Shared { .. }));
+        let missing = missing.map(|&(chunk, _)| chunk);
+        let Some(mut diversion) = Diversion::new(self.own, self.bytes.len(), chunks) else {
+            return self.upload_whole(rt, missing.collect());
+        };
+        probe::reached("pointed into a shared pack");
+        let mut records: Vec<Record> = decode(records).expect("this client encoded it");
+        records.iter_mut().for_each(|record| diversion.rewrite(record));
+        let remaining: usize = diversion.remainder().map(|range| range.len()).sum();
+        rt.counters_mut().found_bytes += (self.len() - remaining) as u64;
+        if remaining > 0 {
+            let parts = diversion.remainder().flat_map(|range| self.bytes.slices(range)).collect();
+            let chunks = missing.map(|chunk| Chunk { offset: diversion.offset_of(chunk.offset), ..chunk });
+            self.start_upload(rt, self.own.remainder(), parts, chunks.collect());
+        }
+        self.diverted = Some((diversion, encode(&records).into()));
+    }
+
+    /// Also takes back a diversion.
+    pub(super) fn upload_whole(&mut self, rt: &mut Runtime, chunks: Vec<Chunk>) {
+        self.diverted = None;
+        self.start_upload(rt, self.own, self.bytes.slices(0..self.bytes.len()).collect(), chunks);
+    }
+
+    fn start_upload(&mut self, rt: &mut Runtime, pack: PackId, parts: Vec<Bytes>, chunks: Vec<Chunk>) {
+        let len = parts.iter().map(|part| part.len() as u32).sum();
+        (self.stage, self.since) = (Stage::Uploading { pack, len, chunks }, rt.now());
+        rt.emit(Event::Upload { pack, parts });
+    }
+
+    /// Returns what to tell the index.
+    pub(super) fn on_uploaded(&mut self, uploaded: PackId) -> Option<Request> {
+        let Stage::Uploading { pack, chunks, .. } = &mut self.stage else { return None };
+        let chunks = (*pack == uploaded).then(|| std::mem::take(chunks))?;
+        self.stage = Stage::Durable;
+        (!chunks.is_empty()).then_some(Request::Offer { pack: uploaded, chunks })
+    }
+}
