@@ -441,6 +441,7 @@ impl World {
 
     fn output(&mut self, server: ServerId, shard: ShardId, output: Output) {
         match output {
+            Output::Reply { conn: super::sharing::LIAR, .. } => {}
             Output::Reply { reply: Reply::Refused(refusal), conn } => {
                 broken!(Fair, "{:?} was refused: {refusal}", self.network.ends(PipeId(conn.0 as usize)).0);
             }

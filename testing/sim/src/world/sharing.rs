@@ -12,6 +12,9 @@ use super::{Event, World, trace};
 use crate::store::SharedCopy;
 use crate::time::{any_span, millis, secs};
 
+/// The connection that lies come on. Nobody listens there.
+pub(super) const LIAR: ConnId = ConnId(u64::MAX);
+
 /// What has been decided, and reaches the store some time later.
 pub(super) enum Step {
     /// A round of some collector.
@@ -57,7 +60,7 @@ impl World {
         let len = self.store.stored_bytes(pack) as u32;
         let chunks = hashes.iter().map(|&hash| Chunk { hash, offset: 0, len }).collect();
         self.with_shard(server, INDEX_SHARD, |shard, now| {
-            shard.on_request(now, ConnId(u64::MAX), Principal(u128::MAX), Request::Offer { pack, chunks })
+            shard.on_request(now, LIAR, Principal(u128::MAX), Request::Offer { pack, chunks })
         });
     }
 
