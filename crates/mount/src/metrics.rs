@@ -53,6 +53,8 @@ impl Collector for Figures {
             ("queries", "Queries sent to shards", core.queries),
             ("recalls", "Rights that a shard asked to have back", core.recalls),
             ("evictions", "Sessions that were ended against this mount's will", core.evictions),
+            ("hashed_bytes", "Contents that were looked for in the cluster", core.hashed_bytes),
+            ("found_bytes", "Contents that the cluster had already", core.found_bytes),
             ("uploaded_bytes", "Contents sent to the object store", packs.uploaded_bytes),
             ("fetched_bytes", "Contents read from the object store", packs.fetched_bytes),
             ("blocking_fetches", "Fetches that a read waited for", packs.blocking_fetches),
