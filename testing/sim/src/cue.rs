@@ -38,6 +38,8 @@ impl Cue {
             | Request::Handback(_)
             | Request::Goodbye { .. }
             | Request::Stranded
+            | Request::Find { .. }
+            | Request::Offer { .. }
             | Request::Ping
             | Request::Reached { .. }
             | Request::Find { .. }

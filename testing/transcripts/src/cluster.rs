@@ -307,6 +307,7 @@ impl Cluster {
                 Output::Note { to, note } => {
                     self.send(node, Node::Shard(to), Message::Note { from: shard, to, note })
                 }
+                Output::Index(job) => unreachable!("no script writes the same bytes twice: {job:?}"),
                 Output::TestStore(test) => {
                     self.send(node, Node::Store, Message::TestStore { from: shard, test })
                 }

@@ -5,7 +5,7 @@ use deputy_packs::format::{Damage, SLOT_BYTES};
 use deputy_packs::{DEFAULT_CACHE_BYTES, Depth, Fault, Packs, ReadError, Store, Sweeper};
 use deputy_proto::{PackId, ShardId};
 
-use crate::site::{MIB, SHARD, Shard, Site, eventually, pack, read, start_read, start_upload, wait};
+use crate::site::{MIB, SHARD, SHARDS, Shard, Site, eventually, pack, read, start_read, start_upload, wait};
 
 crate::on_both_stores!(
     uploads_and_reads_wait_out_an_outage,
@@ -24,7 +24,7 @@ fn uploads_and_reads_wait_out_an_outage(mut site: Site) {
     eventually(|| writer.counters().retries >= 3 && reader.counters().retries >= 3);
     assert!(upload.try_recv().is_err() && fetch.try_recv().is_err());
     assert_eq!(read(&writer, pack(2), 123, MIB), Ok(()));
-    assert!(Sweeper::new(store.clone(), SHARD).sweep(|| Some(Shard::new(9, &[]))).is_err());
+    assert!(Sweeper::new(store.clone(), SHARD, SHARDS).sweep(&mut Shard::new(9, &[])).is_err());
     assert!(store.scrub([pack(1)], Depth::Headers).is_err());
 
     site.bring_back();

@@ -3,6 +3,7 @@
 mod collection;
 mod faults;
 mod reading;
+mod sharing;
 mod site;
 
 /// Makes two tests of each function named.

@@ -10,5 +10,6 @@ mod pins;
 mod rig;
 mod rights;
 mod settings;
+mod sharing;
 mod slow_routes;
 mod space;

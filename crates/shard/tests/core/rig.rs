@@ -7,7 +7,7 @@ use deputy_proto::{
     Answer, Batch, Edits, Ino, Instant, Intent, Kind, Mode, Name, Place, Principal, Progress, Query, QueryId,
     Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
-use deputy_shard::{Build, Config, ConnId, Output, Shard, Snapshot};
+use deputy_shard::{Build, Config, ConnId, IndexJob, Output, Shard, Snapshot};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(50);
@@ -38,6 +38,8 @@ pub(crate) struct Rig {
     pub(crate) log: Vec<Vec<u8>>,
     /// How many notes have been sent to other shards.
     pub(crate) notes: usize,
+    /// What the index has asked for.
+    pub(crate) jobs: Vec<IndexJob>,
     now: Instant,
     clients: Vec<Client>,
     pub(crate) shares_a_certificate: bool,
@@ -58,6 +60,7 @@ impl Rig {
             shard,
             log: Vec::new(),
             notes: 0,
+            jobs: Vec::new(),
             now: Instant::default(),
             clients: Vec::new(),
             shares_a_certificate: false,
@@ -181,7 +184,14 @@ impl Rig {
         }
         while let Some(output) = self.shard.poll_output() {
             self.notes += usize::from(matches!(output, Output::Note { .. }));
-            let Output::Reply { conn, reply } = output else { continue };
+            let (conn, reply) = match output {
+                Output::Reply { conn, reply } => (conn, reply),
+                Output::Index(job) => {
+                    self.jobs.push(job);
+                    continue;
+                }
+                _ => continue,
+            };
             let client = &mut self.clients[conn.0 as usize];
             match reply {
                 Reply::Welcome { session, .. } => client.session = Some(session),

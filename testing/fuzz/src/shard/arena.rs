@@ -9,7 +9,7 @@ use deputy_proto::{
     Answer, Batch, Ino, Instant, Intent, Kind, Mode, Name, Note, Place, Principal, Query, QueryId, RecallId,
     Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
-use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
+use deputy_shard::{Config, ConnId, IndexJob, Output, Shard, Snapshot};
 
 pub(super) const SHARDS: usize = 2;
 pub(super) const CLIENTS: usize = 3;
@@ -186,7 +186,10 @@ impl Arena {
                         Output::TestStore(test) => {
                             self.leaders[shard].on_store_tested(self.now, test, test.bytes % 2 == 0)
                         }
-                        Output::Evicted { .. } => {}
+                        Output::Index(IndexJob::Copy { to, chunks, .. }) => {
+                            self.leaders[shard].on_listed(to, Some(chunks))
+                        }
+                        Output::Index(IndexJob::ReadList(_)) | Output::Evicted { .. } => {}
                     }
                 }
             }
@@ -211,9 +214,12 @@ impl Arena {
             Reply::Inquiry(inquiry) => state.recalls.push(inquiry.id),
             &Reply::HandedBack { through } => state.handed_back = state.handed_back.max(through),
             Reply::Ended { .. } => *state = ClientState { must_say_hello: true, ..ClientState::default() },
-            Reply::Refused(_) | Reply::NotLeader { .. } => self.reconnect(shard, client),
+            Reply::Refused(_) | Reply::NotLeader { .. } | Reply::Bounced { .. } => {
+                self.reconnect(shard, client)
+            }
             Reply::Answer { .. } | Reply::Renewed { .. } | Reply::Saved { .. } => {}
             Reply::Try { .. }
+            | Reply::Found { .. }
             | Reply::Pong
             | Reply::Hail
             | Reply::Delayed

@@ -4,9 +4,10 @@
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use deputy_proto::{
-    Attr, Batch, Change, Edit, Edits, Handback, Ino, Instant, Intent, Kind, Lock, LockFamily, LockOwner,
-    Mode, Name, NameRange, Note, OpenMode, Place, Progress, Query, QueryId, RecallId, Record, Removal,
-    Request, Seq, SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId, encode,
+    Attr, Batch, Change, Chunk, ChunkHash, Edit, Edits, Extent, Handback, Ino, Instant, Intent, Kind, Lock,
+    LockFamily, LockOwner, Mode, Name, NameRange, Note, OpenMode, PackId, Place, Progress, Query, QueryId,
+    RecallId, Record, Removal, Request, Seq, SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId,
+    encode,
 };
 
 use super::arena::{Arena, ClientState};
@@ -28,7 +29,7 @@ pub(super) struct Forge<'a, 'b> {
 
 impl Forge<'_, '_> {
     pub(super) fn request(&mut self) -> Result<Request> {
-        Ok(match self.pick(24)? {
+        Ok(match self.pick(26)? {
             0..=11 => Request::Batch(self.batch()?),
             12 | 13 => Request::Handback(self.handback()?),
             14..=20 => Request::Query { id: QueryId(self.number()?), query: self.query()? },
@@ -50,6 +51,11 @@ impl Forge<'_, '_> {
                     in_touch_for: self.span()?,
                 }
             }
+            23 => Request::Find {
+                pack: self.pack()?,
+                hashes: self.chunks()?.iter().map(|it| it.hash).collect(),
+            },
+            24 => Request::Offer { pack: self.pack()?, chunks: self.chunks()? },
             _ => {
                 let ClientState { numbers, .. } = self.state().clone();
                 let start = Ino(numbers.start.0.wrapping_add(self.number()?).wrapping_sub(2));
@@ -262,12 +268,28 @@ impl Forge<'_, '_> {
         })
     }
 
+    fn pack(&mut self) -> Result<PackId> {
+        let shard = if self.flag()? { PackId::SHARED } else { ShardId(self.pick(2)? as u16) };
+        let pack = PackId { shard, session: self.session()?, batch: Seq(self.number()?) };
+        Ok(if self.flag()? { pack.remainder() } else { pack })
+    }
+
+    fn chunks(&mut self) -> Result<Vec<Chunk>> {
+        let chunk = |forge: &mut Self| {
+            let hash = ChunkHash([forge.pick(4)? as u8; 32]);
+            Ok(Chunk { hash, offset: forge.number()? as u32, len: forge.number()? as u32 })
+        };
+        (0..self.pick(4)?).map(|_| chunk(self)).collect()
+    }
+
     fn edits(&mut self) -> Result<Edits> {
         let edit = |forge: &mut Self| {
             let (a, b) = (forge.number()?, forge.number()?);
-            Ok(match forge.flag()? {
-                true => Edit::Clear { start: a, end: b },
-                false => Edit::Put { offset: a, len: b as u32, pack_offset: forge.number()? as u32 },
+            let (offset, len, pack_offset) = (a, b as u32, forge.number()? as u32);
+            Ok(match forge.pick(5)? {
+                0 | 1 => Edit::Clear { start: a, end: b },
+                2 | 3 => Edit::Put { offset, len, pack_offset },
+                _ => Edit::Point(Extent { offset, len, pack: forge.pack()?, pack_offset }),
             })
         };
         (0..self.pick(3)?).map(|_| edit(self)).collect()

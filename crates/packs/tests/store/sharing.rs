@@ -1,0 +1,97 @@
+//! Copying to shared packs, and collecting those.
+
+use std::sync::mpsc::channel;
+
+use deputy_packs::format::{ChecksumSeed, Layout};
+use deputy_packs::{Depth, Fault, ReadError, Sharer, Sweeper};
+use deputy_proto::{Chunk, ChunkHash, Extent, PackId, Retired, ShardId};
+
+use crate::site::{MIB, Shard, Site, contents, pack, start_upload, wait};
+
+crate::on_both_stores!(
+    only_chunks_that_have_their_hashes_are_shared,
+    a_shared_pack_is_collected_only_by_what_every_shard_says_after_retiring_it,
+    scrubbing_finds_bytes_that_do_not_have_their_hash,
+);
+
+fn shared() -> PackId {
+    PackId::shared(1, 0)
+}
+
+fn chunk(offset: u32, len: u32) -> Chunk {
+    Chunk { hash: ChunkHash::of([&contents(pack(1), offset, len)[..]]), offset, len }
+}
+
+fn share(site: &Site, chunks: &[Chunk]) -> Option<Vec<Chunk>> {
+    let ((done, list), sharer) = (channel(), Sharer(site.store()));
+    sharer.copy(pack(1), shared(), chunks.into(), move |list| done.send(list).unwrap());
+    wait(list)
+}
+
+fn check(site: &Site, chunk: Chunk) -> Result<(), ReadError> {
+    let ((done, bytes), client) = (channel(), site.client());
+    client.read(shared(), chunk.offset, chunk.len, move |bytes| done.send(bytes).unwrap());
+    wait(bytes).map(|bytes| assert_eq!(ChunkHash::of([&bytes[..]]), chunk.hash))
+}
+
+fn only_chunks_that_have_their_hashes_are_shared(site: Site) {
+    let honest = [chunk(5, 10), chunk(4000, MIB)];
+    assert_eq!(share(&site, &honest), None);
+    wait(start_upload(&site.client(), pack(1), 2 * MIB));
+    let lies =
+        [Chunk { offset: 6, ..honest[0] }, chunk(2 * MIB - 1, 2), Chunk { offset: u32::MAX, ..honest[1] }];
+    assert_eq!(share(&site, &lies), None);
+
+    let list = share(&site, &[lies[0], honest[0], lies[1], honest[1]]).unwrap();
+    assert!(list.iter().map(|it| it.hash).eq(honest.map(|it| it.hash)));
+    list.iter().for_each(|&chunk| check(&site, chunk).unwrap());
+    let ((done, read), sharer) = (channel(), Sharer(site.store()));
+    sharer.read_list(shared(), move |list| done.send(list).unwrap());
+    assert_eq!(wait(read), Some(list));
+}
+
+fn a_shared_pack_is_collected_only_by_what_every_shard_says_after_retiring_it(site: Site) {
+    site.write(pack(1), 2 * MIB);
+    let [small, late, large] = share(&site, &[chunk(0, 10), chunk(10, 9000), chunk(MIB, MIB)]).unwrap()[..]
+    else {
+        panic!("all three are true")
+    };
+    let extent = |it: Chunk| Extent { offset: 0, len: it.len, pack: shared(), pack_offset: it.offset };
+    let mut all = [0, 1, 2, 3].map(|id| (Sweeper::new(site.store(), ShardId(id), 4), Shard::new(1, &[])));
+    let sweep = |all: &mut [(Sweeper, Shard)]| {
+        (0..4).for_each(|_| all.iter_mut().for_each(|(sweeper, shard)| _ = sweeper.sweep(shard).unwrap()));
+    };
+    all[1].1.extents = vec![extent(small), extent(large)];
+    sweep(&mut all);
+    assert!(matches!(all[0].1.stock[..], [it] if !it.is_mostly_dead));
+    all[1].1.extents.pop();
+    sweep(&mut all);
+    assert!(matches!(all[0].1.stock[..], [it] if it.is_mostly_dead));
+
+    // The last shard has not heard of the retirement, and takes one more pointer.
+    all[0].1.retired = Retired::all_before(PackId::shared(2, 0), []);
+    sweep(&mut all[..3]);
+    assert_eq!(check(&site, large), Ok(()));
+    all[3].1.extents = vec![extent(late)];
+    sweep(&mut all);
+    assert_eq!([small, late, large].map(|it| check(&site, it)), [Ok(()), Ok(()), Err(ReadError::Gone)]);
+
+    all.iter_mut().for_each(|(_, shard)| shard.extents.clear());
+    sweep(&mut all);
+    assert!(!site.store().has_packs().unwrap(), "not even a census is left");
+}
+
+fn scrubbing_finds_bytes_that_do_not_have_their_hash(site: Site) {
+    site.write(pack(1), 100);
+    let list = share(&site, &[chunk(0, 10), chunk(10, 10)]).unwrap();
+    site.tamper(shared(), |object| {
+        let seed = ChecksumSeed::new(&site.cluster.id.to_string(), shared());
+        let layout = Layout::parse(seed, object).unwrap();
+        let mut bytes = object.split_off(layout.locate(0..1).start as usize);
+        bytes[list[1].offset as usize] ^= 1;
+        object.extend(layout.encode_blocks(seed, 0..1, &mut &bytes[..]));
+    });
+    let condition = &site.store().scrub([shared()], Depth::Contents).unwrap()[&shared()];
+    let faults = Vec::from_iter(list.iter().map(|it| condition.fault(it.offset, it.len)));
+    assert_eq!(faults, [None, Some(Fault::WrongHash)]);
+}

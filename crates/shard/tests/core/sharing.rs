@@ -1,0 +1,185 @@
+//! The index of hashes, and what may point into a shared pack.
+
+use deputy_proto::{
+    Batch, Chunk, ChunkHash, Edit, Extent, Handback, Ino, PackId, Record, Refusal, Reply, Request, Retired,
+    Seq, SessionId, Settings, ShardId, Stock, Timestamp, Whereabouts, encode,
+};
+use deputy_shard::IndexJob;
+
+use crate::rig::{Rig, SECOND, config};
+
+fn private(session: u32) -> PackId {
+    PackId { shard: ShardId(1), session: SessionId(session), batch: Seq(1) }
+}
+
+fn chunk(number: u8) -> Chunk {
+    Chunk { hash: ChunkHash::of([&[number][..]]), offset: 100 * u32::from(number), len: 100 }
+}
+
+fn find(rig: &mut Rig, asker: PackId, number: u8) -> Whereabouts {
+    match rig.send(0, Request::Find { pack: asker, hashes: vec![chunk(number).hash] }) {
+        Some(Reply::Found { whereabouts, .. }) => whereabouts[0],
+        other => panic!("{other:?}"),
+    }
+}
+
+fn offer(rig: &mut Rig, pack: PackId, numbers: &[u8]) {
+    rig.send(0, Request::Offer { pack, chunks: numbers.iter().copied().map(chunk).collect() });
+}
+
+/// Ends the one job under way, which must be to copy `original`.
+fn copy(rig: &mut Rig, original: PackId, works: bool) -> PackId {
+    let Ok([IndexJob::Copy { from, to, chunks }]) = <[_; 1]>::try_from(std::mem::take(&mut rig.jobs)) else {
+        panic!("there should be one copy")
+    };
+    assert_eq!(from, original);
+    rig.shard.on_listed(to, works.then_some(chunks));
+    to
+}
+
+fn rig() -> Rig {
+    let mut rig = Rig::new();
+    rig.join();
+    rig
+}
+
+/// With chunks 0 to 3 in a shared pack.
+fn rig_with_shared_pack() -> (Rig, PackId) {
+    let mut rig = rig();
+    offer(&mut rig, private(1), &[0, 1, 2, 3]);
+    find(&mut rig, private(2), 0);
+    let pack = copy(&mut rig, private(1), true);
+    (rig, pack)
+}
+
+fn take_stock(rig: &mut Rig, pack: PackId, is_mostly_dead: bool) {
+    rig.shard.take_stock(&[Stock { pack, is_mostly_dead }]);
+    rig.commit();
+}
+
+fn is_retired(rig: &Rig, pack: PackId) -> bool {
+    rig.shard.snapshot().retired().contains(pack)
+}
+
+fn point(ino: Ino, pack: PackId) -> Vec<Record> {
+    let time = Timestamp::default();
+    let settings = Settings { perm: 0, uid: 0, gid: 0, size: 9, atime: time, mtime: time, ctime: time };
+    let edits = [Edit::Point(Extent { offset: 0, len: 9, pack, pack_offset: 0 })].into();
+    vec![Record::Update { ino, settings, edits }]
+}
+
+#[test]
+fn a_pack_is_copied_only_once_its_bytes_are_wanted_again() {
+    let mut rig = rig();
+    assert_eq!([0, 0].map(|number| find(&mut rig, private(1), number)), [Whereabouts::Unknown; 2]);
+    offer(&mut rig, private(1).remainder(), &[0, 1]);
+    assert!(rig.jobs.is_empty());
+    assert_eq!([0, 1].map(|number| find(&mut rig, private(2), number)), [Whereabouts::Coming; 2]);
+    let pack = copy(&mut rig, private(1).remainder(), true);
+    assert_eq!(find(&mut rig, private(2), 1), Whereabouts::Shared { pack, offset: 100 });
+}
+
+#[test]
+fn others_wait_for_an_uploader_but_not_for_ever() {
+    let mut rig = rig();
+    find(&mut rig, private(1), 0);
+    assert_eq!(find(&mut rig, private(2), 0), Whereabouts::Coming);
+    rig.wait(4 * SECOND, &[]);
+    assert_eq!(find(&mut rig, private(2), 0), Whereabouts::Unknown);
+    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Coming);
+}
+
+#[test]
+fn if_the_first_pack_is_gone_the_second_is_copied_at_once_under_another_name() {
+    let mut rig = rig();
+    offer(&mut rig, private(1), &[0]);
+    find(&mut rig, private(2), 0);
+    let failed = copy(&mut rig, private(1), false);
+    assert_eq!(find(&mut rig, private(2), 0), Whereabouts::Unknown);
+    offer(&mut rig, private(2), &[0]);
+    assert_ne!(copy(&mut rig, private(2), true), failed);
+}
+
+#[test]
+fn a_hash_that_only_begins_like_a_known_one_is_not_found() {
+    let (mut rig, _) = rig_with_shared_pack();
+    let mut hash = chunk(1).hash;
+    hash.0[31] ^= 1;
+    let found = rig.send(0, Request::Find { pack: private(3), hashes: vec![hash] });
+    assert_eq!(found, Some(Reply::Found { pack: private(3), whereabouts: vec![Whereabouts::Unknown] }));
+}
+
+#[test]
+fn a_new_leader_reads_the_lists_and_uses_names_of_its_own() {
+    let (mut rig, pack) = rig_with_shared_pack();
+    rig.restart(config(5 * SECOND));
+    take_stock(&mut rig, pack, false);
+    assert!(matches!(rig.jobs.pop(), Some(IndexJob::ReadList(it)) if it == pack));
+    rig.shard.on_listed(pack, Some(vec![chunk(0)]));
+    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
+    offer(&mut rig, private(3), &[7]);
+    find(&mut rig, private(4), 7);
+    assert!(copy(&mut rig, private(3), true) > pack);
+}
+
+#[test]
+fn a_pack_is_withdrawn_and_then_retired_unless_much_of_it_is_used_or_asked_for() {
+    let cases: [(bool, &[u8], bool); 3] =
+        [(false, &[], true), (true, &[0, 1], true), (true, &[0, 0, 0], false)];
+    for (is_mostly_dead, asked, is_kept) in cases {
+        let (mut rig, pack) = rig_with_shared_pack();
+        for _ in 0..4 {
+            rig.wait(50 * SECOND, &[]);
+            asked.iter().for_each(|&number| _ = find(&mut rig, private(3), number));
+            take_stock(&mut rig, pack, is_mostly_dead);
+        }
+        assert_eq!(matches!(find(&mut rig, private(3), 0), Whereabouts::Shared { .. }), is_kept);
+        assert!(!is_retired(&rig, pack));
+        rig.wait(61 * SECOND, &[]);
+        take_stock(&mut rig, pack, is_mostly_dead);
+        assert_eq!(is_retired(&rig, pack), !is_kept);
+    }
+}
+
+#[test]
+fn nobody_is_sent_to_a_pack_that_the_store_has_lost() {
+    let (mut rig, pack) = rig_with_shared_pack();
+    take_stock(&mut rig, pack, false);
+    rig.shard.take_stock(&[]);
+    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Unknown);
+}
+
+#[test]
+fn a_batch_that_points_into_a_retired_pack_bounces_with_all_that_follows() {
+    let (mut rig, pack) = rig_with_shared_pack();
+    rig.take_root(0);
+    let ino = rig.create(0, "file");
+    let tree_bytes = rig.shard.namespace().usage().tree_bytes;
+    assert!(matches!(rig.stream(0, point(ino, pack)), Some(Reply::Saved { .. })));
+    assert_eq!(rig.shard.namespace().usage().tree_bytes, tree_bytes);
+
+    rig.shard.retire(Retired::all_before(PackId::shared(9, 0), []));
+    rig.commit();
+    rig.restart(config(5 * SECOND));
+    rig.greet(0);
+    assert_eq!(rig.stream(0, point(ino, pack)), Some(Reply::Bounced { batch: Seq(3) }));
+    let empty = |seq| Batch { seq: Seq(seq), records: encode(&Vec::<Record>::new()).into() };
+    assert_eq!(rig.send(0, Request::Batch(empty(4))), None);
+    assert_eq!(rig.send(0, Request::Handback(Handback { after: Seq(3), batch: empty(1) })), None);
+
+    assert!(matches!(rig.stream(0, Vec::new()), Some(Reply::Saved { through: Seq(3), .. })));
+    let gap = rig.send(0, Request::Batch(empty(5)));
+    assert!(matches!(gap, Some(Reply::Refused(Refusal::OutOfOrder { .. }))));
+}
+
+#[test]
+fn a_batch_may_point_into_no_private_pack_but_its_own_remainder() {
+    let mut rig = rig();
+    rig.take_root(0);
+    let ino = rig.create(0, "file");
+    let own = PackId { shard: ShardId(0), session: SessionId(1), batch: Seq(2) }.remainder();
+    assert!(rig.shard.snapshot().may_yet_claim(own));
+    assert!(matches!(rig.stream(0, point(ino, own)), Some(Reply::Saved { .. })));
+    assert!(!rig.shard.snapshot().may_yet_claim(own));
+    assert!(matches!(rig.stream(0, point(ino, own)), Some(Reply::Refused(Refusal::Overstepped(_)))));
+}
