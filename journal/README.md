@@ -48,6 +48,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The format of packs](pack-format.md)
 - [Collecting packs](collection.md)
 - [Contents for the farm's load generator](farm-contents.md)
+- [Storing equal bytes once](stored-once.md): the index, shared packs and their collection
 
 **The kernel**
 - [Getting syncfs to the mount](syncfs.md)

@@ -15,6 +15,8 @@ has not been measured. The collector rests twenty times as long as it marked, an
 - A temporary file goes only with its pack. Going by age looks harmless, but writers reuse the name, and a compactor that was
   merely paused would then rename another's half-written file over a live pack. So a crash in mid-compaction wastes one file until then.
 
+Packs that many batches point into are [another matter](stored-once.md).
+
 ## One bucket, two lives
 
 Every object is under the cluster's random id, so clusters that share a bucket never meet. The danger left is forming a cluster again from

@@ -1,0 +1,73 @@
+# Storing equal bytes once: the servers' side
+
+With contents, 4,000 sessions saved 68,000 to 84,000 changes a second, against 2,900,000 with empty files. Every worker uploaded the same
+source trees. Two things were wanted: bytes that the cluster has are neither uploaded nor stored again, and no lie, pause or death can make
+a file read wrong bytes or none.
+
+## The protocol
+
+1. A client seals a batch as before, cuts its bytes into *chunks* of a megabyte at most, and hashes them with BLAKE3.
+2. It sends the hashes to the *index*, in the memory of shard 0's leader (`Find`). For each it hears `Shared` and where, `Coming`, or `Unknown`.
+3. It uploads what was not found as the batch's *remainder*, and sends records that point into that and into shared packs. Then it *offers* the chunks
+   that it uploaded. If nothing was found, or no answer came, the batch goes as it always did.
+4. When an offered chunk is asked for again, the server copies its pack to `shared/<leader>-<number>`, hashing each chunk itself. Only then is anyone sent there.
+5. A shared pack of which less than half has been used or asked for in three minutes is *withdrawn* from the index. A minute later it is *retired* in the log of
+   shard 0, and then of every other. A batch that points into a retired pack *bounces*: its client uploads the whole pack and sends the original records.
+6. Each shard's collector writes a *census*: from one snapshot, what the shard has retired, and which blocks of each shared pack it uses. A pack that every
+   census shows to be retired is deleted, or compacted to the union of those blocks.
+
+It is safe for three reasons, each with a planted bug in `testing/sim/tests/scenarios/shared_packs.rs`.
+
+| Rule | Planted bug |
+|---|---|
+| A client is sent only to bytes that a server has hashed, under a name that is written once | `TrustOfferedHash` |
+| After a shard has logged a retirement, its pointers into that pack only shrink | `PointIntoRetiredPack` |
+| So a census that includes the retirement is an upper bound for ever. Collection needs one from every shard, of any age | `CollectBeforeAllRetire` |
+
+The index, the three minutes and the minute bear on cost alone. No clock, lease or lock is involved in safety.
+
+## What the design on paper had, and this has not
+
+These were decided by reasoning, and the alternatives were not built.
+
+**No right to point, and no epoch for each session.** The plan was a right in the log, so that a working session's pointer is never refused. But retirement has to
+pass a silent session, whose window is an hour, and so clients need the way back in any case: keep the bytes, and upload them if told to. Given that, the right only spares
+a rare upload, and the minute between withdrawal and retirement does the same with no message and no state for each session. The way back is also tested
+far more, since the simulator sets that minute to nothing.
+
+**No samples, and no lists in clients.** A million changes a second are half a million files, or 16 MB/s of hashes, and one look into a table for each. Asking about
+every hash finds files in any order, and leaves no cache to go stale. The price is a round trip before each batch with contents, and that work on one thread.
+Private packs need no list either, and their format is unchanged.
+
+**No table of shared packs in the log.** The store's listing is that table, and a pack's list of hashes is at its own start, where a new leader reads it.
+The log holds only the retired set, as "all before this name, except these". That is as large as the live set, and covers names whose writes
+failed or have yet to land.
+
+**No messages between collectors.** Since any census will do, they go through the store. Shard 0's tells the others what to retire and what to count.
+
+## Details that matter
+
+- **The remainder has a name of its own.** If the whole pack replaced it after a bounce, a late duplicate of the first write could put the short one back.
+- **A second sighting is enough, even if the first pack is gone.** A job that unpacks, syncs and removes leaves nothing to copy two seconds later. So the
+  index remembers hashes past their packs, and a pack with a repeated hash is copied as soon as it is offered.
+- **Being asked for counts as use,** or short jobs would never show in a census. Each chunk counts once, so that one popular licence file can't keep 8 MB alive.
+- **A census counts only packs that are in the store, up to their greatest size.** A client may point anywhere, and must not make collectors allocate for that.
+- **A shared pack's name fits where a private one's did.** An inode is still 80 bytes.
+
+## Measured
+
+@@MEASURED@@
+
+## What is left
+
+- The index is on one thread. If that is too little, each shard's leader can keep the hashes that fall to it, at the price of one question to each.
+- It remembers the last half million to a million chunks that are not shared, and shares at most four million: about 100 bytes each. A tree that comes again only after a million
+  other new files is a first job again. So is one whose shared packs nobody has used for `shared_pack_grace`.
+- The first job's private packs stay until its files go. So a known tree is in the store two or three times, however many jobs have it.
+- Each retirement logs the names of all live shared packs, and each census has a bit for every block of them: 32 MB for a terabyte, which is about the limit.
+- No shared pack is collected while any shard has no leader, and each new leader of shard 0 starts the three minutes again.
+- The index stops sending clients to a pack that has gone from the store, but does not notice damage inside one. New files then point at the damage too. `fsck` names them;
+  deleting the object stops it.
+- An override that gives up committed entries may give up a retirement. The other shards' censuses could restore it.
+- Adding a shard, or moving a file to another, must bring the retired set along first.
+- Nothing in Deputy stops a client with the store's keys from writing under `shared/`, any more than from deleting packs. That takes a policy on the bucket.
