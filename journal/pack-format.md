@@ -25,7 +25,7 @@ store that had been moved away would go on taking writes. Test: `a_store_that_is
 
 ## Reading ahead
 
-Packs are fetched and cached a megabyte at a time. Read-ahead follows chunks, on into the session's next batch, and knows nothing of
+Packs are fetched and cached a megabyte at a time. Read-ahead follows those segments, on into the session's next batch, and knows nothing of
 files. 512 MiB in packs of 8 MiB, read in order 16 KiB at a time by one thread; two runs each, load 2 to 4, everything in the page cache:
 
 | | Directory, MiB/s | Garage on loopback, MiB/s | Fetches waited for (Garage) |

@@ -21,11 +21,16 @@ fn is_census(object: PackId) -> bool {
 
 /// All of these block.
 impl Store {
-    /// The shared packs, without the censuses.
+    /// The shared packs, without the censuses. After the last, it deletes what crashes have left of those.
     pub(crate) fn list_shared(&self) -> Result<Listing, StoreError> {
         let mut listing = self.runtime().block_on(self.objects.list(PackId::SHARED))?;
         listing.packs.retain(|&(pack, _)| !is_census(pack));
-        listing.temp_files.retain(|it| !is_census(it.pack));
+        let half_written = listing.temp_files.extract_if(.., |it| is_census(it.pack));
+        let half_written = Vec::from_iter(half_written.map(|it| it.name));
+        // With no pack to count, nobody is still writing those.
+        if listing.is_empty() && !half_written.is_empty() {
+            self.runtime().block_on(self.objects.delete(PackId::SHARED, half_written))?;
+        }
         Ok(listing)
     }
 

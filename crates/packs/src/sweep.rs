@@ -115,8 +115,8 @@ impl Sweeper {
             let Some(snapshot) = source.snapshot() else { return Ok(round) };
             census = (!to_count.is_empty()).then(|| Census::begin(snapshot.retired().clone(), to_count));
             settled = mark(snapshot, private.sizes(), census.as_mut());
+            round.marking_time = started.elapsed();
         }
-        round.marking_time = started.elapsed();
         self.delete_dead(self.shard, private, &mut settled, &mut round)?;
 
         store.replace_census(self.shard, census.as_ref())?;

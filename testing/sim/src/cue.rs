@@ -38,8 +38,6 @@ impl Cue {
             | Request::Handback(_)
             | Request::Goodbye { .. }
             | Request::Stranded
-            | Request::Find { .. }
-            | Request::Offer { .. }
             | Request::Ping
             | Request::Reached { .. }
             | Request::Find { .. }

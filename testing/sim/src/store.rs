@@ -7,7 +7,7 @@ use bytes::Bytes;
 use deputy_client::Piece;
 use deputy_packs::format::BLOCK_BYTES;
 use deputy_packs::{BlockSet, Census, shared};
-use deputy_proto::{Chunk, Extents, PackId, ShardId, probe};
+use deputy_proto::{Chunk, Extents, PackId, Seq, SessionId, ShardId, probe};
 use deputy_shard::Snapshot;
 
 use crate::network::ClientId;
@@ -37,6 +37,7 @@ pub(crate) struct Store {
     pub censuses: BTreeMap<ShardId, Option<Census>>,
     /// Every shared pack that has ever been written.
     shared_names: BTreeSet<PackId>,
+    forgeries: Seq,
     /// How long the next writes take, whoever makes them.
     pub script: VecDeque<Duration>,
     pub repeats: usize,
@@ -138,6 +139,16 @@ impl Store {
             broken!(Unique, "{id} was written twice");
         }
         self.packs.insert(id, Pack { kept: vec![true; bytes.len()], bytes, is_durable: true });
+    }
+
+    /// A private pack of bytes that no file has, and its length. No session has its number, so it is soon collected.
+    pub(crate) fn write_forgery(&mut self) -> (PackId, u32) {
+        self.forgeries = self.forgeries.next();
+        let id = PackId { shard: ShardId(0), session: SessionId(0), batch: self.forgeries };
+        let bytes = Bytes::from("forged".repeat(1000));
+        let len = bytes.len();
+        self.packs.insert(id, Pack { kept: vec![true; len], bytes, is_durable: true });
+        (id, len as u32)
     }
 
     pub(crate) fn list(&self, id: PackId) -> Option<Vec<Chunk>> {

@@ -27,6 +27,7 @@ mod remount;
 mod s3;
 mod servers;
 mod shards;
+mod shared_packs;
 mod sizes;
 mod space;
 mod stress;

@@ -54,10 +54,8 @@ impl World {
 
     /// Just before `server` is asked for `hashes`, a liar tells it that some other bytes have them.
     pub(super) fn lie_about(&mut self, server: ServerId, hashes: &[ChunkHash]) {
-        let packs = Vec::from_iter(self.store.durable());
-        let Some(pack) = self.rng.choice(packs) else { return };
+        let (pack, len) = self.store.write_forgery();
         probe::reached("sim: a client lied about a hash");
-        let len = self.store.stored_bytes(pack) as u32;
         let chunks = hashes.iter().map(|&hash| Chunk { hash, offset: 0, len }).collect();
         self.with_shard(server, INDEX_SHARD, |shard, now| {
             shard.on_request(now, LIAR, Principal(u128::MAX), Request::Offer { pack, chunks })

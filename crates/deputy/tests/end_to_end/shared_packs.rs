@@ -1,0 +1,97 @@
+//! Shared packs stay while any file needs them, and no longer.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use deputy_local::Node;
+
+use crate::harness::{TestCluster, bash, eventually, fail, succeed, syncfs, under_load};
+use crate::tree::contents;
+
+const FILES: u64 = 1500;
+
+/// Writes a source tree, and returns its size.
+fn write_source(cluster: &TestCluster) -> u64 {
+    let write = |n: u64| {
+        let dir = cluster.scratch().join(format!("src/dir{}", n % 40));
+        let length = if n == 1 { 2_500_000 } else { 300 << (n % 9) };
+        fs::create_dir_all(&dir).unwrap();
+        fs::write(dir.join(format!("{n}.c")), contents(length, n)).unwrap();
+        length as u64
+    };
+    (0..FILES).map(write).sum()
+}
+
+/// Runs `script` in a new directory of a mount, and syncs. `$SRC` is the source tree, of which it must leave a copy.
+fn job(cluster: &TestCluster, mount: u32, name: &str, script: &str) {
+    let (dir, source) = (cluster.mount(mount).join(name), cluster.scratch().join("src"));
+    fs::create_dir(&dir).unwrap();
+    bash(&dir, &format!("SRC={}; {script}", source.display()));
+    syncfs(&dir).unwrap();
+}
+
+const UNTAR: &str = "tar -cC $SRC . | tar -x";
+
+fn objects(cluster: &TestCluster) -> BTreeMap<PathBuf, u64> {
+    let root = cluster.layout.root().join("store").join(cluster.description().id.to_string());
+    let objects = fs::read_dir(root).unwrap().flat_map(|dir| fs::read_dir(dir.unwrap().path())).flatten();
+    objects.flatten().filter_map(|it| Some((it.path(), it.metadata().ok()?.len()))).collect()
+}
+
+fn is_shared(object: &Path) -> bool {
+    let name = object.file_name().unwrap().to_str().unwrap();
+    object.parent().unwrap().ends_with("shared") && !name.starts_with("0-") && !name.contains('#')
+}
+
+/// Unpacks the tree on mounts 0 and 1, and waits until the servers have shared it.
+fn make_known(cluster: &TestCluster) -> u64 {
+    let size = write_source(cluster);
+    job(cluster, 0, "first", UNTAR);
+    job(cluster, 1, "second", UNTAR);
+    let shared_bytes =
+        || objects(cluster).into_iter().filter(|it| is_shared(&it.0)).map(|it| it.1).sum::<u64>();
+    eventually("the tree is shared", || shared_bytes() >= size);
+    size
+}
+
+#[test]
+fn shared_packs_outlive_their_makers_and_every_leader_and_go_with_their_last_user() {
+    let cluster = TestCluster::up("--shards 2 --mounts 3 --shared-pack-grace 3s");
+    let size = make_known(&cluster);
+    job(&cluster, 0, "third", UNTAR);
+    bash(&cluster.mount(0), "rm -r first second; sync -f .");
+    let churn = |_| {
+        job(&cluster, 1, "churn", "cp -r $SRC/dir7 .; sync -f .; diff -r $SRC/dir7 dir7");
+        fs::remove_dir_all(cluster.mount(1).join("churn")).unwrap();
+    };
+    under_load(1, churn, || {
+        for server in cluster.servers() {
+            cluster.kill(&[server]);
+            cluster.revive();
+            succeed(&mut cluster.command("fsck --timeout 3m"));
+        }
+    });
+    bash(&cluster.scratch(), &format!("diff -r src {}/third", cluster.mount(2).display()));
+
+    // A mount that is paused holds nothing up.
+    syncfs(&cluster.mount(1)).unwrap();
+    bash(&cluster.mount(0), "find third -mindepth 1 -maxdepth 1 ! -name dir7 | xargs rm -r; sync -f .");
+    cluster.pause(&[Node::Mount(1)]);
+    eventually("the packs are compacted", || objects(&cluster).values().sum::<u64>() < size / 8);
+    cluster.resume(&[Node::Mount(1)]);
+    bash(&cluster.scratch(), &format!("diff -r src/dir7 {}/third/dir7", cluster.mount(1).display()));
+    succeed(&mut cluster.command("fsck"));
+    bash(&cluster.mount(0), "rm -r third; sync -f .");
+    eventually("the store is empty", || objects(&cluster).is_empty());
+}
+
+#[test]
+fn fsck_names_the_files_of_a_shared_pack_that_is_lost() {
+    let cluster = TestCluster::up("--shards 2 --mounts 2");
+    make_known(&cluster);
+    job(&cluster, 0, "third", UNTAR);
+    objects(&cluster).keys().filter(|it| is_shared(it)).for_each(|it| fs::remove_file(it).unwrap());
+    let report = fail(&mut cluster.command("fsck"));
+    assert!(report.contains("cannot be read from pack shared/") && report.contains("/dir"), "{report}");
+}

@@ -1,0 +1,205 @@
+//! Bytes are stored once, whoever lies, pauses or dies at whatever step. Collectors pause at random in every run.
+
+use std::panic::catch_unwind;
+
+use deputy_proto::INDEX_SHARD;
+use deputy_proto::probe::{self, Bug};
+use deputy_sim::millis;
+
+use super::*;
+
+const FILE_BYTES: usize = 5000;
+
+fn contents(number: u8) -> Vec<u8> {
+    vec![number; FILE_BYTES]
+}
+
+/// Writes the same three files, whichever `dir` it is, and does not sync.
+async fn unpack(fs: &Fs, dir: &str) -> FsResult<()> {
+    for number in 0..3 {
+        fs.put(&format!("{dir}/{number}"), contents(number)).await?;
+    }
+    Ok(())
+}
+
+async fn read_back(fs: &Fs, dir: &str) -> FsResult<()> {
+    for number in 0..3 {
+        assert!(fs.cat(&format!("{dir}/{number}")).await? == contents(number));
+    }
+    Ok(())
+}
+
+/// A job that removes what it has unpacked. It leaves time for that to be shared.
+fn pass_through(world: &mut World, client: ClientId) {
+    must(world, client, async |fs| {
+        unpack(&fs, "d").await.and(fs.syncfs().await)?;
+        fs.sleep(millis(100)).await;
+        for number in 0..3 {
+            fs.unlink(&format!("d/{number}")).await?;
+        }
+        fs.syncfs().await
+    });
+}
+
+/// The files are in a shared pack that nobody uses. The second client has a directory on shard 1 to unpack them in.
+fn about_to_retire(seed: u64, lies: u32) -> (World, ClientId, ClientId, String) {
+    let mut world = World::new(seed, Settings { shared_pack_grace: secs(1), lies, ..sharded(2) });
+    let [a, b] = [(); 2].map(|()| world.add_client_with(|config| config.write_linger = millis(1)));
+    must(&mut world, a, async |fs| fs.mkdir("d").await.and(fs.put("d/old", vec![9; FILE_BYTES]).await));
+    let dir = remote_dir(&mut world, (b, a));
+    (0..2).for_each(|_| pass_through(&mut world, a));
+    (world, a, b, dir)
+}
+
+fn finish(mut world: World, clients: [ClientId; 2], dir: String) {
+    assert_eq!(syncfs(&mut world, clients[0]), Ok(()));
+    world.run_for(secs(20));
+    for client in clients {
+        let dir = dir.clone();
+        must(&mut world, client, async move |fs| read_back(&fs, &dir).await);
+    }
+    assert_eq!(evictions(&mut world), 0);
+    world.audit();
+}
+
+/// Returns as the client begins to sync.
+fn start_unpacking(world: &mut World, client: ClientId, dir: &str) {
+    let dir = dir.to_owned();
+    must(world, client, async move |fs| unpack(&fs, &dir).await);
+    world.spawn(client, async |fs| fs.syncfs().await.unwrap());
+}
+
+fn times_reached(path: &str) -> u64 {
+    probe::take_reached().get(path).copied().unwrap_or(0)
+}
+
+#[test]
+fn the_third_job_stores_nothing_though_the_first_two_are_gone() {
+    let (mut world, a, b, dir) = about_to_retire(0, 0);
+    let (shared, before) = (world.shared_packs(), world.stored_bytes());
+    start_unpacking(&mut world, b, &dir);
+    assert_eq!(syncfs(&mut world, b), Ok(()));
+    assert!(world.stored_bytes() <= before);
+    world.run_for(secs(60));
+    assert_eq!((shared.len(), world.shared_packs()), (1, shared));
+    finish(world, [b, a], dir);
+}
+
+#[test]
+fn a_new_leader_finds_what_the_last_one_shared() {
+    let (mut world, a, b, dir) = about_to_retire(0, 0);
+    start_unpacking(&mut world, b, &dir);
+    assert_eq!(syncfs(&mut world, b), Ok(()));
+    restart_servers(&mut world);
+    world.run_for(secs(20));
+    let before = world.stored_bytes();
+    must(&mut world, a, async |fs| unpack(&fs, "d").await.and(fs.syncfs().await));
+    assert_eq!(world.stored_bytes(), before);
+    finish(world, [b, a], dir);
+}
+
+#[test]
+fn jobs_that_start_together_upload_once() {
+    let mut world = World::new(0, sharded(2));
+    let clients = [(); 8].map(|()| world.add_client());
+    let dir = |client: ClientId| format!("job{}", client.0);
+    for client in clients {
+        must(&mut world, client, async move |fs| fs.mkdir(&dir(client)).await.and(fs.syncfs().await));
+    }
+    for client in clients {
+        world.spawn(client, async move |fs| unpack(&fs, &dir(client)).await.unwrap());
+    }
+    world.run_for(secs(30));
+    assert_eq!(world.packs(), 2, "the first job's, and its copy");
+    world.audit();
+}
+
+#[test]
+fn retirement_passes_a_client_that_is_paused_at_any_moment() {
+    for (seed, moment) in (0..).zip(every_moment()) {
+        let (mut world, a, b, dir) = about_to_retire(seed, 0);
+        start_unpacking(&mut world, b, &dir);
+        world.run_for(moment / 2);
+        world.pause(b);
+        world.run_for(secs(30));
+        world.resume(b);
+        finish(world, [b, a], dir);
+    }
+    assert!(times_reached("bounced a batch") > 0);
+}
+
+/// A batch is on its way to shard 1 for `span`.
+fn delay_a_batch(seed: u64, span: Duration) {
+    let (mut world, a, b, dir) = about_to_retire(seed, 0);
+    let leader = world.leader(ShardId(1)).unwrap();
+    assert_ne!(Some(leader), world.leader(INDEX_SHARD));
+    start_unpacking(&mut world, b, &dir);
+    world.cut(b, leader);
+    world.await_that("the bytes were found", |world| world.counters(b).found_bytes > 0);
+    world.isolate(b);
+    world.run_for(span);
+    world.reconnect(b);
+    finish(world, [b, a], dir);
+}
+
+fn delay_batches_until_every_step() {
+    let bounces = |&seed: &u64| {
+        delay_a_batch(seed, secs(1) + millis(25 * seed));
+        times_reached("bounced a batch") > 0
+    };
+    assert!(
+        (1..120).contains(&(0..120).filter(bounces).count()),
+        "some should be in time, and some too late"
+    );
+}
+
+#[test]
+fn a_batch_may_arrive_at_any_step_of_retirement() {
+    delay_batches_until_every_step();
+}
+
+#[test]
+fn any_server_may_die_at_any_step_of_sharing_and_retirement() {
+    for seed in 0..120 {
+        let (mut world, a, b, dir) = about_to_retire(seed, 0);
+        let server = world.servers()[seed as usize % 3];
+        world.run_for(millis(30 * seed));
+        start_unpacking(&mut world, b, &dir);
+        world.run_for(every_moment().nth(seed as usize % 60).unwrap());
+        world.crash(server);
+        world.run_for(secs(3));
+        world.restart(server);
+        finish(world, [b, a], dir);
+    }
+}
+
+fn lie_before_every_question() {
+    for seed in 0..10 {
+        let (mut world, a, b, dir) = about_to_retire(seed, 100);
+        let path = dir.clone();
+        must(&mut world, b, async move |fs| unpack(&fs, &path).await);
+        world.run_for(secs(3));
+        finish(world, [b, a], dir);
+    }
+}
+
+#[test]
+fn a_lie_about_a_hash_costs_only_time() {
+    lie_before_every_question();
+    assert!(times_reached("sim: a client lied about a hash") > 0);
+}
+
+#[test]
+fn each_planted_bug_is_caught() {
+    let cases: [(Bug, fn(), &str); 3] = [
+        (Bug::TrustOfferedHash, lie_before_every_question, "Fresh:"),
+        (Bug::PointIntoRetiredPack, delay_batches_until_every_step, "Saved:"),
+        (Bug::CollectBeforeAllRetire, delay_batches_until_every_step, "Saved:"),
+    ];
+    for (bug, scenario, promise) in cases {
+        probe::plant(Some(bug));
+        let Err(story) = catch_unwind(scenario) else { panic!("{bug:?} went unnoticed") };
+        let story = story.downcast::<String>().unwrap();
+        assert!(story.starts_with(promise), "{bug:?}: {story}");
+    }
+}
