@@ -244,6 +244,10 @@ impl Cluster {
         self.transcript.message(self.now, detail, from, to, &text);
     }
 
+    fn hash(&mut self, client: ClientName, job: deputy_client::HashJob) {
+        self.drive_client(client, |core, now| core.on_hashed(now, job.run()));
+    }
+
     /// Gives a client one input, and does what it asks in return. A client starts when it is first used.
     fn drive_client<T>(&mut self, client: ClientName, input: impl FnOnce(&mut Client, Now) -> T) -> T {
         if !self.mounts.contains_key(&client) {
@@ -266,7 +270,7 @@ impl Cluster {
                     );
                 }
                 Event::Expedite { .. } => {}
-                Event::Hash(job) => self.drive_client(client, |core, now| core.on_hashed(now, job.run())),
+                Event::Hash(job) => self.hash(client, job),
                 Event::UploadAgain { pack } => {
                     self.send(node, Node::Store, Message::Upload { from: client, pack })
                 }
