@@ -1,4 +1,4 @@
-//! Fetching one chunk of a pack, whatever compaction has done to it or is doing.
+//! Fetching one segment of a pack, whatever compaction has done to it or is doing.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,38 +11,38 @@ use crate::format::{Block, Damage, Layout, blocks_of};
 use crate::store::Objects;
 
 /// Packs are fetched and cached a megabyte at a time.
-pub(crate) const CHUNK_BLOCKS: u32 = 256;
+pub(crate) const SEGMENT_BLOCKS: u32 = 256;
 /// Enough for the header of any pack of up to 16 MiB. A longer header takes a second request.
 const HEADER_GUESS_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct ChunkId {
+pub(crate) struct SegmentId {
     pub(crate) pack: PackId,
     pub(crate) index: u32,
 }
 
-impl ChunkId {
+impl SegmentId {
     pub(crate) fn blocks(self) -> Range<u32> {
-        self.index * CHUNK_BLOCKS..(self.index + 1) * CHUNK_BLOCKS
+        self.index * SEGMENT_BLOCKS..(self.index + 1) * SEGMENT_BLOCKS
     }
 }
 
-pub(crate) struct Chunk {
+pub(crate) struct Segment {
     /// Any that are left off the end are holes.
     pub(crate) blocks: Vec<Block>,
-    /// How many chunks the pack seems to have. Only read-ahead may rely on it.
-    pub(crate) chunks_in_pack: u32,
+    /// How many segments the pack seems to have. Only read-ahead may rely on it.
+    pub(crate) segments_in_pack: u32,
     pub(crate) stored_bytes: usize,
 }
 
-impl Chunk {
-    /// `stored` is what the object has in the chunk's place.
-    pub(crate) fn decode(objects: &Objects, id: ChunkId, layout: &Layout, stored: bytes::Bytes) -> Chunk {
+impl Segment {
+    /// `stored` is what the object has in the segment's place.
+    pub(crate) fn decode(objects: &Objects, id: SegmentId, layout: &Layout, stored: bytes::Bytes) -> Segment {
         let blocks = id.blocks().start..id.blocks().end.min(layout.block_count());
-        Chunk {
+        Segment {
             stored_bytes: stored.len(),
             blocks: layout.decode_blocks(objects.checksum_seed(id.pack), blocks, stored),
-            chunks_in_pack: blocks_of(0, layout.content_bytes()).end.div_ceil(CHUNK_BLOCKS),
+            segments_in_pack: blocks_of(0, layout.content_bytes()).end.div_ceil(SEGMENT_BLOCKS),
         }
     }
 
@@ -58,35 +58,35 @@ pub(crate) enum Failure {
     Store(StoreError),
 }
 
-/// One attempt at a chunk. `layout` is what the pack's header last said, if it was ever read, and is
+/// One attempt at a segment. `layout` is what the pack's header last said, if it was ever read, and is
 /// brought up to date. Blocks are called damaged only if they fail under the header of the same object.
-pub(crate) async fn chunk(
+pub(crate) async fn segment(
     objects: &Objects,
-    id: ChunkId,
+    id: SegmentId,
     layout: &mut Option<Arc<Layout>>,
-) -> Result<Chunk, Failure> {
-    let chunk = match layout {
-        Some(known) => Some(chunk_under(objects, id, known).await?.0),
-        None => chunk_if_whole(objects, id).await?,
+) -> Result<Segment, Failure> {
+    let segment = match layout {
+        Some(known) => Some(segment_under(objects, id, known).await?.0),
+        None => segment_if_whole(objects, id).await?,
     };
-    if let Some(chunk) = chunk.filter(Chunk::is_intact) {
-        return Ok(chunk);
+    if let Some(segment) = segment.filter(Segment::is_intact) {
+        return Ok(segment);
     }
     // This repeats only if the pack is rewritten between two requests. Compactions halve it and late uploads are few, so that ends.
     loop {
         let (current, header) = self::layout(objects, id.pack).await?;
-        let (chunk, slice) = chunk_under(objects, id, layout.insert(Arc::new(current))).await?;
-        if chunk.is_intact() || slice.is_none_or(|slice| slice.is_of_same_object(&header)) {
-            return Ok(chunk);
+        let (segment, slice) = segment_under(objects, id, layout.insert(Arc::new(current))).await?;
+        if segment.is_intact() || slice.is_none_or(|slice| slice.is_of_same_object(&header)) {
+            return Ok(segment);
         }
     }
 }
 
-/// The first damage that an attempt at chunk `id` met.
-pub(crate) fn damage_in(id: ChunkId, result: &Result<Arc<Chunk>, Failure>) -> Option<Damage> {
+/// The first damage that an attempt at segment `id` met.
+pub(crate) fn damage_in(id: SegmentId, result: &Result<Arc<Segment>, Failure>) -> Option<Damage> {
     match result {
-        Ok(chunk) => {
-            let damaged = id.blocks().zip(&chunk.blocks).find(|(_, block)| **block == Block::Damaged);
+        Ok(segment) => {
+            let damaged = id.blocks().zip(&segment.blocks).find(|(_, block)| **block == Block::Damaged);
             damaged.map(|(number, _)| Damage::Block(number))
         }
         Err(Failure::Damaged(damage)) => Some(*damage),
@@ -110,22 +110,22 @@ pub(crate) async fn layout(objects: &Objects, pack: PackId) -> Result<(Layout, S
 }
 
 /// Most packs are never compacted, and then one request does.
-async fn chunk_if_whole(objects: &Objects, id: ChunkId) -> Result<Option<Chunk>, Failure> {
+async fn segment_if_whole(objects: &Objects, id: SegmentId) -> Result<Option<Segment>, Failure> {
     let slice = get(objects, id.pack, Layout::whole(u32::MAX).locate(id.blocks())).await?;
     let layout = Layout::guess(slice.object_bytes).filter(|_| !slice.bytes.is_empty());
-    Ok(layout.map(|layout| Chunk::decode(objects, id, &layout, slice.bytes)))
+    Ok(layout.map(|layout| Segment::decode(objects, id, &layout, slice.bytes)))
 }
 
-/// No slice comes with a chunk that is all holes.
-async fn chunk_under(
+/// No slice comes with a segment that is all holes.
+async fn segment_under(
     objects: &Objects,
-    id: ChunkId,
+    id: SegmentId,
     layout: &Layout,
-) -> Result<(Chunk, Option<Slice>), Failure> {
+) -> Result<(Segment, Option<Slice>), Failure> {
     let place = layout.locate(id.blocks());
     let slice = if place.is_empty() { None } else { Some(get(objects, id.pack, place).await?) };
     let stored = slice.as_ref().map(|slice| slice.bytes.clone()).unwrap_or_default();
-    Ok((Chunk::decode(objects, id, layout, stored), slice))
+    Ok((Segment::decode(objects, id, layout, stored), slice))
 }
 
 pub(crate) async fn get(objects: &Objects, pack: PackId, range: Range<u64>) -> Result<Slice, Failure> {

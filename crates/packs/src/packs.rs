@@ -22,7 +22,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::Store;
 use crate::cache::{Ahead, Cache};
-use crate::fetch::{self, CHUNK_BLOCKS, Chunk, ChunkId, Failure};
+use crate::fetch::{self, Failure, SEGMENT_BLOCKS, Segment, SegmentId};
 use crate::format::{BLOCK_BYTES, Block, Layout, blocks_of};
 use crate::hedge::Hedge;
 use crate::parts::{Parts, join};
@@ -55,7 +55,7 @@ pub enum ReadError {
 pub struct Counters {
     pub uploads: u64,
     pub uploaded_bytes: u64,
-    /// Chunks asked of the store, read-ahead included.
+    /// Segments asked of the store, read-ahead included.
     pub fetches: u64,
     pub fetched_bytes: u64,
     /// Fetches that some read had to wait for.
@@ -155,8 +155,8 @@ impl Packs {
         }
         let inner = self.inner.clone();
         self.inner.runtime.spawn(async move {
-            let chunks = try_join_all(chunks_of(pack, offset, len).map(|id| inner.chunk(id))).await;
-            let result = chunks.and_then(|chunks| assemble(&chunks, offset, len));
+            let segments = try_join_all(segments_of(pack, offset, len).map(|id| inner.segment(id))).await;
+            let result = segments.and_then(|segments| assemble(&segments, offset, len));
             if result == Err(ReadError::Damaged) {
                 inner.state.lock().counters.damaged_reads += 1;
             }
@@ -171,10 +171,10 @@ impl Packs {
             drop(state);
             return upload.parts.read(offset, len);
         }
-        let chunks: Option<Vec<_>> =
-            chunks_of(pack, offset, len).map(|id| self.inner.cached(&mut state, id)).collect();
+        let segments: Option<Vec<_>> =
+            segments_of(pack, offset, len).map(|id| self.inner.cached(&mut state, id)).collect();
         drop(state);
-        assemble(&chunks?, offset, len).ok()
+        assemble(&segments?, offset, len).ok()
     }
 
     pub fn counters(&self) -> Counters {
@@ -202,7 +202,7 @@ struct State {
     /// The uploads that are waiting in the ordinary queue, each with the signal that moves it to the urgent one.
     queued: BTreeMap<PackId, Arc<Notify>>,
     /// An attempt leaves here before anyone learns its result, so whoever tries again starts a new one.
-    fetching: FxHashMap<ChunkId, Fetch>,
+    fetching: FxHashMap<SegmentId, Fetch>,
     cache: Cache,
     layouts: LruCache<PackId, Arc<Layout>>,
     counters: Counters,
@@ -214,7 +214,7 @@ struct Upload {
 }
 
 struct Fetch {
-    result: Shared<BoxFuture<'static, Result<Arc<Chunk>, Failure>>>,
+    result: Shared<BoxFuture<'static, Result<Arc<Segment>, Failure>>>,
     is_awaited: bool,
 }
 
@@ -229,18 +229,18 @@ impl Inner {
         let len = u32::try_from(parts.len()).expect("a batch's contents are far below 4 GiB");
         let (layout, seed, mut contents) =
             (Layout::whole(len), self.objects.checksum_seed(pack), parts.reader());
-        let ids = (0..layout.block_count().div_ceil(CHUNK_BLOCKS)).map(|index| ChunkId { pack, index });
-        // Each chunk has its own allocation, so that the cache can let go of one at a time.
+        let ids = (0..layout.block_count().div_ceil(SEGMENT_BLOCKS)).map(|index| SegmentId { pack, index });
+        // Each segment has its own allocation, so that the cache can let go of one at a time.
         let stored: Vec<Bytes> =
             ids.clone().map(|id| layout.encode_blocks(seed, id.blocks(), &mut contents).into()).collect();
         let object: Vec<Bytes> = [layout.header(seed).into()].into_iter().chain(stored.clone()).collect();
         select(pin!(self.put(pack, &object)), pin!(self.put_again(pack, &object, repeat))).await;
-        let chunks: Vec<_> = ids
+        let segments: Vec<_> = ids
             .zip(stored)
-            .map(|(id, stored)| (id, Chunk::decode(&self.objects, id, &layout, stored)))
+            .map(|(id, stored)| (id, Segment::decode(&self.objects, id, &layout, stored)))
             .collect();
         let mut state = self.state.lock();
-        chunks.into_iter().for_each(|(id, chunk)| state.cache.insert(id, Arc::new(chunk), 0));
+        segments.into_iter().for_each(|(id, segment)| state.cache.insert(id, Arc::new(segment), 0));
         state.uploading.remove(&pack);
         state.counters.uploads += 1;
         state.counters.uploaded_bytes += u64::from(len);
@@ -266,24 +266,24 @@ impl Inner {
         requests.map(try_once).buffer_unordered(MAX_URGENT_UPLOADS).boxed().any(ready).await;
     }
 
-    fn cached(self: &Arc<Inner>, state: &mut State, id: ChunkId) -> Option<Arc<Chunk>> {
+    fn cached(self: &Arc<Inner>, state: &mut State, id: SegmentId) -> Option<Arc<Segment>> {
         let mut ahead = Vec::new();
-        let chunk = state.cache.get(id, &mut ahead);
+        let segment = state.cache.get(id, &mut ahead);
         for Ahead { id, window } in ahead {
             if state.fetching.len() < MAX_FETCHES && !state.uploading.contains_key(&id.pack) {
                 self.start_fetch(state, id, window);
             }
         }
-        chunk
+        segment
     }
 
-    /// Gets a chunk that a file points into, however long that takes.
-    async fn chunk(self: &Arc<Inner>, id: ChunkId) -> Result<Arc<Chunk>, ReadError> {
+    /// Gets a segment that a file points into, however long that takes.
+    async fn segment(self: &Arc<Inner>, id: SegmentId) -> Result<Arc<Segment>, ReadError> {
         let mut failures = 0;
         let mut was_missing = false;
         loop {
             let error = match self.attempt(id).await {
-                Ok(chunk) => return Ok(chunk),
+                Ok(segment) => return Ok(segment),
                 Err(Failure::Damaged(_)) => return Err(ReadError::Damaged),
                 Err(Failure::Store(error)) => error,
                 // The first miss may have been a read-ahead's, from before the pack was written, or have come
@@ -304,11 +304,11 @@ impl Inner {
         }
     }
 
-    async fn attempt(self: &Arc<Inner>, id: ChunkId) -> Result<Arc<Chunk>, Failure> {
+    async fn attempt(self: &Arc<Inner>, id: SegmentId) -> Result<Arc<Segment>, Failure> {
         let result = {
             let mut state = self.state.lock();
-            if let Some(chunk) = self.cached(&mut state, id) {
-                return Ok(chunk);
+            if let Some(segment) = self.cached(&mut state, id) {
+                return Ok(segment);
             }
             let window = state.cache.window_after_miss(id);
             let fetch = self.start_fetch(&mut state, id, window);
@@ -317,13 +317,13 @@ impl Inner {
             state.counters.blocking_fetches += u64::from(!was_awaited);
             result
         };
-        let chunk = result.await?;
-        // This is the chunk's first use, which sets off its read-ahead.
+        let segment = result.await?;
+        // This is the segment's first use, which sets off its read-ahead.
         self.cached(&mut self.state.lock(), id);
-        Ok(chunk)
+        Ok(segment)
     }
 
-    fn start_fetch<'a>(self: &Arc<Inner>, state: &'a mut State, id: ChunkId, window: u32) -> &'a mut Fetch {
+    fn start_fetch<'a>(self: &Arc<Inner>, state: &'a mut State, id: SegmentId, window: u32) -> &'a mut Fetch {
         state.fetching.entry(id).or_insert_with(|| {
             let task = self.runtime.spawn(self.clone().fetch(id, window));
             let objects = self.objects.clone();
@@ -333,11 +333,11 @@ impl Inner {
         })
     }
 
-    async fn fetch(self: Arc<Inner>, id: ChunkId, window: u32) -> Result<Arc<Chunk>, Failure> {
+    async fn fetch(self: Arc<Inner>, id: SegmentId, window: u32) -> Result<Arc<Segment>, Failure> {
         let _turn = self.fetch_turns.acquire().await;
         let read = || async {
             let mut layout = self.state.lock().layouts.get(&id.pack).cloned();
-            (fetch::chunk(&self.objects, id, &mut layout).await.map(Arc::new), layout)
+            (fetch::segment(&self.objects, id, &mut layout).await.map(Arc::new), layout)
         };
         let (result, layout) = self.hedge.run(read).await;
         if let Some(damage) = fetch::damage_in(id, &result) {
@@ -349,29 +349,30 @@ impl Inner {
         if let Some(layout) = layout {
             state.layouts.put(id.pack, layout);
         }
-        if let Ok(chunk) = &result {
-            state.counters.fetched_bytes += chunk.stored_bytes as u64;
+        if let Ok(segment) = &result {
+            state.counters.fetched_bytes += segment.stored_bytes as u64;
             // Damage is not remembered, so that restoring the object is all it takes to repair it.
-            if chunk.is_intact() {
-                state.cache.insert(id, chunk.clone(), window);
+            if segment.is_intact() {
+                state.cache.insert(id, segment.clone(), window);
             }
         }
         result
     }
 }
 
-fn chunks_of(pack: PackId, offset: u32, len: u32) -> impl Iterator<Item = ChunkId> {
+fn segments_of(pack: PackId, offset: u32, len: u32) -> impl Iterator<Item = SegmentId> {
     let blocks = blocks_of(offset, len);
-    (blocks.start / CHUNK_BLOCKS..blocks.end.div_ceil(CHUNK_BLOCKS)).map(move |index| ChunkId { pack, index })
+    (blocks.start / SEGMENT_BLOCKS..blocks.end.div_ceil(SEGMENT_BLOCKS))
+        .map(move |index| SegmentId { pack, index })
 }
 
-/// Cuts a read's bytes out of the chunks that it touches.
-fn assemble(chunks: &[Arc<Chunk>], offset: u32, len: u32) -> Result<Bytes, ReadError> {
+/// Cuts a read's bytes out of the segments that it touches.
+fn assemble(segments: &[Arc<Segment>], offset: u32, len: u32) -> Result<Bytes, ReadError> {
     let blocks = blocks_of(offset, len);
-    let first_chunk = blocks.start / CHUNK_BLOCKS;
+    let first_segment = blocks.start / SEGMENT_BLOCKS;
     let bytes_of = |block: u32| {
-        let chunk = &chunks[(block / CHUNK_BLOCKS - first_chunk) as usize];
-        match chunk.blocks.get((block % CHUNK_BLOCKS) as usize) {
+        let segment = &segments[(block / SEGMENT_BLOCKS - first_segment) as usize];
+        match segment.blocks.get((block % SEGMENT_BLOCKS) as usize) {
             Some(Block::Intact(bytes)) => Ok(bytes),
             Some(Block::Damaged) => Err(ReadError::Damaged),
             Some(Block::Hole) | None => Err(ReadError::Gone),

@@ -4,7 +4,7 @@ use deputy_proto::{Chunk, ChunkHash, PackId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
-use crate::fetch::{self, CHUNK_BLOCKS, ChunkId, Failure};
+use crate::fetch::{self, Failure, SEGMENT_BLOCKS, SegmentId};
 use crate::format::{Block, Damage, Layout, blocks_of};
 use crate::sharer::list_in;
 use crate::store::Objects;
@@ -93,11 +93,11 @@ async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Readab
     // An object of the wrong size is known to be damaged; reading it tells which files that hurts.
     if depth == Depth::Contents || header.object_bytes != layout.object_bytes() {
         let mut known = Some(layout.clone().into());
-        for index in 0..layout.block_count().div_ceil(CHUNK_BLOCKS) {
-            let id = ChunkId { pack, index };
-            let chunk = fetch::chunk(objects, id, &mut known).await?;
+        for index in 0..layout.block_count().div_ceil(SEGMENT_BLOCKS) {
+            let id = SegmentId { pack, index };
+            let segment = fetch::segment(objects, id, &mut known).await?;
             damaged.extend(
-                id.blocks().zip(chunk.blocks).filter(|(_, block)| *block == Block::Damaged).map(|(n, _)| n),
+                id.blocks().zip(segment.blocks).filter(|(_, block)| *block == Block::Damaged).map(|(n, _)| n),
             );
         }
     }

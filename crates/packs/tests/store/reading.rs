@@ -53,9 +53,9 @@ fn small_files_cost_a_fetch_a_megabyte(site: Site) {
 fn a_reader_in_order_is_read_ahead_of_and_a_stray_one_is_not(site: Site) {
     (1..=3).for_each(|batch| site.write(pack(batch), 4 * MIB));
     let reader = site.client();
-    for chunk in 0..12 {
-        let (pack, offset) = (pack(1 + u64::from(chunk / 4)), chunk % 4 * MIB);
-        if chunk >= 2 {
+    for segment in 0..12 {
+        let (pack, offset) = (pack(1 + u64::from(segment / 4)), segment % 4 * MIB);
+        if segment >= 2 {
             eventually(|| reader.read_cached(pack, offset, MIB).is_some());
         }
         read(&reader, pack, offset, MIB).unwrap();
