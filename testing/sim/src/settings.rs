@@ -144,6 +144,7 @@ pub(crate) fn draw_client(rng: &mut Rng, config: &mut deputy_client::Config) {
     config.synchronous = rng.u8(..6) == 0;
     config.kernel_ttl = pick(rng, &[None, None, Some(millis(50)), Some(secs(1)), Some(secs(1))]);
     config.linger = pick(rng, &[Duration::ZERO, millis(5), config.linger, config.linger, secs(1)]);
+    config.write_linger = pick(rng, &[Duration::ZERO, millis(100), config.write_linger]);
     config.batch_records = pick(rng, &[1, 3, 16, config.batch_records, config.batch_records]);
     config.batch_bytes = pick(rng, &[1, 64, config.batch_bytes, config.batch_bytes]);
     config.min_shared_bytes = pick(rng, &[1, 1, 1, config.min_shared_bytes]);

@@ -25,9 +25,12 @@ pub struct Config {
     /// How long a batch stays open for more records when nobody is waiting for it. In a steady trickle,
     /// the batches that follow it stay open until the next renewal of the lease.
     pub linger: Duration,
+    /// How long it stays open instead, from its first write. An object costs the store more than its bytes do, and the bytes
+    /// of a file that is removed meanwhile are never sent.
+    pub write_linger: Duration,
     /// A batch is sealed when it has this many records.
     pub batch_records: u32,
-    /// A batch is sealed when it has this many bytes of contents.
+    /// A batch is sealed when it has this many bytes of contents, and the chunk that is being written is complete.
     pub batch_bytes: usize,
     /// A batch with fewer bytes of contents uploads them without asking whether the cluster has them.
     pub min_shared_bytes: usize,
@@ -51,6 +54,7 @@ impl Config {
             synchronous: false,
             kernel_ttl: None,
             linger: Duration::from_millis(100),
+            write_linger: Duration::from_secs(3),
             batch_records: 1024,
             batch_bytes: 8 << 20,
             min_shared_bytes: 1024,

@@ -309,11 +309,11 @@ impl Node {
         &mut self,
         ino: Ino,
         seq: Seq,
-        written_bytes: usize,
+        written: Range<u64>,
         now: Instant,
     ) -> Modification {
         self.note_changed(seq, self.last_record.filter(|_| self.last_batch == seq), now);
-        Modification { ino, is_first: !std::mem::replace(&mut self.is_modified, true), written_bytes }
+        Modification { ino, is_first: !std::mem::replace(&mut self.is_modified, true), written, at: now }
     }
 
     /// Puts its modifications into a record of the open batch, and its dirty bytes into that batch's `pack`.

@@ -18,11 +18,13 @@ const MAX_WRITE_BYTES: usize = 64 << 20;
 /// This may tie the shard's later work to another shard's, so the call must not fail after it.
 fn ensure_writable(at: &mut Attempt<'_>, ino: Ino, grows: impl FnOnce(u64) -> bool) -> OpResult<()> {
     let node = at.ensure_whole(ino, Mode::Write)?;
-    let (home, size) = (node.home(), node.attr().size);
+    let (home, size, needs_record) = (node.home(), node.attr().size, !node.is_modified());
     if grows(size) {
         at.wb.ensure_space(home)?;
     }
-    at.wb.ensure_credit(home)?;
+    if needs_record {
+        at.wb.ensure_credit(home)?;
+    }
     at.wb.ensure_follows(home, at.wb.before_modifying(ino)).inspect_err(|_| {
         // What it must follow depends on what is known of its directory.
         at.wb.cache[ino].parent().into_iter().for_each(|dir| at.call.also_wake_on(Wait::Inode(dir)));
@@ -43,7 +45,7 @@ pub(super) fn set_attr(
     }
     // A shard cannot tell a file that was cut and then extended from one with a hole punched in it.
     ensure_writable(at, ino, |size| set.size > Some(size))?;
-    at.wb.modify(at.call.id(), ino, 0, |node, time| node.set_attr(set, time));
+    at.wb.modify(at.call.id(), ino, |node, time| node.set_attr(set, time));
     Ok(at.stat_for_kernel(ino))
 }
 
@@ -101,7 +103,7 @@ pub(super) fn write(at: &mut Attempt<'_>, handle: Handle, position: Position, da
     if let Some(mapped) = at.wb.handles.mapped(ino) {
         mapped.mark_fresh(range);
     }
-    at.wb.modify(at.call.id(), ino, data.len(), |node, time| node.write(offset, data.clone(), time));
+    at.wb.write(at.call.id(), ino, offset, data.clone(), !matches!(position, Position::At(_)));
     Ok(())
 }
 
@@ -128,6 +130,6 @@ pub(super) fn allocate(
     ensure_open_mode(at, ino, OpenMode::WRITE)?;
     at.wb.cache[ino].require_file()?;
     ensure_writable(at, ino, |_| true)?;
-    at.wb.modify(at.call.id(), ino, 0, |node, time| node.allocate(range, how, time));
+    at.wb.modify(at.call.id(), ino, |node, time| node.allocate(range, how, time));
     Ok(())
 }

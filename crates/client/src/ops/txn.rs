@@ -69,7 +69,7 @@ pub(super) fn ensure_earlier_saved(
 pub(super) fn ensure_can_begin(at: &mut Attempt<'_>, shards: &[ShardId], inodes: &[Ino]) -> OpResult<()> {
     let retries = at.call.retries();
     let flushed_at = *retries.flushed_at.get_or_insert_with(|| {
-        shards.iter().for_each(|&shard| at.wb.flush(shard));
+        shards.iter().for_each(|&shard| at.wb.ensure_sealed(shard, at.wb.stream(shard).open_seq()));
         at.wb.rt.now()
     });
     if !at.txns.has_room() {

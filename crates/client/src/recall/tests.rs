@@ -24,7 +24,7 @@ fn recall(rig: &mut Rig, kind: RecallKind) -> Recalls {
 fn a_flush_recall_leaves_a_busy_writer_its_right_and_downgrades_an_idle_one() {
     for (millis, handback) in [(10, "handback RecallAck"), (500, "handback Downgrade RecallAck")] {
         let mut rig = Rig::holding(file_grant(Mode::Write));
-        rig.writeback().modify(CallId(0), FILE, 0, |node, time| node.set_attr(&SetAttr::default(), time));
+        rig.writeback().modify(CallId(0), FILE, |node, time| node.set_attr(&SetAttr::default(), time));
         rig.writeback().rt.set_now(at(millis));
         assert!(recall(&mut rig, RecallKind::Flush).is_empty());
         assert_eq!(outgoing(rig.writeback().rt), ["batch Update", handback]);
@@ -34,7 +34,7 @@ fn a_flush_recall_leaves_a_busy_writer_its_right_and_downgrades_an_idle_one() {
 #[test]
 fn a_recall_that_waits_for_an_upload_blocks_further_changes_and_says_why() {
     let mut rig = Rig::holding(file_grant(Mode::Write));
-    rig.writeback().modify(CallId(0), FILE, 4, |node, time| node.write(0, "data".into(), time));
+    rig.writeback().write(CallId(0), FILE, 0, "data".into(), false);
     let (recalls, wb) = (recall(&mut rig, RecallKind::Revoke), rig.writeback());
     assert_eq!(outgoing(wb.rt), ["upload 4"]);
     assert!(recalls.blocks_change(FILE, None, || &wb.cache[FILE]));

@@ -27,7 +27,8 @@ pub(crate) struct Session {
     pub(super) numbers: Numbers,
     stream: Stream,
     linger: Duration,
-    /// When to seal the open batch and handback. `None` if nothing has been added since the last flush.
+    /// When to seal the open batch and handback. `None` if nothing has been added since the last flush, or
+    /// only to a batch whose writes linger.
     flush_at: Option<Instant>,
     steady_until: Instant,
     /// It has said goodbye.
@@ -80,7 +81,7 @@ impl Session {
     }
 
     pub(crate) fn needs_flush(&self) -> bool {
-        self.id.is_some() && self.flush_at.is_some()
+        self.id.is_some() && (self.flush_at.is_some() || self.stream.writes_linger_until().is_some())
     }
 
     /// Seals the open handback and batch, sets its bytes on their way, and sends what is ready.
@@ -89,7 +90,11 @@ impl Session {
         let pack = self.open_pack();
         self.flush_at = None;
         self.stream.seal_handback();
+        let dirty_bytes = self.stream.dirty_bytes();
         self.stream.seal(rt, pack);
+        if self.stream.dirty_bytes() < dirty_bytes {
+            rt.waiters_mut().wake(Wait::Ready);
+        }
         self.transmit(rt);
     }
 
@@ -148,7 +153,7 @@ impl Session {
     /// Sends the oldest uploads again, if they are `older_than` this.
     pub(crate) fn repeat_uploads(&self, rt: &mut Runtime, older_than: Duration) {
         let now = rt.now();
-        let slow = self.stream.uploads().filter(|upload| now.since(upload.began) >= older_than);
+        let slow = self.stream.uploads().filter(|upload| now.since(upload.since) >= older_than);
         for pack in slow.filter_map(|upload| upload.pack).take(MAX_REPEATS) {
             probe::reached("repeated a slow upload");
             rt.emit(Event::UploadAgain { pack });
@@ -345,9 +350,13 @@ impl Session {
     /// After a pause in the stream, the shard must first answer a renewal. If it is not serving, the batch stays here,
     /// rather than lie in a stalled server's socket and be applied whenever that wakes.
     fn poll_flush(&mut self, rt: &mut Runtime, progress: Progress) -> bool {
-        let (now, Some(due)) = (rt.now(), self.flush_at) else { return false };
+        let (now, lingers_until) = (rt.now(), self.stream.writes_linger_until());
+        if lingers_until.is_some() && self.flush_at.take_if(|at| *at <= now).is_some() {
+            self.flush_handback(rt);
+        }
+        let Some(due) = lingers_until.or(self.flush_at) else { return false };
         if now < due {
-            rt.set_timer(due);
+            rt.set_timer(self.flush_at.unwrap_or(due).min(due));
             return false;
         }
         if now < self.steady_until || self.lease.was_confirmed_since(due) {

@@ -5,10 +5,12 @@
 //! and given its mode and times takes one record, and one that is removed in time uploads no bytes. A batch applies
 //! atomically, so nobody can tell.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use deputy_proto::{
-    Change, Edits, Ino, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES, PackId, Record, Settings, Span,
-    decode, encode_into,
+    Change, Edits, Ino, Instant, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES, PackId, Record,
+    Settings, Span, decode, encode_into,
 };
 
 use super::delivery::{Delivery, Upload};
@@ -31,7 +33,9 @@ pub(crate) struct Modification {
     pub(crate) ino: Ino,
     /// Whether the inode had no other modifications that are in no record yet.
     pub(crate) is_first: bool,
-    pub(crate) written_bytes: usize,
+    /// The bytes that it writes, if any.
+    pub(crate) written: Range<u64>,
+    pub(crate) at: Instant,
 }
 
 /// What must be known about a batch without decoding it.
@@ -50,6 +54,10 @@ pub(crate) struct OpenBatch {
     pack: PackBytes,
     /// Bytes written, including those that have since been overwritten or removed.
     written_bytes: usize,
+    first_written_at: Option<Instant>,
+    /// The file and offset at which the latest change stopped, if that was a write that left a chunk unfinished.
+    /// A chunk that is cut in two is found by nobody, so the batch stays open for the rest.
+    unfinished_chunk: Option<(Ino, u64)>,
     /// At least what the records will take on the wire. Zero only while it is empty.
     wire_bytes: usize,
     summary: Summary,
@@ -81,8 +89,16 @@ impl OpenBatch {
         &self.summary
     }
 
-    pub(super) fn is_full(&self, max_records: usize, max_bytes: usize) -> bool {
-        self.len() >= max_records || self.written_bytes >= max_bytes || self.wire_bytes >= MAX_WIRE_BYTES
+    pub(super) fn first_written_at(&self) -> Option<Instant> {
+        self.first_written_at
+    }
+
+    pub(super) fn unfinished_chunk(&self) -> Option<(Ino, u64)> {
+        self.unfinished_chunk
+    }
+
+    pub(super) fn fills_a_request(&self) -> bool {
+        self.wire_bytes >= MAX_WIRE_BYTES
     }
 
     /// Where the next record will go.
@@ -105,6 +121,7 @@ impl OpenBatch {
 
     pub(super) fn count_namespace_change(&mut self) {
         self.summary.namespace_changes += 1;
+        self.unfinished_chunk = None;
     }
 
     /// Notes a right that it gives up, though no `Release` in it names that right.
@@ -113,8 +130,12 @@ impl OpenBatch {
     }
 
     pub(crate) fn note_modified(&mut self, modification: Modification) {
-        let Modification { ino, is_first, written_bytes } = modification;
+        let Modification { ino, is_first, written, at } = modification;
+        let written_bytes = (written.end - written.start) as usize;
         self.written_bytes += written_bytes;
+        self.first_written_at = self.first_written_at.or((written_bytes > 0).then_some(at));
+        self.unfinished_chunk =
+            (!written.end.is_multiple_of(MAX_CHUNK_BYTES.into())).then_some((ino, written.end));
         // A write can add one edit, and cut an earlier one in two. A diversion can cut it into chunks.
         self.wire_bytes += (2 + written_bytes.div_ceil(MAX_CHUNK_BYTES as usize)) * EDIT_BYTES;
         if is_first {

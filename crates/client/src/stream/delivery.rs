@@ -18,8 +18,7 @@ pub(crate) struct Delivery {
     own: PackId,
     bytes: Arc<PackBytes>,
     stage: Stage,
-    /// When that stage began.
-    since: Instant,
+    sealed_at: Instant,
     /// With the records to send in place of the batch's own.
     diverted: Option<(Diversion, Bytes)>,
 }
@@ -30,6 +29,7 @@ enum Stage {
     Uploading {
         pack: PackId,
         len: u32,
+        since: Instant,
         chunks: Vec<Chunk>,
     },
     Durable,
@@ -41,12 +41,15 @@ pub(crate) struct Upload {
     /// `None` during the search.
     pub(crate) pack: Option<PackId>,
     pub(crate) bytes: u32,
+    /// When the batch was sealed.
     pub(crate) began: Instant,
+    /// The store is to blame only for the time since this.
+    pub(crate) since: Instant,
 }
 
 impl Upload {
     pub(crate) fn progress(self, now: Instant) -> Progress {
-        Progress::Uploading { age: now.since(self.began), bytes: self.bytes }
+        Progress::Uploading { age: now.since(self.since), bytes: self.bytes }
     }
 }
 
@@ -60,7 +63,7 @@ impl Delivery {
         min_shared_bytes: usize,
     ) -> Delivery {
         let (bytes, stage) = (Arc::new(bytes), Stage::Searching(Search::new(rt.now())));
-        let mut delivery = Delivery { own, bytes, stage, since: rt.now(), diverted: None };
+        let mut delivery = Delivery { own, bytes, stage, sealed_at: rt.now(), diverted: None };
         let chunks = chunks_of(records);
         let sought: usize = chunks.iter().map(Range::len).sum();
         if sought >= min_shared_bytes.max(1) {
@@ -73,13 +76,12 @@ impl Delivery {
     }
 
     pub(super) fn upload(&self) -> Option<Upload> {
-        match self.stage {
-            Stage::Searching(_) => Some(Upload { pack: None, bytes: self.bytes.len(), began: self.since }),
-            Stage::Uploading { pack, len, .. } => {
-                Some(Upload { pack: Some(pack), bytes: len, began: self.since })
-            }
-            Stage::Durable => None,
-        }
+        let (pack, bytes, since) = match self.stage {
+            Stage::Searching(_) => (None, self.bytes.len(), self.sealed_at),
+            Stage::Uploading { pack, len, since, .. } => (Some(pack), len, since),
+            Stage::Durable => return None,
+        };
+        Some(Upload { pack, bytes, began: self.sealed_at, since })
     }
 
     pub(super) fn len(&self) -> usize {
@@ -153,7 +155,7 @@ impl Delivery {
 
     fn start_upload(&mut self, rt: &mut Runtime, pack: PackId, parts: Vec<Bytes>, chunks: Vec<Chunk>) {
         let len = parts.iter().map(|part| part.len() as u32).sum();
-        (self.stage, self.since) = (Stage::Uploading { pack, len, chunks }, rt.now());
+        self.stage = Stage::Uploading { pack, len, since: rt.now(), chunks };
         rt.emit(Event::Upload { pack, parts });
     }
 

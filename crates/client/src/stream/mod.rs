@@ -75,6 +75,7 @@ pub(crate) struct Stream {
 struct Limits {
     batch_records: usize,
     batch_bytes: usize,
+    write_linger: Duration,
     min_shared_bytes: usize,
     min_credit: u32,
     min_window: u32,
@@ -120,6 +121,7 @@ impl Stream {
         let limits = Limits {
             batch_records: config.batch_records as usize,
             batch_bytes: config.batch_bytes,
+            write_linger: config.write_linger,
             // Asking would add a round trip to each write of a synchronous client.
             min_shared_bytes: if config.synchronous { usize::MAX } else { config.min_shared_bytes },
             min_credit: config.min_backlog_records.max(1),
@@ -353,10 +355,28 @@ impl Stream {
         }
     }
 
-    pub(crate) fn is_batch_full(&self) -> bool {
+    /// Whether the open batch should be sealed as soon as no chunk is unfinished.
+    pub(crate) fn is_batch_ripe(&self, now: Instant) -> bool {
+        let Limits { batch_records, batch_bytes, write_linger, .. } = self.limits;
         // At most half the credit, so that one batch fills while another is on its way.
-        let max_records = self.limits.batch_records.min(self.max_unsaved_records() / 2);
-        self.open.is_full(max_records, self.limits.batch_bytes)
+        self.open.len() >= batch_records.min(self.max_unsaved_records() / 2)
+            || self.open.written_bytes() >= batch_bytes
+            // A little before the timer, which would wait for no chunk.
+            || self.open.first_written_at().is_some_and(|at| at + write_linger * 7 / 8 <= now)
+    }
+
+    pub(crate) fn is_batch_full(&self, now: Instant) -> bool {
+        self.open.unfinished_chunk().is_none() && self.is_batch_ripe(now) || self.open.fills_a_request()
+    }
+
+    /// Where a write would go on with the chunk that the open batch's latest change left unfinished.
+    pub(crate) fn unfinished_chunk(&self) -> Option<(Ino, u64)> {
+        self.open.unfinished_chunk()
+    }
+
+    /// Until when the open batch waits for more, if it has any writes.
+    pub(crate) fn writes_linger_until(&self) -> Option<Instant> {
+        Some(self.open.first_written_at()? + self.limits.write_linger)
     }
 
     pub(crate) fn is_handback_full(&self) -> bool {
@@ -365,6 +385,10 @@ impl Stream {
 
     pub(crate) fn unsaved_records(&self) -> usize {
         self.sealed_records + self.open.len()
+    }
+
+    pub(crate) fn has_sealed_bytes(&self) -> bool {
+        self.kept_bytes > 0
     }
 
     /// Bytes of file contents that must be kept in memory.
@@ -400,7 +424,7 @@ impl Stream {
     }
 
     pub(crate) fn oldest_upload(&self) -> Option<Upload> {
-        self.uploads().min_by_key(|upload| upload.began)
+        self.uploads().next()
     }
 
     /// What the first batch that is not ready has been waiting for longest, unless that is only to be sealed.

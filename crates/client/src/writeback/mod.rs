@@ -55,7 +55,7 @@ impl Writeback<'_> {
     }
 
     /// For a batch that something waits for.
-    fn ensure_sealed(&mut self, shard: ShardId, seq: Seq) {
+    pub(crate) fn ensure_sealed(&mut self, shard: ShardId, seq: Seq) {
         if seq == self.stream(shard).open_seq() {
             self.flush(shard);
         }
@@ -81,7 +81,7 @@ impl Writeback<'_> {
     /// Call only between whole operations, since a batch applies atomically.
     #[inline]
     pub(crate) fn flush_if_full(&mut self, shard: ShardId) {
-        if self.stream(shard).is_batch_full() {
+        if self.stream(shard).is_batch_full(self.rt.now()) {
             self.flush(shard);
         } else if self.stream(shard).is_handback_full() {
             self.flush_handback(shard);
@@ -113,7 +113,12 @@ impl Writeback<'_> {
     pub(crate) fn ensure_buffer_space(&mut self) -> OpResult<()> {
         if self.sessions.has_too_many_dirty_bytes(self.rt.now()) {
             // This may be enough, since overwritten and removed bytes count until their batch is sealed.
-            self.sessions.shards().for_each(|shard| self.flush(shard));
+            let can_wait = self.sessions.shards().any(|shard| self.stream(shard).has_sealed_bytes());
+            for shard in self.sessions.shards() {
+                if !can_wait || self.stream(shard).unfinished_chunk().is_none() {
+                    self.flush(shard);
+                }
+            }
             if self.sessions.has_too_many_dirty_bytes(self.rt.now()) {
                 return Err(Wait::Ready.into());
             }

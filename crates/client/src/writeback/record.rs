@@ -1,8 +1,12 @@
 //! Making a change in the cache and recording it in the open batch. The caller holds every right that it takes.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use deputy_proto::probe::{self, Witness};
-use deputy_proto::{Change, Edits, Ino, Kind, Place, Record, Settings, ShardId, Target, Timestamp};
+use deputy_proto::{
+    Change, Edits, Ino, Kind, MAX_CHUNK_BYTES, Place, Record, Settings, ShardId, Target, Timestamp,
+};
 
 use super::Writeback;
 use crate::api::CallId;
@@ -55,20 +59,55 @@ impl Writeback<'_> {
         }
     }
 
-    /// Changes a node's attributes or contents with `edit`, which adds `written_bytes` dirty bytes.
-    #[inline]
-    pub(crate) fn modify(
+    /// Writes `data`, whose end must be a valid size. If the open batch is ripe, it ends where a chunk does, and so
+    /// possibly within this write, unless that `is_atomic`.
+    pub(crate) fn write(
         &mut self,
         call: CallId,
         ino: Ino,
-        written_bytes: usize,
+        mut offset: u64,
+        mut data: Bytes,
+        is_atomic: bool,
+    ) {
+        let shard = self.cache[ino].home();
+        if self.stream(shard).is_batch_ripe(self.rt.now()) {
+            let continues = self.stream(shard).unfinished_chunk() == Some((ino, offset));
+            let rest_of_chunk = (offset.next_multiple_of(MAX_CHUNK_BYTES.into()) - offset) as usize;
+            let goes_beyond = data.len() > rest_of_chunk;
+            if !continues || goes_beyond && is_atomic {
+                self.flush(shard);
+            } else if goes_beyond {
+                self.put(call, ino, offset, data.split_to(rest_of_chunk));
+                offset += rest_of_chunk as u64;
+            }
+        }
+        self.put(call, ino, offset, data)
+    }
+
+    fn put(&mut self, call: CallId, ino: Ino, offset: u64, data: Bytes) {
+        let written = offset..offset + data.len() as u64;
+        self.record_edit(call, ino, written, |node, time| node.write(offset, data, time))
+    }
+
+    /// Changes a node's attributes or contents with `edit`, which writes no bytes.
+    #[inline]
+    pub(crate) fn modify(&mut self, call: CallId, ino: Ino, edit: impl FnOnce(&mut Node, Timestamp)) {
+        self.record_edit(call, ino, 0..0, edit)
+    }
+
+    #[inline]
+    fn record_edit(
+        &mut self,
+        call: CallId,
+        ino: Ino,
+        written: Range<u64>,
         edit: impl FnOnce(&mut Node, Timestamp),
     ) {
         let node = self.cache.node_mut(ino);
         edit(node, self.rt.wall_time());
         let shard = node.home();
         let stream = self.sessions[shard].append(self.rt);
-        let modification = node.note_modified(ino, stream.open_seq(), written_bytes, self.rt.now());
+        let modification = node.note_modified(ino, stream.open_seq(), written, self.rt.now());
         stream.open_batch().note_modified(modification);
         if let Some(within) = node.within().filter(|_| node.is_remote()) {
             self.sessions.note_remote_change(self.rt, shard, within);

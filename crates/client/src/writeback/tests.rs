@@ -20,7 +20,7 @@ fn put(wb: &mut Writeback<'_>) -> Ino {
         SHARD,
         Creation { place, time: Timestamp(1), kind: Kind::File, settings: settings(), link },
     );
-    wb.modify(CALL, ino, 4, |node, time| node.write(0, "data".into(), time));
+    wb.write(CALL, ino, 0, "data".into(), false);
     ino
 }
 

@@ -35,3 +35,4 @@ mod subdir;
 mod syncfs;
 mod tools;
 mod tree;
+mod unpacking;
