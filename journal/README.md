@@ -49,6 +49,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Collecting packs](collection.md)
 - [Contents for the farm's load generator](farm-contents.md)
 - [Storing equal bytes once](stored-once.md): the index, shared packs and their collection
+- [Looking for bytes before uploading them](searching.md): the client's side, and where and when a batch ends
 
 **The kernel**
 - [Getting syncfs to the mount](syncfs.md)

@@ -86,8 +86,12 @@ pub(crate) struct Rig {
 
 impl Rig {
     pub(crate) fn holding(grant: Grant) -> Rig {
+        Rig::holding_with(config(), grant)
+    }
+
+    pub(crate) fn holding_with(config: Config, grant: Grant) -> Rig {
         let (mut rt, mut sessions, mut cache) =
-            (Runtime::default(), Sessions::new(&config()), Cache::new(&config()));
+            (Runtime::default(), Sessions::new(&config), Cache::new(&config));
         rt.set_now(at(0));
         let _ = sessions.ensure_attached(&mut rt, SHARD);
         while let Some(Event::Send { server, request, .. }) = rt.poll_event() {

@@ -10,7 +10,7 @@ use deputy_proto::{Ino, Mode, Name, NameRange, RecallKind, Record, Seq, Span, Tx
 
 use super::open::OpenRecall;
 use crate::runtime::Wait;
-use crate::stream::{SLOW_UPLOAD, Stream};
+use crate::stream::Stream;
 use crate::txn::Txns;
 use crate::writeback::Writeback;
 
@@ -24,8 +24,8 @@ pub(super) fn try_narrowing(wb: &mut Writeback<'_>, txns: &Txns, open: &mut Open
     let (is_dir, is_split) = (node.is_dir(), !node.name_rights().is_empty());
     let is_whole_in_way =
         node.holds(Mode::Write) || node.holds(Mode::Read) && is_split && kind == RecallKind::Revoke;
-    if wb.rt.now() < obstacle.since() + SLOW_UPLOAD {
-        wb.rt.set_timer(obstacle.since() + SLOW_UPLOAD);
+    if wb.rt.now() < obstacle.slow_from() {
+        wb.rt.set_timer(obstacle.slow_from());
         return false;
     }
     if std::mem::replace(&mut open.has_tried_narrowing, true) || probe::planted(Bug::AnswerBehindStore) {

@@ -182,12 +182,13 @@ impl OpenBatch {
 
     /// Sets the bytes of its pack, which is called `own`, on their way.
     pub(super) fn seal(self, rt: &mut Runtime, own: PackId, min_shared_bytes: usize) -> SealedBatch {
-        let OpenBatch { records, modified, pack, wire_bytes, summary, .. } = self;
+        let OpenBatch { records, modified, pack, first_written_at, wire_bytes, summary, .. } = self;
         debug_assert!(modified.is_empty(), "modified inodes are written out first");
         let mut encoded = Vec::with_capacity(wire_bytes);
         encode_into(&records, &mut encoded);
-        let delivery =
-            (pack.len() > 0).then(|| Box::new(Delivery::begin(rt, own, pack, &records, min_shared_bytes)));
+        let written_at = first_written_at.unwrap_or(rt.now());
+        let delivery = (pack.len() > 0)
+            .then(|| Box::new(Delivery::begin(rt, own, pack, written_at, &records, min_shared_bytes)));
         SealedBatch { records: encoded.into(), count: records.len(), wire_bytes, delivery, summary }
     }
 

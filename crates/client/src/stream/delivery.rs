@@ -18,6 +18,7 @@ pub(crate) struct Delivery {
     own: PackId,
     bytes: Arc<PackBytes>,
     stage: Stage,
+    first_written_at: Instant,
     sealed_at: Instant,
     /// With the records to send in place of the batch's own.
     diverted: Option<(Diversion, Bytes)>,
@@ -41,6 +42,7 @@ pub(crate) struct Upload {
     /// `None` during the search.
     pub(crate) pack: Option<PackId>,
     pub(crate) bytes: u32,
+    pub(crate) first_written_at: Instant,
     /// When the batch was sealed.
     pub(crate) began: Instant,
     /// The store is to blame only for the time since this.
@@ -59,11 +61,13 @@ impl Delivery {
         rt: &mut Runtime,
         own: PackId,
         bytes: PackBytes,
+        first_written_at: Instant,
         records: &[Record],
         min_shared_bytes: usize,
     ) -> Delivery {
         let (bytes, stage) = (Arc::new(bytes), Stage::Searching(Search::new(rt.now())));
-        let mut delivery = Delivery { own, bytes, stage, sealed_at: rt.now(), diverted: None };
+        let mut delivery =
+            Delivery { own, bytes, stage, first_written_at, sealed_at: rt.now(), diverted: None };
         let chunks = chunks_of(records);
         let sought: usize = chunks.iter().map(Range::len).sum();
         if sought >= min_shared_bytes.max(1) {
@@ -81,7 +85,7 @@ impl Delivery {
             Stage::Uploading { pack, len, since, .. } => (Some(pack), len, since),
             Stage::Durable => return None,
         };
-        Some(Upload { pack, bytes, began: self.sealed_at, since })
+        Some(Upload { pack, bytes, first_written_at: self.first_written_at, began: self.sealed_at, since })
     }
 
     pub(super) fn len(&self) -> usize {

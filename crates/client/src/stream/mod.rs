@@ -37,6 +37,8 @@ use crate::runtime::Runtime;
 
 /// An upload that has taken longer than this suggests that the object store is in trouble.
 pub(crate) const SLOW_UPLOAD: Duration = Duration::from_millis(500);
+/// The time that an upload gets in any case, though its batch has lingered for longer than that.
+const BRIEF_UPLOAD: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(crate) struct Stream {
@@ -89,6 +91,16 @@ pub(crate) enum Obstacle {
 }
 
 impl Obstacle {
+    /// From when those who need only what is saved should be let past it.
+    pub(crate) fn slow_from(self) -> Instant {
+        match self {
+            Obstacle::Upload(upload) => {
+                (upload.first_written_at + SLOW_UPLOAD).max(upload.began + BRIEF_UPLOAD)
+            }
+            Obstacle::Hold(hold) => hold.since + SLOW_UPLOAD,
+        }
+    }
+
     pub(crate) fn since(self) -> Instant {
         match self {
             Obstacle::Upload(upload) => upload.began,

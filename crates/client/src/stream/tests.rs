@@ -1,4 +1,5 @@
 use super::*;
+use crate::api::Event;
 use crate::fixtures::*;
 
 fn pack(batch: Seq) -> PackId {
@@ -86,4 +87,28 @@ fn releases_alone_are_no_loss() {
     assert!(stream.take().into_unsaved().records.is_empty());
     seal_one(stream, b"");
     assert_eq!(stream.take().into_unsaved().records, [update(FILE)]);
+}
+
+#[test]
+fn a_batch_that_bounces_is_uploaded_and_no_release_overtakes_it() {
+    let (stream, rt) =
+        (&mut Stream::new(&Config { min_shared_bytes: 1, ..config() }), &mut Runtime::default());
+    let put = deputy_proto::Edit::Put { offset: 0, len: 4, pack_offset: 0 };
+    stream.push(update_with(FILE, [put].into()));
+    stream.open_batch().pack_mut().append("data".into());
+    stream.seal(rt, pack(Seq(1)));
+    let Some(Event::Hash(job)) = rt.poll_event() else { panic!() };
+    stream.on_hashed(Seq(1), job.run().chunks);
+    assert_eq!(stream.advance_searches(rt, true).len(), 1);
+    stream.on_found(ms(0), Seq(1), vec![Whereabouts::Shared { pack: PackId::shared(1, 1), offset: 0 }]);
+    stream.advance_searches(rt, true);
+    assert_eq!((outgoing(rt), send(stream), stream.dirty_bytes()), (vec![], vec!["batch 1".into()], 4));
+
+    stream.hand_back(Record::Release { ino: FILE, span: Span::Whole });
+    assert!(stream.on_bounced(rt, Seq(1)) && !stream.on_bounced(rt, Seq(1)));
+    stream.seal_handback();
+    assert_eq!((outgoing(rt), send(stream)), (vec!["upload 4".into()], vec![]));
+    stream.on_uploaded(pack(Seq(1)));
+    let Some(Request::Batch(batch)) = stream.next_to_send() else { panic!() };
+    assert_eq!((batch.decode().unwrap()[0].edits(), send(stream)), (&[put][..], vec!["handback 1".into()]));
 }

@@ -2,7 +2,7 @@ use deputy_proto::{Change, Kind, LockFamily, LockOwner, Mode, OpenMode, Removal,
 
 use super::record::Creation;
 use super::*;
-use crate::api::CallId;
+use crate::api::{CallId, Config, Event};
 use crate::fixtures::*;
 use crate::txn::Txns;
 
@@ -88,4 +88,24 @@ fn an_unlock_follows_what_was_written_under_the_lock() {
     finish_upload(wb);
     wb.send_due_unlocks();
     assert_eq!(outgoing(wb.rt), ["batch Create", "handback Unlock"]);
+}
+
+/// The sizes of the packs that come of a file of 5 MiB, written as tar does it, in batches of 2 MiB.
+fn packs_of_a_large_file(is_atomic: bool) -> Vec<usize> {
+    let config = Config { batch_bytes: (2 << 20) - 20_000, min_shared_bytes: usize::MAX, ..config() };
+    let mut rig = Rig::holding_with(config, dir_grant(Mode::Write, Span::Whole, &[]));
+    let wb = &mut rig.writeback();
+    let ino = put(wb);
+    for offset in (4..5 << 20).step_by(10_240) {
+        wb.write(CALL, ino, offset, vec![1; 10_240].into(), is_atomic);
+    }
+    let size =
+        |event| if let Event::Upload { parts, .. } = event { Some(parts.concat().len()) } else { None };
+    std::iter::from_fn(|| wb.rt.poll_event()).filter_map(size).collect()
+}
+
+#[test]
+fn a_full_batch_ends_where_a_chunk_does_but_not_within_an_append() {
+    assert_eq!(packs_of_a_large_file(false), [2 << 20, 2 << 20]);
+    assert_eq!(packs_of_a_large_file(true), [4 + 204 * 10_240, 205 * 10_240]);
 }

@@ -1,0 +1,137 @@
+//! A client looks for its bytes in the cluster. That may cost a little time or an upload, and nothing else.
+
+use deputy_client::Position;
+use deputy_proto::{INDEX_SHARD, OpenMode, Reply};
+use deputy_sim::{millis, place};
+
+use super::*;
+
+const BYTES: usize = 5000;
+
+fn source() -> Vec<u8> {
+    vec![7; BYTES]
+}
+
+/// The source is in a shared pack.
+fn known_source(settings: Settings) -> (World, ClientId, ClientId) {
+    let (mut world, a, b) = cluster_with(settings, |_| ());
+    for path in ["d/first", "d/second"] {
+        must(&mut world, a, async move |fs| fs.put(path, source()).await.and(fs.syncfs().await));
+    }
+    world.run_for(secs(1));
+    (world, a, b)
+}
+
+fn time_of(world: &mut World, work: impl FnOnce(&mut World)) -> Duration {
+    let start = world.now();
+    work(world);
+    world.now() - start
+}
+
+fn is_found(reply: &Reply) -> bool {
+    matches!(reply, Reply::Found { .. })
+}
+
+#[test]
+fn known_bytes_need_no_store_and_writing_them_waits_for_nothing() {
+    let (mut world, a, b) = known_source(Settings::default());
+    let before = world.counters(a);
+    world.set_cut_from_store(a, true);
+    must(&mut world, a, async |fs| fs.put("d/third", source()).await);
+    assert_eq!(world.counters(a).blocking_round_trips, before.blocking_round_trips);
+    assert_eq!(syncfs(&mut world, a), Ok(()));
+    assert_eq!(world.counters(a).found_bytes - before.found_bytes, BYTES as u64);
+    world.heal();
+    for client in [a, b] {
+        assert!(must(&mut world, client, async |fs| fs.cat("d/third").await) == source());
+    }
+    world.audit();
+}
+
+#[test]
+fn a_silent_index_costs_a_sync_a_second_and_a_reader_a_quarter() {
+    let (mut world, a, b) = known_source(Settings::default());
+    world.drop_replies(a, Some(is_found));
+    must(&mut world, a, async |fs| fs.put("d/synced", source()).await);
+    assert!(time_of(&mut world, |world| syncfs(world, a).unwrap()) < millis(1050));
+    must(&mut world, a, async |fs| fs.put("d/read", source()).await);
+    let read = |world: &mut World| assert!(must(world, b, async |fs| fs.cat("d/read").await) == source());
+    assert!(time_of(&mut world, read) < millis(300));
+    assert_eq!(evictions(&mut world), 0);
+    world.audit();
+}
+
+#[test]
+fn a_client_that_is_cut_off_from_the_index_saves_on_other_shards() {
+    let (mut world, a, b) = known_source(sharded(2));
+    let dir = remote_dir(&mut world, (a, b));
+    let dir = must(&mut world, a, async move |fs| fs.syncfs().await.and(fs.stat(&dir).await)).ino;
+    let index = world.leader(INDEX_SHARD).unwrap();
+    assert_ne!(Some(index), world.leader(ShardId(1)));
+    world.cut(a, index);
+    let save = async move |fs: Fs| {
+        let file = fs.create(place(dir, "new"), true).await?;
+        fs.append(file, source()).await.and(fs.fsync(file).await).and(fs.close(file).await)
+    };
+    assert!(time_of(&mut world, |world| must(world, a, save)) < millis(1050));
+    world.heal();
+    world.audit();
+}
+
+#[test]
+fn a_sync_or_a_reader_ends_the_wait_for_an_upload_that_never_comes() {
+    for is_sync in [true, false] {
+        let (mut world, a, b) = cluster();
+        let stuck = world.add_client();
+        must(&mut world, stuck, async |fs| fs.mkdir("e").await.and(fs.syncfs().await));
+        must(&mut world, a, async |fs| fs.touch("d/mine").await.and(fs.syncfs().await));
+        world.set_cut_from_store(stuck, true);
+        must(&mut world, stuck, async |fs| fs.put("e/source", source()).await);
+        world.run_for(millis(100));
+        must(&mut world, a, async |fs| fs.put("d/source", source()).await);
+        world.run_for(millis(3500));
+        assert!(world.counters(a).unsaved_bytes > 0, "it is waiting for the other's upload");
+        let end_wait = |world: &mut World| match is_sync {
+            true => syncfs(world, a).unwrap(),
+            false => assert!(must(world, b, async |fs| fs.cat("d/source").await) == source()),
+        };
+        assert!(time_of(&mut world, end_wait) < millis(50));
+        world.heal();
+        world.audit();
+    }
+}
+
+#[test]
+fn a_file_that_is_removed_within_seconds_is_never_sent_and_others_go_unasked() {
+    let (mut world, a, _) = cluster();
+    let before = world.stored_bytes();
+    must(&mut world, a, async |fs| {
+        fs.put("d/temporary", source()).await?;
+        fs.sleep(millis(2500)).await;
+        fs.put("d/kept", "kept").await.and(fs.unlink("d/temporary").await)
+    });
+    world.run_for(millis(550));
+    assert_eq!((world.counters(a).unsaved_records, world.stored_bytes() - before), (0, 4));
+    world.audit();
+}
+
+/// Its pages would seem out of date if the client still took the file to be in the batch's own pack.
+#[test]
+fn a_mapped_file_whose_bytes_were_found_is_not_stale_when_its_right_comes_back() {
+    let (mut world, a, b) = known_source(Settings::default());
+    let found_before = world.counters(a).found_bytes;
+    let mapped = must(&mut world, a, async |fs| {
+        let ino = fs.touch("d/mapped").await?;
+        let (handle, _) = fs.open_in(OpenMode::MAP_WRITE, ino).await?;
+        fs.call(Call::Write { handle, position: Position::At(0), data: source().into() })
+            .await
+            .and(Ok(handle))
+    });
+    must(&mut world, b, async |fs| fs.chmod("d/mapped", 0o600).await);
+    assert_eq!(world.counters(a).found_bytes - found_before, BYTES as u64);
+    must(&mut world, a, async move |fs| {
+        fs.call(Call::Write { handle: mapped, position: Position::Mapped(0), data: "store".into() }).await?;
+        fs.close(mapped).await
+    });
+    world.audit();
+}
