@@ -44,7 +44,12 @@ A batch with contents used to go after 100 ms, or with the next renewal: up to a
 unless it is full or somebody needs it. Handbacks go as before. A temporary file that lives and dies within a batch is never hashed or sent. The price is that a mount that dies
 takes up to 3 s of unsynced writes with it, and that a reader on another mount more often waits for an upload.
 
-That first cost something else. When the store is away, a holder narrows its right half a second into an upload, so that saved names can be looked up. With the upload starting only at the
+In the farm's job most objects were still scratch files of 4 KB, which live for under a second. The 3 s ran from the first write, so the seal usually caught some later file alive.
+Now a batch whose bytes have all been removed ends early, when that costs no object, and a ripe batch ends before a create instead of after it.
+Tried and wrong: also dropping the last bytes of a file that an earlier batch created. Another mount may have looked it up, and can still open it
+(`a_file_that_another_has_looked_up_keeps_its_last_write_when_removed`).
+
+Lingering first cost something else. When the store is away, a holder narrows its right half a second into an upload, so that saved names can be looked up. With the upload starting only at the
 recall, every such lookup paid the half second, and `a_rename_across_shards_hides_nothing_while_the_store_is_away` failed. The half second now counts from the first write, though an upload always gets 150 ms.
 
 ## Measured

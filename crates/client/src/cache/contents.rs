@@ -37,6 +37,10 @@ impl Contents {
         &mut self.extents
     }
 
+    pub(super) fn dirty_bytes(&self) -> usize {
+        self.dirty.iter().flat_map(|dirty| dirty.bytes.values()).map(Bytes::len).sum()
+    }
+
     pub(super) fn write(&mut self, offset: u64, data: Bytes) {
         let range = offset..offset + data.len() as u64;
         self.extents.clear(range.clone());

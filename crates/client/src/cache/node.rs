@@ -323,11 +323,18 @@ impl Node {
         batch.write_out(ino, self.last_record.take(), self.attr.settings(), edits.unwrap_or_default());
     }
 
-    /// For an inode with no name left. Returns the record in the open batch `seq` that may have removed the last one,
-    /// unless something must follow that record.
-    pub(crate) fn prepare_to_drop(&mut self, seq: Seq) -> Option<Slot> {
-        // If it was created in the open batch too, nobody else can know of it, or want its last bytes.
-        self.is_modified &= self.created_in != seq;
+    /// For an inode with no name left. If it was created in the open batch `seq` too, nobody else can know of it, or want its
+    /// last bytes. Returns how many that spares.
+    pub(crate) fn forget_modifications(&mut self, seq: Seq) -> usize {
+        if self.created_in != seq {
+            return 0;
+        }
+        self.is_modified = false;
+        self.contents_mut().map_or(0, |contents| contents.dirty_bytes())
+    }
+
+    /// The record in the open batch `seq` that may have removed its last name, unless something must follow that record.
+    pub(crate) fn removal_in(&self, seq: Seq) -> Option<Slot> {
         self.last_record.filter(|_| self.last_batch == seq && !self.is_modified)
     }
 }

@@ -52,7 +52,7 @@ pub(crate) struct OpenBatch {
     modified: Vec<Ino>,
     /// The bytes of the files that have been written out.
     pack: PackBytes,
-    /// Bytes written, including those that have since been overwritten or removed.
+    /// Bytes written, including those that have since been overwritten or cut off.
     written_bytes: usize,
     first_written_at: Option<Instant>,
     /// The file and offset at which the latest change stopped, if that was a write that left a chunk unfinished.
@@ -142,6 +142,11 @@ impl OpenBatch {
             self.wire_bytes += RECORD_BYTES;
             self.modified.push(ino);
         }
+    }
+
+    /// Notes that so many of the bytes that were written have gone with their file.
+    pub(crate) fn note_removed(&mut self, bytes: usize) {
+        self.written_bytes -= bytes;
     }
 
     pub(crate) fn take_modified(&mut self) -> Vec<Ino> {

@@ -370,11 +370,16 @@ impl Stream {
     /// Whether the open batch should be sealed as soon as no chunk is unfinished.
     pub(crate) fn is_batch_ripe(&self, now: Instant) -> bool {
         let Limits { batch_records, batch_bytes, write_linger, .. } = self.limits;
+        let patience = match self.open.written_bytes() {
+            // All have been removed, so it needs no object now. The next temporary file should have time to go too.
+            0 => write_linger / 4,
+            // A little before the timer, which would wait for no chunk.
+            _ => write_linger * 7 / 8,
+        };
         // At most half the credit, so that one batch fills while another is on its way.
         self.open.len() >= batch_records.min(self.max_unsaved_records() / 2)
             || self.open.written_bytes() >= batch_bytes
-            // A little before the timer, which would wait for no chunk.
-            || self.open.first_written_at().is_some_and(|at| at + write_linger * 7 / 8 <= now)
+            || self.open.first_written_at().is_some_and(|at| at + patience <= now)
     }
 
     pub(crate) fn is_batch_full(&self, now: Instant) -> bool {

@@ -112,7 +112,7 @@ impl Writeback<'_> {
     /// Blocks until there is room for more dirty bytes.
     pub(crate) fn ensure_buffer_space(&mut self) -> OpResult<()> {
         if self.sessions.has_too_many_dirty_bytes(self.rt.now()) {
-            // This may be enough, since overwritten and removed bytes count until their batch is sealed.
+            // This may be enough, since overwritten bytes count until their batch is sealed.
             let can_wait = self.sessions.shards().any(|shard| self.stream(shard).has_sealed_bytes());
             for shard in self.sessions.shards() {
                 if !can_wait || self.stream(shard).unfinished_chunk().is_none() {

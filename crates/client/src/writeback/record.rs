@@ -28,6 +28,10 @@ impl Writeback<'_> {
     #[inline]
     pub(crate) fn create(&mut self, call: CallId, shard: ShardId, creation: Creation<'_>) -> Ino {
         let Creation { place, time, kind, settings, link } = creation;
+        // Rather now than just after. A file's bytes can be spared only if one batch sees its whole life.
+        if self.stream(shard).is_batch_ripe(self.rt.now()) {
+            self.flush(shard);
+        }
         let target = Target { ino: self.sessions[shard].take_number(self.rt), kind };
         let stream = self.append(shard);
         let (seq, slot) = (stream.open_seq(), stream.open_batch().next_slot());

@@ -127,7 +127,12 @@ impl Writeback<'_> {
     fn release_unlinked(&mut self, ino: Ino) {
         let node = self.cache.node_mut(ino);
         let session = &mut self.sessions[node.home()];
-        let removal = node.prepare_to_drop(session.stream().open_seq());
+        let spared_bytes = node.forget_modifications(session.stream().open_seq());
+        if spared_bytes > 0 {
+            session.append(self.rt).open_batch().note_removed(spared_bytes);
+            self.rt.waiters_mut().wake(Wait::Ready);
+        }
+        let removal = node.removal_in(session.stream().open_seq());
         if removal.is_some_and(|slot| session.append(self.rt).open_batch().release_with_removal(slot)) {
             self.discard(ino);
         } else {

@@ -115,6 +115,25 @@ fn a_file_that_is_removed_within_seconds_is_never_sent_and_others_go_unasked() {
     world.audit();
 }
 
+#[test]
+fn one_temporary_file_after_another_makes_no_object_and_is_saved_all_the_same() {
+    let (mut world, a, _) = cluster();
+    let before = world.counters(a);
+    must(&mut world, a, async |fs| {
+        for _ in 0..50 {
+            fs.put("d/temporary", source()).await?;
+            fs.sleep(millis(500)).await;
+            fs.unlink("d/temporary").await?;
+            fs.sleep(millis(300)).await;
+        }
+        Ok(())
+    });
+    let after = world.counters(a);
+    assert_eq!(after.hashed_bytes, before.hashed_bytes);
+    assert!(after.changes - after.saved_changes <= 4);
+    world.audit();
+}
+
 /// Its pages would seem out of date if the client still took the file to be in the batch's own pack.
 #[test]
 fn a_mapped_file_whose_bytes_were_found_is_not_stale_when_its_right_comes_back() {
