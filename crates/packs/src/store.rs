@@ -92,7 +92,7 @@ impl Store {
     /// What the packs of a cluster with this many shards take up, garbage included. Lists them all, and blocks.
     pub fn size(&self, shards: u16) -> Result<StoreSize, StoreError> {
         let mut size = StoreSize::default();
-        for shard in (0..shards).map(ShardId) {
+        for shard in (0..shards).map(ShardId).chain([PackId::SHARED]) {
             let packs = self.runtime().block_on(self.objects.in_time(self.objects.list(shard)))??.packs;
             size.objects += packs.len() as u64;
             size.bytes += packs.iter().map(|(_, bytes)| bytes).sum::<u64>();
