@@ -54,9 +54,12 @@ failed or have yet to land.
 - **A census counts only packs that are in the store, up to their greatest size.** A client may point anywhere, and must not make collectors allocate for that.
 - **A shared pack's name fits where a private one's did.** An inode is still 80 bytes.
 
-## Measured
+## Wrong guesses
 
-@@MEASURED@@
+- The simulator's first liar offered somebody else's pack under false hashes. That pack was on offer already, so the index ignored the lie, and the planted bug
+  went unnoticed. The liar now uploads a pack of its own.
+- A batch was to be made late by cutting its client from one leader. The shard moved its leadership to where the client could reach it, and the batch was never late.
+  So each scenario now requires that some of its runs bounce a batch.
 
 ## What is left
 

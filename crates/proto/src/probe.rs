@@ -154,6 +154,9 @@ impl Bug {
         Bug::AnswerBehindStore,
         Bug::ApplyOwnLimits,
         Bug::RefuseRemovals,
+        Bug::TrustOfferedHash,
+        Bug::PointIntoRetiredPack,
+        Bug::CollectBeforeAllRetire,
     ];
 }
 
