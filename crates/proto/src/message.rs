@@ -310,7 +310,7 @@ pub enum Note {
     /// The participant has saved the decision.
     Finished { txn: TxnId },
     /// The participant can't learn the decision from the client. If it `hears_clients`, the network is working.
-    /// If it `has_evicted` that client, the coordinator need not wait for it as long again.
+    /// If it `has_evicted` that client for its silence, the coordinator need not wait for it as long again.
     InDoubt { txn: TxnId, hears_clients: bool, has_evicted: bool },
     /// A directory that had moved away is removed, so its origin can stop forwarding.
     Removed { dir: Ino },

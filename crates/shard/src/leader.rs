@@ -446,7 +446,8 @@ impl Leader {
         let hears_clients = !self.earshot.is_lull(now);
         for to in (0..self.config.shards).map(ShardId) {
             let doubts = state.txns().doubts_for(to).map(|txn| {
-                let has_evicted = state.txns().preparer(txn).is_some_and(|it| !state.sessions().is_live(it));
+                let has_evicted =
+                    state.txns().preparer(txn).is_some_and(|it| state.sessions().was_given_up(it));
                 Note::InDoubt { txn, hears_clients, has_evicted }
             });
             let notes = state.txns().notes_for(to).take(NOTES_AT_ONCE).chain(doubts.take(NOTES_AT_ONCE));

@@ -422,12 +422,16 @@ impl State {
         if probe::planted(Bug::ReuseRange) {
             self.numbers.reclaim(session.numbers(), &session.numbers().to_vec(), &self.limits);
         }
-        if reason == EvictionReason::Unresponsive {
+        let is_given_up = reason == EvictionReason::Unresponsive;
+        if is_given_up {
             events.push(|| Event::GaveUp { session: id, mount: session.mount() });
         }
         events.push(|| Event::Reply(id, Reply::Ended { session: id, saved: Some(session.saved()) }));
         events.push(|| Event::Output(Output::Evicted { session: id, label: session.label().into(), reason }));
         self.end_session(id, true, events);
+        if is_given_up {
+            self.sessions.note_given_up(id);
+        }
     }
 
     fn end_session(&mut self, id: SessionId, evicted: bool, events: &mut Events) {

@@ -115,6 +115,8 @@ struct Tombstone {
     /// Lower for a session that ended sooner.
     order: u64,
     session: Session,
+    /// It was evicted for leaving a recall unanswered.
+    was_given_up: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -176,13 +178,22 @@ impl Sessions {
         }
         let order = self.endings.last_key_value().map_or(0, |(last, _)| last + 1);
         self.endings.insert(order, id);
-        self.tombstones.insert(id, Tombstone { order, session: *session });
+        self.tombstones.insert(id, Tombstone { order, session: *session, was_given_up: false });
         true
+    }
+
+    /// The session has just ended, for leaving a recall unanswered.
+    pub(super) fn note_given_up(&mut self, id: SessionId) {
+        self.tombstones.get_mut(&id).into_iter().for_each(|it| it.was_given_up = true);
+    }
+
+    pub(crate) fn was_given_up(&self, id: SessionId) -> bool {
+        self.tombstones.get(&id).is_some_and(|it| it.was_given_up)
     }
 
     /// Drops a tombstone.
     pub(super) fn forget(&mut self, id: SessionId) -> Option<Session> {
-        let Tombstone { order, session } = self.tombstones.remove(&id)?;
+        let Tombstone { order, session, .. } = self.tombstones.remove(&id)?;
         self.endings.remove(&order);
         Some(session)
     }
