@@ -12,6 +12,7 @@ use deputy_proto::{
 use smallvec::SmallVec;
 
 use super::attempt::Attempt;
+use super::open_modes::ensure_right_to_open;
 use super::{files, txn};
 use crate::api::{Caller, Created, Done, Found, FsError, NewInode, Opened, Stat, Unnamed, Victim};
 use crate::cache::{Dentry, Node};
@@ -40,10 +41,14 @@ pub(super) fn create(
     // Another client created it after the kernel's lookup, so nobody has checked the caller's permission or
     // followed a symlink. Unless the case is plain, the kernel must look again.
     let caller = at.call.caller();
+    // If it took the right to read first, several such calls could keep each other from ever getting the right to write.
+    let strongest = OpenMode { writes: mode.writes || truncate, ..mode };
     match existing.kind {
         _ if exclusive => Err(FsError::Exists.into()),
         Kind::Dir => Err(FsError::IsDir.into()),
-        Kind::File if may_read_and_write(caller, at.ensure_whole(existing.ino, Mode::Read)?.attr()) => {
+        Kind::File
+            if may_read_and_write(caller, ensure_right_to_open(at, existing.ino, strongest)?.attr()) =>
+        {
             at.wb.cache.set_parent(at.wb.rt, existing.ino, place.dir);
             let Opened { stat, handle, mode } = files::open(at, existing.ino, mode, truncate)?;
             Ok(Created {

@@ -11,21 +11,30 @@ use deputy_proto::{Answer, Ino, Intent, Mode, OpenMode};
 
 use super::attempt::Attempt;
 use crate::api::FsError;
+use crate::cache::Node;
 use crate::runtime::{OpResult, Wait};
 
 /// A kernel tells its mount of the last close only after `close` or `exit` has returned. This much time is left for
 /// that before a file is called busy.
 const CLOSE_GRACE: Duration = Duration::from_millis(250);
 
-/// Makes sure of the right that `mode` takes. Returns `mode`, without its mappings if those would conflict.
-pub(super) fn ensure_open_mode(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -> OpResult<OpenMode> {
+/// Makes sure of the right that `mode` takes.
+pub(super) fn ensure_right_to_open<'a>(
+    at: &'a mut Attempt<'_>,
+    ino: Ino,
+    mode: OpenMode,
+) -> OpResult<&'a Node> {
     // If it took the right back meanwhile, two such calls would pass it to and fro for as long as they wait.
     if let Some(query) = at.wb.sessions.queries().find_open_modes(at.call.ticket()) {
         at.call.note_missing(ino);
         return Err(Wait::Answer(query).into());
     }
-    let elsewhere =
-        at.ensure_whole(ino, if mode.writes { Mode::Write } else { Mode::Read })?.open_elsewhere();
+    at.ensure_whole(ino, if mode.writes { Mode::Write } else { Mode::Read })
+}
+
+/// Makes sure of that right too. Returns `mode`, without its mappings if those would conflict.
+pub(super) fn ensure_open_mode(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -> OpResult<OpenMode> {
+    let elsewhere = ensure_right_to_open(at, ino, mode)?.open_elsewhere();
     if !mode.conflicts_with(elsewhere) || probe::planted(Bug::IgnoreOpenModes) {
         return Ok(mode);
     }
