@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Answer, Glimpse, Ino, Instant, Lock, RecallKind, Seq, ShardId};
+use deputy_proto::{Answer, Glimpse, Ino, Instant, Lock, QueryId, RecallKind, Seq, ShardId};
 use smallvec::SmallVec;
 
 use super::stage::{Stage, SyncPurpose};
@@ -54,6 +54,8 @@ pub(crate) struct Retries {
     /// How many of its transactions were aborted for a recall, and when the last one was.
     pub(crate) aborts: u32,
     pub(crate) aborted_at: Instant,
+    /// Another call's query that it waits out, because too many were open for it to send its own.
+    pub(crate) crowded_into: Option<QueryId>,
 }
 
 impl CallState {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Answer, Ino, Instant, Intent, Kind, Mode, Name, NameRange, Place, Query, Span};
+use deputy_proto::{Answer, Ino, Instant, Intent, Kind, Mode, Name, NameRange, Place, Query, QueryId, Span};
 
 use crate::api::{FsError, Stat};
 use crate::cache::{Dentry, Node};
@@ -14,6 +14,9 @@ use crate::runtime::{OpError, OpResult, Wait};
 use crate::session::Sessions;
 use crate::txn::Txns;
 use crate::writeback::Writeback;
+
+/// A call that is older than this does not wait for another call's query that may end in a glimpse.
+const LONGEST_SHARING: Duration = Duration::from_millis(250);
 
 /// The parts that an operation under rights works with, borrowed for one attempt.
 pub(crate) struct Attempt<'a> {
@@ -130,7 +133,7 @@ impl<'a> Attempt<'a> {
         self.call.note_missing(ino);
         self.wb.sessions.ensure_attached(self.wb.rt, shard)?;
 
-        if let Some(open) = self.wb.sessions.queries().find_right(ino, &intent) {
+        if let Some(open) = self.query_to_await(ino, &intent) {
             return Ok(Wait::Answer(open));
         }
         if !self.wb.sessions.queries().has_room() {
@@ -142,6 +145,30 @@ impl<'a> Attempt<'a> {
         let (also, prefetch) = self.read_ahead.plan(self.wb.cache, ino, &intent);
         let query = Query::Right { ino, intent, also, prefetch, call_age: now.since(self.call.began()) };
         Ok(self.wb.sessions.query(self.wb.rt, shard, self.call.ticket(), query))
+    }
+
+    /// An open query whose answer this call should wait for, rather than send its own.
+    ///
+    /// A glimpse serves only the call that asked. If answers are slow, calls that share a query would get one each in turn.
+    fn query_to_await(&mut self, ino: Ino, intent: &Intent) -> Option<QueryId> {
+        let queries = self.wb.sessions.queries();
+        let shared = queries.find_right(ino, intent)?;
+        if !matches!(intent, Intent::Stat | Intent::Lookup { .. }) {
+            return Some(shared);
+        }
+        if let Some(own) = queries.find_own_right(self.call.ticket(), ino, intent) {
+            return Some(own);
+        }
+        let shares_until = self.call.began() + LONGEST_SHARING;
+        if self.now() < shares_until {
+            self.call.also_wake_on(Wait::Time(shares_until));
+            return Some(shared);
+        }
+        let crowded_into = &mut self.call.retries().crowded_into;
+        if !queries.is_half_empty() {
+            *crowded_into = Some(shared);
+        }
+        crowded_into.filter(|&it| it == shared)
     }
 
     /// A query can overtake the stream, and a grant that crosses a release is of no use. So the query waits until

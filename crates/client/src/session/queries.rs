@@ -27,6 +27,22 @@ pub(crate) enum Subject {
     Space,
 }
 
+impl OpenQuery {
+    fn would_serve(&self, ino: Ino, intent: &Intent) -> bool {
+        match (&self.subject, intent) {
+            (Subject::Right(asked, _), _) if *asked != ino => false,
+            (Subject::Right(_, Intent::Lookup { name: asked, .. }), Intent::Lookup { name, .. })
+            | (Subject::Right(_, Intent::Change { name: asked, .. }), Intent::Change { name, .. }) => {
+                asked == name
+            }
+            // That answer grants nothing, and serves only the call that asked.
+            (_, Intent::Open(_)) => false,
+            (Subject::Right(_, asked), _) => asked == intent,
+            _ => false,
+        }
+    }
+}
+
 impl Queries {
     pub(super) fn open(&mut self, shard: ShardId, owner: Option<Ticket>, query: &Query) -> QueryId {
         let subject = match query {
@@ -53,7 +69,7 @@ impl Queries {
         }
     }
 
-    pub(super) fn is_half_empty(&self) -> bool {
+    pub(crate) fn is_half_empty(&self) -> bool {
         self.open.len() < MAX_QUERIES / 2
     }
 
@@ -63,17 +79,12 @@ impl Queries {
 
     /// A query whose grant would serve `intent` too.
     pub(crate) fn find_right(&self, ino: Ino, intent: &Intent) -> Option<QueryId> {
-        self.find(|query| match (&query.subject, intent) {
-            (Subject::Right(asked, _), _) if *asked != ino => false,
-            (Subject::Right(_, Intent::Lookup { name: asked, .. }), Intent::Lookup { name, .. })
-            | (Subject::Right(_, Intent::Change { name: asked, .. }), Intent::Change { name, .. }) => {
-                asked == name
-            }
-            // That answer grants nothing, and serves only the call that asked.
-            (_, Intent::Open(_)) => false,
-            (Subject::Right(_, asked), _) => asked == intent,
-            _ => false,
-        })
+        self.find(|query| query.would_serve(ino, intent))
+    }
+
+    /// The same, among one call's own queries.
+    pub(crate) fn find_own_right(&self, owner: Ticket, ino: Ino, intent: &Intent) -> Option<QueryId> {
+        self.find(|query| query.owner == Some(owner) && query.would_serve(ino, intent))
     }
 
     pub(super) fn find_numbers(&self, shard: ShardId) -> Option<QueryId> {
