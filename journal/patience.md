@@ -87,6 +87,24 @@ TCP backs off, by up to a second even on new kernels. [Dialling again after any 
 `TCP_USER_TIMEOUT` would end connections whose server has only stopped reading, and could never connect over a long route. So the dialer asks the kernel whether it is retransmitting. If so it tries another
 connection every half second, and drops the old one only when a new one gets through first.
 
+## Slow calls that long runs found
+
+Mended:
+
+- **Opens with `O_CREAT` starved each other** (seed 1501089 at dd06846, over 20 s). Each took the right to read the file first, and kept it while it queued for the name. That stalled the recall, so more readers were let past,
+  and nobody ever got the right to write. Such an open now asks for that at once.
+- **Calls took turns at one query** (7.8 s in `--storms distance`). A glimpse serves only the call that asked, so several on one mount each waited a distant writer's round trip, one after another. After 0.25 s a call now sends its own.
+- **An operator's eviction counted as giving up** (seed 22277), if a transaction was in doubt, and the other shard then evicted the mount after a cut of 1.9 s. The tombstone now says why a session ended.
+
+Left, as known misses:
+
+- **An outage restores a dead holder's whole patience** (6.1 s, `deputy check --seed 1021`). A reader had waited 2.5 s under a new leader when all mounts were cut off. Then came 2 s for returning and 2.2 s of patience.
+  Giving back only what was left would shorten a live holder's, whose recall has to be sent again.
+- **A mount's read waits behind its own transaction** (seed 1505328 at dd06846). It looks like [the second known miss](slow-uploads.md#a-transaction-behind-a-later-upload): a rename across shards was pending when the store stalled.
+- **A read behind a distant mount's rename across shards** (6.4 s, `deputy check --storms distance --seed 4`). The rename took three round trips of 1.4 s, and the lookup of its new name ended 2.3 s later.
+  That was the one read over 6 s in two runs of 150 s. It can fail the test for sudden distance, which excuses nothing.
+- **A rename among many in the same few directories** (seed 1504720 at dd06846, over 5 s with no fault). It needs both names and the directories above, at about 0.1 s a query, and lost its names to others' calls several times.
+
 ## Wrong guesses
 
 - That the flag for late clients was dead, since a lease is now shorter than their round trip. Without it, a holder 2.2 s away answered every recall just in time, and five `chmod`s took 25.6 s. It stayed.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use deputy_client::Victim;
-use deputy_proto::{Ino, OpenMode, ServerId};
+use deputy_proto::{Ino, OpenMode, ServerId, ShardId};
 use deputy_sim::{Task, Time, millis, place};
 
 use super::*;
@@ -12,7 +12,7 @@ const ONE_HOLDER: Duration = millis(2500);
 const RECALL_TIMEOUT: Duration = secs(5);
 
 /// Moments all through the beat of the renewals.
-fn beats() -> impl Iterator<Item = Duration> {
+fn beats() -> impl Iterator<Item = Duration> + Clone {
     (0..10).map(|step| millis(97) * step)
 }
 
@@ -432,4 +432,73 @@ fn opens_that_wait_for_a_dead_mounts_pin_do_not_fight_over_the_file_meanwhile() 
     assert!(world.run_until(ONE_HOLDER, |_| opens.iter().all(Task::is_done)));
     assert!(queries(&world) - before < 20, "{} queries", queries(&world) - before);
     world.audit();
+}
+
+/// The file has a lower number than its directory, so each opener keeps the file while it queues for the name.
+#[test]
+fn many_who_open_one_file_with_o_creat_all_get_through() {
+    let mut world = World::new(0, sharded(1));
+    let maker = world.add_client();
+    let dir = must(&mut world, maker, async |fs| {
+        fs.make(place(Ino::ROOT, "log"), deputy_client::NewInode::File).await?;
+        let dir = fs.mkdir("d").await?;
+        fs.rename("log", "d/log").await?;
+        fs.syncfs().await.map(|()| dir)
+    });
+    let clients = [(); 14].map(|()| world.add_client());
+    let openers = Vec::from_iter(clients.into_iter().flat_map(|client| [client; 2]).map(|client| {
+        world.set_distance(client, millis(90));
+        world.spawn(client, async move |fs| {
+            let file = fs.create(place(dir, "log"), false).await?;
+            fs.close(file).await
+        })
+    }));
+    assert!(world.run_until(RECALL_TIMEOUT, |_| openers.iter().all(Task::is_done)));
+    openers.into_iter().for_each(|opener| world.join(opener).unwrap());
+    world.audit();
+}
+
+/// A glimpse serves only the call that asked for it.
+#[test]
+fn calls_that_look_at_a_distant_writers_file_together_do_not_wait_for_each_other() {
+    let (mut world, writer, reader) = cluster();
+    let file = must(&mut world, writer, async |fs| fs.stat("d/old").await).ino;
+    must(&mut world, writer, async |fs| fs.chmod("d/old", 0o600).await);
+    must(&mut world, reader, async |fs| fs.stat("d").await);
+    let writing = world.spawn(writer, async |fs| {
+        for _ in 0..200 {
+            fs.chmod("d/old", 0o600).await.unwrap();
+            fs.sleep(millis(50)).await;
+        }
+    });
+    world.run_for(millis(200));
+    world.set_distance(writer, millis(1400));
+    let stats =
+        [(); 6].map(|()| world.spawn(reader, async move |fs| fs.call(Call::GetAttr { ino: file }).await));
+    assert!(world.run_until(ONE_HOLDER, |_| stats.iter().all(Task::is_done)));
+    world.join(writing);
+    world.audit();
+}
+
+/// The oracle objects if the other shard evicts it too.
+#[test]
+fn an_operators_eviction_in_a_rename_shortens_no_patience_on_the_other_shard() {
+    let cases = every_moment().zip(beats().cycle());
+    for ((moment, beat), shard) in cases.flat_map(|case| [0, 1].map(|shard| (case, ShardId(shard)))) {
+        let mut farm = Farm::new(2, 2, Duration::ZERO);
+        let (renamer, from, to) = (farm.holders[0], farm.dirs[0], farm.dirs[1]);
+        work(&mut farm.world, renamer, to, "both");
+        assert_eq!(syncfs(&mut farm.world, renamer), Ok(()));
+        farm.world.run_for(beat);
+        let rename = Call::Rename { from: place(from, "saved"), to: place(to, "moved"), victim: Victim::Any };
+        farm.world.spawn(renamer, async move |fs| fs.call(rename).await);
+        farm.world.run_for(moment);
+        farm.world.isolate(renamer);
+        farm.world.evict(renamer, shard);
+        farm.dirs.reverse();
+        let walk = farm.walk();
+        farm.world.run_for(millis(1900));
+        farm.world.reconnect(renamer);
+        farm.end_within(walk, RECALL_TIMEOUT).world.audit();
+    }
 }
