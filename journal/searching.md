@@ -46,6 +46,7 @@ takes up to 3 s of unsynced writes with it, and that a reader on another mount m
 
 In the farm's job most objects were still scratch files of 4 KB, which live for under a second. The 3 s ran from the first write, so the seal usually caught some later file alive.
 Now a batch whose bytes have all been removed ends early, when that costs no object, and a ripe batch ends before a create instead of after it.
+`scripts/bench-case farm --sessions 200 --rate 250 --files 2000 --seconds 25 --threads 4` then made 4.1 uploads for each 1,000 changes instead of 5.4 (one run each, on a busy machine).
 Tried and wrong: also dropping the last bytes of a file that an earlier batch created. Another mount may have looked it up, and can still open it
 (`a_file_that_another_has_looked_up_keeps_its_last_write_when_removed`).
 
@@ -67,11 +68,14 @@ Each tar has the files in a new order. One run.
 | A revision of 1% of the files, tar, 10 syncs | 676,911 | 678,911 (0.55%) |
 | The same revision, cp | 0 | 681,155 (0.55%), the servers' copy |
 
+If a full batch ends before the write that crosses a chunk's end, and does not split it, the third job uploads 2,370,912 bytes and the store gains 2.8%. The test fails.
+
 ## What is left
 
 - **A sync or recall in the middle of a file costs that chunk,** a megabyte at most: 140 KB on average above. So a job stays within 2% only with fewer than about one such sync for each 7 MB.
   Several programs that write at once on one mount cut each other's chunks in the same way, at most once a batch each. The remedy is to keep the first part of a cut chunk, ask about the whole
   when it is complete, and point at that if it is found. The first part is then garbage.
 - After a batch is saved, bytes that were found are in no cache of the mount's but the kernel's. A build that has lost those fetches them.
+- `Packs` can still read a pack that it is uploading. The core now serves those reads itself, so that code can go.
 - A client hashes even if nothing has been found for hours. Otherwise it could not offer its chunks.
 - After a bounce, handbacks that were already sealed wait for the upload, though they may have nothing to do with it.

@@ -1,6 +1,6 @@
 //! A client looks for its bytes in the cluster. That may cost a little time or an upload, and nothing else.
 
-use deputy_client::Position;
+use deputy_client::{Position, SetAttr};
 use deputy_proto::{INDEX_SHARD, OpenMode, Reply};
 use deputy_sim::{millis, place};
 
@@ -122,7 +122,7 @@ fn one_temporary_file_after_another_makes_no_object_and_is_saved_all_the_same() 
     must(&mut world, a, async |fs| {
         for _ in 0..50 {
             fs.put("d/temporary", source()).await?;
-            fs.sleep(millis(500)).await;
+            fs.sleep(secs(2)).await;
             fs.unlink("d/temporary").await?;
             fs.sleep(millis(300)).await;
         }
@@ -139,14 +139,18 @@ fn one_temporary_file_after_another_makes_no_object_and_is_saved_all_the_same() 
 fn a_mapped_file_whose_bytes_were_found_is_not_stale_when_its_right_comes_back() {
     let (mut world, a, b) = known_source(Settings::default());
     let found_before = world.counters(a).found_bytes;
-    let mapped = must(&mut world, a, async |fs| {
-        let ino = fs.touch("d/mapped").await?;
+    let ino = must(&mut world, a, async |fs| fs.touch("d/mapped").await);
+    assert_eq!(syncfs(&mut world, a), Ok(()));
+    let mapped = must(&mut world, a, async move |fs| {
         let (handle, _) = fs.open_in(OpenMode::MAP_WRITE, ino).await?;
         fs.call(Call::Write { handle, position: Position::At(0), data: source().into() })
             .await
             .and(Ok(handle))
     });
-    must(&mut world, b, async |fs| fs.chmod("d/mapped", 0o600).await);
+    // By number, since a lookup would have the batch saved before the right goes.
+    let set = SetAttr { perm: Some(0o600), ..SetAttr::default() };
+    must(&mut world, b, async move |fs| fs.call(Call::SetAttr { ino, handle: None, set }).await);
+    assert_eq!(syncfs(&mut world, a), Ok(()));
     assert_eq!(world.counters(a).found_bytes - found_before, BYTES as u64);
     must(&mut world, a, async move |fs| {
         fs.call(Call::Write { handle: mapped, position: Position::Mapped(0), data: "store".into() }).await?;
