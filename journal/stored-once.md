@@ -54,6 +54,15 @@ failed or have yet to land.
 - **A census counts only packs that are in the store, up to their greatest size.** A client may point anywhere, and must not make collectors allocate for that.
 - **A shared pack's name fits where a private one's did.** An inode is still 80 bytes.
 
+## Measured
+
+On `deputy up --shards 4 --mounts 2` with a directory store, `cp -r` and a sync of 400 random files of 50 KB, on each mount in turn, left 20,051,515 bytes in the store after
+the first job, 60,152,670 after the second, and the same after the third. The second job synced before the copy was ready, and so uploaded too.
+All three trees were then removed, and 278 s later the store held only its marker. That was one run with the default grace, on a busy machine; 240 s of it are timers.
+
+Random seeds find the planted bugs too (`DEPUTY_PLANTED_BUG=NAME deputy-sim --count 400`): `TrustOfferedHash` in 47 of 400, `CollectBeforeAllRetire` in 15, and
+`PointIntoRetiredPack` in 2. About half of all seeds share and collect a pack, and one in 25 bounces a batch.
+
 ## Wrong guesses
 
 - The simulator's first liar offered somebody else's pack under false hashes. That pack was on offer already, so the index ignored the lie, and the planted bug
@@ -71,6 +80,7 @@ failed or have yet to land.
 - No shared pack is collected while any shard has no leader, and each new leader of shard 0 starts the three minutes again.
 - The index stops sending clients to a pack that has gone from the store, but does not notice damage inside one. New files then point at the damage too. `fsck` names them;
   deleting the object stops it.
+- In `fsck`, each shard reads and counts every shared pack that it uses, so those are read many times over.
 - An override that gives up committed entries may give up a retirement. The other shards' censuses could restore it.
 - Adding a shard, or moving a file to another, must bring the retired set along first.
 - Nothing in Deputy stops a client with the store's keys from writing under `shared/`, any more than from deleting packs. That takes a policy on the bucket.

@@ -141,6 +141,21 @@ fn a_replica_that_goes_by_its_own_limits_is_caught() {
     assert_caught(Bug::ApplyOwnLimits, Promise::Tidy);
 }
 
+#[test]
+fn a_false_hash_that_is_believed_is_caught() {
+    assert_caught(Bug::TrustOfferedHash, Promise::Fresh);
+}
+
+#[test]
+fn a_pointer_into_a_retired_pack_is_caught() {
+    assert_caught(Bug::PointIntoRetiredPack, Promise::Saved);
+}
+
+#[test]
+fn a_collector_that_does_not_wait_for_every_shard_is_caught() {
+    assert_caught(Bug::CollectBeforeAllRetire, Promise::Saved);
+}
+
 /// Some seed with mounts must fail without `defence`, and pass with it.
 fn assert_needed(defence: Defence) {
     let fails_with = |bug, seed| {
