@@ -12,7 +12,7 @@ use super::calls::{Answer, Calls, Open, Trouble};
 use super::cue::{Cue, Prompter};
 use super::plan::{Plan, ROUND};
 use super::shift::Shift;
-use crate::record::{Actor, CELLS, Kind, MILLISECOND, Name, Role, SECOND, Time};
+use crate::record::{Actor, CELLS, Kind, MILLISECOND, Name, Role, SECOND, Stamp, Time};
 
 /// How many files an actor keeps open while it does other things, and others remove them.
 const MOST_HELD: usize = 6;
@@ -159,13 +159,24 @@ impl Acting {
         Ok(())
     }
 
-    /// Gives a new file its first contents.
+    /// Gives a new file its first contents. Some files get the same as many others, so that the cluster shares them.
     pub(super) fn fill(&mut self, file: &Open) -> Step {
+        let common = self.one_in(3).then(|| self.common_stamp());
         for cell in 0..[0, 1, 1, 1, 1, 2, 2, CELLS as u8][self.rng.usize(..8)] {
-            self.calls.write(file, cell, None)?;
+            match common {
+                Some(stamp) => self.calls.write_stamp(file, cell, stamp, None)?,
+                None => self.calls.write(file, cell, None)?,
+            };
         }
         self.cue(Cue::Changed);
         if self.one_in(25) { self.fsync(file) } else { Ok(()) }
+    }
+
+    /// There is a new edition every second. Now and then an old one is taken, whose pack may be on its way out.
+    fn common_stamp(&mut self) -> Stamp {
+        let oldest = if self.one_in(8) { 20 } else { 1 };
+        let latest = (self.calls.clock.now().0 / SECOND) as u32;
+        Stamp::common(latest - self.rng.u32(..=oldest))
     }
 
     pub(super) fn change(&mut self, file: &Open) -> Step {

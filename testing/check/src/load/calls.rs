@@ -244,7 +244,19 @@ impl Calls {
     }
 
     pub(super) fn write(&mut self, file: &Open, cell: u8, replaces: Option<Cell>) -> Answer<()> {
-        let (stamp, size) = (self.stamp(), cell_size(file.ino));
+        let stamp = self.stamp();
+        self.write_stamp(file, cell, stamp, replaces)
+    }
+
+    /// No other write to this cell may have the same `stamp`.
+    pub(super) fn write_stamp(
+        &mut self,
+        file: &Open,
+        cell: u8,
+        stamp: Stamp,
+        replaces: Option<Cell>,
+    ) -> Answer<()> {
+        let size = cell_size(file.ino);
         let bytes = contents::bytes(file.ino, cell, stamp, size);
         let call = Call::Write { file: file.ino, descriptor: file.serial, cell, stamp, replaces };
         self.perform(file.round, call, || {

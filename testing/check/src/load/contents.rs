@@ -17,9 +17,10 @@ pub(super) fn append_size(file: Ino) -> usize {
 }
 
 pub(super) fn bytes(file: Ino, cell: u8, stamp: Stamp, size: usize) -> Vec<u8> {
+    let owner = if stamp.is_common() { 0 } else { file.0 };
     let mut bytes = vec![0; size];
     bytes[..8].copy_from_slice(&stamp.0.to_le_bytes());
-    fastrand::Rng::with_seed(stamp.0 ^ file.0.rotate_left(20) ^ u64::from(cell) << 60).fill(&mut bytes[8..]);
+    fastrand::Rng::with_seed(stamp.0 ^ owner.rotate_left(20) ^ u64::from(cell) << 60).fill(&mut bytes[8..]);
     bytes
 }
 
@@ -46,5 +47,14 @@ mod tests {
         assert_eq!(recognise(Ino(7), 1, &found[..99], 100), Cell::Torn);
         found[99] ^= 1;
         assert_eq!(recognise(Ino(7), 1, &found, 100), Cell::Torn);
+    }
+
+    #[test]
+    fn only_a_common_stamp_makes_the_same_bytes_in_two_files() {
+        let in_two_files = |stamp| [7, 8].map(|ino| bytes(Ino(ino), 1, stamp, 100));
+        let ([one, other], [own, others]) = (in_two_files(Stamp::common(3)), in_two_files(Stamp(3)));
+        assert!(one == other && own != others);
+        assert_eq!(recognise(Ino(9), 1, &one, 100), Cell::Holds(Stamp::common(3)));
+        assert_eq!(recognise(Ino(9), 2, &one, 100), Cell::Torn);
     }
 }

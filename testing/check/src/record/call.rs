@@ -30,9 +30,23 @@ impl Shards {
     }
 }
 
-/// Identifies one write in the whole run. The bytes written follow from it.
+/// Identifies one write among all those to its cell or log. The bytes written follow from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Stamp(pub u64);
+
+impl Stamp {
+    /// In place of an actor's number.
+    const COMMON: u64 = u32::MAX as u64;
+
+    /// One that any actor may use for a new file's first write to a cell. It makes the same bytes in every file.
+    pub(crate) fn common(edition: u32) -> Stamp {
+        Stamp(Stamp::COMMON << 32 | u64::from(edition))
+    }
+
+    pub(crate) fn is_common(self) -> bool {
+        self.0 >> 32 == Stamp::COMMON
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -292,7 +306,10 @@ impl fmt::Display for Ino {
 
 impl fmt::Display for Stamp {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "#{}.{}", self.0 >> 32, self.0 as u32)
+        match self.is_common() {
+            true => write!(f, "#common.{}", self.0 as u32),
+            false => write!(f, "#{}.{}", self.0 >> 32, self.0 as u32),
+        }
     }
 }
 

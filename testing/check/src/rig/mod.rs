@@ -36,6 +36,8 @@ pub(crate) use self::store::{Outage, Store};
 const PORT: u16 = 7400;
 /// Small, so that a run sees hundreds of checkpoints.
 const CHECKPOINT_BYTES: u32 = 512 << 10;
+/// Short, so that shared packs are retired all through a run, and a pause is enough to make a batch bounce.
+const SHARED_PACK_GRACE: Duration = Duration::from_secs(2);
 const SERVER_INODES: u32 = 8192;
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -121,6 +123,7 @@ impl Rig {
             );
         }
         cluster.reconnect_window = reconnect_window.unwrap_or(cluster.reconnect_window);
+        cluster.shared_pack_grace = SHARED_PACK_GRACE;
         let store_users = || (0..size.mounts).map(Some).chain([None]);
         for mount in store_users() {
             cluster.store = deputy_cluster::Store::Directory { path: Store::path(dir, mount) };
