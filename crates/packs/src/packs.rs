@@ -86,6 +86,15 @@ impl Packs {
             layouts: LruCache::new(MAX_LAYOUTS),
             counters: Counters::default(),
         };
+        Packs::with_state(store, Arc::new(Mutex::new(state)))
+    }
+
+    /// Another with the same cache and counters, but with turns of its own, and the threads of `store`.
+    pub fn sibling(&self, store: Store) -> Packs {
+        Packs::with_state(store, self.inner.state.clone())
+    }
+
+    fn with_state(store: Store, state: Arc<Mutex<State>>) -> Packs {
         let inner = Inner {
             objects: store.objects.clone(),
             runtime: store.runtime().handle().clone(),
@@ -95,7 +104,7 @@ impl Packs {
             compute_turns: Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)),
             hedge: Hedge::new(),
             outage: Outage::default(),
-            state: Mutex::new(state),
+            state,
         };
         Packs { inner: Arc::new(inner), _store: store }
     }
@@ -194,7 +203,7 @@ struct Inner {
     compute_turns: Semaphore,
     hedge: Hedge,
     outage: Outage,
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
 }
 
 struct State {

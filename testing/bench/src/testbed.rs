@@ -68,14 +68,14 @@ impl Testbed {
     /// Threads enough for `sessions`, with no workers yet. Each thread has a cache of contents to itself, so that most
     /// reads of another's files reach the store.
     pub(crate) fn executor(&self, sessions: usize) -> anyhow::Result<Executor> {
-        self.executor_with(sessions, || self.packs(DEFAULT_CACHE_BYTES))
+        self.executor_with(sessions, || Ok(self.packs(DEFAULT_CACHE_BYTES)))
     }
 
     /// The same, but each thread reaches the store through what `packs` returns.
     pub(crate) fn executor_with(
         &self,
         sessions: usize,
-        packs: impl Fn() -> Packs,
+        packs: impl Fn() -> anyhow::Result<Packs>,
     ) -> anyhow::Result<Executor> {
         const OTHER_FILES: usize = 256;
         let needed = sessions * self.cluster.servers.len() + OTHER_FILES;
@@ -84,7 +84,7 @@ impl Testbed {
             needed as u64 <= limit,
             "--sessions needs {needed} open files, and the limit is {limit}: use more processes"
         );
-        Executor::new((0..self.threads.min(sessions)).map(|_| self.pool(packs())).collect::<Result<_, _>>()?)
+        Executor::new((0..self.threads.min(sessions)).map(|_| self.pool(packs()?)).collect::<Result<_, _>>()?)
     }
 
     pub(crate) fn packs(&self, cache_bytes: usize) -> Packs {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use async_channel::{Receiver, Sender};
 use deputy_driver::now;
-use deputy_packs::DEFAULT_CACHE_BYTES;
+use deputy_packs::{DEFAULT_CACHE_BYTES, Store};
 use deputy_proto::{Ino, Instant, Name};
 
 use self::inspect::Sample;
@@ -100,7 +100,9 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let ids = (0..u64::from(args.sessions.get())).map(|index| u64::from(args.first_session) + index);
     let inspector_count = sessions.div_ceil(SESSIONS_PER_INSPECTOR);
     let packs = testbed.packs(DEFAULT_CACHE_BYTES * sessions.min(MAX_CACHE_SHARES));
-    let mut executor = testbed.executor_with(sessions + inspector_count, || packs.clone())?;
+    // One mount's share of uploads at a time would be a limit that no real farm has.
+    let sibling = || Ok(packs.sibling(Store::open(&testbed.cluster)?));
+    let mut executor = testbed.executor_with(sessions + inspector_count, sibling)?;
     // One thread with a cache of its own, so that what the inspectors read comes from the store.
     let mut inspectorate = testbed.executor(1)?;
     let filling = match args {
