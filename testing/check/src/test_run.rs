@@ -157,6 +157,7 @@ impl TestRun {
         self.wait_for_actors()?;
         let (is_sound, findings) = self.rig.operator.fsck()?;
         ensure!(is_sound, "fsck:\n{findings}");
+        self.report.say(self.rig.store.look_at_shared_packs());
         self.report.say(findings);
         Ok(())
     }
@@ -186,6 +187,7 @@ impl TestRun {
         while self.clock.now() < self.plan.end() {
             self.look_after_nodes()?;
             if self.injector.is_calm() {
+                self.rig.store.look_at_shared_packs();
                 self.injector.begin(storms.draw());
             }
             self.injector.advance(&mut self.rig)?;

@@ -8,6 +8,7 @@ mod disk;
 mod janitor;
 mod network;
 mod operator;
+mod shared_packs;
 mod store;
 
 use std::collections::BTreeMap;

@@ -18,6 +18,7 @@ use nix::sys::fanotify::{
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 
+use super::shared_packs::SharedPacks;
 use super::{Disk, run};
 
 const INODES: u32 = 2 << 20;
@@ -42,6 +43,7 @@ pub(crate) struct Store {
     /// The disk's own mount point, which servers use, and then each mount's view.
     roots: Vec<(PathBuf, File)>,
     disk: Disk,
+    shared_packs: SharedPacks,
 }
 
 impl Store {
@@ -61,7 +63,7 @@ impl Store {
         let disk = Disk::new(&home, INODES)?;
         run(Command::new("mv").arg(dir.join("store")).arg(disk.data()))?;
         let roots = vec![(home.clone(), File::open(&home)?)];
-        let mut store = Store { outages: BTreeMap::new(), roots, disk };
+        let mut store = Store { outages: BTreeMap::new(), roots, disk, shared_packs: SharedPacks::default() };
         for view in (0..mounts).map(|number| Store::root(dir, Some(number))) {
             fs::create_dir(&view)?;
             mount::mount_bind(&home, &view).with_context(|| format!("cannot bind {}", view.display()))?;
@@ -109,6 +111,14 @@ impl Store {
             (Some((Outage::Full, _)), _) => self.disk.make_room()?,
         }
         Ok(())
+    }
+
+    /// Brings them up to date, unless an outage is in the way.
+    pub(crate) fn look_at_shared_packs(&mut self) -> &SharedPacks {
+        if self.outages.is_empty() {
+            self.shared_packs.look(&self.disk.data());
+        }
+        &self.shared_packs
     }
 
     pub(super) fn end_stalls(&mut self) {
