@@ -28,3 +28,25 @@ on the same cluster starts as cold as the first.
 - The workers share one cache, as if each machine already had the popular sources. The sessions that read samples back have their own, so their reads reach the store.
 
 The generator's CPU time is now that of its whole process. It used to leave out the store's threads, which is where hashing and checksums run.
+
+## What limits the whole job
+
+These are counts, from a development build on 8 cores that others were using too: 1,000 sessions, 10,000 files, 52 s, directory store. That is a quarter of the goal's machine and sessions.
+Most jobs were still unpacking, so there were more bytes for a change than the 7 KB of a long run.
+
+| written | uploaded | shared packs | uploads for 1,000 changes | CPU for a change: clients; three replicas | memory for a session |
+|---|---|---|---|---|---|
+| 125 GB | 6.8 GB | 0.64 GB, about what the revisions hold | 6 | 17 µs; 18 µs | 8 MB, and the one cache of 4 GB |
+
+- **Processors.** A million changes a second on 32 cores allows 32 µs each. Hashing was not the problem that we expected: BLAKE3 took 1.6 µs a change. Copying took 1.8, and
+  the kernel's switching between threads 2.2 in the clients and 4.8 in the servers.
+- **Objects.** Three in four were under 20 KB, which is a few scratch files. Each costs two `fsync`s, and the batch behind it waits.
+- **Room.** A job's outputs are 17 MB and live for about a third of it, so 4,000 jobs keep 20 GB alive, before any garbage.
+- **The generator's own queue.** With one cache came one set of 48 turns at the store, for all sessions together. Each thread now has its own (`Packs::sibling`).
+  With 2,000-file trees the median sync then took 0.35 s against 0.81 s, but the rate was a fifth lower. Other load rose between the two runs, so neither figure is proof.
+
+## The checker's contents
+
+Each write of `deputy check` had bytes of its own, so nothing was ever shared. Now a third of the new files are filled from a *common* stamp, whose bytes don't depend on the file.
+The judge needed no change: it only relies on stamps being unique within one cell, and a common one is used only for a new file's first write.
+A new edition each second and a grace of 2 s keep packs coming and going: a run of 60 s saw 277 shared packs, of which 12 were compacted and 83 deleted.
