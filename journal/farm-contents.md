@@ -40,7 +40,8 @@ Most jobs were still unpacking, so there were more bytes for a change than the 7
 
 - **Processors.** A million changes a second on 32 cores allows 32 µs each. Hashing was not the problem that we expected: BLAKE3 took 1.6 µs a change. Copying took 1.8, and
   the kernel's switching between threads 2.2 in the clients and 4.8 in the servers.
-- **Objects.** Three in four were under 20 KB, which is a few scratch files. Each costs two `fsync`s, and the batch behind it waits.
+- **Objects.** Three in four were under 20 KB, which is a few scratch files. Each costs two `fsync`s, and the batch behind it waits. Ending batches between temporary files
+  then took the uploads for 1,000 changes from 5.4 to 4.2 (`--sessions 200 --rate 250 --files 2000 --seconds 25`).
 - **Room.** A job's outputs are 17 MB and live for about a third of it, so 4,000 jobs keep 20 GB alive, before any garbage.
 - **The generator's own queue.** With one cache came one set of 48 turns at the store, for all sessions together. Each thread now has its own (`Packs::sibling`).
   With 2,000-file trees the median sync then took 0.35 s against 0.81 s, but the rate was a fifth lower. Other load rose between the two runs, so neither figure is proof.
@@ -50,3 +51,12 @@ Most jobs were still unpacking, so there were more bytes for a change than the 7
 Each write of `deputy check` had bytes of its own, so nothing was ever shared. Now a third of the new files are filled from a *common* stamp, whose bytes don't depend on the file.
 The judge needed no change: it only relies on stamps being unique within one cell, and a common one is used only for a new file's first write.
 A new edition each second and a grace of 2 s keep packs coming and going: a run of 60 s saw 277 shared packs, of which 12 were compacted and 83 deleted.
+
+Two bugs were planted by hand, for one run each. A collector that ignored one shard's census gave 18 violations in 40 s, and failed `fsck`. Shards that accepted
+pointers into retired packs lost no bytes in 120 s: a batch must be late, and its pack collected meanwhile. That race is left to the simulator.
+
+## What is left
+
+- The goal's own run (4,000 sessions, five minutes, a quiet machine), the same with Garage, `--no-repeats` against c8da5ff, and the memory for a file with shared extents.
+- A few kilobytes could ride in the record and need no object. That would remove most of the small ones.
+- A storm that pauses a mount between the index's answer and its batch.
