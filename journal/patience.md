@@ -53,7 +53,15 @@ It also overlaps its renewals, at the usual pace, or it could not report on a re
 
 A new connection restarts a holder's patience. At first that stopped at one recall timeout in all, or new leaders would keep a dead or deaf holder for ever. But seed 32 evicted a mount 1.3 s away
 that had chased four leaders. So a holder whose greeting says that it hears the servers gets up to two timeouts. The reader then waits too long, and nobody loses work.
-That mount had also ignored the welcome of its fourth leader, since the third's had come first. A mount 1.5 s away whose connections break twice in one recall hears nobody for too long, and is still evicted.
+That mount had also ignored the welcome of its fourth leader, since the third's had come first.
+Another (seed 11071, before this was mended) left a leader that knew of no successor, and then ignored it when it named one. It reached the successor 0.9 s later than it could have, and forfeited. Now it goes where its last leader sends it.
+
+A mount 1.5 s away whose connections broke twice in one recall, 1.3 s apart, was evicted at 3 of 15 moments. For a while the test had an easier case instead, which was wrong. There were two causes:
+
+- The shard may see the first break at once, and the second greeting 2.8 s later. So a renewal now says whether the client is *far*, a second or more away. If a far holder's connection breaks during a recall, it gets a patience and a half.
+- The mount had heard no server for over 2 s, so its greeting did not restart the recall timeout. A far one now allows 3 s.
+
+The price: a far mount that is killed during a recall, or less than half a round trip before, costs 1.1 s more. A connection that the shard saw end *before* the recall earns nothing extra, since that is what a dead holder looks like.
 
 One thing can't be had. A mount 1.5 s away that pauses for 1.9 s looks dead for 3.4 s, and forgiving that would make two dead ones cost 6.8 s. So distance comes out of the patience.
 

@@ -30,8 +30,8 @@ pub use hash::stable_hash;
 pub use ids::{Ino, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionId, ShardId, TxnId};
 pub use lock::{Lock, LockFamily, LockOwner};
 pub use message::{
-    Answer, Batch, Glimpse, Handback, MAX_LABEL_BYTES, MAX_PREFETCH, MAX_PREPARED, MAX_QUERIES, MountKey,
-    Note, Progress, Query, RANGE_SIZE, Refusal, Reply, Request, Space, Usage,
+    Answer, Batch, Distance, Glimpse, Handback, MAX_LABEL_BYTES, MAX_PREFETCH, MAX_PREPARED, MAX_QUERIES,
+    MountKey, Note, Progress, Query, RANGE_SIZE, Refusal, Reply, Request, Space, Usage,
 };
 pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};

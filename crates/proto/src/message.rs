@@ -34,11 +34,11 @@ pub enum Request {
         /// For how long the client has been hearing from servers without a break. So long, its network has worked.
         in_touch_for: Duration,
     },
-    /// Renews the lease. `late` says that the last reply took seconds to reach the client.
+    /// Renews the lease.
     Renew {
         sent: Instant,
         progress: Progress,
-        late: bool,
+        distance: Distance,
     },
     Batch(Batch),
     Handback(Handback),
@@ -102,6 +102,16 @@ pub struct Handback {
     /// The last batch that must be applied first.
     pub after: Seq,
     pub batch: Batch,
+}
+
+/// How long a client waited for the reply to its last hello or renewal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Distance {
+    Near,
+    /// A second or more. It is healthy, but slow to mend a broken connection.
+    Far,
+    /// So long that it counts as failing.
+    Late,
 }
 
 /// How far a client has got with the recalls that it has received.

@@ -37,7 +37,7 @@ struct Args {
 const RENEW: Request = Request::Renew {
     sent: deputy_proto::Instant(u64::MAX >> 20),
     progress: deputy_proto::Progress::Done,
-    late: false,
+    distance: deputy_proto::Distance::Near,
 };
 
 fn main() -> Result<()> {

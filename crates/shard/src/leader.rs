@@ -37,9 +37,9 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Answer, Chunk, INDEX_SHARD, Instant, Intent, MAX_CHUNKS, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH,
-    MountKey, Note, PackId, Principal, Progress, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request,
-    Retired, Seq, ServerId, SessionId, ShardId, Space, Stock, Whereabouts,
+    Answer, Chunk, Distance, INDEX_SHARD, Instant, Intent, MAX_CHUNKS, MAX_LABEL_BYTES, MAX_NAME_BYTES,
+    MAX_PREFETCH, MountKey, Note, PackId, Principal, Progress, Query, QueryId, RANGE_SIZE, Refusal, Reply,
+    Request, Retired, Seq, ServerId, SessionId, ShardId, Space, Stock, Whereabouts,
 };
 
 use self::arbiter::{Arbiter, Round};
@@ -208,8 +208,8 @@ impl Leader {
             (Request::Batch(_), Some(_)) => return self.refuse(conn, "the servers are full"),
             (Request::Handback(handback), Some(session)) => Command::Handback { session, handback },
             (Request::Query { id, query }, Some(session)) => return self.on_query(session, id, query, state),
-            (Request::Renew { sent, progress, late }, Some(session)) => {
-                self.pipeline.add_renewal(session, Renewal { conn, sent, late });
+            (Request::Renew { sent, progress, distance }, Some(session)) => {
+                self.pipeline.add_renewal(session, Renewal { conn, sent, distance });
                 self.on_progress(session, progress, out)?
             }
         };
@@ -350,7 +350,12 @@ impl Leader {
         let is_lively =
             |&it: &SessionId| self.presence(it).is_some_and(|(_, silence)| silence < self.config.patience());
         if let Some(session) = self.clients.session_on(conn).filter(is_lively) {
-            self.watchdog.on_connection_changed(self.clock.now(), session);
+            let is_far = self.clients.lease(session).is_some_and(|lease| lease.distance() == Distance::Far);
+            // One that went before it was asked may well be dead, and must cost no more than a patience.
+            match is_far && self.arbiter.recalls().timer(session).is_some() {
+                true => self.watchdog.on_far_holder_cut(self.clock.now(), session),
+                false => self.watchdog.on_connection_changed(self.clock.now(), session),
+            }
         }
         self.clients.disconnect(conn);
         self.audience.on_disconnect(conn);
@@ -652,15 +657,16 @@ impl Leader {
     /// This replica is known to have led after it got these.
     fn renew(&mut self, renewals: Renewals, is_prompt: bool, state: &State, out: &mut VecDeque<Output>) {
         let now = self.clock.now();
-        for (session, Renewal { conn, sent, late }) in renewals {
+        for (session, Renewal { conn, sent, distance }) in renewals {
             let is_connected = self.clients.session_on(conn) == Some(session);
             let Some(lease) = self.clients.lease(session).filter(|_| is_connected) else { continue };
             let deadline = self.arbiter.recalls().timer(session).map(|timer| timer.deadline);
             // A client whose packets are seconds late has failed, though it answers each recall in time:
             // whoever needed it twice would wait twice. It counts as silent, unless the delay is ours.
-            if !(late && is_prompt) {
+            if !(distance == Distance::Late && is_prompt) {
                 lease.renew(now, deadline.into_iter().fold(now + self.config.patience(), Instant::min));
             }
+            lease.set_distance(distance);
             let lease = lease.on_heard(now);
             let lease = unless_lapsed(lease, session, state);
             out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });

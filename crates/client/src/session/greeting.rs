@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Instant, MAX_LABEL_BYTES, Request, SessionId};
+use deputy_proto::{Distance, Instant, MAX_LABEL_BYTES, Request, SessionId};
 
 /// A client that is looking for a leader hears some server more often than this, if its network works.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// The same for one that is far away, where each broken connection costs a round trip.
+const LONGEST_FAR_GAP: Duration = Duration::from_secs(3);
 
 pub(super) struct Greeting {
     label: String,
@@ -19,13 +21,14 @@ impl Greeting {
         Greeting { label, in_touch: Default::default() }
     }
 
-    pub(super) fn on_redirected(&mut self, now: Instant) {
-        self.on_lease(now, now);
+    pub(super) fn on_redirected(&mut self, now: Instant, distance: Distance) {
+        self.on_lease(now, now, distance);
     }
 
-    pub(super) fn on_lease(&mut self, now: Instant, expires_at: Instant) {
+    pub(super) fn on_lease(&mut self, now: Instant, expires_at: Instant, distance: Distance) {
+        let gap = if distance == Distance::Far { LONGEST_FAR_GAP } else { LONGEST_GAP };
         let (since, until) = self.in_touch;
-        self.in_touch = (if now < until { since } else { now }, until.max(expires_at).max(now + LONGEST_GAP));
+        self.in_touch = (if now < until { since } else { now }, until.max(expires_at).max(now + gap));
     }
 
     pub(super) fn hello(&self, sent: Instant, resume: Option<SessionId>) -> Request {

@@ -9,10 +9,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deputy_proto::{Instant, ServerId};
+use deputy_proto::{Distance, Instant, ServerId};
 
 /// When a leader owes a reply and has said nothing for this long, the client scouts.
 const OVERDUE: Duration = Duration::from_secs(1);
+/// A reply that takes this long marks the client as far away.
+const FAR: Duration = Duration::from_secs(1);
 /// A reply that takes this long marks the client as failing, until one comes sooner.
 const LATE: Duration = Duration::from_millis(1800);
 /// When it has said nothing for this long, the client starts afresh.
@@ -155,7 +157,15 @@ impl Link {
     }
 
     pub(super) fn is_late(&self) -> bool {
-        self.round_trip >= LATE
+        self.distance() == Distance::Late
+    }
+
+    pub(super) fn distance(&self) -> Distance {
+        match self.round_trip {
+            took if took >= LATE => Distance::Late,
+            took if took >= FAR => Distance::Far,
+            _ => Distance::Near,
+        }
     }
 
     fn reply_due_since(&self) -> Option<Instant> {
@@ -209,6 +219,12 @@ impl Link {
         let since = leader.and_then(|leader| self.silent_since.get(&leader));
         since
             .is_some_and(|since| now.since(*since) >= HELLO_TIMEOUT / 2 + 2 * round_trip.max(self.round_trip))
+    }
+
+    /// Whether `server` is the last leader, and names another successor than the server being tried.
+    /// It knows best, though the client may have left it before it knew.
+    pub(super) fn is_passed_on(&self, server: ServerId, leader: Option<ServerId>) -> bool {
+        !self.is_attached() && self.last_leader == Some(server) && leader.is_some_and(|it| it != self.server)
     }
 
     /// `server` has welcomed the hello that was `sent` then. A later one may yet be welcomed by its successor.

@@ -233,7 +233,7 @@ impl Sessions {
             {
                 self.queries.cancel(rt, shard);
                 session.on_welcome(rt, server, id, sent, lease);
-                self.greeting.on_lease(rt.now(), session.lease_expires_at());
+                self.greeting.on_lease(rt.now(), session.lease_expires_at(), session.link.distance());
                 session.on_saved(rt, saved);
                 if self.is_closing || session.has_left() {
                     session.send_goodbye(rt)
@@ -251,11 +251,13 @@ impl Sessions {
                 return Some(Inbound::Ended { saved });
             }
             Reply::NotLeader { leader } => {
-                self.greeting.on_redirected(rt.now());
+                self.greeting.on_redirected(rt.now(), session.link.distance());
                 if session.link.on_not_leader(server, leader, rt.now()) {
                     rt.emit(Event::Send { server, shard, request: Request::Stranded });
                 }
-                self.leave_server(rt, server, shard, leader);
+                let leaving =
+                    if session.link.is_passed_on(server, leader) { session.link.server() } else { server };
+                self.leave_server(rt, leaving, shard, leader);
                 return Some(Inbound::TimersChanged);
             }
             Reply::Refused(refusal) => rt.emit(Event::Refused { server, refusal }),
@@ -286,7 +288,7 @@ impl Sessions {
         match reply {
             Reply::Renewed { sent, lease } => {
                 session.on_renewed(rt, sent, lease);
-                self.greeting.on_lease(rt.now(), session.lease_expires_at());
+                self.greeting.on_lease(rt.now(), session.lease_expires_at(), session.link.distance());
                 return Some(Inbound::TimersChanged);
             }
             Reply::Hail => {

@@ -246,7 +246,7 @@ impl Session {
         // A client that hears no replies must not keep its session alive. A distant one has several under way.
         if self.lease.is_confirmed() || self.link.is_hearing(rt.now()) && self.lease.may_overlap(rt.now()) {
             self.lease.on_requested(rt.now());
-            self.send(rt, Request::Renew { sent: rt.now(), progress, late: self.link.is_late() });
+            self.send(rt, Request::Renew { sent: rt.now(), progress, distance: self.link.distance() });
         }
     }
 

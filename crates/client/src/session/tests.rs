@@ -45,6 +45,16 @@ fn a_new_leader_gets_the_batches_that_it_has_not_saved() {
 }
 
 #[test]
+fn a_client_that_has_left_its_leader_still_goes_where_that_sends_it() {
+    let (sessions, rt) = &mut attached();
+    for (leader, greeted) in [(None, 1), (Some(ServerId(2)), 2)] {
+        sessions.on_reply(rt, ServerId(0), SHARD, Reply::NotLeader { leader });
+        sessions.poll(rt, SHARD, Progress::Done);
+        assert!(matches!(sent(rt)[..], [(server, Request::Hello { .. })] if server == greeted));
+    }
+}
+
+#[test]
 fn only_the_attached_server_can_confirm_a_batch() {
     let (sessions, rt) = &mut attached();
     sessions[SHARD].append(rt).push(update(FILE));

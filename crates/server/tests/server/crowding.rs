@@ -50,7 +50,11 @@ fn a_full_shard_pushes_back_keeps_order_and_lets_the_other_shard_renew() {
         writer.wire.send(ROOT_SHARD, Request::Batch(batch));
         writer.wire.send(
             OTHER_SHARD,
-            Request::Renew { sent: Instant(seq), progress: deputy_proto::Progress::Done, late: false },
+            Request::Renew {
+                sent: Instant(seq),
+                progress: deputy_proto::Progress::Done,
+                distance: deputy_proto::Distance::Near,
+            },
         );
         writer
             .wire
@@ -79,7 +83,11 @@ fn a_client_that_is_held_back_for_long_is_not_taken_for_dead_and_raft_goes_on() 
     for round in 0..100 {
         wire.send(
             lively,
-            Request::Renew { sent: Instant(round), progress: deputy_proto::Progress::Done, late: false },
+            Request::Renew {
+                sent: Instant(round),
+                progress: deputy_proto::Progress::Done,
+                distance: deputy_proto::Distance::Near,
+            },
         );
         wire.expect(|_, reply| matches!(reply, Reply::Renewed { .. }).then_some(()));
         thread::sleep(Duration::from_millis(100));

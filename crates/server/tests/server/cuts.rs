@@ -72,7 +72,11 @@ fn both_ends_give_up_and_the_session_goes_on(to_server: bool, to_client: bool) {
             ClientKey(0),
             FIRST,
             ROOT_SHARD,
-            &Request::Renew { sent: Instant(0), progress: deputy_proto::Progress::Done, late: false },
+            &Request::Renew {
+                sent: Instant(0),
+                progress: deputy_proto::Progress::Done,
+                distance: deputy_proto::Distance::Near,
+            },
         );
         dialer.turn(None).unwrap();
         std::iter::from_fn(|| dialer.poll_event())

@@ -14,8 +14,11 @@ use deputy_proto::{
 use crate::harness::{FIRST, PATIENCE, ROOT_SHARD, TestCluster, eventually};
 use crate::wire::{Wire, Writer};
 
-const RENEW: Request =
-    Request::Renew { sent: Instant(0), progress: deputy_proto::Progress::Done, late: false };
+const RENEW: Request = Request::Renew {
+    sent: Instant(0),
+    progress: deputy_proto::Progress::Done,
+    distance: deputy_proto::Distance::Near,
+};
 
 fn framed(payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_le_bytes(), payload].concat()

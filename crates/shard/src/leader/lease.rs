@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::Instant;
+use deputy_proto::{Distance, Instant};
 
 use crate::output::EvictionReason;
 
@@ -44,6 +44,8 @@ pub(crate) struct Lease {
     heard_at: Instant,
     renewed_at: Instant,
     returned_at: Option<Instant>,
+    /// What it said of itself in its last renewal.
+    distance: Distance,
     standing: Standing,
 }
 
@@ -60,7 +62,14 @@ enum Standing {
 
 impl Lease {
     pub(crate) fn new(now: Instant, promised_until: Instant) -> Lease {
-        Lease { promised_until, heard_at: now, renewed_at: now, returned_at: None, standing: Standing::Good }
+        Lease {
+            promised_until,
+            heard_at: now,
+            renewed_at: now,
+            returned_at: None,
+            distance: Distance::Near,
+            standing: Standing::Good,
+        }
     }
 
     /// Returns what is left of the lease. Being heard adds nothing to it: a client that can send but not
@@ -80,6 +89,14 @@ impl Lease {
         if self.standing == Standing::Good {
             self.promised_until = self.promised_until.max(until);
         }
+    }
+
+    pub(crate) fn set_distance(&mut self, distance: Distance) {
+        self.distance = distance;
+    }
+
+    pub(crate) fn distance(&self) -> Distance {
+        self.distance
     }
 
     pub(crate) fn heard_at(&self) -> Instant {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
-use deputy_proto::{Instant, SessionId};
+use deputy_proto::{Distance, Instant, SessionId};
 
 use crate::output::ConnId;
 
@@ -19,7 +19,7 @@ const STALL: Duration = Duration::from_millis(300);
 pub(super) struct Renewal {
     pub(super) conn: ConnId,
     pub(super) sent: Instant,
-    pub(super) late: bool,
+    pub(super) distance: Distance,
 }
 
 /// Only a session's latest matters.
@@ -93,7 +93,7 @@ mod tests {
 
     #[test]
     fn a_renewal_is_answered_only_after_something_that_began_later_has_been_confirmed() {
-        let renewal = || Renewal { conn: ConnId(0), sent: Instant(0), late: false };
+        let renewal = || Renewal { conn: ConnId(0), sent: Instant(0), distance: Distance::Near };
         let (mut pipeline, later) = (Pipeline::default(), Instant(0) + 2 * STALL);
         pipeline.on_proposed(Instant(0));
         pipeline.add_renewal(SessionId(1), renewal());

@@ -74,6 +74,12 @@ impl Watchdog {
         self.regrouping.insert(session, now + self.config.patience());
     }
 
+    /// A far holder has lost its connection during a recall. It takes a round trip to learn of that and greet again, and
+    /// another if the new connection breaks too. Those two don't fit in one patience.
+    pub(super) fn on_far_holder_cut(&mut self, now: Instant, session: SessionId) {
+        self.regrouping.insert(session, now + self.config.patience() * 3 / 2);
+    }
+
     pub(super) fn reprieve(&mut self, session: SessionId, until: Instant) {
         self.reprieves.insert(session, until);
     }

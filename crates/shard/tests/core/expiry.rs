@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Answer, Ino, Instant, Intent, Progress, Query, QueryId, Reply, Request};
+use deputy_proto::{Answer, Distance, Ino, Instant, Intent, Progress, Query, QueryId, Reply, Request};
 use deputy_shard::Config;
 
 use crate::rig::{Rig, SECOND, config};
@@ -77,7 +77,7 @@ fn wait_for_a_holder_that_reports(progress: Progress) -> Duration {
     rig.take_root(holder);
     rig.ask(reader, Ino::ROOT, Intent::List);
     let steps = (1..100).find(|_| {
-        rig.send(holder, Request::Renew { sent: Instant(0), progress, late: false });
+        rig.send(holder, Request::Renew { sent: Instant(0), progress, distance: Distance::Near });
         rig.wait(step, &[]);
         rig.replies(reader)
             .iter()

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Answer, Batch, Edits, Ino, Instant, Intent, Kind, Mode, Name, Place, Principal, Progress, Query, QueryId,
-    Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
+    Answer, Batch, Distance, Edits, Ino, Instant, Intent, Kind, Mode, Name, Place, Principal, Progress,
+    Query, QueryId, Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
 use deputy_shard::{Build, Config, ConnId, IndexJob, Output, Shard, Snapshot};
 
@@ -147,7 +147,8 @@ impl Rig {
             self.now += TICK;
             self.shard.tick(self.now);
             for client in (0..self.clients.len()).filter(|&client| self.clients[client].is_waiting) {
-                let renewal = Request::Renew { sent: self.now, progress: Progress::Done, late: false };
+                let renewal =
+                    Request::Renew { sent: self.now, progress: Progress::Done, distance: Distance::Near };
                 self.shard.on_request(self.now, ConnId(client as u64), Principal(client as u128), renewal);
             }
             self.commit();
@@ -157,7 +158,7 @@ impl Rig {
                     Request::Renew {
                         sent: self.now,
                         progress: Progress::Uploading { age: SECOND, bytes: 1 },
-                        late: false,
+                        distance: Distance::Near,
                     },
                 );
             }
@@ -166,7 +167,7 @@ impl Rig {
 
     /// The lease that a client gets if it says that its answers come late, and the commit takes `delay`.
     pub(crate) fn renew_late(&mut self, client: usize, delay: Duration) -> Duration {
-        let renewal = Request::Renew { sent: self.now, progress: Progress::Done, late: true };
+        let renewal = Request::Renew { sent: self.now, progress: Progress::Done, distance: Distance::Late };
         self.shard.on_request(self.now, ConnId(client as u64), Principal(client as u128), renewal);
         let entry = self.shard.propose(self.now).unwrap();
         self.now += delay;

@@ -4,10 +4,10 @@
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use deputy_proto::{
-    Attr, Batch, Change, Chunk, ChunkHash, Edit, Edits, Extent, Handback, Ino, Instant, Intent, Kind, Lock,
-    LockFamily, LockOwner, Mode, Name, NameRange, Note, OpenMode, PackId, Place, Progress, Query, QueryId,
-    RecallId, Record, Removal, Request, Seq, SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId,
-    encode,
+    Attr, Batch, Change, Chunk, ChunkHash, Distance, Edit, Edits, Extent, Handback, Ino, Instant, Intent,
+    Kind, Lock, LockFamily, LockOwner, Mode, Name, NameRange, Note, OpenMode, PackId, Place, Progress, Query,
+    QueryId, RecallId, Record, Removal, Request, Seq, SessionId, Settings, ShardId, Span, Target, Timestamp,
+    TxnId, encode,
 };
 
 use super::arena::{Arena, ClientState};
@@ -40,7 +40,9 @@ impl Forge<'_, '_> {
                     3 => Progress::AwaitingShard { shard: ShardId(self.pick(4)? as u16), age: self.span()? },
                     _ => Progress::Uploading { age: self.span()?, bytes: self.number()? as u32 },
                 };
-                Request::Renew { sent: Instant(self.number()?), progress, late: self.flag()? }
+                let sent = Instant(self.number()?);
+                let distance = [Distance::Near, Distance::Late, Distance::Far][self.pick(3)?];
+                Request::Renew { sent, progress, distance }
             }
             22 => {
                 let resume = self.flag()?.then_some(self.session()?);

@@ -264,9 +264,25 @@ fn a_distant_holder_has_time_to_find_a_new_leader() {
     }
 }
 
-/// Each break costs up to a round trip and a half. All must still fit in the recall timeout.
 #[test]
 fn a_distant_holder_has_time_to_connect_again() {
+    for moment in (0..15).map(|step| millis(100) * step) {
+        let mut farm = Farm::new(1, 1, Duration::ZERO);
+        let _writers = distant_writers(&mut farm, 0, millis(1500));
+        farm.world.run_for(secs(4));
+        let walk = farm.walk();
+        farm.world.run_for(moment);
+        farm.world.reset_connections(farm.holders[0]);
+        farm.world.run_for(millis(1300));
+        farm.world.reset_connections(farm.holders[0]);
+        farm.world.join(walk.task);
+        farm.assert_unharmed(0);
+    }
+}
+
+/// Each break costs up to a round trip and a half. All must still fit in the recall timeout.
+#[test]
+fn a_distant_holder_outlasts_one_break_or_two_in_quick_succession() {
     for (distance, breaks) in [(millis(1500), 1), (millis(1100), 2)] {
         for moment in (0..15).map(|step| millis(100) * step) {
             let mut farm = Farm::new(1, 1, Duration::ZERO);
