@@ -100,7 +100,8 @@ connection every half second, and drops the old one only when a new one gets thr
 Mended:
 
 - **Opens with `O_CREAT` starved each other** (seed 1501089 at dd06846, over 20 s). Each took the right to read the file first, and kept it while it queued for the name. That stalled the recall, so more readers were let past,
-  and nobody ever got the right to write. Such an open now asks for that at once.
+  and nobody ever got the right to write. Such an open now asks for that at once. That was half of it: two that waited for the file kept taking the name back,
+  and so kept it from the one that had the file. An open that has lost its name now waits for the file first.
 - **Calls took turns at one query** (7.8 s in `--storms distance`). A glimpse serves only the call that asked, so several on one mount each waited a distant writer's round trip, one after another. After 0.25 s a call now sends its own.
 - **An operator's eviction counted as giving up** (seed 22277), if a transaction was in doubt, and the other shard then evicted the mount after a cut of 1.9 s. The tombstone now says why a session ended.
 

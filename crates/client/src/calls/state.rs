@@ -56,6 +56,8 @@ pub(crate) struct Retries {
     pub(crate) aborted_at: Instant,
     /// Another call's query that it waits out, because too many were open for it to send its own.
     pub(crate) crowded_into: Option<QueryId>,
+    /// What an open with `O_CREAT` last found under its name.
+    pub(crate) existing: Option<Ino>,
 }
 
 impl CallState {
