@@ -111,8 +111,36 @@ Left, as known misses:
   Giving back only what was left would shorten a live holder's, whose recall has to be sent again.
 - **A mount's read waits behind its own transaction** (seed 1505328 at dd06846). It looks like [the second known miss](slow-uploads.md#a-transaction-behind-a-later-upload): a rename across shards was pending when the store stalled.
 - **A read behind a distant mount's rename across shards** (6.4 s, `deputy check --storms distance --seed 4`). The rename took three round trips of 1.4 s, and the lookup of its new name ended 2.3 s later.
-  That was the one read over 6 s in two runs of 150 s. It can fail the test for sudden distance, which excuses nothing.
+  It is one case of [a wider miss](#one-call-many-round-trips).
 - **A rename among many in the same few directories** (seed 1504720 at dd06846, over 5 s with no fault). It needs both names and the directories above, at about 0.1 s a query, and lost its names to others' calls several times.
+
+## One call, many round trips
+
+**Not mended.** `deputy check --seconds 60 --rate 100 --storms distance`, which is the test for sudden distance, failed 4 of 10 runs, on 32 cores at a load of up to 220.
+In three a near mount's lookup or open took 6.04, 7.1 and 8.0 s. In the fourth a mount was evicted. Six of the runs logged every recall and answer.
+
+A system call is several requests, each made only when the last is answered: the directory's attributes, the name, the file's attributes, the right to open it, and whether others still have it open.
+Each that meets a distant holder costs a round trip. Four of 1.5 s use up the checker's 6 s, though every recall is answered in time. The logs showed:
+
+| Wait | What it was made of |
+|---|---|
+| 6.04 s | One holder, four times: flush the directory, flush the file, revoke the file for an open that writes, and flush again to confirm its pin. |
+| 6.0 s, just inside the limit | Flush the file, revoke it, and confirm another distant mount's pin. The first had taken the right back meanwhile, so revoke it again. |
+| 4.9 s | Four `stat`s of one directory, of which three waited for a whole flush. A glimpse serves only one request. |
+| 8.0 s | All mounts made the same name at once. It was granted to distant ones three times, for 2.1 to 2.8 s each. The lookup seems to have waited behind its own mount's change. |
+
+None is [three in turn](../docs/PROMISES.md#three-in-turn). Mostly there are only one or two holders, and this storm makes its three distant within about half a second.
+
+These were considered, and none was built. Each removes only some of the rows:
+
+- **Confirm pins while waiting for the right.** It would save one round trip in the first row and two in the second, and is the first thing to try. But the early answer could include a pin that was
+  still on its way, for a file closed before the call, and a mapping would be refused wrongly. The shard would have to flush such latecomers too.
+- **Let a glimpse serve the next request.** A mount can't tell the next request of one call from the first of another, which must see newer changes.
+- **Have a distant holder give up more than was asked,** such as the files in a recalled directory. It pays a round trip to get each back, so this needs measuring.
+- **Abort transactions sooner, or let readers pass writers.** No transaction is needed for the first two rows, and a lookup already passes those that queue.
+
+**The eviction is not explained.** The mount had been 1.36 s away for 9 s, and lost four records. One of its calls on shard 1 had hung for 5.7 s, and a listing of one of its directories had waited 4.6 s.
+Its calls on other shards took one round trip meanwhile, and no leader changed. That points at its connection to one server, whose TCP state was not recorded.
 
 ## Wrong guesses
 
