@@ -66,7 +66,7 @@ A shard that answers renewals and commits slowly counts as progress. The first v
 ## The judges
 
 The oracle works out from its own tree what each change must follow, and checks that when the batch is applied. About a third of the seeds make a hold, and one in 400 ends a session for one.
-It allows a session to end, by a goodbye or an eviction, if it had unsaved changes when its client learnt that another session was over. It can't be more exact, since a client may order more than it must.
+It allows a session to end, by a goodbye or an eviction, if it loses a change that may follow a lost one ([simulator.md](simulator.md#a-second-reader-on-the-judges)).
 
 The checker knows where a file surely had a name, from the call that gave it one until anybody tried to take it away. Its usual jobs would seldom show a violation, since their own
 writes hold up their signals too. So one builder's job in four publishes with no contents on the signal's shard. That caught the planted `OvertakeOtherShard` in 156 s.

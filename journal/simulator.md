@@ -53,15 +53,16 @@ Both seeds pass at e5f17ea with the narrower rules.
 
 ## A second reader on the judges
 
-Someone who had written none of it read every loosening of a judge or a test since cac6971. Three excuses were justified, but wider than they had to be:
+Someone who had written none of it read every loosening of a judge or a test since cac6971. Four excuses were justified, but wider than they had to be:
 
 | Excuse | It allowed | Now |
 |---|---|---|
+| A session ends because its work followed a loss | Any end of any session that had unsaved work then, however much later | It must lose a change that came after a lost one, and that follows it, renames a directory, or where either modifies a directory or a file that has crossed shards. A client that can't learn what was saved keeps the wide rule. A client that gives up its other open batches at a loss fails 2 of 400 seeds. |
 | `EIO` on a descriptor | Any file that was open at a loss, though reading must go on | The file had an unsaved change or a lock in that session, or its write-back was refused. A client that fails all descriptors fails 16 of 400 seeds. |
 | A distant client's fault counts its round trip | Once for each fault, so two blips excused an eviction | Once |
 | A distant holder explains a turn of an open miss | 2.5 s, even at 0.2 s away | Three round trips and 0.25 s. The checker's log has no distances, so it keeps the 2.5 s. |
 
-The excuse for a session that follows a loss is too wide as well. A narrower one fails seed 2540, where a `SetAttr` that truncates a directory takes its hold and then fails, so that the next change is lost with another shard's. It waits for that to be mended.
+The first at once found that the client ordered too much (1 seed in 11,300): a `SetAttr` that truncated a directory took its hold and then failed, and the next change was lost with another shard's. It now fails first.
 
 One rule was wrong. In seed 1601574 at dd06846, another client wrote a file while its synchronous create was waiting to be saved, and the oracle took the refusal of a page over those bytes for needless.
 The file had been open since the create was recorded, so such a write now counts.

@@ -107,8 +107,8 @@ impl Losses {
         self.stakes.iter_mut().for_each(|stake| stake.is_saved |= stake.batch == batch);
     }
 
-    /// The client has stopped using a session.
-    pub(crate) fn leave(&mut self, (now, stamp): (Time, Stamp), shard: ShardId) {
+    /// The client has stopped using a session. Returns whether it knows how much of that was saved.
+    pub(crate) fn leave(&mut self, (now, stamp): (Time, Stamp), shard: ShardId) -> bool {
         let knows = self.doubted != Some(now);
         let changed = self.stakes.extract_if(.., |stake| stake.batch.shard == shard);
         let changed = changed.filter(|stake| !(stake.is_saved && knows)).map(|stake| stake.ino);
@@ -124,6 +124,7 @@ impl Losses {
         if self.costly.remove(&shard) || was_late || unseen > 0 {
             self.cause = Some(now);
         }
+        knows
     }
 
     /// The client hears that a session has ended, but not how much of it was saved.

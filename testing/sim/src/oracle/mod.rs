@@ -287,8 +287,8 @@ impl Oracle {
             }
             Witness::Left { shard } => {
                 let (stamp, losses) = (self.next_stamp(), &mut self.account(client).losses);
-                losses.leave((now, stamp), shard);
-                self.order.learn(client, shard);
+                let knows = losses.leave((now, stamp), shard);
+                self.order.learn(client, shard, knows);
             }
             other => unreachable!("only shards say {other:?}"),
         }
@@ -400,9 +400,8 @@ impl Oracle {
     fn end_session(&mut self, now: Time, shard: ShardId, session: SessionId, evicted: bool) {
         let Some(lost) = self.history.end(shard, session) else { return };
         let stamp = self.next_stamp();
-        self.order.end(shard, session);
         let Some(client) = self.owner(shard, session) else { return };
-        let follows_loss = self.order.may_follow_loss(client, shard, session);
+        let follows_loss = self.order.follows_loss(&lost);
         if evicted && !follows_loss {
             self.check_cause(client, shard, session);
         }

@@ -3,11 +3,14 @@
 //! A change of names is made in their directories. A modification of an inode is made in every directory that names
 //! it, and in the inode itself. A change follows the earlier ones that were made in any of its directories, and the
 //! renaming of a directory follows those that were made below it too.
+//!
+//! When in doubt, a client orders more: the renaming of a directory after everything, and the modification of an inode
+//! that has crossed shards after and before everything. Only such a change may be lost with another stream's.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use deputy_client::{Call, CallId};
-use deputy_proto::{Ino, PackId, SessionId, ShardId};
+use deputy_proto::{Ino, Kind, PackId, SessionId, ShardId};
 
 use super::broken;
 use super::history::{Change, Stamp};
@@ -19,17 +22,22 @@ struct Made {
     dirs: BTreeSet<Ino>,
     /// When it was recorded. `None` if it spans shards, and so takes effect only when it is saved.
     at: Option<Stamp>,
-    is_lost: bool,
     /// The changes that it follows and that are not saved.
     follows: Vec<Change>,
+    /// Those, and the ones that a client can't tell from them.
+    may_follow: Vec<CallId>,
+    /// Whether it modifies an inode that may be named on another shard, in a directory that its client doesn't know.
+    is_remote: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Order {
     /// The changes that are unsaved, or lost without their client knowing yet.
     open: Vec<Made>,
-    /// The sessions in which a client had unsaved changes when it learnt that another of its sessions was over.
-    at_risk: BTreeMap<ClientId, BTreeSet<(ShardId, SessionId)>>,
+    /// The files that have ever been given a name on another shard.
+    crossed: BTreeSet<Ino>,
+    /// The changes that their client may hold back for good, since they may follow one that is lost.
+    doomed: BTreeSet<CallId>,
 }
 
 impl Order {
@@ -40,17 +48,26 @@ impl Order {
             None => BTreeSet::from_iter(change.print.dirs.iter().copied()),
         };
         let renamed = if let Call::Rename { from, .. } = &change.op.call { before.entry(from) } else { None };
+        let subject = change.print.subject;
+        let modified = subject.filter(|_| change.print.dirs.is_empty());
+        self.crossed.extend(subject.filter(|ino| at.is_none() || ino.origin() != change.batch.shard));
+        let is_dir = |ino| before.get(ino).is_some_and(|node| node.kind == Kind::Dir);
+        let is_remote = modified.is_some_and(|ino| is_dir(ino) || self.crossed.contains(&ino));
         let is_followed = |earlier: &&Made| {
             let bears_on_it =
                 |&dir: &Ino| dirs.contains(&dir) || renamed.is_some_and(|top| before.is_within(dir, top.ino));
-            earlier.change.client == change.client
-                && earlier.at.is_some_and(|at| at < began)
-                && earlier.dirs.iter().any(bears_on_it)
+            earlier.at.is_some_and(|at| at < began) && earlier.dirs.iter().any(bears_on_it)
         };
+        let is_in_doubt =
+            |earlier: &&Made| is_remote || earlier.is_remote || renamed.is_some_and(|top| is_dir(top.ino));
         // Within a stream, the history checks the order of all changes.
-        let elsewhere = self.open.iter().filter(|it| stream(it.change.batch) != stream(change.batch));
-        let follows = elsewhere.filter(is_followed).map(|earlier| earlier.change.clone()).collect();
-        self.open.push(Made { change: change.clone(), dirs, at, is_lost: false, follows });
+        let elsewhere = self.open.iter().filter(|it| {
+            it.change.client == change.client && stream(it.change.batch) != stream(change.batch)
+        });
+        let follows = elsewhere.clone().filter(is_followed).map(|earlier| earlier.change.clone()).collect();
+        let may_follow =
+            elsewhere.filter(|it| is_followed(it) || is_in_doubt(it)).map(|it| it.change.call).collect();
+        self.open.push(Made { change: change.clone(), dirs, at, follows, may_follow, is_remote });
     }
 
     pub(super) fn apply(&mut self, batch: PackId) {
@@ -64,22 +81,20 @@ impl Order {
         self.open.iter_mut().for_each(|it| it.follows.retain(|earlier| !saved.contains(&earlier.call)));
     }
 
-    pub(super) fn end(&mut self, shard: ShardId, session: SessionId) {
-        self.open.iter_mut().for_each(|it| it.is_lost |= stream(it.change.batch) == (shard, session));
-    }
-
     /// `client` has stopped using its session with `shard`. What it does from now on is no sequel to what that lost.
-    pub(super) fn learn(&mut self, client: ClientId, shard: ShardId) {
+    /// Unless it `knows` how much was saved, it must take any change there for lost.
+    pub(super) fn learn(&mut self, client: ClientId, shard: ShardId, knows: bool) {
         let was_in_it = |it: &mut Made| it.change.client == client && it.change.batch.shard == shard;
-        self.open.extract_if(.., was_in_it).for_each(drop);
-        let unsaved = self.open.iter().filter(|it| it.change.client == client && !it.is_lost);
-        self.at_risk.entry(client).or_default().extend(unsaved.map(|it| stream(it.change.batch)));
+        let lost = Vec::from_iter(self.open.extract_if(.., was_in_it).map(|it| it.change.call));
+        let unsaved = self.open.iter().filter(|it| it.change.client == client);
+        let doomed = unsaved.filter(|it| !knows || it.may_follow.iter().any(|call| lost.contains(call)));
+        self.doomed.extend(doomed.map(|it| it.change.call));
     }
 
-    /// Whether the session may have had to end because some of its work followed a loss. A client may order more than
-    /// it must, so that can be any work that was unsaved then.
-    pub(super) fn may_follow_loss(&self, client: ClientId, shard: ShardId, session: SessionId) -> bool {
-        self.at_risk.get(&client).is_some_and(|sessions| sessions.contains(&(shard, session)))
+    /// Whether a session that has ended with these changes unsaved had to, because one of them followed a loss.
+    pub(super) fn follows_loss(&mut self, lost: &[Change]) -> bool {
+        // A call that has not returned may start over.
+        lost.iter().filter(|change| self.doomed.remove(&change.call)).count() > 0
     }
 }
 
