@@ -6,6 +6,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The first version](first-version.md): the commit that later work is timed against, beside CephFS, MooseFS and bare FUSE
 - [Bugs that the checks found](bugs.md)
 - [The black-box checker](check.md), [the simulator](simulator.md), [fuzzing](fuzzing.md), [end-to-end tests](end-to-end.md), [separate machines](separate-machines.md)
+- [Judging waits and evictions](judging-waits.md)
 - [Protocol transcripts](transcripts.md), and the round trips that they show to be wasted
 - [What stopped an engineer new to the code](first-reading.md)
 - [What the benchmarks count](load-generator.md)

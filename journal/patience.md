@@ -150,6 +150,12 @@ Its calls on other shards took one round trip meanwhile, and no leader changed. 
 - That a leader's memory was enough for a mount that another shard had given up. With a handover every 2 s, one paused renamer cost 7.5 s. It is logged with the recall.
 - That the first seconds of `bench deaths` are calm. On a busy machine 12,000 handshakes set off elections, and deaths seemed to *save* two packets in five.
 
+## What it costs a busy machine
+
+[PERFORMANCE.md](../docs/PERFORMANCE.md#one-workers-trouble) has the figures. The first benchmark of overload showed no eviction even beside 512 spinning loops, and we nearly believed it. Its loops were in one session,
+which Linux schedules as one. With a session each, 32 loops on two cores cost two evictions in 45 s, where cac6971 had none. A timeout of 10 s ended those.
+We did not trace whether the daemon itself was starved for 2.2 s, or was waiting for a starved program.
+
 ## Evidence
 
 `sim/tests/scenarios/patience.rs` holds each limit at ten moments in the beat of the renewals. `scripts/bench-waits` times the same cases on real mounts.
