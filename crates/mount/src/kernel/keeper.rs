@@ -27,6 +27,7 @@ use rustix::fs::{Mode, OFlags, open, openat};
 use rustix::io::{fcntl_dupfd_cloexec, retry_on_intr};
 use rustix::mount::MountAttrFlags;
 use rustix::process::configure_io_flusher_behavior;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::attr::NO_INODE;
 use super::connection::{Transport, new_mount};
@@ -40,6 +41,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The standard input is a socket to the daemon, and the standard output a fresh `/dev/fuse`.
 pub fn run() -> Result<()> {
+    // Whoever stops the daemon may signal this process too, which must outlive it.
+    for signal in [SIGHUP, SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, Arc::default())?;
+    }
     let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let dirtied = Arc::default();
     let (disk, session, _device) =
