@@ -38,7 +38,7 @@ fn memory(cluster: &TestCluster, node: Node) -> u64 {
 
 #[test]
 fn nothing_grows_with_the_number_of_files_that_have_been() {
-    let cluster = TestCluster::up_with_short_logs_and("--shards 2", EXACT_MEMORY);
+    let cluster = TestCluster::up_with_short_logs_and("--shards 2 --shared-pack-grace 1s", EXACT_MEMORY);
     let nodes = cluster.layout.started_nodes();
     let mut rounds = 0..;
     // The least over a few rounds, since an allocator gives memory back when it sees fit.

@@ -133,9 +133,10 @@ fn a_pack_waits_for_its_replay_but_not_for_a_dead_client() {
 #[test]
 fn a_damaged_or_missing_pack_gives_eio_for_its_own_bytes_and_fsck_names_the_file() {
     let cluster = TestCluster::up("--mounts 2");
-    let [damaged, missing, _] = ["damaged", "missing", "sound"].map(|name| {
+    // Their contents differ, or they would share a pack.
+    let [damaged, missing, _] = [("damaged", 4), ("missing", 5), ("sound", 6)].map(|(name, seed)| {
         let before = packs(&cluster);
-        fs::write(cluster.mount(0).join(name), contents(100 * KIB, 4)).unwrap();
+        fs::write(cluster.mount(0).join(name), contents(100 * KIB, seed)).unwrap();
         syncfs(&cluster.mount(0)).unwrap();
         let new = packs(&cluster).into_iter().filter(|pack| !before.contains(pack));
         new.max_by_key(|pack| pack.metadata().unwrap().len()).unwrap()
@@ -154,7 +155,7 @@ fn a_damaged_or_missing_pack_gives_eio_for_its_own_bytes_and_fsck_names_the_file
         let error = fs::read(cluster.mount(1).join(name)).unwrap_err();
         assert_eq!(Errno::from_io_error(&error), Some(Errno::IO), "{name}");
     }
-    check(&cluster.mount(1).join("sound"), 100 * KIB, 4);
+    check(&cluster.mount(1).join("sound"), 100 * KIB, 6);
     assert!(cluster.log(Node::Mount(1)).contains("a pack is damaged"));
     let named = |report: String| ["/damaged: ", "/missing: ", "/sound: "].map(|path| report.contains(path));
     assert_eq!(named(fail(&mut cluster.command("fsck"))), [true, true, false]);
