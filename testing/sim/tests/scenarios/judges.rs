@@ -2,6 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use deputy_client::{Position, op};
 use deputy_proto::OpenMode;
 use deputy_proto::probe::{self, Bug};
 use deputy_sim::millis;
@@ -26,6 +27,29 @@ fn a_saved_file_that_waits_for_the_store_is_caught() {
     probe::plant(Some(Bug::AnswerBehindStore));
     let story = violation(read_beside_a_stuck_write);
     assert!(story.starts_with("Progress: ClientId(1) has waited"), "{story}");
+}
+
+/// Random seeds come upon this less than once in a thousand.
+#[test]
+fn the_write_back_of_a_stale_page_is_caught() {
+    let store_over_anothers_write = || {
+        let (mut world, mapper, writer) = cluster();
+        let open = |mode| async move |fs: Fs| fs.open_in(mode, fs.stat("d/old").await?.ino).await;
+        let write = |handle, position| {
+            async move |fs: Fs| fs.call(op::Write { handle, position, data: "new".into() }).await
+        };
+        let (handle, _) = must(&mut world, mapper, open(OpenMode::MAP_WRITE));
+        must(&mut world, mapper, async move |fs| {
+            fs.call(op::Read { handle, offset: 0, len: 3, fills_pages: true }).await
+        });
+        let (other, _) = must(&mut world, writer, open(OpenMode::WRITE));
+        must(&mut world, writer, write(other, Position::At(0)));
+        assert_eq!(world.run(mapper, write(handle, Position::Mapped(0))), Err(FsError::StalePage));
+    };
+    store_over_anothers_write();
+    probe::plant(Some(Bug::WriteBackStalePage));
+    let story = violation(store_over_anothers_write);
+    assert!(story.starts_with("Fresh: a stale page has undone"), "{story}");
 }
 
 type Trouble = fn(&mut World, ClientId);
