@@ -79,3 +79,8 @@ guardian, so the hang has only been read (in 6.1's source), not seen. The guardi
 FUSE reports every signal, and does not restart a call that ends with `EINTR`. Programs don't expect that from `mkdir`, so only
 a wait for a lock ends at any signal. Other calls end only if `/proc` shows a signal that will kill the caller. The kernel reports
 once; fuser asks again, at most a second apart.
+
+## Flushes are not the default
+
+They were, for a few commits. We took the shared report for a rare race, until it was tried: after a loss, eight threads on one open file got success in 253 calls of 400. With a file each, none of 1,200 did.
+A synchronous mount on the same kernel has nothing to lose, so the operator must choose that trade.

@@ -48,6 +48,9 @@ pub struct Args {
     /// Delegate even if this kernel keeps syncfs from us; syncfs then succeeds WITHOUT SAVING ANYTHING
     #[arg(long, conflicts_with = "sync")]
     allow_silent_syncfs: bool,
+    /// Delegate on Linux 6.1 too; there, calls of syncfs that overlap on one open file MAY SUCCEED AFTER A LOSS
+    #[arg(long, env = "DEPUTY_SYNCFS_BY_FLUSH")]
+    syncfs_by_flush: bool,
     #[command(flatten)]
     restrictions: Restrictions,
     /// Leave the serving thread to the scheduler, instead of following a busy program to its core
@@ -172,7 +175,7 @@ fn narrow(
 
 /// How to mount, whether every change must then be saved before it is answered, and what the user should know.
 fn plan(args: &Args) -> (Transport, bool, Option<String>) {
-    let why = match choose_transport() {
+    let why = match choose_transport(args.syncfs_by_flush) {
         Ok(transport) => return (transport, args.sync, None),
         Err(why) => why,
     };

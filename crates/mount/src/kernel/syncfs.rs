@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{io, thread};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, OpenFlags,
     ReplyAttr, ReplyEmpty, ReplyOpen, Request,
@@ -23,9 +23,11 @@ use super::connection::{Connection, Restrictions, Transport};
 use super::disk::Saver;
 
 /// The error says why each transport failed. `fuseblk` comes first, since only there `umount` waits for us.
-pub(crate) fn choose_transport() -> Result<Transport> {
+pub(crate) fn choose_transport(allows_flushes: bool) -> Result<Transport> {
     let Err(block) = prove(Transport::Block) else { return Ok(Transport::Block) };
-    let Err(flush) = prove_flushes() else { return Ok(Transport::Flush) };
+    let flushes =
+        if allows_flushes { prove_flushes() } else { Err(anyhow!("which takes --syncfs-by-flush")) };
+    let Err(flush) = flushes else { return Ok(Transport::Flush) };
     let Err(plain) = prove(Transport::Plain) else { return Ok(Transport::Plain) };
     bail!("with fuseblk, {block:#}; by flushes, {flush:#}; with fuse, {plain:#}")
 }
