@@ -108,6 +108,7 @@ fn every_caller_is_told_of_a_loss_until_it_is_accepted() {
 fn every_caller_fails_for_as_long_as_a_dead_mount_is_there() {
     let cluster = delegating_cluster();
     let (mount, keeper) = (cluster.mount(0), keeper(&cluster));
+    keeper.into_iter().for_each(|keeper| kill_process(keeper, Signal::TERM).unwrap());
     let files = hold(&mount);
     without_store(&cluster, || {
         fs::write(mount.join("p/f"), "lost").unwrap();
