@@ -47,9 +47,7 @@ second, tiny FUSE file system, and its one sector is kept dirty. The write of th
 On a busy 32-core machine it took 7.5 minutes with eight guests. `deputy check --seconds 90 --mounts 3 --shards 1 --rate 20 --storms losses,mounts`
 found no violation on 6.1, in 13,242 calls with 30 faults and 11 losses.
 
-**An open failure.** In one of two runs on 6.1, `a_slow_stat_of_a_directory_does_not_hide_another_threads_change` saw a directory's old mtime after
-a create on the same mount. The cause is not proven. The suspect: `fuse_change_attributes_common` marks attributes valid before it stores them, and `stat`
-reads them without the lock. On 6.1 every create fetches its parent's attributes, and an emulated processor can be stopped between the two steps.
+One of two runs on 6.1 saw a directory's old mtime after a create: see [old times](kernel-caches.md#old-times-while-a-reply-is-filed).
 
 ### What is left: 6.6 to 6.17
 

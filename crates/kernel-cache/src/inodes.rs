@@ -8,7 +8,8 @@ use deputy_proto::probe::Defence;
 use deputy_proto::{Attr, Instant, Kind};
 use rustc_hash::FxHashMap;
 
-use crate::request::NodeId;
+use crate::request::{NodeId, Tid};
+use crate::times::Times;
 
 /// The attributes that the kernel acts on by itself. A `stat` shows the others from the reply, even a discarded one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,6 +69,7 @@ struct Inode {
     /// The latest that the client core has said, with this mount's writes since.
     essentials: Essentials,
     version: u64,
+    times: Times,
     /// When this mount last changed it.
     changed_at: Option<Instant>,
     /// Until then, the kernel may use its attributes without asking.
@@ -90,7 +92,12 @@ impl Inodes {
 
     /// A reply gives the kernel a reference. Returns whether it has the inode already, so far as we know.
     pub(crate) fn looked_up(&mut self, node: NodeId, stat: &Stat) -> bool {
-        let new = || Inode { essentials: (&stat.attr).into(), version: stat.version, ..Inode::default() };
+        let new = || Inode {
+            essentials: (&stat.attr).into(),
+            version: stat.version,
+            times: Times::first(&stat.attr),
+            ..Inode::default()
+        };
         let inode = self.0.entry(node).or_insert_with(new);
         inode.lookups += 1;
         if Defence::NoTimeoutUntilAsked.is_on() { inode.is_in_kernel } else { inode.lookups > 1 }
@@ -110,6 +117,7 @@ impl Inodes {
     /// The client core has said this. Only the root can be unknown, and the kernel begins with no permissions for it.
     pub(crate) fn observe(&mut self, node: NodeId, stat: &Stat) -> Doubts {
         let (inode, essentials) = (self.0.entry(node).or_default(), Essentials::from(&stat.attr));
+        inode.times.tell(&stat.attr);
         let doubts = Doubts {
             essentials: inode.essentials != essentials,
             pages: inode.may_have_pages && inode.version != stat.version,
@@ -118,6 +126,11 @@ impl Inodes {
             (inode.essentials, inode.version) = (essentials, stat.version);
         }
         doubts
+    }
+
+    /// See [`Times::repeat`].
+    pub(crate) fn repeat_times(&mut self, node: NodeId, thread: Tid) -> bool {
+        self.0.get_mut(&node).is_some_and(|inode| inode.times.repeat(thread))
     }
 
     /// `stat`, with the essentials of any later answer that has overtaken it.

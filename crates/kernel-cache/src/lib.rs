@@ -20,7 +20,7 @@
 //!    right. Then it does not matter whether their replies are discarded (`settle.rs`).
 //! 5. **Place.** A directory that the kernel can't follow to its new place gets a second node (`nodes.rs`, `moves.rs`).
 //!
-//! Two races are with this mount's own changes: `dir_replies.rs` and `links.rs`.
+//! Two races are with this mount's own changes: `dir_replies.rs` and `links.rs`. One is within the filing of a reply: `times.rs`.
 
 mod cache;
 mod dir_replies;
@@ -34,6 +34,7 @@ mod recipients;
 mod reply;
 mod request;
 mod settle;
+mod times;
 
 pub use cache::{KernelCache, Reclaim, Rename, Rmdir};
 pub use inodes::{Essentials, Write};

@@ -159,6 +159,10 @@ impl Reply<'_> {
         if self.cache.unsettled.contains(node) || self.cache.must_hold_for_names(self.now, node) {
             return Err(Ticket { node, serial: self.cache.serial });
         }
+        // Only old kernels pay for this. On later ones it would not be enough: they heed the old deadline a moment longer.
+        if self.cache.reclaim == Reclaim::Unnoticed {
+            self.may_be_cached &= self.cache.inodes.repeat_times(node, self.request.thread);
+        }
         Ok(self.attributes(node, stat, true))
     }
 

@@ -181,6 +181,19 @@ fn no_lookup_gives_attributes_a_timeout_if_the_inode_may_be_reclaimed_unnoticed(
 }
 
 #[test]
+fn an_old_kernel_gets_no_timeout_with_new_times_until_it_has_stored_them() {
+    let mut mount = Mount { cache: KernelCache::new(Reclaim::Unnoticed), ..Mount::default() };
+    mount.lookup(ROOT, "f", file(0));
+    assert!(mount.getattr(file(0)).unwrap() > Duration::ZERO);
+    let touched = Stat { attr: Attr { mtime: Timestamp(1), ..file(0).attr }, ..file(0) };
+    let has_timeout = [THREAD, THREAD, OTHER, OTHER, OTHER, OTHER, THREAD].map(|thread| {
+        mount.thread = thread;
+        mount.getattr(touched).unwrap() > Duration::ZERO
+    });
+    assert_eq!(has_timeout, [false, false, false, false, false, true, true]);
+}
+
+#[test]
 fn a_reply_that_a_purge_has_overtaken_gets_no_timeout() {
     let mut mount = Mount::default();
     let request = mount.request();
