@@ -57,6 +57,7 @@ pointers into retired packs lost no bytes in 120 s: a batch must be late, and it
 
 ## What is left
 
-- The goal's own run (4,000 sessions, five minutes, a quiet machine), the same with Garage, `--no-repeats` against c8da5ff, and the memory for a file with shared extents.
+- From the small run we expected 900,000 a second. At full size it was [390,000 to 449,000](../docs/PERFORMANCE.md#the-farm), since the clients took twice the processor time for a change. That has not been profiled.
+- The goal's own run of five minutes, the same with Garage, `--no-repeats` against c8da5ff, and the memory for a file with shared extents.
 - A few kilobytes could ride in the record and need no object. That would remove most of the small ones.
 - A storm that pauses a mount between the index's answer and its batch.
