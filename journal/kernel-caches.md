@@ -70,8 +70,8 @@ changed directory a timeout again would make every later path walk ask.
 
 The price on old kernels is at least three more getattrs after each change. The probe made half as many rounds in the same time.
 
-**Still open.** Recent kernels have the same race. The rule is off from 6.13 on, where it has not been tried. It should only narrow the window there,
-because they also heed the old deadline for a moment (above). And on any kernel, a reply that can't be discarded (to a setattr or a link) and is filed late puts old times back, after the count is done.
+**Still open.** Recent kernels have the same race. The rule is off from 6.13 on. Tried on 7.3, it left 21 stale answers of 105,709 for a directory (none of 75,455 for a file),
+probably because they also heed the old deadline for a moment (above). And on any kernel, a reply that can't be discarded (to a setattr or a link) and is filed late puts old times back, after the count is done.
 
 ## A trade-off: a timeout in the reply to a create
 
