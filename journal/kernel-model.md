@@ -71,6 +71,7 @@ All of these were in the design that had just passed the stress test on real mou
 | After a rename between two decoys, the daemon noted the real node in the wrong place, and an `open` showed `ESTALE` | 1 of 3,500 |
 | A rename that started over found its decoy as the source, since its target's path now led elsewhere. The daemon noted the real node as moved, and a later rename showed `ESTALE` | 1 of 2,800 |
 | Another mount gave a file a second name as this one removed the first, and `link` then found no links | 2 of 6,000 |
+| An `unlink` was killed after it had sent its commit, and the file kept its link count under its other name. We had assumed that nothing is cached against a call that has waited that long, but a getattr takes no lock | Seed 13001895, in a soak |
 
 It also settled a trade-off. A create's reply can give attributes a timeout, which saves a getattr for each file, if the right is kept until that reply is filed (2e6da67).
 But then a starved creator made a healthy mount miss its recall: 28 of 2,500 seeds ended in an eviction or an overlong wait. 4eba1cf took it back.

@@ -121,6 +121,17 @@ impl KernelCache {
         if let Some(node) = node.filter(|_| kind == CallKind::Change) {
             self.changed_through(now, node, request.thread);
         }
+        if kind == CallKind::Change && error == Some(FsError::Interrupted) && request.has_outlived_caches(now)
+        {
+            self.change_abandoned(now);
+        }
+    }
+
+    /// A change whose caller was killed may take effect all the same. The kernel's locks have kept its names from being cached
+    /// meanwhile, but not any attributes, and no answer says which inodes it touches. So all attributes are invalidated.
+    fn change_abandoned(&mut self, now: Instant) {
+        self.last_purge = Some(now);
+        self.stale_attributes.extend(self.inodes.trusted(now));
     }
 
     /// Keeps a change through one node of a directory from being hidden by another thread's reply, or by the caches of its other nodes.

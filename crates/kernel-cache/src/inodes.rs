@@ -210,6 +210,14 @@ impl Inodes {
         self.0.get(&node).map(|inode| inode.trusted_until).unwrap_or_default()
     }
 
+    /// Those whose attributes the kernel may use without asking, in order.
+    pub(crate) fn trusted(&self, now: Instant) -> Vec<NodeId> {
+        let trusted = self.0.iter().filter(|(_, inode)| inode.trusted_until > now);
+        let mut nodes = Vec::from_iter(trusted.map(|(&node, _)| node));
+        nodes.sort_unstable();
+        nodes
+    }
+
     /// Its attributes are about to be invalidated. Returns until when the kernel would have used them.
     pub(crate) fn distrust(&mut self, node: NodeId) -> Instant {
         self.0.get_mut(&node).map(|inode| std::mem::take(&mut inode.trusted_until)).unwrap_or_default()

@@ -459,3 +459,18 @@ fn a_rename_that_finds_a_decoy_as_its_source_has_not_moved_the_real_node() {
     mount.thread = OTHER;
     assert!(![real, decoy].contains(&mount.lookup_dir(b, "c", 4)));
 }
+
+#[test]
+fn a_killed_change_may_have_taken_effect_on_any_inode() {
+    let mut mount = Mount::default();
+    let unlink = mount.request();
+    mount.now += 2 * KERNEL_TTL;
+    mount.thread = OTHER;
+    mount.lookup(ROOT, "other name", file(0));
+    assert!(!mount.getattr(file(0)).unwrap().is_zero());
+    let overtaken = mount.request();
+
+    mount.cache.call_ended(mount.now, unlink, Some(ROOT), CallKind::Change, Some(FsError::Interrupted));
+    assert!(std::iter::from_fn(|| mount.cache.poll_stale_attributes()).any(|node| node == NODE));
+    assert_eq!(mount.reply_to(overtaken, |reply| reply.getattr(NODE, &file(0))).unwrap(), Duration::ZERO);
+}

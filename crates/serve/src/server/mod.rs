@@ -93,7 +93,7 @@ impl<H: Host> Server<H> {
         };
         let is_dying = self.host.is_dying(request.thread);
         if is_dying && request.has_outlived_caches(self.host.now()) {
-            // The change may yet be made without the kernel's knowing, but it has nothing cached against it.
+            // The change may yet be made without the kernel's knowing, but it has no name cached against it.
             self.host.abandon(id);
         } else if is_dying || ends_at_any_signal {
             self.host.interrupt(id);
