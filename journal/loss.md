@@ -92,3 +92,9 @@ The checker's processes wait until their mount's jobs have ended, and then accep
 |---|---|
 | `ReportLossOnce`, `SwallowError`, `RemoveAfterLoss` | Both |
 | `ForgetLostLocks`, `ForgetRefusedStores`, `LoseAtEveryEviction` | The simulator. The checker maps no file, and can't see from outside whether an eviction lost anything |
+
+## A loss that jumped the queue
+
+Seeds 14000692, 14004564 and 17003114 at 8356c68, three in 48,000, showed an `fsync` that succeeded after a loss. In each, one `Saved` woke two calls: the sync, which rightly succeeded, and then a write-back that had
+begun after it, which was refused. But the client handed out the news of a loss ahead of all its other events, so its host saw the two in the wrong order. No sync had covered the lost stores.
+The oracle could have learnt to look past that. Instead the news now takes its turn in the queue, which is also less code.

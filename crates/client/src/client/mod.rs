@@ -76,7 +76,7 @@ impl Client {
 
     /// Takes on a loss that an earlier client has left. It must be accepted like any other. Call before any change.
     pub fn inherit_loss(&mut self) {
-        self.losses.inherit();
+        self.losses.inherit(&mut self.base.rt);
     }
 
     /// Returns the result if the call could be answered at once. Otherwise an [`Event::Done`] follows.
@@ -203,7 +203,7 @@ impl Client {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.losses.poll_news().map(Event::Losses).or_else(|| self.base.rt.poll_event())
+        self.base.rt.poll_event()
     }
 
     pub fn set_servers(&mut self, servers: Vec<ServerId>) {

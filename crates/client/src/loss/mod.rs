@@ -8,23 +8,18 @@ mod lost_work;
 use deputy_proto::probe::{self, Bug};
 
 pub(crate) use self::lost_work::LostWork;
-use crate::api::{FsError, Loss, LossId, Losses};
+use crate::api::{Event, FsError, Loss, LossId, Losses};
 use crate::runtime::Runtime;
 
 #[derive(Default)]
 pub(crate) struct OpenLosses {
     losses: Losses,
-    /// Whether `losses` has changed since it was last polled.
-    has_news: bool,
 }
 
 impl OpenLosses {
-    pub(crate) fn inherit(&mut self) {
-        (self.losses.is_inherited, self.has_news) = (true, true);
-    }
-
-    pub(crate) fn poll_news(&mut self) -> Option<Losses> {
-        std::mem::take(&mut self.has_news).then(|| self.losses.clone())
+    pub(crate) fn inherit(&mut self, rt: &mut Runtime) {
+        self.losses.is_inherited = true;
+        self.announce(rt);
     }
 
     pub(crate) fn get(&self) -> &Losses {
@@ -42,30 +37,37 @@ impl OpenLosses {
         losses.count += 1;
         losses.changes += loss.changes;
         losses.described.extend((losses.described.len() < Losses::MAX_DESCRIBED).then_some(loss));
-        self.has_news = true;
+        self.announce(rt);
         rt.waiters_mut().wake_all();
     }
 
     /// The error for a call that a loss fails.
-    pub(crate) fn report(&mut self) -> FsError {
+    pub(crate) fn report(&mut self, rt: &mut Runtime) -> FsError {
         if probe::planted(Bug::ReportLossOnce) {
-            self.clear();
+            self.clear(rt);
         }
         FsError::Lost
     }
 
     /// Fails, and accepts nothing, if there is a loss that came after `seen`.
-    pub(crate) fn accept(&mut self, seen: LossId) -> Result<(), FsError> {
+    pub(crate) fn accept(&mut self, rt: &mut Runtime, seen: LossId) -> Result<(), FsError> {
         if self.any() && seen != self.losses.latest {
             return Err(FsError::Lost);
         }
-        self.clear();
+        self.clear(rt);
         Ok(())
     }
 
-    fn clear(&mut self) {
-        self.has_news |= self.any();
-        self.losses = Losses { latest: self.losses.latest, ..Losses::default() };
+    fn clear(&mut self, rt: &mut Runtime) {
+        if self.any() {
+            self.losses = Losses { latest: self.losses.latest, ..Losses::default() };
+            self.announce(rt);
+        }
+    }
+
+    /// In line with the answers to calls, so that no success seems to follow a loss that it preceded.
+    fn announce(&self, rt: &mut Runtime) {
+        rt.emit(Event::Losses(self.losses.clone()));
     }
 }
 
@@ -81,7 +83,7 @@ mod tests {
         let loss = Loss { cause, at: rt.wall_time(), changes: 2, locks: 0, paths: Vec::new() };
         (0..100).for_each(|_| open.add(rt, loss.clone()));
         assert_eq!((open.get().described.len(), open.get().changes), (Losses::MAX_DESCRIBED, 200));
-        assert_eq!((open.accept(LossId(99)), open.any()), (Err(FsError::Lost), true));
-        assert_eq!((open.accept(LossId(100)), open.any()), (Ok(()), false));
+        assert_eq!((open.accept(rt, LossId(99)), open.any()), (Err(FsError::Lost), true));
+        assert_eq!((open.accept(rt, LossId(100)), open.any()), (Ok(()), false));
     }
 }

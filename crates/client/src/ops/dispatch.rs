@@ -35,7 +35,11 @@ fn advance(at: &mut Attempt<'_>, call: &Call, synchronous: bool) -> OpResult<Don
 #[inline]
 fn refuse_if_lost(at: &mut Attempt<'_>, call: &Call) -> OpResult<()> {
     let is_spared = || matches!(call, Call::Unlink { .. }) && probe::planted(Bug::RemoveAfterLoss);
-    if at.losses.any() && is_change(call) && !is_spared() { Err(at.losses.report().into()) } else { Ok(()) }
+    if at.losses.any() && is_change(call) && !is_spared() {
+        Err(at.losses.report(at.wb.rt).into())
+    } else {
+        Ok(())
+    }
 }
 
 fn operate(at: &mut Attempt<'_>, call: &Call) -> OpResult<Done> {
@@ -72,7 +76,7 @@ fn operate(at: &mut Attempt<'_>, call: &Call) -> OpResult<Done> {
         Call::SyncAll => done::<op::SyncAll>(sync::sync(at, None)),
         Call::ShowLoss => done::<op::ShowLoss>(Ok(at.losses.get().clone())),
         Call::AcceptLoss { .. } if at.wb.sessions.is_any_doomed() => Err(FsError::Lost.into()),
-        Call::AcceptLoss { seen } => done::<op::AcceptLoss>(Ok(at.losses.accept(seen)?)),
+        Call::AcceptLoss { seen } => done::<op::AcceptLoss>(Ok(at.losses.accept(at.wb.rt, seen)?)),
 
         Call::Lock { handle, lock, wait } => {
             done::<op::Lock>(locks::lock(at.call, &mut at.wb, handle, lock, wait))

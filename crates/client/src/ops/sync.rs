@@ -55,7 +55,7 @@ pub(super) fn resume(at: &mut Attempt<'_>, mut sync: Box<Syncing>) -> OpResult<D
     };
     if has_lost {
         result.opened_file().into_iter().for_each(|handle| wb.close(handle));
-        return Err(losses.report().into());
+        return Err(losses.report(wb.rt).into());
     }
     Ok(result)
 }

@@ -24,6 +24,20 @@ fn evict(world: &mut World, (holder, rival): (ClientId, ClientId)) {
     readmit(world, holder);
 }
 
+/// Has `mapper` map `d/old`, and `writer` write over the page that it has read.
+fn map_stale_page(world: &mut World, (mapper, writer): (ClientId, ClientId)) -> Handle {
+    let handle = must(world, mapper, async |fs| {
+        let (handle, _) = fs.open_in(OpenMode::MAP_WRITE, fs.stat("d/old").await?.ino).await?;
+        fs.call(Call::Read { handle, offset: 0, len: 3, fills_pages: true }).await.and(Ok(handle))
+    });
+    must(world, writer, async |fs| {
+        let handle = open_old(&fs).await?;
+        fs.call(Call::Write { handle, position: Position::At(0), data: "new".into() }).await?;
+        fs.close(handle).await
+    });
+    handle
+}
+
 fn unlock(handle: Handle, first: u64, last: u64) -> Call {
     Call::Unlock { handle, owner: LOCKER, first, last }
 }
@@ -130,15 +144,7 @@ fn an_eviction_after_a_range_was_locked_and_unlocked_is_no_loss() {
 #[test]
 fn a_refused_write_back_is_a_loss() {
     let (mut world, a, b) = cluster();
-    let handle = must(&mut world, a, async |fs| {
-        let (handle, _) = fs.open_in(OpenMode::MAP_WRITE, fs.stat("d/old").await?.ino).await?;
-        fs.call(Call::Read { handle, offset: 0, len: 3, fills_pages: true }).await.and(Ok(handle))
-    });
-    must(&mut world, b, async |fs| {
-        let handle = open_old(&fs).await?;
-        fs.call(Call::Write { handle, position: Position::At(0), data: "new".into() }).await?;
-        fs.close(handle).await
-    });
+    let handle = map_stale_page(&mut world, (a, b));
     must(&mut world, a, async move |fs| {
         let write_back = Call::Write { handle, position: Position::Mapped(0), data: "olD".into() };
         assert_eq!(fs.call(write_back).await.map(drop), Err(FsError::StalePage));
@@ -166,5 +172,27 @@ fn a_write_back_that_fails_while_it_waits_to_be_saved_is_a_loss_of_stores() {
     assert_eq!(world.join(written), LOST);
     let losses = must(&mut world, a, async |fs| fs.losses().await).described;
     assert_eq!(losses.last().unwrap().cause, LossCause::WriteBack(FsError::Lost));
+    world.audit();
+}
+
+/// Seed 14000692. One message ends both waits. Here it is the new lease, which the sync needs for the lock.
+#[test]
+fn a_sync_that_ends_just_before_a_loss_is_answered_before_the_loss_is_announced() {
+    let (mut world, a, b) = cluster();
+    let handle = map_stale_page(&mut world, (a, b));
+    must(&mut world, a, async move |fs| {
+        fs.call(flock(handle, Mode::Write, true)).await?;
+        fs.append(handle, "er").await.and(fs.syncfs().await)
+    });
+    world.isolate(a);
+    world.run_for(secs(3));
+    let sync = world.spawn(a, async |fs| fs.syncfs().await);
+    world.run_for(deputy_sim::millis(10));
+    let write_back = Call::Write { handle, position: Position::Mapped(0), data: "olD".into() };
+    let written = world.spawn(a, async |fs| fs.call(write_back).await.map(drop));
+    world.run_for(deputy_sim::millis(10));
+    readmit(&mut world, a);
+    assert_eq!((world.join(sync), world.join(written)), (Ok(()), Err(FsError::StalePage)));
+    assert_eq!(syncfs(&mut world, a), LOST);
     world.audit();
 }
