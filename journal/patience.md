@@ -142,6 +142,15 @@ These were considered, and none was built. Each removes only some of the rows:
 **The eviction is not explained.** The mount had been 1.36 s away for 9 s, and lost four records. One of its calls on shard 1 had hung for 5.7 s, and a listing of one of its directories had waited 4.6 s.
 Its calls on other shards took one round trip meanwhile, and no leader changed. That points at its connection to one server, whose TCP state was not recorded.
 
+## Two healthy mounts that 48,000 seeds evicted
+
+- **Mended: an answer behind a bounced batch** (seed 10005153 at 8356c68). The mount had answered the recall, and then an earlier batch bounced, so its pack had to be uploaded after all. That write met the store's long tail.
+  The mount reported the upload, but ignored nine requests to repeat it, since it looked only at recalls that were still open. Reporting and repeating now ask the same question.
+- **Not mended: an outage that ends between two reports** (seed 11001442 at 8356c68). The store was stalled from 4.4 to 8.4 s, and the holder went 1.46 s away at 6.4 s, just after a recall. Its reports left at 6.4 s and, since it waited for
+  the reply, next at 7.9 s. It answered at 8.6 s, and was evicted at 9.15 s with the answer on its way. The rest is read from the code, since the trace has no verdicts. The leader judges the store only when a report comes: the first came before any test
+  and the second after the outage, so the holder never got an outage's extension. The tests that had sat out the same stall then counted as overtaking an upload that was reported 0.7 s earlier and had ended since.
+  A cure would extend a holder whenever the store is seen to be slow while its last report stands, and not only when the next one comes.
+
 ## Wrong guesses
 
 - That the flag for late clients was dead, since a lease is now shorter than their round trip. Without it, a holder 2.2 s away answered every recall just in time, and five `chmod`s took 25.6 s. It stayed.

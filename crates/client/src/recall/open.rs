@@ -78,8 +78,7 @@ impl Recalls {
             open().find(|open| open.awaits_batch).and_then(|open| sessions.holdup(shard, open.since, now));
         if let Some(holdup) = of_recall.or_else(|| inquiries.find_map(|open| open.holdup(sessions, now))) {
             holdup
-        } else if stream.has_unsaved_recall_ack()
-            && stream.has_stuck_handback()
+        } else if stream.has_stuck_recall_ack()
             && let Some(holdup) = sessions.holdup(shard, now, now)
         {
             holdup
@@ -92,9 +91,11 @@ impl Recalls {
 
     /// The streams whose uploads may be holding up what `asker` has asked for.
     pub(crate) fn awaited_streams(&self, asker: ShardId, sessions: &Sessions) -> Vec<ShardId> {
-        let awaits_batch = self.open.iter().any(|open| open.shard == asker && open.awaits_batch);
+        let stream = sessions[asker].stream();
+        let awaits_batch = self.open.iter().any(|open| open.shard == asker && open.awaits_batch)
+            || stream.has_stuck_recall_ack();
         let may_await_any = self.inquiries.iter().any(|open| open.shard == asker)
-            || awaits_batch && sessions[asker].stream().holds().first().is_some();
+            || awaits_batch && stream.holds().first().is_some();
         sessions.shards().filter(|&shard| may_await_any || awaits_batch && shard == asker).collect()
     }
 

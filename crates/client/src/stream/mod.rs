@@ -281,9 +281,9 @@ impl Stream {
         true
     }
 
-    /// Whether a handback can't be sent, since it follows a batch that has bounced.
-    pub(crate) fn has_stuck_handback(&self) -> bool {
-        self.handbacks.follow_more_than(self.ready_through())
+    /// Whether the answer to a recall may be unable to leave, since it follows a batch that has bounced.
+    pub(crate) fn has_stuck_recall_ack(&self) -> bool {
+        self.has_unsaved_recall_ack() && self.handbacks.follow_more_than(self.ready_through())
     }
 
     /// The bytes in `range` of a batch's own pack, unless that is in the object store.

@@ -158,6 +158,25 @@ fn a_batch_may_arrive_at_any_step_of_retirement() {
     delay_batches_until_every_step();
 }
 
+/// Seed 10005153. The recall has been answered by then, but the answer can't pass the batch.
+#[test]
+fn the_late_upload_of_a_batch_that_has_bounced_is_repeated_for_a_reader() {
+    let (mut world, a, b, dir) = about_to_retire(0, 0);
+    start_unpacking(&mut world, b, &dir);
+    world.cut(b, world.leader(ShardId(1)).unwrap());
+    world.await_that("the bytes were found", |world| world.counters(b).found_bytes > 0);
+    world.isolate(b);
+    world.run_for(millis(3800));
+    world.script_store([secs(6)]);
+    let path = dir.clone();
+    let reader = world.spawn(a, async move |fs| read_back(&fs, &path).await);
+    world.run_for(millis(100));
+    readmit(&mut world, b);
+    assert!(world.run_until(secs(2), |_| reader.is_done()));
+    assert!(times_reached("bounced a batch") > 0);
+    finish(world, [b, a], dir);
+}
+
 #[test]
 fn any_server_may_die_at_any_step_of_sharing_and_retirement() {
     for seed in 0..120 {
