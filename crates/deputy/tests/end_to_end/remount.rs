@@ -100,6 +100,7 @@ fn a_loss_follows_a_mount_point_whose_parent_is_renamed() {
     fs::rename(&old, &new).unwrap();
     mount_by_hand(&cluster, &new.join("mnt"));
     assert_follows_crash(&new.join("mnt"));
+    succeed(Command::new("umount").arg(new.join("mnt")));
 }
 
 #[test]
