@@ -28,6 +28,7 @@ read back exactly until the next writer comes.
 - [Taking a silent reader's rights](silent-readers.md) opened a new way. A client that reads a whole directory, and writes one name in it, shows the time of its unsaved change. Its right to read used to go back
   only behind that change. Now a client with a slower clock could change another name first, and the maximum was the time already shown. Keeping that right would have meant evicting. So here, and only
   here, the shard does add a tick: the client is about to drop its copy anyway.
+- A `chmod` or a rename by a slower clock put the ctime back, and the next change was stamped with the old mtime. That took two seeds in 40,000. A directory's ctime now only rises.
 - An aborted transaction counted as an unsaved change, and moved an mtime that a program had set. That took one seed in 24,000.
 
 **Cost that remains.** A quiet directory of over 65,536 entries is not granted whole for a `stat`, so each `stat` of it is a round trip until the

@@ -344,7 +344,7 @@ impl Namespace {
             Effect::Linked { time, .. } => inode.attr.linked(time),
             Effect::Unlinked { time, .. } => inode.attr.unlinked(time),
             Effect::Renamed { to, time, .. } => {
-                inode.attr.ctime = time;
+                inode.attr.changed(time);
                 if let Some(dir) = inode.dir_mut() {
                     self.undo.push(|| Undo::Parent(ino, dir.parent));
                     dir.parent = to;

@@ -94,6 +94,12 @@ impl Attr {
         self.mtime = self.ctime;
     }
 
+    /// This inode was renamed, or had attributes set. A directory's ctime never goes back, whatever the clocks say, since
+    /// the next change of entries is stamped after it and must not repeat an mtime.
+    pub fn changed(&mut self, time: Timestamp) {
+        self.ctime = if self.kind == Kind::Dir { self.ctime.max(time) } else { time };
+    }
+
     /// This inode gained a name.
     pub fn linked(&mut self, time: Timestamp) {
         self.nlink = self.nlink.saturating_add(1);

@@ -83,7 +83,10 @@ impl Cache {
                         node.parent = None;
                     }
                 }
-                Effect::Renamed { to, time, .. } => (node.attr.ctime, node.parent) = (time, Some(to)),
+                Effect::Renamed { to, time, .. } => {
+                    node.attr.changed(time);
+                    node.parent = Some(to);
+                }
                 Effect::Relocated { .. } => {}
             }
             rt.waiters_mut().wake_inode(ino);

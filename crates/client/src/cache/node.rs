@@ -246,7 +246,7 @@ impl Node {
         attr.gid = set.gid.unwrap_or(attr.gid);
         attr.atime = set.atime.map_or(attr.atime, resolve);
         attr.mtime = set.mtime.map_or(attr.mtime, resolve);
-        attr.ctime = time;
+        attr.changed(time);
     }
 
     pub(crate) fn write(&mut self, offset: u64, data: Bytes, time: Timestamp) {

@@ -85,3 +85,20 @@ fn the_mtime_moves_when_another_changes_a_directory_behind_a_silent_writer_of_on
         world.audit();
     }
 }
+
+#[test]
+fn a_slower_clock_does_not_put_a_directorys_ctime_back() {
+    let (mut world, a, b) = cluster();
+    for (round, (writer, other)) in [(a, b), (b, a)].into_iter().enumerate() {
+        must(&mut world, writer, async move |fs| {
+            fs.touch(&format!("d/{round}")).await.and(fs.syncfs().await)
+        });
+        world.run_for(secs(30));
+        let before = attr(&mut world, other).ctime;
+        must(&mut world, other, async |fs| fs.chmod("d", 0o777).await);
+        assert!(attr(&mut world, other).ctime >= before);
+        must(&mut world, other, async |fs| fs.rename("d", "e").await.and(fs.rename("e", "d").await));
+        assert!(attr(&mut world, writer).ctime >= before);
+    }
+    world.audit();
+}
