@@ -51,6 +51,14 @@ impl Links {
         }
     }
 
+    /// A reply with `attr` may be filed before a removal that it already counts, and leave the kernel with one less than it says.
+    pub(crate) fn doubt_floor(&mut self, node: NodeId, attr: &Attr, is_losing_one: impl FnOnce() -> bool) {
+        let is_at_floor = self.floors.get(&node).is_some_and(|&floor| attr.nlink <= floor);
+        if is_at_floor && (self.removals > 0 || is_losing_one()) {
+            self.floors.remove(&node);
+        }
+    }
+
     pub(crate) fn end_recount(&mut self, node: NodeId) {
         self.recounts.remove(&node);
     }

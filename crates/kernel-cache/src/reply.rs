@@ -245,6 +245,7 @@ impl Reply<'_> {
     /// See `links.rs`. The invalidation goes out before the reply.
     fn discard_if_too_early(&mut self, node: NodeId, stat: &Stat) -> bool {
         let KernelCache { links, recipients, stale_attributes, .. } = &mut *self.cache;
+        links.doubt_floor(node, &stat.attr, || recipients.is_unlinking(node));
         let is_too_early = links.is_too_early(node, &stat.attr, || recipients.is_unlinking(node));
         stale_attributes.extend(is_too_early.then_some(node));
         is_too_early

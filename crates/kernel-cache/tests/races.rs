@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_client::{Found, FsError, PurgeId, Stat};
+use deputy_client::{Found, FsError, PurgeId, Stat, Unnamed};
 use deputy_kernel_cache::{
     CHECK_INTERVAL, CallKind, Dentry, Entry, EntryFor, Hold, KERNEL_TTL, KernelCache, NodeId, Reclaim, Reply,
     Request, SLACK, Settle, Ticket, Tid, Write,
@@ -473,4 +473,25 @@ fn a_killed_change_may_have_taken_effect_on_any_inode() {
     mount.cache.call_ended(mount.now, unlink, Some(ROOT), CallKind::Change, Some(FsError::Interrupted));
     assert!(std::iter::from_fn(|| mount.cache.poll_stale_attributes()).any(|node| node == NODE));
     assert_eq!(mount.reply_to(overtaken, |reply| reply.getattr(NODE, &file(0))).unwrap(), Duration::ZERO);
+}
+
+#[test]
+fn a_removal_that_may_have_been_counted_twice_makes_the_next_one_recount() {
+    let linked = |nlink| Stat { attr: Attr { nlink, ..file(1).attr }, ..file(1) };
+    for is_filed in [false, true] {
+        let mut mount = Mount::default();
+        let found = Found { stat: linked(3), ttl: KERNEL_TTL };
+        mount.reply(|reply| reply.entry(EntryFor::Change, dentry(ROOT, "a"), &found));
+        mount.cache.begin_removal();
+        assert!(!mount.cache.begin_recount(NODE));
+        let unnamed = Unnamed { ino: FILE, replaced: None, has_links_left: true };
+        mount.reply(|reply| reply.removed(Some(unnamed), |unnamed| Some(unnamed.ino)));
+
+        // If this overtakes the removal, the kernel goes from 2 to 1, and the next removal would leave it none.
+        mount.thread = if is_filed { THREAD } else { OTHER };
+        let found = Found { stat: linked(2), ttl: KERNEL_TTL };
+        mount.reply(|reply| reply.entry(EntryFor::Lookup, dentry(ROOT, "b"), &found));
+        mount.cache.begin_removal();
+        assert_eq!(mount.cache.begin_recount(NODE), !is_filed);
+    }
 }
