@@ -82,3 +82,8 @@ once; fuser asks again, at most a second apart.
 
 They were, for a few commits. We took the shared report for a rare race, until it was tried: after a loss, eight threads on one open file got success in 253 calls of 400. With a file each, none of 1,200 did.
 A synchronous mount on the same kernel has nothing to lose, so the operator must choose that trade.
+
+## A deadlock
+
+`SHORT_OF_MEMORY=1 scripts/test-old-kernel` hung once, after several clean runs. Compaction had locked the sector's page, and was waiting for its write-back (`migrate_pages_batch`). The keeper needed that
+lock to dirty the page again, which it does before it answers the write. It is not mended. Untried: two pages in turn, so that the keeper never touches the one that is being written.
