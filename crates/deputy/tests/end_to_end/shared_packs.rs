@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use deputy_local::Node;
 
@@ -51,7 +52,16 @@ fn make_known(cluster: &TestCluster) -> u64 {
     job(cluster, 1, "second", UNTAR);
     let shared_bytes =
         || objects(cluster).into_iter().filter(|it| is_shared(&it.0)).map(|it| it.1).sum::<u64>();
-    eventually("the tree is shared", || shared_bytes() >= size);
+    // A mount that the index keeps waiting uploads its own copy, and nothing is shared until somebody asks again.
+    let mut asked_at = Instant::now();
+    eventually("the tree is shared", || {
+        if asked_at.elapsed() > Duration::from_secs(10) {
+            fs::remove_dir_all(cluster.mount(1).join("second")).unwrap();
+            job(cluster, 1, "second", UNTAR);
+            asked_at = Instant::now();
+        }
+        shared_bytes() >= size
+    });
     size
 }
 
