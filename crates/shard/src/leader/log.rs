@@ -1,0 +1,111 @@
+//! Proposes entries, and acts on what applying them brings.
+
+use std::collections::VecDeque;
+
+use deputy_proto::{Answer, INDEX_SHARD, Instant, Space};
+
+use super::arbiter::Arbiter;
+use super::index::Index;
+use super::lease::Lease;
+use super::{Leader, answer};
+use crate::entry::Entry;
+use crate::output::Output;
+use crate::state::{Event, Events, State};
+
+impl Leader {
+    pub(crate) fn propose(
+        &mut self,
+        now: Instant,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) -> Option<Entry> {
+        if !self.pipeline.has_room() {
+            return None;
+        }
+        let time = self.advance_clock(now);
+        self.with_arbiter(state, out, Arbiter::arbitrate);
+        // One that has long been silent goes with the entry that asks it.
+        self.judge(Vec::from_iter(self.arbiter.recalls().newly_asked()), state, out);
+        let is_needed = !self.intake.is_empty()
+            || self.is_clock_due
+            || self.pipeline.needs_entry()
+            || self.arbiter.needs_entry(self.pipeline.proposed());
+        if !is_needed {
+            return None;
+        }
+        self.is_clock_due = false;
+        self.pipeline.on_proposed(now);
+        let ((mut recalls, decisions), queries) =
+            (self.arbiter.take_for_entry(), std::mem::take(&mut self.queries));
+        for recall in &mut recalls {
+            let lease = self.clients.lease(recall.holder);
+            recall.is_given_up = lease.is_some_and(|it| self.watchdog.is_given_up(state, recall.holder, it));
+        }
+        Some(Entry { time, basis: state.basis(), queries, recalls, commands: self.intake.take(), decisions })
+    }
+
+    /// Acts on the oldest proposal having been applied.
+    pub(crate) fn on_applied(
+        &mut self,
+        now: Instant,
+        events: Events,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
+        let is_prompt = self.is_prompt(now);
+        self.advance_clock(now);
+        let renewals = self.pipeline.on_applied();
+        if self.config.id == INDEX_SHARD && self.index.is_none() {
+            self.index =
+                Some(Index::new(state.recalls().leader_number(), self.config.policy.shared_pack_grace));
+        }
+        let (events, freed) = events.into_parts();
+        events.into_iter().for_each(|event| self.on_event(event, state, out));
+        freed.into_iter().for_each(|ino| self.arbiter.on_freed(ino));
+        self.with_arbiter(state, out, |arbiter, round| {
+            arbiter.on_applied(round);
+            arbiter.arbitrate(round);
+        });
+        self.renew(renewals, is_prompt, state, out);
+    }
+
+    fn on_event(&mut self, event: Event, state: &State, out: &mut VecDeque<Output>) {
+        match event {
+            Event::Reply(session, reply) => self.clients.send(session, reply, out),
+            Event::Output(output) => out.push_back(output),
+            Event::Attached { conn, session, sent, saved } => {
+                self.on_attached(conn, session, sent, saved, state, out)
+            }
+            Event::Saved { session, through } => self.send_saved(session, through, out),
+            Event::Answer { session, query, saved, answer: it } => {
+                self.clients.send(session, answer(query, saved, it), out)
+            }
+            Event::Usage { session, query, saved, used } => {
+                let space = Space { used, room_bytes: self.clients.headroom().room_bytes };
+                self.clients.send(session, answer(query, saved, Answer::Space(space)), out);
+            }
+            Event::Decided(rights) => self.arbiter.on_decided(rights),
+            Event::RecallClosed { holder, id, how } => {
+                self.arbiter.on_recall_closed(self.clock.now(), holder, id, how)
+            }
+            Event::Extended { session, timer } => self.arbiter.on_extended(session, timer),
+            Event::GaveUp { session, mount } => self.report_given_up(session, mount, state, out),
+            Event::LockWanted(holders) => self.inquire_after(holders, state, out),
+            Event::Undecided { txn, .. } if !state.sessions().is_live(txn.session) => {}
+            Event::Undecided { txn, participant } => {
+                self.with_arbiter(state, out, |arbiter, round| {
+                    arbiter.inquire_about(round, txn, participant)
+                });
+            }
+            Event::Forfeited(session) => {
+                self.clients.lease(session).into_iter().for_each(Lease::on_forfeited);
+                self.send_forfeit(session, state, out);
+            }
+            Event::Resolved => self.arbiter.on_doubt_resolved(),
+            Event::Ended(session) => {
+                self.arbiter.on_ended(self.clock.now(), session);
+                self.clients.remove(session);
+            }
+        }
+    }
+}

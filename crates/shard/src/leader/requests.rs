@@ -1,0 +1,146 @@
+//! What the leader does with each request from a client.
+
+use std::collections::VecDeque;
+
+use deputy_proto::{
+    Answer, Instant, Intent, MAX_CHUNKS, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH, Principal, Query,
+    QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId, Whereabouts,
+};
+
+use super::pipeline::Renewal;
+use super::queues::{Stage, Waiter};
+use super::{Leader, answer};
+use crate::entry::Command;
+use crate::output::{ConnId, Output};
+use crate::state::State;
+
+impl Leader {
+    /// Returns the reply, if the request gets no further than this.
+    pub(crate) fn on_request(
+        &mut self,
+        now: Instant,
+        conn: ConnId,
+        who: Principal,
+        request: Request,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) -> Option<Reply> {
+        self.audience.on_request(now, conn, &request);
+        match request {
+            Request::Hello { resume: None, in_touch_for, .. } => {
+                self.earshot.on_newcomer(self.clock.now(), in_touch_for)
+            }
+            Request::Hello { resume: Some(session), in_touch_for, .. }
+                if !in_touch_for.is_zero()
+                    && self.clients.session_on(conn).is_none()
+                    && state.sessions().get(session).is_some_and(|it| it.is_owned_by(who)) =>
+            {
+                self.on_holder_back(session)
+            }
+            // A client renews only while it hears replies. Anything else may come from one that we can't reach.
+            Request::Renew { .. } => self.earshot.on_client(self.clock.now()),
+            _ => {}
+        }
+        if let Some(limit) = exceeded_limit(&request, state) {
+            return self.refuse(conn, limit);
+        }
+        let command = match (request, self.clients.session_on(conn)) {
+            (Request::Hello { sent, resume, label, .. }, _) => {
+                Command::Hello { conn, who, sent, resume, label }
+            }
+            (Request::Goodbye { session, unused }, _) => Command::Goodbye { conn, who, session, unused },
+            (Request::Stranded | Request::Ping | Request::Reached { .. }, _) => return None,
+            (Request::Find { pack, hashes }, _) => {
+                let found = self.with_index(out, |index, now| index.find(now, pack, &hashes));
+                let whereabouts = found.unwrap_or_else(|| vec![Whereabouts::Unknown; hashes.len()]);
+                return Some(Reply::Found { pack, whereabouts });
+            }
+            (Request::Offer { pack, chunks }, _) => {
+                self.with_index(out, |index, _| index.offer(pack, chunks));
+                return None;
+            }
+            (_, None) => return Some(Reply::NotLeader { leader: None }),
+            (Request::Batch(batch), Some(session)) if self.clients.admit(session, &batch) => {
+                Command::Batch { session, batch }
+            }
+            (Request::Batch(_), Some(_)) => return self.refuse(conn, "the servers are full"),
+            (Request::Handback(handback), Some(session)) => Command::Handback { session, handback },
+            (Request::Query { id, query }, Some(session)) => return self.on_query(session, id, query, state),
+            (Request::Renew { sent, progress, distance }, Some(session)) => {
+                self.pipeline.add_renewal(session, Renewal { conn, sent, distance });
+                self.on_progress(session, progress, out)?
+            }
+        };
+        self.intake.push(command);
+        None
+    }
+
+    fn refuse(&mut self, conn: ConnId, limit: &str) -> Option<Reply> {
+        self.clients.disconnect(conn);
+        Some(Reply::Refused(Refusal::Limit(limit.into())))
+    }
+
+    fn on_query(&mut self, session: SessionId, id: QueryId, query: Query, state: &State) -> Option<Reply> {
+        let saved = state.sessions().get(session)?.saved();
+        let policy = &self.config.policy;
+        self.queries = self.queries.saturating_add(1);
+        let command = match query {
+            Query::Right { ino, intent, also, prefetch, call_age } => {
+                let (queued_at, stage) = (self.clock.now(), Stage::first_for(&intent));
+                let rank = queued_at.before(call_age.min(policy.max_call_age));
+                let (query, arrived_after) = (id, self.pipeline.proposed());
+                let waiter = |id| Waiter {
+                    id,
+                    session,
+                    query,
+                    intent,
+                    also,
+                    prefetch,
+                    arrived_after,
+                    queued_at,
+                    rank,
+                    stage,
+                    pending: None,
+                    has_asked_ahead: false,
+                    may_have_died: false,
+                };
+                let is_queued = self.arbiter.enqueue(ino, waiter);
+                return (!is_queued).then(|| answer(id, saved, Answer::Exhausted));
+            }
+            Query::Numbers { ranges } => Command::Numbers {
+                session,
+                query: id,
+                count: u64::from(ranges.clamp(1, policy.max_number_ranges)) * RANGE_SIZE,
+            },
+            Query::Lock { ino, lock, test } => {
+                self.lock_asker = Some(session);
+                Command::Lock { session, query: id, ino, lock, test }
+            }
+            Query::Space => Command::Usage { session, query: id },
+        };
+        self.intake.push(command);
+        None
+    }
+}
+
+fn exceeded_limit(request: &Request, state: &State) -> Option<&'static str> {
+    match request {
+        Request::Hello { label, .. } if label.len() > MAX_LABEL_BYTES => Some("the label is too long"),
+        Request::Goodbye { unused, .. } if unused.len() > state.limits().number_grants_per_session => {
+            Some("too many unused ranges")
+        }
+        Request::Query { query: Query::Right { also, prefetch, .. }, .. }
+            if *prefetch > MAX_PREFETCH || also.len() > *prefetch as usize =>
+        {
+            Some("the query reads too far ahead")
+        }
+        Request::Find { hashes, .. } if hashes.len() > MAX_CHUNKS => Some("too many hashes"),
+        Request::Offer { chunks, .. } if chunks.len() > MAX_CHUNKS => Some("too many hashes"),
+        // A bound may be longer than a name, but the bound that follows it could never be decoded.
+        Request::Query {
+            query: Query::Right { intent: Intent::Lookup { name, .. } | Intent::Change { name, .. }, .. },
+            ..
+        } if name.len() > MAX_NAME_BYTES => Some("the name is too long"),
+        _ => None,
+    }
+}

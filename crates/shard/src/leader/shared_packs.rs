@@ -1,0 +1,40 @@
+//! Drives the `index`, and has shared packs retired.
+
+use std::collections::VecDeque;
+
+use deputy_proto::{Chunk, Instant, PackId, Retired, Stock};
+
+use super::Leader;
+use super::index::Index;
+use crate::entry::Command;
+use crate::output::Output;
+use crate::state::State;
+
+impl Leader {
+    pub(crate) fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>, out: &mut VecDeque<Output>) {
+        self.with_index(out, |index, now| index.on_listed(now, pack, list));
+    }
+
+    pub(crate) fn take_stock(&mut self, stock: &[Stock], state: &State, out: &mut VecDeque<Output>) {
+        let due = self.with_index(out, |index, now| index.take_stock(now, stock, state.retired()));
+        due.flatten().into_iter().for_each(|packs| self.retire(packs, state));
+    }
+
+    pub(crate) fn retire(&mut self, packs: Retired, state: &State) {
+        if !self.intake.is_full() && state.retired().union(&packs) != *state.retired() {
+            self.intake.push(Command::Retire(packs));
+        }
+    }
+
+    /// Lets the index work, if this leader has one, and starts the jobs that come of it.
+    pub(super) fn with_index<T>(
+        &mut self,
+        out: &mut VecDeque<Output>,
+        work: impl FnOnce(&mut Index, Instant) -> T,
+    ) -> Option<T> {
+        let (now, index) = (self.clock.now(), self.index.as_mut()?);
+        let result = work(index, now);
+        index.start_jobs(now, out);
+        Some(result)
+    }
+}
