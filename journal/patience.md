@@ -109,7 +109,6 @@ Left, as known misses:
 
 - **An outage restores a dead holder's whole patience** (6.1 s, `deputy check --seed 1021`). A reader had waited 2.5 s under a new leader when all mounts were cut off. Then came 2 s for returning and 2.2 s of patience.
   Giving back only what was left would shorten a live holder's, whose recall has to be sent again.
-- **A mount's read waits behind its own transaction** (seed 1505328 at dd06846). It looks like [the second known miss](slow-uploads.md#a-transaction-behind-a-later-upload): a rename across shards was pending when the store stalled.
 - **A read behind a distant mount's rename across shards** (6.4 s, `deputy check --storms distance --seed 4`). The rename took three round trips of 1.4 s, and the lookup of its new name ended 2.3 s later.
   It is one case of [a wider miss](#one-call-many-round-trips).
 - **A rename among many in the same few directories** (seed 1504720 at dd06846, over 5 s with no fault). It needs both names and the directories above, at about 0.1 s a query, and lost its names to others' calls several times.

@@ -63,18 +63,21 @@ tests of the `packs` crate cover this.
 A change across shards waits for earlier uploads before it begins. But another thread's write can get into the stream ahead of its prepare or its commit, and if the store stalls just then, so does that step.
 Two seeds in 8,000 showed it. In one, another mount's listing of the directory that was to move waited out the outage; a flush now passes a prepare, which has changed nothing.
 
-**Not mended:** with the commit stuck, the mount's own calls on the transaction's directories wait for the store, and so does anybody who needs a *right* on what a stuck prepare names. The rule that would mend both is to
-withdraw a step from a batch that has not been sent, and abort. Aborting whenever an upload is in the way would starve a mount that always has one.
-
-Two seeds in 11,300 show the first of those. `a_commit_that_is_stuck_behind_a_later_upload_hides_no_saved_directory_from_its_own_mount` scripts it, and fails; run it with `--run-ignored all`.
-No smaller remedy is whole. These were thought through, and not built:
+With the commit stuck, the mount's own calls on the transaction's directories waited for the store too (2 seeds in 11,300), and so did anybody who needed a *right* on what a stuck prepare names.
+Only the last of these was built:
 
 | Option | |
 |---|---|
 | Hold writes back between the prepare and the commit | They would wait for a shard that they don't need. With a limit on that, the miss is only rarer |
 | Record the commit only when no upload is in its way | A mount that always has one never commits |
 | Let reads see the state from before, until the commit is sent | Right for what is cached. But no grant on those inodes can be used meanwhile, so a name that is not cached still waits |
-| Withdraw the commit, once a call has waited for it | The one to build. The batch must never have been sent, the call must get longer for each try, and the oracle must learn that a batch can lose a change |
+| Send the steps as handbacks, which pass a stuck batch | A session's final watermark would no longer tell whether it had committed |
+| Withdraw a step once a call has waited for it | It takes a list of who waits. And a rename that nobody waits for is still better off unlocked, since it can then be interrupted |
+| **Withdraw any step whose batch is not ready in time** | Chosen |
+
+The record is taken out of its sealed batch, the transaction aborts, and the call waits for that upload as it would have at first. That is safe because a shard has applied no batch that is not ready.
+The time is half a second, and doubles with each try. With a fixed time, a mount that always has a slow upload would never commit.
+So a reader waits for as long as the last try's uploads took, times two at most. The oracle takes the change back as it does a lost one, and checks that nothing rested on it. About 1 seed in 50 withdraws a step.
 
 ## Found on the way
 

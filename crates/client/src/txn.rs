@@ -36,7 +36,7 @@ pub(crate) enum Phase {
     Preparing,
     /// The `Commit` is in this batch of the coordinator's stream.
     Committing(Seq),
-    /// The coordinator's session has ended.
+    /// It has been aborted, or the coordinator's session has ended.
     Ended(Outcome),
 }
 
@@ -177,6 +177,21 @@ impl Txn {
     /// The batch with each participant's `Prepare`. `None` if a session has ended, so that it cannot commit.
     pub(crate) fn prepares(&self) -> Option<Vec<(ShardId, Seq)>> {
         self.participants.iter().map(|&(shard, prepare)| Some((shard, prepare?))).collect()
+    }
+
+    /// The steps that it is waiting to see saved.
+    pub(crate) fn pending_steps(&self) -> Vec<(ShardId, Seq)> {
+        match self.phase {
+            Phase::Preparing => self.prepares().unwrap_or_default(),
+            Phase::Committing(seq) => vec![(self.id.coordinator, seq)],
+            Phase::Ended(_) => Vec::new(),
+        }
+    }
+
+    /// Aborts it, and takes back each `Prepare` that `withdraw` can. No `Commit` may be left in a stream.
+    pub(crate) fn abort(&mut self, mut withdraw: impl FnMut(ShardId, Seq) -> bool) {
+        self.phase = Phase::Ended(Outcome::Aborted);
+        self.participants.retain(|&(shard, prepare)| !prepare.is_some_and(|seq| withdraw(shard, seq)));
     }
 
     pub(crate) fn note_committing(&mut self, seq: Seq) {

@@ -170,6 +170,8 @@ pub enum Witness {
     /// The change that a call asked for stands or falls with `batch`. `made` is its new inode, if any.
     /// If it `spans_shards`, even its own client sees it only once it is saved.
     Recorded { call: u64, made: Option<Ino>, batch: PackId, spans_shards: bool },
+    /// A change that spans shards has been taken out of its batch again. Its call starts over.
+    Withdrawn { call: u64 },
     /// A replica has applied a batch.
     Applied { batch: PackId },
     /// A replica has taken a session's read rights, for the `number`th time.

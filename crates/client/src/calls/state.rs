@@ -54,6 +54,8 @@ pub(crate) struct Retries {
     /// How many of its transactions were aborted for a recall, and when the last one was.
     pub(crate) aborts: u32,
     pub(crate) aborted_at: Instant,
+    /// How many were aborted because a step was stuck in its stream.
+    pub(crate) withdrawals: u32,
     /// Another call's query that it waits out, because too many were open for it to send its own.
     pub(crate) crowded_into: Option<QueryId>,
     /// What an open with `O_CREAT` last found under its name.

@@ -6,10 +6,13 @@
 //! One shard's outage must not keep others from what lies on another, so a recall is held up only briefly. Before
 //! the commit, the transaction is then aborted, and its call starts over. After it, the rights go back all the
 //! same, and their shard learns the outcome from the coordinator.
+//!
+//! Nor must the object store's outage. Another thread's write can get into a stream ahead of a step. If the step is
+//! stuck there, it is *withdrawn*, and the call starts over and waits for that upload with nothing locked.
 
 use deputy_namespace::effects;
 use deputy_proto::probe::{self, Bug, Witness};
-use deputy_proto::{Change, Ino, Record, Seq, ShardId, TxnId, stable_hash};
+use deputy_proto::{Change, Ino, Instant, Record, Seq, ShardId, TxnId, stable_hash};
 
 use super::attempt::Attempt;
 use super::sync;
@@ -17,6 +20,7 @@ use crate::api::{Done, FsError};
 use crate::calls::{InTxn, Stage};
 use crate::runtime::{OpResult, Wait};
 use crate::session::Sessions;
+use crate::stream::{Obstacle, SLOW_UPLOAD};
 use crate::txn::{Outcome, Phase, Txn};
 use crate::writeback::Writeback;
 
@@ -111,6 +115,7 @@ pub(super) fn begin(at: &mut Attempt<'_>, change: Change, shards: &[ShardId], re
     let stage = InTxn { id, result: result.map(Done::without_ttls), work, has_lost_work: false };
     at.call.set_stage(Stage::InTxn(Box::new(stage)));
     watch_recalls(at, id);
+    watch_steps(at, id);
     Wait::Saved(shard, seq)
 }
 
@@ -123,6 +128,10 @@ pub(super) fn resume(at: &mut Attempt<'_>, stage: Box<InTxn>) -> OpResult<Option
             return Err(blocked);
         }
     };
+    if outcome == Outcome::Aborted {
+        let withdraw = |shard, seq| at.wb.append(shard).withdraw_step(seq, stage.id.number);
+        at.txns.get_mut(stage.id).abort(withdraw);
+    }
     let txn = at.txns.end(at.wb.rt, stage.id);
     if outcome == Outcome::Unknown {
         probe::reached("lost track of a transaction");
@@ -150,6 +159,9 @@ pub(super) fn resume(at: &mut Attempt<'_>, stage: Box<InTxn>) -> OpResult<Option
 
 /// Takes the next step, if it can. Blocks until the outcome is settled.
 fn advance(at: &mut Attempt<'_>, id: TxnId) -> OpResult<Outcome> {
+    if withdraw_if_stuck(at, id) {
+        return Ok(Outcome::Aborted);
+    }
     let is_read_only = at.losses.any() && !probe::planted(Bug::RemoveAfterLoss);
     let txn = at.txns.get_mut(id);
     let prepares = match (txn.phase(), txn.prepares()) {
@@ -185,7 +197,37 @@ fn advance(at: &mut Attempt<'_>, id: TxnId) -> OpResult<Outcome> {
         probe::witness(|| Witness::Recorded { call, made: None, batch, spans_shards: true });
     }
     at.wb.flush(id.coordinator);
+    watch_steps(at, id);
     Err(Wait::Saved(id.coordinator, seq).into())
+}
+
+/// Returns whether a step has been stuck for so long that the transaction must abort. If so, it has no `Commit` left.
+fn withdraw_if_stuck(at: &mut Attempt<'_>, id: TxnId) -> bool {
+    if watch_steps(at, id).is_none_or(|deadline| at.now() < deadline) {
+        return false;
+    }
+    probe::reached("withdrew a stuck step of a transaction");
+    at.call.retries().withdrawals += 1;
+    let txn = at.txns.get_mut(id);
+    if let Phase::Committing(seq) = txn.phase() {
+        assert!(at.wb.append(id.coordinator).withdraw_step(seq, id.number), "a stuck batch is not ready");
+        if !matches!(txn.change(), Change::Relocate { .. }) {
+            probe::witness(|| Witness::Withdrawn { call: at.call.id().0 });
+        }
+    }
+    true
+}
+
+/// Has the call woken when a step counts as stuck, and returns that time. It gets twice as long at each try, so that a
+/// mount that always has a slow upload still gets it through.
+fn watch_steps(at: &mut Attempt<'_>, id: TxnId) -> Option<Instant> {
+    let steps = at.txns.get_mut(id).pending_steps().into_iter();
+    let streams = steps.map(|(shard, seq)| (at.wb.stream(shard), seq));
+    let obstacles = streams.filter_map(|(stream, seq)| stream.obstacle().filter(|_| !stream.is_ready(seq)));
+    let since = obstacles.map(Obstacle::since).min()?;
+    let deadline = since + SLOW_UPLOAD * (1 << at.call.retries().withdrawals.min(10));
+    at.call.also_wake_on(Wait::Time(deadline));
+    Some(deadline)
 }
 
 /// Has the call woken by whatever could make it abort.

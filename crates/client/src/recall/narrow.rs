@@ -28,7 +28,10 @@ pub(super) fn try_narrowing(wb: &mut Writeback<'_>, txns: &Txns, open: &mut Open
         wb.rt.set_timer(obstacle.slow_from());
         return false;
     }
-    if std::mem::replace(&mut open.has_tried_narrowing, true) || probe::planted(Bug::AnswerBehindStore) {
+    let withdrawals = wb.stream(shard).withdrawals();
+    if open.tried_narrowing_at.replace(withdrawals) == Some(withdrawals)
+        || probe::planted(Bug::AnswerBehindStore)
+    {
         return false;
     }
     wb.flush(shard);

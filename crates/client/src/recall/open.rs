@@ -24,7 +24,8 @@ pub(super) struct OpenRecall {
     pub(super) flushed: Option<Flushed>,
     /// It is waiting for a batch that is not ready.
     pub(super) awaits_batch: bool,
-    pub(super) has_tried_narrowing: bool,
+    /// Its stream's count of withdrawals when narrowing was tried. Only another of those is worth another try.
+    pub(super) tried_narrowing_at: Option<u64>,
 }
 
 /// The last batches, as of the first flush for a recall.
@@ -48,7 +49,7 @@ impl Recalls {
             since,
             flushed: None,
             awaits_batch: false,
-            has_tried_narrowing: false,
+            tried_narrowing_at: None,
         });
         true
     }

@@ -135,6 +135,7 @@ impl Session {
     pub(super) fn on_bounced(&mut self, rt: &mut Runtime, batch: Seq) {
         if self.stream.on_bounced(rt, batch) {
             probe::reached("uploaded a batch that had bounced");
+            rt.waiters_mut().wake_all();
         }
         self.transmit(rt);
     }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use deputy_proto::{
     Change, Edits, Ino, Instant, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES, PackId, Record,
-    Settings, Span, decode, encode_into,
+    Settings, Span, decode, encode, encode_into,
 };
 
 use super::delivery::{Delivery, Upload};
@@ -215,6 +215,16 @@ impl SealedBatch {
 
     pub(super) fn records_to_send(&self) -> Bytes {
         self.delivery.as_ref().and_then(|it| it.diverted_records()).unwrap_or(&self.records).clone()
+    }
+
+    /// Takes out the records for which `is_withdrawn`. They must write no bytes.
+    pub(super) fn withdraw(&mut self, is_withdrawn: impl Fn(&Record) -> bool) {
+        let diverted = self.delivery.as_mut().and_then(|it| it.diverted_records_mut());
+        for encoded in [&mut self.records].into_iter().chain(diverted) {
+            let mut records: Vec<Record> = decode(encoded).expect("this client encoded it");
+            records.retain(|record| !is_withdrawn(record));
+            *encoded = encode(&records).into();
+        }
     }
 
     pub(super) fn decode(&self) -> Vec<Record> {

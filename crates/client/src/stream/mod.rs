@@ -71,6 +71,7 @@ pub(crate) struct Stream {
     /// The client's work count as of the later of those.
     work_count: u64,
     recalls_since_work: u32,
+    withdrawals: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -196,6 +197,20 @@ impl Stream {
             // On this acknowledgement the shard also takes away any conflicting right that the client never knew of.
             self.handbacks.note_release(recall.ino, &recall.span);
         }
+    }
+
+    /// Takes the step of transaction `number` out of `batch`, unless that is ready. Returns whether it could.
+    ///
+    /// The shard has applied no batch that is not ready: it was never sent, or was dropped behind one that bounced.
+    pub(crate) fn withdraw_step(&mut self, batch: Seq, number: u64) -> bool {
+        let Some(index) = self.index_of(batch).filter(|_| !self.is_ready(batch)) else { return false };
+        self.sealed[index].withdraw(|record| match record {
+            Record::Prepare { txn, .. } => txn.number == number,
+            Record::Commit { number: of, .. } => *of == number,
+            _ => false,
+        });
+        self.withdrawals += 1;
+        true
     }
 
     pub(crate) fn seal_handback(&mut self) {
@@ -458,6 +473,11 @@ impl Stream {
             .iter()
             .skip((self.ready_through().0 - self.saved.0) as usize)
             .flat_map(SealedBatch::decode)
+    }
+
+    /// How many records have been taken out of those.
+    pub(crate) fn withdrawals(&self) -> u64 {
+        self.withdrawals
     }
 
     pub(crate) fn last_work(&self) -> Seq {

@@ -127,11 +127,25 @@ impl History {
         let in_stream = |change: &mut Change| (change.batch.shard, change.batch.session) == (shard, session);
         let lost: Vec<Change> = self.unsaved.extract_if(.., in_stream).collect();
         if !lost.is_empty() {
-            let mut tree = self.saved.clone();
-            self.unsaved.iter().for_each(|change| replay(&mut tree, change, "another stream was lost"));
-            self.moments.push(tree);
+            self.rebuild("another stream was lost");
         }
         Some(lost)
+    }
+
+    /// Takes back the change of a call that has not returned, unless it is lost already.
+    pub(crate) fn withdraw(&mut self, call: CallId) {
+        self.unsaved.retain(|change| change.call != call);
+        self.rebuild("a commit was withdrawn");
+    }
+
+    fn rebuild(&mut self, when: &str) {
+        let mut tree = self.saved.clone();
+        self.unsaved.iter().for_each(|change| replay(&mut tree, change, when));
+        self.moments.push(tree);
+    }
+
+    pub(crate) fn is_applied(&self, batch: PackId) -> bool {
+        self.applied.contains(&batch)
     }
 }
 

@@ -281,6 +281,7 @@ impl Oracle {
             Witness::Recorded { call, made, batch, spans_shards } => {
                 self.record(now, CallId(call), made, batch, spans_shards, wall)
             }
+            Witness::Withdrawn { call } => self.withdraw(now, client, CallId(call)),
             Witness::Joined { shard, session } => {
                 self.account(client).sessions.insert(shard, session);
                 self.account(client).losses.join(shard);
@@ -360,6 +361,19 @@ impl Oracle {
         account.last_change = self.stamp;
         account.front.follow(&before, self.history.current(), &change);
         self.check_fronts(now, &change.print.dirs);
+    }
+
+    /// Nothing may have rested on the change, and nobody may have seen it.
+    fn withdraw(&mut self, now: Time, client: ClientId, call: CallId) {
+        let pending = self.calls.get_mut(&call).or(self.abandoned.get_mut(&call));
+        let Pending { op, recorded, .. } = pending.expect("a call is withdrawn before it ends");
+        if recorded.take().is_some_and(|(batch, _)| self.history.is_applied(batch)) {
+            broken!(Unique, "{op:?} was withdrawn after it had been saved");
+        }
+        self.history.withdraw(call);
+        self.order.withdraw(call);
+        self.accounts.entry(client).or_default().front.unfollow(op);
+        self.check_fronts(now, &[]);
     }
 
     pub(crate) fn note_headroom(&mut self, now: Time, is_full: bool) {

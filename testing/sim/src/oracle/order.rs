@@ -70,6 +70,11 @@ impl Order {
         self.open.push(Made { change: change.clone(), dirs, at, follows, may_follow, is_remote });
     }
 
+    pub(super) fn withdraw(&mut self, call: CallId) {
+        self.open.retain(|it| it.change.call != call);
+        self.doomed.remove(&call);
+    }
+
     pub(super) fn apply(&mut self, batch: PackId) {
         let mut saved = Vec::<CallId>::new();
         for Made { change, follows, .. } in self.open.extract_if(.., |it| it.change.batch == batch) {

@@ -2,7 +2,7 @@
 
 use deputy_client::NewInode;
 use deputy_proto::OpenMode;
-use deputy_sim::{millis, place};
+use deputy_sim::{Task, millis, place};
 
 use super::*;
 
@@ -126,7 +126,6 @@ fn a_rename_that_is_stuck_behind_a_later_upload_hides_no_saved_directory() {
 }
 
 #[test]
-#[ignore = "fails: the second known miss in docs/SEMANTICS.md"]
 fn a_commit_that_is_stuck_behind_a_later_upload_hides_no_saved_directory_from_its_own_mount() {
     for moment in every_moment() {
         let (mut world, a, b) = cluster_with(sharded(2), |_| ());
@@ -144,6 +143,67 @@ fn a_commit_that_is_stuck_behind_a_later_upload_hides_no_saved_directory_from_it
         let stat = world.spawn(a, async |fs| fs.stat("d").await);
         assert!(world.run_until(secs(3), |_| stat.is_done()), "{moment:?}");
     }
+}
+
+/// The first client moves a file from shard 1 into `d`. After `delay` it writes to a file on the shard of `busy`,
+/// which is either of those directories, and goes on doing so `every` so often.
+fn rename_beside_a_writer(
+    world: &mut World,
+    a: ClientId,
+    (remote, busy): (&str, &str),
+    (delay, every): (Duration, Duration),
+) -> Task<FsResult<()>> {
+    let (source, log) = (format!("{remote}/f"), format!("{busy}/log"));
+    world.spawn(a, async move |fs| {
+        let log = fs.open_in(OpenMode::WRITE, fs.stat(&log).await?.ino).await?.0;
+        fs.sleep(delay).await;
+        for _ in 0..100 {
+            fs.append(log, "later").await?;
+            fs.sleep(every).await;
+        }
+        fs.close(log).await
+    });
+    world.spawn(a, async move |fs| fs.rename(&source, "d/moved").await)
+}
+
+/// Each has a saved file `log`, which the first client holds.
+fn two_logs(world: &mut World, (a, b): (ClientId, ClientId)) -> String {
+    let remote = remote_dir(world, (a, b));
+    let log = format!("{remote}/log");
+    must(world, a, async move |fs| {
+        fs.put(&log, "saved").await.and(fs.put("d/log", "saved").await).and(fs.syncfs().await)
+    });
+    remote
+}
+
+#[test]
+fn a_step_that_is_stuck_behind_a_later_upload_keeps_nobody_from_what_is_saved() {
+    for (moment, is_coordinator_busy) in every_moment().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+        let remote = two_logs(&mut world, (a, b));
+        world.set_store_stalled(true);
+        let busy = if is_coordinator_busy { &remote } else { "d" };
+        let rename = rename_beside_a_writer(&mut world, a, (&remote, busy), (moment, secs(1)));
+        world.run_for(millis(20));
+        let readers = [a, b].map(|client| {
+            let paths = [format!("{remote}/f"), "d/moved".into()];
+            world.spawn(client, async move |fs| fs.cat(&paths[0]).await.or(fs.cat(&paths[1]).await))
+        });
+        assert!(world.run_until(secs(3), |_| readers.iter().all(|it| it.is_done())), "{moment:?} in {busy}");
+        world.set_store_stalled(false);
+        assert_eq!(world.join(rename), Ok(()));
+        world.audit();
+    }
+}
+
+#[test]
+fn a_mount_that_always_has_a_slow_upload_gets_a_rename_across_shards_through() {
+    let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+    let remote = two_logs(&mut world, (a, b));
+    world.script_store([millis(1500); 200]);
+    let rename = rename_beside_a_writer(&mut world, a, (&remote, &remote), (millis(1), millis(300)));
+    assert!(world.run_until(secs(15), |_| rename.is_done()));
+    assert_eq!(world.join(rename), Ok(()));
 }
 
 #[test]
