@@ -439,6 +439,20 @@ impl KernelCache {
         }
     }
 
+    /// The lookups of `victim` that must be filed before the kernel hears that `remover` has taken a name from it.
+    ///
+    /// The kernel distrusts a lookup that was under way while it dropped an inode, but not if that had no links left. The
+    /// directory's lock keeps lookups and removals apart, unless they go through different nodes of the directory.
+    pub fn lookups_to_await(&mut self, now: Instant, victim: Ino, remover: Tid) -> Vec<Recipient> {
+        if !self.nodes.has_aliases() {
+            return Vec::new();
+        }
+        // Those that have not been answered yet get no timeout.
+        self.unnamed(now, victim);
+        let making = self.nodes.of(victim).flat_map(|node| self.recipients.making(node));
+        making.filter(|recipient| recipient.thread != remover).collect()
+    }
+
     /// The client core is about to be asked for an unlink or a rename. It ends with [`Reply::removed`](crate::Reply::removed).
     pub fn begin_removal(&mut self) {
         self.links.begin_removal();

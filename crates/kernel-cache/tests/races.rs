@@ -495,3 +495,25 @@ fn a_removal_that_may_have_been_counted_twice_makes_the_next_one_recount() {
         assert_eq!(mount.cache.begin_recount(NODE), !is_filed);
     }
 }
+
+#[test]
+fn a_removal_waits_for_a_lookup_through_another_node_of_its_directory() {
+    let mut mount = Mount::default();
+    let a = mount.lookup_dir(ROOT, "a", 20);
+    mount.lookup(a, "f", file(0));
+    mount.getattr(file(0)).unwrap();
+    assert!(!mount.lookup(a, "f", file(0)).attr_timeout.is_zero());
+    let awaited = |mount: &mut Mount, remover| {
+        Vec::from_iter(mount.cache.lookups_to_await(mount.now, FILE, remover).iter().map(|it| it.thread))
+    };
+    assert_eq!(awaited(&mut mount, OTHER), [], "the directory's lock keeps them apart");
+
+    mount.thread = OTHER;
+    let b = mount.lookup_dir(a, "b", 21);
+    assert_ne!(mount.lookup_dir(b, "a", 20), a);
+    let unanswered = mount.request();
+    assert_eq!((awaited(&mut mount, OTHER), awaited(&mut mount, THREAD)), (vec![THREAD], vec![]));
+    let found = Found { stat: file(0), ttl: KERNEL_TTL };
+    let entry = mount.reply_to(unanswered, |reply| reply.entry(EntryFor::Lookup, dentry(a, "f"), &found));
+    assert!(entry.attr_timeout.is_zero());
+}

@@ -88,8 +88,8 @@ impl<H: Host> Server<H> {
     pub async fn unlink(&self, origin: Origin, dentry: Dentry) -> Result<Cacheable<()>> {
         self.cache.lock().begin_removal();
         let outcome = self.call(origin.about(dentry.parent), op::Unlink { place: self.place(&dentry) }).await;
-        if let Ok(Unnamed { ino, has_links_left: true, .. }) = outcome {
-            Box::pin(self.recount(ino)).await;
+        if let Ok(Unnamed { ino, has_links_left, .. }) = outcome {
+            self.prepare_for_removal(origin, ino, has_links_left).await;
         }
         let reply =
             self.reply(origin, |cache| cache.removed(outcome.ok(), |unnamed| Some(unnamed.ino))).await;
@@ -105,6 +105,7 @@ impl<H: Host> Server<H> {
             Err(Errno::STALE) if rmdir.victim.is_some() => return Err(Errno::NOENT),
             outcome => outcome?,
         };
+        self.prepare_for_removal(origin, unnamed.ino, false).await;
         self.with(|cache| cache.rmdir_succeeded(self.host.now(), rmdir, unnamed.ino)).await;
         Ok(())
     }
@@ -127,8 +128,8 @@ impl<H: Host> Server<H> {
         };
         self.cache.lock().begin_removal();
         let outcome = self.call_sparing(origin, rename.victim, call).await;
-        if let Ok(Unnamed { replaced: Some(ino), has_links_left: true, .. }) = outcome {
-            Box::pin(self.recount(ino)).await;
+        if let Ok(Unnamed { replaced: Some(ino), has_links_left, .. }) = outcome {
+            self.prepare_for_removal(origin, ino, has_links_left).await;
         }
         if outcome == Err(Errno::STALE) {
             self.with(|cache| cache.rename_starts_over(&rename)).await;
@@ -140,6 +141,18 @@ impl<H: Host> Server<H> {
         };
         let reply = self.reply(origin, say).await;
         outcome.map(|_| reply)
+    }
+
+    /// Before the kernel is told that `victim` has lost a name.
+    async fn prepare_for_removal(&self, origin: Origin, victim: Ino, has_links_left: bool) {
+        if has_links_left {
+            return Box::pin(self.recount(victim)).await;
+        }
+        let thread = origin.request.thread;
+        let lookups = self.with(|cache| cache.lookups_to_await(self.host.now(), victim, thread)).await;
+        if !lookups.is_empty() {
+            Box::pin(self.await_recipients(&lookups)).await;
+        }
     }
 
     /// For a call after which the kernel will mark the directory `victim` as removed. Fails with `ESTALE` if that would be untrue.
