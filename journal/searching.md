@@ -76,6 +76,5 @@ If a full batch ends before the write that crosses a chunk's end, and does not s
   Several programs that write at once on one mount cut each other's chunks in the same way, at most once a batch each. The remedy is to keep the first part of a cut chunk, ask about the whole
   when it is complete, and point at that if it is found. The first part is then garbage.
 - After a batch is saved, bytes that were found are in no cache of the mount's but the kernel's. A build that has lost those fetches them.
-- `Packs` can still read a pack that it is uploading. The core now serves those reads itself, so that code can go.
 - A client hashes even if nothing has been found for hours. Otherwise it could not offer its chunks.
 - After a bounce, handbacks that were already sealed wait for the upload, though they may have nothing to do with it.

@@ -54,6 +54,24 @@ failed or have yet to land.
 - **A census counts only packs that are in the store, up to their greatest size.** A client may point anywhere, and must not make collectors allocate for that.
 - **A shared pack's name fits where a private one's did.** An inode is still 80 bytes.
 
+## Damage
+
+A corrupt shared pack used to spread: every new file with those bytes was pointed at it. Now a reader, `fsck` or the index's own scrub names a suspect, and the index's server
+reads it through. It takes nobody's word, so a lying client costs one read at a time. A damaged pack is retired without the usual minute, which does two things: batches on their way bounce, and
+the knowledge outlasts an election.
+
+Mending was nearly free. The damaged chunks are no longer found, so the next job uploads them, and they are copied to a new shared pack at once. The old one is then written again from its own
+intact chunks and those. **It is written whole and exactly as at first, or not at all.** So it is no different from a late duplicate of the first write, which collection already allows for. A partial
+repair was rejected: it could overwrite an operator's restored copy, or make a fault of one read permanent. Repointing the files instead would need a walk of every shard and the right to write each file.
+
+## An election between two jobs
+
+A test once found that two jobs had left part of a tree unshared. We guessed at a search that had timed out, or at the test's short grace, and made the test ask again. Both guesses were wrong. The servers' logs of that run show
+shard 0's leadership moving to its preferred server 1.4 s after the start, during the first job. The new leader had not heard the earlier offers, so for those packs the second job was the first.
+
+Now a client keeps its last 256 offers, and repeats them to a new leader, one with each renewal. All at once, 4,000 clients would have held shard 0's thread for seconds. Keeping the sightings on followers too would treble
+their cost and still lose them at a restart. The test asks once again, and another restarts every server between the jobs.
+
 ## Measured
 
 On `deputy up --shards 4 --mounts 2` with a directory store, `cp -r` and a sync of 400 random files of 50 KB, on each mount in turn, left 20,051,515 bytes in the store after
@@ -78,8 +96,9 @@ Random seeds find the planted bugs too (`DEPUTY_PLANTED_BUG=NAME deputy-sim --co
 - The first job's private packs stay until its files go. So a known tree is in the store two or three times, however many jobs have it.
 - Each retirement logs the names of all live shared packs, and each census has a bit for every block of them: 32 MB for a terabyte, which is about the limit.
 - No shared pack is collected while any shard has no leader, and each new leader of shard 0 starts the three minutes again.
-- The index stops sending clients to a pack that has gone from the store, but does not notice damage inside one. New files then point at the damage too. `fsck` names them;
-  deleting the object stops it.
+- Files that are pointed at damage before anybody has found it are unreadable until those bytes are uploaded again. A leader that is new since then learns of the damage from the next reader or `fsck`,
+  and can mend the pack only if its list is intact. Nothing scrubs a pack that nobody is being sent to.
+- A new leader learns of private packs only from the mounts that wrote them, and of the last 256 of each.
 - In `fsck`, each shard reads and counts every shared pack that it uses, so those are read many times over.
 - An override that gives up committed entries may give up a retirement. The other shards' censuses could restore it.
 - Adding a shard, or moving a file to another, must bring the retired set along first.

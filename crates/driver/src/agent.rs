@@ -108,7 +108,7 @@ impl Agent {
     }
 
     fn drain_core(&mut self) {
-        // Fetches start last: a plan may name a pack whose upload is further down the queue.
+        // Fetches start last, since one that fails tells the core.
         let mut planned = Vec::new();
         while let Some(event) = self.core.poll_event() {
             let output = match event {
@@ -188,7 +188,10 @@ impl Agent {
     fn settle(&mut self, id: CallId, read: Read, progress: Progress) -> Option<CallResult> {
         match progress {
             Progress::Complete(pieces) => Some(Ok(Done::Data(pieces))),
-            Progress::Unreadable => Some(Err(FsError::Unreadable)),
+            Progress::Unreadable(pack) => {
+                self.tell(|core| core.on_unreadable(pack));
+                Some(Err(FsError::Unreadable))
+            }
             Progress::Waiting | Progress::PlanAgain => {
                 self.reads.insert(id, read);
                 None

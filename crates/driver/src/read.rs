@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use deputy_client::{Call, Caller, Handle, Piece};
 use deputy_packs::ReadError;
+use deputy_proto::PackId;
 
 /// Tells the fetches of one plan from those of any other, since call ids are reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,7 +29,7 @@ pub(crate) enum Progress {
     Waiting,
     Complete(Vec<Piece>),
     PlanAgain,
-    Unreadable,
+    Unreadable(PackId),
 }
 
 impl Read {
@@ -48,8 +49,10 @@ impl Read {
 
     /// Takes the core's plan. After [`Progress::Waiting`], the caller fetches the packed [`pieces`](Self::pieces).
     pub(crate) fn planned(&mut self, attempt: Attempt, pieces: Vec<Piece>) -> Progress {
-        if self.missing.as_ref().is_some_and(|missing| pieces.contains(missing)) {
-            return Progress::Unreadable;
+        if let Some(missing @ Piece::Packed { pack, .. }) = &self.missing
+            && pieces.contains(missing)
+        {
+            return Progress::Unreadable(*pack);
         }
         self.fetching = Some((attempt, pieces));
         self.progress()
@@ -68,6 +71,7 @@ impl Read {
         let Some((_, pieces)) = self.fetching.as_mut().filter(|(current, _)| *current == attempt) else {
             return Progress::Waiting;
         };
+        let Piece::Packed { pack, .. } = pieces[index] else { return Progress::Waiting };
         match result {
             Ok(bytes) => {
                 pieces[index] = Piece::Bytes(bytes);
@@ -78,7 +82,7 @@ impl Read {
                 self.fetching = None;
                 Progress::PlanAgain
             }
-            Err(ReadError::Damaged) => Progress::Unreadable,
+            Err(ReadError::Damaged) => Progress::Unreadable(pack),
         }
     }
 
@@ -93,7 +97,7 @@ impl Read {
 
 #[cfg(test)]
 mod tests {
-    use deputy_proto::{PackId, Seq, SessionId, ShardId};
+    use deputy_proto::{Seq, SessionId, ShardId};
 
     use super::*;
 
@@ -102,9 +106,12 @@ mod tests {
             .unwrap()
     }
 
+    fn pack(batch: u64) -> PackId {
+        PackId { shard: ShardId(0), session: SessionId(1), batch: Seq(batch) }
+    }
+
     fn packed(batch: u64) -> Piece {
-        let pack = PackId { shard: ShardId(0), session: SessionId(1), batch: Seq(batch) };
-        Piece::Packed { pack, offset: 0, len: 3 }
+        Piece::Packed { pack: pack(batch), offset: 0, len: 3 }
     }
 
     #[test]
@@ -132,13 +139,13 @@ mod tests {
         let mut read = read();
         read.planned(Attempt(1), vec![packed(1)]);
         assert_eq!(read.fetched(Attempt(1), 0, Err(ReadError::Gone)), Progress::PlanAgain);
-        assert_eq!(read.planned(Attempt(2), vec![Piece::Zeros(1), packed(1)]), Progress::Unreadable);
+        assert_eq!(read.planned(Attempt(2), vec![Piece::Zeros(1), packed(1)]), Progress::Unreadable(pack(1)));
     }
 
     #[test]
     fn damage_is_not_retried() {
         let mut read = read();
         read.planned(Attempt(1), vec![packed(1)]);
-        assert_eq!(read.fetched(Attempt(1), 0, Err(ReadError::Damaged)), Progress::Unreadable);
+        assert_eq!(read.fetched(Attempt(1), 0, Err(ReadError::Damaged)), Progress::Unreadable(pack(1)));
     }
 }

@@ -118,16 +118,15 @@ impl Packs {
         });
     }
 
-    /// Stores `parts`, end to end, and calls `done` once they are durable. They can be read at once.
+    /// Stores `parts`, end to end, and calls `done` once they are durable. Until then they are the caller's to read.
     pub fn upload(&self, pack: PackId, parts: Vec<Bytes>, done: impl FnOnce() + Send + 'static) {
-        let upload = Arc::new(Upload { parts: Parts::new(parts), repeat: Notify::new() });
-        let inner = self.inner.clone();
+        let (inner, repeat) = (self.inner.clone(), Arc::new(Notify::new()));
         let (is_urgent, mut state) = (Arc::new(Notify::new()), self.inner.state.lock());
-        state.uploading.insert(pack, upload.clone());
+        state.uploading.insert(pack, repeat.clone());
         state.queued.insert(pack, is_urgent.clone());
         drop(state);
         self.inner.runtime.spawn(async move {
-            inner.upload(pack, &upload, &is_urgent).await;
+            inner.upload(pack, Parts::new(parts), &repeat, &is_urgent).await;
             done();
         });
     }
@@ -137,7 +136,7 @@ impl Packs {
     /// The other may land at any later time, even after the collector has compacted or deleted the pack. It has the
     /// same bytes, so it only brings garbage back.
     pub fn upload_again(&self, pack: PackId) {
-        self.inner.state.lock().uploading.get(&pack).iter().for_each(|upload| upload.repeat.notify_waiters());
+        self.inner.state.lock().uploading.get(&pack).iter().for_each(|repeat| repeat.notify_waiters());
     }
 
     /// Lets one session's uploads overtake the others that are waiting their turn.
@@ -176,10 +175,6 @@ impl Packs {
     /// `len` bytes from `offset`, if they are in memory.
     pub fn read_cached(&self, pack: PackId, offset: u32, len: u32) -> Option<Bytes> {
         let mut state = self.inner.state.lock();
-        if let Some(upload) = state.uploading.get(&pack).cloned() {
-            drop(state);
-            return upload.parts.read(offset, len);
-        }
         let segments: Option<Vec<_>> =
             segments_of(pack, offset, len).map(|id| self.inner.cached(&mut state, id)).collect();
         drop(state);
@@ -207,7 +202,8 @@ struct Inner {
 }
 
 struct State {
-    uploading: FxHashMap<PackId, Arc<Upload>>,
+    /// Each with the signal that has it written once more.
+    uploading: FxHashMap<PackId, Arc<Notify>>,
     /// The uploads that are waiting in the ordinary queue, each with the signal that moves it to the urgent one.
     queued: BTreeMap<PackId, Arc<Notify>>,
     /// An attempt leaves here before anyone learns its result, so whoever tries again starts a new one.
@@ -217,18 +213,13 @@ struct State {
     counters: Counters,
 }
 
-struct Upload {
-    parts: Parts,
-    repeat: Notify,
-}
-
 struct Fetch {
     result: Shared<BoxFuture<'static, Result<Arc<Segment>, Failure>>>,
     is_awaited: bool,
 }
 
 impl Inner {
-    async fn upload(&self, pack: PackId, Upload { parts, repeat }: &Upload, is_urgent: &Notify) {
+    async fn upload(&self, pack: PackId, parts: Parts, repeat: &Notify, is_urgent: &Notify) {
         // Encoding makes a copy, so wait for a permit first. That bounds how many packs are in memory twice.
         let urgent_turn = is_urgent.notified().then(|()| self.urgent_turns.acquire());
         let _turn = select(pin!(self.upload_turns.acquire()), pin!(urgent_turn))

@@ -20,14 +20,6 @@ impl Parts {
         self.parts.last().map_or(0, |(end, _)| *end)
     }
 
-    /// `None` if the pack is too short.
-    pub(crate) fn read(&self, offset: u32, len: u32) -> Option<Bytes> {
-        let (start, stop) = (offset as usize, offset as usize + len as usize);
-        let rest = &self.parts[self.parts.partition_point(|(end, _)| *end <= start)..];
-        let skip = rest.first().map_or(0, |(end, part)| start - (end - part.len()));
-        (stop <= self.len()).then(|| join(rest.iter().map(|(_, part)| part), skip, len as usize))?
-    }
-
     pub(crate) fn reader(&self) -> impl Buf + Send {
         Reader { parts: &self.parts, at: 0, len: self.len() }
     }

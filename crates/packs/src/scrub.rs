@@ -45,6 +45,10 @@ struct Readable {
 }
 
 impl Condition {
+    pub fn is_sound(&self) -> bool {
+        self.0.as_ref().is_ok_and(|it| it.damaged.is_empty() && it.false_chunks.is_empty())
+    }
+
     /// What stands in the way of reading `len` bytes from `offset`.
     pub fn fault(&self, offset: u32, len: u32) -> Option<Fault> {
         match &self.0 {

@@ -40,6 +40,11 @@ pub fn compose(
     Some(([head].into_iter().chain(parts).collect(), list))
 }
 
+/// The contents of the shared pack with this `list`, exactly as they were written, if `read` can supply every chunk.
+pub fn recompose(list: &[Chunk], read: impl Fn(&Chunk) -> Option<Bytes>) -> Option<Vec<Bytes>> {
+    compose(list, read).filter(|(_, new)| new == list).map(|(parts, _)| parts)
+}
+
 /// The list at the start of a shared pack's `contents`, if all of it is there.
 pub fn list(mut contents: &[u8]) -> Option<Vec<Chunk>> {
     let count = contents.try_get_u32_le().ok().filter(|&count| count as usize <= MAX_CHUNKS)?;

@@ -1,14 +1,16 @@
-//! A server's work for the index of hashes: copying private packs to shared ones, and reading their lists.
+//! A server's work for the index of hashes: copying private packs to shared ones, reading their lists, and mending them.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use deputy_proto::{Chunk, PackId};
+use deputy_proto::{Checkup, Chunk, ChunkHash, Health, PackId};
 
 use crate::fetch::Failure;
 use crate::store::Objects;
 use crate::whole::{self, Contents};
-use crate::{Store, shared};
+use crate::{Store, StoreError, shared};
 
-/// Each method tries once, in the background, and gives `done` the shared pack's list if it worked.
+/// Each method tries once, in the background. Where `done` gets a list, that is the shared pack's, and means success.
 pub struct Sharer(pub Store);
 
 impl Sharer {
@@ -34,10 +36,17 @@ impl Sharer {
             done(or_none(pack, head.map_err(Failure::Store).flatten().map(|head| list_in(&head))));
         });
     }
+
+    pub fn check(&self, checkup: Checkup, done: impl FnOnce(Health) + Send + 'static) {
+        let objects = self.0.objects.clone();
+        self.0.runtime().spawn(async move {
+            done(objects.in_time(check(&objects, checkup)).await.flatten().unwrap_or(Health::Unknown));
+        });
+    }
 }
 
 pub(crate) fn list_in(contents: &Contents) -> Option<Vec<Chunk>> {
-    shared::list(&contents.slice(0, contents.len().min(shared::MAX_LIST_BYTES))?)
+    shared::list(&contents.intact_start(shared::MAX_LIST_BYTES))
 }
 
 async fn copy(
@@ -52,6 +61,54 @@ async fn copy(
     drop(original);
     whole::write(objects, to, parts).await.map_err(Failure::Store)?;
     Ok(Some(list))
+}
+
+/// Mending writes the very object that was written at first, or nothing. So it is as safe as a late copy of that write,
+/// whatever collectors, operators and other leaders are doing meanwhile.
+async fn check(objects: &Objects, Checkup { pack, list, spares }: Checkup) -> Result<Health, StoreError> {
+    let contents = remains(objects, pack).await?;
+    let own_list = list_in(&contents).unwrap_or_default();
+    let has_list = list.is_empty() || list == own_list;
+    let list = if has_list { own_list } else { list };
+    let mut found: BTreeMap<_, _> = list.iter().filter_map(|chunk| true_chunk(&contents, chunk)).collect();
+    let missing = BTreeSet::from_iter(list.iter().map(|it| it.hash).filter(|it| !found.contains_key(it)));
+    if contents.has_holes() || has_list && !list.is_empty() && missing.is_empty() {
+        return Ok(Health::Sound);
+    }
+
+    let spares = Vec::from_iter(spares.into_iter().filter(|(_, chunk)| missing.contains(&chunk.hash)));
+    if spares.len() >= missing.len() {
+        for source in BTreeSet::from_iter(spares.iter().map(|&(source, _)| source)) {
+            let contents = remains(objects, source).await?;
+            let here = spares.iter().filter(|(it, _)| *it == source);
+            // Copies, or each would keep its whole pack in memory.
+            let here = here.filter_map(|(_, chunk)| true_chunk(&contents, chunk));
+            found.extend(here.map(|(hash, bytes)| (hash, Bytes::copy_from_slice(&bytes))));
+        }
+    }
+    let Some(parts) = shared::recompose(&list, |chunk| found.get(&chunk.hash).cloned()) else {
+        if !list.is_empty() {
+            tracing::error!(object = %objects.path(pack), chunks = missing.len(), "a shared pack is damaged");
+        }
+        return Ok(Health::Damaged(list));
+    };
+    whole::write(objects, pack, parts).await?;
+    tracing::warn!(object = %objects.path(pack), "mended a damaged shared pack");
+    Ok(Health::Sound)
+}
+
+/// Whatever can be read of a shared pack, which may be nothing.
+async fn remains(objects: &Objects, pack: PackId) -> Result<Contents, StoreError> {
+    match Contents::read(objects, pack, shared::MAX_BYTES).await {
+        Ok(contents) => Ok(contents),
+        Err(Failure::NotFound | Failure::Damaged(_)) => objects.probe().await.map(|()| Contents::default()),
+        Err(Failure::Store(error)) => Err(error),
+    }
+}
+
+fn true_chunk(contents: &Contents, chunk: &Chunk) -> Option<(ChunkHash, Bytes)> {
+    let bytes = contents.slice(chunk.offset, chunk.len)?;
+    (ChunkHash::of([&bytes[..]]) == chunk.hash).then_some((chunk.hash, bytes))
 }
 
 fn or_none(pack: PackId, result: Result<Option<Vec<Chunk>>, Failure>) -> Option<Vec<Chunk>> {

@@ -10,6 +10,7 @@ use crate::parts::{Parts, join};
 use crate::store::Objects;
 
 /// The start of a pack, or all of it.
+#[derive(Default)]
 pub(crate) struct Contents {
     blocks: Vec<Block>,
     len: u32,
@@ -30,6 +31,16 @@ impl Contents {
 
     pub(crate) fn len(&self) -> u32 {
         self.len
+    }
+
+    pub(crate) fn has_holes(&self) -> bool {
+        self.blocks.contains(&Block::Hole)
+    }
+
+    /// As many of the first `max_bytes` as come before any damage.
+    pub(crate) fn intact_start(&self, max_bytes: u32) -> Bytes {
+        let blocks = self.blocks.iter().take_while(|block| matches!(block, Block::Intact(_))).count() as u32;
+        self.slice(0, (blocks * BLOCK_BYTES).min(self.len).min(max_bytes)).unwrap_or_default()
     }
 
     /// `None` unless all those bytes are there, and intact.

@@ -38,5 +38,7 @@ pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal};
 pub use right::{Body, Grant, Inquiry, Intent, Recall, RecallKind, Span};
-pub use sharing::{Chunk, ChunkHash, INDEX_SHARD, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, Stock, Whereabouts};
+pub use sharing::{
+    Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, Stock, Whereabouts,
+};
 pub use time::{Instant, Timestamp};

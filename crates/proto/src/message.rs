@@ -73,6 +73,10 @@ pub enum Request {
         pack: PackId,
         chunks: Vec<Chunk>,
     },
+    /// To any leader: a file points at bytes of the shared `pack` that can't be read. A server checks, and no reply comes.
+    Damaged {
+        pack: PackId,
+    },
 }
 
 /// Records that apply atomically.
@@ -332,4 +336,6 @@ pub enum Note {
     Ping,
     /// The answer to that, from a shard that can commit.
     Serving,
+    /// To the index: somebody could not read the shared `pack`. It is sent once, since whoever fails next says so again.
+    Damaged { pack: PackId },
 }

@@ -66,6 +66,27 @@ pub struct Stock {
     pub is_mostly_dead: bool,
 }
 
+/// A shared pack to read through, and to mend if it is damaged and can be.
+#[derive(Debug)]
+pub struct Checkup {
+    pub pack: PackId,
+    /// What it was written with. If this is empty, its own list has to do.
+    pub list: Vec<Chunk>,
+    /// Where other shared packs have any of those chunks.
+    pub spares: Vec<(PackId, Chunk)>,
+}
+
+/// How a [`Checkup`] ends.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Health {
+    /// It may just have been mended. Or it has been compacted, and so is retired and past mending.
+    Sound,
+    /// With what it was written with, unless nobody knows.
+    Damaged(Vec<Chunk>),
+    /// The store did not answer.
+    Unknown,
+}
+
 /// The shared packs that no file may newly point into: all before `horizon`, except those that are `spared`.
 ///
 /// In that form it is as large as the set of packs in use, however many there have been.

@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use deputy_proto::{Chunk, Instant, Note, PackId, Principal, Request, ServerId, ShardId};
+use deputy_proto::{Chunk, Health, Instant, Note, PackId, Principal, Request, ServerId, ShardId};
 use deputy_shard::{Config, ConnId, Output, Reachability, Shard, Snapshot, StoreTest};
 
 use crate::machine::Machine;
@@ -15,6 +15,7 @@ pub enum ShardInput {
     SlowRoute(ConnId),
     StoreTested { test: StoreTest, has_passed: bool },
     Listed { pack: PackId, list: Option<Vec<Chunk>> },
+    Checked { pack: PackId, health: Health },
 }
 
 impl Machine for Shard {
@@ -101,6 +102,7 @@ impl Machine for Shard {
             ShardInput::Note { from, note } => self.on_note(now, from, note),
             ShardInput::StoreTested { test, has_passed } => self.on_store_tested(now, test, has_passed),
             ShardInput::Listed { pack, list } => self.on_listed(pack, list),
+            ShardInput::Checked { pack, health } => self.on_checked(pack, health),
             ShardInput::Disconnect(conn) => self.on_disconnect(conn),
             ShardInput::SlowRoute(conn) => self.on_slow_route(conn),
         }

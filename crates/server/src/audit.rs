@@ -55,6 +55,11 @@ fn examine(shared: &Shared, audit: &Audit, capture: Capture) -> Result<Examinati
     let depth = if audit.reads_contents { Depth::Contents } else { Depth::Headers };
     let failed = |error: StoreError| Declined::Failed(error.to_string());
     let conditions = shared.store.scrub(packs, depth).map_err(failed)?;
+    let suspects = conditions.iter().filter(|(pack, condition)| pack.is_shared() && !condition.is_sound());
+    let suspects = Vec::from_iter(suspects.map(|(&pack, _)| pack));
+    shared.on_replica(summary.shard, move |replica| {
+        suspects.into_iter().for_each(|pack| replica.machine_mut().suspect(pack))
+    })?;
 
     // Files have been removed meanwhile, and their bytes collected. What counts is what is still needed.
     let later = fresh_snapshot(shared, summary.shard, AuditId(!audit.id.0))?;

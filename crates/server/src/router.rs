@@ -76,6 +76,13 @@ impl Sink<Shard> for Router {
                 self.sharer.copy(from, to, chunks, self.on_listed(to))
             }
             Output::Index(IndexJob::ReadList(pack)) => self.sharer.read_list(pack, self.on_listed(pack)),
+            Output::Check(checkup) => {
+                let (siblings, index, pack) =
+                    (self.siblings.clone(), usize::from(self.shard.0), checkup.pack);
+                self.sharer.check(checkup, move |health| {
+                    siblings.wait()[index].submit([ShardInput::Checked { pack, health }], 0);
+                });
+            }
             Output::Evicted { session, label, reason } => {
                 warn!(shard = self.shard.0, session = session.0, label, %reason, "evicted a session");
             }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use deputy_proto::{Chunk, Instant, Note, PackId, Reply, SessionId, ShardId};
+use deputy_proto::{Checkup, Chunk, Instant, Note, PackId, Reply, SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// A client's connection. A server process never uses the same number twice.
@@ -20,6 +20,8 @@ pub enum Output {
     TestStore(StoreTest),
     /// Try this once, then call [`on_listed`](crate::Shard::on_listed).
     Index(IndexJob),
+    /// Try this once, then call [`on_checked`](crate::Shard::on_checked).
+    Check(Checkup),
     /// For the operator's log.
     Evicted { session: SessionId, label: String, reason: EvictionReason },
 }

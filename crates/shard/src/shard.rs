@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, Ino, Instant, Mode, Note, PackId, Principal, Reply, Request, Retired, ServerId, SessionId,
+    Chunk, Health, Ino, Instant, Mode, Note, PackId, Principal, Reply, Request, Retired, ServerId, SessionId,
     ShardId, Span, Stock, decode, encode,
 };
 
@@ -104,6 +104,20 @@ impl Shard {
     pub fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>) {
         if let Some(leader) = &mut self.leader {
             leader.on_listed(pack, list, &mut self.outputs);
+        }
+    }
+
+    /// Ends an [`Output::Check`].
+    pub fn on_checked(&mut self, pack: PackId, health: Health) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_checked(pack, health, &mut self.outputs);
+        }
+    }
+
+    /// Has the index check a shared pack that somebody could not read, if this replica leads.
+    pub fn suspect(&mut self, pack: PackId) {
+        if let Some(leader) = &mut self.leader {
+            leader.suspect(pack, &mut self.outputs);
         }
     }
 

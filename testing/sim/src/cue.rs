@@ -41,7 +41,8 @@ impl Cue {
             | Request::Ping
             | Request::Reached { .. }
             | Request::Find { .. }
-            | Request::Offer { .. } => None,
+            | Request::Offer { .. }
+            | Request::Damaged { .. } => None,
         }
     }
 }

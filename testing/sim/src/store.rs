@@ -7,7 +7,7 @@ use bytes::Bytes;
 use deputy_client::Piece;
 use deputy_packs::format::BLOCK_BYTES;
 use deputy_packs::{BlockSet, Census, shared};
-use deputy_proto::{Chunk, Extents, PackId, Seq, SessionId, ShardId, probe};
+use deputy_proto::{Checkup, Chunk, Extents, Health, PackId, Seq, SessionId, ShardId, probe};
 use deputy_shard::Snapshot;
 
 use crate::network::ClientId;
@@ -139,6 +139,35 @@ impl Store {
             broken!(Unique, "{id} was written twice");
         }
         self.packs.insert(id, Pack { kept: vec![true; bytes.len()], bytes, is_durable: true });
+    }
+
+    /// Changes a pack's last byte.
+    pub(crate) fn damage(&mut self, id: PackId) {
+        let pack = self.packs.get_mut(&id).expect("it is in the store");
+        let (last, rest) = pack.bytes.split_last().expect("no pack is empty");
+        pack.bytes = [rest, &[!last]].concat().into();
+    }
+
+    /// What `deputy_packs::Sharer::check` does.
+    pub(crate) fn check(&mut self, Checkup { pack, list, spares }: Checkup) -> Health {
+        let list = if list.is_empty() { self.list(pack).unwrap_or_default() } else { list };
+        let own = |chunk: &Chunk| self.read_durable(pack, chunk.offset, chunk.len);
+        let spare = |chunk: &Chunk| match spares.iter().find(|(_, it)| it.hash == chunk.hash) {
+            Some((source, it)) => self.read_durable(*source, it.offset, it.len),
+            None => own(chunk),
+        };
+        if self.is_stalled {
+            Health::Unknown
+        } else if self.packs.get(&pack).is_some_and(|it| it.kept.contains(&false))
+            || shared::recompose(&list, own).is_some()
+        {
+            Health::Sound
+        } else if let Some(bytes) = shared::recompose(&list, spare).map(|parts| Bytes::from(parts.concat())) {
+            self.packs.insert(pack, Pack { kept: vec![true; bytes.len()], bytes, is_durable: true });
+            Health::Sound
+        } else {
+            Health::Damaged(list)
+        }
     }
 
     /// A private pack of bytes that no file has, and its length. No session has its number, so it is soon collected.

@@ -312,6 +312,7 @@ impl Cluster {
                     self.send(node, Node::Shard(to), Message::Note { from: shard, to, note })
                 }
                 Output::Index(job) => unreachable!("no script writes the same bytes twice: {job:?}"),
+                Output::Check(checkup) => unreachable!("no script damages a pack: {checkup:?}"),
                 Output::TestStore(test) => {
                     self.send(node, Node::Store, Message::TestStore { from: shard, test })
                 }

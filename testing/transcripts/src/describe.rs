@@ -228,6 +228,7 @@ impl Paths {
             Note::Decided { committed, .. } => format!("decided: {}", fate(committed)),
             Note::Finished { .. } => "finished".to_owned(),
             Note::GaveUp { .. } => "gave up on a mount".to_owned(),
+            Note::Damaged { pack } => format!("{pack} may be damaged"),
             Note::Ping => "ping".to_owned(),
             Note::Serving => "serving".to_owned(),
             Note::InDoubt { .. } => "in doubt".to_owned(),

@@ -174,6 +174,11 @@ impl Client {
         self.resume_waiters();
     }
 
+    /// A read has failed for good, since bytes of `pack` are damaged or lost.
+    pub fn on_unreadable(&mut self, pack: PackId) {
+        self.base.sessions.report_damage(&mut self.base.rt, pack);
+    }
+
     /// The kernel has dropped everything that the purge covered.
     pub fn on_purged(&mut self, now: Now, id: PurgeId) {
         self.base.rt.set_now(now);

@@ -37,6 +37,13 @@ impl Sessions {
 
     pub(crate) fn on_uploaded(&mut self, rt: &mut Runtime, pack: PackId) {
         if let Some(offer) = self[pack.shard].on_uploaded(rt, pack) {
+            self.offers.push(offer.clone());
+            self.tell_index(rt, offer);
+        }
+    }
+
+    pub(super) fn repeat_an_offer(&mut self, rt: &mut Runtime) {
+        if let Some(offer) = self.offers.next_to_repeat() {
             self.tell_index(rt, offer);
         }
     }
@@ -63,6 +70,17 @@ impl Sessions {
         let link = &self[INDEX_SHARD].link;
         if link.is_attached() {
             rt.emit(Event::Send { server: link.server(), shard: INDEX_SHARD, request });
+        }
+    }
+
+    /// Any leader passes it on to the index.
+    pub(crate) fn report_damage(&self, rt: &mut Runtime, pack: PackId) {
+        if let Some(shard) = self.shards().find(|&shard| pack.is_shared() && self[shard].link.is_attached()) {
+            rt.emit(Event::Send {
+                server: self[shard].link.server(),
+                shard,
+                request: Request::Damaged { pack },
+            });
         }
     }
 

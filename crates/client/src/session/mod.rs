@@ -10,6 +10,7 @@ mod greeting;
 mod lease;
 mod link;
 mod numbers;
+mod offers;
 mod order;
 mod queries;
 mod shard_session;
@@ -19,11 +20,13 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{
-    Answer, Ino, Inquiry, Instant, Intent, Progress, Query, Recall, Reply, Request, Seq, ServerId, ShardId,
+    Answer, INDEX_SHARD, Ino, Inquiry, Instant, Intent, Progress, Query, Recall, Reply, Request, Seq,
+    ServerId, ShardId,
 };
 
 use self::greeting::Greeting;
 use self::link::LinkState;
+use self::offers::Offers;
 pub(crate) use self::queries::{OpenQuery, Queries, Subject};
 pub(crate) use self::shard_session::Session;
 use crate::api::{Config, Event};
@@ -34,6 +37,7 @@ pub(crate) struct Sessions {
     /// Indexed by shard.
     sessions: Vec<Session>,
     queries: Queries,
+    offers: Offers,
     servers: Vec<ServerId>,
     greeting: Greeting,
     /// How many dirty bytes all streams together may have, and how many while the object store is slow.
@@ -87,6 +91,7 @@ impl Sessions {
         Sessions {
             sessions: (0..config.shards).map(|shard| Session::new(ShardId(shard), config)).collect(),
             queries: Queries::default(),
+            offers: Offers::default(),
             servers: config.servers.clone(),
             greeting: Greeting::new(&config.label),
             max_dirty_bytes: config.max_backlog_bytes.max(1),
@@ -241,6 +246,9 @@ impl Sessions {
                     session.replay(rt)
                 }
                 self.end_holds(rt, shard);
+                if shard == INDEX_SHARD {
+                    self.offers.on_new_leader();
+                }
                 return Some(Inbound::Welcome);
             }
             Reply::Ended { session: id, saved } if session.id() == Some(id) => {
@@ -289,6 +297,9 @@ impl Sessions {
             Reply::Renewed { sent, lease } => {
                 session.on_renewed(rt, sent, lease);
                 self.greeting.on_lease(rt.now(), session.lease_expires_at(), session.link.distance());
+                if shard == INDEX_SHARD {
+                    self.repeat_an_offer(rt);
+                }
                 return Some(Inbound::TimersChanged);
             }
             Reply::Hail => {

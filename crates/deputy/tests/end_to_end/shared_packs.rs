@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::process::Command;
+use std::time::Duration;
 
+use deputy_cluster::Cluster;
 use deputy_local::Node;
 
 use crate::harness::{TestCluster, bash, eventually, fail, succeed, syncfs, under_load};
@@ -45,31 +47,27 @@ fn is_shared(object: &Path) -> bool {
     object.parent().unwrap().ends_with("shared") && !name.starts_with("0-") && !name.contains('#')
 }
 
+fn shared_bytes(cluster: &TestCluster) -> u64 {
+    objects(cluster).into_iter().filter(|it| is_shared(&it.0)).map(|it| it.1).sum()
+}
+
 /// Unpacks the tree on mounts 0 and 1, and waits until the servers have shared it.
 fn make_known(cluster: &TestCluster) -> u64 {
     let size = write_source(cluster);
     job(cluster, 0, "first", UNTAR);
     job(cluster, 1, "second", UNTAR);
-    let shared_bytes =
-        || objects(cluster).into_iter().filter(|it| is_shared(&it.0)).map(|it| it.1).sum::<u64>();
-    // A mount that the index keeps waiting uploads its own copy, and nothing is shared until somebody asks again.
-    let mut asked_at = Instant::now();
-    eventually("the tree is shared", || {
-        if asked_at.elapsed() > Duration::from_secs(10) {
-            fs::remove_dir_all(cluster.mount(1).join("second")).unwrap();
-            job(cluster, 1, "second", UNTAR);
-            asked_at = Instant::now();
-        }
-        shared_bytes() >= size
-    });
+    eventually("the tree is shared", || shared_bytes(cluster) >= size);
     size
 }
 
 #[test]
 fn shared_packs_outlive_their_makers_and_every_leader_and_go_with_their_last_user() {
-    let cluster = TestCluster::up("--shards 2 --mounts 3 --shared-pack-grace 3s");
+    let cluster = TestCluster::up("--shards 2 --mounts 3");
     let size = make_known(&cluster);
     job(&cluster, 0, "third", UNTAR);
+    // Only from each server's restart on. Before, slow jobs could have outlasted it.
+    let hasty = Cluster { shared_pack_grace: Duration::from_secs(3), ..cluster.description() };
+    hasty.save(&cluster.layout.cluster_file()).unwrap();
     bash(&cluster.mount(0), "rm -r first second; sync -f .");
     let churn = |_| {
         job(&cluster, 1, "churn", "cp -r $SRC/dir7 .; sync -f .; diff -r $SRC/dir7 dir7");
@@ -94,6 +92,78 @@ fn shared_packs_outlive_their_makers_and_every_leader_and_go_with_their_last_use
     succeed(&mut cluster.command("fsck"));
     bash(&cluster.mount(0), "rm -r third; sync -f .");
     eventually("the store is empty", || objects(&cluster).is_empty());
+}
+
+#[test]
+fn two_jobs_share_a_tree_though_every_server_restarts_between_them() {
+    let cluster = TestCluster::up("--shards 2 --mounts 2");
+    let size = write_source(&cluster);
+    job(&cluster, 0, "first", UNTAR);
+    cluster.kill(&cluster.servers());
+    cluster.revive();
+    job(&cluster, 1, "second", UNTAR);
+    eventually("the tree is shared", || shared_bytes(&cluster) >= size);
+}
+
+/// Damages every shared pack under a file that uses it, has `find` come upon that, and unpacks the tree until all is well.
+fn damage_is_mended_after(find: impl Fn(&TestCluster)) {
+    let cluster = TestCluster::up("--shards 2 --mounts 3");
+    make_known(&cluster);
+    let source = cluster.scratch().join("src");
+    let mut jobs = (0..).map(|number| format!("job{number}"));
+    let mut unpack = || {
+        let name = jobs.next().unwrap();
+        job(&cluster, 0, &name, UNTAR);
+        name
+    };
+    let uploaded = || cluster.metric(Node::Mount(0), "deputy_mount_uploaded_bytes_total");
+    let mut victim = String::new();
+    eventually("a job only points into shared packs", || {
+        let before = uploaded();
+        victim = unpack();
+        uploaded() == before
+    });
+    let mut sound = BTreeMap::new();
+    for path in objects(&cluster).into_keys().filter(|it| is_shared(it)) {
+        let mut bytes = sound.entry(path.clone()).or_insert(fs::read(&path).unwrap()).clone();
+        let middle = bytes.len() / 2;
+        bytes[middle..].fill(0);
+        fs::write(path, bytes).unwrap();
+    }
+    find(&cluster);
+    eventually("the files can be read again", || {
+        unpack();
+        let mut diff = Command::new("diff");
+        diff.arg("-r").arg(&source).arg(cluster.mount(2).join(&victim)).output().unwrap().status.success()
+    });
+    assert!(sound.iter().any(|(path, bytes)| fs::read(path).is_ok_and(|it| it == *bytes)));
+    eventually("fsck finds nothing", || {
+        unpack();
+        cluster.command("fsck --timeout 3m").output().unwrap().status.success()
+    });
+}
+
+fn await_verdict(cluster: &TestCluster) {
+    eventually("a server has seen the damage", || {
+        cluster.servers().into_iter().any(|server| cluster.log(server).contains("a shared pack is damaged"))
+    });
+}
+
+#[test]
+fn a_damaged_shared_pack_is_mended_by_the_next_job_once_a_reader_has_met_it() {
+    damage_is_mended_after(|cluster| {
+        let printed = fail(Command::new("grep").args(["-rc", "x"]).arg(cluster.mount(2)));
+        assert!(printed.contains("Input/output error"), "{printed}");
+        await_verdict(cluster);
+    });
+}
+
+#[test]
+fn a_damaged_shared_pack_is_mended_by_the_next_job_once_fsck_has_met_it() {
+    damage_is_mended_after(|cluster| {
+        fail(&mut cluster.command("fsck --timeout 3m"));
+        await_verdict(cluster);
+    });
 }
 
 #[test]

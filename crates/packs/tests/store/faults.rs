@@ -23,7 +23,6 @@ fn uploads_and_reads_wait_out_an_outage(mut site: Site) {
     let (upload, fetch) = (start_upload(&writer, pack(2), 2 * MIB), start_read(&reader, pack(1), 5, MIB));
     eventually(|| writer.counters().retries >= 3 && reader.counters().retries >= 3);
     assert!(upload.try_recv().is_err() && fetch.try_recv().is_err());
-    assert_eq!(read(&writer, pack(2), 123, MIB), Ok(()));
     assert!(Sweeper::new(store.clone(), SHARD, SHARDS).sweep(&mut Shard::new(9, &[])).is_err());
     assert!(store.scrub([pack(1)], Depth::Headers).is_err());
 

@@ -32,10 +32,7 @@ fn any_range_of_a_pack_of_any_size_comes_back(site: Site) {
 
 fn a_writer_reads_its_own_packs_without_fetching(site: Site) {
     let writer = site.client();
-    let upload = start_upload(&writer, pack(1), 3 * MIB);
-    while upload.try_recv().is_err() {
-        assert_eq!(read(&writer, pack(1), MIB - 50_000, 100_000), Ok(()));
-    }
+    wait(start_upload(&writer, pack(1), 3 * MIB));
     assert_eq!(read(&writer, pack(1), 0, 3 * MIB), Ok(()));
     assert_eq!(writer.counters().fetches, 0);
 }

@@ -4,7 +4,7 @@ use std::sync::mpsc::channel;
 
 use deputy_packs::format::{ChecksumSeed, Layout};
 use deputy_packs::{Depth, Fault, ReadError, Sharer, Sweeper};
-use deputy_proto::{Chunk, ChunkHash, Extent, PackId, Retired, ShardId};
+use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, PackId, Retired, ShardId};
 
 use crate::site::{MIB, Shard, Site, contents, pack, start_upload, wait};
 
@@ -12,6 +12,7 @@ crate::on_both_stores!(
     only_chunks_that_have_their_hashes_are_shared,
     a_shared_pack_is_collected_only_by_what_every_shard_says_after_retiring_it,
     scrubbing_finds_bytes_that_do_not_have_their_hash,
+    a_damaged_pack_is_mended_only_when_all_of_it_can_be,
 );
 
 fn shared() -> PackId {
@@ -94,4 +95,33 @@ fn scrubbing_finds_bytes_that_do_not_have_their_hash(site: Site) {
     let condition = &site.store().scrub([shared()], Depth::Contents).unwrap()[&shared()];
     let faults = Vec::from_iter(list.iter().map(|it| condition.fault(it.offset, it.len)));
     assert_eq!(faults, [None, Some(Fault::WrongHash)]);
+}
+
+fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
+    site.write(pack(1), MIB);
+    let chunks = [chunk(0, 9000), chunk(9000, 9000), chunk(18_000, 9000)];
+    let (list, other) = (share(&site, &chunks).unwrap(), PackId::shared(1, 1));
+    let ((done, copied), sharer) = (channel(), Sharer(site.store()));
+    sharer.copy(pack(1), other, chunks.into_iter().rev().collect(), move |list| done.send(list).unwrap());
+    let spares = Vec::from_iter(wait(copied).unwrap().into_iter().map(|chunk| (other, chunk)));
+    let checkup = |list: &[Chunk], spares: &[(PackId, Chunk)]| {
+        let ((done, health), list, spares) = (channel(), list.into(), spares.into());
+        sharer.check(Checkup { pack: shared(), list, spares }, move |health| done.send(health).unwrap());
+        wait(health)
+    };
+    let object = || {
+        let mut copy = Vec::new();
+        site.tamper(shared(), |object| copy = object.clone());
+        copy
+    };
+    let (sound, damaged) = (object(), Health::Damaged(list.clone()));
+    assert_eq!(checkup(&[], &[]), Health::Sound);
+
+    site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
+    assert_eq!((checkup(&[], &[]), checkup(&list, &spares[1..])), (Health::Damaged(list.clone()), damaged));
+    assert_eq!((checkup(&list, &spares[..1]), object()), (Health::Sound, sound.clone()));
+
+    site.tamper(shared(), Vec::clear);
+    assert_eq!((checkup(&list, &spares[..2]), object()), (Health::Damaged(list.clone()), Vec::new()));
+    assert_eq!((checkup(&list, &spares), object()), (Health::Sound, sound));
 }

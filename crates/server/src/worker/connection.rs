@@ -200,7 +200,7 @@ impl Connection {
 fn weight(request: &Request, encoded_bytes: usize) -> usize {
     let growth = match request {
         Request::Hello { .. } | Request::Renew { .. } | Request::Batch(_) | Request::Handback(_) => 1,
-        Request::Stranded | Request::Ping | Request::Reached { .. } => 1,
+        Request::Stranded | Request::Ping | Request::Reached { .. } | Request::Damaged { .. } => 1,
         Request::Find { .. } | Request::Offer { .. } => 2,
         // Lists of inode numbers, each of which may have been one byte.
         Request::Query { .. } | Request::Goodbye { .. } => size_of::<u64>(),

@@ -3,16 +3,20 @@
 //! What clients say goes into `sightings`, and is only a hint. When bytes are wanted a second time, a server copies
 //! them to a shared pack and hashes them itself. Only then do they enter the `catalogue`, from which clients get
 //! places to point at. So a lie costs a wait and an upload, and so does the loss of the whole index.
+//!
+//! Damage to a shared pack would spread to every new file with those bytes. `repairs` finds it, and has it mended.
 
 mod catalogue;
+mod repairs;
 mod sightings;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Chunk, ChunkHash, Instant, PackId, Retired, Stock, Whereabouts};
+use deputy_proto::{Checkup, Chunk, ChunkHash, Health, Instant, PackId, Retired, Stock, Whereabouts};
 
 use self::catalogue::Catalogue;
+use self::repairs::Repairs;
 use self::sightings::Sightings;
 use crate::output::{IndexJob, Output};
 
@@ -22,6 +26,7 @@ const MAX_JOBS: usize = 16;
 pub(super) struct Index {
     sightings: Sightings,
     catalogue: Catalogue,
+    repairs: Repairs,
     /// The shared packs that jobs are under way for, each with the private one that is being copied to it.
     jobs: Vec<(PackId, Option<PackId>)>,
     /// No name is tried twice, by this leader or any other: a write that has failed may still land.
@@ -34,6 +39,7 @@ impl Index {
         Index {
             sightings: Sightings::default(),
             catalogue: Catalogue::new(grace),
+            repairs: Repairs::default(),
             jobs: Vec::new(),
             next_name: PackId::shared(leader as u32, 0),
         }
@@ -47,10 +53,24 @@ impl Index {
 
     pub(super) fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {
         chunks.retain(|chunk| !self.catalogue.has(&chunk.hash));
+        let is_needed = self.repairs.need_any(&chunks);
         self.sightings.offer(pack, chunks);
+        if is_needed {
+            self.sightings.want(pack);
+        }
+    }
+
+    pub(super) fn suspect(&mut self, pack: PackId) {
+        self.repairs.suspect(pack);
     }
 
     pub(super) fn start_jobs(&mut self, now: Instant, out: &mut VecDeque<Output>) {
+        if let Some((pack, known)) = self.repairs.start_checkup() {
+            let list = known.unwrap_or_else(|| self.catalogue.list(pack));
+            let spares = list.iter().filter_map(|chunk| self.catalogue.locate(&chunk.hash));
+            let spares = spares.filter(|&(other, _)| other != pack).collect();
+            out.push_back(Output::Check(Checkup { pack, list, spares }));
+        }
         while self.jobs.len() < MAX_JOBS {
             let job = if let Some(pack) = self.catalogue.next_unread() {
                 self.jobs.push((pack, None));
@@ -78,12 +98,25 @@ impl Index {
         let Some(at) = self.jobs.iter().position(|&(it, _)| it == pack) else { return };
         let (_, from) = self.jobs.swap_remove(at);
         from.into_iter().for_each(|from| self.sightings.withdraw(from));
+        self.repairs.on_shared(list.as_deref().unwrap_or_default());
         self.catalogue.on_listed(now, pack, list);
+    }
+
+    pub(super) fn on_checked(&mut self, now: Instant, pack: PackId, health: Health) {
+        if matches!(health, Health::Damaged(_)) {
+            self.catalogue.condemn(now, pack);
+        }
+        self.repairs.on_checked(pack, health);
     }
 
     /// Takes in what a collector has found in the store, and returns what to retire.
     pub(super) fn take_stock(&mut self, now: Instant, stock: &[Stock], retired: &Retired) -> Option<Retired> {
-        self.catalogue.take_stock(now, stock, retired);
+        for (pack, list) in self.catalogue.take_stock(now, stock, retired) {
+            self.repairs.note_damaged(pack, list);
+        }
+        // A new leader may have heard of the damage before it heard of the pack.
+        self.repairs.damaged().for_each(|pack| self.catalogue.condemn(now, pack));
+        self.repairs.scrub(self.catalogue.take_due_scrubs(now));
         self.catalogue.to_spare(now).map(|spared| Retired::all_before(self.next_name, spared))
     }
 }

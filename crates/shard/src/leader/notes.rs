@@ -35,6 +35,7 @@ impl Leader {
         match note {
             Note::GaveUp { mount } => self.watchdog.on_given_up_elsewhere(now, mount),
             Note::Ping => out.extend(is_prompt.then_some(Output::Note { to: from, note: Note::Serving })),
+            Note::Damaged { pack } => self.suspect(pack, out),
             Note::Serving => self.holdups.on_peer_serving(now, from),
             _ if self.intake.is_full() => {}
             _ => self.intake.push(Command::Note { from, note }),

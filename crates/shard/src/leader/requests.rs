@@ -59,6 +59,10 @@ impl Leader {
                 self.with_index(out, |index, _| index.offer(pack, chunks));
                 return None;
             }
+            (Request::Damaged { pack }, _) => {
+                self.suspect(pack, out);
+                return None;
+            }
             (_, None) => return Some(Reply::NotLeader { leader: None }),
             (Request::Batch(batch), Some(session)) if self.clients.admit(session, &batch) => {
                 Command::Batch { session, batch }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use deputy_proto::{Chunk, Instant, PackId, Retired, Stock};
+use deputy_proto::{Chunk, Health, INDEX_SHARD, Instant, Note, PackId, Retired, Stock};
 
 use super::Leader;
 use super::index::Index;
@@ -13,6 +13,18 @@ use crate::state::State;
 impl Leader {
     pub(crate) fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>, out: &mut VecDeque<Output>) {
         self.with_index(out, |index, now| index.on_listed(now, pack, list));
+    }
+
+    pub(crate) fn on_checked(&mut self, pack: PackId, health: Health, out: &mut VecDeque<Output>) {
+        self.with_index(out, |index, now| index.on_checked(now, pack, health));
+    }
+
+    pub(crate) fn suspect(&mut self, pack: PackId, out: &mut VecDeque<Output>) {
+        if self.config.id == INDEX_SHARD {
+            self.with_index(out, |index, _| index.suspect(pack));
+        } else {
+            out.push_back(Output::Note { to: INDEX_SHARD, note: Note::Damaged { pack } });
+        }
     }
 
     pub(crate) fn take_stock(&mut self, stock: &[Stock], state: &State, out: &mut VecDeque<Output>) {

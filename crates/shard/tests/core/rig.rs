@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Answer, Batch, Distance, Edits, Ino, Instant, Intent, Kind, Mode, Name, Place, Principal, Progress,
-    Query, QueryId, Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
+    Answer, Batch, Checkup, Distance, Edits, Ino, Instant, Intent, Kind, Mode, Name, Place, Principal,
+    Progress, Query, QueryId, Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp,
+    encode,
 };
 use deputy_shard::{Build, Config, ConnId, IndexJob, Output, Shard, Snapshot};
 
@@ -40,6 +41,7 @@ pub(crate) struct Rig {
     pub(crate) notes: usize,
     /// What the index has asked for.
     pub(crate) jobs: Vec<IndexJob>,
+    pub(crate) checkups: Vec<Checkup>,
     now: Instant,
     clients: Vec<Client>,
     pub(crate) shares_a_certificate: bool,
@@ -61,6 +63,7 @@ impl Rig {
             log: Vec::new(),
             notes: 0,
             jobs: Vec::new(),
+            checkups: Vec::new(),
             now: Instant::default(),
             clients: Vec::new(),
             shares_a_certificate: false,
@@ -187,6 +190,10 @@ impl Rig {
             self.notes += usize::from(matches!(output, Output::Note { .. }));
             let (conn, reply) = match output {
                 Output::Reply { conn, reply } => (conn, reply),
+                Output::Check(checkup) => {
+                    self.checkups.push(checkup);
+                    continue;
+                }
                 Output::Index(job) => {
                     self.jobs.push(job);
                     continue;

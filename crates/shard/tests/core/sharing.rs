@@ -1,8 +1,8 @@
 //! The index of hashes, and what may point into a shared pack.
 
 use deputy_proto::{
-    Batch, Chunk, ChunkHash, Edit, Extent, Handback, Ino, PackId, Record, Refusal, Reply, Request, Retired,
-    Seq, SessionId, Settings, ShardId, Stock, Timestamp, Whereabouts, encode,
+    Batch, Chunk, ChunkHash, Edit, Extent, Handback, Health, Ino, PackId, Record, Refusal, Reply, Request,
+    Retired, Seq, SessionId, Settings, ShardId, Stock, Timestamp, Whereabouts, encode,
 };
 use deputy_shard::IndexJob;
 
@@ -147,6 +147,33 @@ fn nobody_is_sent_to_a_pack_that_the_store_has_lost() {
     take_stock(&mut rig, pack, false);
     rig.shard.take_stock(&[]);
     assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Unknown);
+}
+
+#[test]
+fn a_report_of_damage_changes_nothing_unless_a_server_finds_it_too() {
+    let (mut rig, pack) = rig_with_shared_pack();
+    (0..3).for_each(|_| _ = rig.send(0, Request::Damaged { pack }));
+    assert_eq!(rig.checkups.len(), 1, "one at a time");
+    rig.shard.on_checked(pack, Health::Sound);
+    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Shared { pack, offset: 0 });
+}
+
+#[test]
+fn a_damaged_pack_is_retired_at_once_and_checked_again_when_its_bytes_have_been_uploaded() {
+    let (mut rig, pack) = rig_with_shared_pack();
+    rig.send(0, Request::Damaged { pack });
+    let list = rig.checkups.pop().unwrap().list;
+    assert_eq!(list, [0, 1, 2, 3].map(chunk));
+    rig.shard.on_checked(pack, Health::Damaged(list.clone()));
+    assert_eq!(find(&mut rig, private(3), 1), Whereabouts::Unknown);
+    take_stock(&mut rig, pack, false);
+    assert!(is_retired(&rig, pack));
+
+    offer(&mut rig, private(3), &[1]);
+    let source = copy(&mut rig, private(3), true);
+    rig.commit();
+    let checkup = rig.checkups.pop().unwrap();
+    assert_eq!((checkup.pack, checkup.list, checkup.spares), (pack, list, vec![(source, chunk(1))]));
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use deputy_net::{ToClient, ToServer};
 use deputy_proto::{
-    Answer, Batch, Ino, Instant, Intent, Kind, Mode, Name, Note, Place, Principal, Query, QueryId, RecallId,
-    Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
+    Answer, Batch, Health, Ino, Instant, Intent, Kind, Mode, Name, Note, Place, Principal, Query, QueryId,
+    RecallId, Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, encode,
 };
 use deputy_shard::{Config, ConnId, IndexJob, Output, Shard, Snapshot};
 
@@ -188,6 +188,9 @@ impl Arena {
                         }
                         Output::Index(IndexJob::Copy { to, chunks, .. }) => {
                             self.leaders[shard].on_listed(to, Some(chunks))
+                        }
+                        Output::Check(checkup) => {
+                            self.leaders[shard].on_checked(checkup.pack, Health::Damaged(checkup.list))
                         }
                         Output::Index(IndexJob::ReadList(_)) | Output::Evicted { .. } => {}
                     }

@@ -15,7 +15,7 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use deputy_client::{CallId, Hashed, PurgeId};
-use deputy_proto::{PackId, ServerId, ShardId};
+use deputy_proto::{Checkup, PackId, ServerId, ShardId};
 use deputy_shard::{IndexJob, StoreTest};
 use fastrand::Rng;
 use rustc_hash::FxHasher;
@@ -73,6 +73,7 @@ enum ReplicaEvent {
     Finished,
     StoreTested(StoreTest),
     Index(IndexJob),
+    Check(Checkup),
 }
 
 macro_rules! trace {

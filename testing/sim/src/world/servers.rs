@@ -349,6 +349,10 @@ impl World {
                 let (pack, list) = self.do_index_job(job);
                 return self.with_shard(id, shard, |shard, _| shard.on_listed(pack, list));
             }
+            ReplicaEvent::Check(checkup) => {
+                let (pack, health) = (checkup.pack, self.store.check(checkup));
+                return self.with_shard(id, shard, |shard, _| shard.on_checked(pack, health));
+            }
             ReplicaEvent::Logged => {
                 let write = hosted.writes.pop_front().expect("one was under way");
                 disk.write(&write);
@@ -455,6 +459,10 @@ impl World {
             Output::Index(job) => {
                 let due = self.now() + self.about(self.settings.upload);
                 self.plan(server, shard, due, ReplicaEvent::Index(job));
+            }
+            Output::Check(checkup) => {
+                let due = self.now() + self.about(self.settings.upload);
+                self.plan(server, shard, due, ReplicaEvent::Check(checkup));
             }
             Output::Note { .. } if self.loses_notes => {}
             Output::Note { to, note } => {

@@ -34,6 +34,11 @@ impl World {
         self.store.durable().map(|pack| self.store.stored_bytes(pack)).sum()
     }
 
+    /// Nobody may read it until it has been mended: this store has no checksums.
+    pub fn damage(&mut self, pack: PackId) {
+        self.store.damage(pack);
+    }
+
     /// Returns the shared pack, and its list if the job has worked.
     pub(super) fn do_index_job(&mut self, job: IndexJob) -> (PackId, Option<Vec<Chunk>>) {
         trace!(self, "index job {job:?}");

@@ -99,6 +99,38 @@ fn a_new_leader_finds_what_the_last_one_shared() {
 }
 
 #[test]
+fn the_second_job_has_the_tree_shared_though_the_index_has_a_new_leader_since_the_first() {
+    let mut world = World::new(0, sharded(2));
+    let [a, b] = [(); 2].map(|()| world.add_client());
+    let dir = remote_dir(&mut world, (b, a));
+    must(&mut world, a, async |fs| {
+        fs.mkdir("d").await?;
+        unpack(&fs, "d").await.and(fs.syncfs().await)
+    });
+    restart_servers(&mut world);
+    world.run_for(secs(20));
+    start_unpacking(&mut world, b, &dir);
+    world.run_for(secs(20));
+    assert_eq!(world.shared_packs().len(), 1);
+    finish(world, [b, a], dir);
+}
+
+#[test]
+fn damage_that_nobody_reads_is_found_and_the_next_job_mends_it() {
+    let (mut world, a, b, dir) = about_to_retire(0, 0);
+    let [pack] = world.shared_packs()[..] else { panic!("there should be one") };
+    start_unpacking(&mut world, b, &dir);
+    assert_eq!(syncfs(&mut world, b), Ok(()));
+    world.damage(pack);
+    world.run_for(secs(70));
+    let found_bytes = world.counters(a).found_bytes;
+    must(&mut world, a, async |fs| unpack(&fs, "d").await.and(fs.syncfs().await));
+    assert_eq!(world.counters(a).found_bytes, found_bytes);
+    finish(world, [b, a], dir);
+    assert_eq!(times_reached("mended a shared pack"), 1);
+}
+
+#[test]
 fn jobs_that_start_together_upload_once() {
     let mut world = World::new(0, sharded(2));
     let clients = [(); 8].map(|()| world.add_client());

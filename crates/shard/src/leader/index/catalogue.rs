@@ -12,6 +12,8 @@ use rustc_hash::FxHashMap;
 
 /// Each takes about 100 bytes. Beyond this, nothing more is shared until some is retired.
 const MAX_CHUNKS: usize = 1 << 22;
+/// While clients are being sent to a pack, it is read through this often.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct Catalogue {
     grace: Duration,
@@ -34,7 +36,9 @@ enum Stage {
     /// A job is under way.
     Expected,
     Open(List),
-    Withdrawn(Instant),
+    Withdrawn {
+        retire_at: Instant,
+    },
 }
 
 struct List {
@@ -42,11 +46,14 @@ struct List {
     chunks: Vec<(Chunk, bool)>,
     bytes: u64,
     asked_bytes: u64,
+    scrubbed_at: Instant,
+    has_been_used_since: bool,
 }
 
 impl List {
     /// Returns whether that makes half of the bytes. The count then begins again.
     fn note_asked(&mut self, at: usize) -> bool {
+        self.has_been_used_since = true;
         let (chunk, was_asked) = &mut self.chunks[at];
         if !std::mem::replace(was_asked, true) {
             self.asked_bytes += u64::from(chunk.len);
@@ -85,6 +92,38 @@ impl Catalogue {
         Some(Whereabouts::Shared { pack, offset: chunk.offset })
     }
 
+    /// Like `find`, but it does not count as use.
+    pub(super) fn locate(&self, hash: &ChunkHash) -> Option<(PackId, Chunk)> {
+        let &(pack, at) = self.chunks.get(&hash.prefix())?;
+        let Stage::Open(list) = &self.packs.get(&pack)?.stage else { return None };
+        Some((pack, list.chunks[at as usize].0)).filter(|(_, chunk)| chunk.hash == *hash)
+    }
+
+    /// Empty unless clients are being sent to `pack`.
+    pub(super) fn list(&self, pack: PackId) -> Vec<Chunk> {
+        self.packs.get(&pack).map(Entry::list).unwrap_or_default()
+    }
+
+    /// Withdraws a damaged pack, and has it retired with no delay: then batches that point into it bounce, and no later
+    /// leader sends anybody there.
+    pub(super) fn condemn(&mut self, now: Instant, pack: PackId) {
+        if let Some(entry) = self.packs.get_mut(&pack) {
+            entry.withdraw(now, pack, &mut self.chunks);
+        }
+    }
+
+    pub(super) fn take_due_scrubs(&mut self, now: Instant) -> impl Iterator<Item = PackId> {
+        self.packs.iter_mut().filter_map(move |(&pack, entry)| match &mut entry.stage {
+            Stage::Open(list)
+                if list.has_been_used_since && now.since(list.scrubbed_at) >= SCRUB_INTERVAL =>
+            {
+                (list.scrubbed_at, list.has_been_used_since) = (now, false);
+                Some(pack)
+            }
+            _ => None,
+        })
+    }
+
     /// `pack` is being written.
     pub(super) fn expect(&mut self, now: Instant, pack: PackId) {
         self.packs.insert(pack, Entry { stage: Stage::Expected, useful_at: now, has_been_in_store: false });
@@ -109,10 +148,18 @@ impl Catalogue {
         }
         let bytes = list.iter().map(|chunk| u64::from(chunk.len)).sum();
         let chunks = list.into_iter().map(|chunk| (chunk, false)).collect();
-        (entry.stage, entry.useful_at) = (Stage::Open(List { chunks, bytes, asked_bytes: 0 }), now);
+        let list = List { chunks, bytes, asked_bytes: 0, scrubbed_at: now, has_been_used_since: false };
+        (entry.stage, entry.useful_at) = (Stage::Open(list), now);
     }
 
-    pub(super) fn take_stock(&mut self, now: Instant, stock: &[Stock], retired: &Retired) {
+    /// Returns the packs that the store has lost, with their lists.
+    pub(super) fn take_stock(
+        &mut self,
+        now: Instant,
+        stock: &[Stock],
+        retired: &Retired,
+    ) -> Vec<(PackId, Vec<Chunk>)> {
+        let mut lost = Vec::new();
         let stock: BTreeMap<_, _> = stock.iter().map(|it| (it.pack, it.is_mostly_dead)).collect();
         for &pack in stock.keys().filter(|&&pack| !retired.contains(pack)) {
             self.packs.entry(pack).or_insert(Entry {
@@ -129,28 +176,40 @@ impl Catalogue {
             }
             let is_lost = entry.has_been_in_store && is_mostly_dead.is_none();
             entry.has_been_in_store |= is_mostly_dead.is_some() && !matches!(entry.stage, Stage::Expected);
+            if is_lost && !retired.contains(pack) {
+                lost.push((pack, entry.list()));
+            }
             if is_lost || retired.contains(pack) || now.since(entry.useful_at) >= self.grace {
-                entry.withdraw(now, pack, &mut self.chunks);
+                entry.withdraw(now + self.grace / 3, pack, &mut self.chunks);
             }
             if matches!(entry.stage, Stage::Unread) && entry.has_been_in_store {
                 self.unread.push(pack);
             }
             !retired.contains(pack)
         });
+        lost
     }
 
     /// If it is time to retire any pack, all the others.
     pub(super) fn to_spare(&self, now: Instant) -> Option<impl Iterator<Item = PackId>> {
-        let is_due = move |entry: &Entry| matches!(entry.stage, Stage::Withdrawn(at) if now.since(at) >= self.grace / 3);
+        let is_due =
+            move |entry: &Entry| matches!(entry.stage, Stage::Withdrawn { retire_at } if retire_at <= now);
         let others = self.packs.iter().filter(move |(_, entry)| !is_due(entry)).map(|(&pack, _)| pack);
         self.packs.values().any(is_due).then_some(others)
     }
 }
 
 impl Entry {
-    fn withdraw(&mut self, now: Instant, pack: PackId, chunks: &mut FxHashMap<u64, (PackId, u32)>) {
-        match std::mem::replace(&mut self.stage, Stage::Withdrawn(now)) {
-            already @ Stage::Withdrawn(_) => self.stage = already,
+    fn list(&self) -> Vec<Chunk> {
+        let Stage::Open(list) = &self.stage else { return Vec::new() };
+        list.chunks.iter().map(|&(chunk, _)| chunk).collect()
+    }
+
+    fn withdraw(&mut self, retire_at: Instant, pack: PackId, chunks: &mut FxHashMap<u64, (PackId, u32)>) {
+        match std::mem::replace(&mut self.stage, Stage::Withdrawn { retire_at }) {
+            Stage::Withdrawn { retire_at: before } => {
+                self.stage = Stage::Withdrawn { retire_at: retire_at.min(before) }
+            }
             Stage::Unread | Stage::Expected => {}
             Stage::Open(list) => {
                 probe::reached("withdrew a shared pack");

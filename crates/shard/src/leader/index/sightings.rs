@@ -100,7 +100,7 @@ impl Sightings {
     }
 
     /// Has `pack` copied, if it is on offer, and says whether it is.
-    fn want(&mut self, pack: PackId) -> bool {
+    pub(super) fn want(&mut self, pack: PackId) -> bool {
         [&mut self.newer, &mut self.older].into_iter().any(|generation| {
             let Some(offer) = generation.offers.get_mut(&pack) else { return false };
             if !std::mem::replace(&mut offer.is_wanted, true) {

@@ -1,0 +1,90 @@
+//! Which shared pack to check next, and what the damaged ones should hold.
+//!
+//! A server checks a pack when anybody has failed to read it, and now and then while clients are being sent to it. A damaged
+//! one leaves the catalogue, so the next client with those bytes uploads them. Once they are in another shared pack, the
+//! damaged one is checked again, and mended from that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use deputy_proto::{Chunk, Health, PackId, probe};
+
+/// Beyond these, more reports are ignored, and the oldest damaged pack is left as it is.
+const MAX_SUSPECTS: usize = 1024;
+const MAX_DAMAGED: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Repairs {
+    /// One at a time, so that no client can make a server read much.
+    under_way: Option<PackId>,
+    suspects: BTreeSet<PackId>,
+    /// These come after the suspects.
+    routine: BTreeSet<PackId>,
+    damaged: BTreeMap<PackId, Damaged>,
+}
+
+struct Damaged {
+    list: Vec<Chunk>,
+    /// Of the hashes in the list.
+    prefixes: BTreeSet<u64>,
+}
+
+impl Damaged {
+    fn has_any(&self, chunks: &[Chunk]) -> bool {
+        chunks.iter().any(|chunk| self.prefixes.contains(&chunk.hash.prefix()))
+    }
+}
+
+impl Repairs {
+    pub(super) fn suspect(&mut self, pack: PackId) {
+        if pack.is_shared() && !self.damaged.contains_key(&pack) && self.suspects.len() < MAX_SUSPECTS {
+            self.suspects.insert(pack);
+        }
+    }
+
+    pub(super) fn scrub(&mut self, packs: impl Iterator<Item = PackId>) {
+        self.routine.extend(packs);
+    }
+
+    /// The pack to check now, with its list if it is known to be damaged.
+    pub(super) fn start_checkup(&mut self) -> Option<(PackId, Option<Vec<Chunk>>)> {
+        if self.under_way.is_some() {
+            return None;
+        }
+        let pack = self.suspects.pop_first().or_else(|| self.routine.pop_first())?;
+        self.under_way = Some(pack);
+        Some((pack, self.damaged.get(&pack).map(|it| it.list.clone())))
+    }
+
+    /// The checkup may have been an earlier leader's.
+    pub(super) fn on_checked(&mut self, pack: PackId, health: Health) {
+        self.under_way.take_if(|it| *it == pack);
+        match health {
+            Health::Sound if self.damaged.remove(&pack).is_some() => probe::reached("mended a shared pack"),
+            Health::Damaged(list) => self.note_damaged(pack, list),
+            Health::Sound | Health::Unknown => {}
+        }
+    }
+
+    pub(super) fn note_damaged(&mut self, pack: PackId, list: Vec<Chunk>) {
+        if !list.is_empty() {
+            let prefixes = list.iter().map(|chunk| chunk.hash.prefix()).collect();
+            self.damaged.insert(pack, Damaged { list, prefixes });
+        }
+        if self.damaged.len() > MAX_DAMAGED {
+            self.damaged.pop_first();
+        }
+    }
+
+    pub(super) fn damaged(&self) -> impl Iterator<Item = PackId> {
+        self.damaged.keys().copied()
+    }
+
+    pub(super) fn need_any(&self, chunks: &[Chunk]) -> bool {
+        self.damaged.values().any(|it| it.has_any(chunks))
+    }
+
+    /// These `chunks` have entered the catalogue.
+    pub(super) fn on_shared(&mut self, chunks: &[Chunk]) {
+        self.suspects.extend(self.damaged.iter().filter(|(_, it)| it.has_any(chunks)).map(|(&pack, _)| pack));
+    }
+}
