@@ -11,6 +11,7 @@ use deputy_proto::{
 use super::Writeback;
 use crate::api::CallId;
 use crate::cache::Node;
+use crate::runtime::Wait;
 
 /// An inode to create, and its first name.
 pub(crate) struct Creation<'a> {
@@ -132,5 +133,9 @@ impl Writeback<'_> {
         self.rt.counters_mut().changes += u64::from(changes_namespace);
         let work_count = self.sessions.count_work();
         self.append(shard).note_work(work_count, changes_namespace);
+        if self.stream(shard).unfinished_chunk().is_none() {
+            // A write that waits for room may have spared this batch, and can seal it now.
+            self.rt.waiters_mut().wake(Wait::Ready);
+        }
     }
 }
