@@ -138,17 +138,45 @@ These were considered, and none was built. Each removes only some of the rows:
 - **Have a distant holder give up more than was asked,** such as the files in a recalled directory. It pays a round trip to get each back, so this needs measuring.
 - **Abort transactions sooner, or let readers pass writers.** No transaction is needed for the first two rows, and a lookup already passes those that queue.
 
-**The eviction is not explained.** The mount had been 1.36 s away for 9 s, and lost four records. One of its calls on shard 1 had hung for 5.7 s, and a listing of one of its directories had waited 4.6 s.
-Its calls on other shards took one round trip meanwhile, and no leader changed. That points at its connection to one server, whose TCP state was not recorded.
+## Healthy mounts that were evicted
 
-## Two healthy mounts that 48,000 seeds evicted
+About one simulated run in 20,000 still evicted a healthy mount, and one overloaded run of `--storms distance` in ten. All eight that we had were traced, and none of the mounts had been silent for a patience
+by its own fault. We looked for one rule, "whoever is heard is never evicted". It can't stand alone: a mount that alone lacks the store talks all the time, and must go within the recall timeout.
+What does hold is that **the shard may count only a silence that the holder chose**. Each case broke that in one of three ways.
 
-- **Mended: an answer behind a bounced batch** (seed 10005153 at 8356c68). The mount had answered the recall, and then an earlier batch bounced, so its pack had to be uploaded after all. That write met the store's long tail.
-  The mount reported the upload, but ignored nine requests to repeat it, since it looked only at recalls that were still open. Reporting and repeating now ask the same question.
-- **Not mended: an outage that ends between two reports** (seed 11001442 at 8356c68). The store was stalled from 4.4 to 8.4 s, and the holder went 1.46 s away at 6.4 s, just after a recall. Its reports left at 6.4 s and, since it waited for
-  the reply, next at 7.9 s. It answered at 8.6 s, and was evicted at 9.15 s with the answer on its way. The rest is read from the code, since the trace has no verdicts. The leader judges the store only when a report comes: the first came before any test
-  and the second after the outage, so the holder never got an outage's extension. The tests that had sat out the same stall then counted as overtaking an upload that was reported 0.7 s earlier and had ended since.
-  A cure would extend a holder whenever the store is seen to be slow while its last report stands, and not only when the next one comes.
+**The holder kept quiet when it should have spoken.**
+
+- It sent no report while its last message was unanswered, lest it be deaf. But it had just heard the recall (seed 28000179 at bc59309). Now anything that it hears earns it another renewal.
+- After a welcome it reported only with its next ordinary renewal, so a cut of 1.9 s became a silence of 2.8 s (26001690). Now it reports at once.
+
+**It spoke, and was timed as if it were near.**
+
+- An outage of the store ended between two reports from 1.46 s away, and its answer was on the way (11001442 at 8356c68). Another was 1.1 s away and following a second shard to its new leader (9263 at bc59309).
+  We had meant to watch the store between reports, which would have mended only the first. Now any report from far away counts as progress, up to the recall timeout. So a far mount that alone lacks the store costs up to 5 s.
+- A mount counted as failed after *one* round trip of 1.8 s, and got no lease until a quicker one. On a route of 1.4 s, TCP made one round trip in eight that slow (below). Two in a row leave the shard with no renewal for 4.5 s,
+  and then it evicts at once. That fits the eviction in the checker: a call hung for want of a lease on that one shard, and the reader waited 4.6 s. It had no trace, so this is inferred. Now round trips must stay slow for 5 s.
+
+**The silence was the servers' own.**
+
+- A leader was paused for 4 s. A distant mount gave up on it just as its reply was on the way, ignored the recall that followed, and greeted the others first (40202056 and 40401370 at b3257ba).
+  Now a leader that has stalled for 2 s allows the time that a new one would, and the mount greets it first.
+- No client could hear another shard's leader, but it answered our pings until it handed over, 2.1 s later (40402524). A wait for another shard now gets a second more.
+
+`sim/tests/scenarios/patience/healthy.rs` and two tests in `across_shards.rs` have a script for each, which failed before.
+
+**Why round trips were slow.** The machine's default congestion control was BBR. It sizes its window by the shortest round trip of the last ten seconds, which was from before the distance, and each of our small
+messages is a packet. One run each of `deputy check --seconds 60 --rate 100 --storms distance`, counting the renewals that took over 0.9 s:
+
+| | Renewals | Over 1.8 s | When |
+|---|---|---|---|
+| BBR | 803 | 98 | Again and again, up to 10 s after the route grew |
+| Reno | 716 | 90 | Not looked at |
+| Cubic | 783 | 57 | Mostly in the first 5 s |
+
+So clients' connections now ask for Cubic.
+
+An earlier case: a mount had answered a recall, and then an earlier batch bounced, so its pack had to be uploaded after all. That write met the store's long tail. The mount reported the upload, but ignored nine requests
+to repeat it, since it looked only at recalls that were still open (seed 10005153 at 8356c68). Reporting and repeating now ask the same question.
 
 ## Wrong guesses
 

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::frames::{Inbox, Outbox};
 use crate::heartbeat::Liveness;
-use crate::retransmission::{LONGEST_PAUSE, LONGEST_PAUSE_FOR_CLIENTS, limit_backoff};
+use crate::retransmission::{LONGEST_PAUSE, LONGEST_PAUSE_FOR_CLIENTS, avoid_bbr, limit_backoff};
 use crate::role::identify;
 use crate::{Credentials, Greeting, Purpose, Role};
 
@@ -127,6 +127,7 @@ impl Link {
     /// One end is a client, which may be far away.
     pub fn allow_for_distance(&self) {
         limit_backoff(self.socket.as_fd(), LONGEST_PAUSE_FOR_CLIENTS);
+        avoid_bbr(self.socket.as_fd());
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {

@@ -8,6 +8,8 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 
+use rustix::net::sockopt::set_tcp_congestion;
+
 /// Since Linux 6.15.
 const TCP_RTO_MAX_MS: c_int = 44;
 /// The least that the kernel allows.
@@ -21,6 +23,13 @@ pub(crate) fn limit_backoff(socket: BorrowedFd<'_>, longest_pause: Duration) {
     // With few packets in flight, the first six pauses are not doubled at all.
     let _ = set_tcp_option(socket, libc::TCP_THIN_LINEAR_TIMEOUTS, 1);
     let _ = set_tcp_option(socket, TCP_RTO_MAX_MS, longest_pause.as_millis() as c_int);
+}
+
+/// BBR sizes its window by the shortest round trip of the last ten seconds, and shrinks it to four packets to measure that.
+/// Each small message is a packet, so on a long route they would wait for room, for a round trip at each end.
+pub(crate) fn avoid_bbr(socket: BorrowedFd<'_>) {
+    // Every kernel has Reno, and allows it to everybody.
+    let _ = set_tcp_congestion(socket, "cubic").or_else(|_| set_tcp_congestion(socket, "reno"));
 }
 
 /// How a connection's packets are faring.

@@ -187,7 +187,8 @@ impl Leader {
 
     /// Takes the real time, and returns the lease clock's.
     fn advance_clock(&mut self, now: Instant) -> Instant {
-        self.clock.advance(now, self.is_prompt(now));
+        let stall = self.clock.advance(now, self.is_prompt(now));
+        self.watchdog.on_stall_ended(self.clock.now(), stall);
         self.clock.now()
     }
 

@@ -19,6 +19,11 @@ impl Client {
         let Some(inbound) = inbound else { return };
         match inbound {
             Inbound::Welcome => {
+                // A new leader does not know what a recall is waiting for.
+                if !self.recalls.is_empty() {
+                    let now = self.base.rt.now();
+                    self.base.sessions[shard].renew_soon(&mut self.base.rt, now);
+                }
                 self.poll_session(shard);
                 self.reclaimer.set_timer(&mut self.base.rt);
             }

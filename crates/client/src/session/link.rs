@@ -15,8 +15,10 @@ use deputy_proto::{Distance, Instant, ServerId};
 const OVERDUE: Duration = Duration::from_secs(1);
 /// A reply that takes this long marks the client as far away.
 const FAR: Duration = Duration::from_secs(1);
-/// A reply that takes this long marks the client as failing, until one comes sooner.
+/// Replies that take this long mark the client as failing, until one comes sooner.
 const LATE: Duration = Duration::from_millis(1800);
+/// But only when they have done so for this long. On a route of 1.5 s, TCP holds a few up for as long again.
+const LATE_FOR: Duration = Duration::from_secs(5);
 /// When it has said nothing for this long, the client starts afresh.
 const GIVEN_UP: Duration = Duration::from_secs(4);
 /// The pause before a hello is repeated. A repeat voids the first, so this is longer than any round trip that is not
@@ -38,6 +40,10 @@ pub(super) struct Link {
     attempts: u32,
     /// How long the latest hello or renewal took to be answered.
     round_trip: Duration,
+    /// When the first and the last came of the latest answers, if all of those took as long as [`LATE`].
+    late: Option<(Instant, Instant)>,
+    /// Whether the leader has said anything since the last renewal was sent.
+    has_heard: bool,
     timeout: Duration,
     /// Set while the leader is overdue.
     scout: Option<Scout>,
@@ -86,6 +92,8 @@ impl Link {
             state: LinkState::Idle,
             attempts: 0,
             round_trip: Duration::ZERO,
+            late: None,
+            has_heard: false,
             timeout: MIN_TIMEOUT,
             scout: None,
             last_hello: Instant::default(),
@@ -151,9 +159,14 @@ impl Link {
         self.reply_due_since().map(|since| self.scout.map_or(since + OVERDUE, |scout| scout.at))
     }
 
-    /// Whether the leader's silence, if any, is no longer than its distance explains.
+    /// Whether the leader has spoken since the last renewal, or its silence is no longer than its distance explains.
     pub(super) fn is_hearing(&self, now: Instant) -> bool {
-        self.reply_due_since().is_none_or(|since| now.since(since) <= self.round_trip.min(OVERDUE))
+        self.has_heard
+            || self.reply_due_since().is_none_or(|since| now.since(since) <= self.round_trip.min(OVERDUE))
+    }
+
+    pub(super) fn on_renewal_sent(&mut self) {
+        self.has_heard = false;
     }
 
     pub(super) fn is_late(&self) -> bool {
@@ -161,9 +174,9 @@ impl Link {
     }
 
     pub(super) fn distance(&self) -> Distance {
-        match self.round_trip {
-            took if took >= LATE => Distance::Late,
-            took if took >= FAR => Distance::Far,
+        match self.late {
+            Some((first, last)) if last.since(first) >= LATE_FOR => Distance::Late,
+            _ if self.round_trip >= FAR => Distance::Far,
             _ => Distance::Near,
         }
     }
@@ -229,7 +242,7 @@ impl Link {
 
     /// `server` has welcomed the hello that was `sent` then. A later one may yet be welcomed by its successor.
     pub(super) fn attach(&mut self, server: ServerId, sent: Instant, now: Instant) {
-        self.on_round_trip(now.since(sent));
+        self.on_round_trip(sent, now);
         self.last_leader = Some(server);
         self.unanswered.retain(|hello| hello.sent > sent);
         self.silent_since.clear();
@@ -252,7 +265,7 @@ impl Link {
 
     pub(super) fn on_reply(&mut self) {
         if let LinkState::Attached { reply_due_since } = &mut self.state {
-            *reply_due_since = None;
+            (*reply_due_since, self.has_heard) = (None, true);
             if self.scout.take().is_some() {
                 self.silent_since.remove(&self.server);
             }
@@ -268,15 +281,19 @@ impl Link {
         }
     }
 
-    /// The server has answered a hello or a renewal in this time.
-    pub(super) fn on_round_trip(&mut self, took: Duration) {
+    /// The server has answered the hello or renewal that was `sent` then.
+    pub(super) fn on_round_trip(&mut self, sent: Instant, now: Instant) {
+        let took = now.since(sent);
         self.round_trip = took;
+        self.late = (took >= LATE).then(|| (self.late.map_or(now, |(first, _)| first), now));
         self.timeout = (2 * took).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
     }
 
-    /// Waiting in vain was pause enough.
-    pub(super) fn on_timeout(&mut self) {
+    /// Waiting in vain was pause enough. Returns the server to try first, if any: a leader whose place no scout has
+    /// found taken.
+    pub(super) fn on_timeout(&mut self) -> Option<ServerId> {
         self.attempts = 0;
+        self.is_attached().then_some(self.server)
     }
 
     /// Turns to `hint`, or else to the next of `servers`. The first two attempts have no backoff.

@@ -370,9 +370,8 @@ impl Sessions {
         let link = &mut self[shard].link;
         if link.times_out_at().is_some_and(|at| at <= rt.now()) {
             probe::reached("gave up on a silent server");
-            link.on_timeout();
-            let server = link.server();
-            self.leave_server(rt, server, shard, None);
+            let (hint, server) = (link.on_timeout(), link.server());
+            self.leave_server(rt, server, shard, hint);
         }
         self.advance_searches(rt, shard);
         let session = &mut self.sessions[usize::from(shard.0)];

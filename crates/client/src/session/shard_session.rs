@@ -247,6 +247,7 @@ impl Session {
         // A client that hears no replies must not keep its session alive. A distant one has several under way.
         if self.lease.is_confirmed() || self.link.is_hearing(rt.now()) && self.lease.may_overlap(rt.now()) {
             self.lease.on_requested(rt.now());
+            self.link.on_renewal_sent();
             self.send(rt, Request::Renew { sent: rt.now(), progress, distance: self.link.distance() });
         }
     }
@@ -280,7 +281,7 @@ impl Session {
     pub(super) fn on_renewed(&mut self, rt: &mut Runtime, sent: Instant, lease: Duration) {
         self.lease.on_renewed(sent, lease);
         let was_late = self.link.is_late();
-        self.link.on_round_trip(rt.now().since(sent));
+        self.link.on_round_trip(sent, rt.now());
         if (was_late || self.link.is_late()) && self.lease.is_confirmed() {
             // The shard extends no lease for a late client. One prompt reply clears that, and the next brings a lease.
             self.lease.renew_now(rt.now());

@@ -15,7 +15,7 @@ impl Leader {
     pub(super) fn on_progress(
         &mut self,
         session: SessionId,
-        progress: Progress,
+        report: (Progress, Distance),
         out: &mut VecDeque<Output>,
     ) -> Option<Command> {
         let Some(logged) = self.arbiter.recalls().timer(session) else {
@@ -23,7 +23,7 @@ impl Leader {
             return None;
         };
         let Extension { timer, reprieve } =
-            self.holdups.weigh(self.clock.now(), session, progress, logged, out)?;
+            self.holdups.weigh(self.clock.now(), session, report, logged, out)?;
         self.watchdog.reprieve(session, reprieve);
         (logged.max(timer) != logged).then(|| self.extension(session, timer))
     }

@@ -1,18 +1,22 @@
 //! What a holder gains by saying why it has not answered a recall.
 //!
 //! Each renewal reports the holder's [`Progress`]. Its patience runs from the last sign of progress. Waiting for the object
-//! store or another shard is as good as progress while that is down for this server too.
+//! store or another shard is as good as progress while that is down for this server too. So is any report from far away, where
+//! all that this server finds quick takes seconds.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Instant, Progress, SessionId, ShardId, probe};
+use deputy_proto::{Distance, Instant, Progress, SessionId, ShardId, probe};
 
 use super::peer_watch::PeerWatch;
 use super::store_watch::{StoreWatch, Verdict};
 use crate::config::Config;
 use crate::entry::Timer;
 use crate::output::{Output, StoreTest};
+
+/// A shard that serves us may be out of its clients' reach. They wait this long before they say so, and it changes its leader.
+const STRANDING: Duration = Duration::from_secs(1);
 
 pub(super) struct Holdups {
     config: Config,
@@ -49,21 +53,22 @@ impl Holdups {
         &mut self,
         now: Instant,
         holder: SessionId,
-        progress: Progress,
+        (progress, distance): (Progress, Distance),
         timer: Timer,
         out: &mut VecDeque<Output>,
     ) -> Option<Extension> {
         let patience = self.config.patience();
         self.forget(holder);
+        // Nothing that a working client does by itself takes a whole recall timeout.
+        let working =
+            Timer { deadline: (now + patience).min(timer.since + self.config.recall_timeout), ..timer };
         let (service, age) = match progress {
             Progress::Done => return None,
-            // Nothing that a working client does by itself takes a whole recall timeout.
-            Progress::Answering => {
-                let deadline = (now + patience).min(timer.since + self.config.recall_timeout);
-                return Some(Extension { timer: Timer { deadline, ..timer }, reprieve: deadline });
-            }
+            Progress::Answering => return Some(Extension { timer: working, reprieve: working.deadline }),
             Progress::Uploading { age, bytes } => (self.test_store(now, holder, age, bytes), age),
-            Progress::AwaitingShard { shard, age } => (self.test_shard(now, shard, out), age),
+            Progress::AwaitingShard { shard, age } => {
+                (self.test_shard(now, shard, out), age.saturating_sub(STRANDING))
+            }
         };
         // Through a long wait, reports come only with the ordinary renewals. Its silence begins when the next is due.
         let until_next = if age >= 2 * patience { self.config.renewal_interval() } else { Duration::ZERO };
@@ -78,6 +83,7 @@ impl Holdups {
                 Timer::starting(now, patience / 5).max(Timer::starting(now.before(age), patience))
             }
         };
+        let timer = if distance == Distance::Far { timer.max(working) } else { timer };
         let reprieve =
             if matches!(service, Service::Unknown) { now + until_next + patience } else { timer.deadline };
         Some(Extension { timer, reprieve })

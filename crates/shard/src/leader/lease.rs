@@ -20,22 +20,27 @@ const MAX_STEP: Duration = Duration::from_millis(200);
 pub(crate) struct LeaseClock {
     now: Instant,
     read_at: Instant,
+    /// The real time that it has missed since it last kept up.
+    missed: Duration,
 }
 
 impl LeaseClock {
     pub(crate) fn starting_at(start: Instant, real: Instant) -> LeaseClock {
-        LeaseClock { now: start, read_at: real }
+        LeaseClock { now: start, read_at: real, missed: Duration::ZERO }
     }
 
     pub(crate) fn now(&self) -> Instant {
         self.now
     }
 
-    pub(crate) fn advance(&mut self, real: Instant, is_serving: bool) {
-        if is_serving {
-            self.now += real.since(self.read_at).min(MAX_STEP);
-        }
+    /// If that ends a stall, returns how long it was.
+    pub(crate) fn advance(&mut self, real: Instant, is_serving: bool) -> Duration {
+        let passed = real.since(self.read_at);
+        let step = if is_serving { passed.min(MAX_STEP) } else { Duration::ZERO };
+        self.now += step;
+        self.missed += passed - step;
         self.read_at = self.read_at.max(real);
+        if is_serving { std::mem::take(&mut self.missed) } else { Duration::ZERO }
     }
 }
 

@@ -72,7 +72,7 @@ impl Leader {
             (Request::Query { id, query }, Some(session)) => return self.on_query(session, id, query, state),
             (Request::Renew { sent, progress, distance }, Some(session)) => {
                 self.pipeline.add_renewal(session, Renewal { conn, sent, distance });
-                self.on_progress(session, progress, out)?
+                self.on_progress(session, (progress, distance), out)?
             }
         };
         self.intake.push(command);

@@ -21,6 +21,8 @@ use crate::state::State;
 
 /// How long live clients may take to find a new leader.
 const REGROUPING: Duration = Duration::from_millis(1500);
+/// After a stall this long, a distant client may give up on the leader before its next reply can arrive.
+const LONG_STALL: Duration = Duration::from_secs(2);
 /// The most silence allowed to a session that has nothing to lose, or whose place may be needed.
 const SHORT_WINDOW: Duration = Duration::from_secs(45);
 
@@ -28,6 +30,8 @@ pub(super) struct Watchdog {
     config: Config,
     /// Until when each session is spared because it has had to find a new leader or make a new connection, or is on a slow route.
     regrouping: FxHashMap<SessionId, Instant>,
+    /// The same for all sessions, after this leader has stalled.
+    all_regrouping: Instant,
     /// Until when each holder's latest report protects it.
     reprieves: FxHashMap<SessionId, Instant>,
     /// Mounts that other shards have lately evicted for their silence, and when.
@@ -64,8 +68,15 @@ impl Watchdog {
                     recalls.timer(session).map_or(config.patience(), |timer| timer.deadline.since(start));
                 (session, start + REGROUPING + left)
             });
-        let (reprieves, given_up) = Default::default();
-        Watchdog { config, regrouping: regrouping.collect(), reprieves, given_up }
+        let (all_regrouping, reprieves, given_up) = Default::default();
+        Watchdog { config, regrouping: regrouping.collect(), all_regrouping, reprieves, given_up }
+    }
+
+    /// Clients have to find a leader that has long been stalled as they would a new one.
+    pub(super) fn on_stall_ended(&mut self, now: Instant, stall: Duration) {
+        if stall >= LONG_STALL {
+            self.all_regrouping = now + REGROUPING + self.config.patience();
+        }
     }
 
     /// The session has lost its connection, or come on a new one, or is on a slow route. Recalls and
@@ -159,9 +170,9 @@ impl Watchdog {
         let due = timer.deadline.max(reprieve).min(hopeless_from.max(just_back));
 
         // However many leaders and connections come and go, a recall that shows no progress lasts one recall timeout.
-        let regrouped =
-            self.regrouping.get(&session).filter(|_| !is_given_up || lease.returned_at().is_some());
-        let regrouped = regrouped.map(|&until| until.min(timer.since + self.config.recall_timeout));
+        let regrouped = self.regrouping.get(&session).copied().max(Some(self.all_regrouping));
+        let regrouped = regrouped.filter(|_| !is_given_up || lease.returned_at().is_some());
+        let regrouped = regrouped.map(|until| until.min(timer.since + self.config.recall_timeout));
         due.max(regrouped.unwrap_or_default()).max(earshot.outage_end() + patience)
     }
 }

@@ -212,6 +212,40 @@ fn a_mount_that_alone_cannot_save_the_earlier_change_is_evicted_on_time() {
     }
 }
 
+/// Just after `fault`, the second client needs a change of the first one, which follows work on the far shard.
+fn outlasts(fault: impl Fn(&mut World, ServerId, [ClientId; 2])) {
+    for beat in (0..20).map(|step| millis(47) * step) {
+        let (mut world, a, b) = job();
+        // The next server, which clients turn to first, has no replica of that shard. That slows a handover down.
+        let leader = FAR_SERVERS[2];
+        world.place(FAR, FAR_SERVERS.into_iter().rev().collect());
+        world.await_that("the last server led", |world| world.leader(FAR) == Some(leader));
+        world.run_for(secs(2));
+        let ino = must(&mut world, a, async |fs| fs.stat("d/p/native").await).ino;
+        world.run_for(millis(450));
+        must(&mut world, b, async |fs| fs.call(Call::StatFs).await);
+        world.run_for(beat);
+        fault(&mut world, leader, [a, b]);
+        publish(&mut world, a, ("d/p/moved", Signal::Chmod));
+        must(&mut world, b, async move |fs| fs.call(Call::GetAttr { ino }).await);
+        assert_eq!(evictions(&mut world), 0);
+    }
+}
+
+/// Other shards hear from that leader all along, and it hands over only once it has missed the clients' renewals.
+#[test]
+fn a_mount_is_not_evicted_while_a_leader_that_no_client_hears_hands_over() {
+    outlasts(|world, leader, clients| clients.into_iter().for_each(|client| world.cut(leader, client)));
+}
+
+#[test]
+fn a_distant_mount_is_not_evicted_while_it_follows_the_other_shard_to_its_next_leader() {
+    outlasts(|world, _, [a, _]| {
+        world.set_distance(a, millis(1450));
+        world.rotate_leader(FAR);
+    });
+}
+
 #[test]
 fn what_is_saved_beside_a_held_change_stays_within_reach() {
     let (mut world, a, b) = job();

@@ -1,5 +1,7 @@
 //! What a failed holder costs a reader, and that it costs other mounts nothing.
 
+mod healthy;
+
 use std::collections::BTreeSet;
 
 use deputy_client::Victim;

@@ -1,0 +1,106 @@
+//! Healthy holders that were once taken for dead. The oracle objects to any eviction or forfeit here.
+//!
+//! The second holder is a bystander. Without one, the first one's silence would pass for an outage of the network.
+
+use super::*;
+
+const FAR: Duration = millis(1450);
+
+/// Has the first holder append to its file, which it returns.
+fn append(farm: &mut Farm) -> Ino {
+    let saved = place(farm.dirs[0], "saved");
+    must(&mut farm.world, farm.holders[0], async |fs| {
+        let ino = fs.lookup(saved).await?.ino;
+        let file = fs.open(ino).await?;
+        fs.append(file, "more").await.and(fs.close(file).await).and(Ok(ino))
+    })
+}
+
+#[test]
+fn a_holder_that_is_suddenly_far_away_reports_on_a_recall_at_once() {
+    for beat in beats() {
+        let mut farm = Farm::new(1, 2, beat);
+        let holder = farm.holders[0];
+        work(&mut farm.world, holder, farm.dirs[0], "new");
+        assert_eq!(syncfs(&mut farm.world, holder), Ok(()));
+        farm.world.script_store([millis(1200); 100]);
+        let ino = append(&mut farm);
+        farm.world.set_distance(holder, FAR);
+        // This recall waits for the upload. The walk's is answered at once, and that answer is overdue straight away.
+        farm.world.spawn(farm.reader, async move |fs| fs.call(Call::GetAttr { ino }).await);
+        let mut farm = farm.walk_within(RECALL_TIMEOUT);
+        farm.world.run_for(secs(2));
+        farm.assert_unharmed(0);
+    }
+}
+
+#[test]
+fn a_distant_holder_is_not_blamed_for_an_outage_of_the_store_that_ends_between_its_reports() {
+    for (beat, outage_left) in beats().flat_map(|beat| [1600, 2000, 2400].map(|it| (beat, millis(it)))) {
+        let mut farm = Farm::new(1, 2, beat);
+        farm.world.set_store_stalled(true);
+        work(&mut farm.world, farm.holders[0], farm.dirs[0], "stuck");
+        farm.world.run_for(secs(5));
+        let walk = farm.walk();
+        farm.world.run_for(millis(10));
+        farm.world.set_distance(farm.holders[0], FAR);
+        farm.world.run_for(outage_left);
+        farm.world.set_store_stalled(false);
+        farm.end_within(walk, RECALL_TIMEOUT).assert_unharmed(0);
+    }
+}
+
+#[test]
+fn a_holder_that_waits_for_the_store_survives_a_short_cut_after_a_handover() {
+    for (beat, moment) in beats().flat_map(|beat| [100, 500, 800].map(|it| (beat, millis(it)))) {
+        let mut farm = Farm::new(1, 2, Duration::ZERO);
+        let (holder, shard) = (farm.holders[0], ShardId(0));
+        farm.world.set_store_stalled(true);
+        let ino = append(&mut farm);
+        farm.world.spawn(farm.reader, async move |fs| fs.open_in(OpenMode::WRITE, ino).await);
+        farm.world.run_for(secs(10) + beat);
+        let old = farm.world.leader(shard);
+        farm.world.rotate_leader(shard);
+        farm.world
+            .await_that("another server led", |it| it.leader(shard).is_some_and(|new| Some(new) != old));
+        farm.world.run_for(moment);
+        farm.world.isolate(holder);
+        farm.world.run_for(millis(1900));
+        farm.assert_unharmed(0);
+    }
+}
+
+/// It gives up on the leader while that one's reply is already on its way.
+#[test]
+fn a_distant_holder_has_time_to_return_to_a_leader_that_was_paused() {
+    for pause in (0..20).map(|step| secs(3) + millis(100) * step) {
+        let mut farm = Farm::new(1, 2, Duration::ZERO).walk_within(millis(100));
+        work(&mut farm.world, farm.holders[0], farm.dirs[0], "unsaved");
+        farm.world.set_distance(farm.holders[0], FAR);
+        farm.world.run_for(secs(3));
+        pause_servers(&mut farm.world);
+        farm.world.run_for(pause);
+        farm.world.servers().into_iter().for_each(|server| farm.world.resume(server));
+        farm.walk_within(2 * RECALL_TIMEOUT).assert_unharmed(0);
+    }
+}
+
+/// TCP makes an exchange take up to three round trips while its window grows.
+#[test]
+fn a_few_slow_replies_do_not_mark_a_distant_holder_as_failed() {
+    for (beat, spell) in beats().flat_map(|beat| [3000, 4500].map(|it| (beat, millis(it)))) {
+        let mut farm = Farm::new(1, 2, beat);
+        let (holder, dir) = (farm.holders[0], farm.dirs[0]);
+        farm.world.spawn(holder, async move |fs| {
+            for number in 0..40 {
+                fs.make(place(dir, format!("w{number}")), deputy_client::NewInode::File).await.unwrap();
+                fs.sleep(millis(200)).await;
+            }
+        });
+        farm.world.set_distance(holder, millis(2600));
+        farm.world.run_for(spell);
+        farm.world.set_distance(holder, FAR);
+        farm.world.run_for(secs(2));
+        farm.walk_within(RECALL_TIMEOUT).assert_unharmed(0);
+    }
+}
