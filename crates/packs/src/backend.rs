@@ -24,10 +24,10 @@ pub(crate) const MARKER_TEXT: &str = "Packs of a Deputy file system. Without thi
 
 /// What one shard has in the store. Whatever is not named like a pack is left out.
 #[derive(Default)]
-pub(crate) struct Listing {
+pub struct Listing {
     /// Each with its size as stored.
-    pub(crate) packs: Vec<(PackId, u64)>,
-    pub(crate) temp_files: Vec<TempFile>,
+    pub packs: Vec<(PackId, u64)>,
+    pub temp_files: Vec<TempFile>,
 }
 
 impl Listing {
@@ -42,7 +42,7 @@ impl Listing {
 }
 
 /// The temporary file of a write, `<pack>#<number>`. That write may or may not still be going on.
-pub(crate) struct TempFile {
+pub struct TempFile {
     pub(crate) pack: PackId,
     pub(crate) name: String,
 }

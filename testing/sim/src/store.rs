@@ -189,10 +189,16 @@ impl Store {
         self.censuses.get(&shard).cloned().flatten()
     }
 
-    /// Drops all blocks of a shared pack but the `live` ones.
+    /// Drops all blocks of a pack but the `live` ones.
     pub(crate) fn reclaim(&mut self, id: PackId, live: &BlockSet) {
         if live.is_empty() {
-            self.packs.remove(&id).into_iter().for_each(|_| probe::reached("sim: shared pack collected"));
+            if self.packs.remove(&id).is_some() {
+                probe::reached(if id.is_shared() {
+                    "sim: shared pack collected"
+                } else {
+                    "sim: pack collected"
+                });
+            }
         } else if let Some(pack) = self.packs.get_mut(&id) {
             (0..).zip(&mut pack.kept).for_each(|(at, is_kept)| *is_kept &= live.contains(at / BLOCK_BYTES));
         }

@@ -126,7 +126,7 @@ impl World {
         while self.shared_packs().iter().any(|pack| !needed.contains(pack)) && self.now() < deadline {
             for (leader, shard) in Vec::from_iter(self.shards().filter_map(|it| Some((self.leader(it)?, it))))
             {
-                self.collect_shared(leader, shard, false);
+                self.sweep(leader, shard, false);
             }
             self.run_for(millis(100));
         }

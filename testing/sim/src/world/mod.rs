@@ -9,6 +9,7 @@ mod faults;
 mod mounts;
 mod servers;
 mod sharing;
+mod sweep;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use deputy_packs::{BlockSet, Census, Usage};
-use deputy_proto::{
-    Chunk, ChunkHash, INDEX_SHARD, PackId, Principal, Request, ServerId, ShardId, Stock, probe,
-};
+use deputy_packs::{BlockSet, Census};
+use deputy_proto::{Chunk, ChunkHash, INDEX_SHARD, PackId, Principal, Request, ServerId, ShardId, probe};
 use deputy_shard::{ConnId, IndexJob};
 
 use super::{Event, World, trace};
@@ -74,7 +72,7 @@ impl World {
                 let shard = ShardId(self.rng.u16(..self.settings.shards));
                 // Any replica's view will do, but only a leader can log anything.
                 let server = self.leader(shard).filter(|_| self.rng.u8(..4) > 0).unwrap_or(server);
-                self.collect_shared(server, shard, true);
+                self.sweep(server, shard, true);
                 let pause = any_span(&mut self.rng, millis(400));
                 self.agenda.after(millis(20) + pause, Event::Sharing(Step::Round));
             }
@@ -87,41 +85,7 @@ impl World {
         }
     }
 
-    /// What `deputy_packs::Sweeper` does in a round, for shared packs.
-    pub(super) fn collect_shared(&mut self, server: ServerId, shard: ShardId, may_pause: bool) {
-        if self.replica(server, shard).is_none() || self.paused.contains_key(&server.into()) {
-            return;
-        }
-        let (stored, first) = (self.shared_packs(), self.store.census(INDEX_SHARD));
-        let mut to_count = if shard == INDEX_SHARD { stored.clone() } else { Vec::new() };
-        if let Some(first) = first.filter(|_| shard != INDEX_SHARD) {
-            to_count.extend(first.packs());
-            self.with_shard(server, shard, |shard, _| shard.retire(first.retired().clone()));
-        }
-        let census = (!to_count.is_empty()).then(|| {
-            let snapshot = self.with_shard(server, shard, |shard, _| shard.snapshot());
-            let mut census = Census::begin(snapshot.retired().clone(), to_count);
-            snapshot.extents().for_each(|extent| census.count(&extent));
-            census
-        });
-        self.take_step(Step::Publish(shard, census), may_pause);
-        if shard != INDEX_SHARD {
-            return;
-        }
-        let censuses = Vec::from_iter(self.shards().map(|shard| self.store.census(shard)));
-        let mut stock = Vec::new();
-        for pack in stored {
-            let (usage, stored_bytes) = (Census::usage(&censuses, pack), self.store.stored_bytes(pack));
-            let is_mostly_dead = usage.as_ref().is_some_and(|it| it.live.is_little_of(stored_bytes));
-            stock.push(Stock { pack, is_mostly_dead });
-            if let Some(Usage { live, is_settled: true }) = usage {
-                self.take_step(Step::Reclaim(pack, live), may_pause);
-            }
-        }
-        self.with_shard(server, shard, |shard, _| shard.take_stock(&stock));
-    }
-
-    fn take_step(&mut self, step: Step, may_pause: bool) {
+    pub(super) fn take_step(&mut self, step: Step, may_pause: bool) {
         let pause = if may_pause && self.rng.u8(..8) == 0 {
             any_span(&mut self.rng, secs(8))
         } else {

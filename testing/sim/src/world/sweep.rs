@@ -1,0 +1,101 @@
+//! The product's round of collection, on a replica and the simulated store. Each of its writes may land late.
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+
+use deputy_packs::{Census, Listing, Round, ShardSnapshot, Shelves, Source, TempFile, delete_dead_packs};
+use deputy_proto::{Extent, PackId, Retired, ServerId, ShardId, Stock};
+use deputy_shard::Snapshot;
+
+use super::World;
+use super::sharing::Step;
+
+#[derive(Clone, Copy)]
+struct Collector<'a, 'w> {
+    world: &'a RefCell<&'w mut World>,
+    server: ServerId,
+    shard: ShardId,
+    may_pause: bool,
+}
+
+impl World {
+    /// It compacts every settled shared pack, however little that saves. Private ones are cut to the byte elsewhere.
+    pub(super) fn sweep(&mut self, server: ServerId, shard: ShardId, may_pause: bool) {
+        if self.replica(server, shard).is_none() || self.paused.contains_key(&server.into()) {
+            return;
+        }
+        let (shards, world) = (self.settings.shards, RefCell::new(self));
+        let collector = Collector { world: &world, server, shard, may_pause };
+        let (mut store, mut source) = (collector, collector);
+        let Ok(settled) = delete_dead_packs((shard, shards), &mut store, &mut source, &mut Round::default());
+        for (pack, settled) in settled.into_iter().flatten() {
+            if pack.is_shared() {
+                collector.take_step(Step::Reclaim(pack, settled.live));
+            }
+        }
+    }
+}
+
+impl Collector<'_, '_> {
+    fn take_step(self, step: Step) {
+        self.world.borrow_mut().take_step(step, self.may_pause);
+    }
+}
+
+impl Shelves for Collector<'_, '_> {
+    type Error = Infallible;
+
+    fn list(&mut self, dir: ShardId) -> Result<Listing, Infallible> {
+        let store = &self.world.borrow().store;
+        let packs = store.durable().filter(|pack| pack.shard == dir);
+        Ok(Listing { packs: packs.map(|it| (it, store.stored_bytes(it))).collect(), temp_files: Vec::new() })
+    }
+
+    fn delete(&mut self, _: ShardId, packs: Vec<PackId>, _: Vec<TempFile>) -> Result<(), Infallible> {
+        packs.into_iter().for_each(|pack| self.take_step(Step::Reclaim(pack, Default::default())));
+        Ok(())
+    }
+
+    fn census(&mut self, shard: ShardId) -> Result<Option<Census>, Infallible> {
+        Ok(self.world.borrow().store.census(shard))
+    }
+
+    fn replace_census(&mut self, shard: ShardId, new: Option<&Census>) -> Result<(), Infallible> {
+        self.take_step(Step::Publish(shard, new.cloned()));
+        Ok(())
+    }
+}
+
+impl Source for Collector<'_, '_> {
+    fn is_leading(&mut self) -> bool {
+        true
+    }
+
+    fn snapshot(&mut self) -> Option<impl ShardSnapshot> {
+        Some(View(self.world.borrow_mut().with_shard(self.server, self.shard, |shard, _| shard.snapshot())))
+    }
+
+    fn retire(&mut self, packs: &Retired) {
+        self.world.borrow_mut().with_shard(self.server, self.shard, |shard, _| shard.retire(packs.clone()));
+    }
+
+    fn take_stock(&mut self, stock: Vec<Stock>) {
+        self.world.borrow_mut().with_shard(self.server, self.shard, |shard, _| shard.take_stock(&stock));
+    }
+}
+
+struct View(Snapshot);
+
+impl ShardSnapshot for View {
+    fn may_yet_claim(&self, pack: PackId) -> bool {
+        self.0.may_yet_claim(pack)
+    }
+
+    fn retired(&self) -> &Retired {
+        self.0.retired()
+    }
+
+    fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.0.extents()
+    }
+}
