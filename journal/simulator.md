@@ -140,6 +140,14 @@ Two were never reached, and have scripts instead: `a_client_that_cannot_learn_a_
 That is weaker evidence than it sounds. The seeds found nothing in the first two commits. In those, `deputy check` found readers that waited
 too long or got `EBUSY`, and reading found a shard that never went back to its preferred leader (bugs.md).
 
+## Two things that it had stopped testing
+
+**A stale page.** That takes one client's mapping, another's write to the same bytes, and then a store. The scramble met that so seldom that a reshuffle left none of 2,000 seeds with it.
+One in ten of the logger's rounds now does just that, on a file of its own.
+
+**The collector's round** was written a second time for the simulator. Now `delete_dead_packs` takes its store through a small trait, and both run that. Only the choice of what to compact is the simulator's own: it cuts out every dead byte,
+where the product spares packs that would save little, and so would never compact any of a seed's.
+
 ## What it does not reach
 
 It runs the cores, not their shells: no FUSE, TLS, `raft-engine` or real store. Its clients are honest; the fuzzers are not. No

@@ -67,6 +67,11 @@ fn open_modes_that_conflict_are_caught() {
 }
 
 #[test]
+fn the_write_back_of_a_stale_page_is_caught() {
+    assert_caught(Bug::WriteBackStalePage, Promise::Fresh);
+}
+
+#[test]
 fn a_forfeited_right_that_is_still_used_is_caught() {
     assert_caught(Bug::KeepForfeitedRights, Promise::Fresh);
 }

@@ -1,10 +1,11 @@
 //! Workloads with a shape: what a build farm does, and what it might do by accident.
 
-use deputy_client::{Call, NewInode, Victim};
-use deputy_proto::{Ino, Kind, Place};
+use deputy_client::{Call, Created, Done, NewInode, Position, Victim};
+use deputy_proto::{Ino, Kind, OpenMode, Place};
 
 use super::Worker;
 use crate::process::{Fs, FsResult, place};
+use crate::time::{any_span, millis};
 
 /// Reads every name, attribute and byte below `top`.
 pub(crate) async fn read_tree(fs: &Fs, top: Ino) -> FsResult<()> {
@@ -154,6 +155,9 @@ impl Worker {
     }
 
     pub(super) async fn log(&mut self) -> FsResult<()> {
+        if self.one_in(10) {
+            return self.share_a_page().await;
+        }
         let name = place(self.top("logs").await?, format!("log{}", self.rng.u8(..2)));
         let opened = self.fs.create(name.clone(), false).await;
         let handle = self.recover(opened).await?;
@@ -166,6 +170,26 @@ impl Worker {
                 5..8 => self.fs.append(handle, data).await,
                 _ => self.append_under_lock(handle, data).await,
             };
+        }
+        self.fs.close(handle).await
+    }
+
+    /// Writes to the first bytes of one file. Whoever gets to map it stores through pages that the others make stale.
+    async fn share_a_page(&mut self) -> FsResult<()> {
+        let (place, mode) = (place(self.top("logs").await?, "header"), OpenMode::MAP_WRITE);
+        let call = Call::Create { place, perm: 0o666, exclusive: false, truncate: false, mode };
+        let Done::Created(Created { handle, mode, .. }) = self.fs.call(call).await? else {
+            unreachable!("that is how a create ends")
+        };
+        while self.goes_on().await && !self.one_in(10) {
+            let (offset, data) = (self.rng.u64(..8), self.data());
+            let call = match mode.maps {
+                None => Call::Write { handle, position: Position::At(offset), data },
+                Some(_) if self.one_in(2) => Call::Read { handle, offset: 0, len: 64, fills_pages: true },
+                Some(_) => Call::Write { handle, position: Position::Mapped(offset), data },
+            };
+            let _ = self.fs.call(call).await;
+            self.fs.sleep(any_span(&mut self.rng, millis(100))).await;
         }
         self.fs.close(handle).await
     }

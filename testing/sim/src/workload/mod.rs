@@ -33,7 +33,7 @@ pub(crate) enum Workload {
     Tangle,
     /// Makes empty directories for others, and fills or removes theirs.
     Handover,
-    /// Appends to shared files, under locks or not, and removes them while they are open.
+    /// Appends to shared files, under locks or not, and removes them while they are open. Now and then it maps one.
     Logger,
     /// Lists and looks up without a break in the shared directory.
     Watcher,
