@@ -58,6 +58,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The serving code as a core](serving-core.md)
 - [A model of the kernel's caches](kernel-model.md), and which defences it proves
 - [When the kernel discards a file's attributes](discarded-attributes.md)
+- [Old times while a reply is filed](filing-is-not-atomic.md)
 - [Shared mappings and running programs](open-modes.md)
 - [Directories that another mount has moved](moved-directories.md)
 - [Where the serving thread runs](core-placement.md)

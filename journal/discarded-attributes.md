@@ -50,5 +50,5 @@ A file that only this mount changes needs no `stat`: the mount follows the kerne
 ## And one that it fails to discard
 
 Once in 36 runs the checker saw `fstat` of a directory miss an `unlink` by another thread of the same mount. After a change of names the kernel marks the directory's attributes invalid, but leaves
-`attr_version` alone, so an older reply whose thread runs later makes them valid again. With that thread on a crowded processor, a test saw it in each of four runs. Now a change invalidates the
-directory, which does move the version, if another thread has had its attributes since the last change. A directory that one thread uses costs no notification.
+`attr_version` alone, so an older reply whose thread runs later makes them valid again. With that thread on a crowded processor, a test saw it in each of four runs. Now a change first
+[withdraws the directory's timeout](filing-is-not-atomic.md), which does move the version.

@@ -46,32 +46,7 @@ a child that we hold has run.
 [Discarded replies](discarded-attributes.md) have a file of their own. In short: attributes get a timeout only in a reply that an invalidation can undo, and after a change that
 the kernel did not see, getattrs wait until the mount has seen for itself that the kernel is right.
 
-Recent kernels mark attributes valid just before they store the new deadline and mode. After an invalidation the old deadline is still there, so a walk that never
-sleeps passes the gate during those nanoseconds; the prototype's test saw that 5 times in 6,160 changes. So a purge ends with one `stat` of the mount's own, which gets no timeout, while the old mode is still true.
-
-## Old times while a reply is filed
-
-On 6.1, `a_slow_stat_of_a_directory_does_not_hide_another_threads_change` once saw a directory's old mtime. It passed the next 30 runs, so a sharper probe was needed.
-One thread makes a change (mkdir and rmdir by turns, or a write) and calls `fstat`. A second calls `fstat` after a random delay of up to 1.5 times what the first's takes,
-and checks that the mtime is not from before the change began. Every stale answer was exactly the previous mtime.
-
-The cause, from 6.1's source: `fuse_change_attributes_common` sets the deadline and clears `inval_mask` before it stores the times, and `stat` reads all three
-without the lock. The other suspect, a late reply that is not discarded, does not fit: the probe has no request outstanding during the change.
-
-So a reply with a timeout must only repeat times that the kernel has. New times get none until one thread has been told them three times in a row, since two
-replies may be discarded (`kernel-cache/src/times.rs`). Settling would be surer, but would hold a getattr for a round after every create. Never giving a
-changed directory a timeout again would make every later path walk ask.
-
-| Stale answers, on a busy machine | Directory | File |
-|---|---|---|
-| 6.1, emulated, before | 15 of 12,370 | 0 of 1,652 |
-| 6.1, emulated, after | 0 of 6,457 | 0 of 1,192 |
-| 7.3, where the rule is off | 51 of 171,754 | 3 of 37,055 |
-
-The price on old kernels is at least three more getattrs after each change. The probe made half as many rounds in the same time.
-
-**Still open.** Recent kernels have the same race. The rule is off from 6.13 on. Tried on 7.3, it left 21 stale answers of 105,709 for a directory (none of 75,455 for a file),
-probably because they also heed the old deadline for a moment (above). And on any kernel, a reply that can't be discarded (to a setattr or a link) and is filed late puts old times back, after the count is done.
+The kernel does not file a reply atomically either, so [attributes must stand still](filing-is-not-atomic.md) while they have a timeout.
 
 ## A trade-off: a timeout in the reply to a create
 

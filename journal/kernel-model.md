@@ -18,6 +18,7 @@ It was written from `fs/fuse`, `fs/namei.c` and `fs/dcache.c`, and its comments 
 - A reply enters the cache only when its caller next runs, up to 8 s later, and its timeout starts then. Revalidation holds no lock.
 - A reply to a getattr or a lookup is discarded if the inode's attribute version has moved, or its size is unstable. A permission check then goes by the old attributes.
   The reply to a setattr, a create or a link never is. An invalidation misses an inode that a reply has yet to make.
+- Filing is [not atomic](filing-is-not-atomic.md). Whatever a `stat` could see meanwhile is judged, every time.
 - Locks are fair, so a waiting invalidation holds up later lookups. Permissions are checked again under a directory's lock, and `lseek` asks under the file's.
 - An expired dentry stays hashed, and a late reply revives it. One that is unhashed stays dead. A rename moves a dentry with its timeout.
 - Moving a directory at lookup only tries its locks. A call starts over once after `ESTALE`, and `mkdir` and `link` not at all if it is their last lookup that fails.
@@ -26,7 +27,6 @@ It was written from `fs/fuse`, `fs/namei.c` and `fs/dcache.c`, and its comments 
 - The kernel goes on answering while the daemon is paused. One thread of the daemon may stall for seconds, before it makes a reply or before it sends it.
 
 **Left out:** stores through mappings, symbolic links, `..`, locks, `fallocate`, callers outside the PID namespace, and files of more than one page, so also readahead.
-So are the nanoseconds in which recent kernels take old attributes for valid; nothing here tests the mount's defence against those.
 
 ## What passes that is not true
 
@@ -48,12 +48,11 @@ To count them: `DEPUTY_PLANTED_BUG='Without(SettlePages)' deputy-sim --mounts --
 
 | Seeds that fail | Without |
 |---|---|
-| Over 1 in 10 | `InvalidateInodes`, `InvalidateNames`, `SettleEssentials`, `SettlePages` |
-| 1 to 9 in 100 | `DistrustWrittenPages`, `ShortenTimeouts`, `NoTimeoutUnlessUndoable`, `AskAfterEviction`, `NoteLateNames`, `OneMovePerSystemCall`, `NoTimeoutAfterPurge`, `HoldGetattrOverStaleNames`, `SpareMovedVictims`, `AwaitRecipients`, `RetractLateReplies`, `ListRenamedNames` |
+| Over 1 in 10 | `InvalidateInodes`, `InvalidateNames`, `SettleEssentials`, `SettlePages`, `RepeatBeforeTimeout` |
+| 1 to 9 in 100 | `DistrustWrittenPages`, `ShortenTimeouts`, `AskAfterEviction`, `NoteLateNames`, `OneMovePerSystemCall`, `NoTimeoutAfterPurge`, `HoldGetattrOverStaleNames`, `SpareMovedVictims`, `AwaitRecipients`, `RetractLateReplies`, `ListRenamedNames` |
 | 1 to 6 in 1,000 | `AwaitOverwriters`, `DecoyTargets`, `InvalidateUnnamed`, `InvalidateAliases`, `NoMoveWhileNaming`, `UpdateOvertakenAnswers`, `SettleAtOpen`, `DistrustFailedWrites`, `NoMoveIntoItself` |
 | Fewer | `RecountLinks` |
-| **Too few for the test, which skips them** | `NoTimeoutUntilAsked` and `NoMoveBeforeFiling` (2 in 2,500 each; both have a test in `kernel-cache/tests/races.rs`) and `ListRenamesInProgress` (1 in 1,000). A later search of eight minutes found no seed for any of the three |
-| **None in 1,700** | `NoMoveDuringRename` and `LookAgainAfterRename`, which the test skips. A change near either must be argued by hand |
+| Too few for that test | `NoTimeoutUntilAsked`, `NoMoveBeforeFiling`, `ListRenamesInProgress`, `NoMoveDuringRename`, `LookAgainAfterRename`, `ExposeToOvertakenAnswers`. Each has a test in `kernel-cache/tests/races.rs`, which is run once more without it and must then fail |
 
 ## What it found
 

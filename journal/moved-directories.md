@@ -60,7 +60,7 @@ or of a rename onto it, the kernel marks it as removed all the same. Whoever is 
 - Otherwise `rmdir` gives `ENOENT`, since the name was free for a moment.
 - A rename must succeed, so it starts over, and finds a *decoy* as its target: a node that nobody else is given, for the kernel to mark. Trying the same again would show `ESTALE` at the second race.
   A decoy also lets a directory be renamed to its own name through two nodes of its parent.
-  It is given for a name, and a lookup doesn't say which path it is part of, so on the second pass the decoy may be the *source*. All nodes under that name are then retired.
+  It is given for the new name in any directory, since the path may lead elsewhere the second time. A lookup doesn't say which path it is part of, so on the second pass the decoy may be the *source*. All nodes under that name are then retired.
 
 That needs the second pass, so a rename gets no try at a move. Nor do `mkdir` and the like, which never start over for their last name: on real mounts, 12 in 40,122 calls showed `ESTALE`.
 Nothing in a lookup says what it is for, so the mount reads `/proc/TID/syscall`, only when it has found a directory in a new place.

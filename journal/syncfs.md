@@ -47,7 +47,7 @@ second, tiny FUSE file system, and its one sector is kept dirty. The write of th
 On a busy 32-core machine it took 7.5 minutes with eight guests. `deputy check --seconds 90 --mounts 3 --shards 1 --rate 20 --storms losses,mounts`
 found no violation on 6.1, in 13,242 calls with 30 faults and 11 losses.
 
-One of two runs on 6.1 saw a directory's old mtime after a create: see [old times](kernel-caches.md#old-times-while-a-reply-is-filed).
+One of two runs on 6.1 saw a directory's old mtime after a create: see [old times](filing-is-not-atomic.md).
 
 ### What is left: 6.6 to 6.17
 

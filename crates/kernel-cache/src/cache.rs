@@ -2,18 +2,17 @@
 
 use std::time::Duration;
 
-use deputy_client::{FsError, PurgeId};
+use deputy_client::{FsError, PurgeId, Stat};
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Instant, Place};
 
-use crate::dir_replies::DirReplies;
-use crate::inodes::{Doubts, Essentials, Inodes};
+use crate::inodes::{Access, Doubts, Essentials, Inodes};
 use crate::invalidation::{Invalidation, Queue};
 use crate::links::Links;
 use crate::moves::{Moves, Progress};
 use crate::names::Names;
 use crate::nodes::{Nodes, Occupants};
-use crate::recipients::{Effects, Filed, Recipient, Recipients, Serial, TimedName};
+use crate::recipients::{Effects, Filed, LastReplies, Recipient, Recipients, Serial, TimedName, Touch};
 use crate::request::{CallKind, Dentry, KERNEL_TTL, NodeId, Request, Tid};
 use crate::settle::{Hold, Settle, Ticket, Unsettled};
 
@@ -26,7 +25,7 @@ pub struct KernelCache {
     pub(crate) inodes: Inodes,
     pub(crate) unsettled: Unsettled,
     pub(crate) recipients: Recipients,
-    pub(crate) dir_replies: DirReplies,
+    pub(crate) last_replies: LastReplies,
     pub(crate) links: Links,
     pub(crate) names: Names,
     pub(crate) nodes: Nodes,
@@ -36,6 +35,8 @@ pub struct KernelCache {
     pub(crate) last_purge: Option<Instant>,
     queue: Queue,
     pub(crate) stale_attributes: Vec<NodeId>,
+    /// The invalidations of attributes that are under way.
+    notifications: Vec<NodeId>,
     has_watcher: bool,
     purges: u64,
     next_sweep: Instant,
@@ -119,7 +120,7 @@ impl KernelCache {
         };
         self.moves.call_ended(&mut self.nodes, request, node, progress);
         if let Some(node) = node.filter(|_| kind == CallKind::Change) {
-            self.changed_through(now, node, request.thread);
+            self.invalidate_aliases(now, node);
         }
         if kind == CallKind::Change && error == Some(FsError::Interrupted) && request.has_outlived_caches(now)
         {
@@ -128,20 +129,13 @@ impl KernelCache {
     }
 
     /// A change whose caller was killed may take effect all the same. The kernel's locks have kept its names from being cached
-    /// meanwhile, but not any attributes, and no answer says which inodes it touches. So all attributes are invalidated.
+    /// meanwhile, but not any attributes, and no answer says which inodes it touches. So all are exposed.
     fn change_abandoned(&mut self, now: Instant) {
         self.last_purge = Some(now);
-        self.stale_attributes.extend(self.inodes.trusted(now));
+        self.inodes.trusted(now).into_iter().for_each(|node| self.expose(now, node));
     }
 
-    /// Keeps a change through one node of a directory from being hidden by another thread's reply, or by the caches of its other nodes.
-    fn changed_through(&mut self, now: Instant, node: NodeId, thread: Tid) {
-        if self.dir_replies.changed(now, self.ino(node), thread) {
-            self.stale_attributes.push(node);
-        }
-        self.invalidate_aliases(now, node);
-    }
-
+    /// Keeps a change through one node of a directory from being hidden by the caches of its other nodes.
     fn invalidate_aliases(&mut self, now: Instant, node: NodeId) {
         if !self.nodes.has_aliases() || !Defence::InvalidateAliases.is_on() {
             return;
@@ -173,7 +167,7 @@ impl KernelCache {
 
     /// To be told before the kernel is.
     pub fn rmdir_succeeded(&mut self, now: Instant, rmdir: Rmdir, removed: Ino) {
-        self.unnamed(now, removed);
+        self.changed_unseen(now, removed);
         for node in rmdir.nodes {
             self.invalidate_aliases(now, node);
             self.nodes.retire(node);
@@ -201,14 +195,14 @@ impl KernelCache {
         let source = if is_own_name && target.is_some() {
             // It has found a decoy under both names, and moves no other node.
             Occupants::default()
-        } else if self.moves.gets_decoy(&self.nodes, request.thread, &from) {
+        } else if self.moves.gets_decoy(request.thread, &from) {
             // It moves a decoy, unless the thread is in a later call by now and has found the name cached.
             self.nodes.possible_occupants(&from)
         } else {
             self.nodes.occupants(&from)
         };
         if victim.is_some() && is_own_name {
-            self.moves.want_decoy(request, self.place(&to));
+            self.moves.want_decoy(request, to.name);
             return Err(self.refuse(request));
         }
         self.moves.begin_rename(&from, &to);
@@ -221,13 +215,13 @@ impl KernelCache {
 
     /// It is about to get `ESTALE`.
     pub fn rename_starts_over(&mut self, rename: &Rename) {
-        self.moves.want_decoy(rename.request, self.place(&rename.to));
+        self.moves.want_decoy(rename.request, rename.to.name.clone());
     }
 
     /// To be told before the kernel is. A rename that has succeeded comes back, for [`Reply::renamed`](crate::Reply::renamed).
     pub fn end_rename(&mut self, now: Instant, rename: Rename, has_succeeded: bool) -> Option<Rename> {
         for &node in rename.source.nodes.iter().chain(&rename.target).chain([&rename.to.parent]) {
-            self.changed_through(now, node, rename.request.thread);
+            self.invalidate_aliases(now, node);
         }
         if !has_succeeded {
             self.unlist(&rename);
@@ -272,7 +266,7 @@ impl KernelCache {
             self.next_sweep = now + KERNEL_TTL;
             self.names.sweep(now);
             self.moves.sweep(now);
-            self.dir_replies.sweep(now);
+            self.last_replies.sweep(now);
         }
     }
 }
@@ -290,6 +284,7 @@ impl KernelCache {
     pub fn released(&mut self, now: Instant, ino: Ino) {
         self.last_purge = Some(now);
         self.retract_late_replies(now);
+        self.nodes_of(ino).into_iter().for_each(|node| self.expose(now, node));
         self.names.mark_stale(ino);
         self.close_if_stale(now, ino);
     }
@@ -330,9 +325,10 @@ impl KernelCache {
         names.dedup();
         recipients.retain(|_| Defence::AwaitRecipients.is_on());
         let nodes = self.nodes.begin_invalidation(ino);
-        let trusted = nodes.iter().map(|&(node, _)| (node, self.inodes.distrust(node)));
-        let trusted =
-            trusted.filter(|&(_, until)| until > now && Defence::InvalidateInodes.is_on()).collect();
+        let is_trusted =
+            |&node: &NodeId| self.inodes.deadline(node).is_some_and(|deadline| deadline.runs(now));
+        let mut trusted = Vec::from_iter(nodes.iter().map(|&(node, _)| node).filter(is_trusted));
+        trusted.retain(|_| !purges.is_empty() && Defence::InvalidateInodes.is_on());
         Some(Invalidation { ino, recipients, purges, trusted, nodes, names, serial: self.serial })
     }
 
@@ -374,26 +370,133 @@ impl KernelCache {
     }
 
     pub(crate) fn filed(&mut self, then: Instant, thread: Tid) {
-        let Some(Filed { recipient, newly_late, trusted_late }) = self.recipients.filed(then, thread) else {
+        let Some(Filed { recipient, newly_late, trusted_late, touch }) = self.recipients.filed(then, thread)
+        else {
             return;
         };
-        newly_late.into_iter().for_each(|effects| self.retract(recipient, effects));
+        newly_late.into_iter().for_each(|effects| self.retract(then, recipient, effects));
+        touch.into_iter().for_each(|touch| self.touched(touch));
         self.names.filed(then, recipient);
         // The first invalidation missed the inode, if this reply has made it.
-        self.stale_attributes.extend(trusted_late.filter(|_| Defence::RetractLateReplies.is_on()));
+        self.retract_attributes(then, trusted_late);
+    }
+
+    /// See `stored.rs`.
+    fn touched(&mut self, Touch { node, edition, stores_since }: Touch) {
+        let Some(stored) = self.inodes.stored(node) else { return };
+        if stored.touch(self.serial.advance(), edition)
+            && let Some(asked) = stores_since
+            && !self.notifications.contains(&node)
+            && !self.recipients.would_disturb(node, edition)
+            && stored.confirm(asked)
+        {
+            // No reply of this edition has had a timeout yet.
+            self.inodes.deadline(node).into_iter().for_each(|deadline| deadline.end());
+        }
     }
 
     fn retract_late_replies(&mut self, now: Instant) {
         for (recipient, effects) in self.recipients.take_newly_late(now) {
-            self.retract(recipient, effects);
+            self.retract(now, recipient, effects);
         }
     }
 
-    pub(crate) fn retract(&mut self, recipient: Recipient, Effects { name, trusts, .. }: Effects) {
-        self.stale_attributes.extend(trusts.filter(|_| Defence::RetractLateReplies.is_on()));
+    fn retract_attributes(&mut self, now: Instant, trusted: Option<NodeId>) {
+        if let Some(node) = trusted.filter(|_| Defence::RetractLateReplies.is_on()) {
+            self.inodes.deadline(node).into_iter().for_each(|deadline| deadline.extend_late(now));
+            self.stale_attributes.push(node);
+        }
+    }
+
+    pub(crate) fn retract(
+        &mut self,
+        now: Instant,
+        recipient: Recipient,
+        Effects { name, trusts, .. }: Effects,
+    ) {
+        self.retract_attributes(now, trusts);
         if let Some(name) = name.filter(|_| Defence::NoteLateNames.is_on()) {
             self.names.add_late(name, recipient.reply, recipient);
         }
+    }
+}
+
+/// Ending deadlines: see `deadline.rs`.
+impl KernelCache {
+    pub fn nodes_of(&self, ino: Ino) -> Vec<NodeId> {
+        self.nodes.of(ino).collect()
+    }
+
+    /// The client core has changed the inode's attributes for a request, whose reply will not carry them. Returns the nodes
+    /// whose timeouts must be withdrawn first.
+    pub fn changed(&mut self, now: Instant, request: Request, ino: Ino) -> Vec<NodeId> {
+        self.filed(request.began, request.thread);
+        self.retract_late_replies(now);
+        let mut trusted = Vec::new();
+        for node in self.nodes.of(ino) {
+            self.inodes.changed(now, node);
+            self.unsettled.set_latest(node, None);
+            trusted.extend(self.inodes.deadline(node).filter(|deadline| deadline.runs(now)).map(|_| node));
+        }
+        trusted
+    }
+
+    /// Returns the deadline, if the mount's own `stat` should be tried. If not, the inode is exposed.
+    pub fn begin_withdrawal(&mut self, now: Instant, node: NodeId) -> Option<Instant> {
+        let deadline = self.inodes.deadline(node).filter(|it| it.can_be_withdrawn(now)).map(|it| it.at());
+        match deadline {
+            Some(_) => self.stale_attributes.push(node),
+            None => self.expose(now, node),
+        }
+        self.inodes.stored(node)?.outdate();
+        deadline
+    }
+
+    /// Whether that `deadline` has yet to be ended by some other thread's reply.
+    pub fn has_deadline(&mut self, node: NodeId, deadline: Instant) -> bool {
+        self.inodes.deadline(node).is_some_and(|it| it.at() >= deadline)
+    }
+
+    /// `is_withdrawn` says that the kernel has been seen to hold a reply to the mount's own request.
+    pub fn end_withdrawal(&mut self, now: Instant, node: NodeId, deadline: Instant, is_withdrawn: bool) {
+        // If the kernel is sure to have stored a reply meanwhile, that has ended the deadline, and this is a new one.
+        if self.inodes.stored(node).is_some_and(|stored| stored.is_sure()) {
+            return;
+        }
+        match self.inodes.deadline(node) {
+            Some(running) if is_withdrawn && running.at() == deadline => running.end(),
+            _ => self.expose(now, node),
+        }
+    }
+
+    pub fn would_file_while_exposed(&mut self, now: Instant, node: NodeId) -> bool {
+        self.inodes.deadline(node).is_some_and(|deadline| deadline.is_exposed(now))
+            && !self.recipients.overwriting(node).is_empty()
+    }
+
+    pub(crate) fn expose(&mut self, now: Instant, node: NodeId) {
+        if self.inodes.deadline(node).is_some_and(|deadline| deadline.expose(now)) {
+            self.inodes.stored(node).into_iter().for_each(|stored| stored.outdate());
+            self.stale_attributes.push(node);
+        }
+    }
+
+    /// An invalidation of the node's attributes is about to be sent. Returns what to tell [`end_notification`](Self::end_notification).
+    pub fn begin_notification(&mut self, now: Instant, node: NodeId) -> bool {
+        self.notifications.push(node);
+        self.inodes.deadline(node).is_some_and(|deadline| deadline.is_exposed(now))
+    }
+
+    pub fn end_notification(&mut self, now: Instant, node: NodeId, was_exposed: bool) {
+        if let Some(index) = self.notifications.iter().position(|&it| it == node) {
+            self.notifications.swap_remove(index);
+        }
+        self.inodes.stored(node).into_iter().for_each(|stored| stored.disturb(self.serial.advance()));
+        self.inodes
+            .deadline(node)
+            .filter(|_| was_exposed)
+            .into_iter()
+            .for_each(|deadline| deadline.cut_short(now));
     }
 }
 
@@ -423,19 +526,10 @@ impl KernelCache {
 
     /// This mount has changed the inode's attributes, and no reply will show that.
     pub fn changed_unseen(&mut self, now: Instant, ino: Ino) {
-        for node in self.nodes.of(ino) {
+        for node in self.nodes_of(ino) {
             self.inodes.changed(now, node);
             self.unsettled.set_latest(node, None);
-            self.stale_attributes.push(node);
-        }
-    }
-
-    /// This mount has taken a name from the inode. The kernel invalidates the one that it had in mind, which may be another.
-    pub(crate) fn unnamed(&mut self, now: Instant, ino: Ino) {
-        for node in self.nodes.of(ino).filter(|_| Defence::InvalidateUnnamed.is_on()) {
-            self.inodes.changed(now, node);
-            self.unsettled.set_latest(node, None);
-            self.stale_attributes.extend((self.inodes.trusted_until(node) > now).then_some(node));
+            self.expose(now, node);
         }
     }
 
@@ -448,7 +542,7 @@ impl KernelCache {
             return Vec::new();
         }
         // Those that have not been answered yet get no timeout.
-        self.unnamed(now, victim);
+        self.changed_unseen(now, victim);
         let making = self.nodes.of(victim).flat_map(|node| self.recipients.making(node));
         making.filter(|recipient| recipient.thread != remover).collect()
     }
@@ -458,7 +552,7 @@ impl KernelCache {
         self.links.begin_removal();
     }
 
-    /// Returns whether one is needed, for a file that has just lost one of several names: see `links.rs`.
+    /// Returns whether one is needed, for a file that has just lost one of several names: see `links.rs`. It must be ended either way.
     pub fn begin_recount(&mut self, node: NodeId) -> bool {
         self.inodes.contains(node) && Defence::RecountLinks.is_on() && self.links.begin_recount(node)
     }
@@ -467,9 +561,9 @@ impl KernelCache {
         self.links.end_recount(node);
     }
 
-    /// Undoes [`Reply::open`](crate::Reply::open) of a reader.
-    pub fn close_reader(&mut self, ino: Ino) {
-        self.inodes.close_reader(NodeId::of(ino));
+    /// Undoes [`Reply::open`](crate::Reply::open).
+    pub fn close(&mut self, ino: Ino, access: Access) {
+        self.inodes.close(NodeId::of(ino), access);
     }
 
     /// To be called again whenever an invalidation or a round has ended, and now and then besides.
@@ -491,6 +585,11 @@ impl KernelCache {
 
     pub(crate) fn must_hold_for_names(&self, now: Instant, node: NodeId) -> bool {
         self.has_stale_names(now, node) && Defence::HoldGetattrOverStaleNames.is_on()
+    }
+
+    /// What the mount's own request can be told, if the client core need not be asked. Another mount's unsaved work would make that slow.
+    pub fn settling_to(&self, node: NodeId) -> Option<Stat> {
+        self.unsettled.latest(node)
     }
 
     /// Whether `cached`, which the kernel has been seen to have, is what the mount's own `stat` has just told it.

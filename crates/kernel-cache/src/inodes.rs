@@ -8,8 +8,13 @@ use deputy_proto::probe::Defence;
 use deputy_proto::{Attr, Instant, Kind};
 use rustc_hash::FxHashMap;
 
-use crate::request::{NodeId, Tid};
-use crate::times::Times;
+use crate::deadline::{BRIEF, Deadline};
+use crate::request::{KERNEL_TTL, NodeId};
+use crate::stored::Stored;
+
+/// An inode that is likely to change again gets no timeout until so many replies have gone without. They cost about as much
+/// as withdrawing one.
+const REPLIES_AFTER_CHANGE: u8 = 16;
 
 /// The attributes that the kernel acts on by itself. A `stat` shows the others from the reply, even a discarded one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,6 +61,13 @@ pub struct Write {
     pub may_be_cached: bool,
 }
 
+/// What a descriptor is open for.
+#[derive(Clone, Copy, Debug)]
+pub struct Access {
+    pub reads: bool,
+    pub writes: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Inodes(FxHashMap<NodeId, Inode>);
 
@@ -69,14 +81,16 @@ struct Inode {
     /// The latest that the client core has said, with this mount's writes since.
     essentials: Essentials,
     version: u64,
-    times: Times,
+    stored: Stored,
     /// When this mount last changed it.
     changed_at: Option<Instant>,
-    /// Until then, the kernel may use its attributes without asking.
-    trusted_until: Instant,
+    /// How many replies have gone without a timeout since then.
+    replies_since_change: u8,
+    deadline: Deadline,
     may_have_pages: bool,
     /// Open descriptors that can read or map the pages.
     readers: u32,
+    writers: u32,
     /// One of the readers was open at an eviction, so each read must ask whether it has failed for good.
     was_open_at_eviction: bool,
 }
@@ -92,12 +106,7 @@ impl Inodes {
 
     /// A reply gives the kernel a reference. Returns whether it has the inode already, so far as we know.
     pub(crate) fn looked_up(&mut self, node: NodeId, stat: &Stat) -> bool {
-        let new = || Inode {
-            essentials: (&stat.attr).into(),
-            version: stat.version,
-            times: Times::first(&stat.attr),
-            ..Inode::default()
-        };
+        let new = || Inode { essentials: (&stat.attr).into(), version: stat.version, ..Inode::default() };
         let inode = self.0.entry(node).or_insert_with(new);
         inode.lookups += 1;
         if Defence::NoTimeoutUntilAsked.is_on() { inode.is_in_kernel } else { inode.lookups > 1 }
@@ -117,7 +126,7 @@ impl Inodes {
     /// The client core has said this. Only the root can be unknown, and the kernel begins with no permissions for it.
     pub(crate) fn observe(&mut self, node: NodeId, stat: &Stat) -> Doubts {
         let (inode, essentials) = (self.0.entry(node).or_default(), Essentials::from(&stat.attr));
-        inode.times.tell(&stat.attr);
+        inode.stored.tell(&stat.attr);
         let doubts = Doubts {
             essentials: inode.essentials != essentials,
             pages: inode.may_have_pages && inode.version != stat.version,
@@ -128,9 +137,17 @@ impl Inodes {
         doubts
     }
 
-    /// See [`Times::repeat`].
-    pub(crate) fn repeat_times(&mut self, node: NodeId, thread: Tid) -> bool {
-        self.0.get_mut(&node).is_some_and(|inode| inode.times.repeat(thread))
+    pub(crate) fn stored(&mut self, node: NodeId) -> Option<&mut Stored> {
+        self.0.get_mut(&node).map(|inode| &mut inode.stored)
+    }
+
+    pub(crate) fn deadline(&mut self, node: NodeId) -> Option<&mut Deadline> {
+        self.0.get_mut(&node).map(|inode| &mut inode.deadline)
+    }
+
+    /// Whether the client core has given a later answer than `stat`.
+    pub(crate) fn has_later_version(&self, node: NodeId, stat: &Stat) -> bool {
+        self.0.get(&node).is_some_and(|inode| inode.version > stat.version)
     }
 
     /// `stat`, with the essentials of any later answer that has overtaken it.
@@ -162,9 +179,12 @@ impl Inodes {
         self.0.get(&node).is_some_and(|inode| inode.changed_at >= Some(asked))
     }
 
-    /// This mount has changed the inode, in a way that the reply does not show.
+    /// This mount has changed the inode.
     pub(crate) fn changed(&mut self, now: Instant, node: NodeId) {
-        self.0.get_mut(&node).into_iter().for_each(|inode| inode.changed_at = Some(now));
+        if let Some(inode) = self.0.get_mut(&node) {
+            (inode.changed_at, inode.replies_since_change) = (Some(now), 0);
+            inode.stored.outdate();
+        }
     }
 
     /// This mount has changed the attributes to `stat`, in a reply that the kernel can't discard.
@@ -200,36 +220,41 @@ impl Inodes {
         Doubts { essentials, pages: false }
     }
 
-    /// Returns false if its attributes must get no timeout.
-    pub(crate) fn trust(&mut self, node: NodeId, until: Instant) -> bool {
-        let inode = self.0.get_mut(&node).filter(|inode| !inode.was_open_at_eviction);
-        inode.map(|inode| inode.trusted_until = inode.trusted_until.max(until)).is_some()
-    }
-
-    pub(crate) fn trusted_until(&self, node: NodeId) -> Instant {
-        self.0.get(&node).map(|inode| inode.trusted_until).unwrap_or_default()
+    /// Returns how much of `timeout` its attributes may have, and notes that.
+    pub(crate) fn trust(&mut self, now: Instant, node: NodeId, is_dir: bool, timeout: Duration) -> Duration {
+        let Some(inode) = self.0.get_mut(&node) else { return Duration::ZERO };
+        inode.replies_since_change = inode.replies_since_change.saturating_add(1);
+        let is_restless = (is_dir || inode.writers > 0)
+            && inode.replies_since_change <= REPLIES_AFTER_CHANGE
+            && inode.changed_at.is_some_and(|then| now.since(then) < KERNEL_TTL);
+        let is_new = !inode.stored.is_sure() && Defence::RepeatBeforeTimeout.is_on();
+        if is_restless || is_new || inode.was_open_at_eviction || inode.deadline.is_exposed(now) {
+            return Duration::ZERO;
+        }
+        let timeout = if inode.writers > 0 { timeout.min(BRIEF) } else { timeout };
+        inode.deadline.extend(now, timeout);
+        timeout
     }
 
     /// Those whose attributes the kernel may use without asking, in order.
     pub(crate) fn trusted(&self, now: Instant) -> Vec<NodeId> {
-        let trusted = self.0.iter().filter(|(_, inode)| inode.trusted_until > now);
+        let trusted = self.0.iter().filter(|(_, inode)| inode.deadline.runs(now));
         let mut nodes = Vec::from_iter(trusted.map(|(&node, _)| node));
         nodes.sort_unstable();
         nodes
     }
 
-    /// Its attributes are about to be invalidated. Returns until when the kernel would have used them.
-    pub(crate) fn distrust(&mut self, node: NodeId) -> Instant {
-        self.0.get_mut(&node).map(|inode| std::mem::take(&mut inode.trusted_until)).unwrap_or_default()
-    }
-
-    pub(crate) fn open_reader(&mut self, node: NodeId) {
-        self.0.get_mut(&node).into_iter().for_each(|inode| inode.readers += 1);
-    }
-
-    pub(crate) fn close_reader(&mut self, node: NodeId) {
+    pub(crate) fn open(&mut self, node: NodeId, Access { reads, writes }: Access) {
         if let Some(inode) = self.0.get_mut(&node) {
-            inode.readers = inode.readers.saturating_sub(1);
+            inode.readers += u32::from(reads);
+            inode.writers += u32::from(writes);
+        }
+    }
+
+    pub(crate) fn close(&mut self, node: NodeId, Access { reads, writes }: Access) {
+        if let Some(inode) = self.0.get_mut(&node) {
+            inode.readers = inode.readers.saturating_sub(reads.into());
+            inode.writers = inode.writers.saturating_sub(writes.into());
             inode.was_open_at_eviction &= inode.readers > 0;
         }
     }

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::recipients::{Recipient, Serial};
 use crate::request::NodeId;
 
-/// One job, to be done in this order: wait for the `recipients`, invalidate the attributes of the
+/// One job, to be done in this order: wait for the `recipients`, withdraw the timeouts of the
 /// `trusted` nodes, expire the [`entries`](Self::entries), tell the client core that the `purges`
 /// are done, and hand it back to [`invalidated`](crate::KernelCache::invalidated).
 #[derive(Debug)]
@@ -23,8 +23,8 @@ pub struct Invalidation {
     /// Filing their replies would undo it.
     pub recipients: Vec<Recipient>,
     pub purges: Vec<PurgeId>,
-    /// The nodes whose attributes may have a timeout, and when that ends.
-    pub trusted: Vec<(NodeId, Instant)>,
+    /// The nodes whose attributes may have a timeout, if a right is to go.
+    pub trusted: Vec<NodeId>,
     /// Each node of the inode, and until when the kernel could use what it had been told of it.
     pub(crate) nodes: Vec<(NodeId, Instant)>,
     pub(crate) names: Vec<Name>,

@@ -10,7 +10,7 @@
 //! to the inode since the request was made, whereupon the caller goes on with the old attributes.
 //!
 //! One habit makes it possible. The kernel checks an inode's attributes before it uses any name or page in it, so they are
-//! the *gate* to all that is cached. Invalidating them never blocks, and has any reply on its way discarded. Hence five rules:
+//! the *gate* to all that is cached. Invalidating them never blocks, and has any reply on its way discarded. Hence six rules:
 //!
 //! 1. **Gate.** Attributes get a timeout only in a reply that an invalidation can undo (`reply.rs`).
 //! 2. **Purge.** Before a right goes, its attributes are invalidated and its names expired (`invalidation.rs`).
@@ -19,11 +19,13 @@
 //! 4. **Settle.** After a change that the kernel did not see, the inode's getattrs are held until the kernel is known to be
 //!    right. Then it does not matter whether their replies are discarded (`settle.rs`).
 //! 5. **Place.** A directory that the kernel can't follow to its new place gets a second node (`nodes.rs`, `moves.rs`).
+//! 6. **Still.** Filing is not atomic, so attributes stand still for as long as they have a timeout. They get one only when the
+//!    kernel has them already (`stored.rs`), and lose it before they change (`deadline.rs`).
 //!
-//! Two races are with this mount's own changes: `dir_replies.rs` and `links.rs`. One is within the filing of a reply: `times.rs`.
+//! The kernel also counts links by itself, and can count a removal twice (`links.rs`).
 
 mod cache;
-mod dir_replies;
+mod deadline;
 mod inodes;
 mod invalidation;
 mod links;
@@ -34,10 +36,10 @@ mod recipients;
 mod reply;
 mod request;
 mod settle;
-mod times;
+mod stored;
 
 pub use cache::{KernelCache, Reclaim, Rename, Rmdir};
-pub use inodes::{Essentials, Write};
+pub use inodes::{Access, Essentials, Write};
 pub use invalidation::{Invalidation, Notification};
 pub use recipients::{CHECK_INTERVAL, Recipient};
 pub use reply::{Entry, EntryFor, Reply, Sending};

@@ -41,7 +41,8 @@ impl Links {
         self.several.insert(node);
         let floor = self.floors.remove(&node);
         self.floors.extend(floor.filter(|&floor| floor > 2).map(|floor| (node, floor - 1)));
-        floor.is_none() && self.recounts.insert(node)
+        self.recounts.insert(node);
+        floor.is_none()
     }
 
     /// The kernel is being told this in a reply that it will not discard.

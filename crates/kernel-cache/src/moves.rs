@@ -17,7 +17,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe::Defence;
-use deputy_proto::{Ino, Instant, Place};
+use deputy_proto::{Ino, Instant, Name};
 use rustc_hash::FxHashMap;
 
 use crate::nodes::Nodes;
@@ -43,8 +43,8 @@ pub(crate) struct Moves {
     attempts: FxHashMap<Tid, (Attempt, Instant)>,
     /// The directory that each thread has just looked up. For a rename, that is the target.
     found: FxHashMap<Tid, (Dentry, Chosen, Instant)>,
-    /// The target of each rename that is starting over.
-    decoys: FxHashMap<Tid, (Place, Instant)>,
+    /// The new name of each rename that is starting over. Its path may lead to another directory the second time.
+    decoys: FxHashMap<Tid, (Name, Instant)>,
     /// Renames between directories that are under way. One holds the lock, and may move any ancestor.
     renames: u32,
 }
@@ -80,17 +80,15 @@ impl Moves {
         dentry: &Dentry,
         may_move: impl Fn(NodeId) -> bool,
     ) -> Chosen {
-        if self.gets_decoy(nodes, request.thread, dentry) {
+        if self.gets_decoy(request.thread, dentry) {
             return Chosen { node: nodes.add_decoy(ino, dentry), is_decoy: true };
         }
         Chosen { node: self.choose_real(nodes, request, ino, dentry, may_move), is_decoy: false }
     }
 
     /// Whether the thread is given a decoy under this name, whichever of its paths leads there now.
-    pub(crate) fn gets_decoy(&self, nodes: &Nodes, thread: Tid, dentry: &Dentry) -> bool {
-        let is_target =
-            |(place, _): &(Place, _)| place.dir == nodes.ino(dentry.parent) && place.name == dentry.name;
-        self.decoys.get(&thread).is_some_and(is_target)
+    pub(crate) fn gets_decoy(&self, thread: Tid, dentry: &Dentry) -> bool {
+        self.decoys.get(&thread).is_some_and(|(name, _)| *name == dentry.name)
     }
 
     fn choose_real(
@@ -175,7 +173,7 @@ impl Moves {
     }
 
     /// The thread's rename onto `target` is about to get `ESTALE`.
-    pub(crate) fn want_decoy(&mut self, request: Request, target: Place) {
+    pub(crate) fn want_decoy(&mut self, request: Request, target: Name) {
         if request.thread.is_visible() && Defence::DecoyTargets.is_on() {
             self.decoys.insert(request.thread, (target, request.began));
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use deputy_proto::{Ino, Instant, Name};
 use rustc_hash::FxHashMap;
 
-use crate::request::{NodeId, SLACK, Tid};
+use crate::request::{KERNEL_TTL, NodeId, SLACK, Tid};
 
 /// How often to look at the threads that have not been heard from. A busy one takes two looks, which must fit into [`SLACK`].
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -24,6 +24,16 @@ impl Serial {
     pub(crate) fn advance(&mut self) -> Serial {
         self.0 += 1;
         *self
+    }
+}
+
+/// Counts the changes in what the kernel is told of one inode.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Edition(u32);
+
+impl Edition {
+    pub(crate) fn next(self) -> Edition {
+        Edition(self.0.wrapping_add(1))
     }
 }
 
@@ -48,6 +58,16 @@ pub(crate) struct Effects {
     pub(crate) overwrites: Option<NodeId>,
     /// The kernel takes one off its link count, and some may be left.
     pub(crate) unlinks: Option<NodeId>,
+    pub(crate) touch: Option<Touch>,
+}
+
+/// Filing a reply may replace an inode's attributes, and has the kernel discard others that are on their way.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Touch {
+    pub(crate) node: NodeId,
+    pub(crate) edition: Edition,
+    /// The kernel stores that edition, unless the inode is disturbed after this.
+    pub(crate) stores_since: Option<Serial>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -84,6 +104,25 @@ pub(crate) struct Filed {
     pub(crate) newly_late: Option<Effects>,
     /// What it gave a timeout, if it was late.
     pub(crate) trusted_late: Option<NodeId>,
+    pub(crate) touch: Option<Touch>,
+}
+
+/// When each thread was last answered. Its next request is made after that.
+#[derive(Default)]
+pub(crate) struct LastReplies(FxHashMap<Tid, (Serial, Instant)>);
+
+impl LastReplies {
+    pub(crate) fn to(&self, thread: Tid) -> Serial {
+        self.0.get(&thread).map(|&(reply, _)| reply).unwrap_or_default()
+    }
+
+    pub(crate) fn add(&mut self, now: Instant, Recipient { thread, reply }: Recipient) {
+        self.0.insert(thread, (reply, now));
+    }
+
+    pub(crate) fn sweep(&mut self, now: Instant) {
+        self.0.retain(|_, &mut (_, then)| now.since(then) < KERNEL_TTL);
+    }
 }
 
 #[derive(Default)]
@@ -127,7 +166,8 @@ impl Recipients {
         let mut unfiled = self.0.remove(&thread)?;
         let newly_late = unfiled.turn_late(then);
         let trusted_late = unfiled.effects.trusts.filter(|_| unfiled.is_late);
-        Some(Filed { recipient: Recipient { thread, reply: unfiled.reply }, newly_late, trusted_late })
+        let recipient = Recipient { thread, reply: unfiled.reply };
+        Some(Filed { recipient, newly_late, trusted_late, touch: unfiled.effects.touch })
     }
 
     pub(crate) fn take_newly_late(&mut self, now: Instant) -> Vec<(Recipient, Effects)> {
@@ -156,6 +196,14 @@ impl Recipients {
 
     pub(crate) fn is_unlinking(&self, node: NodeId) -> bool {
         self.0.values().any(|unfiled| unfiled.effects.unlinks == Some(node))
+    }
+
+    /// Whether any reply would touch `node` with another edition.
+    pub(crate) fn would_disturb(&self, node: NodeId, edition: Edition) -> bool {
+        self.0
+            .values()
+            .filter_map(|unfiled| unfiled.effects.touch)
+            .any(|it| it.node == node && it.edition != edition)
     }
 
     pub(crate) fn names(&self) -> impl Iterator<Item = (Recipient, &TimedName)> {

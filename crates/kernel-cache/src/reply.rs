@@ -12,8 +12,8 @@ use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Instant, Kind};
 
 use crate::cache::{KernelCache, Reclaim, Rename};
-use crate::inodes::Write;
-use crate::recipients::{Effects, Recipient, TimedName};
+use crate::inodes::{Access, Write};
+use crate::recipients::{Effects, Recipient, Serial, TimedName, Touch};
 use crate::request::{Dentry, KERNEL_TTL, NodeId, Request, SLACK};
 use crate::settle::Ticket;
 
@@ -64,7 +64,7 @@ impl KernelCache {
         if let Some(recipient) = recipient
             && let Some(effects) = self.recipients.sent(now, recipient)
         {
-            self.retract(recipient, effects);
+            self.retract(now, recipient, effects);
         }
     }
 }
@@ -92,6 +92,15 @@ impl Reply<'_> {
         }
     }
 
+    /// Whether a reply that the kernel can't discard, or must not, has to wait: see `deadline.rs`. An overtaken `stat` would put
+    /// old times back, so it exposes the inode.
+    pub fn must_wait(&mut self, node: NodeId, stat: &Stat) -> bool {
+        if self.cache.inodes.has_later_version(node, stat) && Defence::ExposeToOvertakenAnswers.is_on() {
+            self.cache.expose(self.now, node);
+        }
+        self.is_exposed(node)
+    }
+
     pub fn entry(&mut self, purpose: EntryFor, dentry: Dentry, found: &Found) -> Entry {
         let (KernelCache { inodes, nodes, moves, recipients, .. }, stat) = (&mut *self.cache, &found.stat);
         // A call that has made the directory must not start over.
@@ -115,6 +124,8 @@ impl Reply<'_> {
         if purpose == EntryFor::Change {
             self.overwrite(node);
         }
+        // The kernel may give the reply to a lookup back unread, but then it has not made the inode either.
+        self.touch(node, (is_new || purpose == EntryFor::Change).then_some(self.cache.serial));
         // Whoever files a new size goes on to cut the pages to it.
         if stat.attr.kind == Kind::File && self.cache.unsettled.contains(node) {
             self.effects.overwrites = Some(node);
@@ -136,10 +147,15 @@ impl Reply<'_> {
     /// The unlink or rename has ended. `victim` picks the inode that has lost a link, if it has succeeded.
     pub fn removed(&mut self, unnamed: Option<Unnamed>, victim: impl FnOnce(Unnamed) -> Option<Ino>) {
         self.cache.links.end_removal();
-        let Some(unnamed @ Unnamed { ino, replaced, .. }) = unnamed else { return };
-        [ino].into_iter().chain(replaced).for_each(|ino| self.cache.unnamed(self.now, ino));
-        self.effects.unlinks =
-            victim(unnamed).map(NodeId::of).filter(|&node| self.cache.links.had_several(node));
+        let Some(unnamed) = unnamed else { return };
+        let Some(victim) = victim(unnamed) else { return };
+        let node = NodeId::of(victim);
+        self.touch(node, None);
+        // The kernel invalidates the inode that it had in mind, which may be another.
+        if Defence::InvalidateUnnamed.is_on() {
+            self.cache.changed_unseen(self.now, victim);
+        }
+        self.effects.unlinks = self.cache.links.had_several(node).then_some(node);
     }
 
     /// The kernel will move the dentry, and its timeout with it, whatever the reply says.
@@ -159,56 +175,59 @@ impl Reply<'_> {
         if self.cache.unsettled.contains(node) || self.cache.must_hold_for_names(self.now, node) {
             return Err(Ticket { node, serial: self.cache.serial });
         }
-        // Only old kernels pay for this. On later ones it would not be enough: they heed the old deadline a moment longer.
-        if self.cache.reclaim == Reclaim::Unnoticed {
-            self.may_be_cached &= self.cache.inodes.repeat_times(node, self.request.thread);
-        }
+        self.touch(node, Some(self.cache.last_replies.to(self.request.thread)));
         Ok(self.attributes(node, stat, true))
     }
 
     /// For a getattr whose hold is over. Its answer is old by now, so it gets no timeout.
     pub fn after_hold(&mut self, Ticket { node, .. }: Ticket, stat: &Stat) {
-        self.discard_if_too_early(node, stat);
+        self.repeat(node, stat);
         self.cache.nodes.describe(node, self.now, self.now + KERNEL_TTL);
     }
 
-    /// For a request that the mount has made of itself, which gets no timeout. Given no `stat` from the client core, returns
-    /// one only if that need not be asked: another mount's unsaved work would make it slow.
-    pub fn own(&mut self, node: NodeId, stat: Option<Stat>, is_setattr: bool) -> Option<Stat> {
-        let mut answer = stat.or(self.cache.unsettled.latest(node))?;
-        answer.attr.nlink = self.cache.links.own_count(node, answer.attr.nlink);
-        if stat.is_some() {
-            self.observe(node, &answer);
+    /// For a request that the mount has made of itself, which gets no timeout. Returns what to say.
+    pub fn own(&mut self, node: NodeId, mut stat: Stat, is_setattr: bool) -> Stat {
+        let is_noted = self.cache.unsettled.latest(node) == Some(stat);
+        stat.attr.nlink = self.cache.links.own_count(node, stat.attr.nlink);
+        if !is_noted {
+            self.observe(node, &stat);
         }
-        let stat = self.up_to_date(node, answer);
-        self.discard_if_too_early(node, &stat);
+        let stat = self.up_to_date(node, stat);
+        self.repeat(node, &stat);
         self.cache.unsettled.tell(node, (&stat.attr).into());
         self.effects.overwrites = is_setattr.then_some(node);
-        Some(stat)
+        stat
     }
 
-    /// Returns the timeout.
-    pub fn setattr(&mut self, node: NodeId, stat: &Stat) -> Duration {
+    /// Its attributes get no timeout.
+    pub fn setattr(&mut self, node: NodeId, stat: &Stat) {
         self.cache.inodes.set(node, stat);
         self.overwrite(node);
         self.observe(node, stat);
-        self.attributes(node, stat, false)
+        self.touch(node, Some(self.cache.serial));
+        self.attributes(node, stat, false);
     }
 
     pub fn written(&mut self, ino: Ino, write: Write) {
         let doubts = self.cache.inodes.written(NodeId::of(ino), write);
         self.cache.doubt(NodeId::of(ino), doubts);
+        self.disturb(NodeId::of(ino));
         self.overwrite(NodeId::of(ino));
     }
 
+    /// The reply carries no attributes, but until it is filed the kernel may discard those that do.
+    pub fn disturb(&mut self, node: NodeId) {
+        self.touch(node, None);
+        self.cache.inodes.changed(self.now, node);
+        self.cache.expose(self.now, node);
+    }
+
     /// Returns whether the kernel may keep the pages that it has. A read would settle those, but not a mapping.
-    pub fn open(&mut self, stat: &Stat, is_reader: bool) -> bool {
+    pub fn open(&mut self, stat: &Stat, access: Access) -> bool {
         let node = NodeId::of(stat.ino);
         self.observe(node, stat);
-        if is_reader {
-            self.cache.inodes.open_reader(node);
-        }
-        !is_reader || !self.cache.unsettled.contains(node)
+        self.cache.inodes.open(node, access);
+        !access.reads || !self.cache.unsettled.contains(node)
     }
 
     /// After [`open`](Self::open) of a reader: a ticket with which the reply must be held, if the kernel's size may be wrong.
@@ -221,10 +240,14 @@ impl Reply<'_> {
 
     pub fn finish(self) -> Sending {
         let Reply { cache, request: Request { thread, .. }, now, effects, .. } = self;
-        if effects == Effects::default() || !thread.is_visible() {
+        if !thread.is_visible() {
             return Sending(None);
         }
         let recipient = Recipient { thread, reply: cache.serial.advance() };
+        cache.last_replies.add(now, recipient);
+        if effects == Effects::default() {
+            return Sending(None);
+        }
         cache.recipients.add(now, recipient, effects);
         Sending(Some(recipient))
     }
@@ -242,11 +265,30 @@ impl Reply<'_> {
         self.cache.links.told(node, &stat.attr, is_latest && !is_discarded);
     }
 
-    /// See `links.rs`. The invalidation goes out before the reply.
+    /// The reply carries an answer that has been observed before.
+    fn repeat(&mut self, node: NodeId, stat: &Stat) {
+        self.cache.inodes.stored(node).into_iter().for_each(|stored| stored.tell(&stat.attr));
+        self.touch(node, None);
+        self.discard_if_too_early(node, stat);
+    }
+
+    fn is_exposed(&mut self, node: NodeId) -> bool {
+        self.cache.inodes.deadline(node).is_some_and(|deadline| deadline.is_exposed(self.now))
+            && Defence::FileNothingWhileExposed.is_on()
+    }
+
+    fn touch(&mut self, node: NodeId, stores_since: Option<Serial>) {
+        let edition = self.cache.inodes.stored(node).map(|stored| stored.edition());
+        self.effects.touch = edition.map(|edition| Touch { node, edition, stores_since });
+    }
+
+    /// See `links.rs` and `deadline.rs`. The invalidation goes out before the reply.
     fn discard_if_too_early(&mut self, node: NodeId, stat: &Stat) -> bool {
+        let is_exposed = self.is_exposed(node);
         let KernelCache { links, recipients, stale_attributes, .. } = &mut *self.cache;
         links.doubt_floor(node, &stat.attr, || recipients.is_unlinking(node));
-        let is_too_early = links.is_too_early(node, &stat.attr, || recipients.is_unlinking(node));
+        let is_too_early =
+            is_exposed || links.is_too_early(node, &stat.attr, || recipients.is_unlinking(node));
         stale_attributes.extend(is_too_early.then_some(node));
         is_too_early
     }
@@ -262,19 +304,20 @@ impl Reply<'_> {
         let (timeout, now, is_dir) = (self.timeout(stat.ttl), self.now, stat.attr.kind == Kind::Dir);
         let cache = &mut *self.cache;
         let is_withheld_from_dir = is_dir
-            && (!cache.nodes.describe(node, now, now + KERNEL_TTL)
-                || cache.dir_replies.has_changed_since(stat.ino, self.request.began)
-                || cache.names.has_stale(now, stat.ino));
+            && (!cache.nodes.describe(node, now, now + KERNEL_TTL) || cache.names.has_stale(now, stat.ino));
         let is_withheld = is_withheld_from_dir
             || cache.unsettled.contains(node)
-            || can_be_undone && cache.inodes.has_changed_since(node, self.request.began)
-            || !can_be_undone && Defence::NoTimeoutUnlessUndoable.is_on();
-        if is_withheld || timeout.is_zero() || !cache.inodes.trust(node, now + timeout + SLACK) {
+            || cache.inodes.has_changed_since(node, self.request.began)
+            || !can_be_undone;
+        if is_withheld || timeout.is_zero() {
             return Duration::ZERO;
+        }
+        let timeout = cache.inodes.trust(now, node, is_dir, timeout);
+        if timeout.is_zero() {
+            return timeout;
         }
         if is_dir {
             cache.nodes.cached_until(node, now + KERNEL_TTL);
-            cache.dir_replies.sent(now, stat.ino, self.request.thread);
         }
         self.effects.trusts = Some(node);
         timeout

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use deputy_client::{Found, FsError, PurgeId, Stat, Unnamed};
 use deputy_kernel_cache::{
-    CHECK_INTERVAL, CallKind, Dentry, Entry, EntryFor, Hold, KERNEL_TTL, KernelCache, NodeId, Reclaim, Reply,
-    Request, SLACK, Settle, Ticket, Tid, Write,
+    Access, CHECK_INTERVAL, CallKind, Dentry, Entry, EntryFor, Hold, KERNEL_TTL, KernelCache, NodeId,
+    Reclaim, Reply, Request, SLACK, Settle, Ticket, Tid, Write,
 };
+use deputy_proto::probe::{self, Bug, Defence};
 use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
 
 const ROOT: NodeId = NodeId(Ino::ROOT.0);
@@ -96,7 +97,7 @@ impl Mount {
 
     fn invalidate(&mut self) -> (Vec<Tid>, Vec<String>) {
         let invalidation = self.cache.next_invalidation(self.now).unwrap();
-        let trusted = invalidation.trusted.iter().map(|(node, _)| format!("{node:?}"));
+        let trusted = invalidation.trusted.iter().map(|node| format!("{node:?}"));
         let told = trusted.chain(invalidation.entries().map(|entry| format!("{entry:?}"))).collect();
         let threads = invalidation.recipients.iter().map(|recipient| recipient.thread).collect();
         invalidation.recipients.iter().for_each(|&recipient| self.cache.checked(self.now, recipient, None));
@@ -166,7 +167,7 @@ fn attributes_get_no_timeout_from_a_reply_that_an_invalidation_would_miss() {
     assert_eq!(mount.lookup(ROOT, "f", file(0)).attr_timeout, Duration::ZERO);
     let link = mount.reply(|reply| reply.entry(EntryFor::Change, dentry(ROOT, "g"), &found));
     assert_eq!(link.attr_timeout, Duration::ZERO);
-    assert_eq!(mount.reply(|reply| reply.setattr(NODE, &file(0))), Duration::ZERO);
+    mount.reply(|reply| reply.setattr(NODE, &file(0)));
     assert!(mount.getattr(file(0)).unwrap() > Duration::ZERO);
 }
 
@@ -180,17 +181,61 @@ fn no_lookup_gives_attributes_a_timeout_if_the_inode_may_be_reclaimed_unnoticed(
     }
 }
 
+fn touched(version: u64) -> Stat {
+    Stat { attr: Attr { mtime: Timestamp(1), ..file(0).attr }, ..file(version) }
+}
+
 #[test]
-fn an_old_kernel_gets_no_timeout_with_new_times_until_it_has_stored_them() {
-    let mut mount = Mount { cache: KernelCache::new(Reclaim::Unnoticed), ..Mount::default() };
+fn new_times_get_no_timeout_until_a_reply_that_nothing_can_have_overtaken_is_filed() {
+    let mut mount = Mount::default();
     mount.lookup(ROOT, "f", file(0));
     assert!(mount.getattr(file(0)).unwrap() > Duration::ZERO);
-    let touched = Stat { attr: Attr { mtime: Timestamp(1), ..file(0).attr }, ..file(0) };
-    let has_timeout = [THREAD, THREAD, OTHER, OTHER, OTHER, OTHER, THREAD].map(|thread| {
+    // The first may have been asked for before the older reply was filed.
+    let has_timeout = [THREAD, THREAD, OTHER, THREAD, OTHER].map(|thread| {
         mount.thread = thread;
-        mount.getattr(touched).unwrap() > Duration::ZERO
+        mount.getattr(touched(0)).unwrap() > Duration::ZERO
     });
-    assert_eq!(has_timeout, [false, false, false, false, false, true, true]);
+    assert_eq!(has_timeout, [false, false, false, true, true]);
+}
+
+#[test]
+fn new_times_get_no_timeout_while_a_setattr_could_put_the_old_ones_back() {
+    let mut mount = Mount::default();
+    mount.lookup(ROOT, "f", file(0));
+    mount.reply(|reply| reply.setattr(NODE, &file(0)));
+    mount.thread = OTHER;
+    assert!((0..100).all(|_| mount.getattr(touched(0)).unwrap().is_zero()));
+    mount.now += CHECK_INTERVAL;
+    mount.watch(None);
+    assert!((0..3).any(|_| !mount.getattr(touched(0)).unwrap().is_zero()));
+}
+
+#[test]
+fn an_overtaken_setattr_waits_until_newer_times_have_timed_out() {
+    let mut mount = Mount::default();
+    mount.lookup(ROOT, "f", touched(1));
+    mount.getattr(touched(1)).unwrap();
+    assert!(mount.reply(|reply| reply.must_wait(NODE, &file(0))));
+    mount.now += KERNEL_TTL;
+    assert!(!mount.reply(|reply| reply.must_wait(NODE, &file(0))));
+}
+
+#[test]
+fn a_timeout_is_withdrawn_before_a_change_is_answered_or_else_nothing_is_filed_until_it_ends() {
+    for is_withdrawn in [true, false] {
+        let mut mount = Mount::default();
+        mount.lookup(ROOT, "f", file(0));
+        mount.getattr(file(0)).unwrap();
+        let request = mount.request();
+        assert_eq!(mount.cache.changed(mount.now, request, FILE), [NODE]);
+        let deadline = mount.cache.begin_withdrawal(mount.now, NODE).unwrap();
+        mount.cache.end_withdrawal(mount.now, NODE, deadline, is_withdrawn);
+        while mount.cache.poll_stale_attributes().is_some() {}
+
+        assert!(mount.getattr(touched(0)).unwrap().is_zero());
+        assert_eq!(mount.cache.poll_stale_attributes().is_none(), is_withdrawn);
+        assert_eq!(mount.reply(|reply| reply.must_wait(NODE, &touched(0))), !is_withdrawn);
+    }
 }
 
 #[test]
@@ -303,7 +348,9 @@ fn a_getattr_is_held_until_the_kernel_has_taken_another_mounts_change_and_not_fo
     let round = mount.round(first);
     assert!(round.sets_essentials && !round.drops_pages);
     assert_eq!(round.overwriters[0].thread, THREAD);
-    let told = mount.reply(|reply| reply.own(NODE, None, false)).unwrap();
+    mount.cache.checked(mount.now, round.overwriters[0], None);
+    let latest = mount.cache.settling_to(NODE).unwrap();
+    let told = mount.reply(|reply| reply.own(NODE, latest, false));
     assert!(!mount.cache.has_taken(NODE, (&sized(0, 5).attr).into()));
     assert!(mount.cache.has_taken(NODE, (&told.attr).into()) && told.attr.size == 2);
 
@@ -312,7 +359,7 @@ fn a_getattr_is_held_until_the_kernel_has_taken_another_mounts_change_and_not_fo
     assert!(!mount.is_held(first));
     let round = mount.round(second);
     mount.cache.settled(round);
-    assert!(mount.getattr(sized(2, 9)).unwrap() > Duration::ZERO);
+    assert!((0..3).any(|_| mount.getattr(sized(2, 9)).unwrap() > Duration::ZERO));
 }
 
 #[test]
@@ -323,7 +370,7 @@ fn the_mounts_own_stat_is_not_given_an_answer_that_a_write_may_have_overtaken() 
     mount.write(0, 5, false);
     let ticket = mount.reply_to(request, |reply| reply.getattr(NODE, &sized(0, 0))).unwrap_err();
     mount.round(ticket);
-    assert!(mount.reply(|reply| reply.own(NODE, None, false)).is_none());
+    assert!(mount.cache.settling_to(NODE).is_none());
 }
 
 #[test]
@@ -344,7 +391,7 @@ fn pages_are_dropped_once_after_anything_that_may_have_passed_them_by() {
         mount.lookup(ROOT, "f", file(0));
         mount.cache.begin_read(FILE);
         let version = change(&mut mount);
-        assert!(!mount.reply(|reply| reply.open(&file(version), true)));
+        assert!(!mount.reply(|reply| reply.open(&file(version), Access { reads: true, writes: false })));
         let ticket = mount.getattr(file(version)).unwrap_err();
         let round = mount.round(ticket);
         assert!(round.drops_pages && !round.sets_essentials);
@@ -516,4 +563,61 @@ fn a_removal_waits_for_a_lookup_through_another_node_of_its_directory() {
     let found = Found { stat: file(0), ttl: KERNEL_TTL };
     let entry = mount.reply_to(unanswered, |reply| reply.entry(EntryFor::Lookup, dentry(a, "f"), &found));
     assert!(entry.attr_timeout.is_zero());
+}
+
+#[test]
+fn a_rename_that_starts_over_gets_a_decoy_wherever_its_new_path_leads() {
+    let mut mount = Mount::default();
+    let (a, b) = (mount.lookup_dir(ROOT, "a", 2), mount.lookup_dir(ROOT, "b", 3));
+    for (dir, target, victim) in [(a, 4, Some(Ino(4))), (b, 5, None)] {
+        mount.lookup_dir(dir, "c", target);
+        let request = mount.request();
+        let rename =
+            mount.cache.begin_rename(mount.now, request, dentry(ROOT, "d"), dentry(dir, "c")).unwrap();
+        assert_eq!(rename.victim, victim);
+        mount.cache.rename_starts_over(&rename);
+        mount.cache.end_rename(mount.now, rename, false);
+    }
+}
+
+/// The kernel would only try for the lock that the rename holds, and the rename may put the directory above its new parent.
+#[test]
+fn no_directory_is_moved_while_a_rename_between_directories_is_under_way() {
+    let mut mount = Mount::default();
+    let (a, _) = (mount.lookup_dir(ROOT, "a", 2), mount.lookup_dir(ROOT, "b", 3));
+    let request = mount.request();
+    let _rename = mount.cache.begin_rename(mount.now, request, dentry(ROOT, "f"), dentry(a, "f")).unwrap();
+    mount.thread = OTHER;
+    assert!(mount.lookup_dir(a, "b", 3).is_alias());
+}
+
+#[test]
+fn a_lookup_that_a_rename_of_its_directory_has_overtaken_is_made_again() {
+    let mut mount = Mount::default();
+    mount.lookup_dir(ROOT, "a", 2);
+    let (lookup, request) = (Request { thread: OTHER, ..mount.request() }, mount.request());
+    let rename = mount.cache.begin_rename(mount.now, request, dentry(ROOT, "a"), dentry(ROOT, "b")).unwrap();
+    let rename = mount.cache.end_rename(mount.now, rename, true).unwrap();
+    mount.reply(|reply| reply.renamed(rename));
+    assert!(mount.reply_to(lookup, |reply| reply.must_look_again(ROOT)));
+    assert!(!mount.reply(|reply| reply.must_look_again(ROOT)));
+}
+
+/// The simulator shows that the others are needed. Its seeds meet these too seldom.
+#[test]
+fn each_defence_against_a_rare_race_has_a_test_that_fails_without_it() {
+    use Defence::*;
+    let tests: [(Defence, fn()); _] = [
+        (NoTimeoutUntilAsked, attributes_get_no_timeout_from_a_reply_that_an_invalidation_would_miss),
+        (NoMoveBeforeFiling, no_directory_is_moved_that_a_starved_thread_would_move_back),
+        (ListRenamesInProgress, a_purge_meets_the_new_name_of_a_rename_however_long_that_has_waited),
+        (NoMoveDuringRename, no_directory_is_moved_while_a_rename_between_directories_is_under_way),
+        (LookAgainAfterRename, a_lookup_that_a_rename_of_its_directory_has_overtaken_is_made_again),
+        (ExposeToOvertakenAnswers, an_overtaken_setattr_waits_until_newer_times_have_timed_out),
+    ];
+    assert_eq!(tests.map(|(defence, _)| defence), Defence::RARELY_NEEDED);
+    for (defence, test) in tests {
+        probe::plant(Some(Bug::Without(defence)));
+        assert!(std::panic::catch_unwind(test).is_err(), "{defence:?}");
+    }
 }

@@ -74,7 +74,6 @@ pub enum Defence {
     InvalidateNames,
     InvalidateInodes,
     NoTimeoutAfterPurge,
-    NoTimeoutUnlessUndoable,
     NoTimeoutUntilAsked,
     AwaitRecipients,
     ShortenTimeouts,
@@ -102,6 +101,9 @@ pub enum Defence {
     DecoyTargets,
     InvalidateUnnamed,
     RecountLinks,
+    RepeatBeforeTimeout,
+    FileNothingWhileExposed,
+    ExposeToOvertakenAnswers,
 }
 
 impl Defence {
@@ -109,14 +111,24 @@ impl Defence {
     pub const ALL: &[Defence] = {
         use Defence::*;
         &[
-            InvalidateNames, InvalidateInodes, NoTimeoutAfterPurge, NoTimeoutUnlessUndoable,
+            InvalidateNames, InvalidateInodes, NoTimeoutAfterPurge,
             AwaitRecipients, ShortenTimeouts, RetractLateReplies, NoteLateNames,
             HoldGetattrOverStaleNames, SettleEssentials, SettlePages, SettleAtOpen, AwaitOverwriters,
             DistrustWrittenPages, DistrustFailedWrites, AskAfterEviction, ListRenamesInProgress,
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
             NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets, InvalidateUnnamed,
             UpdateOvertakenAnswers, NoMoveWhileNaming, NoTimeoutUntilAsked, NoMoveBeforeFiling,
-            RecountLinks,
+            RecountLinks, RepeatBeforeTimeout, FileNothingWhileExposed, ExposeToOvertakenAnswers,
+        ]
+    };
+
+    /// Random seeds hardly ever need these, so each has a test of its own in `deputy-kernel-cache`.
+    #[rustfmt::skip]
+    pub const RARELY_NEEDED: &[Defence] = {
+        use Defence::*;
+        &[
+            NoTimeoutUntilAsked, NoMoveBeforeFiling, ListRenamesInProgress, NoMoveDuringRename,
+            LookAgainAfterRename, ExposeToOvertakenAnswers,
         ]
     };
 

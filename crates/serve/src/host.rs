@@ -62,6 +62,8 @@ pub trait Kernel {
 pub struct Cached {
     pub essentials: Essentials,
     pub links: u32,
+    /// It comes from a reply to the daemon's own request, and so has no timeout.
+    pub is_own: bool,
 }
 
 /// What can be found out about the thread behind a request.

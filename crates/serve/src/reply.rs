@@ -6,6 +6,8 @@ use deputy_client::Handle;
 use deputy_kernel_cache::{NodeId, Sending};
 use deputy_proto::{Attr, Ino};
 
+use crate::errno::Result;
+
 /// Send the `reply`, and then hand the `receipt` to [`Server::sent`](crate::Server::sent).
 #[must_use]
 pub struct Cacheable<T> {
@@ -19,6 +21,16 @@ impl<T> Cacheable<T> {
     }
 }
 
+/// Most errors need no receipt.
+impl<T> From<Result<Cacheable<T>>> for Cacheable<Result<T>> {
+    fn from(outcome: Result<Cacheable<T>>) -> Self {
+        outcome.map_or_else(
+            |errno| Cacheable { reply: Err(errno), receipt: Receipt::default() },
+            |it| it.map(Ok),
+        )
+    }
+}
+
 #[must_use]
 #[derive(Default)]
 pub struct Receipt(pub(crate) Sending);
@@ -29,6 +41,8 @@ pub struct AttrReply {
     pub ino: Ino,
     pub attr: Attr,
     pub timeout: Duration,
+    /// It answers the daemon's own request, and must leave a mark by which [`Cached`](crate::Cached) can tell.
+    pub is_own: bool,
 }
 
 /// `struct fuse_entry_out`

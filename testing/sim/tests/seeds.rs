@@ -167,16 +167,11 @@ fn assert_needed(defence: Defence) {
     println!("{defence:?} is needed by seed {}", seed.unwrap_or_else(|| panic!("no seed needs {defence:?}")));
 }
 
-/// Seeds that need these are too rare for a test, or unknown: see `journal/kernel-model.md`.
-const NOT_TESTED: &[Defence] = &[
-    Defence::NoTimeoutUntilAsked,
-    Defence::NoMoveBeforeFiling,
-    Defence::ListRenamesInProgress,
-    Defence::NoMoveDuringRename,
-    Defence::LookAgainAfterRename,
-];
-
 #[test]
 fn a_mount_without_any_one_of_its_defences_is_caught() {
-    Defence::ALL.iter().copied().filter(|defence| !NOT_TESTED.contains(defence)).for_each(assert_needed);
+    Defence::ALL
+        .iter()
+        .copied()
+        .filter(|defence| !Defence::RARELY_NEEDED.contains(defence))
+        .for_each(assert_needed);
 }

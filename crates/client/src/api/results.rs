@@ -8,7 +8,7 @@ use deputy_proto::{Attr, Entries, Ino, Lock, OpenMode, PackId, Space};
 use super::args::Handle;
 use super::loss::Losses;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stat {
     pub ino: Ino,
     pub attr: Attr,

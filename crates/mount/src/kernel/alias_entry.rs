@@ -30,8 +30,11 @@ impl Device {
 
     /// `entry` is a directory's.
     pub(crate) fn reply(&self, id: RequestId, entry: EntryReply, reply: ReplyEntry) {
-        let EntryReply { node, timeout: name_ttl, attributes: AttrReply { ino, attr, timeout: attr_ttl } } =
-            entry;
+        let EntryReply {
+            node,
+            timeout: name_ttl,
+            attributes: AttrReply { ino, attr, timeout: attr_ttl, .. },
+        } = entry;
         let times = [attr.atime.0, attr.mtime.0, attr.ctime.0];
         let (errno, generation, device, flags) = (0, 0, 0, 0);
         let mut bytes = Vec::with_capacity(REPLY_BYTES as usize);

@@ -9,6 +9,8 @@ use fuser::{FileAttr, FileType, INodeNo, TimeOrNow};
 
 /// The size of write that programs are advised to make. Each costs a request.
 pub(super) const BLOCK_BYTES: u32 = 64 << 10;
+/// Marks the replies to the daemon's own requests. They have no timeout, so programs hardly ever see it, and it is as good advice.
+pub(super) const OWN_BLOCK_BYTES: u32 = 2 * BLOCK_BYTES;
 
 /// In the reply to a lookup, this says that there is no such name.
 pub(crate) const NO_INODE: FileAttr = FileAttr {
@@ -29,7 +31,7 @@ pub(crate) const NO_INODE: FileAttr = FileAttr {
     flags: 0,
 };
 
-pub(crate) fn file_attr(AttrReply { ino, attr, .. }: &AttrReply) -> FileAttr {
+pub(crate) fn file_attr(AttrReply { ino, attr, is_own, .. }: &AttrReply) -> FileAttr {
     let is_device = matches!(attr.kind, Kind::CharDevice | Kind::BlockDevice);
     let (size, rdev) = if is_device { (0, attr.size as u32) } else { (attr.size, 0) };
     FileAttr {
@@ -45,6 +47,7 @@ pub(crate) fn file_attr(AttrReply { ino, attr, .. }: &AttrReply) -> FileAttr {
         uid: attr.uid,
         gid: attr.gid,
         rdev,
+        blksize: if *is_own { OWN_BLOCK_BYTES } else { BLOCK_BYTES },
         ..NO_INODE
     }
 }

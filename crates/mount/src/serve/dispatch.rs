@@ -120,18 +120,17 @@ impl Adapter {
     fn answer_cacheable<R: Refuse, T: Send + 'static>(
         &self,
         reply: R,
-        work: impl Future<Output = Result<Cacheable<T>>> + Send + 'static,
+        work: impl Future<Output: Into<Cacheable<Result<T>>>> + Send + 'static,
         send: impl FnOnce(R, T) + Send + 'static,
     ) {
         let server = self.server;
         run(async move {
-            match work.await {
-                Ok(Cacheable { reply: value, receipt }) => {
-                    send(reply, value);
-                    server.sent(receipt).await;
-                }
+            let Cacheable { reply: outcome, receipt } = work.await.into();
+            match outcome {
+                Ok(value) => send(reply, value),
                 Err(errno) => reply.refuse(errno),
             }
+            server.sent(receipt).await;
         });
     }
 
@@ -202,10 +201,10 @@ impl Filesystem for Adapter {
     fn getattr(&self, request: &Request, ino: INodeNo, file: Option<FileHandle>, reply: ReplyAttr) {
         if let Some(kind) = self.own_opening(request) {
             // Root needs no permission, so the answer does not matter as long as the kernel discards it.
-            return match self.server.host().invalidate_attributes(NodeId(ino.0)) {
-                Ok(()) => reply.attr(&Duration::ZERO, &FileAttr { ino, kind, ..NO_INODE }),
-                Err(errno) => reply.refuse(errno),
-            };
+            let discarded = self.server.invalidate_attributes(NodeId(ino.0));
+            return run(
+                discarded.map(move |()| reply.attr(&Duration::ZERO, &FileAttr { ino, kind, ..NO_INODE }))
+            );
         }
         let (server, origin) = self.begin(request);
         self.answer_cacheable(reply, server.getattr(origin, NodeId(ino.0), file.map(handle)), send_attr);

@@ -70,11 +70,6 @@ impl Linux {
         &self.channel.wait().own_calls
     }
 
-    /// Never waits. The kernel discards the reply to any getattr that it has sent for `node`.
-    pub(super) fn invalidate_attributes(&self, node: NodeId) -> Result<()> {
-        self.channel.wait().notifier.inval_inode(INodeNo(node.0), -1, 0).map_err(errno)
-    }
-
     /// The client core's [`Released`](deputy_client::Event::Released).
     pub(crate) fn released(&self, ino: Ino) {
         run(self.mount.wait().released(ino));
@@ -146,7 +141,9 @@ impl ClientCore for Linux {
 impl Kernel for Linux {
     async fn notify(&self, notification: Notification<'_>) -> Result<()> {
         match notification {
-            Notification::Attributes(node) => self.invalidate_attributes(node),
+            Notification::Attributes(node) => {
+                self.channel.wait().notifier.inval_inode(INodeNo(node.0), -1, 0).map_err(errno)
+            }
             Notification::AttributesAndPages(node) => {
                 self.unblock(move |channel| channel.notifier.inval_inode(INodeNo(node.0), 0, 0)).await
             }

@@ -43,7 +43,7 @@ impl StatFs {
 }
 
 pub(super) fn attr_reply(stat: &Stat, timeout: Duration) -> AttrReply {
-    AttrReply { ino: stat.ino, attr: stat.attr, timeout }
+    AttrReply { ino: stat.ino, attr: stat.attr, timeout, is_own: false }
 }
 
 impl<H: Host> Server<H> {
@@ -72,7 +72,14 @@ impl<H: Host> Server<H> {
         Ok(reply.map(|()| attr_reply(&stat, Duration::ZERO)))
     }
 
-    pub async fn setattr(&self, origin: Origin, request: SetAttrRequest) -> Result<Cacheable<AttrReply>> {
+    pub async fn setattr(&self, origin: Origin, request: SetAttrRequest) -> Cacheable<Result<AttrReply>> {
+        match self.try_setattr(origin, request).await {
+            Err(errno) if request.set.size.is_some() => self.refuse_change(origin, request.node, errno).await,
+            outcome => outcome.into(),
+        }
+    }
+
+    async fn try_setattr(&self, origin: Origin, request: SetAttrRequest) -> Result<Cacheable<AttrReply>> {
         let SetAttrRequest { node, handle, set, drops_privileges } = request;
         if self.host.is_own(origin.request.thread) {
             return Box::pin(self.answer_own(origin, node, true)).await;
@@ -83,9 +90,10 @@ impl<H: Host> Server<H> {
         let stat = self.call(origin, op::SetAttr { ino, handle, set }).await?;
         let say = |cache: &mut Reply<'_>| {
             let stat = cache.up_to_date(node, stat);
-            attr_reply(&stat, cache.setattr(node, &stat))
+            cache.setattr(node, &stat);
+            attr_reply(&stat, Duration::ZERO)
         };
-        Ok(self.reply(origin, say).await)
+        Ok(self.reply_firmly(origin, node, &stat, say).await)
     }
 
     pub async fn statfs(&self, origin: Origin) -> Result<StatFs> {
@@ -101,7 +109,7 @@ impl<H: Host> Server<H> {
         let perm @ Some(_) = self.unprivileged_perm(origin, ino).await? else { return Ok(()) };
         let set = SetAttr { perm, ..SetAttr::default() };
         let outcome = self.call(origin, op::SetAttr { ino, handle: None, set }).await;
-        self.with(|cache| cache.changed_unseen(self.host.now(), ino)).await;
+        self.changed(origin, ino).await;
         outcome.map(drop)
     }
 

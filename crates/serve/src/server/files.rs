@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use deputy_client::{Created, Handle, Opened, Piece, Position, Stat, op};
-use deputy_kernel_cache::{Dentry, EntryFor, Reply, Write};
+use deputy_kernel_cache::{Access, Dentry, EntryFor, NodeId, Reply, Write};
 use deputy_proto::{Ino, OpenMode};
 
 use super::names::entry_reply;
@@ -30,6 +30,10 @@ impl Opening {
         self.0 & libc::O_ACCMODE != libc::O_WRONLY
     }
 
+    fn access(self) -> Access {
+        Access { reads: self.can_read(), writes: self.0 & libc::O_ACCMODE != libc::O_RDONLY }
+    }
+
     fn mode(self) -> OpenMode {
         match self.0 & libc::O_ACCMODE {
             libc::O_RDONLY if self.has(FOR_EXEC) => OpenMode::EXECUTE,
@@ -47,7 +51,7 @@ impl Opening {
             handle,
             // The kernel refuses shared mappings of a descriptor that bypasses its cache.
             is_direct: mode.maps.is_none() && !mode.executes,
-            keeps_pages: cache.open(stat, self.can_read()),
+            keeps_pages: cache.open(stat, self.access()),
         }
     }
 }
@@ -73,6 +77,10 @@ impl<H: Host> Server<H> {
             (opening.admit(cache, &stat, handle, mode), cache.hold_open(ino).filter(|_| opening.can_read()))
         };
         let opened = self.reply(origin, say).await;
+        if opening.mode() == OpenMode::MAP_WRITE {
+            // Its writes go through the page cache, and during those a timeout can't be withdrawn.
+            self.changed(origin, ino).await;
+        }
         if let (_, Some(ticket)) = opened.reply {
             // A thread that is being killed will only close the file.
             let _ = Box::pin(self.hold(origin.request.thread, ticket)).await;
@@ -101,9 +109,7 @@ impl<H: Host> Server<H> {
     /// The last descriptor of an open file has been closed.
     pub async fn release(&self, origin: Origin, ino: Ino, handle: Handle, opening: Opening) {
         self.release_locks(origin, handle).await;
-        if opening.can_read() {
-            self.with(|cache| cache.close_reader(ino)).await;
-        }
+        self.with(|cache| cache.close(ino, opening.access())).await;
         self.host.close(handle);
     }
 
@@ -121,23 +127,32 @@ impl<H: Host> Server<H> {
     }
 
     /// Of all the data, or none.
-    pub async fn write(&self, origin: Origin, request: WriteRequest) -> Result<Cacheable<()>> {
+    pub async fn write(&self, origin: Origin, request: WriteRequest) -> Cacheable<Result<()>> {
         let WriteRequest { ino, offset, flags, is_mapped_page, .. } = request;
         let len = request.data.len() as u64;
-        if let Err(errno) = self.write_through(origin, request).await {
-            if is_mapped_page {
+        let outcome = self.write_through(origin, request).await;
+        if outcome.is_err() {
+            self.with(|cache| cache.write_failed(ino)).await;
+        }
+        if is_mapped_page {
+            if let Err(errno) = outcome {
                 // The program may never call msync.
                 tracing::error!(%ino, offset, len, %errno, "stores through a mapping are lost");
             }
-            self.with(|cache| cache.write_failed(ino)).await;
-            return Err(errno);
-        }
-        if is_mapped_page {
-            return Ok(Cacheable { reply: (), receipt: Receipt::default() });
+            self.with(|cache| cache.changed_unseen(self.host.now(), ino)).await;
+            return Cacheable { reply: outcome, receipt: Receipt::default() };
         }
         let write =
             Write { offset, len, appends: flags.has(libc::O_APPEND), may_be_cached: flags.can_read() };
-        Ok(self.reply(origin, |cache| cache.written(ino, write)).await)
+        self.end_write(origin, ino, outcome.map(|()| write)).await
+    }
+
+    async fn end_write(&self, origin: Origin, ino: Ino, outcome: Result<Write>) -> Cacheable<Result<()>> {
+        self.changed(origin, ino).await;
+        match outcome {
+            Ok(write) => self.reply(origin, |cache| cache.written(ino, write)).await.map(Ok),
+            Err(errno) => self.refuse_change(origin, NodeId::of(ino), errno).await,
+        }
     }
 
     async fn write_through(&self, origin: Origin, write: WriteRequest) -> Result<()> {
@@ -158,16 +173,17 @@ impl<H: Host> Server<H> {
         Ok(())
     }
 
-    pub async fn allocate(&self, origin: Origin, ino: Ino, call: op::Allocate) -> Result<Cacheable<()>> {
-        let op::Allocate { offset, len, how, .. } = call;
-        // Unlike a write, this request has no flag for it, and the kernel goes by the mode that it has cached.
-        if !self.host.may_keep_privileges(origin.request.thread, origin.caller.uid) {
-            self.drop_privileges(origin, ino).await?;
-        }
-        self.call(origin, call).await?;
-        let (offset, len) = if how.extend { (offset, len) } else { (0, 0) };
-        let write = Write { offset, len, appends: false, may_be_cached: false };
-        Ok(self.reply(origin, |cache| cache.written(ino, write)).await)
+    pub async fn allocate(&self, origin: Origin, ino: Ino, call: op::Allocate) -> Cacheable<Result<()>> {
+        let (offset, len) = if call.how.extend { (call.offset, call.len) } else { (0, 0) };
+        let allocated = async {
+            // Unlike a write, this request has no flag for it, and the kernel goes by the mode that it has cached.
+            if !self.host.may_keep_privileges(origin.request.thread, origin.caller.uid) {
+                self.drop_privileges(origin, ino).await?;
+            }
+            self.call(origin, call).await?;
+            Ok(Write { offset, len, appends: false, may_be_cached: false })
+        };
+        self.end_write(origin, ino, allocated.await).await
     }
 
     /// Of a file or a directory. `fdatasync` saves the name and the attributes too.

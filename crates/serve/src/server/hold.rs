@@ -63,8 +63,7 @@ impl<H: Host> Server<H> {
     pub(super) async fn settle(&self, round: Settle) {
         let node = round.node;
         if round.drops_pages {
-            // It fails only once the connection has ended, and its caches with it.
-            let _ = self.host.notify(Notification::AttributesAndPages(node)).await;
+            self.invalidate_inode(node, Notification::AttributesAndPages(node)).await;
         }
         self.await_recipients(&round.overwriters).await;
         if round.sets_essentials && !self.stat_is_taken(node).await {
@@ -83,12 +82,11 @@ impl<H: Host> Server<H> {
     }
 
     /// Before the kernel is told that `victim` has lost one of several names: see `links.rs` in `deputy_kernel_cache`.
-    pub(super) async fn recount(&self, victim: Ino) {
+    pub(super) async fn recount(&self, origin: Origin, victim: Ino) {
         let node = NodeId::of(victim);
-        if !self.with(|cache| cache.begin_recount(node)).await {
-            return;
-        }
-        while self.host.own_stat(node).await.is_ok_and(|cached| cached.links < 2) {
+        let is_needed = self.with(|cache| cache.begin_recount(node)).await;
+        self.changed(origin, victim).await;
+        while is_needed && self.host.own_stat(node).await.is_ok_and(|cached| cached.links < 2) {
             self.host.sleep(RETRY_INTERVAL).await;
         }
         self.cache.lock().end_recount(node);
@@ -114,12 +112,11 @@ impl<H: Host> Server<H> {
         node: NodeId,
         is_setattr: bool,
     ) -> Result<Cacheable<AttrReply>> {
-        let mut stat = None;
-        loop {
-            if let Some(reply) = self.try_reply(origin, |cache| cache.own(node, stat, is_setattr)).await {
-                return Ok(reply.map(|stat| attr_reply(&stat, Duration::ZERO)));
-            }
-            stat = Some(self.call(origin, op::GetAttr { ino: self.ino(node) }).await?);
-        }
+        let stat = match self.inspect_cache(|cache| cache.settling_to(node)) {
+            Some(stat) => stat,
+            None => self.call(origin, op::GetAttr { ino: self.ino(node) }).await?,
+        };
+        let reply = self.reply_firmly(origin, node, &stat, |cache| cache.own(node, stat, is_setattr)).await;
+        Ok(reply.map(|stat| AttrReply { is_own: true, ..attr_reply(&stat, Duration::ZERO) }))
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use deputy_client::PurgeId;
-use deputy_kernel_cache::{Invalidation, KERNEL_TTL, KernelCache, Notification, Reply};
+use deputy_kernel_cache::{Invalidation, KERNEL_TTL, KernelCache, NodeId, Notification, Reply};
 use deputy_proto::Ino;
 
 use super::{Origin, Server};
@@ -67,8 +67,7 @@ impl<H: Host> Server<H> {
             (result, stale, cache.has_invalidation(), cache.needs_watcher())
         };
         for node in stale {
-            // It never waits, and fails only once the connection has ended.
-            let _ = self.host.notify(Notification::Attributes(node)).await;
+            self.invalidate_attributes(node).await;
         }
         if has_invalidation {
             self.host.start(Job::Invalidate);
@@ -77,6 +76,18 @@ impl<H: Host> Server<H> {
             self.host.start(Job::WatchRecipients);
         }
         result
+    }
+
+    /// It never waits. The kernel discards the reply to any getattr that it has sent for `node`.
+    pub async fn invalidate_attributes(&self, node: NodeId) {
+        self.invalidate_inode(node, Notification::Attributes(node)).await;
+    }
+
+    pub(super) async fn invalidate_inode(&self, node: NodeId, notification: Notification<'_>) {
+        let was_exposed = self.cache.lock().begin_notification(self.host.now(), node);
+        // It fails only if the kernel has no such inode, or the connection has ended.
+        let _ = self.host.notify(notification).await;
+        self.cache.lock().end_notification(self.host.now(), node, was_exposed);
     }
 
     /// `say` gets its timeouts from the [`Reply`].
@@ -124,14 +135,8 @@ impl<H: Host> Server<H> {
 
     async fn invalidate(&self, invalidation: &Invalidation) -> Result<()> {
         self.await_recipients(&invalidation.recipients).await;
-        for &(node, until) in &invalidation.trusted {
-            self.host.notify(Notification::Attributes(node)).await?;
-            // That leaves the old deadline in the inode. As they file the next reply, recent kernels take the attributes for
-            // valid just before they replace either. So that reply must come while the old ones are still true.
-            let is_handover = !invalidation.purges.is_empty() && !self.is_leaving.load(Ordering::SeqCst);
-            if is_handover && self.host.now() < until {
-                let _ = self.host.own_stat(node).await;
-            }
+        for &node in &invalidation.trusted {
+            self.hand_over(node).await;
         }
         for notification in Vec::from_iter(invalidation.entries()) {
             self.host.notify(notification).await?;

@@ -8,6 +8,7 @@ mod listings;
 mod locks;
 mod names;
 mod recipients;
+mod withdraw;
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -111,7 +112,7 @@ impl<H: Host> Server<H> {
     async fn call<O: Operation>(&self, origin: Origin, operation: O) -> Result<O::Output> {
         let (Origin { id, caller, request, node }, call) = (origin, operation.into());
         let (is_lock, is_flush) = (matches!(call, Call::Lock { .. }), matches!(call, Call::Flush { .. }));
-        let kind = CallKind::of(&call);
+        let (kind, is_setattr) = (CallKind::of(&call), matches!(call, Call::SetAttr { .. }));
         self.admit(origin, &call)?;
         let mut answer = pin!(self.host.call(id, caller, call));
         let outcome = match answer.as_mut().now_or_never() {
@@ -126,6 +127,9 @@ impl<H: Host> Server<H> {
         };
         self.calls.lock().remove(&id);
         let error = outcome.as_ref().err().copied();
+        if let Some(dir) = node.filter(|_| kind == CallKind::Change && !is_setattr) {
+            self.changed(origin, self.ino(dir)).await;
+        }
         self.with(|cache| cache.call_ended(self.host.now(), request, node, kind, error)).await;
         outcome.map(O::output).map_err(|error| errno(error, is_lock))
     }

@@ -82,7 +82,8 @@ impl<H: Host> Server<H> {
     pub async fn link(&self, origin: Origin, ino: Ino, dentry: Dentry) -> Result<Cacheable<EntryReply>> {
         let found =
             self.call(origin.about(dentry.parent), op::Link { ino, place: self.place(&dentry) }).await?;
-        Ok(self.reply(origin, |cache| entry_reply(cache, EntryFor::Change, dentry, &found)).await)
+        let say = |cache: &mut Reply<'_>| entry_reply(cache, EntryFor::Change, dentry.clone(), &found);
+        Ok(self.reply_firmly(origin, NodeId::of(ino), &found.stat, say).await)
     }
 
     pub async fn unlink(&self, origin: Origin, dentry: Dentry) -> Result<Cacheable<()>> {
@@ -131,6 +132,12 @@ impl<H: Host> Server<H> {
         if let Ok(Unnamed { replaced: Some(ino), has_links_left, .. }) = outcome {
             self.prepare_for_removal(origin, ino, has_links_left).await;
         }
+        if new.dir != old.dir {
+            self.changed(origin, new.dir).await;
+        }
+        if let Ok(Unnamed { ino, .. }) = outcome {
+            self.changed(origin, ino).await;
+        }
         if outcome == Err(Errno::STALE) {
             self.with(|cache| cache.rename_starts_over(&rename)).await;
         }
@@ -146,7 +153,7 @@ impl<H: Host> Server<H> {
     /// Before the kernel is told that `victim` has lost a name.
     async fn prepare_for_removal(&self, origin: Origin, victim: Ino, has_links_left: bool) {
         if has_links_left {
-            return Box::pin(self.recount(victim)).await;
+            return Box::pin(self.recount(origin, victim)).await;
         }
         let thread = origin.request.thread;
         let lookups = self.with(|cache| cache.lookups_to_await(self.host.now(), victim, thread)).await;

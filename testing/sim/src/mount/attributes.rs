@@ -3,11 +3,12 @@
 use std::rc::Rc;
 
 use deputy_client::{Handle, SetAttr};
-use deputy_kernel_cache::SLACK;
+use deputy_kernel_cache::{SLACK, Tid};
 use deputy_proto::{Attr, Kind, probe};
 use deputy_serve::{AttrReply, Result};
 
 use super::inode::{Fields, Inode};
+use super::machine::Output;
 use super::thread::Thread;
 use crate::oracle::Sighting;
 
@@ -36,12 +37,16 @@ impl Thread {
         if self.is_cached(inode, wanted) { Ok(inode.attr()) } else { self.refresh(inode, handle).await }
     }
 
+    fn is_cached(&self, inode: &Inode, wanted: Fields) -> bool {
+        inode.attributes.borrow().invalid < wanted && self.is_within_deadline(inode)
+    }
+
     /// The model makes one assumption here. A timeout starts when its reply is filed, and only the daemon can cut it short.
     /// So nothing can keep a reply that is filed late from outliving the lease while the daemon is paused, and the model
     /// has such a reply time out when it was meant to: see `docs/SEMANTICS.md`.
-    fn is_cached(&self, inode: &Inode, wanted: Fields) -> bool {
+    fn is_within_deadline(&self, inode: &Inode) -> bool {
         let (cached, now) = (inode.attributes.borrow(), self.now());
-        if cached.until <= now || cached.invalid >= wanted {
+        if cached.until <= now {
             return false;
         }
         let is_beyond_help = cached.meant_until <= now && self.machine.is_daemon_held_up();
@@ -75,13 +80,38 @@ impl Thread {
 
     /// `fuse_change_attributes_common`. Returns the old ones.
     fn store_attributes(&self, inode: &Inode, reply: &AttrReply) -> Attr {
-        let old = inode.attr();
+        let (old, was_cached) = (inode.attr(), self.is_cached(inode, Fields::Times));
+        let heeds_old_deadline =
+            self.machine.linux.validates_before_deadline() && self.is_within_deadline(inode);
+        if heeds_old_deadline || !reply.timeout.is_zero() {
+            self.stat_meanwhile(inode, old);
+        }
+        if was_cached {
+            self.stat_meanwhile(inode, reply.attr);
+        }
         self.machine.vfs.modify(inode, |cached| {
             (cached.attr, cached.invalid, cached.has_lost_anothers_link) = (reply.attr, Fields::None, false);
+            cached.is_own = reply.is_own;
             (cached.until, cached.meant_until) =
                 (self.now() + reply.timeout, self.answered + reply.timeout + SLACK);
         });
         old
+    }
+
+    /// `stat` takes no lock, and `fuse_change_attributes_common` marks attributes valid before it stores them. Those
+    /// nanoseconds would never be drawn, so some other thread is taken to hit them every time, and to be shown `attr`.
+    fn stat_meanwhile(&self, inode: &Inode, attr: Attr) {
+        const BYSTANDER: Tid = Tid(u32::MAX);
+        let cached = inode.attributes.borrow();
+        // Nobody else has an inode that is being made. As for a link that the kernel has miscounted, see `Sighting::NoLinks`.
+        if cached.version == 0 || cached.has_lost_anothers_link {
+            return;
+        }
+        self.trace(|| format!("lets a bystander see {attr:?} of {:?}", inode.node));
+        let judge = Output::Judge(BYSTANDER, Sighting::Stat(inode.ino, attr));
+        [Output::Enter(BYSTANDER), judge, Output::Leave(BYSTANDER)]
+            .into_iter()
+            .for_each(|it| self.machine.output(it));
     }
 
     /// `fuse_do_setattr`, under the inode's lock. Nothing makes the kernel discard this reply, not even a newer one.

@@ -127,7 +127,8 @@ impl Kernel for Daemon {
             let inode = thread.machine.vfs.inode(node).ok_or(Errno::STALE)?;
             thread.refresh(&inode, None).await?;
             thread.may_preempt().await;
-            Ok(Cached { essentials: Essentials::from(&inode.attr()), links: inode.attr().nlink })
+            let (attr, is_own) = (inode.attr(), inode.attributes.borrow().is_own);
+            Ok(Cached { essentials: Essentials::from(&attr), links: attr.nlink, is_own })
         })
         .await
     }

@@ -37,6 +37,8 @@ pub(super) struct Inode {
 
 pub(super) struct Attributes {
     pub attr: Attr,
+    /// The mark of a reply to the daemon's own request.
+    pub is_own: bool,
     /// `i_time`
     pub until: Instant,
     /// When they would time out if their reply had been sent and filed in good time.
@@ -75,6 +77,7 @@ impl Inode {
         let (until, meant_until, is_size_unstable, has_lost_anothers_link, version) = Default::default();
         let attributes = Attributes {
             attr,
+            is_own: false,
             until,
             meant_until,
             invalid: Fields::None,

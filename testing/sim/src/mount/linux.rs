@@ -19,6 +19,11 @@ impl Linux {
         self == Linux::V7
     }
 
+    /// Whether filing a reply clears the invalid bits before it replaces the deadline.
+    pub(super) fn validates_before_deadline(self) -> bool {
+        self == Linux::V7
+    }
+
     /// Whether a write with `FOPEN_DIRECT_IO` drops the pages that it covers, before and after.
     pub(super) fn drops_pages_at_direct_write(self) -> bool {
         self == Linux::V7

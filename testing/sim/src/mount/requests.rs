@@ -25,14 +25,15 @@ const CALLER: Caller = Caller { uid: 1000, gid: 100 };
 const ENTRIES_PER_READDIR: usize = 4;
 
 /// A reply, and the receipt for it if the kernel may cache it.
-type Answer<T> = (T, Option<Receipt>);
+type Answer<T> = (Result<T>, Option<Receipt>);
 
-fn plain<T>(outcome: Result<T>) -> Result<Answer<T>> {
-    outcome.map(|reply| (reply, None))
+fn plain<T>(outcome: Result<T>) -> Answer<T> {
+    (outcome, None)
 }
 
-fn cacheable<T>(outcome: Result<Cacheable<T>>) -> Result<Answer<T>> {
-    outcome.map(|Cacheable { reply, receipt }| (reply, Some(receipt)))
+fn cacheable<T>(outcome: impl Into<Cacheable<Result<T>>>) -> Answer<T> {
+    let Cacheable { reply, receipt } = outcome.into();
+    (reply, Some(receipt))
 }
 
 impl Thread {
@@ -133,8 +134,8 @@ impl Thread {
                 entries.extend(Name::new(name).filter(|_| fits).map(|name| (name, target)));
                 fits
             };
-            server.readdir(origin, dir, handle, offset, add).await?;
-            plain(Ok(entries))
+            let outcome = server.readdir(origin, dir, handle, offset, add).await;
+            plain(outcome.map(|()| entries))
         })
         .await
     }
@@ -146,7 +147,7 @@ impl Thread {
 
     async fn request<T: Debug + 'static>(
         &mut self,
-        serve: impl AsyncFnOnce(&Server<Daemon>, Origin) -> Result<Answer<T>> + 'static,
+        serve: impl AsyncFnOnce(&Server<Daemon>, Origin) -> Answer<T> + 'static,
     ) -> Result<T> {
         let (machine, thread, stall) = (Rc::clone(&self.machine), self.id, self.any_stall());
         let (id, (sender, receiver)) = (CallId(machine.next_number().into()), oneshot::channel());
@@ -158,9 +159,7 @@ impl Thread {
             self.kill_soon(id);
         }
         self.machine.spawn_daemon(async move |machine| {
-            let outcome = serve(&machine.server, machine.server.origin(id, CALLER, thread)).await;
-            let (reply, receipt) =
-                outcome.map_or_else(|errno| (Err(errno), None), |(reply, receipt)| (Ok(reply), receipt));
+            let (reply, receipt) = serve(&machine.server, machine.server.origin(id, CALLER, thread)).await;
             let answered = machine.now();
             machine.scheduler.sleep(stall).await;
             machine.trace(|| format!("{thread:?} is sent {reply:?}"));

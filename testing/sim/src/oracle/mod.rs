@@ -6,6 +6,7 @@
 
 mod answers;
 mod dir_times;
+mod file_times;
 mod front;
 mod health;
 mod history;
@@ -36,6 +37,7 @@ use crate::network::ClientId;
 use crate::process::Signal;
 use crate::time::{Time, secs};
 use dir_times::DirTimes;
+use file_times::FileTimes;
 use front::Front;
 use health::Health;
 use history::{Change, History, Moment, Stamp};
@@ -124,6 +126,7 @@ pub(crate) struct Oracle {
     abandoned: BTreeMap<CallId, Pending>,
     accounts: BTreeMap<ClientId, Account>,
     pub dir_times: DirTimes,
+    file_times: FileTimes,
     /// Who last removed a name of each inode.
     removers: BTreeMap<Ino, ClientId>,
     locks: Locks,
@@ -147,6 +150,7 @@ impl Oracle {
             abandoned,
             accounts,
             dir_times,
+            file_times: FileTimes::default(),
             removers,
             locks,
             open_modes: OpenModes::default(),

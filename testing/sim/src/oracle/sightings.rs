@@ -166,7 +166,7 @@ impl Oracle {
             Sighting::Stat(ino, attr) if attr.kind == Kind::Dir => {
                 self.dir_times.fits(ino, &attr, &states(ino))
             }
-            Sighting::Stat(ino, attr) => states(ino).iter().any(|state| state.has(&attr)),
+            Sighting::Stat(ino, attr) => self.file_times.fits(ino, &attr, &states(ino)),
             Sighting::Size(ino, size) => contents(ino).any(|data| data.len() as u64 == size),
             // As on ext4, the size and the page may be from two moments of the call.
             Sighting::Read(ref read) => {

@@ -8,14 +8,16 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 use deputy_local::Node;
-use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags, ResolveFlags, accessat, openat, openat2, statat};
+use rustix::fs::{
+    Access, AtFlags, CWD, Mode, OFlags, ResolveFlags, accessat, mkdirat, openat, openat2, statat, unlinkat,
+};
 use rustix::io::{Errno, Result};
 use rustix::process::Uid;
 
@@ -205,6 +207,53 @@ fn a_read_sees_a_write_through_another_descriptor() {
         });
         stage.run(3);
     }
+}
+
+/// One thread makes a change and stats, and another stats at about the moment when the kernel files the first one's reply.
+/// Each change finds the attributes cached.
+fn times(changed: &str, change: impl Fn(&File, u64) + Send + 'static) {
+    let mut stage = Stage::new();
+    fs::write(stage.scene.here.join("f"), "x").unwrap();
+    let file =
+        File::options().read(changed == ".").write(changed == "f").open(stage.scene.here.join(changed));
+    let file = Arc::new(file.unwrap());
+    let mtime = |file: &File| file.metadata().unwrap().modified().unwrap();
+    // The mtime before the latest change, and how long a `stat` takes after one.
+    let round = Arc::new(Mutex::new((SystemTime::UNIX_EPOCH, Duration::ZERO)));
+    let (other, latest, mut seen) = (Arc::clone(&file), Arc::clone(&round), 0);
+    stage.repeat(Free(0), move |scene| {
+        let old = (0..24).map(|_| mtime(&file)).max().unwrap();
+        scene.change(|number| {
+            change(&file, number);
+            round.lock().unwrap().0 = old;
+        });
+        let start = Instant::now();
+        mtime(&file);
+        round.lock().unwrap().1 = start.elapsed().min(Duration::from_millis(1));
+    });
+    stage.repeat(Free(0), move |scene| {
+        let done = *scene.bracket(|| ()).0.start();
+        if std::mem::replace(&mut seen, done) != done {
+            let (old, span) = *latest.lock().unwrap();
+            let end = Instant::now() + span.mul_f64(1.5 * fastrand::f64());
+            while Instant::now() < end {}
+            scene.verdict("fstat", (0..8).all(|_| mtime(&other) != old), &"an old mtime");
+        }
+    });
+    stage.run(10);
+}
+
+#[test]
+fn a_stat_sees_a_directorys_new_mtime_while_the_kernel_files_it() {
+    times(".", |dir, change| match change % 2 {
+        1 => mkdirat(dir, "x", Mode::RWXU).unwrap(),
+        _ => unlinkat(dir, "x", AtFlags::REMOVEDIR).unwrap(),
+    });
+}
+
+#[test]
+fn a_stat_sees_a_files_new_mtime_while_the_kernel_files_it() {
+    times("f", |file, _| file.write_all_at(b"x", 0).unwrap());
 }
 
 /// Until then the kernel has no inode whose attributes could be invalidated.
