@@ -52,7 +52,7 @@ impl Client {
 
     pub(super) fn poll_session(&mut self, shard: ShardId) {
         let mut wb = self.base.writeback();
-        let progress = self.recalls.progress(shard, wb.sessions, wb.rt.now());
+        let progress = wb.rt.discount_starvation(self.recalls.progress(shard, wb.sessions, wb.rt.now()));
         if let Progress::Uploading { .. } = progress {
             for awaited in self.recalls.awaited_streams(shard, wb.sessions) {
                 wb.sessions[awaited].expedite_uploads(wb.rt);

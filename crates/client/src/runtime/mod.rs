@@ -1,12 +1,14 @@
 //! What every part of the core shares: the time, the timer, outgoing events, counters and wake-ups.
 
+mod starvation;
 mod wait;
 mod wait_queue;
 
 use std::collections::VecDeque;
 
-use deputy_proto::{Instant, Timestamp};
+use deputy_proto::{Instant, Progress, Timestamp};
 
+use self::starvation::Starvation;
 pub(crate) use self::wait::{OpError, OpResult, Wait};
 pub(crate) use self::wait_queue::{Ticket, WaitQueue};
 use crate::api::{Counters, Event, Now};
@@ -16,6 +18,7 @@ pub(crate) struct Runtime {
     /// The time of the input that is being handled.
     now: Now,
     deadline: Option<Instant>,
+    starvation: Starvation,
     events: VecDeque<Event>,
     waiters: WaitQueue,
     counters: Counters,
@@ -31,7 +34,15 @@ impl Runtime {
     }
 
     pub(crate) fn set_now(&mut self, now: Now) {
+        if let Some(due) = self.deadline {
+            self.starvation.note(self.now.instant, due, now.instant);
+        }
         self.now = now;
+    }
+
+    /// Takes the time for which this client could not run out of a wait that it reports.
+    pub(crate) fn discount_starvation(&self, progress: Progress) -> Progress {
+        self.starvation.discount(self.now(), progress)
     }
 
     /// Makes the timer fire no later than `at`. Only the earliest request is kept, so each time that the timer fires,

@@ -104,3 +104,34 @@ fn a_few_slow_replies_do_not_mark_a_distant_holder_as_failed() {
         farm.walk_within(RECALL_TIMEOUT).assert_unharmed(0);
     }
 }
+
+/// Its uploads are as starved as the rest of it, so the leader's overtake them all.
+#[test]
+fn a_holder_that_seldom_gets_a_processor_is_not_taken_to_lack_the_store() {
+    let mut farm = Farm::new(1, 2, Duration::ZERO);
+    let (holder, ino) = (farm.holders[0], append(&mut farm));
+    farm.world.set_cut_from_store(holder, true);
+    farm.world.spawn(farm.reader, async move |fs| fs.call(Call::GetAttr { ino }).await);
+    for _ in 0..8 {
+        farm.world.run_for(millis(10));
+        farm.world.pause(holder);
+        farm.world.run_for(millis(450));
+        farm.world.resume(holder);
+    }
+    farm.assert_unharmed(0);
+}
+
+#[test]
+fn a_starved_holder_that_does_lack_the_store_still_goes_within_the_recall_timeout() {
+    let mut farm = Farm::new(1, 2, Duration::ZERO);
+    let (holder, ino) = (farm.holders[0], append(&mut farm));
+    farm.world.set_cut_from_store(holder, true);
+    let stat = farm.world.spawn(farm.reader, async move |fs| fs.call(Call::GetAttr { ino }).await);
+    for _ in 0..10 {
+        farm.world.run_for(millis(10));
+        farm.world.pause(holder);
+        farm.world.run_for(millis(490));
+        farm.world.resume(holder);
+    }
+    assert!(stat.is_done());
+}
