@@ -49,8 +49,8 @@ pub(super) struct Link {
     scout: Option<Scout>,
     /// Hellos are told apart by when they were sent, so no two may share a time.
     last_hello: Instant,
-    /// The latest hello to each server that has not replied, since the last one that was welcomed.
-    unanswered: Vec<Hello>,
+    /// The latest hello to each server, since the last one that was welcomed.
+    hellos: Vec<Hello>,
     /// Since when each server has left hellos unanswered, on this connection or earlier ones.
     silent_since: BTreeMap<ServerId, Instant>,
 }
@@ -65,7 +65,8 @@ struct Hello {
     server: ServerId,
     sent: Instant,
     /// When it was sent, or when the server last said that its answer is delayed.
-    awaited_since: Instant,
+    /// `None` once the server has turned the client away. If that was its reply to an earlier request, a welcome may still come.
+    awaited_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +98,7 @@ impl Link {
             timeout: MIN_TIMEOUT,
             scout: None,
             last_hello: Instant::default(),
-            unanswered: Vec::new(),
+            hellos: Vec::new(),
             silent_since: BTreeMap::new(),
         }
     }
@@ -132,14 +133,14 @@ impl Link {
 
     fn greet(&mut self, server: ServerId, now: Instant) -> Option<Instant> {
         self.silent_since.entry(server).or_insert(now);
-        match self.unanswered.iter().find(|hello| hello.server == server) {
-            Some(hello) if now < hello.awaited_since + self.timeout => return None,
+        match self.hello_to(server).and_then(|hello| hello.awaited_since) {
+            Some(since) if now < since + self.timeout => return None,
             Some(_) => self.timeout = (self.timeout * 3 / 2).min(MAX_TIMEOUT),
             None => {}
         }
         self.forget_hello(server);
         self.last_hello = now.max(Instant(self.last_hello.0 + 1));
-        self.unanswered.push(Hello { server, sent: self.last_hello, awaited_since: now });
+        self.hellos.push(Hello { server, sent: self.last_hello, awaited_since: Some(now) });
         Some(self.last_hello)
     }
 
@@ -186,27 +187,32 @@ impl Link {
     }
 
     pub(super) fn awaits_welcome(&self, server: ServerId, sent: Instant) -> bool {
-        self.unanswered.iter().any(|hello| (hello.server, hello.sent) == (server, sent))
+        self.hellos.iter().any(|hello| (hello.server, hello.sent) == (server, sent))
     }
 
     /// The connection to `server` has ended. Returns whether to try that server again before any other.
     ///
     /// A leader's connection may break while it still leads. If it has died, the next try fails at once.
     pub(super) fn on_disconnect(&mut self, server: ServerId, now: Instant) -> bool {
-        let is_old = |hello: &Hello| hello.server == server && now.since(hello.sent) >= HELLO_TIMEOUT;
-        let had_lasted = self.is_attached() || self.unanswered.iter().any(is_old);
+        let is_old =
+            |hello: &mut Hello| hello.awaited_since.is_some() && now.since(hello.sent) >= HELLO_TIMEOUT;
+        let had_lasted = self.is_attached() || self.hello_to(server).is_some_and(is_old);
         self.forget_hello(server);
         had_lasted && self.last_leader == Some(server)
     }
 
+    fn hello_to(&mut self, server: ServerId) -> Option<&mut Hello> {
+        self.hellos.iter_mut().find(|hello| hello.server == server)
+    }
+
     fn forget_hello(&mut self, server: ServerId) {
-        self.unanswered.retain(|hello| hello.server != server);
+        self.hellos.retain(|hello| hello.server != server);
     }
 
     /// `server` is working on its reply. Another hello would void the welcome that it may be preparing.
     pub(super) fn on_delayed(&mut self, server: ServerId, now: Instant) {
-        if let Some(hello) = self.unanswered.iter_mut().find(|hello| hello.server == server) {
-            hello.awaited_since = now;
+        if let Some(since) = self.hello_to(server).and_then(|hello| hello.awaited_since.as_mut()) {
+            *since = now;
         }
         self.silent_since.remove(&server);
         if self.is_using(server) {
@@ -217,7 +223,7 @@ impl Link {
     /// `server` has named `leader`. Returns whether this client is stranded: that leader has been silent for much
     /// longer than `server` took to answer, so the client's own network is not at fault.
     pub(super) fn on_not_leader(&mut self, server: ServerId, leader: Option<ServerId>, now: Instant) -> bool {
-        self.forget_hello(server);
+        self.hello_to(server).into_iter().for_each(|hello| hello.awaited_since = None);
         match (&mut self.scout, leader) {
             // It keeps telling the same server that it is stranded.
             (Some(scout), Some(leader)) if leader == self.server => scout.next = server,
@@ -244,7 +250,7 @@ impl Link {
     pub(super) fn attach(&mut self, server: ServerId, sent: Instant, now: Instant) {
         self.on_round_trip(sent, now);
         self.last_leader = Some(server);
-        self.unanswered.retain(|hello| hello.sent > sent);
+        self.hellos.retain(|hello| hello.sent > sent);
         self.silent_since.clear();
         self.scout = None;
         (self.server, self.state, self.attempts) = (server, LinkState::Attached { reply_due_since: None }, 0);
@@ -252,7 +258,7 @@ impl Link {
 
     /// The session is over, so no hello that named it will be welcomed.
     pub(super) fn detach(&mut self) {
-        self.unanswered.clear();
+        self.hellos.clear();
         self.silent_since.clear();
         (self.state, self.scout) = (LinkState::Idle, None);
     }
@@ -329,6 +335,15 @@ mod tests {
 
         link.fail_over(ms(301), Some(SERVERS[0]), &SERVERS);
         assert_eq!(link.connect(ms(301)), None, "a second hello would void the first");
+    }
+
+    #[test]
+    fn a_redirection_that_answers_an_earlier_request_does_not_void_a_hello() {
+        let mut link = Link::new(SERVERS[0]);
+        let sent = link.connect(ms(0)).unwrap();
+        link.on_not_leader(SERVERS[0], None, ms(100));
+        assert!(link.awaits_welcome(SERVERS[0], sent));
+        assert!(link.connect(ms(200)).is_some() && !link.awaits_welcome(SERVERS[0], sent));
     }
 
     #[test]

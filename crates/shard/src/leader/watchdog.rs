@@ -30,7 +30,7 @@ pub(super) struct Watchdog {
     config: Config,
     /// Until when each session is spared because it has had to find a new leader or make a new connection, or is on a slow route.
     regrouping: FxHashMap<SessionId, Instant>,
-    /// The same for all sessions, after this leader has stalled.
+    /// The same for all sessions, after this leader has stalled. Even one that was given up may have come back meanwhile.
     all_regrouping: Instant,
     /// Until when each holder's latest report protects it.
     reprieves: FxHashMap<SessionId, Instant>,
@@ -170,9 +170,9 @@ impl Watchdog {
         let due = timer.deadline.max(reprieve).min(hopeless_from.max(just_back));
 
         // However many leaders and connections come and go, a recall that shows no progress lasts one recall timeout.
-        let regrouped = self.regrouping.get(&session).copied().max(Some(self.all_regrouping));
-        let regrouped = regrouped.filter(|_| !is_given_up || lease.returned_at().is_some());
-        let regrouped = regrouped.map(|until| until.min(timer.since + self.config.recall_timeout));
-        due.max(regrouped.unwrap_or_default()).max(earshot.outage_end() + patience)
+        let own = self.regrouping.get(&session).filter(|_| !is_given_up || lease.returned_at().is_some());
+        let regrouped = own.map_or(self.all_regrouping, |&own| own.max(self.all_regrouping));
+        let regrouped = regrouped.min(timer.since + self.config.recall_timeout);
+        due.max(regrouped).max(earshot.outage_end() + patience)
     }
 }

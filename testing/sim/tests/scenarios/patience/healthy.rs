@@ -135,3 +135,27 @@ fn a_starved_holder_that_does_lack_the_store_still_goes_within_the_recall_timeou
     }
     assert!(stat.is_done());
 }
+
+#[test]
+fn a_holder_that_came_back_while_the_leader_was_paused_is_heard_before_it_is_judged() {
+    for beat in beats() {
+        let mut farm = Farm::new(2, 2, beat);
+        let (holder, dirs) = (farm.holders[0], farm.dirs.clone());
+        dirs.iter().for_each(|&dir| work(&mut farm.world, holder, dir, "both"));
+        assert_eq!(syncfs(&mut farm.world, holder), Ok(()));
+        let ino = append(&mut farm);
+        must(&mut farm.world, farm.reader, async |fs| fs.call(Call::StatFs).await);
+        farm.world.isolate(holder);
+        // The other shard gives it up.
+        must(&mut farm.world, farm.reader, async move |fs| fs.list(dirs[1]).await);
+        farm.world.run_for(millis(100));
+        pause_servers(&mut farm.world);
+        let stat = farm.world.spawn(farm.reader, async move |fs| fs.call(Call::GetAttr { ino }).await);
+        farm.world.run_for(secs(3));
+        farm.world.servers().into_iter().for_each(|server| farm.world.resume(server));
+        farm.world.run_for(millis(5));
+        farm.world.reconnect(holder);
+        farm.world.join(stat).unwrap();
+        assert_eq!(syncfs(&mut farm.world, holder), Ok(()));
+    }
+}
