@@ -33,7 +33,7 @@ A holder explains nothing once it has been in trouble for 5 s, so neither can an
 
 The checker sees no rights. It takes a mount for a holder if that had tried to change the directory or file in the same round, which in a shared directory most have. There the timing alone keeps the rule narrow.
 
-The storm `in-turn` provokes the miss, and so is not among those that come by themselves. Its first run showed that a waiter which had died in the queue was given the right and then waited for, which is mended.
+The storm `in-turn` provokes the miss, and so comes last in each deck, after about four minutes: long runs count the miss, and the minute in `make test` does not depend on the checker guessing the three holders. Its first run showed that a waiter which had died in the queue was given the right and then waited for, which is mended.
 
 ## Four seeds that had failed
 

@@ -109,6 +109,8 @@ Left, as known misses:
 
 - **An outage restores a dead holder's whole patience** (6.1 s, `deputy check --seed 1021`). A reader had waited 2.5 s under a new leader when all mounts were cut off. Then came 2 s for returning and 2.2 s of patience.
   Giving back only what was left would shorten a live holder's, whose recall has to be sent again.
+- **Each handover gives a holder that lacks the store a new patience** (8.1 s, `deputy check --seed 3 --storms store,store-alone,mount-without-store,mounts`). With eight mounts, one that is cut off is over a tenth, and so
+  moved the leader three times in 4 s. Ending that patience at the holder's first report would evict one that is 0.9 s away before it could repeat an upload.
 - **A read behind a distant mount's rename across shards** (6.4 s, `deputy check --storms distance --seed 4`). The rename took three round trips of 1.4 s, and the lookup of its new name ended 2.3 s later.
   It is one case of [a wider miss](#one-call-many-round-trips).
 - **A rename among many in the same few directories** (seed 1504720 at dd06846, over 5 s with no fault). It needs both names and the directories above, at about 0.1 s a query, and lost its names to others' calls several times.
@@ -140,7 +142,7 @@ These were considered, and none was built. Each removes only some of the rows:
 
 ## Healthy mounts that were evicted
 
-About one simulated run in 20,000 still evicted a healthy mount, and one overloaded run of `--storms distance` in ten. All eight that we had were traced, and none of the mounts had been silent for a patience
+About one simulated run in 20,000 still evicted a healthy mount, and one overloaded run of `--storms distance` in ten. All eleven that we had were traced, and none of the mounts had been silent for a patience
 by its own fault. We looked for one rule, "whoever is heard is never evicted". It can't stand alone: a mount that alone lacks the store talks all the time, and must go within the recall timeout.
 What does hold is that **the shard may count only a silence that the holder chose**. Each case broke that in one of three ways.
 
@@ -148,6 +150,7 @@ What does hold is that **the shard may count only a silence that the holder chos
 
 - It sent no report while its last message was unanswered, lest it be deaf. But it had just heard the recall (seed 28000179 at bc59309). Now anything that it hears earns it another renewal.
 - After a welcome it reported only with its next ordinary renewal, so a cut of 1.9 s became a silence of 2.8 s (26001690). Now it reports at once.
+- It ignored a welcome, because a redirection that answered an *earlier* hello had come first (41607843). A redirection no longer voids a hello.
 
 **It spoke, and was timed as if it were near.**
 
@@ -155,14 +158,15 @@ What does hold is that **the shard may count only a silence that the holder chos
   We had meant to watch the store between reports, which would have mended only the first. Now any report from far away counts as progress, up to the recall timeout. So a far mount that alone lacks the store costs up to 5 s.
 - A mount counted as failed after *one* round trip of 1.8 s, and got no lease until a quicker one. On a route of 1.4 s, TCP made one round trip in eight that slow (below). Two in a row leave the shard with no renewal for 4.5 s,
   and then it evicts at once. That fits the eviction in the checker: a call hung for want of a lease on that one shard, and the reader waited 4.6 s. It had no trace, so this is inferred. Now round trips must stay slow for 5 s.
+- It had been paused for 1.7 s of its upload (41401833), or was [starved](#what-it-costs-a-busy-machine). It now takes that time out of the wait that it reports.
 
 **The silence was the servers' own.**
 
 - A leader was paused for 4 s. A distant mount gave up on it just as its reply was on the way, ignored the recall that followed, and greeted the others first (40202056 and 40401370 at b3257ba).
-  Now a leader that has stalled for 2 s allows the time that a new one would, and the mount greets it first.
+  Now a leader that has stalled for 2 s allows the time that a new one would, and the mount greets it first. That holds even for a mount that another shard has given up, which may have come back meanwhile (41402633).
 - No client could hear another shard's leader, but it answered our pings until it handed over, 2.1 s later (40402524). A wait for another shard now gets a second more.
 
-`sim/tests/scenarios/patience/healthy.rs` and two tests in `across_shards.rs` have a script for each, which failed before.
+`sim/tests/scenarios/patience/healthy.rs` and two tests in `across_shards.rs` have a script for each, which failed before; the stale redirection has a unit test.
 
 **Why round trips were slow.** The machine's default congestion control was BBR. It sizes its window by the shortest round trip of the last ten seconds, which was from before the distance, and each of our small
 messages is a packet. One run each of `deputy check --seconds 60 --rate 100 --storms distance`, counting the renewals that took over 0.9 s:
@@ -190,7 +194,13 @@ to repeat it, since it looked only at recalls that were still open (seed 1000515
 
 [PERFORMANCE.md](../docs/PERFORMANCE.md#one-workers-trouble) has the figures. The first benchmark of overload showed no eviction even beside 512 spinning loops, and we nearly believed it. Its loops were in one session,
 which Linux schedules as one. With a session each, 32 loops on two cores cost two evictions in 45 s, where cac6971 had none. A timeout of 10 s ended those.
-We did not trace whether the daemon itself was starved for 2.2 s, or was waiting for a starved program.
+
+We then logged each holder's reports, and sampled the state of each daemon's driver thread. In one run beside 128 loops, six evictions were of two kinds:
+
+- **Five were a defect.** The mounts had been heard 0.02 to 1 s before. Their uploads, of two bytes, were starved and took over 2.2 s, the leader's own writes overtook them, and so they seemed to lack the store.
+  Giving every holder that talks the whole recall timeout would make two that do lack it cost 9 s. But a mount can tell that it is starved, since its timer is late. It now takes up to 2.4 s of that out of the wait that it reports.
+- **One was the true cost.** The mount said nothing for 2.5 s. Driver threads were seen runnable and not run for 3.5 to 6.4 s, and never blocked on a lock. At niceness 10 a daemon's share there is a six-hundredth of a core.
+  No shard can tell that from death. The systemd unit now asks for the highest `CPUWeight`.
 
 ## Evidence
 

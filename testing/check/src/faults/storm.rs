@@ -89,7 +89,7 @@ pub(crate) enum Kind {
     Laggards,
     /// Three mounts are suddenly 1.3 to 1.5 s away, and nothing else is wrong. This comes only if asked for.
     Distance,
-    /// Three mounts die, each just before a reader could get to it. This provokes the known miss, and comes only if asked for.
+    /// Three mounts die, each just before a reader could get to it. This provokes the known miss, and ends each deck.
     InTurn,
     /// No mount reaches any server for 8 s.
     Blackout,
@@ -158,6 +158,8 @@ impl Storms {
                 self.deck.extend(self.decks.is_multiple_of(DECKS_PER_MARATHON).then_some(Kind::Marathon));
             }
             self.rng.shuffle(&mut self.deck);
+            // Last, since the judge has to guess whom a slow read waited for, and a short run must not depend on that.
+            self.deck.splice(..0, self.only.is_empty().then_some(Kind::InTurn));
             return self.draw();
         };
         let mut blows = match kind {
