@@ -20,48 +20,75 @@ moved into place when it serves.
 
 **Problem.** There a mount had to save every change before answering, on nearly every distribution in use.
 
-**The way in.** `sync_filesystem` ends by flushing the block device, and waits for it. So the loop device is put over a file of a
-second, tiny FUSE file system, and its one sector is kept dirty. The write of that sector is the `syncfs`.
+**The way in.** `sync_filesystem` ends by flushing the block device, and waits for it. So the loop device is put over the file of a
+second, tiny FUSE file system, and one of its sectors is kept dirty. The write of that sector is the `syncfs`.
 
-- *Dirty always, not from the first change on.* When the write arrives, the sector is dirtied again, and only then does saving begin. A
-  caller either finds it dirty and writes it, or waits for a write whose saving has yet to begin. No change needs a hook, and a lost
+- *Dirty always, not from the first change on.* When the write arrives, the next sector is dirtied, and only then does saving begin. A
+  caller either finds a sector dirty and writes it, or waits for a write whose saving has yet to begin. No change needs a hook, and a lost
   lock is reported too. The price is one sync for each of the kernel's own write-backs, which can come every 5 s, and up to two for a `syncfs`.
-  Dirtying takes the page's lock. A caller holds that for long only if the page is dirty and being written, and at that moment it is clean.
+- *The next sector, not the same one.* At first there was one. Under memory pressure that hung for good, once in several runs: compaction had locked the page and was waiting for its
+  write-back (`migrate_pages_batch`), and the keeper needed the lock to dirty the page before answering. Now 64 take turns. Each is a whole page: on 7.3, writing
+  512 bytes made the keeper read the rest from itself.
 - *A process of its own, the keeper.* Were it a thread, the daemon's death would fail one last write, and the next `syncfs` on the dead
-  mount would succeed. The keeper fails writes until it can open the device exclusively, which shows that the file system has gone. For
-  that the systemd unit has `KillMode=process`. The guardian holds the keeper's `/dev/fuse`, so if the keeper dies, flushes wait until
-  the mount has ended. The keeper is an I/O flusher (`PR_SET_IO_FLUSHER`), so neither reclaim nor throttling makes it wait for its own write.
+  mount would succeed. The keeper fails callers until it can open the device exclusively, which shows that the file system has gone. For
+  that the systemd unit has `KillMode=process`. It is an I/O flusher (`PR_SET_IO_FLUSHER`), so neither reclaim nor throttling makes it wait for its own write.
 - *Mapped pages.* These kernels count a FUSE page as written once it has been copied for the daemon, so the flush can overtake it.
   Only `fsync` and `close` wait for the daemon. So before saving, the daemon calls `fsync` on each file that is open for both reading and writing.
   Without that, `stores_through_mappings_are_saved` loses confirmed stores on 6.1.
   At first that was an ordinary open. But the kernel's own flushes then took rights from other mounts and dropped pages, which
   `stores_that_are_refused_after_an_eviction_are_a_loss` noticed. Now the client core never hears of it.
   It must go by the mount's path: a private mount needs the superblock's lock, which the caller of `syncfs` holds.
-- *The proof* fails a flush, and then requires an error on a second descriptor while flushes succeed. That shows that the failure was
-  recorded on the superblock, where every open file finds it. Until 6.5 a failed write of the device does that.
+- *The proof* is the same as on new kernels: the caller must get `EDOM`. A failed write gives only `EIO`, so that shows that all of the following works.
 
 **`--subdir`.** Before 6.15 a detached mount cannot be cloned. A thread attaches it in a mount namespace of its own, clones it there, and ends.
 
-**Tests.** `scripts/test-old-kernel` boots Debian's 6.1 under emulation. Only 6.1 and 6.12 have been run; the other versions named here are from memory of the source.
+### Failing every caller
 
-On a busy 32-core machine it took 7.5 minutes with eight guests. `deputy check --seconds 90 --mounts 3 --shards 1 --rate 20 --storms losses,mounts`
-found no violation on 6.1, in 13,242 calls with 30 faults and 11 losses.
+The first version only failed the write. After a loss, eight threads on one open file then got success in 253 calls of 400 on 6.1. On 6.12, of eight callers with a file each, one was told.
+
+**The kernel has no way to do it.** In the source of 6.1 and 6.12, `syncfs` on FUSE has four sources of errors:
+
+| Source | Why it won't do |
+|---|---|
+| `fuse_sync_fs` | Only virtiofs turns it on |
+| The result of the device's `writepages` | It comes from `blkdev_get_block`, which always succeeds |
+| The device's `AS_EIO` flag | The first caller to test it clears it |
+| The superblock's `s_wb_err` | The first caller on each open file clears it. Since 6.6 a failed write of the device does not even set it |
+
+The last two are read after the last wait, and the end of a write wakes all its waiters together. So of three callers on one open file, one can always get success, however
+often the errors are renewed. ext4 on a failing disk shares those two.
+
+| Considered | What goes wrong |
+|---|---|
+| Also fail a hidden file's write-back, to set `s_wb_err` | Cures 6.12 only for separate files, and can't reach that file on a dead mount |
+| Let no flush end until the loss is accepted | The wait is unkillable, and accepting comes only after the jobs are gone |
+| Let callers through one at a time, by stalling the flusher thread on hidden files | Nothing shows when one has read its error, and the gate ends with the daemon |
+| BPF on the system call | It can override a result only on entry, before the loss may be known |
+| **Set each caller's result with `ptrace`** | Unusual, and for each architecture its own |
+
+We chose the last. It is one design for every kernel, 7.3 included, and for a dead mount too. It runs only when a flush fails.
+
+Callers are found in `/proc`. By then the next sector is dirty, so whoever comes later waits for the next write. A thread that is running
+might be just about to sleep in the call, so the keeper watches it until it sleeps, or has been charged for four more slices of time. That is the one step that rests on an estimate: the stretch in question
+is a few microseconds long. The write fails as well, for a caller that can't be traced. It succeeds if nobody on the machine is in `syncfs`, or the kernel's own flushes would leave an error for the first job after the loss.
+
+### When every process is killed
+
+On 6.18 a dead connection fails `syncfs` for good. Before it, each error is cleared by reading it, so only a live process can fail callers for good. A killed keeper is therefore
+restarted by a shell. Its successor must answer the write in hand, or callers would hang, and must not let the kernel fail it, or all but one would succeed. So the shell holds `/dev/fuse` open, and requests are read straight into shared memory.
+fuser can't take over a connection, so those five requests are served by hand. The keeper's command line does not say "deputy", and the OOM killer spares it.
+
+If daemon, keeper and shell are all killed, the kernel leaves two choices: success, or a wait without end. We could have the wait, by leaving a thread stuck in the kernel with `/dev/fuse` open. But that also hangs `umount`, every `sync` on the
+machine and its shutdown, even if nothing was lost. We did not build it, and SEMANTICS lists the miss.
+
+### Tests
+
+`scripts/test-old-kernel` boots Debian's 6.1 and 6.12 under emulation. `DEPUTY_FORCE_FLUSHES=true` makes mounts use a keeper on any kernel, so any test, and the checker, can run on it at full speed.
+
+Emulation is 20 to 50 times slower, and tests failed there when a lease or a cached name ran out in the middle of their set-up. So timeouts are four times as long in a guest, tests that
+need none have none, and the test of a blocked purge repeats its set-up until the purge has blocked. One test failed because the kernel flushed unasked; it now stops the keeper meanwhile.
 
 One of two runs on 6.1 saw a directory's old mtime after a create: see [old times](filing-is-not-atomic.md).
-
-### What is left: 6.6 to 6.17
-
-Debian's 6.12 waits for the flush, but fails the proof, and so runs synchronously. A failed write only sets a flag on the device, which the first
-caller clears: of eight at once, one was told. For the same reason this transport cannot be forced on a new kernel. The superblock's error can still
-be set there by failing the write-back of a hidden file of the mount. The difficulty is to reach that file when it matters:
-
-| How | What goes wrong |
-|---|---|
-| By the mount's path, at each failure | Not after the daemon's death, nor after a lazy unmount. |
-| Leave one write-back unanswered, to fail when the connection ends | Each descriptor is told once; after that, callers that come together can see success. From 6.16, `syncfs` would wait for that write-back. |
-| The keeper maps the file through a private mount, for good | Works in every state. But the superblock never goes, so `umount` no longer waits for the save, and the keeper must find out by other means when to let go. |
-
-The third is the one to try, holding the mount only while something is at stake.
 
 ## A killed daemon could hang for good
 
@@ -77,13 +104,3 @@ guardian, so the hang has only been read (in 6.1's source), not seen. The guardi
 FUSE reports every signal, and does not restart a call that ends with `EINTR`. Programs don't expect that from `mkdir`, so only
 a wait for a lock ends at any signal. Other calls end only if `/proc` shows a signal that will kill the caller. The kernel reports
 once; fuser asks again, at most a second apart.
-
-## Flushes are not the default
-
-They were, for a few commits. We took the shared report for a rare race, until it was tried: after a loss, eight threads on one open file got success in 253 calls of 400. With a file each, none of 1,200 did.
-A synchronous mount on the same kernel has nothing to lose, so the operator must choose that trade.
-
-## A deadlock
-
-`SHORT_OF_MEMORY=1 scripts/test-old-kernel` hung once, after several clean runs. Compaction had locked the sector's page, and was waiting for its write-back (`migrate_pages_batch`). The keeper needed that
-lock to dirty the page again, which it does before it answers the write. It is not mended. Untried: two pages in turn, so that the keeper never touches the one that is being written.

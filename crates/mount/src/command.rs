@@ -18,7 +18,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::{error, info, warn};
 
-use crate::kernel::{Connection, OwnCalls, Restrictions, Transport, choose_transport, reclaim};
+use crate::kernel::{Audience, Connection, OwnCalls, Restrictions, Transport, choose_transport, reclaim};
 use crate::loss::hook::{self, Bell};
 use crate::loss::ledger::Ledger;
 use crate::serve::{Adapter, Departure, Flushes, Linux, Mount};
@@ -48,9 +48,9 @@ pub struct Args {
     /// Delegate even if this kernel keeps syncfs from us; syncfs then succeeds WITHOUT SAVING ANYTHING
     #[arg(long, conflicts_with = "sync")]
     allow_silent_syncfs: bool,
-    /// Delegate on Linux 6.1 too; there, calls of syncfs that overlap on one open file MAY SUCCEED AFTER A LOSS
-    #[arg(long, env = "DEPUTY_SYNCFS_BY_FLUSH")]
-    syncfs_by_flush: bool,
+    /// For tests: take syncfs as on a kernel before 6.18
+    #[arg(long, env = "DEPUTY_FORCE_FLUSHES", hide = true)]
+    force_flushes: bool,
     #[command(flatten)]
     restrictions: Restrictions,
     /// Leave the serving thread to the scheduler, instead of following a busy program to its core
@@ -90,8 +90,9 @@ pub fn run(args: Args) -> Result<()> {
     };
     let mount = start(&args, &cluster, config, view.clone(), ledger, bell)?;
     let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, args.save_timeout)));
+    let adapter = Adapter { server: mount, departure, transport };
     let (mut connection, session) =
-        Connection::open(transport, args.restrictions, Adapter { server: mount, departure })?;
+        Connection::open(transport, Audience::Programs, args.restrictions, adapter)?;
     let superblock = connection.superblock(session.as_fd().try_clone_to_owned()?);
     mount.host().connect(&session, OwnCalls::new(path.to_owned(), superblock))?;
     control::serve(connection.device(), mount.host().driver.clone(), ledger)?;
@@ -175,7 +176,7 @@ fn narrow(
 
 /// How to mount, whether every change must then be saved before it is answered, and what the user should know.
 fn plan(args: &Args) -> (Transport, bool, Option<String>) {
-    let why = match choose_transport(args.syncfs_by_flush) {
+    let why = match choose_transport(args.force_flushes) {
         Ok(transport) => return (transport, args.sync, None),
         Err(why) => why,
     };

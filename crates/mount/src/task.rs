@@ -8,7 +8,7 @@ use procfs::process::Process;
 use rustix::thread::CapabilitySet;
 
 /// A thread's id. The kernel gives 0 for one outside our process namespace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Task(pub(crate) u32);
 
 /// Signals that by default do nothing, or only stop the process.
@@ -89,10 +89,8 @@ impl Task {
 
     /// For a thread that waits for a lookup. The kernel names its system call only once it has gone to sleep.
     pub(crate) fn is_making_name(self) -> bool {
-        let path = format!("/proc/{0}/task/{0}/syscall", self.0);
         for _ in 0..MAX_LOOKS {
-            let Ok(call) = fs::read_to_string(&path) else { return false };
-            match call.split(' ').next().and_then(|number| number.parse().ok()) {
+            match self.call().and_then(|call| call.split(' ').next()?.parse().ok()) {
                 Some(number) => return NAME_MAKERS.contains(&number),
                 None => thread::sleep(LOOK_INTERVAL),
             }
@@ -100,15 +98,30 @@ impl Task {
         false
     }
 
+    /// The number and arguments of its system call, or nothing if it is running. It is empty if they can't be read.
+    pub(crate) fn call(self) -> Option<String> {
+        let call = fs::read_to_string(format!("/proc/{0}/task/{0}/syscall", self.0)).unwrap_or_default();
+        Some(call).filter(|call| !call.starts_with("running"))
+    }
+
+    /// As `ps` shows it.
+    pub(crate) fn state(self) -> Option<char> {
+        // A thread's name comes first, with its line breaks escaped. It need not be UTF-8.
+        let status = fs::read(format!("/proc/{0}/task/{0}/status", self.0)).ok()?;
+        String::from_utf8_lossy(&status).split_once("\nState:\t")?.1.chars().next()
+    }
+
     /// How long it has run, unless it has gone, or sleeps as no thread does that is filing a reply.
     pub(crate) fn run_time(self) -> Option<Duration> {
         let process = self.process()?;
         let waits_for_memory =
             || process.wchan().is_ok_and(|at| FILING_WAITS.iter().any(|it| at.contains(it)));
-        let state = process.status().ok()?.state;
-        if !(state.starts_with('R') || state.starts_with('D') && waits_for_memory()) {
-            return None;
-        }
+        let state = self.state()?;
+        (state == 'R' || state == 'D' && waits_for_memory()).then(|| self.time_on_core())?
+    }
+
+    pub(crate) fn time_on_core(self) -> Option<Duration> {
+        let process = self.process()?;
         if let Ok(schedule) = process.schedstat() {
             return Some(Duration::from_nanos(schedule.sum_exec_runtime));
         }

@@ -8,6 +8,7 @@ use deputy_local::Node;
 use rustix::io::Errno;
 
 use crate::harness::{TestCluster, accept_loss, bash, eventually, fsync, list, syncfs};
+use crate::syncfs::NoFlushes;
 use crate::tree::Tree;
 
 #[test]
@@ -24,24 +25,28 @@ fn a_create_is_not_left_in_the_socket_of_a_paused_server() {
 }
 
 fn lose_a_create(bring_servers_back: fn(&TestCluster)) {
-    let cluster = TestCluster::up("--mounts 2");
+    // The creates need the lease to last.
+    let cluster = TestCluster::up("--mounts 2 --recall-timeout 15s");
     let (ours, theirs) = (cluster.mount(0).join("job"), cluster.mount(1).join("job"));
     fs::create_dir(&ours).unwrap();
     fs::write(ours.join("saved"), "saved").unwrap();
     syncfs(&ours).unwrap();
 
     // If this create needed a server, it would never return.
+    let no_flushes = NoFlushes::new(&cluster);
     cluster.pause(&cluster.servers());
+    File::create(ours.join("empty")).unwrap();
     fs::write(ours.join("lost"), "lost").unwrap();
-    assert_eq!(list(&ours), ["lost", "saved"]);
+    assert_eq!(list(&ours), ["empty", "lost", "saved"]);
 
-    // Long enough for the mount to send the create, if it were going to.
-    sleep(Duration::from_millis(500));
+    // Long enough for the mount to send the creates, if it were going to. Contents would wait for 3 s.
+    sleep(Duration::from_millis(3500));
     cluster.pause(&[Node::Mount(0)]);
     bring_servers_back(&cluster);
     assert_eq!(list(&theirs), ["saved"]);
 
     cluster.resume(&[Node::Mount(0)]);
+    drop(no_flushes);
     assert_eq!(Errno::from_io_error(&fsync(&ours).unwrap_err()), Some(Errno::IO));
     assert_eq!(Errno::from_io_error(&syncfs(&ours).unwrap_err()), Some(Errno::IO));
     assert_eq!(list(&ours), ["saved"]);
@@ -64,7 +69,7 @@ fn a_pause_of_all_servers_longer_than_every_timeout_evicts_nobody() {
 
     cluster.pause(&cluster.servers());
     fs::write(job.join("during"), "during").unwrap();
-    sleep(Duration::from_secs(8));
+    sleep(2 * cluster.description().reconnect_window);
     cluster.resume(&cluster.servers());
 
     assert_eq!(fs::read_to_string(cluster.mount(1).join("job/during")).unwrap(), "during");

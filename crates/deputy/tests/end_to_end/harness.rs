@@ -30,7 +30,7 @@ impl TestCluster {
     /// `deputy up` with `options`, in a new directory.
     pub(crate) fn up(options: &str) -> TestCluster {
         let cluster = TestCluster::empty();
-        succeed(cluster.up_command().args(options.split_whitespace()));
+        succeed(cluster.up_command().args(with_slowed_timeouts(options)));
         cluster
     }
 
@@ -186,6 +186,28 @@ impl Drop for TestCluster {
     }
 }
 
+/// For a test in which no lease must run out, and nobody is to be evicted, however slowly it runs.
+pub(crate) const NO_TIMEOUTS: &str = "--recall-timeout 900s";
+
+/// `DEPUTY_TEST_SLOWDOWN` stretches the cluster's timeouts by that factor, up to 4, for a machine that is emulated.
+pub(crate) fn with_slowed_timeouts(options: &str) -> Vec<String> {
+    let mut words = Vec::from_iter(options.split_whitespace().map(String::from));
+    let Some(factor) = slowdown() else { return words };
+    if !options.contains("--recall-timeout") {
+        words.extend(["--recall-timeout", "5s"].map(String::from));
+    }
+    for at in 1..words.len() {
+        if ["--recall-timeout", "--reconnect-window"].contains(&&*words[at - 1]) {
+            words[at] = format!("{}s", words[at].trim_end_matches('s').parse::<u32>().unwrap() * factor);
+        }
+    }
+    words
+}
+
+fn slowdown() -> Option<u32> {
+    std::env::var("DEPUTY_TEST_SLOWDOWN").ok().map(|factor| factor.parse().unwrap())
+}
+
 /// A tmpfs over a directory, until it is dropped.
 pub(crate) struct Cover(PathBuf);
 
@@ -268,7 +290,7 @@ pub(crate) fn list(dir: &Path) -> Vec<String> {
 
 #[track_caller]
 pub(crate) fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + PATIENCE * slowdown().unwrap_or(1);
     while !holds() {
         assert!(Instant::now() < deadline, "waited in vain until {what}");
         sleep(Duration::from_millis(20));

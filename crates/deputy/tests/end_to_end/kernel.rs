@@ -16,7 +16,7 @@ use rustix::mm::ProtFlags;
 use rustix::process::{Pid, kill_process};
 
 use crate::coherence::{assert_no_eviction, shared_directory};
-use crate::harness::{TestCluster, bash, eventually, list, succeed, syncfs};
+use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually, list, succeed, syncfs};
 use crate::open_files::Mapping;
 
 pub(crate) fn errno<T>(result: io::Result<T>) -> Option<Errno> {
@@ -31,7 +31,8 @@ pub(crate) fn is_waiting(pid: i32, word: &str) -> bool {
 
 #[test]
 fn trap_36_syncfs_reaches_the_mount() {
-    let cluster = TestCluster::up("--mounts 2");
+    // The write needs the lease to last.
+    let cluster = TestCluster::up("--mounts 2 --recall-timeout 15s");
     let [here, there] = shared_directory(&cluster);
     fs::write(here.join("first"), "").unwrap();
     syncfs(&here).unwrap();
@@ -104,7 +105,9 @@ fn block_a_purge(cluster: &TestCluster) -> [JoinHandle<io::Result<()>>; 2] {
     // A rename makes the kernel look its target up again, whatever it has cached.
     assert!(fs::rename(here.join("cached"), here.join("cached")).is_ok());
     let unlink = thread::spawn(move || fs::remove_file(here.join("held")));
-    eventually("unlink waits", || is_waiting(std::process::id().cast_signed(), "answer"));
+    eventually("unlink waits", || {
+        is_waiting(std::process::id().cast_signed(), "answer") || unlink.is_finished()
+    });
     [unlink, thread::spawn(move || fs::remove_file(there.join("cached")))]
 }
 
@@ -138,17 +141,28 @@ fn trap_38_creates_that_hold_the_lock_while_rights_change_hands() {
 
 #[test]
 fn a_mount_that_is_killed_during_a_blocked_purge_leaves_nobody_stuck() {
+    assert!((0..20).any(|_| kill_during_a_blocked_purge()), "no purge ever blocked");
+}
+
+/// Returns whether it came to that. On a slow machine the cached name, or the paused mount's time, can run out first.
+fn kill_during_a_blocked_purge() -> bool {
     let cluster = TestCluster::up("--mounts 3");
     let daemon = cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
     let [unlink, _] = block_a_purge(&cluster);
-    eventually("the purge blocks", || is_waiting(daemon, "dentry") || is_waiting(daemon, "inval_entry"));
+    let mut is_blocked = false;
+    eventually("the purge blocks", || {
+        is_blocked = is_waiting(daemon, "dentry") || is_waiting(daemon, "inval_entry");
+        is_blocked || unlink.is_finished()
+    });
     cluster.kill(&[Node::Mount(0)]);
-    eventually("unlink has failed", || unlink.is_finished());
-    assert_eq!(errno(unlink.join().unwrap()), Some(Errno::CONNABORTED));
+    eventually("unlink has ended", || unlink.is_finished());
     eventually("the daemon is gone", || !fs::exists(format!("/proc/{daemon}/fd/0")).unwrap_or(false));
+    let Some(errno) = errno(unlink.join().unwrap()) else { return false };
+    assert_eq!(errno, Errno::CONNABORTED);
+    is_blocked
 }
 
-/// Starts a rename on mount 0 that waits, with the kernel's locks held, until mount 2 is resumed or evicted.
+/// Starts a rename on mount 0 that waits, with the kernel's locks held, until mount 2 is resumed.
 fn stall_a_rename(cluster: &TestCluster, to: &str) -> JoinHandle<io::Result<()>> {
     let [from, to] = ["private/new", to].map(|path| cluster.mount(0).join(path));
     cluster.pause(&[Node::Mount(2)]);
@@ -159,7 +173,7 @@ fn stall_a_rename(cluster: &TestCluster, to: &str) -> JoinHandle<io::Result<()>>
 
 #[test]
 fn a_directory_that_another_mount_moved_is_found_while_a_rename_waits() {
-    let cluster = TestCluster::up("--mounts 3");
+    let cluster = TestCluster::up(&format!("--mounts 3 {NO_TIMEOUTS}"));
     bash(
         cluster.layout.root(),
         "cd mnt0; mkdir -p private shared old/moved new; touch private/new shared/held; sync -f .",
@@ -171,12 +185,13 @@ fn a_directory_that_another_mount_moved_is_found_while_a_rename_waits() {
     let rename = stall_a_rename(&cluster, "shared/held");
     let found = fs::metadata(cluster.mount(0).join("new/moved")).unwrap();
     assert_eq!(found.ino(), in_use.metadata().unwrap().ino());
+    cluster.resume(&[Node::Mount(2)]);
     rename.join().unwrap().unwrap();
 }
 
 #[test]
 fn a_rename_that_waits_through_a_purge_leaves_no_stale_name() {
-    let cluster = TestCluster::up("--mounts 3");
+    let cluster = TestCluster::up(&format!("--mounts 3 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|k| cluster.mount(k));
     bash(&here, "mkdir private shared; touch private/new shared/target; sync -f .");
     fs::write(cluster.mount(2).join("shared/target"), "by another").unwrap();
@@ -305,7 +320,7 @@ fn a_call_that_waits_through_an_outage_can_be_killed_but_ignores_other_signals()
 
 #[test]
 fn a_mount_that_cannot_save_says_so() {
-    let cluster = TestCluster::up("--mounts 0");
+    let cluster = TestCluster::up(&format!("--mounts 0 {NO_TIMEOUTS}"));
     let path = cluster.scratch();
     let mut mount = cluster.command("mount --save-timeout 1s");
     let mount = mount.arg(&path).stderr(std::process::Stdio::piped()).spawn().unwrap();

@@ -1,18 +1,23 @@
 //! What `syncfs` promises, however it reaches the mount. `scripts/test-old-kernel` runs these where it comes as a flush.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 
 use deputy_local::{Condition, Node, Signal};
+use nix::sys::ptrace;
 use rustix::mm::ProtFlags;
 use rustix::process::{Pid, kill_process};
 
-use crate::harness::{TestCluster, accept_loss, eventually, succeed, syncfs, under_load};
+use crate::harness::{
+    TestCluster, accept_loss, bash, eventually, list, succeed, syncfs, under_load, with_slowed_timeouts,
+};
 use crate::loss::{cluster_with, lose, without_store};
 use crate::open_files::{Mapping, open_both_ways};
 
@@ -33,6 +38,12 @@ fn hold(mount: &Path) -> Vec<File> {
     files
 }
 
+/// They all share one open file, which the kernel tells of each error only once.
+fn hold_one(mount: &Path) -> Vec<File> {
+    let file = File::open(mount).unwrap();
+    Vec::from_iter((0..CALLERS).map(|_| file.try_clone().unwrap()))
+}
+
 fn assert_all_fail_again_and_again(files: &[File]) {
     thread::scope(|scope| {
         for file in files {
@@ -41,34 +52,112 @@ fn assert_all_fail_again_and_again(files: &[File]) {
     });
 }
 
-/// The mount's keeper, on a kernel that needs one.
-fn keeper(cluster: &TestCluster) -> Option<Pid> {
-    let daemon = cluster.layout.process(MOUNT).pid().unwrap().unwrap();
-    let children = fs::read_to_string(format!("/proc/{daemon}/task/{daemon}/children"));
-    cluster.log(MOUNT).contains("transport=Flush").then(|| {
-        let children = children.unwrap();
-        let mut pids = children.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().unwrap()));
-        pids.rfind(|&pid| is_keeper(pid)).unwrap()
-    })
+/// A cluster whose mounts take `syncfs` as a flush, on any kernel.
+fn flushing_cluster() -> TestCluster {
+    let cluster = TestCluster::empty();
+    let options = with_slowed_timeouts("--mounts 2 --shards 1");
+    succeed(cluster.up_command().args(options).env("DEPUTY_FORCE_FLUSHES", "true"));
+    assert!(cluster.log(MOUNT).contains("transport=Flush"));
+    bash(&cluster.mount(0), "mkdir p; sync -f .");
+    cluster
 }
 
-fn is_keeper(pid: Pid) -> bool {
-    fs::read(format!("/proc/{}/cmdline", pid.as_raw_pid())).is_ok_and(|words| words == b"deputy\0keeper\0")
+/// The shell that runs the mount's keepers, on a kernel that needs them.
+fn keepers_shell(cluster: &TestCluster) -> Option<Pid> {
+    let daemon = Pid::from_raw(cluster.layout.process(MOUNT).pid().unwrap().unwrap() as i32).unwrap();
+    let words = format!("\0deputy-keeper\0{}\0", daemon.as_raw_pid());
+    let is_shell = |pid| read_proc(pid, "cmdline").ends_with(&words);
+    cluster.log(MOUNT).contains("transport=Flush").then(|| await_child(daemon, is_shell))
+}
+
+fn keeper(shell: Pid) -> Pid {
+    await_child(shell, is_running)
+}
+
+fn await_child(parent: Pid, is_wanted: impl Fn(Pid) -> bool) -> Pid {
+    let line = format!("\nPPid:\t{}\n", parent.as_raw_pid());
+    let mut child = None;
+    eventually("the process is there", || {
+        let mut all =
+            list(Path::new("/proc")).into_iter().filter_map(|name| Pid::from_raw(name.parse().ok()?));
+        child = all.find(|&pid| read_proc(pid, "status").contains(&line) && is_wanted(pid));
+        child.is_some()
+    });
+    child.unwrap()
+}
+
+/// Until it is dropped, the mount saves only when a program asks. An old kernel flushes unasked every few seconds.
+pub(crate) struct NoFlushes(Option<Pid>);
+
+impl NoFlushes {
+    pub(crate) fn new(cluster: &TestCluster) -> NoFlushes {
+        let keeper = NoFlushes(keepers_shell(cluster).map(keeper));
+        if let Some(keeper) = keeper.0 {
+            kill_process(keeper, Signal::STOP).unwrap();
+            eventually("the keeper has stopped", || read_proc(keeper, "status").contains("(stopped)"));
+            let daemon = cluster.layout.process(MOUNT).pid().unwrap().unwrap();
+            let is_idle = |thread: &Path| {
+                let read = |file| fs::read_to_string(thread.join(file)).unwrap_or_default();
+                read("comm") == "flushes\n" && read("wchan").contains("unix_stream")
+            };
+            let threads = || fs::read_dir(format!("/proc/{daemon}/task")).unwrap().flatten();
+            eventually("its last question is answered", || threads().any(|thread| is_idle(&thread.path())));
+        }
+        keeper
+    }
+}
+
+impl Drop for NoFlushes {
+    fn drop(&mut self) {
+        self.0.into_iter().for_each(|keeper| _ = kill_process(keeper, Signal::CONT));
+    }
+}
+
+fn kill_keeper(shell: Pid) {
+    let keeper = keeper(shell);
+    kill_process(keeper, Signal::KILL).unwrap();
+    eventually("the keeper is dead", || !is_running(keeper));
+}
+
+fn is_running(pid: Pid) -> bool {
+    read_proc(pid, "status").contains("VmSize")
+}
+
+fn read_proc(pid: Pid, file: &str) -> String {
+    fs::read_to_string(format!("/proc/{}/{file}", pid.as_raw_pid())).unwrap_or_default()
 }
 
 #[test]
 fn what_any_of_many_callers_was_confirmed_survives_the_mount() {
-    let cluster = delegating_cluster();
+    assert_confirmed_work_survives(&delegating_cluster(), || {});
+}
+
+#[test]
+fn killed_keepers_neither_fail_a_caller_nor_let_one_pass() {
+    let cluster = flushing_cluster();
+    let shell = keepers_shell(&cluster).unwrap();
+    assert_confirmed_work_survives(&cluster, || kill_keeper(shell));
+}
+
+/// `fault` comes ten times, and no call may fail before the mount is killed.
+fn assert_confirmed_work_survives(cluster: &TestCluster, fault: impl Fn()) {
     let mount = cluster.mount(0);
     let (files, next, confirmed) = (hold(&mount), AtomicUsize::new(0), Mutex::new(Vec::new()));
+    let failures = AtomicUsize::new(0);
     let job = |caller: usize| {
         let name = format!("p/{}", next.fetch_add(1, SeqCst));
         if fs::write(mount.join(&name), &name).is_ok() && rustix::fs::syncfs(&files[caller]).is_ok() {
             confirmed.lock().unwrap().push(name);
+        } else {
+            failures.fetch_add(1, SeqCst);
         }
     };
     under_load(CALLERS, job, || {
-        eventually("many are confirmed", || confirmed.lock().unwrap().len() >= 200);
+        for round in 1..=10 {
+            fault();
+            eventually("more are confirmed", || confirmed.lock().unwrap().len() >= 20 * round);
+        }
+        assert_eq!(failures.load(SeqCst), 0);
         cluster.kill(&[MOUNT]);
     });
     for name in confirmed.into_inner().unwrap() {
@@ -107,8 +196,10 @@ fn every_caller_is_told_of_a_loss_until_it_is_accepted() {
 #[test]
 fn every_caller_fails_for_as_long_as_a_dead_mount_is_there() {
     let cluster = delegating_cluster();
-    let (mount, keeper) = (cluster.mount(0), keeper(&cluster));
-    keeper.into_iter().for_each(|keeper| kill_process(keeper, Signal::TERM).unwrap());
+    let mount = cluster.mount(0);
+    let helpers =
+        Vec::from_iter(keepers_shell(&cluster).into_iter().flat_map(|shell| [shell, keeper(shell)]));
+    helpers.iter().for_each(|&helper| kill_process(helper, Signal::TERM).unwrap());
     let files = hold(&mount);
     without_store(&cluster, || {
         fs::write(mount.join("p/f"), "lost").unwrap();
@@ -118,15 +209,67 @@ fn every_caller_fails_for_as_long_as_a_dead_mount_is_there() {
     succeed(Command::new("umount").arg("--lazy").arg(&mount));
     assert_all_fail_again_and_again(&files);
     drop(files);
-    eventually("nothing is left", || !keeper.is_some_and(is_keeper));
+    eventually("nothing is left", || !helpers.iter().copied().any(is_running));
 }
 
 #[test]
-fn a_mount_whose_keeper_is_killed_saves_and_ends() {
-    let cluster = delegating_cluster();
-    let Some(keeper) = keeper(&cluster) else { return };
+fn calls_that_overlap_on_one_open_file_are_all_told_of_a_loss() {
+    for cluster in [delegating_cluster, flushing_cluster] {
+        let cluster = cluster();
+        let files = hold_one(&cluster.mount(0));
+        lose(&cluster, 0, "echo lost >p/f");
+        assert_all_fail_again_and_again(&files);
+    }
+}
+
+#[test]
+fn every_caller_fails_though_daemon_and_keeper_are_both_killed() {
+    let cluster = flushing_cluster();
+    let (shell, files) = (keepers_shell(&cluster).unwrap(), hold_one(&cluster.mount(0)));
+    without_store(&cluster, || {
+        fs::write(cluster.mount(0).join("p/f"), "lost").unwrap();
+        kill_keeper(shell);
+        cluster.kill(&[MOUNT]);
+        kill_keeper(shell);
+    });
+    assert_all_fail_again_and_again(&files);
+}
+
+/// Says that it is ready, waits for its input to end, and exits with the number of calls of `syncfs` that succeeded.
+const CALLER: &str = "
+import ctypes, os, sys
+root = os.open(sys.argv[1], os.O_RDONLY)
+print(flush=True)
+sys.stdin.read()
+sys.exit(sum(ctypes.CDLL(None).syncfs(root) == 0 for _ in range(20)))";
+
+#[test]
+fn a_caller_under_a_debugger_is_told_of_a_loss_or_else_killed() {
+    let cluster = flushing_cluster();
+    let files = hold(&cluster.mount(0));
+    lose(&cluster, 0, "echo lost >p/f");
+    let debug = || {
+        let mut python = Command::new("python3");
+        python.args(["-c", CALLER]).arg(cluster.mount(0)).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = python.spawn().unwrap();
+        BufReader::new(child.stdout.take().unwrap()).lines().next();
+        ptrace::seize(nix::unistd::Pid::from_raw(child.id() as i32), ptrace::Options::empty()).unwrap();
+        child.wait().unwrap()
+    };
+    assert_eq!(debug().code(), Some(0));
+    let company = |caller: usize| assert!(rustix::fs::syncfs(&files[caller]).is_err());
+    under_load(CALLERS, company, || {
+        let status = debug();
+        assert!(status.success() || status.signal() == Some(Signal::KILL.as_raw()), "{status}");
+    });
+}
+
+#[test]
+fn a_mount_that_can_get_no_new_keeper_saves_and_ends() {
+    let cluster = flushing_cluster();
+    let shell = keepers_shell(&cluster).unwrap();
     fs::write(cluster.mount(0).join("p/f"), "saved").unwrap();
-    kill_process(keeper, Signal::KILL).unwrap();
+    [shell, keeper(shell)].into_iter().for_each(|helper| kill_process(helper, Signal::KILL).unwrap());
     eventually("it has ended", || cluster.layout.process(MOUNT).condition().unwrap() == Condition::Dead);
     assert_eq!(fs::read_to_string(cluster.mount(1).join("p/f")).unwrap(), "saved");
 }

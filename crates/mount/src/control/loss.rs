@@ -12,7 +12,7 @@ use anyhow::{Result, bail};
 use super::{Request, ask};
 use crate::loss::report::LossReport;
 
-const SYNC_PATIENCE: Duration = Duration::from_secs(1);
+const SYNC_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {

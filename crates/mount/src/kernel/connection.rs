@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use fuser::{Filesystem, Session, SessionACL};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statfs, statx};
+use rustix::fs::{
+    AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, StatxFlags, fstat, major, minor, openat2, statfs,
+    statx,
+};
 use rustix::io::Errno;
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags,
@@ -16,8 +19,9 @@ use rustix::mount::{
 };
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
-use super::disk::{Disk, Saver};
+use super::disk::{Audience, Disk, Saver};
 use super::guardian::Guardian;
+use super::logbook::SECTOR_BYTES;
 use super::loop_device::LoopDevice;
 
 const DEVICE: &str = "/dev/fuse";
@@ -81,7 +85,8 @@ impl Superblock {
 
     /// A mount that nobody else can see. Fails with `ENOTCONN` if the file system has gone.
     pub(super) fn mount_again(&self) -> Result<OwnedFd, Errno> {
-        let mount = new_mount(self.transport, &self.source, self.device.as_fd(), MountAttrFlags::empty());
+        let (device, attributes) = (self.device.as_fd(), MountAttrFlags::empty());
+        let mount = new_mount(self.transport, &self.source, FileType::Directory, device, attributes);
         let mount = mount.map_err(|error| match error.downcast_ref() {
             Some(&errno @ (Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOSPC)) => errno,
             _ => Errno::NOTCONN,
@@ -91,9 +96,10 @@ impl Superblock {
 }
 
 /// Given a `device` that is in use, the kernel mounts the file system that it already has.
-pub(super) fn new_mount(
+fn new_mount(
     transport: Transport,
     source: &str,
+    root: FileType,
     device: BorrowedFd<'_>,
     attributes: MountAttrFlags,
 ) -> Result<OwnedFd> {
@@ -104,12 +110,15 @@ pub(super) fn new_mount(
         ("source", source),
         ("subtype", NAME),
         ("fd", &device.as_raw_fd().to_string()),
-        ("rootmode", "40000"),
+        ("rootmode", &format!("{:o}", root.as_raw_mode())),
         ("user_id", "0"),
         ("group_id", "0"),
     ];
     for (key, value) in settings {
         fsconfig_set_string(&context, key, value).with_context(|| format!("{kind} refuses {key}"))?;
+    }
+    if transport == Transport::Flush {
+        fsconfig_set_string(&context, "blksize", SECTOR_BYTES.to_string())?;
     }
     for key in ["default_permissions", "allow_other"] {
         fsconfig_set_flag(&context, key).with_context(|| format!("{kind} refuses {key}"))?;
@@ -123,20 +132,30 @@ fn open_device() -> Result<File> {
     device.with_context(|| format!("cannot open {DEVICE}, which takes root"))
 }
 
+/// `device` is a fresh `/dev/fuse`, for the keeper.
+fn new_disk(device: &File, audience: Audience) -> Result<(Disk, LoopDevice)> {
+    let attributes = MountAttrFlags::empty();
+    let backing = new_mount(Transport::Plain, "keeper", FileType::RegularFile, device.as_fd(), attributes)?;
+    Disk::new(backing, device.try_clone()?, audience)
+}
+
 impl Connection {
     /// Nothing is answered until the session runs.
     pub(crate) fn open<F: Filesystem>(
         transport: Transport,
+        audience: Audience,
         restrictions: Restrictions,
         filesystem: F,
     ) -> Result<(Connection, Session<F>)> {
-        let block = (transport == Transport::Block).then(LoopDevice::new).transpose()?;
         let keepers_device = (transport == Transport::Flush).then(open_device).transpose()?;
-        let disk = keepers_device.as_ref().map(|device| Disk::new(device.try_clone()?)).transpose()?;
-        let path = block.as_ref().map(|block| &block.path).or(disk.as_ref().map(|disk| &disk.path));
-        let source = path.map_or(NAME, |path| path).to_owned();
+        let (disk, block) = match &keepers_device {
+            Some(device) => new_disk(device, audience).map(|(disk, block)| (Some(disk), Some(block)))?,
+            None => (None, (transport == Transport::Block).then(LoopDevice::new).transpose()?),
+        };
+        let source = block.as_ref().map_or(NAME.into(), LoopDevice::path);
         let device = open_device()?;
-        let mount = new_mount(transport, &source, device.as_fd(), restrictions.attributes())?;
+        let attributes = restrictions.attributes();
+        let mount = new_mount(transport, &source, FileType::Directory, device.as_fd(), attributes)?;
 
         let session = Session::from_fd(filesystem, device.into(), SessionACL::All, Default::default())?;
         let id = DeviceNumber::of_file(mount.as_fd())?;
@@ -147,7 +166,9 @@ impl Connection {
                 .inspect_err(|error| tracing::warn!(%error, "if killed, this mount may need `umount -f`"))
                 .ok(),
         };
-        Ok((Connection { guardian, disk, mount, id, transport, source }, session))
+        let connection = Connection { guardian, disk, mount, id, transport, source };
+        connection.disk.as_ref().zip(block).map(|(disk, block)| disk.begin(block)).transpose()?;
+        Ok((connection, session))
     }
 
     /// Does nothing on a transport without flushes.
@@ -291,6 +312,12 @@ impl DeviceNumber {
 
     pub(crate) fn of_file(file: BorrowedFd<'_>) -> Result<DeviceNumber, Errno> {
         DeviceNumber::of(file, Path::new(""))
+    }
+
+    /// That of a file system on `disk`.
+    pub(super) fn of_disk(disk: &LoopDevice) -> DeviceNumber {
+        let device = fstat(disk.file()).expect("it is open").st_rdev;
+        DeviceNumber(major(device) << 20 | minor(device))
     }
 
     /// Asks no daemon.

@@ -2,80 +2,75 @@
 //!
 //! On an ordinary FUSE mount the kernel reports success by itself, and nothing has been saved. It asks
 //! the daemon on a `fuseblk` mount since Linux 6.18, and on any mount if it offers `FUSE_HAS_SYNCFS`.
-//! Before that it only flushes the block device, and until Linux 6.5 it tells every caller if that fails.
+//! Before that it only flushes the block device.
 //! The trial is made on a throwaway file system that nobody else can see, so it needs no server.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
-use std::{io, thread};
+use std::{fs, io, thread};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, OpenFlags,
     ReplyAttr, ReplyEmpty, ReplyOpen, Request,
 };
 use rustix::fs::{Mode, OFlags, openat, syncfs};
+use rustix::process::is_io_flusher;
 
 use super::attr::NO_INODE;
 use super::connection::{Connection, Restrictions, Transport};
-use super::disk::Saver;
+use super::disk::{Audience, Saver};
+
+/// The inode of the one namespace that has all processes.
+const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
 
 /// The error says why each transport failed. `fuseblk` comes first, since only there `umount` waits for us.
-pub(crate) fn choose_transport(allows_flushes: bool) -> Result<Transport> {
+pub(crate) fn choose_transport(forces_flushes: bool) -> Result<Transport> {
+    if forces_flushes {
+        return prove(Transport::Flush).map(|()| Transport::Flush);
+    }
     let Err(block) = prove(Transport::Block) else { return Ok(Transport::Block) };
-    let flushes =
-        if allows_flushes { prove_flushes() } else { Err(anyhow!("which takes --syncfs-by-flush")) };
-    let Err(flush) = flushes else { return Ok(Transport::Flush) };
+    let Err(flush) = may_keep_disk().and_then(|()| prove(Transport::Flush)) else {
+        return Ok(Transport::Flush);
+    };
     let Err(plain) = prove(Transport::Plain) else { return Ok(Transport::Plain) };
     bail!("with fuseblk, {block:#}; by flushes, {flush:#}; with fuse, {plain:#}")
 }
 
+/// What a keeper needs, and a trial would not miss.
+fn may_keep_disk() -> Result<()> {
+    let sees_all = fs::metadata("/proc/self/ns/pid")?.ino() == FIRST_PID_NAMESPACE;
+    ensure!(sees_all, "callers outside this process namespace could not be told of a failure");
+    ensure!(is_io_flusher().is_ok(), "which takes CAP_SYS_RESOURCE");
+    Ok(())
+}
+
 fn prove(transport: Transport) -> Result<()> {
-    let (connection, session) = Connection::open(transport, Restrictions::default(), Witness)?;
+    let (connection, session) =
+        Connection::open(transport, Audience::Daemon, Restrictions::default(), Witness(transport))?;
     thread::Builder::new().name("witness".into()).spawn(|| session.run())?;
+    connection.serve_flushes(Witness(transport))?;
     let root = openat(connection.root(), ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
     match syncfs(root) {
         Err(error) if error.raw_os_error() == TOKEN.code() => Ok(()),
-        Err(error) => Err(error.into()),
+        Err(error) => bail!("a failure does not reach the caller, who gets: {error}"),
         Ok(()) => bail!("the kernel answers syncfs by itself"),
     }
-}
-
-fn prove_flushes() -> Result<()> {
-    let (connection, session) = Connection::open(Transport::Flush, Restrictions::default(), Witness)?;
-    thread::Builder::new().name("witness".into()).spawn(|| session.run())?;
-    let succeeds = Arc::new(AtomicBool::new(true));
-    connection.serve_flushes(Switch(Arc::clone(&succeeds)))?;
-    let open = || openat(connection.root(), ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
-    let (caller, bystander) = (open()?, open()?);
-    syncfs(&caller)?;
-    succeeds.store(false, SeqCst);
-    ensure!(syncfs(&caller).is_err(), "syncfs does not wait for them");
-    succeeds.store(true, SeqCst);
-    // Callers that come together share a flush, so its failure must be recorded for every open file.
-    let _ = syncfs(&caller);
-    ensure!(syncfs(&bystander).is_err(), "a failure reaches only one caller of syncfs");
-    Ok(syncfs(&bystander)?)
-}
-
-/// Whether flushes succeed.
-struct Switch(Arc<AtomicBool>);
-
-impl Saver for Switch {
-    fn save(&mut self) -> Option<bool> {
-        Some(self.0.load(SeqCst))
-    }
-
-    fn keeper_died(self) {}
 }
 
 /// An error that no kernel would make up. Seeing it proves that failures get back to the caller too.
 const TOKEN: Errno = Errno::EDOM;
 
 /// An empty directory that fails every `syncfs`.
-struct Witness;
+struct Witness(Transport);
+
+impl Saver for Witness {
+    fn save(&mut self) -> Option<Result<(), rustix::io::Errno>> {
+        Some(Err(rustix::io::Errno::from_raw_os_error(TOKEN.code())))
+    }
+
+    fn keeper_died(self) {}
+}
 
 impl Filesystem for Witness {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
@@ -95,7 +90,7 @@ impl Filesystem for Witness {
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
-        reply.error(TOKEN);
+        reply.error(if self.0 == Transport::Flush { Errno::ENOSYS } else { TOKEN });
     }
 }
 

@@ -32,7 +32,7 @@ use super::replies::{
     send_pieces, send_statfs,
 };
 use super::tasks::run;
-use crate::kernel::{Errand, NO_INODE, set_time};
+use crate::kernel::{Errand, NO_INODE, Transport, set_time};
 use crate::task::Task;
 
 /// The value of a result, or else fails the request and returns.
@@ -66,6 +66,7 @@ const OWN_HANDLE: FileHandle = FileHandle(u64::MAX);
 pub(crate) struct Adapter {
     pub(crate) server: &'static Mount,
     pub(crate) departure: &'static Departure,
+    pub(crate) transport: Transport,
 }
 
 fn answer<R: Refuse, T>(
@@ -496,6 +497,9 @@ impl Filesystem for Adapter {
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        if self.transport == Transport::Flush {
+            return reply.error(Errno::ENOSYS);
+        }
         let (server, origin) = self.begin(request);
         acknowledge(reply, server.syncfs(origin));
     }

@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, SyncSender};
 use deputy_client::{CallId, Caller};
 use deputy_kernel_cache::Tid;
 use futures_util::FutureExt;
+use rustix::io::Errno;
 
 use super::host::Mount;
 use super::leaving::Departure;
@@ -35,23 +36,26 @@ impl Flushes {
         })
     }
 
-    fn syncfs(&self) -> bool {
+    fn syncfs(&self) -> Result<(), Errno> {
         let (sender, receiver) = mpsc::sync_channel(1);
         let origin = self.server.origin(OWN_CALL, Caller::default(), Tid(0));
         run(self.server.syncfs(origin).map(move |outcome| _ = sender.send(outcome)));
-        receiver.recv().expect("every call is answered").is_ok()
+        receiver.recv().expect("every call is answered")
     }
 }
 
 impl Saver for Flushes {
-    fn save(&mut self) -> Option<bool> {
+    fn save(&mut self) -> Option<Result<(), Errno>> {
         let pages = self.await_mapped_pages();
-        let is_saved = self.syncfs();
-        if is_saved && let Err(error) = &pages {
-            tracing::warn!(%error, "syncfs fails, since it cannot wait for the files that may be mapped");
+        match self.syncfs() {
+            // A mount that is leaving refuses calls, though it may yet save everything.
+            Err(_) if self.departure.has_begun() => None,
+            Err(errno) => Some(Err(errno)),
+            Ok(()) => Some(pages.map_err(|error| {
+                tracing::warn!(%error, "syncfs fails, since it cannot wait for the files that may be mapped");
+                Errno::IO
+            })),
         }
-        // A mount that is leaving refuses calls, though it may yet save everything.
-        Some(is_saved && pages.is_ok()).filter(|&is_saved| is_saved || !self.departure.has_begun())
     }
 
     fn keeper_died(self) {

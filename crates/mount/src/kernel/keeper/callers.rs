@@ -1,0 +1,104 @@
+//! Finding the threads that wait in `syncfs`. A flush does not say who they are.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, thread};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::kernel::connection::DeviceNumber;
+use crate::task::Task;
+
+/// Its numbers for 64-bit and for 32-bit programs.
+const SYNCFS: [libc::c_long; 2] = [libc::SYS_syncfs, 344];
+/// A caller goes to sleep microseconds after it has found the sector clean. So a thread that the scheduler has charged
+/// this many times, and that still runs, was not on that stretch.
+const CHARGES: usize = 4;
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Where callers may be.
+#[derive(Clone, Copy)]
+pub(super) enum Scope {
+    Machine,
+    Process(Task),
+}
+
+#[derive(Clone)]
+pub(super) struct Caller {
+    pub(super) thread: Task,
+    /// The call's number, its arguments and its place in the program.
+    call: String,
+}
+
+impl Caller {
+    pub(super) fn is_in_call(&self) -> bool {
+        self.thread.call().is_some_and(|call| call == self.call)
+    }
+
+    pub(super) fn syncs(&self, device: DeviceNumber) -> bool {
+        let argument = self.call.split(' ').nth(1).and_then(|word| word.strip_prefix("0x"));
+        let Some(descriptor) = argument.and_then(|hex| u64::from_str_radix(hex, 16).ok()) else {
+            return false;
+        };
+        let path = format!("/proc/{0}/task/{0}/fd/{1}", self.thread.0, descriptor as u32);
+        DeviceNumber::at(Path::new(&path)) == Ok(device)
+    }
+
+    /// For one that might otherwise be told that all is saved.
+    pub(super) fn kill(&self) {
+        if let Some(pid) = Pid::from_raw(self.thread.0.cast_signed()).filter(|_| self.is_in_call()) {
+            let _ = kill_process(pid, Signal::KILL);
+        }
+    }
+}
+
+/// Finds callers on any file system, and among them all that the end of the write in hand would release. Call once the next sector is dirty, which
+/// holds back all who come later.
+pub(super) fn find(scope: Scope) -> Vec<Caller> {
+    let mut callers = Vec::new();
+    // With each, the run times that it was seen with.
+    let mut undecided = Vec::from_iter(threads(scope).into_iter().map(|thread| (thread, BTreeSet::new())));
+    while !undecided.is_empty() {
+        undecided.retain_mut(|(thread, run_times)| {
+            let call = match thread.state() {
+                Some('R') => None,
+                // Every wait in `syncfs` is uninterruptible.
+                Some('D') => thread.call(),
+                _ => return false,
+            };
+            let Some(call) = call else {
+                run_times.extend(thread.time_on_core());
+                return run_times.len() <= CHARGES;
+            };
+            if may_be_syncfs(&call) {
+                callers.push(Caller { thread: *thread, call });
+            }
+            false
+        });
+        thread::sleep(LOOK_INTERVAL);
+    }
+    callers
+}
+
+/// One that can't be read may be anything.
+fn may_be_syncfs(call: &str) -> bool {
+    let number = call.split(' ').next().and_then(|number| number.parse().ok());
+    number.is_none_or(|number| SYNCFS.contains(&number))
+}
+
+fn threads(scope: Scope) -> BTreeSet<Task> {
+    let mut processes = match scope {
+        Scope::Machine => listed("/proc"),
+        Scope::Process(process) => vec![process],
+    };
+    processes.retain(|process| process.0 != std::process::id());
+    let threads_of = |process: &Task| listed(&format!("/proc/{}/task", process.0));
+    // Twice, since a listing can skip a thread when another one exits.
+    processes.iter().chain(&processes).flat_map(threads_of).collect()
+}
+
+fn listed(dir: &str) -> Vec<Task> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).map(Task).collect()
+}

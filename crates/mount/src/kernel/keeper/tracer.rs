@@ -1,0 +1,58 @@
+//! Giving a caller of `syncfs` an error of its own, as a debugger would.
+//!
+//! The kernel has no way to fail several callers: each report of a failed write is cleared by the first to read it. So
+//! the keeper attaches to a caller while it waits, stops it as the call returns, sets the result, and lets it go.
+
+use std::sync::{Arc, mpsc};
+use std::{io, ptr, thread};
+
+use nix::sys::ptrace::{self, Options};
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::Pid;
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use rustix::io::Errno;
+
+use super::callers::Caller;
+use crate::task::Task;
+
+/// Where `rax` is in `struct user`.
+const RESULT_REGISTER: Option<usize> = if cfg!(target_arch = "x86_64") { Some(80) } else { None };
+
+#[derive(Default)]
+pub(super) struct Tracer {
+    traced: Arc<Mutex<FxHashSet<Task>>>,
+}
+
+impl Tracer {
+    /// Sees to it that the call fails, whenever it returns. That can't be done for a thread that is being debugged.
+    pub(super) fn fail(&self, caller: &Caller, errno: Errno) -> io::Result<()> {
+        let register = RESULT_REGISTER.ok_or(io::ErrorKind::Unsupported)?;
+        if self.traced.lock().contains(&caller.thread) {
+            return Ok(());
+        }
+        let (traced, caller) = (Arc::clone(&self.traced), caller.clone());
+        let (report, attached) = mpsc::sync_channel(1);
+        // Only the thread that has attached can give orders.
+        thread::Builder::new().spawn(move || {
+            let pid = Pid::from_raw(caller.thread.0.cast_signed());
+            let attach = ptrace::seize(pid, Options::PTRACE_O_EXITKILL).and_then(|()| ptrace::interrupt(pid));
+            traced.lock().extend(attach.is_ok().then_some(caller.thread));
+            let _ = report.send(attach);
+            if attach.is_err() {
+                return;
+            }
+            let stop = waitpid(pid, Some(WaitPidFlag::__WALL));
+            if caller.is_in_call() {
+                let result = -libc::c_long::from(errno.raw_os_error());
+                let _ = ptrace::write_user(pid, ptr::without_provenance_mut(register), result);
+            }
+            let mut traced = traced.lock();
+            traced.remove(&caller.thread);
+            let signal = if let Ok(WaitStatus::Stopped(_, signal)) = stop { Some(signal) } else { None };
+            // This fails only if it has been killed. Our end then hands it back to its parent.
+            let _ = ptrace::detach(pid, signal);
+        })?;
+        Ok(attached.recv().map_err(io::Error::other)??)
+    }
+}
