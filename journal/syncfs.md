@@ -68,7 +68,7 @@ often the errors are renewed. ext4 on a failing disk shares those two.
 
 We chose the last. It is one design for every kernel, 7.3 included, and for a dead mount too. It runs only when a flush fails.
 
-Callers are found in `/proc`. By then the next sector is dirty, so whoever comes later waits for the next write. A thread that is running
+Callers are found in `/proc`. By then the next sector is dirty, so whoever comes later waits for the next write. A thread that is running, and has a file open on the mount,
 might be just about to sleep in the call, so the keeper watches it until it sleeps, or has been charged for four more slices of time. That is the one step that rests on an estimate: the stretch in question
 is a few microseconds long. The write fails as well, for a caller that can't be traced. It succeeds if nobody on the machine is in `syncfs`, or the kernel's own flushes would leave an error for the first job after the loss.
 

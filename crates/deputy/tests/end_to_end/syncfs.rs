@@ -64,7 +64,7 @@ fn flushing_cluster() -> TestCluster {
 
 /// The shell that runs the mount's keepers, on a kernel that needs them.
 fn keepers_shell(cluster: &TestCluster) -> Option<Pid> {
-    let daemon = Pid::from_raw(cluster.layout.process(MOUNT).pid().unwrap().unwrap() as i32).unwrap();
+    let daemon = Pid::from_raw(cluster.layout.process(MOUNT).pid().unwrap().unwrap()).unwrap();
     let words = format!("\0deputy-keeper\0{}\0", daemon.as_raw_pid());
     let is_shell = |pid| read_proc(pid, "cmdline").ends_with(&words);
     cluster.log(MOUNT).contains("transport=Flush").then(|| await_child(daemon, is_shell))

@@ -53,9 +53,9 @@ impl Caller {
     }
 }
 
-/// Finds callers on any file system, and among them all that the end of the write in hand would release. Call once the next sector is dirty, which
+/// Finds callers on any file system, and among them all on `device` that the end of the write in hand would release. Call once the next sector is dirty, which
 /// holds back all who come later.
-pub(super) fn find(scope: Scope) -> Vec<Caller> {
+pub(super) fn find(scope: Scope, device: DeviceNumber) -> Vec<Caller> {
     let mut callers = Vec::new();
     // With each, the run times that it was seen with.
     let mut undecided = Vec::from_iter(threads(scope).into_iter().map(|thread| (thread, BTreeSet::new())));
@@ -68,6 +68,9 @@ pub(super) fn find(scope: Scope) -> Vec<Caller> {
                 _ => return false,
             };
             let Some(call) = call else {
+                if run_times.is_empty() && !has_file_on(*thread, device) {
+                    return false;
+                }
                 run_times.extend(thread.time_on_core());
                 return run_times.len() <= CHARGES;
             };
@@ -79,6 +82,12 @@ pub(super) fn find(scope: Scope) -> Vec<Caller> {
         thread::sleep(LOOK_INTERVAL);
     }
     callers
+}
+
+/// This spares us waiting for strangers, which may be niced on a busy machine.
+fn has_file_on(thread: Task, device: DeviceNumber) -> bool {
+    let mut files = fs::read_dir(format!("/proc/{0}/task/{0}/fd", thread.0)).into_iter().flatten().flatten();
+    files.any(|file| DeviceNumber::at(&file.path()) == Ok(device))
 }
 
 /// One that can't be read may be anything.

@@ -97,8 +97,9 @@ impl Keeper {
 
     /// Returns the write's outcome. Its failure is not enough: the first caller to notice takes it away from the rest.
     fn fail_callers(&self, disk: &LoopDevice, errno: Errno) -> Result<(), Errno> {
-        let callers = callers::find(self.scope);
-        let ours = Vec::from_iter(callers.iter().filter(|caller| caller.syncs(DeviceNumber::of_disk(disk))));
+        let device = DeviceNumber::of_disk(disk);
+        let callers = callers::find(self.scope, device);
+        let ours = Vec::from_iter(callers.iter().filter(|caller| caller.syncs(device)));
         for caller in &ours {
             if self.tracer.fail(caller, errno).is_err() && ours.len() > 1 {
                 caller.kill();
