@@ -6,7 +6,9 @@ BUILD_PACKAGES := build-essential protobuf-compiler
 MOUNT_PACKAGES := fuse3 mount util-linux
 DEMO_PACKAGES  := $(MOUNT_PACKAGES) linux-source-6.1 xz-utils
 CHECK_PACKAGES := $(MOUNT_PACKAGES) e2fsprogs iproute2 libfaketime
-TEST_PACKAGES  := $(CHECK_PACKAGES) curl git libacl1-dev pkg-config prometheus python3 rsync sqlite3
+TEST_PACKAGES  := $(CHECK_PACKAGES) bubblewrap ccache curl git libacl1-dev pkg-config prometheus python3 rsync sqlite3
+# Debian's conflicts with those from elsewhere.
+TEST_PACKAGES  += $(if $(shell command -v npm),,npm)
 LINT_TOOLS     := cargo-deny@0.22.3 cargo-machete@0.9.1
 TEST_TOOLS     := fsx@0.3.2 garage@2.5.0 pjdfstest@0.2.2
 PREFIX         ?= /usr/local

@@ -134,6 +134,13 @@ impl Namespace {
         Some(())
     }
 
+    /// Sets all times of the root directory, if that is on this shard.
+    pub fn date_root(&mut self, time: Timestamp) {
+        if let Some(Inode { attr, .. }) = self.inodes.get_mut(Ino::ROOT) {
+            (attr.atime, attr.mtime, attr.ctime) = (time, time, time);
+        }
+    }
+
     pub fn raise_ctime(&mut self, ino: Ino, ctime: Timestamp) {
         if let Some(inode) = self.inodes.get_mut(ino) {
             inode.attr.ctime = inode.attr.ctime.max(ctime);

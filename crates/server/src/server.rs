@@ -5,13 +5,13 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use deputy_cluster::Cluster;
 use deputy_net::{Credentials, Role, resolve};
 use deputy_packs::{Collector, Sharer, Store, StoreTester, Sweeper};
-use deputy_proto::{ServerId, ShardId};
+use deputy_proto::{ServerId, ShardId, Timestamp};
 use deputy_replica_host::{Handle, Host, Identity, Sink};
 use deputy_shard::Shard;
 use rustix::process::{Resource, getrlimit};
@@ -186,13 +186,15 @@ fn identity(cluster: &Cluster, server: ServerId) -> Identity {
 
 fn shard_config(cluster: &Cluster, id: ShardId) -> deputy_shard::Config {
     let &Cluster { shards, recall_timeout, reconnect_window, shared_pack_grace, .. } = cluster;
+    let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let root_time = Timestamp(since_epoch.as_nanos().try_into().unwrap_or(i64::MAX));
     deputy_shard::Config {
         id,
         shards,
         build: deputy_shard::Build::THIS,
         recall_timeout,
         reconnect_window,
-        policy: deputy_shard::Policy { shared_pack_grace, ..Default::default() },
+        policy: deputy_shard::Policy { shared_pack_grace, root_time, ..Default::default() },
     }
 }
 

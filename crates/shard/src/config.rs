@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::ShardId;
+use deputy_proto::{ShardId, Timestamp};
 
 use crate::entry::Build;
 use crate::limits::Limits;
@@ -62,6 +62,8 @@ pub struct Policy {
     pub max_number_ranges: u32,
     /// For how long a shared pack may be of little use before it is withdrawn. It is retired a third of that later.
     pub shared_pack_grace: Duration,
+    /// The date of the root directory, if this is the first leader that the cluster has had.
+    pub root_time: Timestamp,
     /// What it writes to the log when it takes over.
     pub limits: Limits,
 }
@@ -77,6 +79,7 @@ impl Default for Policy {
             max_call_age: Duration::from_secs(4),
             max_number_ranges: 256,
             shared_pack_grace: Duration::from_secs(180),
+            root_time: Timestamp::default(),
             limits: Limits::default(),
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deputy_proto::{
     Batch, Handback, Ino, Instant, Lock, Name, Note, Principal, QueryId, RecallId, RecallKind, Retired,
-    SessionId, ShardId, Span,
+    SessionId, ShardId, Span, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +116,7 @@ pub(crate) enum Command {
         build: Build,
         patience: Duration,
         limits: Limits,
+        root_time: Timestamp,
     },
     Hello {
         conn: ConnId,

@@ -102,6 +102,7 @@ impl Leader {
             build: config.build,
             patience: config.patience(),
             limits: config.policy.limits,
+            root_time: config.policy.root_time,
         });
         Leader {
             config,

@@ -277,7 +277,10 @@ impl State {
 
     fn on_command(&mut self, command: Command, events: &mut Events) {
         match command {
-            Command::Lead { era, build, patience, limits } => {
+            Command::Lead { era, build, patience, limits, root_time } => {
+                if self.recalls.leader_number() == 0 {
+                    self.tree.date_root(root_time);
+                }
                 self.enter_era(era);
                 (self.leaders_build, self.limits) = (build, limits);
                 self.lease_bound.on_new_leader(self.time, patience);

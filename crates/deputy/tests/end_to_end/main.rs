@@ -18,6 +18,7 @@ mod moves;
 mod open_files;
 mod operator;
 mod order;
+mod ordinary_user;
 mod patience;
 mod posix;
 mod promises;

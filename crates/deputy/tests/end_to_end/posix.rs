@@ -183,3 +183,15 @@ fn fallocate_takes_away_privileges_that_another_mount_gave_after_the_open() {
         assert_eq!(fs::metadata(&there).unwrap().mode() & 0o7777, mode, "by user {uid}");
     }
 }
+
+#[test]
+fn the_root_is_dated_from_the_clusters_first_start() {
+    let before = std::time::SystemTime::now();
+    let cluster = TestCluster::up("");
+    let date = || fs::metadata(cluster.mount(0)).unwrap().modified().unwrap();
+    let first = date();
+    assert!(first >= before, "{first:?}");
+    cluster.kill(&cluster.layout.started_nodes());
+    cluster.revive();
+    assert_eq!(date(), first);
+}
