@@ -90,6 +90,35 @@ A rename needs up to four rights and some anchors. We tried four rules for how l
 We kept the order, and add the call's whole age, up to 2 s. That at once made rings within one directory last for seconds, where the
 shard's queue defeats any order of names. So names are not held at all now: a rename that keeps losing one takes the directory.
 
+### The older call wins
+
+That left about 1 seed in 7,000 with a slow call. The traces showed three ways in which a call lost what it had and queued for it again:
+
+- **A lookup** needed its name and the inode's attributes at once, and lost each while it waited for the other (6 s, seeds 40005396 and 40205523). But the name need only have been right at some moment of the call. It now remembers it.
+- **An open that meets a mapping** takes the right, asks whether the mapping is still there, and needed the right again. It now keeps it. That can't deadlock, since the question takes only flushes.
+- **A rename** finds its rights one by one, and not in the order of their inodes. Each time that it needed a lower one it let go of all the others.
+
+For the last, the fourth rule above had the right idea, but no holder knew whether it was the oldest. Now the shard *urges* the holders when the oldest call in a queue is 250 ms old, and says how old. This is wound-wait, as in databases.
+Calls that end sooner cost no message. Ages are off by a round trip, so a call must be older by a margin to keep a right out of order.
+
+We measured on one shard, with 15 ms each way, 12 ms a sync, no fault, and 5 to 15 clients that each run three tangles; 80 seeds:
+
+| Keeps in order, unless younger by | Keeps out of order, if older by | Calls over 2 s | Over 3 s | Reads over 3 s | Seeds over the limit |
+|---|---|---|---|---|---|
+| always (the old rule) | never | 323 | 80 | 49 | 4 |
+| 250 ms | 400 ms | 292 | 76 | 17 | 2 |
+| 0 | 250 ms | 212 | 48 | 10 | 2 |
+| 0 | 70 ms | 195 | 46 | 4 | 2 |
+| 0 | 35 ms | 235 | 76 | 13 | 1 |
+| 0 | 0 | 249 | 51 | 16 | 8 |
+
+That alone had an old call, stuck behind a dead holder, take its name back again and again, and die holding it. So a call that has lost a right asks for it again only when its query for a later one is answered.
+That replaces the same rule for opens with `O_CREAT`.
+
+We took 100 ms. Holding one name against a rival while waiting for another in the same directory was tried again, and tripled the scramble's calls over 3 s.
+
+**What is left.** Among calls that began within the margin of each other there is no oldest, and they fare as before. A strict order needs a stamp that every shard can compare, and so a clock that they share.
+
 ## 210,000 seeds
 
 `cargo run -p deputy-sim -- --first 0 --count 210000`, split over three eight-core virtual machines. Use that profile: it has assertions and

@@ -184,6 +184,11 @@ pub enum Reply {
         answer: Answer,
     },
     Recall(Recall),
+    /// The oldest call that waits for what has been recalled of `ino` is this old. Younger calls should give way to it.
+    Urge {
+        ino: Ino,
+        call_age: Duration,
+    },
     Inquiry(Inquiry),
     /// The session was silent, and has lost its read rights for the `number`th time. It gets no lease and no right until it
     /// [acknowledges](Record::ForfeitAck) that. This is repeated after each welcome.

@@ -185,6 +185,9 @@ impl Paths {
                 None => format!("inquiry {}: are you alive?", inquiry.id.number()),
                 Some(_) => format!("inquiry {}: commit now or never", inquiry.id.number()),
             },
+            Reply::Urge { ino, call_age } => {
+                format!("a call has waited {call_age:?} for {}", self.path(*ino))
+            }
             Reply::Forfeited { .. } => "your read rights are forfeit".to_owned(),
             Reply::Overtaken { .. } => "upload again".to_owned(),
             Reply::Ended { saved: Some(saved), .. } => format!("session ended, saved through batch {saved}"),

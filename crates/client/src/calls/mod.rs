@@ -159,9 +159,10 @@ impl Calls {
         in_doubt.any(|(on, lock)| (on, lock.owner) == (ino, owner))
     }
 
-    /// For how long they hold up a recall of `ino` that arrived at `since`.
-    pub(crate) fn hold_on(&self, ino: Ino, kind: RecallKind, since: Instant) -> Duration {
-        self.waiting.values().map(|call| call.state.hold_on(ino, kind, since)).max().unwrap_or_default()
+    /// For how long they hold up a recall of `ino` that arrived at `since`, for a call that began at `rival`.
+    pub(crate) fn hold_on(&self, ino: Ino, kind: RecallKind, since: Instant, rival: Instant) -> Duration {
+        let keeping = self.waiting.values().filter(|call| call.state.keeps(ino, rival));
+        keeping.map(|call| call.state.longest_hold(kind, since)).max().unwrap_or_default()
     }
 
     pub(crate) fn is_any_stalled_in(&self, dir: Ino, now: Instant) -> bool {
@@ -185,14 +186,14 @@ mod tests {
     }
 
     #[test]
-    fn a_right_is_held_against_a_recall_only_while_waiting_for_a_later_inode() {
+    fn a_right_is_held_against_a_call_of_the_same_age_only_while_waiting_for_a_later_inode() {
         for (held, missing, holds) in [(DIR, FILE, true), (FILE, DIR, false)] {
             let (calls, _) = sleeping(|state| {
                 state.note_needed(held);
                 state.note_missing(missing);
             });
-            assert_eq!(!calls.hold_on(held, RecallKind::Revoke, ms(0)).is_zero(), holds);
-            assert!(calls.hold_on(held, RecallKind::Flush, ms(0)).is_zero());
+            assert_eq!(!calls.hold_on(held, RecallKind::Revoke, ms(0), ms(0)).is_zero(), holds);
+            assert!(calls.hold_on(held, RecallKind::Flush, ms(0), ms(0)).is_zero());
         }
     }
 

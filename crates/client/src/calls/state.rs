@@ -1,8 +1,9 @@
 //! What a call remembers from one attempt to the next.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
-use deputy_proto::{Answer, Glimpse, Ino, Instant, Lock, QueryId, RecallKind, Seq, ShardId};
+use deputy_proto::{Answer, Glimpse, Ino, Instant, Lock, QueryId, RecallKind, Seq, ShardId, Target};
 use smallvec::SmallVec;
 
 use super::stage::{Stage, SyncPurpose};
@@ -12,6 +13,8 @@ use crate::runtime::{Ticket, Wait};
 /// The bounds on how long a waiting call holds up a recall.
 const MIN_HOLD: Duration = Duration::from_millis(250);
 const MAX_HOLD: Duration = Duration::from_secs(2);
+/// More than the error in what a client knows of the age of another's call, which is about a round trip.
+const CLEARLY_OLDER: Duration = Duration::from_millis(100);
 /// A wait for a right that lasts this long is for other clients, and not only for the network.
 const STALLED: Duration = Duration::from_millis(100);
 
@@ -25,10 +28,14 @@ pub(crate) struct CallState {
     needed: SmallVec<[Ino; 4]>,
     /// The inode on which the last attempt lacked a right.
     missing: Option<Ino>,
+    /// Whether all that it lacked there was an answer, for which no holder has to give anything up.
+    lacks_only_an_answer: bool,
     /// What could change the course of the current attempt, besides the thing that ends up blocking it.
     waits: SmallVec<[Wait; 4]>,
     /// Answers that are for this call alone, with the inode that each is about.
     answers: Vec<(Ino, Answer)>,
+    /// What a lookup last found under its name. That was true during the call, so it need not keep the right.
+    found: Option<Target>,
     /// The batch that must be saved before it sends its query.
     barrier: Option<(ShardId, Seq)>,
     /// The same in each stream, for a call that has to follow earlier work.
@@ -58,8 +65,8 @@ pub(crate) struct Retries {
     pub(crate) withdrawals: u32,
     /// Another call's query that it waits out, because too many were open for it to send its own.
     pub(crate) crowded_into: Option<QueryId>,
-    /// What an open with `O_CREAT` last found under its name.
-    pub(crate) existing: Option<Ino>,
+    /// The last query for a right that it has waited for.
+    pub(crate) awaited: Option<(Ino, QueryId)>,
 }
 
 impl CallState {
@@ -73,8 +80,10 @@ impl CallState {
             stage: Stage::Acquiring,
             needed: SmallVec::new(),
             missing: None,
+            lacks_only_an_answer: false,
             waits: SmallVec::new(),
             answers: Vec::new(),
+            found: None,
             barrier: None,
             earlier_work: None,
             lock_in_doubt: None,
@@ -105,7 +114,7 @@ impl CallState {
 
     /// Returns the stage to resume. The attempt must put it back if it blocks in that stage again.
     pub(crate) fn begin_attempt(&mut self) -> Stage {
-        self.missing = None;
+        (self.missing, self.lacks_only_an_answer) = (None, false);
         std::mem::take(&mut self.stage)
     }
 
@@ -136,8 +145,18 @@ impl CallState {
         self.needed.contains(&ino)
     }
 
+    /// Whether it came to need `first` before it came to need `second`.
+    pub(crate) fn needed_in_order(&self, first: Ino, second: Ino) -> bool {
+        self.needed.iter().skip_while(|&&ino| ino != first).skip(1).any(|&ino| ino == second)
+    }
+
     pub(crate) fn note_missing(&mut self, ino: Ino) {
         self.missing = Some(ino);
+    }
+
+    /// The attempt is waiting to hear how others have a file open.
+    pub(crate) fn note_lacking_an_answer(&mut self) {
+        self.lacks_only_an_answer = true;
     }
 
     pub(crate) fn is_missing_a_right(&self) -> bool {
@@ -159,19 +178,29 @@ impl CallState {
         self.earlier_work.get_or_insert_with(find)
     }
 
-    /// For how long it keeps its rights on `ino`, if they are recalled at `now` while it waits for another.
+    /// Whether it keeps what it has of `ino` while it waits for more, against a call that began at `rival`.
     ///
-    /// It does so only if the other inode comes later in an order that all clients share, so that calls on different
-    /// clients cannot deadlock; and for longer as it ages, so that long queues don't starve it.
-    /// A reader's wait has a promised bound, so it is held up least.
-    pub(super) fn hold_on(&self, ino: Ino, kind: RecallKind, now: Instant) -> Duration {
+    /// The older call wins, so that the oldest of all gets through. Each side takes the other for a little younger than
+    /// it is. So between calls of about one age, it also takes an order of inodes that all clients share.
+    pub(super) fn keeps(&self, ino: Ino, rival: Instant) -> bool {
+        let Some(missing) = self.missing.filter(|_| self.needs(ino)) else { return false };
+        match ino.cmp(&missing) {
+            Ordering::Less => self.began <= rival,
+            Ordering::Greater => self.began + CLEARLY_OLDER <= rival,
+            // No other call can hold that up.
+            Ordering::Equal => self.lacks_only_an_answer,
+        }
+    }
+
+    /// For how long it keeps a right that is recalled at `now`. That is longer as it ages, so that long queues don't
+    /// starve it. A reader's wait has a promised bound, so it is held up least.
+    pub(super) fn longest_hold(&self, kind: RecallKind, now: Instant) -> Duration {
         let longest = match kind {
             RecallKind::Flush => Duration::ZERO,
             RecallKind::Downgrade => 2 * MIN_HOLD,
             RecallKind::Revoke => MAX_HOLD,
         };
-        let holds = self.needs(ino) && Some(ino) < self.missing;
-        if holds { (MIN_HOLD + now.since(self.began)).min(longest) } else { Duration::ZERO }
+        (MIN_HOLD + now.since(self.began)).min(longest)
     }
 
     /// For how long its next transaction may hold up a recall. That doubles with each abort, so that a transaction on
@@ -209,7 +238,7 @@ impl CallState {
         self.barrier.take_if(|(of, _)| *of == shard);
         self.earlier_work.iter_mut().for_each(|batches| batches.retain(|&(of, _)| of != shard));
         self.lock_in_doubt.take_if(|(ino, _)| ino.origin() == shard);
-        self.answers.clear();
+        self.clear_answers();
         self.stage.on_session_end(shard, saved);
     }
 }
@@ -234,6 +263,15 @@ impl CallState {
 
     pub(crate) fn clear_answers(&mut self) {
         self.answers.clear();
+        self.found = None;
+    }
+
+    pub(crate) fn note_found(&mut self, target: Target) {
+        self.found = Some(target);
+    }
+
+    pub(crate) fn found(&self) -> Option<Target> {
+        self.found
     }
 
     pub(crate) fn glimpse(&self, ino: Ino) -> Option<&Glimpse> {

@@ -33,6 +33,7 @@ impl Client {
                 Responder::new(self.base.writeback(), &mut self.txns, &self.calls, &mut self.prefixes)
                     .on_recall(&mut self.recalls, shard, recall);
             }
+            Inbound::Urge(ino, call_age) => self.recalls.urge(ino, self.base.rt.now().before(call_age)),
             Inbound::Inquiry(inquiry) => self.recalls.add_inquiry(&mut self.base.rt, shard, inquiry),
             Inbound::Forfeited(number) => recall::on_forfeit(&mut self.base.writeback(), shard, number),
             Inbound::Overtaken(older_than) => {

@@ -119,7 +119,19 @@ impl<'a> Attempt<'a> {
 
     /// Sends a query for a right, or joins one that is open, and returns how this attempt ends.
     pub(super) fn query(&mut self, ino: Ino, intent: Intent) -> OpError {
-        self.try_query(ino, intent).map_or_else(|error| error, OpError::WouldBlock)
+        // If it took back a right that it has lost while it waits for a later one, two such calls would pass that to and fro.
+        if let Some((later, query)) = self.call.retries().awaited
+            && self.call.needed_in_order(ino, later)
+            && self.wb.sessions.queries().is_open(query)
+        {
+            self.call.note_missing(later);
+            return Wait::Answer(query).into();
+        }
+        let outcome = self.try_query(ino, intent);
+        if let Ok(Wait::Answer(query)) = outcome {
+            self.call.retries().awaited = Some((ino, query));
+        }
+        outcome.map_or_else(|error| error, OpError::WouldBlock)
     }
 
     fn try_query(&mut self, ino: Ino, intent: Intent) -> OpResult<Wait> {

@@ -20,6 +20,7 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
         (Some(dentry), _) => (dentry, None),
         (None, Some(glimpse)) if glimpse.attr.kind != Kind::Dir => return Err(FsError::NotDir.into()),
         (None, Some(glimpse)) => (glimpse.entries.get(&place.name), glimpse.child),
+        (None, None) if let Some(target) = at.call.found() => (Some(target), None),
         (None, None) => {
             let creating = at.prefixes.range_for_lookup(place, at.now());
             return Err(at.query(place.dir, Intent::Lookup { name: place.name.clone(), creating }));
@@ -29,6 +30,7 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
         let ttl = if is_held { at.name_ttl_for_kernel(place, None) } else { Duration::ZERO };
         return Ok(LookupResult::Absent { ttl });
     };
+    at.call.note_found(target);
     at.wb.cache.note_place(place, target);
     at.read_ahead.on_found(place.dir, target.ino);
     let stat = match glimpsed_attr.filter(|_| !at.wb.cache.contains(target.ino)) {

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use deputy_namespace::effects;
 use deputy_proto::probe;
 use deputy_proto::{
-    Attr, Change, Ino, Intent, Kind, MAX_LINK_BYTES, Mode, OpenMode, Place, Removal, Settings, ShardId,
-    Target, Timestamp,
+    Attr, Change, Ino, Kind, MAX_LINK_BYTES, Mode, OpenMode, Place, Removal, Settings, ShardId, Target,
+    Timestamp,
 };
 use smallvec::SmallVec;
 
@@ -34,19 +34,10 @@ pub(super) fn create(
     truncate: bool,
     mode: OpenMode,
 ) -> OpResult<Created> {
-    // If it took the name back while it waits for the file, two such calls could keep that from the one that has the file.
-    if let Some(file) = at.call.retries().existing
-        && let Some(query) = at.wb.sessions.queries().find_right(file, &Intent::Whole(Mode::Write))
-        && at.cached_entry(place, Mode::Write)?.is_none()
-    {
-        at.call.note_missing(file);
-        return Err(Wait::Answer(query).into());
-    }
     let Some(existing) = at.ensure_name(place)? else {
         let found = create_inode(at, place, perm, &NewInode::File)?;
         return Ok(Created { found, handle: at.wb.handles.open_file(found.stat.ino, mode), mode });
     };
-    at.call.retries().existing = Some(existing.ino);
     // Another client created it after the kernel's lookup, so nobody has checked the caller's permission or
     // followed a symlink. Unless the case is plain, the kernel must look again.
     let caller = at.call.caller();

@@ -27,6 +27,7 @@ pub(super) fn ensure_right_to_open<'a>(
     // If it took the right back meanwhile, two such calls would pass it to and fro for as long as they wait.
     if let Some(query) = at.wb.sessions.queries().find_open_modes(at.call.ticket()) {
         at.call.note_missing(ino);
+        at.call.note_lacking_an_answer();
         return Err(Wait::Answer(query).into());
     }
     at.ensure_whole(ino, if mode.writes { Mode::Write } else { Mode::Read })
@@ -51,6 +52,9 @@ pub(super) fn ensure_open_mode(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -
             Err(FsError::TextBusy.into())
         }
         (1, true) if at.now() < grace_ends => Err(Wait::Time(grace_ends).into()),
-        _ => Err(at.query(ino, Intent::Open(mode))),
+        _ => {
+            at.call.note_lacking_an_answer();
+            Err(at.query(ino, Intent::Open(mode)))
+        }
     }
 }

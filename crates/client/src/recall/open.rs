@@ -20,6 +20,8 @@ pub(super) struct OpenRecall {
     /// Its `also` has only what this client has agreed to give up.
     pub(super) recall: Recall,
     pub(super) since: Instant,
+    /// When the oldest call began that waits for it, as far as is known.
+    pub(super) rival_began: Instant,
     /// Set once the work that preceded it has been flushed.
     pub(super) flushed: Option<Flushed>,
     /// It is waiting for a batch that is not ready.
@@ -47,11 +49,18 @@ impl Recalls {
             shard,
             recall,
             since,
+            rival_began: since,
             flushed: None,
             awaits_batch: false,
             tried_narrowing_at: None,
         });
         true
+    }
+
+    pub(crate) fn urge(&mut self, ino: Ino, rival_began: Instant) {
+        for open in self.open.iter_mut().filter(|open| open.recall.ino == ino) {
+            open.rival_began = open.rival_began.min(rival_began);
+        }
     }
 
     pub(crate) fn add_inquiry(&mut self, rt: &mut Runtime, shard: ShardId, inquiry: Inquiry) {

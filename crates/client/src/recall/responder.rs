@@ -124,7 +124,7 @@ impl<'a> Responder<'a> {
             return Readiness::Blocked;
         }
         let now = self.wb.rt.now();
-        let hold = self.calls.hold_on(open.recall.ino, open.recall.kind, open.since);
+        let hold = self.calls.hold_on(open.recall.ino, open.recall.kind, open.since, open.rival_began);
         if !hold.is_zero() {
             probe::reached("held a recall for a waiting call");
         }

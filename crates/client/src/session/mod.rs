@@ -61,6 +61,8 @@ pub(crate) enum Inbound {
         answer: Answer,
     },
     Recall(Recall),
+    /// The oldest call that waits for this inode is so old.
+    Urge(Ino, Duration),
     Inquiry(Inquiry),
     /// The shard has taken the session's read rights, for this many times now.
     Forfeited(u64),
@@ -325,6 +327,7 @@ impl Sessions {
             Reply::Overtaken { older_than } => return Some(Inbound::Overtaken(older_than)),
             // A client that is closing ignores these, since its goodbye releases everything.
             Reply::Recall(recall) if !self.is_closing => return Some(Inbound::Recall(recall)),
+            Reply::Urge { ino, call_age } => return Some(Inbound::Urge(ino, call_age)),
             Reply::Forfeited { number } if !self.is_closing => return Some(Inbound::Forfeited(number)),
             Reply::Inquiry(inquiry) if !self.is_closing => return Some(Inbound::Inquiry(inquiry)),
             _ => {}

@@ -69,6 +69,10 @@ impl Queries {
         }
     }
 
+    pub(crate) fn is_open(&self, id: QueryId) -> bool {
+        self.open.contains_key(&id)
+    }
+
     pub(crate) fn is_half_empty(&self) -> bool {
         self.open.len() < MAX_QUERIES / 2
     }

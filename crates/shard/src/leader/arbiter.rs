@@ -31,6 +31,8 @@ use crate::state::{Closing, State};
 
 /// The most rights that are granted in one entry, give or take one grant.
 const RIGHTS_PER_ENTRY: usize = 1 << 15;
+/// Holders are not told of a call that is younger than this. Nearly all calls end sooner.
+const WORTH_URGING: Duration = Duration::from_millis(250);
 
 pub(super) struct Arbiter {
     /// A recall that takes this long has nearly used up its holder's patience.
@@ -230,6 +232,18 @@ impl Arbiter {
                 arbiter.ask_ahead(round, ino, waiter);
                 arbiter.advance(round, ino, waiter, neighbours)
             });
+            self.urge(round, ino);
+        }
+    }
+
+    /// Tells the holders of `ino` how old the oldest call is that they keep waiting. Their own calls keep rights against
+    /// younger ones only, so the oldest call of all waits for no other.
+    fn urge(&mut self, round: &mut Round<'_>, ino: Ino) {
+        let acquiring = self.queues.waiters(ino).filter(|it| matches!(it.stage, Stage::Acquiring { .. }));
+        let oldest = acquiring.map(|waiter| waiter.began).min();
+        let Some(began) = oldest.filter(|&began| round.now.since(began) >= WORTH_URGING) else { return };
+        for holder in self.recalls.take_unurged(ino, began) {
+            round.replies.push((holder, Reply::Urge { ino, call_age: round.now.since(began) }));
         }
     }
 

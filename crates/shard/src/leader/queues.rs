@@ -30,7 +30,9 @@ pub(super) struct Waiter {
     /// still been the leader then.
     pub(super) arrived_after: u64,
     pub(super) queued_at: Instant,
-    /// Its place in the queue: when its call began, as far as that is believed.
+    /// When its call began, by its own account.
+    pub(super) began: Instant,
+    /// Its place in the queue: the same, as far as it is believed.
     pub(super) rank: Instant,
     pub(super) stage: Stage,
     pub(super) pending: Option<Pending>,
@@ -186,6 +188,7 @@ mod tests {
             prefetch: 0,
             arrived_after: 0,
             queued_at: Instant(100),
+            began: Instant(rank),
             rank: Instant(rank),
             stage: Stage::Glimpsing,
             pending: None,

@@ -27,6 +27,8 @@ struct OpenRecall {
     subject: Subject,
     opened: Instant,
     timer: Timer,
+    /// When the oldest call began that its holder has been urged for.
+    urged_for: Option<Instant>,
 }
 
 impl Recalls {
@@ -41,7 +43,7 @@ impl Recalls {
             recalls.insert(
                 holder,
                 id,
-                OpenRecall { subject: logged.subject.clone(), opened: logged.opened, timer },
+                OpenRecall { subject: logged.subject.clone(), opened: logged.opened, timer, urged_for: None },
             );
         }
         recalls
@@ -64,7 +66,7 @@ impl Recalls {
         let (id, timer) = (state.recalls().id(self.sent), new_timer(state, now));
         let message = message(id, &subject, also);
         self.unlogged.push(NewRecall { holder, id, subject: subject.clone(), timer, is_given_up: false });
-        self.insert(holder, id, OpenRecall { subject, opened: now, timer });
+        self.insert(holder, id, OpenRecall { subject, opened: now, timer, urged_for: None });
         (id, message)
     }
 
@@ -146,15 +148,32 @@ impl Recalls {
 
     /// Whether any attempt to take a right on `ino` away is stalled.
     pub(super) fn is_stalled(&self, ino: Ino, now: Instant) -> bool {
-        let all = self.revoking.range((ino, SessionId(0), RecallId(0))..).take_while(|&&(of, ..)| of == ino);
-        all.map(|&(_, holder, id)| &self.open[&(holder, id)])
-            .any(|recall| now.since(recall.opened) >= STALLED)
+        revoking_from_any(&self.revoking, ino).any(|key| now.since(self.open[&key].opened) >= STALLED)
+    }
+
+    /// The holders that are being asked for a right on `ino`, and have not heard of a call that `began` so early.
+    pub(super) fn take_unurged(&mut self, ino: Ino, began: Instant) -> BTreeSet<SessionId> {
+        let is_news = |key: &(SessionId, RecallId)| {
+            let urged_for = &mut self.open.get_mut(key).expect("it is open").urged_for;
+            let is_news = urged_for.is_none_or(|known| began < known);
+            *urged_for = if is_news { Some(began) } else { *urged_for };
+            is_news
+        };
+        revoking_from_any(&self.revoking, ino).filter(is_news).map(|(holder, _)| holder).collect()
     }
 
     /// The log has moved the timers of `holder`'s recalls on.
     pub(super) fn extend(&mut self, holder: SessionId, timer: Timer) {
         self.open.range_mut(all_to(holder)).for_each(|(_, recall)| recall.timer = recall.timer.max(timer));
     }
+}
+
+fn revoking_from_any(
+    revoking: &BTreeSet<(Ino, SessionId, RecallId)>,
+    ino: Ino,
+) -> impl Iterator<Item = (SessionId, RecallId)> {
+    let all = revoking.range((ino, SessionId(0), RecallId(0))..).take_while(move |&&(of, ..)| of == ino);
+    all.map(|&(_, holder, id)| (holder, id))
 }
 
 /// It lasts for the patience, or longer just after the recall timeout has been lowered.

@@ -102,6 +102,7 @@ impl Leader {
                     prefetch,
                     arrived_after,
                     queued_at,
+                    began: queued_at.before(call_age),
                     rank,
                     stage,
                     pending: None,

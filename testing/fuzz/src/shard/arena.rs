@@ -226,6 +226,7 @@ impl Arena {
             | Reply::Pong
             | Reply::Hail
             | Reply::Delayed
+            | Reply::Urge { .. }
             | Reply::Forfeited { .. }
             | Reply::Overtaken { .. } => {}
         }

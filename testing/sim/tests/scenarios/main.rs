@@ -19,6 +19,7 @@ mod outages;
 mod patience;
 mod recall;
 mod replay;
+mod rivals;
 mod searches;
 mod shared_packs;
 mod silent_readers;
