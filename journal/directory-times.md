@@ -28,6 +28,8 @@ read back exactly until the next writer comes.
 - [Taking a silent reader's rights](silent-readers.md) opened a new way. A client that reads a whole directory, and writes one name in it, shows the time of its unsaved change. Its right to read used to go back
   only behind that change. Now a client with a slower clock could change another name first, and the maximum was the time already shown. Keeping that right would have meant evicting. So here, and only
   here, the shard does add a tick: the client is about to drop its copy anyway.
+- That tick came only while the session was lapsed, and its change could still be waiting for an upload when it came back (1 seed in 63,000). A client that gives up a whole directory ahead of
+  its changes now has the shard raise the ctime *past* the time that it has shown, and not just to it.
 - A `chmod` or a rename by a slower clock put the ctime back, and the next change was stamped with the old mtime. That took two seeds in 40,000. A directory's ctime now only rises.
 - An aborted transaction counted as an unsaved change, and moved an mtime that a program had set. That took one seed in 24,000.
 

@@ -47,7 +47,8 @@ pub enum Record {
     /// [every name](crate::NameRange::all), which can then go back a name at a time. Open recalls of `dir` are void.
     Narrow {
         dir: Ino,
-        /// The latest ctime that the client may have shown. Others' changes must be stamped later.
+        /// Later than any time that the client has shown. Its unsaved changes may now be merged with others', and the
+        /// result must not have one of those.
         ctime: Timestamp,
     },
     /// Acknowledges a recall. It follows all that was done under the recalled right and, if `is_complete`, everything

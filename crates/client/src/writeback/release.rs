@@ -22,7 +22,7 @@ impl Writeback<'_> {
     /// Trades the right on a whole directory for rights on names.
     pub(crate) fn narrow(&mut self, dir: Ino) {
         self.cache.narrow(self.rt, dir);
-        let (shard, ctime) = (self.cache[dir].home(), self.cache[dir].attr().ctime);
+        let (shard, ctime) = (self.cache[dir].home(), self.cache[dir].attr().ctime.next());
         self.append(shard).hand_back(Record::Narrow { dir, ctime });
     }
 

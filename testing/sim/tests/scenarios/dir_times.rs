@@ -87,6 +87,43 @@ fn the_mtime_moves_when_another_changes_a_directory_behind_a_silent_writer_of_on
 }
 
 #[test]
+fn the_mtime_moves_even_if_that_writer_is_back_before_its_change_is_ready() {
+    for is_swapped in [false, true] {
+        let (mut world, a, b) = cluster();
+        let (holder, other) = if is_swapped { (b, a) } else { (a, b) };
+        let dir = must(&mut world, other, async |fs| fs.mkdir("e").await);
+        let make = move |name| async move |fs: Fs| fs.make(place(dir, name), NewInode::File).await;
+        for (client, name) in [(other, "w"), (holder, "x"), (other, "y"), (holder, "mine")] {
+            must(&mut world, client, async |fs| fs.syncfs().await);
+            must(&mut world, client, make(name));
+        }
+        must(&mut world, holder, async move |fs| fs.list(dir).await);
+        let log = must(&mut world, holder, async move |fs| {
+            let log = fs.open_in(deputy_proto::OpenMode::WRITE, fs.stat("d/old").await?.ino).await?.0;
+            fs.syncfs().await.map(|()| log)
+        });
+        world.isolate(holder);
+        world.set_store_stalled(true);
+        let before = must(&mut world, holder, async move |fs| {
+            fs.append(log, "ahead of the change").await?;
+            fs.call(op::Unlink { place: place(dir, "mine") }).await?;
+            fs.call(op::GetAttr { ino: dir }).await
+        });
+        must(&mut world, other, make("theirs"));
+        readmit(&mut world, holder);
+        world.run_for(secs(3));
+        world.set_store_stalled(false);
+        world.run_for(secs(30));
+        assert_eq!(evictions(&mut world), 0);
+        assert_ne!(
+            must(&mut world, holder, async move |fs| fs.call(op::GetAttr { ino: dir }).await).attr.mtime,
+            before.attr.mtime
+        );
+        world.audit();
+    }
+}
+
+#[test]
 fn a_slower_clock_does_not_put_a_directorys_ctime_back() {
     let (mut world, a, b) = cluster();
     for (round, (writer, other)) in [(a, b), (b, a)].into_iter().enumerate() {
