@@ -117,8 +117,8 @@ Left, as known misses:
 
 ## One call, many round trips
 
-**Not mended.** `deputy check --seconds 60 --rate 100 --storms distance`, which is the test for sudden distance, failed 4 of 10 runs, on 32 cores at a load of up to 220.
-In three a near mount's lookup or open took 6.04, 7.1 and 8.0 s. In the fourth a mount was evicted. Six of the runs logged every recall and answer.
+`deputy check --seconds 60 --rate 100 --storms distance`, which is the test for sudden distance, failed 4 of 10 runs, on 32 cores at a load of up to 220.
+In three a near mount's lookup or open took 6.04, 7.1 and 8.0 s. In the fourth a mount was [evicted](#healthy-mounts-that-were-evicted). Later runs had lookups of 7.0, 7.8 and 10.6 s.
 
 A system call is several requests, each made only when the last is answered: the directory's attributes, the name, the file's attributes, the right to open it, and whether others still have it open.
 Each that meets a distant holder costs a round trip. Four of 1.5 s use up the checker's 6 s, though every recall is answered in time. The logs showed:
@@ -132,13 +132,21 @@ Each that meets a distant holder costs a round trip. Four of 1.5 s use up the ch
 
 None is [three in turn](../docs/PROMISES.md#three-in-turn). Mostly there are only one or two holders, and this storm makes its three distant within about half a second.
 
-These were considered, and none was built. Each removes only some of the rows:
+The rows have one thing in common: a far mount has the right again, or still, when the call's next request comes. So:
 
-- **Confirm pins while waiting for the right.** It would save one round trip in the first row and two in the second, and is the first thing to try. But the early answer could include a pin that was
-  still on its way, for a file closed before the call, and a mapping would be refused wrongly. The shard would have to flush such latecomers too.
-- **Let a glimpse serve the next request.** A mount can't tell the next request of one call from the first of another, which must see newer changes.
-- **Have a distant holder give up more than was asked,** such as the files in a recalled directory. It pays a round trip to get each back, so this needs measuring.
-- **Abort transactions sooner, or let readers pass writers.** No transaction is needed for the first two rows, and a lookup already passes those that queue.
+- **A far holder gives up what it is asked to flush,** and a file altogether. The reader gets a right and not a glimpse, and needs no second recall to write. The holder pays one round trip to get it back.
+- **A far writer lets near calls that have stalled go first,** and waits 0.15 s for their next query, as a disk's anticipatory scheduler does. It gives up at most 4 s. Before, its calls' great age put it at the *front* of every queue.
+  At first only a query that had itself stalled counted. But a call's next query is young, and arrives in the middle of a far writer's turn, so three far writers still cost three turns. Now any near query keeps the inode once one has stalled.
+- **A flush is dropped when its holder has given the inode back** for an earlier recall. Waiting for the second answer gave the next far writer time to get in.
+- **A stalled lookup asks the file's writer ahead** even if that is the holder that it is waiting for.
+
+`sim/tests/scenarios/patience/beside_distance.rs` has two `stat`s and a `chmod` in a row. They take one round trip beside one far writer, and two beside three.
+
+What remains, and was not built:
+
+- **Pins.** An open for writing still pays a round trip to confirm that a far mount has the file open. Asking that beside the right would save it, if the shard also flushed the holders of rights, whose pins may be on their way.
+- **The kernel's lock.** A lookup waits behind its own mount's change in that directory, which may have met a far holder for each of its rights.
+- **The first three seconds,** in which TCP doubles the round trip and nobody knows yet that the mount is far.
 
 ## Healthy mounts that were evicted
 

@@ -5,7 +5,7 @@
 //! | | |
 //! |---|---|
 //! | `clients` | Each session's connection, `lease` and allowance of `space` |
-//! | `arbiter` | The `queues` of waiting queries, the `policy` that chooses their rights, and the `recalls` |
+//! | `arbiter` | The `queues` of waiting queries, who has `precedence`, the `policy` that chooses their rights, and the `recalls` |
 //! | `watchdog` | Who is evicted, and when |
 //! | `holdups` | What a holder gains by reporting progress, or a wait for the store or another shard |
 //! | `earshot` | Whether any client can be heard |
@@ -30,6 +30,7 @@ mod notes;
 mod peer_watch;
 mod pipeline;
 mod policy;
+mod precedence;
 mod queues;
 mod reach;
 mod recalls;

@@ -50,6 +50,10 @@ impl<'a> Responder<'a> {
     }
 
     pub(crate) fn on_recall(&mut self, recalls: &mut Recalls, shard: ShardId, mut recall: Recall) {
+        // A glimpse serves one request, and a system call makes several. Each would cost this client's round trip.
+        if self.wb.sessions[shard].is_far() {
+            recall.kind = recall.kind.max(RecallKind::Downgrade);
+        }
         let kind = recall.kind;
         recall.also.retain(|&ino| self.can_spare(shard, ino, kind));
         if recalls.add(self.wb.rt, shard, recall) {
@@ -259,7 +263,12 @@ impl Responder<'_> {
             }
             RecallKind::Downgrade | RecallKind::Revoke => !is_target && is_in_use(),
         };
-        if keeps { GiveUp::Nothing } else { give_up }
+        match give_up {
+            _ if keeps => GiveUp::Nothing,
+            // The reader may go on to write the file, and would wait for another round trip.
+            GiveUp::Writing if !node.is_dir() && self.wb.sessions[open.shard].is_far() => GiveUp::Everything,
+            give_up => give_up,
+        }
     }
 
     /// Whether to give up an inode in a recall's `also`.

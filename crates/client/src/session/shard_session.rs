@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug, Witness};
-use deputy_proto::{Ino, Instant, PackId, Progress, Request, Seq, ServerId, SessionId, ShardId};
+use deputy_proto::{Distance, Ino, Instant, PackId, Progress, Request, Seq, ServerId, SessionId, ShardId};
 
 use super::greeting::Greeting;
 use super::lease::Lease;
@@ -173,6 +173,11 @@ impl Session {
         if self.stream.is_at_dead_end() {
             rt.set_timer(rt.now());
         }
+    }
+
+    /// Whether the shard's replies take a second or more, or the latest is about to.
+    pub(crate) fn is_far(&self) -> bool {
+        self.link.distance() != Distance::Near || !self.link.is_answering()
     }
 
     pub(super) fn has_left(&self) -> bool {

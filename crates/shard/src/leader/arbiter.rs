@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 use super::answers;
 use super::neighbours::Neighbours;
 use super::policy::Chooser;
+use super::precedence::Precedence;
 use super::queues::{Pending, Queues, Stage, Waiter, WaiterId};
 use super::recalls::{Recalls, STALLED};
 use crate::config::Config;
@@ -39,6 +40,7 @@ pub(super) struct Arbiter {
     long_stall: Duration,
     chooser: Chooser,
     queues: Queues,
+    precedence: Precedence,
     recalls: Recalls,
     last_waiter: WaiterId,
     /// Decisions that are not in any entry yet, and then those that are, with the waiter that each is for.
@@ -67,6 +69,7 @@ impl Arbiter {
             long_stall: config.patience() * 4 / 5,
             chooser: Chooser::new(config.policy, config.shards),
             queues: Queues::default(),
+            precedence: Precedence::default(),
             recalls: Recalls::inherit(state),
             last_waiter: WaiterId::default(),
             unlogged: VecDeque::new(),
@@ -183,7 +186,20 @@ impl Arbiter {
 
     pub(super) fn tick(&mut self, now: Instant) {
         self.chooser.tick(now);
+        self.precedence.tick(now);
         self.queues.wake_all();
+    }
+
+    /// A writer that has given the whole inode back, for an earlier recall, has saved all that it did to it.
+    fn drop_needless_flushes(&self, state: &State, ino: Ino, waiter: &mut Waiter) {
+        if let Stage::Flushing(flushes) = &mut waiter.stage
+            && !matches!(waiter.intent, Intent::Open(_))
+            && state.holders().split(ino).is_none()
+        {
+            flushes.retain(|&(holder, id)| {
+                state.holders().writes_whole(holder, ino) || !self.recalls.is_open(holder, id)
+            });
+        }
     }
 
     fn open_flushes(&self, waiter: &Waiter) -> impl Iterator<Item = (SessionId, RecallId)> {
@@ -229,6 +245,9 @@ impl Arbiter {
     pub(super) fn arbitrate(&mut self, round: &mut Round<'_>) {
         while let Some(ino) = self.queues.pop_woken() {
             self.retain_waiters(round, ino, |arbiter, round, neighbours, waiter| {
+                if !arbiter.precedence.admits(round.state, round.now, ino, waiter) {
+                    return None;
+                }
                 arbiter.ask_ahead(round, ino, waiter);
                 arbiter.advance(round, ino, waiter, neighbours)
             });
@@ -291,7 +310,8 @@ impl Arbiter {
             );
         }
         for (holder, Right { ino, span, .. }) in needed {
-            if holder != asker && self.recalls.timer(holder).is_none() {
+            let is_asked = |(_, open): (RecallId, &Subject)| matches!(*open, Subject::Right { ino: it, .. } if it == ino);
+            if holder != asker && !self.recalls.to(holder).any(is_asked) {
                 probe::reached("asked a holder ahead of its turn");
                 self.send_recall(
                     round,
@@ -312,6 +332,7 @@ impl Arbiter {
         neighbours: &mut Neighbours,
     ) -> Option<Answer> {
         let (state, asker) = (round.state, waiter.session);
+        self.drop_needless_flushes(state, ino, waiter);
         let is_flushing = |waiter: &Waiter| self.open_flushes(waiter).next().is_some();
         if round.is_store_down
             && neighbours.has_writers()

@@ -34,6 +34,8 @@ pub(super) struct Waiter {
     pub(super) began: Instant,
     /// Its place in the queue: the same, as far as it is believed.
     pub(super) rank: Instant,
+    /// Its client is far away: see `precedence`.
+    pub(super) is_far: bool,
     pub(super) stage: Stage,
     pub(super) pending: Option<Pending>,
     pub(super) has_asked_ahead: bool,
@@ -56,11 +58,11 @@ pub(super) enum Pending {
     Reveal,
 }
 
-impl Waiter {
-    fn is_reader(&self) -> bool {
-        !matches!(self.intent, Intent::Anchor | Intent::Change { .. } | Intent::Whole(Mode::Write))
-    }
+pub(super) fn is_for_reader(intent: &Intent) -> bool {
+    !matches!(intent, Intent::Anchor | Intent::Change { .. } | Intent::Whole(Mode::Write))
+}
 
+impl Waiter {
     pub(super) fn flushes(&self) -> &[(SessionId, RecallId)] {
         if let Stage::Flushing(flushes) = &self.stage { flushes } else { &[] }
     }
@@ -123,7 +125,7 @@ impl Queues {
         let queue = self.queues.entry(ino).or_default();
         let stays_ahead = |other: &Waiter| {
             other.rank <= waiter.rank
-                || other.is_reader() && waiter.queued_at.since(other.queued_at) >= STALLED
+                || is_for_reader(&other.intent) && waiter.queued_at.since(other.queued_at) >= STALLED
         };
         queue.insert(queue.iter().rposition(stays_ahead).map_or(0, |last| last + 1), waiter);
         self.woken.insert(ino);
@@ -190,6 +192,7 @@ mod tests {
             queued_at: Instant(100),
             began: Instant(rank),
             rank: Instant(rank),
+            is_far: false,
             stage: Stage::Glimpsing,
             pending: None,
             has_asked_ahead: false,

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 
 use deputy_proto::{
-    Answer, Instant, Intent, MAX_CHUNKS, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH, Principal, Query,
-    QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId, Whereabouts,
+    Answer, Distance, Instant, Intent, MAX_CHUNKS, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH, Principal,
+    Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId, Whereabouts,
 };
 
 use super::pipeline::Renewal;
-use super::queues::{Stage, Waiter};
+use super::precedence::HANDICAP;
+use super::queues::{Stage, Waiter, is_for_reader};
 use super::{Leader, answer};
 use crate::entry::Command;
 use crate::output::{ConnId, Output};
@@ -91,7 +92,11 @@ impl Leader {
         let command = match query {
             Query::Right { ino, intent, also, prefetch, call_age } => {
                 let (queued_at, stage) = (self.clock.now(), Stage::first_for(&intent));
-                let rank = queued_at.before(call_age.min(policy.max_call_age));
+                let is_far = self.clients.lease(session).is_some_and(|it| it.distance() != Distance::Near);
+                let rank = match is_far && !is_for_reader(&intent) {
+                    true => queued_at + HANDICAP,
+                    false => queued_at.before(call_age.min(policy.max_call_age)),
+                };
                 let (query, arrived_after) = (id, self.pipeline.proposed());
                 let waiter = |id| Waiter {
                     id,
@@ -104,6 +109,7 @@ impl Leader {
                     queued_at,
                     began: queued_at.before(call_age),
                     rank,
+                    is_far,
                     stage,
                     pending: None,
                     has_asked_ahead: false,

@@ -1,10 +1,11 @@
 //! What a failed holder costs a reader, and that it costs other mounts nothing.
 
+mod beside_distance;
 mod healthy;
 
 use std::collections::BTreeSet;
 
-use deputy_client::Victim;
+use deputy_client::{SetAttr, Victim};
 use deputy_proto::{Ino, OpenMode, ServerId, ShardId};
 use deputy_sim::{Task, Time, millis, place};
 
