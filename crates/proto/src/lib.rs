@@ -10,6 +10,7 @@ mod hash;
 mod ids;
 mod leaf;
 mod lock;
+mod lock_table;
 mod message;
 mod mode;
 mod name;
@@ -28,7 +29,8 @@ pub use entries::Entries;
 pub use extents::{Extent, Extents, MAX_FILE_BYTES};
 pub use hash::stable_hash;
 pub use ids::{Ino, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionId, ShardId, TxnId};
-pub use lock::{Lock, LockFamily, LockOwner};
+pub use lock::{Lock, LockFamily, LockOwner, LockPurpose, LockQuery};
+pub use lock_table::LockTable;
 pub use message::{
     Answer, Batch, Distance, Glimpse, Handback, MAX_LABEL_BYTES, MAX_PREFETCH, MAX_PREPARED, MAX_QUERIES,
     MountKey, Note, Progress, Query, RANGE_SIZE, Refusal, Reply, Request, Space, Usage,

@@ -1,8 +1,11 @@
 //! Advisory locks, as `flock` and `fcntl` take them.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::Mode;
+use crate::{Ino, Mode};
 
 /// The two families do not see each other's locks.
 #[derive(Clone, Copy, Debug, PartialEq, Hash, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,4 +31,41 @@ pub struct Lock {
     pub last: u64,
     /// Reported by `F_GETLK`.
     pub pid: u32,
+}
+
+impl Lock {
+    pub fn bytes(&self) -> RangeInclusive<u64> {
+        self.first..=self.last
+    }
+
+    /// Whether two different owners could not hold both.
+    pub fn excludes(&self, other: &Lock) -> bool {
+        self.owner.family == other.owner.family
+            && self.mode.max(other.mode) == Mode::Write
+            && self.first <= other.last
+            && other.first <= self.last
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockQuery {
+    pub ino: Ino,
+    pub lock: Lock,
+    pub purpose: LockPurpose,
+    /// Whether [`Answer::Custody`](crate::Answer::Custody) would be welcome.
+    pub wants_custody: bool,
+    /// For how long the call has waited, which decides its place in the queue.
+    pub waited: Duration,
+    /// The client's latest, which decides how long the lock is kept for it.
+    pub round_trip: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockPurpose {
+    /// Only report a conflict.
+    Test,
+    /// Take the lock if it is free.
+    Try,
+    /// The same, but the shard may hold the query back until then.
+    Wait,
 }

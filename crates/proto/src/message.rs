@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attr, Chunk, ChunkHash, DecodeError, Entries, Grant, Ino, Inquiry, Instant, Intent, Lock, OpenMode,
-    PackId, QueryId, Recall, Record, Seq, ServerId, SessionId, ShardId, TxnId, Whereabouts,
+    Attr, Chunk, ChunkHash, DecodeError, Entries, Grant, Ino, Inquiry, Instant, Intent, Lock, LockQuery,
+    OpenMode, PackId, QueryId, Recall, Record, Seq, ServerId, SessionId, ShardId, TxnId, Whereabouts,
 };
 
 /// Inode numbers are granted in multiples of this.
@@ -144,9 +144,10 @@ pub enum Query {
         call_age: Duration,
     },
     /// Asks for this many more ranges of inode numbers.
-    Numbers { ranges: u32 },
-    /// Takes an advisory lock if it is free or, with `test`, only reports a conflict.
-    Lock { ino: Ino, lock: Lock, test: bool },
+    Numbers {
+        ranges: u32,
+    },
+    Lock(LockQuery),
     /// Asks for what `statfs` shows.
     Space,
 }
@@ -248,6 +249,10 @@ pub enum Answer {
     Numbers(Range<Ino>),
     /// The conflicting lock. With `None` the lock has been taken, unless the query was only a test.
     Conflict(Option<Lock>),
+    /// Nobody has a lock on the file. The client decides on all of them by itself, until it [ends](Record::EndCustody) that.
+    Custody,
+    /// The lock may be free now, or the query has been held for long enough.
+    AskAgain,
     Space(Space),
 }
 

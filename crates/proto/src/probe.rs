@@ -28,6 +28,10 @@ pub enum Bug {
     LeaseWhileLapsed,
     /// Fresh: a program runs on, though its file was written while the client was silent.
     RunRewrittenProgram,
+    /// Locks: a shard grants one without asking the client that has custody of the file.
+    IgnoreCustody,
+    /// Locks: custody ends before the work that was done under it is saved.
+    EndCustodyEarly,
     /// Loud: an evicted client forgets what it lost.
     SwallowError,
     /// Loud: a loss fails one call and is then forgotten.

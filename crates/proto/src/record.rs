@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Attr, Extent, Ino, LockOwner, Name, OpenMode, PackId, RecallId, Settings, ShardId, Span, Target,
+    Attr, Extent, Ino, Lock, LockOwner, Name, OpenMode, PackId, RecallId, Settings, ShardId, Span, Target,
     Timestamp, TxnId,
 };
 
@@ -68,6 +68,19 @@ pub enum Record {
         mode: OpenMode,
     },
     Unpin {
+        ino: Ino,
+    },
+    /// Takes [custody](crate::Answer::Custody) of the locks on a file that this batch creates.
+    BeginCustody {
+        ino: Ino,
+    },
+    /// Lists a lock that was taken under custody.
+    Lock {
+        ino: Ino,
+        lock: Lock,
+    },
+    /// Follows those, and waits like an unlock.
+    EndCustody {
         ino: Ino,
     },
     /// Sent only once it can't overtake what was written under the lock, on this shard or another.
@@ -142,11 +155,14 @@ impl Record {
             | Record::ForfeitAck { .. }
             | Record::Pin { .. }
             | Record::Unpin { .. }
+            | Record::Lock { .. }
+            | Record::EndCustody { .. }
             | Record::Unlock { .. }
             | Record::Doubt { .. } => true,
             Record::Create { .. }
             | Record::Update { .. }
             | Record::Change(_)
+            | Record::BeginCustody { .. }
             | Record::Prepare { .. }
             | Record::Commit { .. }
             | Record::Finish { .. } => false,

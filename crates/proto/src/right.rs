@@ -116,4 +116,6 @@ pub struct Inquiry {
     pub id: RecallId,
     /// The number of a transaction that this shard coordinates. Unless it commits before the answer, it never will.
     pub txn: Option<u64>,
+    /// A file whose locks are in the session's custody, which it must give up.
+    pub custody: Option<Ino>,
 }

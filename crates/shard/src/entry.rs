@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, Handback, Ino, Instant, Lock, Name, Note, Principal, QueryId, RecallId, RecallKind, Retired,
+    Batch, Handback, Ino, Instant, LockQuery, Name, Note, Principal, QueryId, RecallId, RecallKind, Retired,
     SessionId, ShardId, Span, Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,8 @@ pub(crate) enum Subject {
     },
     /// Whether the session, which holds a lock, is alive.
     Liveness,
+    /// The same, and it must give up custody of this file's locks.
+    Custody(Ino),
 }
 
 /// The leader decides on the state that it has applied, while earlier entries may still be on their way.
@@ -148,9 +150,7 @@ pub(crate) enum Command {
     Lock {
         session: SessionId,
         query: QueryId,
-        ino: Ino,
-        lock: Lock,
-        test: bool,
+        wants: LockQuery,
     },
     /// Changes nothing. It is logged so that a deposed leader can't answer.
     Usage {

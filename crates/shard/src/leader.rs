@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `clients` | Each session's connection, `lease` and allowance of `space` |
 //! | `arbiter` | The `queues` of waiting queries, who has `precedence`, the `policy` that chooses their rights, and the `recalls` |
+//! | `lock_queues` | The queries that wait for an advisory lock |
 //! | `watchdog` | Who is evicted, and when |
 //! | `holdups` | What a holder gains by reporting progress, or a wait for the store or another shard |
 //! | `earshot` | Whether any client can be heard |
@@ -13,7 +14,7 @@
 //! | `index` | Which bytes the cluster has already. Only one shard has it |
 //! | `reach` | Whether clients can reach this server |
 //!
-//! Its own methods are in `requests`, `log`, `standing`, `evictions`, `notes` and `shared_packs`.
+//! Its own methods are in `requests`, `log`, `standing`, `evictions`, `locks`, `notes` and `shared_packs`.
 
 mod answers;
 mod arbiter;
@@ -24,6 +25,8 @@ mod holdups;
 mod index;
 mod intake;
 mod lease;
+mod lock_queues;
+mod locks;
 mod log;
 mod neighbours;
 mod notes;
@@ -53,6 +56,7 @@ use self::holdups::Holdups;
 use self::index::Index;
 use self::intake::Intake;
 use self::lease::{Lease, LeaseClock};
+use self::lock_queues::LockQueues;
 use self::pipeline::Pipeline;
 use self::reach::Audience;
 pub use self::reach::Reachability;
@@ -74,6 +78,7 @@ pub(crate) struct Leader {
     clients: Clients,
     audience: Audience,
     arbiter: Arbiter,
+    lock_queues: LockQueues,
     watchdog: Watchdog,
     holdups: Holdups,
     earshot: Earshot,
@@ -86,7 +91,7 @@ pub(crate) struct Leader {
     notes_sent_at: Instant,
     /// Since the last entry.
     queries: u32,
-    /// Who last tried for a lock. Such a waiter polls, and so is in no queue.
+    /// Who last tried for a lock. Its program may be polling, and so be in no queue.
     lock_asker: Option<SessionId>,
 }
 
@@ -112,6 +117,7 @@ impl Leader {
             audience: Audience::new(now, &config),
             watchdog: Watchdog::new(config, state, arbiter.recalls()),
             arbiter,
+            lock_queues: LockQueues::default(),
             holdups: Holdups::new(config),
             earshot: Earshot::new(start, &config),
             intake,
@@ -167,6 +173,7 @@ impl Leader {
         let now = self.advance_clock(now);
         self.intake.tick(now);
         self.arbiter.tick(now);
+        self.tend_lock_queues(state, out);
         self.watchdog.tick(now);
         self.holdups.tick(now, out);
         if self.earshot.is_lull(now) {

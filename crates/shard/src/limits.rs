@@ -16,7 +16,7 @@ pub struct Limits {
     pub tombstones: usize,
     /// Rights on names that a session may be granted. Releasing the middle of a range may take it to twice that.
     pub name_rights_per_session: usize,
-    /// Locks that a session may take. Unlocking the middle of a range may take it to twice that.
+    /// Locks that a session may be granted. Unlocking the middle of a range, and custody, may take it to twice that.
     pub locks_per_session: usize,
     /// Grants of inode numbers that a session has not used up. A correct client has two or three.
     pub number_grants_per_session: usize,

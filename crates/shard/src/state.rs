@@ -29,8 +29,7 @@ use std::time::Duration;
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
-    Answer, Ino, Instant, Lock, Note, Principal, QueryId, RecallId, Refusal, Reply, Retired, SessionId,
-    ShardId,
+    Answer, Ino, Instant, Note, Principal, QueryId, RecallId, Refusal, Reply, Retired, SessionId, ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -303,8 +302,10 @@ impl State {
                 let numbers = self.numbers.grant(asker.numbers_mut(), count, &self.limits);
                 self.answer(session, query, numbers.map_or(Answer::Exhausted, Answer::Numbers), events);
             }
-            Command::Lock { session, query, ino, lock, test } if self.sessions.is_live(session) => {
-                let answer = self.try_lock(session, ino, lock, test, events);
+            Command::Lock { session, query, wants } if self.sessions.is_live(session) => {
+                let answer = self.locks.answer(session, wants, self.limits.locks_per_session);
+                // A read lock may have replaced a write lock.
+                events.push(|| Event::LocksChanged(wants.ino));
                 self.answer(session, query, answer, events);
             }
             Command::Usage { session, query } => {
@@ -364,32 +365,6 @@ impl State {
         let asker = self.sessions.get_mut(session).expect("only live sessions are answered");
         asker.note_used();
         events.push(|| Event::Answer { session, query, saved: asker.saved(), answer });
-    }
-
-    fn try_lock(
-        &mut self,
-        session: SessionId,
-        ino: Ino,
-        lock: Lock,
-        test: bool,
-        events: &mut Events,
-    ) -> Answer {
-        let conflicts = || self.locks.conflicts(session, ino, lock);
-        if let Some((holder, other)) = conflicts().next() {
-            events.push(|| Event::LockWanted(conflicts().map(|(holder, _)| holder).collect()));
-            // A process id means nothing on another machine.
-            return Answer::Conflict(Some(Lock {
-                pid: if holder == session { other.pid } else { 0 },
-                ..other
-            }));
-        }
-        if !test {
-            if self.locks.held_by(session) >= self.limits.locks_per_session {
-                return Answer::Exhausted;
-            }
-            self.locks.replace(session, ino, lock.owner, (lock.first, lock.last), Some(lock));
-        }
-        Answer::Conflict(None)
     }
 
     fn void_recall(&mut self, holder: SessionId, id: RecallId, events: &mut Events) {

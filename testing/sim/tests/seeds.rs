@@ -77,6 +77,16 @@ fn a_forfeited_right_that_is_still_used_is_caught() {
 }
 
 #[test]
+fn a_lock_that_ignores_custody_is_caught() {
+    assert_caught(Bug::IgnoreCustody, Promise::Locks);
+}
+
+#[test]
+fn custody_that_ends_before_its_work_is_saved_is_caught() {
+    assert_caught(Bug::EndCustodyEarly, Promise::Locks);
+}
+
+#[test]
 fn a_swallowed_error_is_caught() {
     assert_caught(Bug::SwallowError, Promise::Loud);
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use deputy_proto::{
-    Answer, Batch, Change, Edit, Grant, Ino, Intent, Lock, Mode, NameRange, Note, OpenMode, Place, Progress,
-    Query, Recall, RecallKind, Record, Reply, Request, Span,
+    Answer, Batch, Change, Edit, Grant, Ino, Intent, Lock, LockPurpose, Mode, NameRange, Note, OpenMode,
+    Place, Progress, Query, Recall, RecallKind, Record, Reply, Request, Span,
 };
 
 use crate::transcript::{Detail, span};
@@ -98,8 +98,10 @@ impl Paths {
                 format!("{}, reading {prefetch} ahead", self.intent(*ino, intent))
             }
             Query::Numbers { .. } => "inode numbers".to_owned(),
-            Query::Lock { ino, test: false, .. } => format!("lock {}", self.path(*ino)),
-            Query::Lock { ino, test: true, .. } => format!("test for locks on {}", self.path(*ino)),
+            Query::Lock(wants) => match wants.purpose {
+                LockPurpose::Test => format!("test for locks on {}", self.path(wants.ino)),
+                LockPurpose::Try | LockPurpose::Wait => format!("lock {}", self.path(wants.ino)),
+            },
             Query::Space => "space".to_owned(),
         }
     }
@@ -150,6 +152,9 @@ impl Paths {
             Record::Pin { ino, .. } => format!("pin {} with its open mode", self.path(*ino)),
             Record::ForfeitAck { .. } => "ack the forfeit".to_owned(),
             Record::Unpin { ino } => format!("unpin {}", self.path(*ino)),
+            Record::BeginCustody { ino } => format!("take custody of the locks on {}", self.path(*ino)),
+            Record::Lock { ino, lock } => format!("I have a {} lock on {}", mode(lock.mode), self.path(*ino)),
+            Record::EndCustody { ino } => format!("end custody of the locks on {}", self.path(*ino)),
             Record::Unlock { ino, .. } => format!("unlock {}", self.path(*ino)),
             Record::Prepare { change, .. } => format!("prepare to {}", self.change(change)),
             Record::Commit { change, .. } => format!("commit: {}", self.change(change)),
@@ -181,9 +186,12 @@ impl Paths {
             Reply::Answer { answer, .. } => self.answer(answer),
             Reply::Hail => "can you hear me?".to_owned(),
             Reply::Recall(recall) => self.recall(recall),
-            Reply::Inquiry(inquiry) => match inquiry.txn {
-                None => format!("inquiry {}: are you alive?", inquiry.id.number()),
-                Some(_) => format!("inquiry {}: commit now or never", inquiry.id.number()),
+            Reply::Inquiry(inquiry) => match (inquiry.txn, inquiry.custody) {
+                (None, None) => format!("inquiry {}: are you alive?", inquiry.id.number()),
+                (None, Some(ino)) => {
+                    format!("inquiry {}: give up custody of {}", inquiry.id.number(), self.path(ino))
+                }
+                (Some(_), _) => format!("inquiry {}: commit now or never", inquiry.id.number()),
             },
             Reply::Urge { ino, call_age } => {
                 format!("a call has waited {call_age:?} for {}", self.path(*ino))
@@ -210,6 +218,8 @@ impl Paths {
             Answer::Conflict(Some(Lock { mode: held, .. })) => {
                 format!("a {} lock is in the way", mode(*held))
             }
+            Answer::Custody => "take custody of its locks".to_owned(),
+            Answer::AskAgain => "ask again".to_owned(),
             Answer::Space(_) => "space".to_owned(),
             other => format!("{other:?}"),
         }

@@ -28,6 +28,8 @@ pub struct Config {
     /// How long it stays open instead, from its first write. An object costs the store more than its bytes do, and the bytes
     /// of a file that is removed meanwhile are never sent.
     pub write_linger: Duration,
+    /// `statfs` shows what other clients have saved at most this much later.
+    pub space_lifetime: Duration,
     /// A batch is sealed when it has this many records.
     pub batch_records: u32,
     /// A batch is sealed when it has this many bytes of contents, and the chunk that is being written is complete.
@@ -55,6 +57,7 @@ impl Config {
             kernel_ttl: None,
             linger: Duration::from_millis(100),
             write_linger: Duration::from_secs(3),
+            space_lifetime: Duration::from_secs(1),
             batch_records: 1024,
             batch_bytes: 8 << 20,
             min_shared_bytes: 1024,

@@ -50,7 +50,7 @@ pub(crate) struct CallState {
 /// Counts and times with which particular operations pace their retries.
 #[derive(Default)]
 pub(crate) struct Retries {
-    /// How often a lookup has restarted, or a lock has been refused; and when to ask for the lock again.
+    /// How often a lookup has restarted, and when to ask for a lock again.
     pub(crate) count: u32,
     pub(crate) next_at: Instant,
     /// Whether a rename holds the first of its two names, and how often it has had to give that up.
@@ -245,7 +245,7 @@ impl CallState {
 
 /// The answers that it has had.
 impl CallState {
-    pub(super) fn push_answer(&mut self, about: Ino, answer: Answer) {
+    pub(crate) fn push_answer(&mut self, about: Ino, answer: Answer) {
         self.answers.push((about, answer));
     }
 

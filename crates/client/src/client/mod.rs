@@ -196,6 +196,7 @@ impl Client {
         self.base.rt.set_now(now);
         self.base.rt.on_timer();
         self.reclaimer.on_timer(&mut self.base.writeback(), &self.txns, &mut self.prefixes);
+        self.base.writeback().give_up_idle_custody();
         recall::regain_suspended(&mut self.base.writeback());
         self.base.sessions.align_renewals(now.instant);
         self.base.sessions.shards().for_each(|shard| self.poll_session(shard));

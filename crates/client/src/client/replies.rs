@@ -34,7 +34,10 @@ impl Client {
                     .on_recall(&mut self.recalls, shard, recall);
             }
             Inbound::Urge(ino, call_age) => self.recalls.urge(ino, self.base.rt.now().before(call_age)),
-            Inbound::Inquiry(inquiry) => self.recalls.add_inquiry(&mut self.base.rt, shard, inquiry),
+            Inbound::Inquiry(inquiry) => {
+                inquiry.custody.into_iter().for_each(|ino| self.base.writeback().on_custody_recalled(ino));
+                self.recalls.add_inquiry(&mut self.base.rt, shard, inquiry);
+            }
             Inbound::Forfeited(number) => recall::on_forfeit(&mut self.base.writeback(), shard, number),
             Inbound::Overtaken(older_than) => {
                 for awaited in self.recalls.awaited_streams(shard, &self.base.sessions) {
@@ -76,11 +79,17 @@ impl Client {
         match answer {
             Answer::Glimpse(ref glimpse) if glimpse.is_changing => wb.cache.note_changing(wb.rt, ino),
             Answer::OpenElsewhere(mode) => wb.cache.set_open_elsewhere(wb.rt, ino, mode),
+            Answer::Space(space) => wb.sessions[shard].on_space(wb.rt.now(), space),
             Answer::Moved(home) => wb.cache.note_home(wb.rt, ino, home),
             _ => {}
         }
         let for_owner = match answer {
             Answer::Moved(_) => None,
+            Answer::Custody => {
+                wb.handles.custodies().begin(wb.rt.now(), ino, wb.sessions.work_count(), Seq(0));
+                wb.rt.waiters_mut().wake_inode(ino);
+                None
+            }
             Answer::Granted(grants) => {
                 let is_installed = wb.install_grants(&self.txns, shard, grants);
                 if is_installed {

@@ -1,5 +1,6 @@
 //! Open files and directories, and what the shard has been told of them: pins and advisory locks.
 
+mod custody;
 mod held_locks;
 mod mapped;
 mod suspended;
@@ -11,6 +12,7 @@ use deputy_proto::{Extents, Ino, Instant, LockOwner, Mode, OpenMode, ShardId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+pub(crate) use self::custody::Custodies;
 pub(crate) use self::held_locks::HeldLocks;
 pub(crate) use self::mapped::MappedFile;
 use self::suspended::Suspended;
@@ -27,7 +29,8 @@ pub(crate) struct Handles {
     last: u64,
     /// How many of `descriptors` allow stores through a mapping.
     storing: usize,
-    /// These two may outlive their descriptors.
+    /// These three may outlive their descriptors.
+    custodies: Custodies,
     held_locks: HeldLocks,
     unlocks: Unlocks,
 }
@@ -233,6 +236,10 @@ impl Handles {
         &mut self.held_locks
     }
 
+    pub(crate) fn custodies(&mut self) -> &mut Custodies {
+        &mut self.custodies
+    }
+
     pub(crate) fn unlocks(&mut self) -> &mut Unlocks {
         &mut self.unlocks
     }
@@ -262,6 +269,7 @@ impl Handles {
     /// The session's pins and locks are gone, and others may since have opened its files in any mode.
     /// Returns the files that lost a lock.
     pub(crate) fn on_session_end(&mut self, shard: ShardId, lease_end: Instant) -> FxHashSet<Ino> {
+        self.custodies.on_session_end(shard);
         self.unlocks.on_session_end(shard);
         self.suspended.retain(|ino, _| ino.origin() != shard);
         for (_, file) in self.files.iter_mut().filter(|(ino, _)| ino.origin() == shard) {

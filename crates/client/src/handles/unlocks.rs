@@ -1,29 +1,17 @@
 //! Unlocks that wait for what was done under their locks, which may be on any shard.
 
-use std::ops::RangeInclusive;
-
-use deputy_proto::{Ino, LockOwner, Record, Seq, ShardId};
+use deputy_proto::{Ino, Record, Seq, ShardId};
+use rustc_hash::FxHashSet;
 
 /// With this many waiting, calls that lock or unlock block.
 const MAX_WAITING: usize = 1024;
 
 pub(crate) struct Unlock {
     pub(crate) ino: Ino,
-    pub(crate) owner: LockOwner,
-    pub(crate) bytes: RangeInclusive<u64>,
+    /// An unlock, or the end of custody.
+    pub(crate) record: Record,
     /// The last batch with work under the lock, in each stream where that is unsaved.
     pub(crate) after: Vec<(ShardId, Seq)>,
-}
-
-impl Unlock {
-    pub(crate) fn record(&self) -> Record {
-        Record::Unlock {
-            ino: self.ino,
-            owner: self.owner,
-            first: *self.bytes.start(),
-            last: *self.bytes.end(),
-        }
-    }
 }
 
 #[derive(Default)]
@@ -42,9 +30,15 @@ impl Unlocks {
         self.0.iter().any(|unlock| unlock.ino == ino)
     }
 
-    /// Takes out those for which `may_follow(their own shard, batch)` holds for each of their batches.
+    /// Takes out those for which `may_follow(their own shard, batch)` holds for each of their batches. Each file's keep their order.
     pub(crate) fn take_due(&mut self, may_follow: impl Fn(ShardId, (ShardId, Seq)) -> bool) -> Vec<Unlock> {
-        let is_due = |it: &mut Unlock| it.after.iter().all(|&batch| may_follow(it.ino.origin(), batch));
+        let mut held_up = FxHashSet::default();
+        let is_due = |it: &mut Unlock| {
+            if !it.after.iter().all(|&batch| may_follow(it.ino.origin(), batch)) {
+                held_up.insert(it.ino);
+            }
+            !held_up.contains(&it.ino)
+        };
         self.0.extract_if(.., is_due).collect()
     }
 

@@ -1,17 +1,17 @@
-//! Advisory locks. The shard keeps them; taking one is a round trip, and waiting for one is polling.
+//! Advisory locks. A client with custody of a file decides on them by itself. Otherwise the shard does, in a round trip.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use deputy_proto::{Answer, Ino, Lock, LockOwner, MAX_FILE_BYTES, Mode, Query};
+use deputy_proto::{Answer, Ino, Lock, LockOwner, LockPurpose, LockQuery, MAX_FILE_BYTES, Mode, Query};
 
 use crate::api::{FsError, Handle};
 use crate::calls::CallState;
 use crate::runtime::{OpResult, Wait};
 use crate::writeback::Writeback;
 
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// For calls beyond those that may wait at the shard.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) fn lock(
     call: &mut CallState,
@@ -20,20 +20,8 @@ pub(super) fn lock(
     lock: Lock,
     wait: bool,
 ) -> OpResult<()> {
-    let now = wb.rt.now();
-    if now >= call.retries().next_at {
-        match ask_shard(call, wb, handle, lock, false)? {
-            None => return Ok(()),
-            Some(_) if !wait => return Err(FsError::Locked.into()),
-            Some(_) => {
-                let retries = call.retries();
-                retries.next_at =
-                    now + (MIN_POLL_INTERVAL * (1 << retries.count.min(8))).min(MAX_POLL_INTERVAL);
-                retries.count = retries.count.saturating_add(1);
-            }
-        }
-    }
-    Err(Wait::Time(call.retries().next_at).into())
+    let purpose = if wait { LockPurpose::Wait } else { LockPurpose::Try };
+    decide(call, wb, handle, lock, purpose)?.map_or(Ok(()), |_| Err(FsError::Locked.into()))
 }
 
 pub(super) fn test(
@@ -42,58 +30,124 @@ pub(super) fn test(
     handle: Handle,
     lock: Lock,
 ) -> OpResult<Option<Lock>> {
-    ask_shard(call, wb, handle, lock, true)
+    decide(call, wb, handle, lock, LockPurpose::Test)
 }
 
-/// Returns the lock that is in the way. If there is none, `lock` has been taken, unless this is only a `test`.
-fn ask_shard(
+/// Returns the lock that is in the way, unless the call waits for that. If there is none, `lock` has been taken or tested.
+fn decide(
     call: &mut CallState,
     wb: &mut Writeback<'_>,
     handle: Handle,
     lock: Lock,
-    test: bool,
+    purpose: LockPurpose,
 ) -> OpResult<Option<Lock>> {
-    let ino = wb.handles.inode(handle)?;
-    let shard = ino.origin();
+    let (ino, now) = (wb.handles.inode(handle)?, wb.rt.now());
     if !wb.handles.is_open(ino) {
         return Err(FsError::IsDir.into());
     }
     call.also_wake_on(Wait::Inode(ino));
-    let work_count = wb.sessions.work_count();
     if call.has_answers() {
-        // The session may have ended, and the lock with it, while the answer was on its way.
-        wb.sessions[shard].ensure_lease(wb.rt.now())?;
-        call.set_lock_in_doubt(None);
-        let Some(Answer::Conflict(conflict)) = call.pop_answer() else {
-            return Err(FsError::Exhausted.into());
-        };
-        if !test && conflict.is_none() {
-            wb.handles.note_lock(ino, lock.owner, work_count);
-            wb.handles.held_locks_mut().take(ino, lock.owner, lock.first..=lock.last);
-        }
-        return Ok(conflict);
+        return use_answer(call, wb, ino, lock, purpose);
     }
-    wb.sessions.ensure_attached(wb.rt, shard)?;
     if let Some(open) = wb.sessions.queries().find_lock(call.ticket()) {
         return Err(Wait::Answer(open).into());
     }
-    // The query must not overtake an earlier unlock, which would then undo it.
+    if now < call.retries().next_at {
+        return Err(Wait::Time(call.retries().next_at).into());
+    }
+    wb.give_up_idle_custody();
+    if wb.handles.custodies().contains(ino) && !wb.handles.custodies().has_room() {
+        wb.give_up_custody(&[ino]);
+    }
+    // Nothing may overtake an earlier unlock, which would then undo it.
     if wb.handles.unlocks().has_any_on(ino) || wb.handles.unlocks().is_full() {
         return Err(Wait::Unlock.into());
     }
-    if wb.stream(shard).has_unsaved_unlock() {
-        return Err(Wait::Confirmation(shard).into());
+    wb.claim_custody(ino);
+    if !wb.handles.custodies().contains(ino) {
+        return Err(ask_shard(call, wb, ino, lock, purpose)?.into());
     }
-    if !test {
+    call.set_lock_in_doubt(None);
+    wb.sessions[ino.origin()].ensure_lease(now)?;
+    let conflict = wb.handles.custodies().with_table(now, ino, |table| {
+        let conflict = table.conflicts((), lock).next().map(|((), held)| held);
+        if conflict.is_none() && purpose != LockPurpose::Test {
+            table.lock((), lock);
+        }
+        conflict
+    });
+    match (conflict.flatten(), purpose) {
+        (Some(_), LockPurpose::Wait) => Err(Wait::Inode(ino).into()),
+        (None, LockPurpose::Try | LockPurpose::Wait) => {
+            note_taken(wb, ino, lock);
+            // A read lock may have replaced a write lock.
+            wb.rt.waiters_mut().wake_inode(ino);
+            Ok(None)
+        }
+        (conflict, _) => Ok(conflict),
+    }
+}
+
+fn note_taken(wb: &mut Writeback<'_>, ino: Ino, lock: Lock) {
+    wb.handles.note_lock(ino, lock.owner, wb.sessions.work_count());
+    wb.handles.held_locks_mut().take(ino, lock.owner, lock.bytes());
+}
+
+fn use_answer(
+    call: &mut CallState,
+    wb: &mut Writeback<'_>,
+    ino: Ino,
+    lock: Lock,
+    purpose: LockPurpose,
+) -> OpResult<Option<Lock>> {
+    // The session may have ended, and the lock with it, while the answer was on its way.
+    wb.sessions[ino.origin()].ensure_lease(wb.rt.now())?;
+    call.set_lock_in_doubt(None);
+    let pause = match (call.pop_answer(), purpose) {
+        (Some(Answer::Conflict(None)), LockPurpose::Try | LockPurpose::Wait) => {
+            note_taken(wb, ino, lock);
+            return Ok(None);
+        }
+        (Some(Answer::Conflict(Some(_))), LockPurpose::Wait) if !wb.sessions.queries().has_room_to_wait() => {
+            POLL_INTERVAL
+        }
+        (Some(Answer::Conflict(Some(_))), LockPurpose::Wait) | (Some(Answer::AskAgain), _) => Duration::ZERO,
+        (Some(Answer::Conflict(conflict)), _) => return Ok(conflict),
+        _ => return Err(FsError::Exhausted.into()),
+    };
+    // It blocks even without a pause, since now is when an interrupted call can end.
+    call.retries().next_at = wb.rt.now() + pause;
+    Err(Wait::Time(call.retries().next_at).into())
+}
+
+fn ask_shard(
+    call: &mut CallState,
+    wb: &mut Writeback<'_>,
+    ino: Ino,
+    lock: Lock,
+    mut purpose: LockPurpose,
+) -> OpResult<Wait> {
+    let shard = ino.origin();
+    wb.sessions.ensure_attached(wb.rt, shard)?;
+    if wb.stream(shard).has_unsaved_unlock() {
+        return Ok(Wait::Confirmation(shard));
+    }
+    if purpose != LockPurpose::Test {
         // A read lock may replace a write lock, and so let others in on what was written under that.
         if let (Mode::Read, Some(work_before)) = (lock.mode, wb.handles.work_before_locks(ino)) {
             let written = call.earlier_work(|| wb.flush_work_since(work_before));
             written.iter().try_for_each(|&(shard, seq)| wb.ensure_saved(shard, seq))?;
         }
-        wb.handles.note_lock(ino, lock.owner, work_count);
+        wb.handles.note_lock(ino, lock.owner, wb.sessions.work_count());
         call.set_lock_in_doubt(Some((ino, lock)));
     }
-    Err(wb.sessions.query(wb.rt, shard, call.ticket(), Query::Lock { ino, lock, test }).into())
+    if purpose == LockPurpose::Wait && !wb.sessions.queries().has_room_to_wait() {
+        purpose = LockPurpose::Try;
+    }
+    let (wants_custody, round_trip) = (wb.handles.custodies().has_room(), wb.sessions[shard].round_trip());
+    let query =
+        LockQuery { ino, lock, purpose, wants_custody, waited: wb.rt.now().since(call.began()), round_trip };
+    Ok(wb.sessions.query(wb.rt, shard, call.ticket(), Query::Lock(query)))
 }
 
 /// Blocks while this client's locks on `ino`, if it has any, may have ended without its knowing.

@@ -174,6 +174,10 @@ impl Link {
         self.distance() == Distance::Late
     }
 
+    pub(super) fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
     pub(super) fn distance(&self) -> Distance {
         match self.late {
             Some((first, last)) if last.since(first) >= LATE_FOR => Distance::Late,

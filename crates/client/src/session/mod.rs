@@ -206,6 +206,10 @@ impl Sessions {
         }
     }
 
+    pub(crate) fn cancel_lock_queries(&mut self, rt: &mut Runtime, ino: Ino) {
+        self.queries.cancel_locks(rt, ino);
+    }
+
     /// Asks for more inode numbers if they are running low.
     pub(crate) fn refill_numbers(&mut self, rt: &mut Runtime, shard: ShardId) {
         let session = &self[shard];

@@ -28,6 +28,10 @@ pub(crate) enum Subject {
 }
 
 impl OpenQuery {
+    fn is_for_lock_on(&self, ino: Ino) -> bool {
+        matches!(self.subject, Subject::Lock(on) if on == ino)
+    }
+
     fn would_serve(&self, ino: Ino, intent: &Intent) -> bool {
         match (&self.subject, intent) {
             (Subject::Right(asked, _), _) if *asked != ino => false,
@@ -48,7 +52,7 @@ impl Queries {
         let subject = match query {
             Query::Right { ino, intent, .. } => Subject::Right(*ino, intent.clone()),
             Query::Numbers { .. } => Subject::Numbers,
-            Query::Lock { ino, .. } => Subject::Lock(*ino),
+            Query::Lock(wants) => Subject::Lock(wants.ino),
             Query::Space => Subject::Space,
         };
         self.last_id = self.last_id.next();
@@ -64,7 +68,16 @@ impl Queries {
 
     /// Forgets the queries to `shard`. Calls that still need the answers will ask again.
     pub(super) fn cancel(&mut self, rt: &mut Runtime, shard: ShardId) {
-        for (id, _) in self.open.extract_if(.., |_, query| query.shard == shard) {
+        self.cancel_if(rt, |query| query.shard == shard);
+    }
+
+    /// The same for those about locks on `ino`.
+    pub(super) fn cancel_locks(&mut self, rt: &mut Runtime, ino: Ino) {
+        self.cancel_if(rt, |query| query.is_for_lock_on(ino));
+    }
+
+    fn cancel_if(&mut self, rt: &mut Runtime, matches: impl Fn(&OpenQuery) -> bool) {
+        for (id, _) in self.open.extract_if(.., |_, query| matches(query)) {
             rt.waiters_mut().wake(Wait::Answer(id));
         }
     }
@@ -93,6 +106,15 @@ impl Queries {
 
     pub(super) fn find_numbers(&self, shard: ShardId) -> Option<QueryId> {
         self.find(|query| query.shard == shard && matches!(query.subject, Subject::Numbers))
+    }
+
+    pub(crate) fn has_lock_query(&self, ino: Ino) -> bool {
+        self.find(|query| query.is_for_lock_on(ino)).is_some()
+    }
+
+    /// Whether a query may wait at the shard for a lock, and not crowd out those for rights.
+    pub(crate) fn has_room_to_wait(&self) -> bool {
+        self.open.values().filter(|query| matches!(query.subject, Subject::Lock(_))).count() < MAX_QUERIES / 4
     }
 
     pub(crate) fn find_lock(&self, owner: Ticket) -> Option<QueryId> {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug, Witness};
-use deputy_proto::{Distance, Ino, Instant, PackId, Progress, Request, Seq, ServerId, SessionId, ShardId};
+use deputy_proto::{
+    Distance, Ino, Instant, PackId, Progress, Request, Seq, ServerId, SessionId, ShardId, Space,
+};
 
 use super::greeting::Greeting;
 use super::lease::Lease;
@@ -27,10 +29,13 @@ pub(crate) struct Session {
     pub(super) numbers: Numbers,
     stream: Stream,
     linger: Duration,
+    space_lifetime: Duration,
     /// When to seal the open batch and handback. `None` if nothing has been added since the last flush, or
     /// only to a batch whose writes linger.
     flush_at: Option<Instant>,
     steady_until: Instant,
+    /// What the shard last said of its space, and when. It is forgotten when this client changes that.
+    space: Option<(Space, Instant)>,
     /// It has said goodbye.
     has_left: bool,
 }
@@ -47,14 +52,28 @@ impl Session {
             numbers: Numbers::default(),
             stream: Stream::new(config),
             linger: config.linger,
+            space_lifetime: config.space_lifetime,
             flush_at: None,
             steady_until: Instant::default(),
+            space: None,
             has_left: false,
         }
     }
 
     pub(crate) fn id(&self) -> Option<SessionId> {
         self.id
+    }
+
+    pub(crate) fn recent_space(&self, now: Instant) -> Option<Space> {
+        self.space.filter(|&(_, at)| now.since(at) < self.space_lifetime).map(|(space, _)| space)
+    }
+
+    pub(crate) fn on_space(&mut self, now: Instant, space: Space) {
+        self.space = Some((space, now));
+    }
+
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.link.round_trip()
     }
 
     pub(crate) fn stream(&self) -> &Stream {
@@ -299,6 +318,7 @@ impl Session {
 
     pub(super) fn on_saved(&mut self, rt: &mut Runtime, through: Seq) {
         if through > self.stream.saved() {
+            self.space = None;
             let dirty_bytes = self.stream.dirty_bytes();
             rt.counters_mut().saved_changes += self.stream.confirm(through);
             if self.stream.dirty_bytes() < dirty_bytes {
@@ -310,6 +330,9 @@ impl Session {
     }
 
     pub(super) fn on_limits(&mut self, rt: &mut Runtime, credit: u32, window: u32) {
+        if (window == 0) != (self.stream.window() == Window::Closed) {
+            self.space = None;
+        }
         if window == 0 && self.stream.window() != Window::Closed {
             // Calls that were waiting for something else may now fail instead.
             rt.waiters_mut().wake_all();

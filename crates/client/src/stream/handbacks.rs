@@ -42,7 +42,7 @@ impl Handbacks {
         debug_assert!(record.only_gives_back());
         match record {
             Record::RecallAck { .. } => self.last_recall_ack = self.open_seq(),
-            Record::Unlock { .. } => self.last_unlock = self.open_seq(),
+            Record::Unlock { .. } | Record::EndCustody { .. } => self.last_unlock = self.open_seq(),
             _ => self.open_releases.add_record(&record),
         }
         self.open.push(record);

@@ -46,10 +46,19 @@ impl Writeback<'_> {
     ) {
         let lease_end = self.sessions[ino.origin()].lease_expires_at();
         self.handles.held_locks_mut().let_go((ino, owner), bytes.clone(), self.rt.now(), lease_end);
-        let after = self.flush_work_since(work_before);
-        self.handles.unlocks().push(Unlock { ino, owner, bytes, after });
         self.rt.waiters_mut().wake_inode(ino);
-        self.send_due_unlocks();
+        let (first, last) = (*bytes.start(), *bytes.end());
+        match self.handles.custodies().with_table(self.rt.now(), ino, |table| table.unlock((), owner, bytes))
+        {
+            Some(()) if self.handles.custodies().has_room() => {}
+            Some(()) => self.give_up_custody(&[ino]),
+            None => {
+                let (record, after) =
+                    (Record::Unlock { ino, owner, first, last }, self.flush_work_since(work_before));
+                self.handles.unlocks().push(Unlock { ino, record, after });
+                self.send_due_unlocks();
+            }
+        }
     }
 
     /// Blocks while a lock that a program has relied on may have ended without this client's knowing.
@@ -72,10 +81,12 @@ impl Writeback<'_> {
             let stream = self.sessions[shard].stream();
             if shard == own { stream.is_ready(seq) } else { seq <= stream.saved() }
         });
-        for unlock in due {
-            self.append(unlock.ino.origin()).hand_back(unlock.record());
-            self.flush_handback(unlock.ino.origin());
+        let mut shards = Vec::new();
+        for Unlock { ino, record, .. } in due {
+            self.append(ino.origin()).hand_back(record);
+            shards.push(ino.origin());
             self.rt.waiters_mut().wake(Wait::Unlock);
         }
+        shards.into_iter().for_each(|shard| self.flush_handback(shard));
     }
 }

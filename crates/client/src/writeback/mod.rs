@@ -3,6 +3,7 @@
 //! The rule throughout: a node remembers the last batch that depends on its rights, and no release overtakes
 //! that batch.
 
+mod custody;
 mod files;
 mod grants;
 mod order;

@@ -175,6 +175,12 @@ impl Arbiter {
         self.send_recall(round, holder, Subject::Liveness, Vec::new());
     }
 
+    pub(super) fn recall_custody(&mut self, round: &mut Round<'_>, custodian: SessionId, ino: Ino) {
+        if !self.recalls.to(custodian).any(|(_, open)| *open == Subject::Custody(ino)) {
+            self.send_recall(round, custodian, Subject::Custody(ino), Vec::new());
+        }
+    }
+
     /// Has a client commit or abort its transaction, which `participant` is in doubt about.
     pub(super) fn inquire_about(&mut self, round: &mut Round<'_>, txn: TxnId, participant: ShardId) {
         let subject = Subject::Txn { number: txn.number, participant };

@@ -115,29 +115,13 @@ impl Leader {
             }
         }
         if needs_witness && !earshot.is_lull(now) {
-            let waiting = self.arbiter.waiting_sessions().into_iter().chain(self.lock_asker);
+            let waiting = self
+                .arbiter
+                .waiting_sessions()
+                .into_iter()
+                .chain(self.lock_queues.sessions())
+                .chain(self.lock_asker);
             waiting.for_each(|it| self.clients.send(it, Reply::Hail, out));
-        }
-    }
-
-    /// Asks the first holder of a wanted lock to show that it is alive. If it is slow to, asks the others too.
-    pub(super) fn inquire_after(
-        &mut self,
-        mut holders: Vec<SessionId>,
-        state: &State,
-        out: &mut VecDeque<Output>,
-    ) {
-        let now = self.clock.now();
-        if !holders.first().is_some_and(|&first| self.arbiter.recalls().has_stalled(first, now)) {
-            holders.truncate(1);
-        }
-        for holder in holders {
-            if state.sessions().is_live(holder)
-                && self.arbiter.recalls().timer(holder).is_none()
-                && self.clients.may_inquire_after(holder, now)
-            {
-                self.with_arbiter(state, out, |arbiter, round| arbiter.inquire_after(round, holder));
-            }
         }
     }
 }

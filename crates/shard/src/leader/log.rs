@@ -90,7 +90,11 @@ impl Leader {
             }
             Event::Extended { session, timer } => self.arbiter.on_extended(session, timer),
             Event::GaveUp { session, mount } => self.report_given_up(session, mount, state, out),
-            Event::LockWanted(holders) => self.inquire_after(holders, state, out),
+            Event::LocksChanged(ino) => self.advance_lock_queues(vec![ino], state, out),
+            Event::Unlocked { session, ino, owner } => {
+                self.lock_queues.on_unlocked(session, ino, owner);
+                self.advance_lock_queues(vec![ino], state, out);
+            }
             Event::Undecided { txn, .. } if !state.sessions().is_live(txn.session) => {}
             Event::Undecided { txn, participant } => {
                 self.with_arbiter(state, out, |arbiter, round| {
@@ -105,6 +109,8 @@ impl Leader {
             Event::Ended(session) => {
                 self.arbiter.on_ended(self.clock.now(), session);
                 self.clients.remove(session);
+                self.lock_queues.drop_session(session);
+                self.advance_lock_queues(self.lock_queues.files(), state, out);
             }
         }
     }

@@ -70,7 +70,9 @@ impl Leader {
             }
             (Request::Batch(_), Some(_)) => return self.refuse(conn, "the servers are full"),
             (Request::Handback(handback), Some(session)) => Command::Handback { session, handback },
-            (Request::Query { id, query }, Some(session)) => return self.on_query(session, id, query, state),
+            (Request::Query { id, query }, Some(session)) => {
+                return self.on_query(session, id, query, state, out);
+            }
             (Request::Renew { sent, progress, distance }, Some(session)) => {
                 self.pipeline.add_renewal(session, Renewal { conn, sent, distance });
                 self.on_progress(session, (progress, distance), out)?
@@ -85,7 +87,14 @@ impl Leader {
         Some(Reply::Refused(Refusal::Limit(limit.into())))
     }
 
-    fn on_query(&mut self, session: SessionId, id: QueryId, query: Query, state: &State) -> Option<Reply> {
+    fn on_query(
+        &mut self,
+        session: SessionId,
+        id: QueryId,
+        query: Query,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) -> Option<Reply> {
         let saved = state.sessions().get(session)?.saved();
         let policy = &self.config.policy;
         self.queries = self.queries.saturating_add(1);
@@ -123,9 +132,9 @@ impl Leader {
                 query: id,
                 count: u64::from(ranges.clamp(1, policy.max_number_ranges)) * RANGE_SIZE,
             },
-            Query::Lock { ino, lock, test } => {
-                self.lock_asker = Some(session);
-                Command::Lock { session, query: id, ino, lock, test }
+            Query::Lock(wants) => {
+                self.on_lock_query(session, id, wants, state, out);
+                return None;
             }
             Query::Space => Command::Usage { session, query: id },
         };

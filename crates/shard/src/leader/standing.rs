@@ -34,6 +34,7 @@ impl Leader {
         self.send_forfeit(session, state, out);
         self.send_saved(session, saved, out);
         self.arbiter.on_reconnected(session);
+        self.lock_queues.drop_session(session);
 
         for recall in self.arbiter.recalls().messages_to(session) {
             probe::reached("repeated a recall after a reconnect");

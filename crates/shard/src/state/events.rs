@@ -1,7 +1,8 @@
 //! What applying an entry tells the leader.
 
 use deputy_proto::{
-    Answer, Ino, Instant, MountKey, QueryId, RecallId, Reply, Seq, SessionId, ShardId, TxnId, Usage,
+    Answer, Ino, Instant, LockOwner, MountKey, QueryId, RecallId, Reply, Seq, SessionId, ShardId, TxnId,
+    Usage,
 };
 
 use crate::entry::Timer;
@@ -48,8 +49,14 @@ pub(crate) enum Event {
         session: SessionId,
         timer: Timer,
     },
-    /// Somebody has tried for a lock that these sessions hold.
-    LockWanted(Vec<SessionId>),
+    /// Those who wait for a lock on this file may be able to go on.
+    LocksChanged(Ino),
+    /// The same, after an unlock.
+    Unlocked {
+        session: SessionId,
+        ino: Ino,
+        owner: LockOwner,
+    },
     /// A participant has asked about a transaction that its client has yet to decide.
     Undecided {
         txn: TxnId,

@@ -9,7 +9,7 @@
 //! - It gets no lease and no grant, so it uses no right before it has heard.
 //!
 //! No batch depends on a read right, so its stream goes on as if nothing had happened. Nor does a lock: those are in
-//! their own table. A right that carried one could not be taken this way.
+//! their own table, and a session with custody of any is asked for more than a read right.
 
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{Ino, Kind, Mode, OpenMode, RecallKind, SessionId};

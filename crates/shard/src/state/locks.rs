@@ -1,20 +1,22 @@
 //! Advisory locks. They have nothing to do with rights, and end with their session.
+//!
+//! A session may have *custody* of a file's locks. It then takes and drops them by itself, so it may hold any that is not listed here.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use deputy_proto::{Ino, Lock, LockOwner, Mode, SessionId};
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Answer, Ino, Lock, LockOwner, LockPurpose, LockQuery, LockTable, SessionId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Locks {
-    /// No file's are empty.
-    files: BTreeMap<Ino, Held>,
-    /// How many each session has.
+    /// No table is empty.
+    files: BTreeMap<Ino, LockTable<SessionId>>,
+    custodians: BTreeMap<Ino, SessionId>,
+    /// How many of both each session has.
     counts: BTreeMap<SessionId, usize>,
 }
-
-/// By holder and first byte. One owner's locks are disjoint.
-type Held = BTreeMap<(SessionId, LockOwner, u64), Lock>;
 
 impl Locks {
     pub(crate) fn len(&self) -> usize {
@@ -25,71 +27,96 @@ impl Locks {
         self.counts.get(&session).copied().unwrap_or(0)
     }
 
-    pub(super) fn drop_session(&mut self, session: SessionId) {
-        if self.counts.remove(&session).is_some_and(|count| count > 0) {
-            self.files.retain(|_, held| {
-                held.retain(|&(holder, ..), _| holder != session);
-                !held.is_empty()
-            });
-        }
-    }
-
-    /// The locks that keep `session` from taking `lock`, and whose each is.
-    pub(super) fn conflicts(
+    /// The listed locks that keep `asker` from taking `lock`, and whose each is.
+    pub(crate) fn conflicts(
         &self,
-        session: SessionId,
+        asker: SessionId,
         ino: Ino,
         lock: Lock,
     ) -> impl Iterator<Item = (SessionId, Lock)> {
-        let held = self.files.get(&ino).into_iter().flatten();
-        held.map(|(&(holder, ..), &other)| (holder, other)).filter(move |&(holder, other)| {
-            other.owner.family == lock.owner.family
-                && (holder, other.owner) != (session, lock.owner)
-                && other.mode.max(lock.mode) == Mode::Write
-                && other.first <= lock.last
-                && lock.first <= other.last
-        })
+        self.files.get(&ino).into_iter().flat_map(move |table| table.conflicts(asker, lock))
     }
 
-    /// Replaces whatever `owner` holds from `first` to `last` with `new`.
-    pub(super) fn replace(
+    /// Whoever has custody of `ino`, unless that is `asker`.
+    pub(crate) fn other_custodian(&self, asker: SessionId, ino: Ino) -> Option<SessionId> {
+        let custodian = self.custodians.get(&ino).copied();
+        custodian.filter(|&custodian| custodian != asker && !probe::planted(Bug::IgnoreCustody))
+    }
+
+    /// Takes the lock, or custody, if nothing is in the way and `asker` holds fewer than `limit`.
+    pub(super) fn answer(&mut self, asker: SessionId, query: LockQuery, limit: usize) -> Answer {
+        let LockQuery { ino, lock, purpose, wants_custody, .. } = query;
+        let has_room = self.held_by(asker) < limit;
+        if self.custodians.get(&ino) == Some(&asker) {
+            return Answer::Custody;
+        }
+        if let Some((holder, held)) = self.conflicts(asker, ino, lock).next() {
+            // A process id means nothing on another machine.
+            return Answer::Conflict(Some(Lock { pid: if holder == asker { held.pid } else { 0 }, ..held }));
+        }
+        if self.other_custodian(asker, ino).is_some() {
+            return Answer::AskAgain;
+        }
+        if wants_custody && has_room && !self.files.contains_key(&ino) && self.begin_custody(asker, ino) {
+            return Answer::Custody;
+        }
+        match purpose {
+            LockPurpose::Test => {}
+            _ if has_room => self.lock(asker, ino, lock),
+            _ => return Answer::Exhausted,
+        }
+        Answer::Conflict(None)
+    }
+
+    /// Returns false if the file is in custody already.
+    pub(super) fn begin_custody(&mut self, session: SessionId, ino: Ino) -> bool {
+        let is_free = !self.custodians.contains_key(&ino);
+        if is_free {
+            self.custodians.insert(ino, session);
+            *self.counts.entry(session).or_default() += 1;
+        }
+        is_free
+    }
+
+    pub(super) fn end_custody(&mut self, session: SessionId, ino: Ino) {
+        if self.custodians.get(&ino) == Some(&session) {
+            self.custodians.remove(&ino);
+            *self.counts.entry(session).or_default() -= 1;
+        }
+    }
+
+    pub(super) fn lock(&mut self, session: SessionId, ino: Ino, lock: Lock) {
+        self.change(session, ino, |table| table.lock(session, lock));
+    }
+
+    pub(super) fn unlock(
         &mut self,
         session: SessionId,
         ino: Ino,
         owner: LockOwner,
-        (first, last): (u64, u64),
-        mut new: Option<Lock>,
+        bytes: RangeInclusive<u64>,
     ) {
-        if first > last {
-            return;
-        }
-        let held = self.files.entry(ino).or_default();
-        let before = held.len();
-        let own = held.range((session, owner, 0)..=(session, owner, last.saturating_add(1)));
-        let adjoining =
-            own.rev().map(|(_, &lock)| lock).take_while(|lock| first <= lock.last.saturating_add(1));
-        let mut kept = Vec::new();
-        for lock in adjoining.collect::<Vec<_>>() {
-            held.remove(&(session, owner, lock.first));
-            match &mut new {
-                Some(new) if new.mode == lock.mode => {
-                    (new.first, new.last) = (new.first.min(lock.first), new.last.max(lock.last));
-                }
-                _ => {
-                    if lock.first < first {
-                        kept.push(Lock { last: first - 1, ..lock });
-                    }
-                    if last < lock.last {
-                        kept.push(Lock { first: last + 1, ..lock });
-                    }
-                }
-            }
-        }
-        held.extend(kept.into_iter().chain(new).map(|lock| ((session, owner, lock.first), lock)));
+        self.change(session, ino, |table| table.unlock(session, owner, bytes));
+    }
+
+    fn change(&mut self, session: SessionId, ino: Ino, change: impl FnOnce(&mut LockTable<SessionId>)) {
+        let table = self.files.entry(ino).or_default();
+        let before = table.len();
+        change(table);
         let count = self.counts.entry(session).or_default();
-        *count = *count + held.len() - before;
-        if held.is_empty() {
+        *count = *count + table.len() - before;
+        if table.is_empty() {
             self.files.remove(&ino);
+        }
+    }
+
+    pub(super) fn drop_session(&mut self, session: SessionId) {
+        if self.counts.remove(&session).is_some_and(|count| count > 0) {
+            self.custodians.retain(|_, custodian| *custodian != session);
+            self.files.retain(|_, table| {
+                table.drop_holder(session);
+                !table.is_empty()
+            });
         }
     }
 }

@@ -193,9 +193,24 @@ impl State {
                 self.pins.set(ino, id, mode);
             }
             Record::Unpin { ino } => self.pins.remove(ino, id),
-            Record::Unlock { ino, owner, first, last } => {
-                self.locks.replace(id, ino, owner, (first, last), None);
+            // Locks are advisory, so a client that lies about them gains nothing.
+            Record::BeginCustody { ino } => {
+                self.locks.begin_custody(id, ino);
                 self.check_fragments(id)?;
+            }
+            Record::Lock { ino, lock } => {
+                self.locks.lock(id, ino, lock);
+                self.check_fragments(id)?;
+                events.push(|| Event::LocksChanged(ino));
+            }
+            Record::EndCustody { ino } => {
+                self.locks.end_custody(id, ino);
+                events.push(|| Event::LocksChanged(ino));
+            }
+            Record::Unlock { ino, owner, first, last } => {
+                self.locks.unlock(id, ino, owner, first..=last);
+                self.check_fragments(id)?;
+                events.push(|| Event::Unlocked { session: id, ino, owner });
             }
             Record::Prepare { txn, ref change } => self.prepare(id, txn, change)?,
             Record::Commit { number, ref change, ref participants } => {
@@ -218,7 +233,7 @@ impl State {
                 self.rights.enforce(&mut self.tree, holder, ino, &span, kind)
             }
             Subject::Txn { number, participant } => self.presume_abort(holder, number, participant),
-            Subject::Liveness => {}
+            Subject::Liveness | Subject::Custody(_) => {}
         }
         events.push(|| Event::RecallClosed { holder, id, how: Closing::Acknowledged { is_complete } });
     }

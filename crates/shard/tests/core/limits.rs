@@ -1,8 +1,8 @@
 //! What a hostile client can leave behind in the replicated state.
 
 use deputy_proto::{
-    Change, Edit, Ino, Intent, Kind, Lock, LockFamily, LockOwner, MAX_NAME_BYTES, MAX_PREPARED, MAX_QUERIES,
-    Mode, Name, NameRange, Place, Query, QueryId, Record, Refusal, Removal, Reply, Request, SessionId,
+    Change, Edit, Ino, Intent, Kind, Lock, LockFamily, LockOwner, LockPurpose, MAX_NAME_BYTES, MAX_PREPARED,
+    MAX_QUERIES, Mode, Name, NameRange, Place, QueryId, Record, Refusal, Removal, Reply, Request, SessionId,
     Settings, ShardId, Span, Target, Timestamp, TxnId,
 };
 use deputy_shard::Snapshot;
@@ -124,7 +124,10 @@ fn a_batch_may_unlock_any_number_of_ranges_among_many_locks() {
     let (ino, owner) = (Ino::ROOT, LockOwner { family: LockFamily::Fcntl, token: 0 });
     for at in (0..10_000).map(|number| 2 * number) {
         let lock = Lock { owner, mode: Mode::Write, first: at, last: at, pid: 0 };
-        rig.send(client, Request::Query { id: QueryId(at), query: Query::Lock { ino, lock, test: false } });
+        rig.send(
+            client,
+            Request::Query { id: QueryId(at), query: crate::locks::query(lock, LockPurpose::Try) },
+        );
     }
     let unlock = |at| Record::Unlock { ino, owner, first: at, last: at };
     rig.stream(client, (19_000..149_000).rev().map(unlock).collect());

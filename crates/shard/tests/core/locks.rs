@@ -1,14 +1,23 @@
 //! Byte-range locks, against an array of bytes.
 
-use deputy_proto::{Answer, Ino, Lock, LockFamily, LockOwner, Mode, Query, QueryId, Record, Reply, Request};
+use deputy_proto::{
+    Answer, Ino, Lock, LockFamily, LockOwner, LockPurpose, LockQuery, Mode, Query, QueryId, Record, Reply,
+    Request,
+};
 
 use crate::rig::Rig;
 
 const BYTES: u64 = 4;
 const OWNER: LockOwner = LockOwner { family: LockFamily::Fcntl, token: 0 };
 
+pub(crate) fn query(lock: Lock, purpose: LockPurpose) -> Query {
+    let (wants_custody, waited, round_trip) = Default::default();
+    Query::Lock(LockQuery { ino: Ino::ROOT, lock, purpose, wants_custody, waited, round_trip })
+}
+
 fn try_lock(rig: &mut Rig, client: usize, mode: Mode, (first, last): (u64, u64), test: bool) -> Option<Lock> {
-    let query = Query::Lock { ino: Ino::ROOT, lock: Lock { owner: OWNER, mode, first, last, pid: 0 }, test };
+    let purpose = if test { LockPurpose::Test } else { LockPurpose::Try };
+    let query = query(Lock { owner: OWNER, mode, first, last, pid: 0 }, purpose);
     match rig.send(client, Request::Query { id: QueryId(0), query }) {
         Some(Reply::Answer { answer: Answer::Conflict(conflict), .. }) => conflict,
         other => panic!("{other:?}"),

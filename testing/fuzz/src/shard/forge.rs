@@ -1,13 +1,15 @@
 //! Makes requests out of the fuzzer's choices. Each field is usually true to the shard's state, so that a
 //! request gets past the first checks, and now and then is anything at all.
 
+use std::time::Duration;
+
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use deputy_proto::{
     Attr, Batch, Change, Chunk, ChunkHash, Distance, Edit, Edits, Extent, Handback, Ino, Instant, Intent,
-    Kind, Lock, LockFamily, LockOwner, Mode, Name, NameRange, Note, OpenMode, PackId, Place, Progress, Query,
-    QueryId, RecallId, Record, Removal, Request, Seq, SessionId, Settings, ShardId, Span, Target, Timestamp,
-    TxnId, encode,
+    Kind, Lock, LockFamily, LockOwner, LockPurpose, LockQuery, Mode, Name, NameRange, Note, OpenMode, PackId,
+    Place, Progress, Query, QueryId, RecallId, Record, Removal, Request, Seq, SessionId, Settings, ShardId,
+    Span, Target, Timestamp, TxnId, encode,
 };
 
 use super::arena::{Arena, ClientState};
@@ -86,10 +88,14 @@ impl Forge<'_, '_> {
                 });
             }
             1 => {
-                let (owner, mode, first, last) =
-                    (self.owner()?, self.mode()?, self.number()?, self.number()?);
-                let lock = Lock { owner, mode, first, last, pid: 1 };
-                return Ok(Query::Lock { ino: self.ino()?, lock, test: self.is_lying()? });
+                return Ok(Query::Lock(LockQuery {
+                    ino: self.ino()?,
+                    lock: self.lock()?,
+                    purpose: [LockPurpose::Test, LockPurpose::Try, LockPurpose::Wait][self.pick(3)?],
+                    wants_custody: self.pick(2)? == 0,
+                    waited: Duration::from_millis(self.number()?),
+                    round_trip: Duration::from_secs(self.number()?),
+                }));
             }
             2 => Intent::Stat,
             3 => Intent::List,
@@ -170,6 +176,9 @@ impl Forge<'_, '_> {
             18 => Record::Pin { ino: self.ino()?, mode: self.open_mode()? },
             19 if self.pick(3)? == 0 => Record::ForfeitAck { number: self.pick(3)? as u64 },
             19 => Record::Unpin { ino: self.ino()? },
+            20 if self.pick(4)? == 0 => Record::BeginCustody { ino: self.ino()? },
+            20 if self.pick(3)? == 0 => Record::Lock { ino: self.ino()?, lock: self.lock()? },
+            20 if self.pick(2)? == 0 => Record::EndCustody { ino: self.ino()? },
             20 => Record::Unlock {
                 ino: self.ino()?,
                 owner: self.owner()?,
@@ -315,6 +324,16 @@ impl Forge<'_, '_> {
     fn session(&mut self) -> Result<SessionId> {
         let own = self.state().session.unwrap_or_default();
         Ok(if self.flag()? { SessionId(self.number()? as u32) } else { own })
+    }
+
+    fn lock(&mut self) -> Result<Lock> {
+        Ok(Lock {
+            owner: self.owner()?,
+            mode: self.mode()?,
+            first: self.number()?,
+            last: self.number()?,
+            pid: 1,
+        })
     }
 
     fn owner(&mut self) -> Result<LockOwner> {

@@ -21,6 +21,10 @@ fn an_interrupt_that_crosses_a_query_about_a_lock_is_not_forgotten() {
 #[test]
 fn a_lock_is_not_downgraded_before_what_was_written_under_it_is_saved() {
     let (mut world, a, b) = cluster_with(Settings::default(), |config| config.linger = secs(3));
+    // The two have met at this lock, so it is the shard that keeps it.
+    for client in [a, b] {
+        must(&mut world, client, async |fs| fs.close(lock_old(&fs, Mode::Write).await?).await);
+    }
     must(&mut world, a, async |fs| {
         let file = lock_old(&fs, Mode::Write).await?;
         fs.append(file, "er").await?;
@@ -328,7 +332,7 @@ fn the_old_parent_of_a_directory_that_has_left_makes_no_cycle() {
 
 #[test]
 fn statfs_counts_each_shard_once_though_a_session_ends_meanwhile() {
-    let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+    let (mut world, a, b) = cluster_with(sharded(2), |config| config.space_lifetime = secs(0));
     let count = async |fs: Fs| fs.call(op::StatFs {}).await.unwrap().used.inodes;
     assert_eq!(world.run(a, count), 3);
     assert_eq!(world.run(b, count), 3);

@@ -5,6 +5,7 @@
 mod across_shards;
 mod availability;
 mod builds;
+mod custody;
 mod dir_times;
 mod eviction;
 mod found;

@@ -48,3 +48,16 @@ fn what_was_answered_before_the_refusal_arrived_is_saved_even_by_the_next_leader
         world.audit();
     }
 }
+
+#[test]
+fn statfs_shows_what_its_own_client_has_saved_at_once_and_the_rest_within_a_second() {
+    let (mut world, a, b) = cluster();
+    let count = async |fs: Fs| fs.call(deputy_client::op::StatFs {}).await.unwrap().used.inodes;
+    assert_eq!([a, b].map(|client| world.run(client, count)), [3, 3]);
+    let queries = world.counters(b).queries;
+    must(&mut world, a, async |fs| fs.touch("d/new").await.and(fs.syncfs().await));
+    assert_eq!([a, b].map(|client| world.run(client, count)), [4, 3]);
+    assert_eq!(world.counters(b).queries, queries);
+    world.run_for(secs(1));
+    assert_eq!(world.run(b, count), 4);
+}

@@ -1,0 +1,172 @@
+//! The queries that wait for a lock, oldest first.
+//!
+//! A waiter is never given the lock, since it may have died or lost interest meanwhile. It is told to ask again, and for
+//! about a round trip it is its *turn*: nobody younger gets in its way. Each query says how long its call has waited, so the
+//! order outlasts a leader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use deputy_proto::{Ino, Instant, Lock, LockOwner, LockPurpose, LockQuery, MAX_QUERIES, QueryId, SessionId};
+
+use crate::state::State;
+
+/// A query is held for this long at most. So a call that has been given up soon leaves its queue.
+const MAX_HOLD: Duration = Duration::from_secs(1);
+/// A turn lasts for two of the waiter's round trips, within these bounds.
+const MIN_TURN: Duration = Duration::from_millis(200);
+const MAX_TURN: Duration = Duration::from_secs(3);
+/// Nobody gets custody of a file for this long after two sessions have met there.
+const CONTENDED_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct LockQueues {
+    /// None is empty.
+    queues: BTreeMap<Ino, Vec<Waiter>>,
+    /// How many waiters each session has. None has zero.
+    counts: BTreeMap<SessionId, usize>,
+    contended_until: BTreeMap<Ino, Instant>,
+    /// Those that must be told to ask again.
+    called: Vec<(SessionId, QueryId)>,
+}
+
+struct Waiter {
+    session: SessionId,
+    wants: LockQuery,
+    since: Instant,
+    /// `None` once it has been told to ask again.
+    query: Option<QueryId>,
+    /// When the hold or the turn ends.
+    until: Instant,
+}
+
+impl Waiter {
+    /// Whether it would get a final answer from `state`. A call that won't wait for a lock still waits for custody to end.
+    fn can_end(&self, state: &State) -> bool {
+        let LockQuery { ino, lock, purpose, .. } = self.wants;
+        match state.locks().conflicts(self.session, ino, lock).next() {
+            Some(_) => purpose != LockPurpose::Wait,
+            None => state.locks().other_custodian(self.session, ino).is_none(),
+        }
+    }
+
+    fn yields_to(&self, older: &Waiter) -> bool {
+        let is_same_owner = (self.session, self.wants.lock.owner) == (older.session, older.wants.lock.owner);
+        self.wants.purpose == LockPurpose::Wait
+            && !is_same_owner
+            && self.wants.lock.excludes(&older.wants.lock)
+    }
+
+    /// Returns the query to answer, if there is one.
+    fn begin_turn(&mut self, now: Instant) -> Option<(SessionId, QueryId)> {
+        let query = self.query.take()?;
+        self.until = now + self.wants.round_trip.saturating_mul(2).clamp(MIN_TURN, MAX_TURN);
+        Some((self.session, query))
+    }
+}
+
+impl LockQueues {
+    /// Returns whether the query waits here. If not, it is for the log.
+    pub(super) fn hold(
+        &mut self,
+        now: Instant,
+        state: &State,
+        session: SessionId,
+        query: QueryId,
+        wants: LockQuery,
+    ) -> bool {
+        let ino = wants.ino;
+        self.remove(ino, |it| it.query.is_none() && (it.session, it.wants.lock) == (session, wants.lock));
+        let waiter = Waiter {
+            session,
+            wants,
+            since: now.before(wants.waited),
+            query: Some(query),
+            until: now + MAX_HOLD,
+        };
+        let queue = self.queues.get(&ino).map_or(&[][..], Vec::as_slice);
+        let place = queue.partition_point(|it| it.since <= waiter.since);
+        let may_go = waiter.can_end(state)
+            && !queue[..place].iter().any(|it| waiter.yields_to(it) && it.can_end(state));
+        if may_go || self.counts.get(&session).is_some_and(|&count| count >= MAX_QUERIES) {
+            return false;
+        }
+        self.queues.entry(ino).or_default().insert(place, waiter);
+        *self.counts.entry(session).or_default() += 1;
+        true
+    }
+
+    /// Gives a turn to each waiter that has only younger ones in its way.
+    pub(super) fn advance(&mut self, now: Instant, state: &State, ino: Ino) {
+        let Some(queue) = self.queues.get_mut(&ino) else { return };
+        let mut free: Vec<&Waiter> = Vec::new();
+        for waiter in queue.iter_mut().filter(|waiter| waiter.can_end(state)) {
+            if !free.iter().any(|older| waiter.yields_to(older)) {
+                self.called.extend(waiter.begin_turn(now));
+            }
+            free.push(waiter);
+        }
+    }
+
+    /// An interrupted call unlocks what it had asked for. Any other waiter of that owner comes back to its place.
+    pub(super) fn on_unlocked(&mut self, session: SessionId, ino: Ino, owner: LockOwner) {
+        let gone = self.remove(ino, |it| (it.session, it.wants.lock.owner) == (session, owner));
+        self.called.extend(gone.into_iter().filter_map(|waiter| Some((session, waiter.query?))));
+    }
+
+    /// The session has ended, or will repeat its queries.
+    pub(super) fn drop_session(&mut self, session: SessionId) {
+        if self.counts.contains_key(&session) {
+            self.files().into_iter().for_each(|ino| _ = self.remove(ino, |it| it.session == session));
+        }
+    }
+
+    pub(super) fn tick(&mut self, now: Instant) {
+        self.contended_until.retain(|_, until| now < *until);
+        for ino in self.files() {
+            self.remove(ino, |it| it.query.is_none() && it.until <= now);
+        }
+        let overdue = self.queues.values_mut().flatten().filter(|waiter| waiter.until <= now);
+        self.called.extend(overdue.filter_map(|waiter| waiter.begin_turn(now)));
+    }
+
+    pub(super) fn note_contention(&mut self, now: Instant, ino: Ino) {
+        self.contended_until.insert(ino, now + CONTENDED_FOR);
+    }
+
+    pub(super) fn is_contended(&self, ino: Ino) -> bool {
+        self.contended_until.contains_key(&ino)
+    }
+
+    pub(super) fn take_called(&mut self) -> Vec<(SessionId, QueryId)> {
+        std::mem::take(&mut self.called)
+    }
+
+    pub(super) fn files(&self) -> Vec<Ino> {
+        self.queues.keys().copied().collect()
+    }
+
+    pub(super) fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.counts.keys().copied()
+    }
+
+    pub(super) fn wanted(&self) -> Vec<(SessionId, Ino, Lock)> {
+        let held = self.queues.values().flatten().filter(|waiter| waiter.query.is_some());
+        held.map(|waiter| (waiter.session, waiter.wants.ino, waiter.wants.lock)).collect()
+    }
+
+    fn remove(&mut self, ino: Ino, is_gone: impl Fn(&Waiter) -> bool) -> Vec<Waiter> {
+        let Some(queue) = self.queues.get_mut(&ino) else { return Vec::new() };
+        let gone: Vec<Waiter> = queue.extract_if(.., |waiter| is_gone(waiter)).collect();
+        if queue.is_empty() {
+            self.queues.remove(&ino);
+        }
+        for Waiter { session, .. } in &gone {
+            match self.counts.get_mut(session) {
+                Some(count) if *count > 1 => *count -= 1,
+                _ => _ = self.counts.remove(session),
+            }
+        }
+        gone
+    }
+}

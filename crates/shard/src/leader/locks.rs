@@ -1,0 +1,71 @@
+//! What the leader does about advisory locks: it queues those who must wait, and presses those in their way.
+
+use std::collections::VecDeque;
+
+use deputy_proto::{Answer, Ino, Lock, LockQuery, QueryId, SessionId};
+
+use super::{Leader, answer};
+use crate::entry::Command;
+use crate::output::Output;
+use crate::state::State;
+
+impl Leader {
+    pub(super) fn on_lock_query(
+        &mut self,
+        session: SessionId,
+        query: QueryId,
+        mut wants: LockQuery,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
+        self.lock_asker = Some(session);
+        self.press_holders(session, wants.ino, wants.lock, state, out);
+        if !self.lock_queues.hold(self.clock.now(), state, session, query, wants) {
+            wants.wants_custody &= !self.lock_queues.is_contended(wants.ino);
+            self.intake.push(Command::Lock { session, query, wants });
+        }
+    }
+
+    pub(super) fn tend_lock_queues(&mut self, state: &State, out: &mut VecDeque<Output>) {
+        self.lock_queues.tick(self.clock.now());
+        self.advance_lock_queues(self.lock_queues.files(), state, out);
+        for (asker, ino, lock) in self.lock_queues.wanted() {
+            self.press_holders(asker, ino, lock, state, out);
+        }
+    }
+
+    pub(super) fn advance_lock_queues(&mut self, files: Vec<Ino>, state: &State, out: &mut VecDeque<Output>) {
+        files.into_iter().for_each(|ino| self.lock_queues.advance(self.clock.now(), state, ino));
+        for (session, query) in self.lock_queues.take_called() {
+            if let Some(asker) = state.sessions().get(session) {
+                self.clients.send(session, answer(query, asker.saved(), Answer::AskAgain), out);
+            }
+        }
+    }
+
+    /// Recalls custody. Asks the first holder of a conflicting lock to show that it is alive and, if it is slow to, the others too.
+    fn press_holders(
+        &mut self,
+        asker: SessionId,
+        ino: Ino,
+        lock: Lock,
+        state: &State,
+        out: &mut VecDeque<Output>,
+    ) {
+        let (now, locks) = (self.clock.now(), state.locks());
+        let custodian = locks.other_custodian(asker, ino);
+        if let Some(custodian) = custodian {
+            self.with_arbiter(state, out, |arbiter, round| arbiter.recall_custody(round, custodian, ino));
+        }
+        let holders = || locks.conflicts(asker, ino, lock).map(|(holder, _)| holder);
+        if holders().chain(custodian).any(|holder| holder != asker) {
+            self.lock_queues.note_contention(now, ino);
+        }
+        let is_stalled = holders().next().is_some_and(|first| self.arbiter.recalls().has_stalled(first, now));
+        for holder in holders().take(if is_stalled { usize::MAX } else { 1 }) {
+            if self.arbiter.recalls().timer(holder).is_none() && self.clients.may_inquire_after(holder, now) {
+                self.with_arbiter(state, out, |arbiter, round| arbiter.inquire_after(round, holder));
+            }
+        }
+    }
+}
