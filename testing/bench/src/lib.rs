@@ -18,6 +18,7 @@ mod report;
 mod rounding;
 mod servers;
 mod shared;
+mod sharing;
 mod source;
 mod tally;
 mod testbed;
@@ -36,6 +37,8 @@ enum Benchmark {
     Farm(farm::Args),
     /// Create and remove files in one directory from every session
     Shared(shared::Args),
+    /// Time fifteen common kinds of work through three real mounts
+    Sharing(sharing::Args),
     /// List a directory that another client is writing
     Recall(recall::Args),
     /// Count idle sessions' packets, without and with the deaths of other clients that readers wait for
@@ -51,6 +54,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.benchmark {
         Benchmark::Farm(args) => farm::run(&args),
         Benchmark::Shared(args) => shared::run(&args),
+        Benchmark::Sharing(args) => sharing::run(&args),
         Benchmark::Recall(args) => recall::run(&args),
         Benchmark::Deaths(args) => deaths::run(&args),
         Benchmark::Replay(args) => replay::run(&args),

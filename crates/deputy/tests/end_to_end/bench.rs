@@ -42,6 +42,17 @@ fn the_farm_counts_what_the_servers_count() {
 }
 
 #[test]
+fn every_pattern_of_sharing_gets_right_answers() {
+    let cluster = TestCluster::up("--shards 4 --mounts 3");
+    let mut command = Command::new(DEPUTY);
+    command
+        .args(["bench", "sharing", "--seconds", "0.2", "--json"])
+        .args([0, 1, 2].map(|k| cluster.mount(k)));
+    let report = faultless(&succeed(&mut command));
+    assert_eq!(report.as_object().unwrap().values().filter(|it| it["step_ms"].is_number()).count(), 15);
+}
+
+#[test]
 fn the_farm_counts_bytes_written_uploaded_and_stored() {
     let cluster = TestCluster::up("--shards 2 --mounts 0");
     let bytes = |option: &str| {
