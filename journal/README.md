@@ -25,6 +25,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A silent reader keeps its session](silent-readers.md)
 - [Spreading directories over shards](spreading-over-shards.md)
 - [Order across shards](order-across-shards.md), and two faults in locks
+- [Locks that one mount uses are its own](locks.md), and waiters are woken in order
 - [Taking back half a batch](whole-batches.md)
 - [A client's parts, and waking a call by what it waits for](client-parts.md)
 - [The farm's speed](farm-speed.md)

@@ -51,7 +51,6 @@ impl Writeback<'_> {
                     probe::reached("listed a lock that was taken under custody");
                     self.append(shard).hand_back(Record::Lock { ino, lock });
                 }
-                self.flush_handback(shard);
                 if !probe::planted(Bug::EndCustodyEarly) {
                     after = self.flush_work_since(custody.work_before);
                 }
@@ -64,5 +63,6 @@ impl Writeback<'_> {
             self.rt.waiters_mut().wake_inode(ino);
         }
         self.send_due_unlocks();
+        files.iter().for_each(|ino| self.flush_handback(ino.origin()));
     }
 }

@@ -1,0 +1,36 @@
+# Locks that one mount uses are its own
+
+**Problem.** Every lock was a round trip and a log entry, and the next had to wait until the last unlock was saved: 2.1 round trips to lock and unlock a file that nobody else had seen.
+SQLite takes three locks for each read. Waiters polled, with pauses of up to 100 ms, so whoever had just unlocked usually won again.
+
+## Options
+
+| | |
+|---|---|
+| Local under the file's right to write | One `stat` from another mount takes that right, and a database that is only read never wins it back. |
+| Shared locks local under the right to read | A silent reader [forfeits](silent-readers.md) all such rights, so it would lose locks that nobody wanted. |
+| Rights on ranges of bytes, as GPFS has | The most general, but a holder would have to refuse a recall, which nothing else does. |
+| **Custody** of one file's locks, apart from rights | Chosen. The shard's table, inquiries and unlocks stay as they were. |
+
+These were weighed on paper.
+
+A client gets custody in the answer to its first lock, if the file has no locks and no two sessions have met there in the last second. For a file whose creation it has not sent yet, it just says so in that batch.
+So a lock costs no round trip for a new file, one for an old one, and three for the first that another mount takes.
+
+**Giving it back takes two steps.** One would not do. If it waited for the work done under dropped locks, `flock -n` would hang through an outage of the store, though the lock was plainly held. If it did not wait, a lock would move
+before that work was saved. So held locks are listed at once, and the end of custody waits as an unlock does. A call that meets only custody waits, even with `LOCK_NB`: refusing it would report a lock that was dropped seconds ago.
+
+**The price.** A silent mount with custody is evicted for another's lock, whether or not it holds one. So custody ends after one or two idle seconds. And the work done under a dropped lock is no longer flushed at once:
+it lingers like any other, until somebody wants the lock.
+
+## Waiters
+
+The leader holds a waiter's query, and tells it to ask again when it is the oldest that could succeed. For two round trips, or 200 ms, no younger waiter gets in its way.
+Granting the lock at once would save a round trip. But a grant to a paused waiter would hold everybody up for a patience and then evict it, and one to an interrupted call would have to be chased by its unlock.
+A wake-up has no effect that needs undoing. The queue is not in the log: each query says how long its call has waited.
+
+A shared lock does not queue behind a writer that can't go yet. Linux does the same, and otherwise a program that takes a second shared lock would deadlock.
+
+## Directories
+
+`flock` on a directory holds only within one mount, and no FUSE daemon can change that. `fuse_dir_operations` has neither `flock` nor `lock`, so the kernel keeps such locks itself and sends no request.
