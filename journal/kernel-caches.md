@@ -101,6 +101,16 @@ The idea was to answer `ESTALE`, so that the call lets go and starts over, and t
 But the request that holds the lock is a lookup or a `readdir`. `getdents` never starts over, so `ls` fails. `bind` of a socket fails too, and its lookup looks like any other. And by the source,
 an error in a revalidation unhashes a good dentry. So the kernel does not allow a cure that fails no call, and none was built. Sparing lookups only for the system calls that `/proc` names would mend two of the three rows.
 
+**Could the `rm` simply not wait for the store?** In the last two rows it doesn't: it waits for the lock, and the mount never hears of it. What would have to stop waiting is a lookup or a listing of unsaved names. On paper:
+
+| Option | The case against it |
+|---|---|
+| The holder says what it has not saved | Others would see work that an eviction can still take back |
+| Wait in `opendir`, which takes no lock | It mends only the last row. And opening a directory for `openat` or `fsync` would wait for the store, where now it doesn't |
+| Answer the lookup with a symlink to its own name, and wait in the revalidation that follows, which takes no lock | `lstat`, `unlink` and `O_NOFOLLOW` would see the symlink |
+
+A `stat` is held up only if the kernel has no dentry for its name, so the miss is limited to names that the mount has not looked up before.
+
 ## What is left
 
 [SEMANTICS.md](../docs/SEMANTICS.md#what-the-kernel-forbids) lists what the kernel forbids. For the work that follows:
