@@ -105,6 +105,9 @@ Mended:
 - **Calls took turns at one query** (7.8 s in `--storms distance`). A glimpse serves only the call that asked, so several on one mount each waited a distant writer's round trip, one after another. After 0.25 s a call now sends its own.
 - **An operator's eviction counted as giving up** (seed 22277), if a transaction was in doubt, and the other shard then evicted the mount after a cut of 1.9 s. The tombstone now says why a session ended.
 
+- **Readers that passed a waiting writer died in turn** (seeds 41102227 and 41627243 at 86da0d4). Each got the right to read while the writer's recall was stalled, and so a patience of its own, without end.
+  Now nobody passes a writer that has nearly waited out one holder, unless the store is down or a holder has outlasted its patience. Such a reader waits for one more turn at most.
+
 Left, as known misses:
 
 - **An outage restores a dead holder's whole patience** (6.1 s, `deputy check --seed 1021`). A reader had waited 2.5 s under a new leader when all mounts were cut off. Then came 2 s for returning and 2.2 s of patience.

@@ -298,7 +298,8 @@ impl Arbiter {
         let (state, asker) = (round.state, waiter.session);
         let is_due = !waiter.has_asked_ahead
             && round.now.since(waiter.queued_at) >= STALLED
-            && (self.open_flushes(waiter).next().is_some() || self.recalls.is_stalled(ino, round.now));
+            && (self.open_flushes(waiter).next().is_some()
+                || self.recalls.is_stalled(ino, round.now, STALLED));
         let Some(inode) = state.tree().get(ino).filter(|_| is_due) else { return };
         waiter.has_asked_ahead = true;
 
@@ -372,9 +373,7 @@ impl Arbiter {
         if is_in_a_hurry && matches!(waiter.stage, Stage::Acquiring { .. }) {
             waiter.stage = Stage::Glimpsing;
         }
-        // Those ahead may wait for as long as an outage lasts, and lose nothing if others go first meanwhile.
-        let may_overtake =
-            (right.is_for_reader() || round.is_store_down) && self.recalls.is_stalled(ino, round.now);
+        let may_overtake = self.may_overtake(round, &right, neighbours);
         let is_behind =
             neighbours.is_being_granted(&right) || neighbours.is_awaited_ahead(&right) && !may_overtake;
         if is_behind && matches!(waiter.stage, Stage::Acquiring { .. }) {
@@ -448,6 +447,15 @@ impl Arbiter {
         }
     }
 
+    /// Those ahead may wait for as long as an outage lasts, so others go first meanwhile. But each of those may fail in
+    /// its turn. So a call that has nearly waited out one holder is passed only if a holder outlasts its patience.
+    fn may_overtake(&self, round: &Round<'_>, right: &Right, neighbours: &Neighbours) -> bool {
+        let has_waited_long =
+            neighbours.oldest_writer().is_some_and(|it| round.now.since(it) >= self.long_stall);
+        let stall = if has_waited_long && !round.is_store_down { self.long_stall * 3 / 2 } else { STALLED };
+        (right.is_for_reader() || round.is_store_down) && self.recalls.is_stalled(right.ino, round.now, stall)
+    }
+
     /// Finds out how others have a file open. One that is in the way may have closed it, and not yet said so.
     fn advance_open(
         &mut self,
@@ -482,9 +490,9 @@ impl Arbiter {
             // It asks again, behind its acknowledgement.
             return Some(Answer::Granted(Vec::new()));
         }
-        if waiter.may_have_died && right.mode == Mode::Write {
+        if waiter.may_have_died && (right.mode == Mode::Write || neighbours.oldest_writer().is_some()) {
             // Those behind it would have to wait out its patience too. If it lives it asks again, and keeps its place.
-            probe::reached("had a writer ask again after a long stall");
+            probe::reached("had a waiter ask again after a long stall");
             return Some(Answer::Granted(Vec::new()));
         }
         if right.name().is_some()

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use deputy_proto::{Intent, Mode, Name};
+use deputy_proto::{Instant, Intent, Mode, Name};
 
-use super::queues::{Pending, Stage, Waiter};
+use super::queues::{Pending, Stage, Waiter, is_for_reader};
 use crate::right::Right;
 
 /// Some rights on one inode, as far as queueing goes.
@@ -39,6 +39,8 @@ pub(super) struct Neighbours {
     granting_reads: Spans,
     granting_writes: Spans,
     has_writers: bool,
+    /// When the oldest call began that waits to write.
+    oldest_writer: Option<Instant>,
     /// Several sessions are waiting to change names.
     is_crowded: bool,
     /// A listing has had a writer flush. No second writer may get in until it is answered.
@@ -52,6 +54,7 @@ impl Neighbours {
         let first = writers.next();
         let mut neighbours = Neighbours {
             has_writers: first.is_some(),
+            oldest_writer: queue.iter().filter(|it| !is_for_reader(&it.intent)).map(|it| it.began).min(),
             is_crowded: writers.any(|other| Some(other) != first),
             ..Neighbours::default()
         };
@@ -89,6 +92,10 @@ impl Neighbours {
 
     pub(super) fn has_writers(&self) -> bool {
         self.has_writers
+    }
+
+    pub(super) fn oldest_writer(&self) -> Option<Instant> {
+        self.oldest_writer
     }
 
     pub(super) fn is_crowded(&self) -> bool {

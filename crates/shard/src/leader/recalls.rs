@@ -146,9 +146,9 @@ impl Recalls {
         })
     }
 
-    /// Whether any attempt to take a right on `ino` away is stalled.
-    pub(super) fn is_stalled(&self, ino: Ino, now: Instant) -> bool {
-        revoking_from_any(&self.revoking, ino).any(|key| now.since(self.open[&key].opened) >= STALLED)
+    /// Whether any attempt to take a right on `ino` away has lasted for `stall`.
+    pub(super) fn is_stalled(&self, ino: Ino, now: Instant, stall: Duration) -> bool {
+        revoking_from_any(&self.revoking, ino).any(|key| now.since(self.open[&key].opened) >= stall)
     }
 
     /// The holders that are being asked for a right on `ino`, and have not heard of a call that `began` so early.

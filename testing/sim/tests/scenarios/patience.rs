@@ -437,6 +437,35 @@ fn writers_that_die_while_they_wait_for_a_dead_holder_are_not_waited_for_in_turn
 }
 
 #[test]
+fn readers_that_pass_a_waiting_writer_and_die_cost_it_two_turns_at_most() {
+    for gap in [1000, 1500, 1700, 2000].map(millis) {
+        let (mut world, _, writer) = cluster();
+        let ino = must(&mut world, writer, async |fs| fs.stat("d/old").await).ino;
+        let readers = Vec::from_iter((0..5).map(|_| world.add_client()));
+        readers.iter().for_each(|&reader| _ = must(&mut world, reader, async |fs| fs.stat("d").await));
+        world.run_for(secs(3));
+        let read_and_die = |world: &mut World, reader| {
+            world.spawn(reader, async move |fs| fs.open(ino).await);
+            world.run_for(Duration::from_micros(100));
+            world.pause(reader);
+        };
+        read_and_die(&mut world, readers[0]);
+        world.run_for(millis(10));
+        let open = world.spawn(writer, async move |fs| {
+            fs.open_in(OpenMode::WRITE, ino).await.unwrap();
+        });
+        let began = world.now();
+        for &reader in &readers[1..] {
+            if !world.run_until(gap, |_| open.is_done()) {
+                read_and_die(&mut world, reader);
+            }
+        }
+        world.join(open);
+        assert!(world.now() - began <= RECALL_TIMEOUT, "{gap:?}: {:?}", world.now() - began);
+    }
+}
+
+#[test]
 fn opens_that_wait_for_a_dead_mounts_pin_do_not_fight_over_the_file_meanwhile() {
     let mapping = OpenMode { writes: true, executes: false, maps: Some(Mode::Write) };
     let (mut world, dead, a) = cluster();
