@@ -12,7 +12,7 @@ use crate::jobs::Jobs;
 use crate::machine::Machine;
 use crate::message::Replication;
 use crate::peers::Peers;
-use crate::raft_adapter::{FollowerState, Progress, Raft};
+use crate::raft_adapter::{FollowerState, MAX_INFLIGHT, Progress, Raft};
 use crate::raft_message::RaftMessage;
 use crate::storage::Job;
 
@@ -21,8 +21,8 @@ const OFFER_TICKS: u64 = 10;
 /// With this many jobs waiting for the disk, a request for a chunk is dropped. The follower asks again.
 const MAX_JOBS: usize = 32;
 const MAX_CHUNK_BYTES: u32 = 8 << 20;
-/// One read of the log fills this many appends.
-const APPENDS_PER_READ: u64 = 8;
+/// One read of the log fills a follower's window of appends, unless that would take more than this.
+const MAX_READ_BYTES: u64 = 8 << 20;
 
 /// Repeats each offer of a checkpoint that still holds, and withdraws the others.
 pub(crate) fn repeat_offers(tick: u64, checkpoints: &Checkpoints, raft: &mut Raft, peers: &mut Peers) {
@@ -69,7 +69,8 @@ impl LogReads {
             if let Some(first) = wanted_from_disk(progress, raft)
                 && self.0.insert(to)
             {
-                let last = raft.log().last_within(first, append_bytes * APPENDS_PER_READ);
+                let last =
+                    raft.log().last_within(first, MAX_READ_BYTES.min(append_bytes * MAX_INFLIGHT as u64));
                 jobs.start(Job::ReadLog { to, first, last: last.min(raft.log().first_cached() - 1) });
             }
         }

@@ -21,7 +21,7 @@ const HEARTBEAT_TICKS: u64 = 2;
 /// A leader that has not heard from a majority for this long steps down.
 pub(crate) const CHECK_QUORUM_TICKS: u64 = 14;
 /// Appends that a follower may have unacknowledged.
-const MAX_INFLIGHT: usize = 64;
+pub(crate) const MAX_INFLIGHT: usize = 64;
 /// One round applies this many appends' worth of entries at most, so that replay starves no timer.
 const APPENDS_PER_ROUND: u64 = 2;
 

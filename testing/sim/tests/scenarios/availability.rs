@@ -5,6 +5,25 @@ use deputy_sim::{Damage, millis};
 
 use super::*;
 
+#[test]
+fn a_wiped_server_is_sent_a_long_log_a_whole_window_at_a_time() {
+    let usual = Settings { disk_sync: deputy_sim::millis(14), ..Settings::default() };
+    let limits = deputy_replica::Limits { append_bytes: 256, cached_log_bytes: 0, ..usual.limits };
+    let (mut world, a, _) = cluster_with(Settings { limits, ..usual }, |config| config.batch_records = 4);
+    must(&mut world, a, async |fs| touch_many(&fs, "d/f", 4000).await.and(fs.syncfs().await));
+    let leader = world.leader(ShardId(0)).unwrap();
+    let others = Vec::from_iter(world.servers().into_iter().filter(|&it| it != leader));
+    world.crash(others[0]);
+    world.damage_disk(others[0], deputy_sim::Damage::Wiped);
+    world.restart(others[0]);
+    world.run_for(secs(1));
+    world.pause(others[1]);
+    let sync = world.spawn(a, async |fs| fs.touch("d/new").await.and(fs.syncfs().await));
+    let began = world.now();
+    world.join(sync).unwrap();
+    assert!(world.now() - began < deputy_sim::millis(300), "{:?}", world.now() - began);
+}
+
 const SHARD: ShardId = ShardId(0);
 const PREFERRED: ServerId = ServerId(0);
 
