@@ -73,6 +73,7 @@ All of these were in the design that had just passed the stress test on real mou
 | An `unlink` was killed after it had sent its commit, and the file kept its link count under its other name. We had assumed that nothing is cached against a call that has waited that long, but a getattr takes no lock | Seed 13001895, in a soak |
 | A lookup brought a count of 2 before an `unlink` from 3 was filed, so the kernel had 1. We took it to have 2 and spared the next `unlink` its recount, and `link` found no links | Seed 26003607 |
 | A lookup through one node of a directory was filed after an `unlink` through another. The kernel had dropped the inode, but counts only those with links, so it made a new one with the old count and a timeout | Seed 40102699 |
+| A rename took a name's timeout to another shard, whose lease ended sooner, and the mount was then evicted there. Such a rename now has that lease renewed first | Seed 44618827 |
 
 It also settled a trade-off. A create's reply can give attributes a timeout, which saves a getattr for each file, if the right is kept until that reply is filed (2e6da67).
 But then a starved creator made a healthy mount miss its recall: 28 of 2,500 seeds ended in an eviction or an overlong wait. 4eba1cf took it back.

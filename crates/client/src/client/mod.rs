@@ -185,8 +185,10 @@ impl Client {
         if !self.base.cache.on_purged(id) {
             return;
         }
+        self.base.rt.waiters_mut().wake_inode(id.ino);
         if self.base.cache.has_purges_in_progress() {
             self.base.rt.set_timer(now.instant + PURGE_BATCHING);
+            self.resume_if_woken();
         } else {
             self.resume_waiters();
         }

@@ -237,9 +237,19 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Vic
     }
     let unnamed = Unnamed { has_links_left: existing.is_some_and(|old| has_other_names(at, old)), ..unnamed };
     at.ensure_whole(target.ino, Mode::Write)?;
+    ensure_lease_outlasts_name(at, from.dir, to.dir)?;
     let time = change_time(at, from.dir).max(change_time(at, to.dir));
     make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time }, unnamed)?;
     Ok(unnamed)
+}
+
+/// The kernel moves a name with the rest of its TTL, which only the lease on `from` has limited.
+fn ensure_lease_outlasts_name(at: &mut Attempt<'_>, from: Ino, to: Ino) -> OpResult<()> {
+    let (source, shard) = (&at.wb.cache[from], at.wb.cache[to].home());
+    if source.home() == shard {
+        return Ok(());
+    }
+    at.wb.sessions[shard].ensure_lease_until(at.wb.rt, source.kernel_expiry())
 }
 
 /// Holding one name while waiting for another in the same directory could deadlock through the shard's queue, so the

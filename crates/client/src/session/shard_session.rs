@@ -217,6 +217,18 @@ impl Session {
         if now < self.lease.expires_at() { Ok(()) } else { Err(Wait::Lease(self.shard).into()) }
     }
 
+    /// Blocks until the lease lasts to `time`, and has it renewed.
+    pub(crate) fn ensure_lease_until(&mut self, rt: &mut Runtime, time: Instant) -> OpResult<()> {
+        if time <= self.lease.expires_at() {
+            return Ok(());
+        }
+        if self.link.is_attached() && self.lease.is_confirmed() {
+            self.lease.renew_now(rt.now());
+            rt.set_timer(rt.now());
+        }
+        Err(Wait::Lease(self.shard).into())
+    }
+
     /// Brings the next renewal forward, so that the shard hears from this client during a wait that began `since` then.
     pub(crate) fn renew_soon(&mut self, rt: &mut Runtime, since: Instant) {
         if self.link.is_attached() {
