@@ -216,3 +216,14 @@ We then logged each holder's reports, and sampled the state of each daemon's dri
 ## Evidence
 
 `sim/tests/scenarios/patience.rs` holds each limit at ten moments in the beat of the renewals. `scripts/bench-waits` times the same cases on real mounts.
+
+## What is left
+
+**Renewals still grow with clients times shards.** Nothing of this is built. A mount's renewals to one server already share a packet, so the packets grow with servers, and the work with shards.
+The design that we would use has one lease for each mount, held with three servers that a hash chooses, and valid while two answer:
+
+- An idle session sends its shard nothing. A shard that recalls from it starts the patience as now, and the holder renews with that shard for as long as it owes an answer. So `holdups` and the rules above stay as they are.
+- To evict, the shard asks the three to end the mount's epoch, and waits until two have, and their leases have run out. That must overlap the patience, so it asks them to *stop renewing* a patience before the deadline.
+  But then one slow recall lapses the mount's rights on all shards, which today it does not. This is the hard part, and needs measuring against per-shard leases that only busy sessions keep.
+- `earshot` and the 4.5 s of silence would come from those three servers, which hear everybody, instead of from each shard's own few clients.
+- After a failover each client should greet the new leader when it next needs it or is recalled, and not at once, and draw its next renewal at random within the interval.
