@@ -168,7 +168,8 @@ What does hold is that **the shard may count only a silence that the holder chos
 - An outage of the store ended between two reports from 1.46 s away, and its answer was on the way (11001442 at 8356c68). Another was 1.1 s away and following a second shard to its new leader (9263 at bc59309).
   We had meant to watch the store between reports, which would have mended only the first. Now any report from far away counts as progress, up to the recall timeout. So a far mount that alone lacks the store costs up to 5 s.
 - A mount counted as failed after *one* round trip of 1.8 s, and got no lease until a quicker one. On a route of 1.4 s, TCP made one round trip in eight that slow (below). Two in a row leave the shard with no renewal for 4.5 s,
-  and then it evicts at once. That fits the eviction in the checker: a call hung for want of a lease on that one shard, and the reader waited 4.6 s. It had no trace, so this is inferred. Now round trips must stay slow for 5 s.
+  and then it evicts at once. That fits the eviction in the checker: a call hung for want of a lease on that one shard, and the reader waited 4.6 s. It had no trace, so this is inferred. Now round trips must be slow for 5 s longer than they are quick.
+  At first one quick reply began the 5 s anew, and a mount whose round trips varied from 1.5 to 2.8 s was waited for again and again (22 s).
 - It had been paused for 1.7 s of its upload (41401833), or was [starved](#what-it-costs-a-busy-machine). It now takes that time out of the wait that it reports.
 
 **The silence was the servers' own.**

@@ -15,9 +15,9 @@ use deputy_proto::{Distance, Instant, ServerId};
 const OVERDUE: Duration = Duration::from_secs(1);
 /// A reply that takes this long marks the client as far away.
 const FAR: Duration = Duration::from_secs(1);
-/// Replies that take this long mark the client as failing, until one comes sooner.
+/// Replies that take this long mark the client as failing.
 const LATE: Duration = Duration::from_millis(1800);
-/// But only when they have done so for this long. On a route of 1.5 s, TCP holds a few up for as long again.
+/// But only when they have done so for this much longer than not. On a route of 1.5 s, TCP holds a few up for as long again.
 const LATE_FOR: Duration = Duration::from_secs(5);
 /// When it has said nothing for this long, the client starts afresh.
 const GIVEN_UP: Duration = Duration::from_secs(4);
@@ -40,8 +40,9 @@ pub(super) struct Link {
     attempts: u32,
     /// How long the latest hello or renewal took to be answered.
     round_trip: Duration,
-    /// When the first and the last came of the latest answers, if all of those took as long as [`LATE`].
-    late: Option<(Instant, Instant)>,
+    answered_at: Instant,
+    /// It grows while answers are [`LATE`], and shrinks while they are not. One from near by ends it.
+    late_for: Duration,
     /// Whether the leader has said anything since the last renewal was sent.
     has_heard: bool,
     timeout: Duration,
@@ -93,7 +94,8 @@ impl Link {
             state: LinkState::Idle,
             attempts: 0,
             round_trip: Duration::ZERO,
-            late: None,
+            answered_at: Instant::default(),
+            late_for: Duration::ZERO,
             has_heard: false,
             timeout: MIN_TIMEOUT,
             scout: None,
@@ -179,9 +181,9 @@ impl Link {
     }
 
     pub(super) fn distance(&self) -> Distance {
-        match self.late {
-            Some((first, last)) if last.since(first) >= LATE_FOR => Distance::Late,
-            _ if self.round_trip >= FAR => Distance::Far,
+        match self.round_trip {
+            _ if self.late_for >= LATE_FOR => Distance::Late,
+            took if took >= FAR => Distance::Far,
             _ => Distance::Near,
         }
     }
@@ -294,8 +296,14 @@ impl Link {
     /// The server has answered the hello or renewal that was `sent` then.
     pub(super) fn on_round_trip(&mut self, sent: Instant, now: Instant) {
         let took = now.since(sent);
-        self.round_trip = took;
-        self.late = (took >= LATE).then(|| (self.late.map_or(now, |(first, _)| first), now));
+        let passed = now.since(self.answered_at);
+        self.late_for = match (self.round_trip >= LATE, took >= LATE) {
+            _ if took < FAR => Duration::ZERO,
+            (true, true) => (self.late_for + passed).min(LATE_FOR + LATE),
+            (false, false) => self.late_for.saturating_sub(passed),
+            _ => self.late_for,
+        };
+        (self.round_trip, self.answered_at) = (took, now);
         self.timeout = (2 * took).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
     }
 

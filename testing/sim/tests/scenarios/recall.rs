@@ -163,6 +163,11 @@ fn a_holder_that_dies_while_draining_is_waited_out_and_the_reader_gets_no_error(
 
 #[test]
 fn a_holder_whose_packets_are_seconds_late_is_not_waited_for_again_and_again() {
+    // Its round trips vary from 1.5 to 2.8 s, so each moment meets other ones.
+    (0..20).for_each(|step| change_five_directories_of_a_late_holder(secs(20) + millis(530) * step));
+}
+
+fn change_five_directories_of_a_late_holder(late_for: Duration) {
     let (mut world, a, b) = cluster();
     const DIRS: [&str; 5] = ["p", "q", "r", "s", "t"];
     for dir in DIRS {
@@ -176,7 +181,7 @@ fn a_holder_whose_packets_are_seconds_late_is_not_waited_for_again_and_again() {
     }
     world.run_for(secs(1));
     world.set_lag(a, millis(1100));
-    world.run_for(secs(20));
+    world.run_for(late_for);
     let began = world.now();
     DIRS.into_iter().for_each(|dir| must(&mut world, b, async move |fs| fs.chmod(dir, 0o700).await));
     assert!(world.now() - began < secs(7), "the reader took {:?}", world.now() - began);
