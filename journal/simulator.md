@@ -115,6 +115,9 @@ We measured on one shard, with 15 ms each way, 12 ms a sync, no fault, and 5 to 
 That alone had an old call, stuck behind a dead holder, take its name back again and again, and die holding it. So a call that has lost a right asks for it again only when its query for a later one is answered.
 That replaces the same rule for opens with `O_CREAT`.
 
+A call that shared a younger one's query hid its age, and two calls then held each other up for 2 s, let go together, and began again (seed 140). So no call waits on a younger one's query for a right,
+and a hold out of order ends a quarter sooner, which breaks any ring that is left.
+
 We took 100 ms. Holding one name against a rival while waiting for another in the same directory was tried again, and tripled the scramble's calls over 3 s.
 
 **What is left.** Among calls that began within the margin of each other there is no oldest, and they fare as before. A strict order needs a stamp that every shard can compare, and so a clock that they share.

@@ -161,8 +161,11 @@ impl Calls {
 
     /// For how long they hold up a recall of `ino` that arrived at `since`, for a call that began at `rival`.
     pub(crate) fn hold_on(&self, ino: Ino, kind: RecallKind, since: Instant, rival: Instant) -> Duration {
-        let keeping = self.waiting.values().filter(|call| call.state.keeps(ino, rival));
-        keeping.map(|call| call.state.longest_hold(kind, since)).max().unwrap_or_default()
+        self.waiting
+            .values()
+            .map(|call| call.state.hold_on(ino, kind, since, rival))
+            .max()
+            .unwrap_or_default()
     }
 
     pub(crate) fn is_any_stalled_in(&self, dir: Ino, now: Instant) -> bool {

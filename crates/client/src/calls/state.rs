@@ -178,29 +178,27 @@ impl CallState {
         self.earlier_work.get_or_insert_with(find)
     }
 
-    /// Whether it keeps what it has of `ino` while it waits for more, against a call that began at `rival`.
+    /// For how long it keeps what it has of `ino` while it waits for more, if that is recalled at `now` for a call that
+    /// began at `rival`. That is longer as it ages, and least for a reader, whose wait has a promised bound.
     ///
     /// The older call wins, so that the oldest of all gets through. Each side takes the other for a little younger than
     /// it is. So between calls of about one age, it also takes an order of inodes that all clients share.
-    pub(super) fn keeps(&self, ino: Ino, rival: Instant) -> bool {
-        let Some(missing) = self.missing.filter(|_| self.needs(ino)) else { return false };
-        match ino.cmp(&missing) {
-            Ordering::Less => self.began <= rival,
-            Ordering::Greater => self.began + CLEARLY_OLDER <= rival,
-            // No other call can hold that up.
-            Ordering::Equal => self.lacks_only_an_answer,
-        }
-    }
-
-    /// For how long it keeps a right that is recalled at `now`. That is longer as it ages, so that long queues don't
-    /// starve it. A reader's wait has a promised bound, so it is held up least.
-    pub(super) fn longest_hold(&self, kind: RecallKind, now: Instant) -> Duration {
+    pub(super) fn hold_on(&self, ino: Ino, kind: RecallKind, now: Instant, rival: Instant) -> Duration {
+        let Some(missing) = self.missing.filter(|_| self.needs(ino)) else { return Duration::ZERO };
         let longest = match kind {
             RecallKind::Flush => Duration::ZERO,
             RecallKind::Downgrade => 2 * MIN_HOLD,
             RecallKind::Revoke => MAX_HOLD,
         };
-        (MIN_HOLD + now.since(self.began)).min(longest)
+        let hold = (MIN_HOLD + now.since(self.began)).min(longest);
+        match ino.cmp(&missing) {
+            Ordering::Less if self.began <= rival => hold,
+            // Should calls wait in a ring all the same, one is out of order. It lets go first, and the others get through.
+            Ordering::Greater if self.began + CLEARLY_OLDER <= rival => hold * 3 / 4,
+            // No other call can hold that up.
+            Ordering::Equal if self.lacks_only_an_answer => hold,
+            _ => Duration::ZERO,
+        }
     }
 
     /// For how long its next transaction may hold up a recall. That doubles with each abort, so that a transaction on

@@ -164,10 +164,11 @@ impl<'a> Attempt<'a> {
     /// A glimpse serves only the call that asked. If answers are slow, calls that share a query would get one each in turn.
     fn query_to_await(&mut self, ino: Ino, intent: &Intent) -> Option<QueryId> {
         let queries = self.wb.sessions.queries();
-        let shared = queries.find_right(ino, intent)?;
         if !matches!(intent, Intent::Stat | Intent::Lookup { .. }) {
-            return Some(shared);
+            // A younger call's query would hide this one's age, and holders would not give way to it.
+            return queries.find_right_as_old_as(self.call.ticket(), ino, intent);
         }
+        let shared = queries.find_right(ino, intent)?;
         if let Some(own) = queries.find_own_right(self.call.ticket(), ino, intent) {
             return Some(own);
         }

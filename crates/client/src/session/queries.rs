@@ -99,6 +99,11 @@ impl Queries {
         self.find(|query| query.would_serve(ino, intent))
     }
 
+    /// The same, unless a younger call than `ticket` has sent it.
+    pub(crate) fn find_right_as_old_as(&self, ticket: Ticket, ino: Ino, intent: &Intent) -> Option<QueryId> {
+        self.find(|query| query.owner <= Some(ticket) && query.would_serve(ino, intent))
+    }
+
     /// The same, among one call's own queries.
     pub(crate) fn find_own_right(&self, owner: Ticket, ino: Ino, intent: &Intent) -> Option<QueryId> {
         self.find(|query| query.owner == Some(owner) && query.would_serve(ino, intent))

@@ -65,6 +65,22 @@ fn a_call_gives_its_name_up_to_an_older_one() {
     world.audit();
 }
 
+#[test]
+fn a_call_does_not_wait_on_a_younger_ones_query() {
+    let (mut world, a, b) = cluster();
+    let (_, dir, after) = directory_between_files(&mut world, a);
+    add_distant_holder(&mut world, chmod(dir), millis(300));
+    add_distant_holder(&mut world, chmod(after), millis(600));
+    must(&mut world, b, async |fs| fs.stat("d").await);
+    let older = start(&mut world, b, Call::Link { ino: after, place: place(dir, "x") });
+    world.run_for(millis(100));
+    start(&mut world, b, chmod(after));
+    world.run_for(millis(100));
+    let before = world.counters(b).blocking_round_trips;
+    assert_eq!(world.join(older), Ok(()));
+    assert_eq!(world.counters(b).blocking_round_trips - before, 1);
+}
+
 /// How many queries `call` takes, if a rival makes its own call a moment after it has begun.
 fn queries_beside(world: &mut World, (client, call): (ClientId, Call), rival: (ClientId, Call)) -> u64 {
     let before = world.counters(client).queries;
