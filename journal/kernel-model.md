@@ -39,7 +39,7 @@ Each is in [the semantics](../docs/SEMANTICS.md), with its reason. The first is 
 | A read has its size and its bytes from two moments, or bytes or the end of a write | The moments are in the call; the write is on the same mount, and overlaps it |
 | `rename` sees a cycle | It goes through a parent that the call did not look up |
 | `link` finds no links | The kernel has just lowered the count for a name that had become another file's |
-| A directory is dead | This mount removed it, an eviction took that back, and the call did not enter it by name |
+| A directory is dead | This mount removed it, an eviction took that back, and the call did not enter that node by name |
 
 ## Has it teeth?
 
@@ -72,6 +72,8 @@ All of these were in the design that had just passed the stress test on real mou
 | Another mount gave a file a second name as this one removed the first, and `link` then found no links | 2 of 6,000 |
 | An `unlink` was killed after it had sent its commit, and the file kept its link count under its other name. We had assumed that nothing is cached against a call that has waited that long, but a getattr takes no lock | Seed 13001895, in a soak |
 | A lookup brought a count of 2 before an `unlink` from 3 was filed, so the kernel had 1. We took it to have 2 and spared the next `unlink` its recount, and `link` found no links | Seed 26003607 |
+| A lookup waited for a second right, and then passed its old glimpse off as the newest. A round settled the file's size to that, and a read stopped short | Seed 44708539 |
+| A lookup found a directory under a new name in the same parent, and we noted it there at once. A rename that had found it under the old name moved it, and a `stat` showed `ESTALE` | Seed 44722751 |
 | A lookup through one node of a directory was filed after an `unlink` through another. The kernel had dropped the inode, but counts only those with links, so it made a new one with the old count and a timeout | Seed 40102699 |
 | A rename took a name's timeout to another shard, whose lease ended sooner, and the mount was then evicted there. Such a rename now has that lease renewed first | Seed 44618827 |
 

@@ -382,15 +382,16 @@ impl KernelCache {
     }
 
     /// See `stored.rs`.
-    fn touched(&mut self, Touch { node, edition, stores_since }: Touch) {
+    fn touched(&mut self, Touch { node, edition, stores_since, is_firm }: Touch) {
         let Some(stored) = self.inodes.stored(node) else { return };
         if stored.touch(self.serial.advance(), edition)
             && let Some(asked) = stores_since
             && !self.notifications.contains(&node)
             && !self.recipients.would_disturb(node, edition)
             && stored.confirm(asked)
+            && is_firm
         {
-            // No reply of this edition has had a timeout yet.
+            // No reply of this edition has had a timeout yet. Another might have been discarded for a truncation that is on its way.
             self.inodes.deadline(node).into_iter().for_each(|deadline| deadline.end());
         }
     }
@@ -443,30 +444,19 @@ impl KernelCache {
 
     /// Returns the deadline, if the mount's own `stat` should be tried. If not, the inode is exposed.
     pub fn begin_withdrawal(&mut self, now: Instant, node: NodeId) -> Option<Instant> {
-        let deadline = self.inodes.deadline(node).filter(|it| it.can_be_withdrawn(now)).map(|it| it.at());
+        let deadline = self.inodes.deadline(node).and_then(|it| it.begin_withdrawal(now).then(|| it.at()));
         match deadline {
             Some(_) => self.stale_attributes.push(node),
             None => self.expose(now, node),
         }
-        self.inodes.stored(node)?.outdate();
         deadline
     }
 
-    /// Whether that `deadline` has yet to be ended by some other thread's reply.
-    pub fn has_deadline(&mut self, node: NodeId, deadline: Instant) -> bool {
-        self.inodes.deadline(node).is_some_and(|it| it.at() >= deadline)
-    }
-
     /// `is_withdrawn` says that the kernel has been seen to hold a reply to the mount's own request.
-    pub fn end_withdrawal(&mut self, now: Instant, node: NodeId, deadline: Instant, is_withdrawn: bool) {
-        // If the kernel is sure to have stored a reply meanwhile, that has ended the deadline, and this is a new one.
-        if self.inodes.stored(node).is_some_and(|stored| stored.is_sure()) {
-            return;
-        }
-        match self.inodes.deadline(node) {
-            Some(running) if is_withdrawn && running.at() == deadline => running.end(),
-            _ => self.expose(now, node),
-        }
+    pub fn end_withdrawal(&mut self, now: Instant, node: NodeId, is_withdrawn: bool) {
+        let Some(deadline) = self.inodes.deadline(node) else { return };
+        deadline.end_withdrawal();
+        if is_withdrawn { deadline.end() } else { self.expose(now, node) }
     }
 
     pub fn would_file_while_exposed(&mut self, now: Instant, node: NodeId) -> bool {

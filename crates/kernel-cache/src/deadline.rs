@@ -27,6 +27,8 @@ pub(crate) struct Deadline {
     /// Some timeout behind it was not [`BRIEF`].
     is_long: bool,
     is_exposed: bool,
+    /// How many withdrawals are under way.
+    withdrawals: u16,
 }
 
 impl Deadline {
@@ -42,11 +44,22 @@ impl Deadline {
         self.is_exposed && self.runs(now)
     }
 
-    pub(crate) fn can_be_withdrawn(&self, now: Instant) -> bool {
-        self.runs(now) && self.is_long && !self.is_exposed
+    /// Returns whether it is worth trying.
+    pub(crate) fn begin_withdrawal(&mut self, now: Instant) -> bool {
+        let is_worth_it = self.runs(now) && self.is_long && !self.is_exposed;
+        self.withdrawals += u16::from(is_worth_it);
+        is_worth_it
     }
 
-    /// A reply gives `timeout`. The inode must not be exposed.
+    pub(crate) fn end_withdrawal(&mut self) {
+        self.withdrawals = self.withdrawals.saturating_sub(1);
+    }
+
+    pub(crate) fn can_be_extended(&self, now: Instant) -> bool {
+        self.withdrawals == 0 && !self.is_exposed(now)
+    }
+
+    /// A reply gives `timeout`.
     pub(crate) fn extend(&mut self, now: Instant, timeout: Duration) {
         self.is_long = timeout > BRIEF || self.is_long && self.runs(now);
         (self.at, self.is_exposed) = (self.at.max(now + timeout + SLACK), false);

@@ -228,7 +228,7 @@ impl Inodes {
             && inode.replies_since_change <= REPLIES_AFTER_CHANGE
             && inode.changed_at.is_some_and(|then| now.since(then) < KERNEL_TTL);
         let is_new = !inode.stored.is_sure() && Defence::RepeatBeforeTimeout.is_on();
-        if is_restless || is_new || inode.was_open_at_eviction || inode.deadline.is_exposed(now) {
+        if is_restless || is_new || inode.was_open_at_eviction || !inode.deadline.can_be_extended(now) {
             return Duration::ZERO;
         }
         let timeout = if inode.writers > 0 { timeout.min(BRIEF) } else { timeout };

@@ -108,7 +108,11 @@ impl Moves {
         };
         let here = nodes.of(ino).filter(is_here).find(|&id| nodes.is_usable(id));
         if let Some(node) = here {
-            nodes.place(node, Some(dentry.clone()), None);
+            // It keeps its old name for as long as the reply is not filed, and a rename that has found it there moves it.
+            let old = nodes.location(node).and_then(|it| it.dentries().find(|&at| at != dentry).cloned());
+            let (at, moving_to) =
+                if old.is_some() { (old, Some(dentry.clone())) } else { (Some(dentry.clone()), None) };
+            nodes.place(node, at, moving_to);
             return node;
         }
         let primary = nodes.of(ino).last().filter(|&node| may_move(node));
@@ -195,6 +199,7 @@ impl Moves {
         about: Option<NodeId>,
         progress: Progress,
     ) {
+        self.confirm_new_name(nodes, request.thread, about);
         let attempt = match self.attempts.remove(&request.thread) {
             Some((Attempt::Sent(tried), _)) if about == Some(tried.node) => {
                 if nodes.location(tried.node).is_some_and(|node| node.moving_to == Some(&tried.to)) {
@@ -214,6 +219,19 @@ impl Moves {
             Progress::Stale => Some(Attempt::StartingOver),
         };
         self.attempts.extend(attempt.map(|attempt| (request.thread, (attempt, request.began))));
+    }
+
+    /// A thread that asks about the node which it has just looked up has filed that reply. Within one parent, that has moved it.
+    fn confirm_new_name(&self, nodes: &mut Nodes, thread: Tid, about: Option<NodeId>) {
+        if let Some((dentry, Chosen { node, .. }, _)) =
+            self.found.get(&thread).filter(|_| thread.is_visible())
+            && about == Some(*node)
+            && nodes.location(*node).is_some_and(|it| {
+                it.moving_to == Some(dentry) && it.at.is_some_and(|at| at.parent == dentry.parent)
+            })
+        {
+            nodes.place(*node, Some(dentry.clone()), None);
+        }
     }
 
     pub(crate) fn sweep(&mut self, now: Instant) {

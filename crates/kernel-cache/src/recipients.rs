@@ -68,6 +68,8 @@ pub(crate) struct Touch {
     pub(crate) edition: Edition,
     /// The kernel stores that edition, unless the inode is disturbed after this.
     pub(crate) stores_since: Option<Serial>,
+    /// The kernel never discards it.
+    pub(crate) is_firm: bool,
 }
 
 #[derive(Clone, PartialEq, Eq)]

@@ -121,11 +121,14 @@ impl Reply<'_> {
         if is_new || purpose == EntryFor::Change {
             self.cache.links.set_floor(node, &stat.attr);
         }
-        if purpose == EntryFor::Change {
-            self.overwrite(node);
+        match purpose {
+            EntryFor::Change => {
+                self.overwrite(node);
+                self.touch_firmly(node);
+            }
+            // The kernel may give the reply back unread, but then it has not made the inode either.
+            EntryFor::Lookup => self.touch(node, is_new.then_some(self.cache.serial)),
         }
-        // The kernel may give the reply to a lookup back unread, but then it has not made the inode either.
-        self.touch(node, (is_new || purpose == EntryFor::Change).then_some(self.cache.serial));
         // Whoever files a new size goes on to cut the pages to it.
         if stat.attr.kind == Kind::File && self.cache.unsettled.contains(node) {
             self.effects.overwrites = Some(node);
@@ -204,7 +207,7 @@ impl Reply<'_> {
         self.cache.inodes.set(node, stat);
         self.overwrite(node);
         self.observe(node, stat);
-        self.touch(node, Some(self.cache.serial));
+        self.touch_firmly(node);
         self.attributes(node, stat, false);
     }
 
@@ -277,9 +280,14 @@ impl Reply<'_> {
             && Defence::FileNothingWhileExposed.is_on()
     }
 
+    fn touch_firmly(&mut self, node: NodeId) {
+        self.touch(node, Some(self.cache.serial));
+        self.effects.touch.iter_mut().for_each(|touch| touch.is_firm = true);
+    }
+
     fn touch(&mut self, node: NodeId, stores_since: Option<Serial>) {
         let edition = self.cache.inodes.stored(node).map(|stored| stored.edition());
-        self.effects.touch = edition.map(|edition| Touch { node, edition, stores_since });
+        self.effects.touch = edition.map(|edition| Touch { node, edition, stores_since, is_firm: false });
     }
 
     /// See `links.rs` and `deadline.rs`. The invalidation goes out before the reply.

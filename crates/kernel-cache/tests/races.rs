@@ -228,8 +228,10 @@ fn a_timeout_is_withdrawn_before_a_change_is_answered_or_else_nothing_is_filed_u
         mount.getattr(file(0)).unwrap();
         let request = mount.request();
         assert_eq!(mount.cache.changed(mount.now, request, FILE), [NODE]);
-        let deadline = mount.cache.begin_withdrawal(mount.now, NODE).unwrap();
-        mount.cache.end_withdrawal(mount.now, NODE, deadline, is_withdrawn);
+        mount.cache.begin_withdrawal(mount.now, NODE).unwrap();
+        // A truncation that has yet to arrive would have all of these discarded, so they prove nothing.
+        assert!((0..4).all(|_| mount.getattr(file(0)).unwrap().is_zero()));
+        mount.cache.end_withdrawal(mount.now, NODE, is_withdrawn);
         while mount.cache.poll_stale_attributes().is_some() {}
 
         assert!(mount.getattr(touched(0)).unwrap().is_zero());
@@ -619,5 +621,26 @@ fn each_defence_against_a_rare_race_has_a_test_that_fails_without_it() {
     for (defence, test) in tests {
         probe::plant(Some(Bug::Without(defence)));
         assert!(std::panic::catch_unwind(test).is_err(), "{defence:?}");
+    }
+}
+
+#[test]
+fn a_rename_moves_a_directory_that_an_unfiled_lookup_has_found_under_a_new_name() {
+    for is_filed in [false, true] {
+        let mut mount = Mount::default();
+        let (a, moved) = (mount.lookup_dir(ROOT, "a", 2), mount.lookup_dir(ROOT, "c", 3));
+        mount.thread = OTHER;
+        assert_eq!(mount.lookup_dir(ROOT, "d", 3), moved);
+        if is_filed {
+            let request = mount.request();
+            mount.cache.call_ended(mount.now, request, Some(moved), CallKind::PathWalk, None);
+        }
+        // It looked `c` up before another mount gave that name to another directory.
+        mount.thread = THREAD;
+        let request = mount.request();
+        let rename = mount.cache.begin_rename(mount.now, request, dentry(ROOT, "c"), dentry(a, "c")).unwrap();
+        let rename = mount.cache.end_rename(mount.now, rename, true).unwrap();
+        mount.reply(|reply| reply.renamed(rename));
+        assert_eq!(mount.cache.has_elsewhere(Ino(3), &dentry(ROOT, "d")), !is_filed);
     }
 }

@@ -14,7 +14,7 @@ pub struct Stat {
     pub attr: Attr,
     /// How long `attr` may be cached, unless a purge of the inode comes first.
     pub ttl: Duration,
-    /// While this stays the same, the contents have changed only through this client's calls. A later answer never has a lower one.
+    /// While this stays the same, the contents have changed only through this client's calls. A later state never has a lower one.
     pub version: u64,
 }
 

@@ -137,8 +137,17 @@ impl Calls {
     }
 
     /// A query of this call has ended. `answer` is what is left of it for the call alone, and the inode it is about.
-    pub(crate) fn on_answer(&mut self, rt: &mut Runtime, ticket: Ticket, answer: Option<(Ino, Answer)>) {
+    pub(crate) fn on_answer(
+        &mut self,
+        rt: &mut Runtime,
+        ticket: Ticket,
+        answer: Option<(Ino, Answer)>,
+        version: u64,
+    ) {
         let Some(call) = self.waiting.get_mut(&ticket) else { return };
+        if let Some((about, Answer::Glimpse(_))) = answer {
+            call.state.note_glimpse(about, version);
+        }
         answer.into_iter().for_each(|(about, answer)| call.state.push_answer(about, answer));
         rt.waiters_mut().wake_call(ticket);
     }

@@ -34,6 +34,8 @@ pub(crate) struct CallState {
     waits: SmallVec<[Wait; 4]>,
     /// Answers that are for this call alone, with the inode that each is about.
     answers: Vec<(Ino, Answer)>,
+    /// The cache's version when each glimpse among them came. A call may use one after later answers to others.
+    glimpse_versions: Vec<(Ino, u64)>,
     /// What a lookup last found under its name. That was true during the call, so it need not keep the right.
     found: Option<Target>,
     /// The batch that must be saved before it sends its query.
@@ -83,6 +85,7 @@ impl CallState {
             lacks_only_an_answer: false,
             waits: SmallVec::new(),
             answers: Vec::new(),
+            glimpse_versions: Vec::new(),
             found: None,
             barrier: None,
             earlier_work: None,
@@ -261,6 +264,7 @@ impl CallState {
 
     pub(crate) fn clear_answers(&mut self) {
         self.answers.clear();
+        self.glimpse_versions.clear();
         self.found = None;
     }
 
@@ -275,6 +279,15 @@ impl CallState {
     pub(crate) fn glimpse(&self, ino: Ino) -> Option<&Glimpse> {
         self.answers_about(ino)
             .find_map(|answer| if let Answer::Glimpse(it) = answer { Some(it) } else { None })
+    }
+
+    pub(super) fn note_glimpse(&mut self, ino: Ino, version: u64) {
+        self.glimpse_versions.push((ino, version));
+    }
+
+    /// The [`Stat::version`](crate::Stat::version) of whatever [`glimpse`](Self::glimpse) shows.
+    pub(crate) fn glimpse_version(&self, ino: Ino) -> Option<u64> {
+        self.glimpse_versions.iter().find(|(about, _)| *about == ino).map(|&(_, version)| version)
     }
 
     /// Why the shard has refused a right on `ino`, if it has.

@@ -101,7 +101,12 @@ impl Client {
             answer => Some(answer),
         };
         if let Some(owner) = owner {
-            self.calls.on_answer(wb.rt, owner, for_owner.map(|answer| (ino, answer)));
+            self.calls.on_answer(
+                wb.rt,
+                owner,
+                for_owner.map(|answer| (ino, answer)),
+                wb.cache.next_version(),
+            );
         }
     }
 

@@ -34,7 +34,7 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
     at.wb.cache.note_place(place, target);
     at.read_ahead.on_found(place.dir, target.ino);
     let stat = match glimpsed_attr.filter(|_| !at.wb.cache.contains(target.ino)) {
-        Some(attr) => uncacheable(at, target.ino, attr),
+        Some(attr) => uncacheable(at, target.ino, attr, place.dir),
         None => match stat(at, target.ino) {
             Err(OpError::Failed(FsError::Stale)) if at.call.retries().count < MAX_RESTARTS => {
                 probe::reached("restarted a lookup");
@@ -63,12 +63,13 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
         }
         (None, None) => return Err(at.query(ino, Intent::Stat)),
     };
-    Ok(uncacheable(at, ino, attr))
+    Ok(uncacheable(at, ino, attr, ino))
 }
 
-/// For attributes that no right keeps valid.
-fn uncacheable(at: &mut Attempt<'_>, ino: Ino, attr: Attr) -> Stat {
-    Stat { ino, attr, ttl: Duration::ZERO, version: at.wb.cache.next_version() }
+/// For attributes that no right keeps valid. They are as old as the glimpse of `source`, if they come from one.
+fn uncacheable(at: &mut Attempt<'_>, ino: Ino, attr: Attr, source: Ino) -> Stat {
+    let version = at.call.glimpse_version(source).unwrap_or_else(|| at.wb.cache.next_version());
+    Stat { ino, attr, ttl: Duration::ZERO, version }
 }
 
 pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {

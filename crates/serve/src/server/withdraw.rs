@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use deputy_client::Stat;
 use deputy_kernel_cache::{NodeId, Reply};
-use deputy_proto::{Ino, Instant};
+use deputy_proto::Ino;
 use futures_util::future::{Either, select};
 
 use super::{Origin, Server};
@@ -15,7 +15,7 @@ use crate::host::Host;
 use crate::reply::Cacheable;
 
 /// Another thread's reply may have the kernel discard a `stat`. A starved thread's truncation has it discard all.
-const MAX_STATS: u32 = 8;
+const MAX_STATS: u32 = 32;
 /// How often a reply sees whether an exposed inode's deadline has passed.
 const WAIT_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -50,15 +50,14 @@ impl<H: Host> Server<H> {
         let Some(deadline) = self.with(|cache| cache.begin_withdrawal(self.host.now(), node)).await else {
             return;
         };
-        let (stats, expiry) =
-            (self.stat_until_taken(node, deadline), self.host.sleep(deadline.since(self.host.now())));
+        let (stats, expiry) = (self.stat_until_taken(node), self.host.sleep(deadline.since(self.host.now())));
         let is_withdrawn = matches!(select(pin!(stats), pin!(expiry)).await, Either::Left((true, _)));
-        self.with(|cache| cache.end_withdrawal(self.host.now(), node, deadline, is_withdrawn)).await;
+        self.with(|cache| cache.end_withdrawal(self.host.now(), node, is_withdrawn)).await;
     }
 
-    async fn stat_until_taken(&self, node: NodeId, deadline: Instant) -> bool {
+    async fn stat_until_taken(&self, node: NodeId) -> bool {
         for _ in 0..MAX_STATS {
-            if self.is_leaving.load(Ordering::SeqCst) || !self.cache.lock().has_deadline(node, deadline) {
+            if self.is_leaving.load(Ordering::SeqCst) {
                 break;
             }
             match self.host.own_stat(node).await {

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use deputy_client::{Handle, SetAttr};
 use deputy_kernel_cache::{SLACK, Tid};
-use deputy_proto::{Attr, Kind, probe};
+use deputy_proto::{Attr, Instant, Kind, probe};
 use deputy_serve::{AttrReply, Result};
 
 use super::inode::{Fields, Inode};
@@ -41,17 +41,18 @@ impl Thread {
         inode.attributes.borrow().invalid < wanted && self.is_within_deadline(inode)
     }
 
+    fn is_within_deadline(&self, inode: &Inode) -> bool {
+        let cached = inode.attributes.borrow();
+        cached.until > self.now() && !self.is_beyond_help(cached.meant_until)
+    }
+
     /// The model makes one assumption here. A timeout starts when its reply is filed, and only the daemon can cut it short.
     /// So nothing can keep a reply that is filed late from outliving the lease while the daemon is paused, and the model
     /// has such a reply time out when it was meant to: see `docs/SEMANTICS.md`.
-    fn is_within_deadline(&self, inode: &Inode) -> bool {
-        let (cached, now) = (inode.attributes.borrow(), self.now());
-        if cached.until <= now {
-            return false;
-        }
-        let is_beyond_help = cached.meant_until <= now && self.machine.is_daemon_held_up();
+    fn is_beyond_help(&self, meant_until: Instant) -> bool {
+        let is_beyond_help = meant_until <= self.now() && self.machine.is_daemon_held_up();
         is_beyond_help.then(|| probe::reached("mount: a late reply would have outlasted a pause"));
-        !is_beyond_help
+        is_beyond_help
     }
 
     /// `fuse_do_getattr`. Returns the reply, filed or not.
@@ -83,7 +84,9 @@ impl Thread {
         let (old, was_cached) = (inode.attr(), self.is_cached(inode, Fields::Times));
         let heeds_old_deadline =
             self.machine.linux.validates_before_deadline() && self.is_within_deadline(inode);
-        if heeds_old_deadline || !reply.timeout.is_zero() {
+        let is_timed =
+            !reply.timeout.is_zero() && !self.is_beyond_help(self.answered + reply.timeout + SLACK);
+        if heeds_old_deadline || is_timed {
             self.stat_meanwhile(inode, old);
         }
         if was_cached {

@@ -203,6 +203,7 @@ impl Program {
 
         self.thread.set(|status| status.is_making_name = matches!(step, Rename | MoveDir | Mkdir | Link));
         self.thread.can_start_over = true;
+        self.thread.found.clear();
         self.thread.machine.output(Output::Enter(self.thread.id));
         (self.thread.is_retrying, self.thread.judged_error) = (false, None);
         let mut result = match file {

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use deputy_kernel_cache::{SLACK, Tid};
+use deputy_kernel_cache::{NodeId, SLACK, Tid};
 use deputy_proto::{Ino, Instant, probe};
 use deputy_serve::Errno;
 use fastrand::Rng;
@@ -36,6 +36,8 @@ pub(super) struct Thread {
     /// Its system call is starting over after `ESTALE`, and trusts no dentry.
     pub is_retrying: bool,
     pub can_start_over: bool,
+    /// The nodes that its system call has come to by their names.
+    pub found: Vec<NodeId>,
     /// When the daemon chose the timeouts of its latest reply.
     pub answered: Instant,
     /// The inode that really lost the name which its latest request removed or replaced. The kernel is not told.
@@ -64,6 +66,7 @@ impl Thread {
             odds,
             is_retrying: false,
             can_start_over: true,
+            found: Vec::new(),
             answered: Instant::default(),
             removed: None,
             judged_error: None,

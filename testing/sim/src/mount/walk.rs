@@ -67,14 +67,16 @@ impl Thread {
         Ok(dentry)
     }
 
-    pub(super) fn relies_on_entry(&self, dir: &Dentry, name: &Name, dentry: &Dentry) {
+    pub(super) fn relies_on_entry(&mut self, dir: &Dentry, name: &Name, dentry: &Dentry) {
+        self.found.extend(dentry.inode.as_ref().map(|inode| inode.node));
         let place = Place { dir: dir.inode().ino, name: name.clone() };
         self.relies_on(Sighting::Entry(place, dentry.inode.as_ref().map(|inode| inode.ino)));
     }
 
     /// `IS_DEADDIR`
     pub(super) fn check_alive(&mut self, dir: &Inode) -> Result<()> {
-        if dir.is_dead.get() { Err(self.refuse(Errno::NOENT, Sighting::Removed(dir.ino))) } else { Ok(()) }
+        let sighting = Sighting::Removed { ino: dir.ino, is_found_by_name: self.found.contains(&dir.node) };
+        if dir.is_dead.get() { Err(self.refuse(Errno::NOENT, sighting)) } else { Ok(()) }
     }
 
     /// `lookup_fast`. It takes no lock.

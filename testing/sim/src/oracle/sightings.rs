@@ -25,7 +25,11 @@ pub(crate) enum Sighting {
     Size(Ino, u64),
     Read(Read),
     /// The kernel has marked this directory as removed. Nothing undoes that, not even an eviction that takes the removal back.
-    Removed(Ino),
+    Removed {
+        ino: Ino,
+        /// The call has come to that very node by a name. It may have come to another node of the directory as well.
+        is_found_by_name: bool,
+    },
     /// `link` has found a link count of zero. After an `unlink` or a `rename` the kernel lowers the count of the file that it
     /// had looked up, though the name may have become another's, and `link` does not ask again.
     NoLinks {
@@ -174,14 +178,11 @@ impl Oracle {
                     && contents(read.ino).any(|data| read.shows(data))
             }
             // So a program that was inside it may find it empty for good, though none that enters it by name.
-            Sighting::Removed(ino)
-                if self.has_lost_removal(caller.0, ino)
-                    && call.found.iter().all(|&(_, found)| found != ino) =>
-            {
+            Sighting::Removed { ino, is_found_by_name: false } if self.has_lost_removal(caller.0, ino) => {
                 true
             }
             Sighting::NoLinks { has_lost_anothers_link: true, .. } => true,
-            Sighting::Removed(ino) | Sighting::NoLinks { ino, .. } => {
+            Sighting::Removed { ino, .. } | Sighting::NoLinks { ino, .. } => {
                 call.views(history, |tree| tree.is_removed(ino)).contains(&true)
             }
             Sighting::Within { dir, above, ref steps } => {
