@@ -1,5 +1,7 @@
 //! Looking names up, making them and moving them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use deputy_client::{Found, LookupResult, NewInode, Operation, Unnamed, Victim, op};
 use deputy_kernel_cache::{Dentry, Entry, EntryFor, NodeId, Reply};
@@ -29,8 +31,7 @@ pub(super) fn entry_reply(
 impl<H: Host> Server<H> {
     pub async fn lookup(&self, mut origin: Origin, dentry: Dentry) -> Result<Cacheable<LookupReply>> {
         loop {
-            let result =
-                self.call(origin.about(dentry.parent), op::Lookup { place: self.place(&dentry) }).await?;
+            let result = self.look_up(origin, &dentry).await?;
             let is_moved = |found: &Found| {
                 found.stat.attr.kind == Kind::Dir
                     && self.inspect_cache(|cache| cache.has_elsewhere(found.stat.ino, &dentry))
@@ -53,6 +54,19 @@ impl<H: Host> Server<H> {
                 return Ok(reply);
             }
             origin.request.began = self.host.now();
+        }
+    }
+
+    /// A removed directory has no names. `ESTALE` would say so too, but use up the second pass that a rename may need for a decoy.
+    async fn look_up(&self, origin: Origin, dentry: &Dentry) -> Result<LookupResult> {
+        match self.call(origin.about(dentry.parent), op::Lookup { place: self.place(dentry) }).await {
+            Err(Errno::STALE)
+                if self.host.is_making_name(origin.request.thread)
+                    && Box::pin(self.is_removed(origin, self.ino(dentry.parent))).await? =>
+            {
+                Ok(LookupResult::Absent { ttl: Duration::ZERO })
+            }
+            outcome => outcome,
         }
     }
 
