@@ -144,7 +144,7 @@ with its fix taken out. The rates are those of the run that first showed the bug
 |---|---|---|---|
 | Half of a committed cross-shard rename was missing (1 seed in 6,000) | A participant checked the client's rights again at `Finish`, after an eviction had cleared them away | A transaction in doubt is checked for rights as its session ends | `a_participant_commits_though_the_clients_rights…` |
 | The same, and then an honest client was evicted for overstepping (1 in 6,000) | Another directory of the rename had relocated to the participant, which then took that effect for its own | A shard's share of the effects is fixed at `Prepare` | `a_participant_commits_though_another…` |
-| `mkdir` succeeded after it had been lost (1 in 2,000) | A relocation returned the call's result whatever became of its `Create` | It waits for that batch | `a_mkdir_that_is_lost…` |
+| `mkdir` succeeded after it had been lost (1 in 2,000) | A relocation returned the call's result whatever became of its `Create` | It waited for that batch, until calls [ceased to wait for transactions](changes-across-shards.md) | `a_directory_that_is_lost_while…` |
 | An `open` saw a removed file without its last write (1 in 3,000) | The client dropped the bytes if it had answered no recall since the file's birth. But a glimpse can be later than its mark | Only a file born in the open batch is private | `a_file_that_another_has_looked_up…` |
 | A listing showed another's change, and not the lister's own earlier one (1 in 3,000) | A sole writer needed no mark, even if it was the asker | Such an asker takes the right | `a_listing_lacks_none…` |
 | A lock was granted before what was written under the last one was saved (2 in 2,000) | A downgrade is a question, and overtook the stream | It waits for the writes | `a_lock_is_not_downgraded…` |

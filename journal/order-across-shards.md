@@ -41,9 +41,7 @@ a breakpoint counted none in 1.5 million changes (64 sessions, 8 shards, empty f
 
 ## A change that itself spans shards
 
-Its call waits for the transaction anyway. So it waits for the earlier batches first, before it locks anything. That includes renaming a job's top directory in a shared parent, so with
-the store away that call waits, as it already did when the unsaved file was on the directory's own shard. Answering it at once needs transactions that run behind their calls. Holds can carry those: a
-commit follows its prepares, and later records follow the commit.
+At first its call waited for the earlier batches, and then for its transaction. Now it is [answered at once](changes-across-shards.md), and holds carry the transaction too.
 
 ## When the earlier batch is lost
 

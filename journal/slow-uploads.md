@@ -60,6 +60,8 @@ tests of the `packs` crate cover this.
 
 ## A transaction behind a later upload
 
+This is history. Transactions [now lock nothing](changes-across-shards.md), and there is no step to withdraw.
+
 A change across shards waits for earlier uploads before it begins. But another thread's write can get into the stream ahead of its prepare or its commit, and if the store stalls just then, so does that step.
 Two seeds in 8,000 showed it. In one, another mount's listing of the directory that was to move waited out the outage; a flush now passes a prepare, which has changed nothing.
 

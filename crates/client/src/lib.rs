@@ -12,12 +12,11 @@
 //! | `api` | Nothing: the types that callers see |
 //! | `runtime` | The current time, the timer, outgoing events, and the queue in which calls sleep |
 //! | `stream` | One session's unsaved batches and handbacks |
-//! | `session` | For each shard: the link to its leader, the lease, inode numbers and the stream. Open queries |
+//! | `session` | For each shard: the link to its leader, the lease, inode numbers and the stream. Open queries and transactions |
 //! | `cache` | Inodes, the rights on them, and how long the kernel may cache them |
 //! | `handles` | Open files, and their pins and locks |
 //! | `loss` | What has been lost, until that is accepted |
 //! | `predict` | Guesses about which rights will be needed next |
-//! | `txn` | Two-phase commits in progress |
 //! | `calls` | Calls that are waiting |
 //! | `writeback` | Nothing: changes the cache and the streams together |
 //! | `reclaim` | When to give back rights that are no longer used |
@@ -42,7 +41,6 @@ mod reclaim;
 mod runtime;
 mod session;
 mod stream;
-mod txn;
 mod writeback;
 
 pub use api::*;

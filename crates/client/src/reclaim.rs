@@ -9,7 +9,6 @@ use deputy_proto::{Ino, Instant};
 use crate::cache::NameRight;
 use crate::predict::Prefixes;
 use crate::runtime::Runtime;
-use crate::txn::Txns;
 use crate::writeback::Writeback;
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -32,7 +31,7 @@ impl Reclaimer {
         rt.set_timer(self.due.max(rt.now()));
     }
 
-    pub(crate) fn on_timer(&mut self, wb: &mut Writeback<'_>, txns: &Txns, prefixes: &mut Prefixes) {
+    pub(crate) fn on_timer(&mut self, wb: &mut Writeback<'_>, prefixes: &mut Prefixes) {
         let now = wb.rt.now();
         if wb.sessions.is_closing() || !wb.sessions.is_any_open() {
             return;
@@ -41,23 +40,20 @@ impl Reclaimer {
             self.due = now + INTERVAL;
             prefixes.forget_unused(now, |dir| wb.rt.waiters().has_waiter_on(dir));
             for dir in wb.cache.split_dirs_due(now, now + NAMES_IDLE / 2) {
-                release_idle_names(wb, txns, prefixes, dir);
+                release_idle_names(wb, prefixes, dir);
             }
-            release_idle_orphans(wb, txns);
-            shrink_cache(wb, txns);
+            release_idle_orphans(wb);
+            shrink_cache(wb);
         }
         self.set_timer(wb.rt);
     }
 }
 
 /// Keeps a client that takes one name after another from piling them up. Call after each grant.
-pub(crate) fn limit_name_rights(wb: &mut Writeback<'_>, txns: &Txns, dir: Ino) {
+pub(crate) fn limit_name_rights(wb: &mut Writeback<'_>, dir: Ino) {
     let Some(node) = wb.cache.get(dir).filter(|node| node.name_rights().len() > MAX_NAME_RIGHTS) else {
         return;
     };
-    if txns.involves(dir) {
-        return;
-    }
     let (shard, mut used) = (node.home(), Vec::from_iter(node.name_rights().iter().map(NameRight::used_at)));
     let (_, &mut cutoff, _) = used.select_nth_unstable(MAX_NAME_RIGHTS / 2);
     wb.release_names(dir, |rt, right| {
@@ -71,16 +67,15 @@ fn is_referenced(rt: &Runtime, dir: Ino, right: &NameRight) -> bool {
     right.kernel_expiry() > rt.now() || rt.waiters().has_waiter_on_names(dir, right.range())
 }
 
-fn may_release(wb: &Writeback<'_>, txns: &Txns, ino: Ino) -> bool {
+fn may_release(wb: &Writeback<'_>, ino: Ino) -> bool {
     let node = &wb.cache[ino];
     node.kernel_expiry() <= wb.rt.now()
         && wb.stream(node.home()).is_ready(node.last_batch())
         && !wb.handles.is_open(ino)
-        && !txns.involves(ino)
         && !wb.rt.waiters().has_waiter_on(ino)
 }
 
-fn release_idle_names(wb: &mut Writeback<'_>, txns: &Txns, prefixes: &Prefixes, dir: Ino) {
+fn release_idle_names(wb: &mut Writeback<'_>, prefixes: &Prefixes, dir: Ino) {
     let (now, node) = (wb.rt.now(), &wb.cache[dir]);
     let shard = node.home();
     let is_idle = |right: &NameRight| {
@@ -94,33 +89,33 @@ fn release_idle_names(wb: &mut Writeback<'_>, txns: &Txns, prefixes: &Prefixes, 
     };
     let idle: Vec<bool> = node.name_rights().iter().map(is_idle).collect();
     if node.whole().is_none() && !idle.contains(&false) {
-        if may_release(wb, txns, dir) {
+        if may_release(wb, dir) {
             wb.release(dir);
         }
-    } else if !txns.involves(dir) {
+    } else {
         let mut idle = idle.into_iter();
         wb.release_names(dir, |_, _| idle.next() == Some(true));
     }
     wb.flush_if_full(shard);
 }
 
-fn release_idle_orphans(wb: &mut Writeback<'_>, txns: &Txns) {
+fn release_idle_orphans(wb: &mut Writeback<'_>) {
     let is_idle =
-        |&ino: &Ino| wb.rt.now().since(wb.cache[ino].used_at()) >= ORPHAN_IDLE && may_release(wb, txns, ino);
+        |&ino: &Ino| wb.rt.now().since(wb.cache[ino].used_at()) >= ORPHAN_IDLE && may_release(wb, ino);
     for ino in wb.cache.orphans().filter(is_idle).collect::<Vec<_>>() {
         wb.release_orphan(ino);
     }
 }
 
 /// Releases the least recently used nodes, if the cache is over its limit.
-fn shrink_cache(wb: &mut Writeback<'_>, txns: &Txns) {
+fn shrink_cache(wb: &mut Writeback<'_>) {
     let mut excess = wb.cache.excess_weight();
     if excess == 0 {
         return;
     }
     probe::reached("shrank the cache");
     for ino in wb.cache.least_recently_used() {
-        if excess > 0 && may_release(wb, txns, ino) {
+        if excess > 0 && may_release(wb, ino) {
             let shard = wb.cache[ino].home();
             excess = excess.saturating_sub(wb.cache[ino].weight());
             wb.release(ino);
@@ -146,7 +141,7 @@ mod tests {
         wb.rt.waiters_mut().insert(Ticket::default(), Vec::new(), vec![place(DIR, "wanted")]);
         let mut held_at = |wb: &mut Writeback<'_>, millis| {
             wb.rt.set_now(at(millis));
-            reclaimer.on_timer(wb, &Txns::default(), &mut Prefixes::default());
+            reclaimer.on_timer(wb, &mut Prefixes::default());
             wb.cache.get(DIR).map(|dir| dir.name_rights().len())
         };
         assert_eq!([held_at(wb, 1000), held_at(wb, 2000)], [Some(2), Some(1)]);

@@ -4,7 +4,6 @@
 //! shards needs: every shard sees the whole list and takes the effects on its own inodes.
 
 use deputy_proto::{Attr, Change, Ino, Place, Removal, ShardId, Target, Timestamp};
-use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Effect<'a> {
@@ -50,11 +49,10 @@ impl Effect<'_> {
 }
 
 /// Which of a change's effects are one shard's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
     Local,
-    /// One bit for each effect. They are chosen once, because directories come and go between the two
-    /// phases of a transaction.
+    /// One bit for each effect.
     Spanning(u8),
 }
 

@@ -261,20 +261,14 @@ impl Namespace {
         }
     }
 
-    /// `is_leaving` tells the directories that may have moved to another shard, and on from there.
-    pub fn check(
-        &self,
-        change: &Change,
-        scope: Scope,
-        is_leaving: impl Fn(Ino) -> bool,
-    ) -> Result<(), InvalidChange> {
+    pub fn check(&self, change: &Change, scope: Scope) -> Result<(), InvalidChange> {
         check_shape(change, scope)?;
         scope.effects(change).try_for_each(|effect| {
             self.check_effect(&effect)?;
             let Effect::Renamed { target: Target { ino, kind: Kind::Dir }, from, to, .. } = effect else {
                 return Ok(());
             };
-            let mut path = self.ancestors(to).take_while(|&dir| dir != from && !is_leaving(dir));
+            let mut path = self.ancestors(to).take_while(|&dir| dir != from);
             require(!path.any(|dir| dir == ino), InvalidChange::Cycle(ino))
         })
     }

@@ -143,10 +143,10 @@ impl fmt::Display for PackId {
     }
 }
 
-/// A change that spans shards. Its outcome is decided in the stream of `session` at `coordinator`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// Batches on several shards that apply all or none. They do if `coordinator` applies this `batch` of `session`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId {
     pub coordinator: ShardId,
     pub session: SessionId,
-    pub number: u64,
+    pub batch: Seq,
 }

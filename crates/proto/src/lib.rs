@@ -32,8 +32,8 @@ pub use ids::{Ino, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionI
 pub use lock::{Lock, LockFamily, LockOwner, LockPurpose, LockQuery};
 pub use lock_table::LockTable;
 pub use message::{
-    Answer, Batch, Distance, Glimpse, Handback, MAX_LABEL_BYTES, MAX_PREFETCH, MAX_PREPARED, MAX_QUERIES,
-    MountKey, Note, Progress, Query, RANGE_SIZE, Refusal, Reply, Request, Space, Usage,
+    Answer, Batch, Distance, Glimpse, Handback, MAX_LABEL_BYTES, MAX_PREFETCH, MAX_QUERIES, MountKey, Note,
+    Progress, Query, RANGE_SIZE, Refusal, Reply, Request, Space, Usage,
 };
 pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};

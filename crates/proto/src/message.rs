@@ -16,8 +16,6 @@ use crate::{
 pub const RANGE_SIZE: u64 = 1000;
 /// The most queries that a session may have unanswered.
 pub const MAX_QUERIES: usize = 256;
-/// The most transactions that a session may have prepared at once.
-pub const MAX_PREPARED: usize = 256;
 /// The most inodes that one query may fetch ahead.
 pub const MAX_PREFETCH: u32 = 8192;
 /// The longest label that a session may have.
@@ -173,6 +171,10 @@ pub enum Reply {
         through: Seq,
         credit: u32,
         window: u32,
+    },
+    /// `batch` is [prepared](Record::Prepare). It is not saved before its transaction commits.
+    Prepared {
+        batch: Seq,
     },
     /// Handbacks up to `through` are saved.
     HandedBack {

@@ -14,6 +14,10 @@ pub enum Bug {
     ReorderReplay,
     /// Prefix: a client sends a change without waiting for those on other shards that it must follow.
     OvertakeOtherShard,
+    /// Prefix: a client commits a transaction without waiting for its participants.
+    CommitUnprepared,
+    /// Fresh: a client shows changes whose transaction may have been lost on another shard.
+    ShowAbortedChanges,
     /// Fresh: a shard answers a reader without recalling the writer.
     SkipRecall,
     /// Fresh: a client shows cached times for a directory that others are changing.
@@ -148,6 +152,8 @@ impl Bug {
         Bug::AnswerBeforeSync,
         Bug::ReorderReplay,
         Bug::OvertakeOtherShard,
+        Bug::CommitUnprepared,
+        Bug::ShowAbortedChanges,
         Bug::SkipRecall,
         Bug::StaleDirTimes,
         Bug::IgnoreOpenModes,
@@ -184,10 +190,16 @@ pub enum Witness {
     /// A client has stopped using its session.
     Left { shard: ShardId },
     /// The change that a call asked for stands or falls with `batch`. `made` is its new inode, if any.
-    /// If it `spans_shards`, even its own client sees it only once it is saved.
-    Recorded { call: u64, made: Option<Ino>, batch: PackId, spans_shards: bool },
-    /// A change that spans shards has been taken out of its batch again. Its call starts over.
-    Withdrawn { call: u64 },
+    Recorded { call: u64, made: Option<Ino>, batch: PackId },
+    /// The change that `call` is about to record in `batch` has a part in `other` too, so the two apply together or not
+    /// at all.
+    Spans { call: u64, batch: PackId, other: PackId },
+    /// The same for the relocation of a directory.
+    Relocates { dir: Ino, from: PackId, to: PackId },
+    /// A replica keeps a batch until its transaction is decided.
+    Prepared { batch: PackId },
+    /// A replica has dropped such a batch.
+    Aborted { batch: PackId },
     /// A replica has applied a batch.
     Applied { batch: PackId },
     /// A replica has taken a session's read rights, for the `number`th time.

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Attr, Extent, Ino, Lock, LockOwner, Name, OpenMode, PackId, RecallId, Settings, ShardId, Span, Target,
-    Timestamp, TxnId,
+    Attr, Extent, Ino, Lock, LockOwner, Name, OpenMode, PackId, RecallId, Seq, Settings, ShardId, Span,
+    Target, Timestamp, TxnId,
 };
 
 /// The longest target that a symlink may have.
@@ -33,6 +33,8 @@ pub enum Record {
     },
     /// A change whose inodes all live on this shard.
     Change(Change),
+    /// A change that spans shards. Each has it in its batch of one transaction, and applies its own part.
+    Part(Change),
 
     /// Gives up writing the whole of `ino`, and keeps reading it.
     Downgrade {
@@ -91,26 +93,18 @@ pub enum Record {
         last: u64,
     },
 
-    /// This shard's promise to apply its part of `change` if `txn` commits.
+    /// Ends a participant's batch. The shard keeps that batch, and applies it if `txn` commits.
     Prepare {
         txn: TxnId,
-        change: Change,
     },
-    /// Commits this session's transaction `number`. Sent only once every participant has saved its `Prepare`. An
-    /// abort needs no record here: the coordinator presumes it.
+    /// Ends a coordinator's batch, which is sent only once every participant has prepared its own. Applying it commits
+    /// them all. An abort needs no record: the coordinator presumes it.
     Commit {
-        number: u64,
-        change: Change,
         participants: Vec<ShardId>,
     },
-    /// Tells a participant to learn the outcome from the coordinator, since the rights can't be kept any longer.
-    Doubt {
-        txn: TxnId,
-    },
-    /// Tells a participant the outcome, so that later records can build on it without waiting.
+    /// Tells a participant that the transaction of its prepared `batch` has committed.
     Finish {
-        txn: TxnId,
-        committed: bool,
+        batch: Seq,
     },
 }
 
@@ -131,9 +125,7 @@ impl Record {
                 // A hole in the middle cuts an extent in two.
                 Edit::Clear { end, .. } => end < settings.size,
             }),
-            Record::Change(change) | Record::Prepare { change, .. } | Record::Commit { change, .. } => {
-                change.grows()
-            }
+            Record::Change(change) | Record::Part(change) => change.grows(),
             _ => false,
         }
     }
@@ -145,7 +137,7 @@ impl Record {
         }
     }
 
-    /// Whether it changes nothing in the tree, and so may go in a [`Handback`](crate::Handback).
+    /// Whether it brings no change to the tree, and so may go in a [`Handback`](crate::Handback).
     pub fn only_gives_back(&self) -> bool {
         match self {
             Record::Downgrade { .. }
@@ -158,14 +150,14 @@ impl Record {
             | Record::Lock { .. }
             | Record::EndCustody { .. }
             | Record::Unlock { .. }
-            | Record::Doubt { .. } => true,
+            | Record::Finish { .. } => true,
             Record::Create { .. }
             | Record::Update { .. }
             | Record::Change(_)
             | Record::BeginCustody { .. }
+            | Record::Part(_)
             | Record::Prepare { .. }
-            | Record::Commit { .. }
-            | Record::Finish { .. } => false,
+            | Record::Commit { .. } => false,
         }
     }
 }

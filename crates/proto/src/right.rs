@@ -15,7 +15,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attr, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId};
+use crate::{Attr, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId, Seq};
 
 /// How much of an inode a right covers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -114,8 +114,8 @@ pub struct Recall {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inquiry {
     pub id: RecallId,
-    /// The number of a transaction that this shard coordinates. Unless it commits before the answer, it never will.
-    pub txn: Option<u64>,
+    /// The batch that would commit a transaction here. Unless it does before the answer, it never will.
+    pub txn: Option<Seq>,
     /// A file whose locks are in the session's custody, which it must give up.
     pub custody: Option<Ino>,
 }

@@ -139,8 +139,8 @@ impl Operator<'_> {
 }
 
 fn find(core: &Shard, ino: Ino) -> Result<&Inode, Declined> {
-    if core.is_relocating(ino) {
-        return Err(Declined::Busy(format!("inode {ino} is moving to another shard")));
+    if core.is_arriving(ino) {
+        return Err(Declined::Busy(format!("inode {ino} is on its way to this shard")));
     }
     let tree = core.namespace();
     tree.get(ino).ok_or_else(|| tree.forward(ino).map_or(Declined::NoSuchInode(ino), Declined::Moved))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deputy_proto::{
     Batch, Handback, Ino, Instant, LockQuery, Name, Note, Principal, QueryId, RecallId, RecallKind, Retired,
-    SessionId, ShardId, Span, Timestamp,
+    Seq, SessionId, ShardId, Span, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -90,9 +90,9 @@ pub(crate) enum Subject {
         span: Span,
         kind: RecallKind,
     },
-    /// The fate of the session's transaction `number`, which `participant` has asked for.
+    /// The fate of the transaction that the session's `batch` would commit, which `participant` has asked for.
     Txn {
-        number: u64,
+        batch: Seq,
         participant: ShardId,
     },
     /// Whether the session, which holds a lock, is alive.

@@ -22,10 +22,9 @@ pub struct Limits {
     pub number_grants_per_session: usize,
     /// Unused ranges of inode numbers that are kept for reuse. Any more are retired.
     pub returned_number_ranges: usize,
-    pub prepared_per_session: usize,
-    /// Prepared transactions and unconfirmed notes outlive their sessions, so they need limits of their own. At
+    /// Prepared batches and unconfirmed notes outlive their sessions, so they need limits of their own. At
     /// either, a batch that would add to them is turned away. Correct clients stay far below.
-    pub prepared: usize,
+    pub prepared_bytes: usize,
     pub notes: usize,
     /// How long an inode is kept after losing its last name, if anybody but its maker has seen it.
     pub orphan_lifetime: Duration,
@@ -43,9 +42,8 @@ impl Default for Limits {
             locks_per_session: 1 << 14,
             number_grants_per_session: 256,
             returned_number_ranges: 4096,
-            prepared_per_session: deputy_proto::MAX_PREPARED,
-            prepared: 1 << 18,
-            notes: 1 << 20,
+            prepared_bytes: 1 << 27,
+            notes: 1 << 17,
             orphan_lifetime: Duration::from_secs(10),
             orphans_per_entry: 4096,
         }

@@ -258,9 +258,9 @@ impl Shard {
         status::holders(&self.state, ino)
     }
 
-    /// Whether `dir` is prepared to move to another shard. It may be in use there already.
-    pub fn is_relocating(&self, dir: Ino) -> bool {
-        self.state.txns().is_relocating(dir)
+    /// Whether `ino` is not here yet, but may be as far as other shards can tell.
+    pub fn is_arriving(&self, ino: Ino) -> bool {
+        self.state.txns().may_bring(ino)
     }
 
     pub fn leftovers(&self) -> Leftovers {

@@ -5,6 +5,7 @@
 //! and sessions), in `stream` (a client's records), in `two_phase` (changes that span shards) and in `forfeit` (silent readers).
 
 mod events;
+mod footprint;
 mod forfeit;
 mod lease_bound;
 mod locks;
@@ -413,9 +414,11 @@ impl State {
     }
 
     fn end_session(&mut self, id: SessionId, evicted: bool, events: &mut Events) {
+        if self.sessions.is_live(id) {
+            self.put_in_doubt(id, events);
+        }
         if self.sessions.end(id, &self.limits) {
             probe::witness(|| Witness::Ended { shard: self.id, session: id, evicted });
-            self.txns.abandon(id, self.sound_txns(id));
             self.rights.drop_session(id);
             self.locks.drop_session(id);
             self.pins.drop_session(id);
@@ -438,7 +441,7 @@ impl State {
         if self.tree.get(ino).is_none() {
             return true;
         }
-        let is_unused = !self.holders().is_held(ino) && !self.pins.keep(ino);
+        let is_unused = !self.holders().is_held(ino) && !self.pins.keep(ino) && !self.txns.involves(ino);
         if is_unused {
             self.tree.remove(ino);
             self.rights.forget_inode(ino);

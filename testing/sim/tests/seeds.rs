@@ -52,6 +52,16 @@ fn a_change_that_overtakes_another_shards_is_caught() {
 }
 
 #[test]
+fn a_commit_that_does_not_wait_for_its_participants_is_caught() {
+    assert_caught(Bug::CommitUnprepared, Promise::Prefix);
+}
+
+#[test]
+fn a_change_that_is_shown_after_its_transaction_is_lost_is_caught() {
+    assert_caught(Bug::ShowAbortedChanges, Promise::Fresh);
+}
+
+#[test]
 fn a_skipped_recall_is_caught() {
     assert_caught(Bug::SkipRecall, Promise::Fresh);
 }

@@ -156,10 +156,10 @@ impl Paths {
             Record::Lock { ino, lock } => format!("I have a {} lock on {}", mode(lock.mode), self.path(*ino)),
             Record::EndCustody { ino } => format!("end custody of the locks on {}", self.path(*ino)),
             Record::Unlock { ino, .. } => format!("unlock {}", self.path(*ino)),
-            Record::Prepare { change, .. } => format!("prepare to {}", self.change(change)),
-            Record::Commit { change, .. } => format!("commit: {}", self.change(change)),
-            Record::Doubt { txn } => format!("in doubt, ask shard{}", txn.coordinator),
-            Record::Finish { committed, .. } => format!("finish, {}", fate(*committed)),
+            Record::Part(change) => self.change(change),
+            Record::Prepare { txn } => format!("prepare for shard{}", txn.coordinator),
+            Record::Commit { .. } => "commit".to_owned(),
+            Record::Finish { batch } => format!("batch {batch} has committed"),
         }
     }
 
@@ -184,6 +184,7 @@ impl Paths {
             Reply::Saved { through, .. } if through.0 == 0 => return (Detail::Renewals, "credit".to_owned()),
             Reply::Saved { through, .. } => format!("saved batch {through}"),
             Reply::Answer { answer, .. } => self.answer(answer),
+            Reply::Prepared { batch } => format!("prepared batch {batch}"),
             Reply::Hail => "can you hear me?".to_owned(),
             Reply::Recall(recall) => self.recall(recall),
             Reply::Inquiry(inquiry) => match (inquiry.txn, inquiry.custody) {

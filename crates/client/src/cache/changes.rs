@@ -92,19 +92,6 @@ impl Cache {
             rt.waiters_mut().wake_inode(ino);
         }
     }
-
-    /// Notes that batch `seq` needs the rights for the part of `change` that lies on `shard`, without applying it.
-    pub(crate) fn note_dependent(&mut self, change: &Change, shard: ShardId, seq: Seq) {
-        for effect in effects(change) {
-            let Some(node) = self.get_mut(effect.subject()).filter(|node| node.home == shard) else {
-                continue;
-            };
-            node.note_dependent(seq);
-            if let Effect::Entry { place, .. } = effect {
-                node.note_dependent_on_name(&place.name, seq);
-            }
-        }
-    }
 }
 
 #[inline]
@@ -116,10 +103,9 @@ fn set_entry(
     time: Timestamp,
     seq: Seq,
 ) {
-    // A transaction may have outlasted the right on the name.
-    let is_held = dir.note_dependent_on_name(name, seq);
+    dir.note_dependent_on_name(name, seq);
     let entries = &mut dir.dir_mut().expect("names are in directories").entries;
-    match new.filter(|_| is_held) {
+    match new {
         Some(target) => entries.insert(name, target),
         None => drop(entries.remove(name)),
     }

@@ -7,13 +7,15 @@ pub(crate) struct Dir {
     pub(super) entries: Entries,
     /// Disjoint and sorted. Empty under a right to write the whole directory.
     pub(super) name_rights: Vec<NameRight>,
-    /// The last batch that has changed it. A later one may need its rights for a transaction that never commits.
+    /// The last batch that has changed it.
     pub(super) last_change: Seq,
     /// Until then, others are taken to be changing it, and `stat` does not ask the shard. See `times`.
     pub(super) changing_until: Instant,
     /// Since when this client has held it with no contention. Zero if it created it.
     pub(super) uncontended_since: Instant,
     pub(super) was_listed: bool,
+    /// This client has made it in a shared parent.
+    pub(super) is_top: bool,
 }
 
 /// A right on a range of names.
@@ -66,6 +68,7 @@ impl Dir {
             changing_until: Instant::default(),
             uncontended_since,
             was_listed: false,
+            is_top: false,
         }
     }
 
@@ -75,6 +78,10 @@ impl Dir {
 
     pub(crate) fn was_listed(&self) -> bool {
         self.was_listed
+    }
+
+    pub(crate) fn is_top(&self) -> bool {
+        self.is_top
     }
 
     pub(crate) fn right_on(&self, name: &[u8]) -> Option<&NameRight> {

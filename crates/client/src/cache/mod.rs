@@ -140,6 +140,15 @@ impl Cache {
         rt.waiters_mut().wake_inode(dir);
     }
 
+    /// A relocation to `home` may have been lost with the session there.
+    pub(crate) fn forget_homes_on(&mut self, home: ShardId) {
+        self.homes.retain(|_, known| *known != home);
+    }
+
+    pub(crate) fn note_top(&mut self, dir: Ino) {
+        self.dir_mut(dir).into_iter().for_each(|dir| dir.is_top = true);
+    }
+
     /// Notes that `target` has been found or put at `place`.
     pub(crate) fn note_place(&mut self, place: &Place, target: Target) {
         if target.kind == Kind::Dir && self.places.get(&target.ino) != Some(place) {

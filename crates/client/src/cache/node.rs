@@ -291,10 +291,11 @@ impl Node {
         (self.last_batch, self.last_record) = (seq, None);
     }
 
-    /// Notes that batch `seq` needs the right on `name`. Returns whether such a right is held.
-    pub(super) fn note_dependent_on_name(&mut self, name: &[u8], seq: Seq) -> bool {
-        let right = self.dir_mut().and_then(|dir| dir.right_on_mut(name));
-        right.map(|right| right.last_batch = seq).is_some() || self.whole.is_some()
+    /// Notes that batch `seq` needs the right on `name`.
+    pub(super) fn note_dependent_on_name(&mut self, name: &[u8], seq: Seq) {
+        if let Some(right) = self.dir_mut().and_then(|dir| dir.right_on_mut(name)) {
+            right.last_batch = seq;
+        }
     }
 
     pub(super) fn note_changed(&mut self, seq: Seq, record: Option<Slot>, now: Instant) {

@@ -147,10 +147,11 @@ impl Cache {
         right.map(|right| right.last_batch = Seq(0)).is_some()
     }
 
-    /// The directory's rights now come from `home`, where batch `seq` has committed its relocation.
+    /// The directory's rights now come from `home`, where batch `seq` brings it.
     pub(crate) fn relocate(&mut self, dir: Ino, home: ShardId, seq: Seq) {
         let node = self.node_mut(dir);
         (node.home, node.is_remote, node.created_in, node.last_batch) = (home, true, Seq(0), seq);
+        node.last_record = None;
         node.dir_mut().into_iter().for_each(|dir| dir.last_change = seq);
     }
 }

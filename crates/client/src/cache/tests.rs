@@ -1,4 +1,4 @@
-use deputy_proto::{Change, Grant, Mode, Seq, Span};
+use deputy_proto::{Grant, Mode, Seq, Span};
 
 use super::*;
 use crate::api::Event;
@@ -38,15 +38,6 @@ fn a_grant_does_not_undo_unsaved_changes_to_names_that_are_held() {
     let names: Vec<&[u8]> = cache[DIR].dir().unwrap().entries().iter().map(|(name, _)| name).collect();
     assert_eq!(names, [&b"a2"[..], b"b"]);
     assert_eq!(cache[DIR].attr().mtime, rt.wall_time());
-}
-
-#[test]
-fn a_transaction_that_is_only_prepared_leaves_the_mtime_alone() {
-    let (cache, rt) = &mut holding(dir_grant(Mode::Write, Span::Names(only("a")), &[]));
-    let link = Change::Link { place: place(DIR, "a"), target: file(FILE), time: rt.wall_time() };
-    cache.note_dependent(&link, SHARD, Seq(1));
-    cache.install(rt, SHARD, Seq(0), dir_grant(Mode::Read, Span::Whole, &[]));
-    assert_eq!(cache[DIR].attr().mtime, settings().mtime);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use deputy_proto::{Answer, Ino, Instant, LockOwner, Place, RecallKind, Seq, ShardId};
 
-pub(crate) use self::stage::{InTxn, Stage, SyncPurpose, Syncing};
+pub(crate) use self::stage::{Stage, SyncPurpose, Syncing};
 pub(crate) use self::state::CallState;
 use crate::api::{Call, CallId, Caller};
 use crate::runtime::{Runtime, Ticket, Wait};
@@ -93,7 +93,11 @@ impl Calls {
 
     /// Takes a call out to attempt it. Also returns what it was waiting for.
     pub(crate) fn take(&mut self, rt: &mut Runtime, ticket: Ticket) -> (Box<PendingCall>, Vec<Wait>) {
-        (self.waiting.remove(&ticket).expect("it is waiting"), rt.waiters_mut().remove(ticket))
+        let call = self.waiting.remove(&ticket).expect("it is waiting");
+        if call.state.is_clearing_the_way() {
+            rt.waiters_mut().wake(Wait::Relocation);
+        }
+        (call, rt.waiters_mut().remove(ticket))
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -156,6 +160,12 @@ impl Calls {
     pub(crate) fn on_session_end(&mut self, rt: &mut Runtime, shard: ShardId, saved: Seq) {
         self.waiting.values_mut().for_each(|call| call.state.on_session_end(shard, saved));
         rt.waiters_mut().wake_all();
+    }
+
+    /// Whether a call that is older than `ticket` waits for streams to drain.
+    #[inline]
+    pub(crate) fn is_any_clearing_the_way(&self, ticket: Ticket) -> bool {
+        !self.is_empty() && self.waiting.range(..ticket).any(|(_, call)| call.state.is_clearing_the_way())
     }
 
     /// Whether any of them has needed a right on `ino`.

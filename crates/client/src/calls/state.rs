@@ -30,6 +30,8 @@ pub(crate) struct CallState {
     missing: Option<Ino>,
     /// Whether all that it lacked there was an answer, for which no holder has to give anything up.
     lacks_only_an_answer: bool,
+    /// The last attempt waited for two streams to drain, so as to relocate a directory.
+    is_clearing_the_way: bool,
     /// What could change the course of the current attempt, besides the thing that ends up blocking it.
     waits: SmallVec<[Wait; 4]>,
     /// Answers that are for this call alone, with the inode that each is about.
@@ -58,13 +60,8 @@ pub(crate) struct Retries {
     /// Whether a rename holds the first of its two names, and how often it has had to give that up.
     pub(crate) has_first_name: bool,
     pub(crate) first_name_losses: u32,
-    /// When it flushed the batches that its transaction would follow.
-    pub(crate) flushed_at: Option<Instant>,
-    /// How many of its transactions were aborted for a recall, and when the last one was.
-    pub(crate) aborts: u32,
-    pub(crate) aborted_at: Instant,
-    /// How many were aborted because a step was stuck in its stream.
-    pub(crate) withdrawals: u32,
+    /// Until when it waits for the way to be clear, so as to relocate a directory.
+    pub(crate) relocates_until: Option<Instant>,
     /// Another call's query that it waits out, because too many were open for it to send its own.
     pub(crate) crowded_into: Option<QueryId>,
     /// The last query for a right that it has waited for.
@@ -83,6 +80,7 @@ impl CallState {
             needed: SmallVec::new(),
             missing: None,
             lacks_only_an_answer: false,
+            is_clearing_the_way: false,
             waits: SmallVec::new(),
             answers: Vec::new(),
             glimpse_versions: Vec::new(),
@@ -118,6 +116,7 @@ impl CallState {
     /// Returns the stage to resume. The attempt must put it back if it blocks in that stage again.
     pub(crate) fn begin_attempt(&mut self) -> Stage {
         (self.missing, self.lacks_only_an_answer) = (None, false);
+        self.is_clearing_the_way = false;
         std::mem::take(&mut self.stage)
     }
 
@@ -162,6 +161,14 @@ impl CallState {
         self.lacks_only_an_answer = true;
     }
 
+    pub(crate) fn note_clearing_the_way(&mut self) {
+        self.is_clearing_the_way = true;
+    }
+
+    pub(super) fn is_clearing_the_way(&self) -> bool {
+        self.is_clearing_the_way
+    }
+
     pub(crate) fn is_missing_a_right(&self) -> bool {
         self.missing.is_some()
     }
@@ -204,12 +211,6 @@ impl CallState {
         }
     }
 
-    /// For how long its next transaction may hold up a recall. That doubles with each abort, so that a transaction on
-    /// a slow network gets through in the end.
-    pub(crate) fn txn_hold(&self) -> Duration {
-        (MIN_HOLD * (1 << self.retries.aborts.min(8))).min(MAX_HOLD)
-    }
-
     pub(crate) fn lock_in_doubt(&self) -> Option<(Ino, Lock)> {
         self.lock_in_doubt
     }
@@ -230,7 +231,6 @@ impl CallState {
     pub(super) fn has_had_no_effect(&self) -> bool {
         match &self.stage {
             Stage::Acquiring => true,
-            Stage::InTxn(_) => false,
             Stage::Syncing(sync) => !matches!(sync.purpose, SyncPurpose::Return(_)),
         }
     }

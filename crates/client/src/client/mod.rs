@@ -19,7 +19,6 @@ use crate::recall::{self, Recalls};
 use crate::reclaim::Reclaimer;
 use crate::runtime::{OpError, Runtime};
 use crate::session::Sessions;
-use crate::txn::Txns;
 use crate::writeback::Writeback;
 
 /// One recall can cause thousands of purges, so it is looked at again only this often while they complete.
@@ -28,7 +27,6 @@ const PURGE_BATCHING: Duration = Duration::from_millis(2);
 /// After any input, drain [`poll_event`](Client::poll_event) and look at [`deadline`](Client::deadline).
 pub struct Client {
     base: Base,
-    txns: Txns,
     recalls: Recalls,
     calls: Calls,
     losses: OpenLosses,
@@ -63,7 +61,6 @@ impl Client {
         let (sessions, cache) = (Sessions::new(&config), Cache::new(&config));
         Client {
             base: Base { rt: Runtime::default(), sessions, cache, handles: Handles::default() },
-            txns: Txns::default(),
             recalls: Recalls::default(),
             calls: Calls::default(),
             losses: OpenLosses::default(),
@@ -197,7 +194,7 @@ impl Client {
     pub fn on_timer(&mut self, now: Now) {
         self.base.rt.set_now(now);
         self.base.rt.on_timer();
-        self.reclaimer.on_timer(&mut self.base.writeback(), &self.txns, &mut self.prefixes);
+        self.reclaimer.on_timer(&mut self.base.writeback(), &mut self.prefixes);
         self.base.writeback().give_up_idle_custody();
         recall::regain_suspended(&mut self.base.writeback());
         self.base.sessions.align_renewals(now.instant);

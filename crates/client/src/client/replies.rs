@@ -16,7 +16,13 @@ impl Client {
         let inbound = self.base.sessions.on_reply(&mut self.base.rt, server, shard, reply);
         let diversions = self.base.sessions[shard].take_saved_diversions();
         self.base.writeback().repoint(diversions);
-        let Some(inbound) = inbound else { return };
+        inbound.into_iter().for_each(|inbound| self.on_inbound(shard, inbound));
+        while let Some((shard, saved)) = self.base.sessions.take_ended() {
+            self.drop_session(shard, saved);
+        }
+    }
+
+    fn on_inbound(&mut self, shard: ShardId, inbound: Inbound) {
         match inbound {
             Inbound::Welcome => {
                 // A new leader does not know what a recall is waiting for.
@@ -30,8 +36,11 @@ impl Client {
             Inbound::TimersChanged => self.poll_session(shard),
             Inbound::Answer { query, answer } => self.on_answer(query, answer),
             Inbound::Recall(recall) => {
-                Responder::new(self.base.writeback(), &mut self.txns, &self.calls, &mut self.prefixes)
-                    .on_recall(&mut self.recalls, shard, recall);
+                Responder::new(self.base.writeback(), &self.calls, &mut self.prefixes).on_recall(
+                    &mut self.recalls,
+                    shard,
+                    recall,
+                );
             }
             Inbound::Urge(ino, call_age) => self.recalls.urge(ino, self.base.rt.now().before(call_age)),
             Inbound::Inquiry(inquiry) => {
@@ -42,13 +51,6 @@ impl Client {
             Inbound::Overtaken(older_than) => {
                 for awaited in self.recalls.awaited_streams(shard, &self.base.sessions) {
                     self.base.sessions[awaited].repeat_uploads(&mut self.base.rt, older_than);
-                }
-            }
-            Inbound::Ended { saved } => {
-                self.drop_session(shard, saved);
-                // Those shards will learn the outcome by themselves, and this cache cannot.
-                while let Some(participant) = self.txns.participant_with_unknown_outcome() {
-                    self.drop_session(participant, None);
                 }
             }
         }
@@ -91,9 +93,9 @@ impl Client {
                 None
             }
             Answer::Granted(grants) => {
-                let is_installed = wb.install_grants(&self.txns, shard, grants);
+                let is_installed = wb.install_grants(shard, grants);
                 if is_installed {
-                    reclaim::limit_name_rights(wb, &self.txns, ino);
+                    reclaim::limit_name_rights(wb, ino);
                 }
                 // An empty grant tells the call that its own was of no use.
                 (!is_installed).then(|| Answer::Granted(Vec::new()))
@@ -117,14 +119,14 @@ impl Client {
         if probe::planted(Bug::ForgetLostLocks) {
             unlocked.clear();
         }
-        let mut stream = wb.sessions.remove(wb.rt, shard, saved);
+        let mut stream = wb.sessions.remove(wb.rt, shard);
         wb.repoint(stream.take_saved_diversions());
         let (known_saved, was_waiting_for_store) = (stream.saved(), stream.oldest_upload().is_some());
         let lost = LostWork::new(stream.into_unsaved());
         let loss = Loss {
             cause: LossCause::Eviction { shard, is_certain: saved.is_some(), was_waiting_for_store },
             at: wb.rt.wall_time(),
-            changes: lost.records() + self.txns.on_session_end(shard, saved),
+            changes: lost.records(),
             locks: unlocked.len() as u64,
             paths: lost.paths(wb.cache, &unlocked),
         };
@@ -142,6 +144,7 @@ impl Client {
         }
 
         wb.cache.inodes_from(shard).into_iter().for_each(|ino| wb.discard(ino));
+        wb.cache.forget_homes_on(shard);
         self.recalls.on_session_end(shard);
         self.calls.on_session_end(wb.rt, shard, known_saved);
     }

@@ -8,16 +8,16 @@ use crate::calls::PendingCall;
 use crate::ops::{self, Attempt};
 use crate::recall::Responder;
 use crate::runtime::{OpError, OpResult, Wait};
-use crate::txn::Phase;
 
 impl Client {
     /// Calls go before recalls, so that a call always gets to use the right that it waited for.
     pub(super) fn resume_waiters(&mut self) {
+        self.base.writeback().seal_due_txns();
         self.base.writeback().send_due_unlocks();
         loop {
             self.retry_woken();
             if !self.recalls.is_empty() {
-                Responder::new(self.base.writeback(), &mut self.txns, &self.calls, &mut self.prefixes)
+                Responder::new(self.base.writeback(), &self.calls, &mut self.prefixes)
                     .acknowledge_ready(&mut self.recalls);
             }
             if self.base.rt.waiters().oldest_woken().is_none() {
@@ -88,25 +88,22 @@ impl Client {
     #[inline]
     pub(super) fn attempt(&mut self, call: &mut PendingCall) -> OpResult<Done> {
         let (call, state) = call.parts_mut();
-        let Client { base, txns, prefixes, read_ahead, recalls, calls, losses, .. } = self;
-        let mut attempt =
-            Attempt::new(state, base.writeback(), losses, txns, prefixes, read_ahead, recalls, calls);
+        let Client { base, prefixes, read_ahead, recalls, calls, losses, .. } = self;
+        let mut attempt = Attempt::new(state, base.writeback(), losses, prefixes, read_ahead, recalls, calls);
         ops::run(&mut attempt, call, self.is_synchronous)
     }
 
-    /// For tests, after an input: retries every sleeping call, and panics if one ends, starts a round trip or
-    /// commits. Such a call has missed a wake-up.
+    /// For tests, after an input: retries every sleeping call, and panics if one ends or starts a round trip.
+    /// Such a call has missed a wake-up.
     ///
     /// The retries can repair lesser misses without a trace, so tests should also run without this.
     pub fn audit_waits(&mut self) {
         if self.deadline().is_some_and(|deadline| deadline <= self.base.rt.now()) {
             return;
         }
-        let progress = |client: &Client| {
-            let preparing = client.txns.iter().filter(|txn| txn.phase() == Phase::Preparing).count();
-            (client.calls.len(), client.base.rt.counters().blocking_round_trips, preparing)
-        };
-        for ticket in self.calls.tickets() {
+        let progress = |client: &Client| (client.calls.len(), client.base.rt.counters().blocking_round_trips);
+        // Youngest first, since retrying a call may rightly let later ones go on.
+        for ticket in self.calls.tickets().into_iter().rev() {
             let before = progress(self);
             let (call, waits) = self.calls.take(&mut self.base.rt, ticket);
             let (id, what) = (call.state().id(), call.call().clone());

@@ -1,7 +1,7 @@
 //! What was in the unsaved end of a stream.
 
 use deputy_namespace::{Effect, effects};
-use deputy_proto::{Ino, Place, Record};
+use deputy_proto::{Change, Ino, Place, Record};
 use rustc_hash::FxHashSet;
 
 use crate::cache::Cache;
@@ -32,7 +32,6 @@ impl LostWork {
         lost
     }
 
-    /// A transaction is not among the losses: its caller is still waiting, or it is safe at its coordinator.
     fn add_record(&mut self, record: &Record) {
         match record {
             Record::Create { place, target, .. } => {
@@ -41,10 +40,13 @@ impl LostWork {
                 self.created.insert(target.ino);
             }
             Record::Update { ino, .. } => self.updated.push(*ino),
-            Record::Change(change) => effects(change).for_each(|effect| match effect {
-                Effect::Entry { place, .. } => self.places.push(place.clone()),
-                _ => self.named.push(effect.subject()),
-            }),
+            Record::Part(Change::Relocate { .. }) => return,
+            Record::Change(change) | Record::Part(change) => {
+                effects(change).for_each(|effect| match effect {
+                    Effect::Entry { place, .. } => self.places.push(place.clone()),
+                    _ => self.named.push(effect.subject()),
+                })
+            }
             _ => return,
         }
         self.records += 1;

@@ -12,7 +12,6 @@ use crate::predict::{Prefixes, ReadAhead};
 use crate::recall::Recalls;
 use crate::runtime::{OpError, OpResult, Wait};
 use crate::session::Sessions;
-use crate::txn::Txns;
 use crate::writeback::Writeback;
 
 /// A call that is older than this does not wait for another call's query that may end in a glimpse.
@@ -23,7 +22,6 @@ pub(crate) struct Attempt<'a> {
     pub(super) call: &'a mut CallState,
     pub(super) wb: Writeback<'a>,
     pub(super) losses: &'a mut OpenLosses,
-    pub(super) txns: &'a mut Txns,
     pub(super) prefixes: &'a mut Prefixes,
     pub(super) read_ahead: &'a mut ReadAhead,
     pub(super) recalls: &'a Recalls,
@@ -32,25 +30,23 @@ pub(crate) struct Attempt<'a> {
 
 impl<'a> Attempt<'a> {
     #[inline]
-    #[expect(clippy::too_many_arguments, reason = "one for each part")]
     pub(crate) fn new(
         call: &'a mut CallState,
         wb: Writeback<'a>,
         losses: &'a mut OpenLosses,
-        txns: &'a mut Txns,
         prefixes: &'a mut Prefixes,
         read_ahead: &'a mut ReadAhead,
         recalls: &'a Recalls,
         other_calls: &'a Calls,
     ) -> Self {
-        Attempt { call, wb, losses, txns, prefixes, read_ahead, recalls, other_calls }
+        Attempt { call, wb, losses, prefixes, read_ahead, recalls, other_calls }
     }
 
     pub(super) fn now(&self) -> Instant {
         self.wb.rt.now()
     }
 
-    /// The node, if it is cached. Blocks while its lease has expired, or a transaction has it.
+    /// The node, if it is cached. Blocks while its lease has expired, or a transaction that it rests on may be lost.
     #[inline]
     pub(super) fn cached(&mut self, ino: Ino) -> OpResult<Option<&mut Node>> {
         self.call.also_wake_on(Wait::Inode(ino));
@@ -70,8 +66,9 @@ impl<'a> Attempt<'a> {
         let now = self.now();
         let Some(node) = self.wb.cache.get_mut(ino) else { return Ok(None) };
         self.wb.sessions[node.home()].ensure_lease(now)?;
-        if self.txns.involves(ino) {
-            return Err(Wait::Inode(ino).into());
+        if self.wb.sessions.rests_on_txn(node.home(), node.last_batch()) {
+            self.call.also_wake_on(Wait::Ready);
+            self.wb.sessions.ensure_txns_stand(now)?;
         }
         node.touch(now);
         Ok(Some(node))
@@ -110,6 +107,13 @@ impl<'a> Attempt<'a> {
             Some(node) => Ok(node.parent().ok_or(FsError::NotDir)?),
             None => Err(self.query(dir, Intent::Anchor)),
         }
+    }
+
+    /// Blocks while a change would get in the way of an older call's relocation.
+    #[inline]
+    pub(super) fn yield_to_relocations(&self) -> OpResult<()> {
+        let is_in_way = self.other_calls.is_any_clearing_the_way(self.call.ticket());
+        if is_in_way { Err(Wait::Relocation.into()) } else { Ok(()) }
     }
 
     fn ensure_not_recalled(&self, ino: Ino, name: Option<&Name>) -> OpResult<()> {
@@ -217,9 +221,12 @@ impl<'a> Attempt<'a> {
     }
 }
 
-/// Nothing is cached past the lease, nor in a directory where a stalled call would block a purge.
+/// Nothing is cached past the lease, nor in a directory where a stalled call would block a purge. What rests on
+/// a transaction could go with another lease.
 fn ttl_limit(sessions: &Sessions, calls: &Calls, ino: Ino, node: &Node, now: Instant) -> Instant {
-    if node.is_dir() && calls.is_any_stalled_in(ino, now) {
+    if node.is_dir() && calls.is_any_stalled_in(ino, now)
+        || sessions.rests_on_txn(node.home(), node.last_batch())
+    {
         now
     } else {
         sessions[node.home()].lease_expires_at()

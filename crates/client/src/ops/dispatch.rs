@@ -3,7 +3,7 @@
 use deputy_proto::probe::{self, Bug};
 
 use super::attempt::Attempt;
-use super::{files, locks, lookup, names, stat_fs, sync, txn};
+use super::{files, locks, lookup, names, stat_fs, sync};
 use crate::api::{Call, Done, FsError, Operation, Position, Victim, op};
 use crate::calls::Stage;
 use crate::runtime::{OpError, OpResult};
@@ -22,12 +22,13 @@ pub(crate) fn run(at: &mut Attempt<'_>, call: &Call, synchronous: bool) -> OpRes
 
 #[inline]
 fn advance(at: &mut Attempt<'_>, call: &Call, synchronous: bool) -> OpResult<Done> {
-    let finished = match at.call.begin_attempt() {
-        Stage::Acquiring => None,
-        Stage::InTxn(stage) => txn::resume(at, stage)?,
-        Stage::Syncing(stage) => return sync::resume(at, stage),
-    };
-    let result = finished.map_or_else(|| refuse_if_lost(at, call).and_then(|()| operate(at, call)), Ok);
+    if let Stage::Syncing(stage) = at.call.begin_attempt() {
+        return sync::resume(at, stage);
+    }
+    if is_change(call) {
+        at.yield_to_relocations()?;
+    }
+    let result = refuse_if_lost(at, call).and_then(|()| operate(at, call));
     if synchronous && is_change(call) { sync::return_when_saved(at, result?) } else { result }
 }
 

@@ -11,9 +11,9 @@ mod locks;
 mod lookup;
 mod names;
 mod open_modes;
+mod relocate;
 mod stat_fs;
 mod sync;
-mod txn;
 
 pub(crate) use self::attempt::Attempt;
 pub(crate) use self::dispatch::run;

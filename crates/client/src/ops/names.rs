@@ -13,9 +13,9 @@ use smallvec::SmallVec;
 
 use super::attempt::Attempt;
 use super::open_modes::ensure_right_to_open;
-use super::{files, txn};
-use crate::api::{Caller, Created, Done, Found, FsError, NewInode, Opened, Stat, Unnamed, Victim};
-use crate::cache::{Dentry, Node};
+use super::{files, relocate};
+use crate::api::{Caller, Created, Found, FsError, NewInode, Opened, Stat, Unnamed, Victim};
+use crate::cache::{Dentry, Dir, Node};
 use crate::runtime::{OpResult, Wait};
 use crate::writeback::record::Creation;
 
@@ -62,18 +62,19 @@ pub(super) fn create(
 }
 
 pub(super) fn make(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode) -> OpResult<Found> {
-    let is_dir = matches!(inode, NewInode::Dir);
     if at.ensure_name(place)?.is_some() {
         return Err(FsError::Exists.into());
     }
-    // Relocating would make the call wait for whatever the new entry has to follow.
-    let follows_nothing =
-        |at: &mut Attempt<'_>| at.call.earlier_work(|| at.wb.before_entry_in(place.dir)).is_empty();
-    if is_dir && is_shared(at, place.dir) && follows_nothing(at) {
-        mkdir_and_relocate(at, place, perm)
-    } else {
-        create_inode(at, place, perm, inode)
+    let is_top = matches!(inode, NewInode::Dir) && is_shared(at, place.dir);
+    let found = create_inode(at, place, perm, inode)?;
+    if is_top {
+        // A directory in a shared parent is likely to be the top of one job's tree.
+        at.wb.cache.note_top(found.stat.ino);
+        if !at.wb.cache[place.dir].holds(Mode::Write) {
+            at.prefixes.note_shared_parent(place.dir);
+        }
     }
+    Ok(found)
 }
 
 /// Whether others seem to create entries in a held directory too: it is split, was only just fetched, or was split a
@@ -81,26 +82,6 @@ pub(super) fn make(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewIn
 fn is_shared(at: &Attempt<'_>, dir: Ino) -> bool {
     let node = &at.wb.cache[dir];
     !node.holds(Mode::Write) || node.is_unchanged() || at.prefixes.is_shared_parent(dir)
-}
-
-/// A directory in a shared parent is likely to be the top of one job's tree, so it is moved to spread the load.
-fn mkdir_and_relocate(at: &mut Attempt<'_>, place: &Place, perm: u16) -> OpResult<Found> {
-    // Once it is created the call cannot start over, so it must first have a session with the shard that it will move to.
-    let shard = at.wb.cache[place.dir].home();
-    at.call.also_wake_on(Wait::Inode(place.dir));
-    at.call.also_wake_on(Wait::NumberTaken(shard));
-    let ino = at.wb.sessions.ensure_number(at.wb.rt, shard)?;
-    let home = txn::hashed_home(at.wb.sessions, ino);
-    at.wb.sessions.ensure_attached(at.wb.rt, home)?;
-    at.wb.has_space(home)?;
-    txn::ensure_can_begin(at, &[shard, home], &[])?;
-
-    let found = create_inode(at, place, perm, &NewInode::Dir)?;
-    if !at.wb.cache[place.dir].holds(Mode::Write) {
-        at.prefixes.note_shared_parent(place.dir);
-    }
-    txn::relocate(at, ino, Some(found.into()))?;
-    Ok(found)
 }
 
 /// `place` must be held and free.
@@ -116,15 +97,13 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
         }
         NewInode::Special { kind, device } => (*kind, *device, Bytes::new()),
     };
-    let parent = &at.wb.cache[place.dir];
-    let (shard, time, should_relocate) =
-        (parent.home(), parent.next_change_time(at.wb.rt), is_about_to_fill(parent));
-    let settings = initial_settings(at.call.caller(), parent.attr(), kind, perm, size, at.wb.rt.wall_time());
-    at.wb.ensure_space(shard)?;
-    if should_relocate {
-        at.call.also_wake_on(Wait::Inode(place.dir));
-        txn::relocate(at, place.dir, None)?;
+    at.wb.ensure_space(at.wb.cache[place.dir].home())?;
+    if is_about_to_fill(&at.wb.cache[place.dir]) {
+        relocate::relocate(at, place.dir)?;
     }
+    let parent = &at.wb.cache[place.dir];
+    let (shard, time) = (parent.home(), parent.next_change_time(at.wb.rt));
+    let settings = initial_settings(at.call.caller(), parent.attr(), kind, perm, size, at.wb.rt.wall_time());
     at.wb.ensure_credit(shard)?;
     at.wb.sessions.ensure_number(at.wb.rt, shard)?;
     at.wb.ensure_follows(shard, at.wb.before_entry_in(place.dir))?;
@@ -135,9 +114,11 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
     Ok(Found { stat: at.stat_for_kernel(ino), ttl: at.name_ttl_for_kernel(place, Some(kind)) })
 }
 
-/// Whether this is an empty directory that another client made, and that this one now has to itself.
-fn is_about_to_fill(dir: &Node) -> bool {
-    dir.is_unchanged() && dir.holds(Mode::Write) && dir.dir().is_some_and(|dir| dir.entries().is_empty())
+/// Whether this is an empty directory that is in a shared parent or that another client made, and that this client
+/// has to itself.
+fn is_about_to_fill(node: &Node) -> bool {
+    let is_fresh = |dir: &Dir| (dir.is_top() || node.is_unchanged()) && dir.entries().is_empty();
+    node.holds(Mode::Write) && node.dir().is_some_and(is_fresh)
 }
 
 fn initial_settings(
@@ -179,7 +160,7 @@ pub(super) fn link(at: &mut Attempt<'_>, ino: Ino, place: &Place) -> OpResult<Fo
     }
     let found = Found { stat: Stat { ino, attr, ttl: Duration::ZERO, version }, ttl: Duration::ZERO };
     let change = Change::Link { place: place.clone(), target: Target { ino, kind: attr.kind }, time };
-    make_change(at, change, found)?;
+    make_change(at, change)?;
     at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
     Ok(found)
 }
@@ -192,7 +173,7 @@ pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool, victim: 
     }
     let unnamed = Unnamed { ino: target.ino, replaced: None, has_links_left: has_other_names(at, target) };
     let change = Change::Unlink { place: place.clone(), removed, time: change_time(at, place.dir) };
-    make_change(at, change, unnamed)?;
+    make_change(at, change)?;
     at.read_ahead.on_removed();
     Ok(unnamed)
 }
@@ -239,7 +220,7 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Vic
     at.ensure_whole(target.ino, Mode::Write)?;
     ensure_lease_outlasts_name(at, from.dir, to.dir)?;
     let time = change_time(at, from.dir).max(change_time(at, to.dir));
-    make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time }, unnamed)?;
+    make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time })?;
     Ok(unnamed)
 }
 
@@ -294,10 +275,9 @@ fn change_time(at: &Attempt<'_>, dir: Ino) -> Timestamp {
     at.wb.cache[dir].next_change_time(at.wb.rt)
 }
 
-/// Makes a change for which every right is held. If it spans shards, the call blocks in a transaction, and ends with
-/// `result` when that commits.
+/// Makes a change for which every right is held.
 #[inline]
-fn make_change(at: &mut Attempt<'_>, change: Change, result: impl Into<Done>) -> OpResult<()> {
+fn make_change(at: &mut Attempt<'_>, change: Change) -> OpResult<()> {
     let mut shards = SmallVec::<[ShardId; 4]>::new();
     for home in effects(&change).map(|effect| at.wb.cache.home_of(effect.subject())) {
         if !shards.contains(&home) {
@@ -308,18 +288,35 @@ fn make_change(at: &mut Attempt<'_>, change: Change, result: impl Into<Done>) ->
         shards.iter().try_for_each(|&shard| at.wb.ensure_space(shard))?;
     }
     shards.iter().try_for_each(|&shard| at.wb.ensure_credit(shard))?;
-    let earlier = at.wb.before_change(&change);
-    let &[shard] = &shards[..] else {
-        txn::ensure_earlier_saved(at, &shards, earlier)?;
-        txn::ensure_can_begin(at, &shards, &Vec::from_iter(effects(&change).map(|effect| effect.subject())))?;
-        return Err(txn::begin(at, change, &shards, Some(result.into())).into());
-    };
-    at.wb.ensure_follows(shard, earlier)?;
-    let unlinked = change.unlinked();
-    at.wb.change(at.call.id(), shard, change);
+    let (mut earlier, unlinked) = (at.wb.before_change(&change), change.unlinked());
+    if let &[shard] = &shards[..] {
+        at.wb.ensure_follows(shard, earlier)?;
+        at.wb.change(at.call.id(), shard, change);
+    } else {
+        ensure_leases_outlast_name(at, &shards, &change)?;
+        at.wb.ensure_can_join(&shards)?;
+        earlier.retain(|(shard, _)| !shards.contains(shard));
+        at.wb.ensure_follows(shards[0], earlier)?;
+        at.wb.change_across(at.call.id(), &shards, change);
+    }
     if let Some(ino) = unlinked {
         at.wb.on_unlinked(ino);
     }
-    at.wb.flush_if_full(shard);
+    shards.iter().for_each(|&shard| at.wb.flush_if_full(shard));
+    at.wb.seal_due_txns();
     Ok(())
+}
+
+/// In a rename the kernel keeps the name for the rest of its TTL. None of these `shards` may lose the change before that.
+fn ensure_leases_outlast_name(at: &mut Attempt<'_>, shards: &[ShardId], change: &Change) -> OpResult<()> {
+    let Change::Rename { from, .. } = change else { return Ok(()) };
+    let (now, expiry) = (at.now(), at.wb.cache[from.dir].kernel_expiry());
+    let Some(&shard) = shards.iter().find(|&&it| at.wb.sessions[it].lease_expires_at() < expiry) else {
+        return Ok(());
+    };
+    // So that its TTLs do not stay ahead of that lease for ever.
+    at.wb.cache.note_contended(from.dir, now);
+    at.wb.sessions[shard].renew_soon(at.wb.rt, now);
+    at.call.also_wake_on(Wait::Time(expiry));
+    Err(Wait::Lease(shard).into())
 }

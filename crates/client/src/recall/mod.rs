@@ -2,7 +2,7 @@
 //!
 //! The client goes on serving under a recalled right until the moment that it gives it up. Before that moment:
 //!
-//! 1. A transaction or a waiting call that uses the right may keep it for a short time.
+//! 1. A waiting call that uses the right may keep it for a short time.
 //! 2. The batches that depend on the right are flushed.
 //! 3. What the kernel has cached under the right is purged, or expires.
 //! 4. Those batches become ready. While one waits for the object store or another shard, further changes under the right block.

@@ -6,17 +6,15 @@
 
 use deputy_namespace::{Effect, effects};
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Ino, Mode, Name, NameRange, RecallKind, Record, Seq, Span, TxnId};
+use deputy_proto::{Ino, Mode, Name, NameRange, RecallKind, Record, Seq, Span};
 
 use super::open::OpenRecall;
 use crate::runtime::Wait;
-use crate::stream::Stream;
-use crate::txn::Txns;
 use crate::writeback::Writeback;
 
 /// Does what it can for a recall that is waiting for a batch. Returns whether it has narrowed the right on a whole
 /// directory, which voids every recall of that.
-pub(super) fn try_narrowing(wb: &mut Writeback<'_>, txns: &Txns, open: &mut OpenRecall) -> bool {
+pub(super) fn try_narrowing(wb: &mut Writeback<'_>, open: &mut OpenRecall) -> bool {
     let (shard, ino, kind) = (open.shard, open.recall.ino, open.recall.kind);
     let (Some(node), Some(obstacle)) = (wb.cache.get_from(shard, ino), wb.stream(shard).obstacle()) else {
         return false;
@@ -28,25 +26,20 @@ pub(super) fn try_narrowing(wb: &mut Writeback<'_>, txns: &Txns, open: &mut Open
         wb.rt.set_timer(obstacle.slow_from());
         return false;
     }
-    let withdrawals = wb.stream(shard).withdrawals();
-    if open.tried_narrowing_at.replace(withdrawals) == Some(withdrawals)
-        || probe::planted(Bug::AnswerBehindStore)
-    {
+    if std::mem::replace(&mut open.has_tried_narrowing, true) || probe::planted(Bug::AnswerBehindStore) {
         return false;
     }
     wb.flush(shard);
     let uses = Uses::of(ino, wb.stream(shard).unready_records());
-    // The shard can learn their outcomes from the coordinators, and then they need no rights.
-    uses.finishes.iter().for_each(|&txn| wb.append(shard).hand_back(Record::Doubt { txn }));
 
     let is_free = match &open.recall.span {
-        _ if kind == RecallKind::Flush && !has_news(ino, wb.stream(shard)) => true,
+        _ if kind == RecallKind::Flush && !uses.changes_itself && uses.names.is_empty() => true,
         _ if uses.changes_itself && (!is_dir || is_whole_in_way) => false,
         _ if !is_dir => {
             wb.cache.node_mut(ino).note_dependent(Seq(0));
             true
         }
-        _ if is_whole_in_way && !txns.changes_whole(ino) => {
+        _ if is_whole_in_way => {
             probe::reached("narrowed a right while an upload was slow");
             wb.narrow(ino);
             return true;
@@ -69,19 +62,11 @@ pub(super) fn try_narrowing(wb: &mut Writeback<'_>, txns: &Txns, open: &mut Open
     false
 }
 
-/// Whether the records that are not ready have changed `ino`. A prepare needs its rights, but has changed nothing yet.
-fn has_news(ino: Ino, stream: &Stream) -> bool {
-    let uses = Uses::of(ino, stream.unready_records().filter(|it| !matches!(it, Record::Prepare { .. })));
-    uses.changes_itself || !uses.names.is_empty()
-}
-
 /// What the records that are not ready do to one inode.
 #[derive(Default)]
 struct Uses {
     changes_itself: bool,
     names: Vec<Name>,
-    /// The transactions that they finish, whichever inodes those are about.
-    finishes: Vec<TxnId>,
 }
 
 impl Uses {
@@ -92,13 +77,12 @@ impl Uses {
                 Record::Create { place, .. } if place.dir == ino => uses.names.push(place.name),
                 Record::Create { target, .. } => uses.changes_itself |= target.ino == ino,
                 Record::Update { ino: updated, .. } => uses.changes_itself |= updated == ino,
-                Record::Change(change) | Record::Prepare { change, .. } | Record::Commit { change, .. } => {
+                Record::Change(change) | Record::Part(change) => {
                     effects(&change).filter(|it| it.subject() == ino).for_each(|effect| match effect {
                         Effect::Entry { place, .. } => uses.names.push(place.name.clone()),
                         _ => uses.changes_itself = true,
                     })
                 }
-                Record::Finish { txn, .. } => uses.finishes.push(txn),
                 _ => {}
             }
         }

@@ -6,7 +6,6 @@ use super::inquiry::OpenInquiry;
 use crate::cache::Node;
 use crate::runtime::{Runtime, Wait};
 use crate::session::Sessions;
-use crate::txn::Txn;
 
 #[derive(Default)]
 pub(crate) struct Recalls {
@@ -26,8 +25,7 @@ pub(super) struct OpenRecall {
     pub(super) flushed: Option<Flushed>,
     /// It is waiting for a batch that is not ready.
     pub(super) awaits_batch: bool,
-    /// Its stream's count of withdrawals when narrowing was tried. Only another of those is worth another try.
-    pub(super) tried_narrowing_at: Option<u64>,
+    pub(super) has_tried_narrowing: bool,
 }
 
 /// The last batches, as of the first flush for a recall.
@@ -52,7 +50,7 @@ impl Recalls {
             rival_began: since,
             flushed: None,
             awaits_batch: false,
-            tried_narrowing_at: None,
+            has_tried_narrowing: false,
         });
         true
     }
@@ -66,7 +64,6 @@ impl Recalls {
     pub(crate) fn add_inquiry(&mut self, rt: &mut Runtime, shard: ShardId, inquiry: Inquiry) {
         if !self.inquiries.iter().any(|known| (known.shard, known.inquiry) == (shard, inquiry)) {
             self.inquiries.push(OpenInquiry { shard, inquiry, since: rt.now() });
-            rt.waiters_mut().wake(Wait::Inquiry);
         }
     }
 
@@ -123,19 +120,6 @@ impl Recalls {
             }
             _ => true,
         })
-    }
-
-    /// When the oldest open recall that takes a right on `ino` arrived.
-    pub(crate) fn recalled_since(&self, ino: Ino) -> Option<Instant> {
-        self.taking(ino).next().map(|open| open.since)
-    }
-
-    /// When `txn` must abort, unless it can commit by then.
-    pub(crate) fn abort_deadline(&self, txn: &Txn) -> Option<Instant> {
-        if self.inquiries.iter().any(|open| open.inquiry.txn == Some(txn.id().number)) {
-            return Some(Instant::default());
-        }
-        txn.inodes().filter_map(|ino| self.recalled_since(ino)).min().map(|since| since + txn.max_hold())
     }
 
     /// A flush recall takes nothing that the client wants to keep.

@@ -14,7 +14,6 @@ use crate::cache::Node;
 use crate::calls::Calls;
 use crate::predict::Prefixes;
 use crate::runtime::Wait;
-use crate::txn::{Phase, Txn, Txns};
 use crate::writeback::Writeback;
 
 /// A writer that has left an inode alone for this long gives it to a reader.
@@ -27,7 +26,6 @@ const IDLE_RECALLS: u32 = 16;
 
 pub(crate) struct Responder<'a> {
     wb: Writeback<'a>,
-    txns: &'a mut Txns,
     calls: &'a Calls,
     prefixes: &'a mut Prefixes,
 }
@@ -40,13 +38,8 @@ enum Readiness {
 }
 
 impl<'a> Responder<'a> {
-    pub(crate) fn new(
-        wb: Writeback<'a>,
-        txns: &'a mut Txns,
-        calls: &'a Calls,
-        prefixes: &'a mut Prefixes,
-    ) -> Self {
-        Responder { wb, txns, calls, prefixes }
+    pub(crate) fn new(wb: Writeback<'a>, calls: &'a Calls, prefixes: &'a mut Prefixes) -> Self {
+        Responder { wb, calls, prefixes }
     }
 
     pub(crate) fn on_recall(&mut self, recalls: &mut Recalls, shard: ShardId, mut recall: Recall) {
@@ -94,11 +87,11 @@ impl<'a> Responder<'a> {
     /// Returns false if the acknowledgement must wait.
     fn acknowledge_inquiry(&mut self, open: &OpenInquiry) -> bool {
         let OpenInquiry { shard, inquiry, since } = *open;
-        let has_unready_commit =
-            |txn: &Txn| matches!(txn.phase(), Phase::Committing(seq) if !self.wb.stream(shard).is_ready(seq));
         // The acknowledgement must not overtake the commit that the shard asks about.
-        let may_overtake =
-            |number| !self.txns.iter().any(|txn| txn.id().number == number && has_unready_commit(txn));
+        let may_overtake = |batch| {
+            self.wb.sessions.abort_unless_sent(self.wb.rt, shard, batch)
+                || self.wb.stream(shard).is_ready(batch)
+        };
         if !inquiry.txn.is_some_and(may_overtake)
             && let Some(holdup) = open.holdup(self.wb.sessions, self.wb.rt.now())
         {
@@ -123,10 +116,6 @@ impl<'a> Responder<'a> {
 
     /// Starts whatever must happen before the acknowledgement, and says whether all of it has.
     fn prepare(&mut self, open: &mut OpenRecall) -> Readiness {
-        if self.is_held_by_txn(open) {
-            probe::reached("held a recall for a transaction");
-            return Readiness::Blocked;
-        }
         let now = self.wb.rt.now();
         let hold = self.calls.hold_on(open.recall.ino, open.recall.kind, open.since, open.rival_began);
         if !hold.is_zero() {
@@ -143,32 +132,10 @@ impl<'a> Responder<'a> {
         open.awaits_batch = !self.wb.stream(open.shard).is_ready(self.batch_to_follow(open));
         if !open.awaits_batch {
             Readiness::Ready
-        } else if try_narrowing(&mut self.wb, self.txns, open) {
+        } else if try_narrowing(&mut self.wb, open) {
             Readiness::Void
         } else {
             Readiness::Blocked
-        }
-    }
-
-    /// A transaction that is slow to prepare aborts by itself. One that is slow to commit cannot, so its rights go
-    /// back anyway, and their shard learns the outcome from the coordinator.
-    fn is_held_by_txn(&mut self, open: &OpenRecall) -> bool {
-        let Some(txn) = self.txns.involving_mut(open.recall.ino) else { return false };
-        let deadline = open.since + txn.max_hold();
-        match txn.phase() {
-            // Nothing has happened yet, so there is nothing to flush.
-            Phase::Preparing if open.recall.kind == RecallKind::Flush => false,
-            Phase::Committing(_) if self.wb.rt.now() >= deadline => {
-                if txn.put_in_doubt(open.shard) {
-                    probe::reached("left a transaction in doubt for a recall");
-                    self.wb.append(open.shard).hand_back(Record::Doubt { txn: txn.id() });
-                }
-                false
-            }
-            _ => {
-                self.wb.rt.set_timer(deadline);
-                true
-            }
         }
     }
 
@@ -249,11 +216,7 @@ impl Responder<'_> {
         let (recall, is_target) = (&open.recall, ino == open.recall.ino);
         let give_up =
             if is_target { GiveUp::of_target(node, recall) } else { GiveUp::of_whole(node, recall.kind) };
-        let is_in_use = || {
-            self.txns.involves(ino)
-                || self.calls.needs(ino)
-                || !self.wb.stream(open.shard).is_ready(node.last_batch())
-        };
+        let is_in_use = || self.calls.needs(ino) || !self.wb.stream(open.shard).is_ready(node.last_batch());
         let keeps = match recall.kind {
             // A flush recall must cost the holder nothing: not a right that it is using, nor a purge.
             RecallKind::Flush => {

@@ -5,13 +5,11 @@ use crate::api::{CallId, SetAttr};
 use crate::calls::Calls;
 use crate::fixtures::*;
 use crate::predict::Prefixes;
-use crate::txn::Txns;
 
 /// Delivers a recall of [`FILE`] twice, as after a reconnect, and acknowledges it if that is possible.
 fn recall(rig: &mut Rig, kind: RecallKind) -> Recalls {
-    let (mut recalls, txns, calls, prefixes) =
-        (Recalls::default(), &mut Txns::default(), Calls::default(), &mut Prefixes::default());
-    let mut responder = Responder::new(rig.writeback(), txns, &calls, prefixes);
+    let (mut recalls, calls, prefixes) = (Recalls::default(), Calls::default(), &mut Prefixes::default());
+    let mut responder = Responder::new(rig.writeback(), &calls, prefixes);
     for _ in 0..2 {
         let recall = Recall { id: RecallId(1), ino: FILE, span: Span::Whole, kind, also: Vec::new() };
         responder.on_recall(&mut recalls, SHARD, recall);

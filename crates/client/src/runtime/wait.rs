@@ -15,25 +15,21 @@ pub(crate) enum Wait {
     Saved(ShardId, Seq),
     /// The shard confirms any batch or handback, or restates the credit and the window.
     Confirmation(ShardId),
-    /// Any batch comes nearer to being ready: its bytes get further, or one that it may follow is saved.
+    /// Any batch comes nearer to being ready: its bytes get further, or one that it may follow is saved or prepared.
     /// Or bytes need be kept no longer.
     Ready,
-    /// Another call takes the next of the shard's inode numbers.
-    NumberTaken(ShardId),
     /// The query is answered, or is void because its link has failed.
     Answer(QueryId),
     /// There is room for another query.
     QuerySlot,
-    /// The cached inode changes, a right on it comes or goes, or a transaction on it ends.
+    /// The cached inode changes, or a right on it comes or goes.
     Inode(Ino),
     /// A recall of the inode arrives, stops holding up changes, or is acknowledged.
     Recall(Ino),
     /// An unlock that was waiting for a batch is sent.
     Unlock,
-    /// A coordinator asks about a transaction.
-    Inquiry,
-    /// Any transaction ends.
-    TxnEnd,
+    /// A call that was clearing the way for a relocation goes on.
+    Relocation,
     Time(Instant),
 }
 

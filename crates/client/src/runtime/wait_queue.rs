@@ -191,7 +191,7 @@ mod tests {
 
     #[test]
     fn a_removed_call_leaves_nothing_behind() {
-        let mut queue = queue(&[(&[Wait::Ready, Wait::TxnEnd], &[place(DIR, "a")])]);
+        let mut queue = queue(&[(&[Wait::Ready, Wait::Unlock], &[place(DIR, "a")])]);
         queue.wake(Wait::Ready);
         assert_eq!(take_woken(&mut queue), [0]);
         assert!(queue.calls.is_empty() && queue.by_wait.is_empty() && queue.by_name.is_empty());

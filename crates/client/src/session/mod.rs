@@ -14,6 +14,7 @@ mod offers;
 mod order;
 mod queries;
 mod shard_session;
+mod txns;
 
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
@@ -45,7 +46,11 @@ pub(crate) struct Sessions {
     max_dirty_bytes_when_slow: usize,
     /// How many calls have added work to any stream.
     work_count: u64,
-    /// False only if no stream has a hold, or an unsaved change to a remote file. That spares most calls a search.
+    /// For each open transaction, the shards whose open batches make it up. No shard is in two.
+    open_txns: Vec<Vec<ShardId>>,
+    /// The sessions that their shards have ended and that are still to be removed, with their final watermarks if known.
+    ended: Vec<(ShardId, Option<Seq>)>,
+    /// False only if no stream has a hold, a transaction, or an unsaved change to a remote file. That spares most calls a search.
     are_entangled: bool,
     is_closing: bool,
 }
@@ -68,10 +73,6 @@ pub(crate) enum Inbound {
     Forfeited(u64),
     /// The shard's leader has overtaken the uploads that are older than this.
     Overtaken(Duration),
-    /// The shard has ended the session, with this final watermark if it still knows.
-    Ended {
-        saved: Option<Seq>,
-    },
 }
 
 impl Index<ShardId> for Sessions {
@@ -99,6 +100,8 @@ impl Sessions {
             max_dirty_bytes: config.max_backlog_bytes.max(1),
             max_dirty_bytes_when_slow: config.batch_bytes,
             work_count: 0,
+            open_txns: Vec::new(),
+            ended: Vec::new(),
             are_entangled: false,
             is_closing: false,
         }
@@ -171,7 +174,7 @@ impl Sessions {
         let session = &mut self.sessions[usize::from(shard.0)];
         match session.link.state() {
             LinkState::Attached { .. } => return Ok(()),
-            LinkState::Idle if !self.is_closing => {
+            LinkState::Idle if !self.is_closing && session.id().is_none() => {
                 rt.counters_mut().blocking_round_trips += 1;
                 session.send_hello(rt, &self.greeting);
             }
@@ -257,12 +260,18 @@ impl Sessions {
                 }
                 return Some(Inbound::Welcome);
             }
-            Reply::Ended { session: id, saved } if session.id() == Some(id) => {
+            Reply::Ended { session: id, saved }
+                if session.id() == Some(id) && self.ended.iter().all(|it| it.0 != shard) =>
+            {
                 if !self.is_closing {
                     // This lets the shard forget the session, and reuse its unused numbers.
                     session.send_goodbye(rt);
                 }
-                return Some(Inbound::Ended { saved });
+                session.link.detach();
+                session.on_saved(rt, saved.unwrap_or_default());
+                self.queries.cancel(rt, shard);
+                self.end_holds(rt, shard);
+                self.ended.push((shard, saved));
             }
             Reply::NotLeader { leader } => {
                 self.greeting.on_redirected(rt.now(), session.link.distance());
@@ -320,6 +329,7 @@ impl Sessions {
                 session.on_bounced(rt, batch);
                 return Some(Inbound::TimersChanged);
             }
+            Reply::Prepared { batch } => self.on_prepared(rt, (shard, batch)),
             Reply::HandedBack { through } => session.on_handbacks_saved(rt, through),
             Reply::Answer { id, saved, answer } => {
                 session.on_saved(rt, saved);
@@ -389,12 +399,20 @@ impl Sessions {
         session.poll(rt, &self.greeting, progress)
     }
 
-    /// Stops using a session, and returns what is left of its stream. If the shard has not ended the session, its
-    /// lease runs out there in due course.
-    pub(crate) fn remove(&mut self, rt: &mut Runtime, shard: ShardId, saved: Option<Seq>) -> Stream {
+    /// A session that has ended, and can be removed since it is known by now what that loses.
+    pub(crate) fn take_ended(&mut self) -> Option<(ShardId, Option<Seq>)> {
+        let index =
+            self.ended.iter().position(|&(shard, _)| self.is_closing || !self.awaits_commit(shard))?;
+        Some(self.ended.remove(index))
+    }
+
+    /// Forgets a session that has ended, and returns what is left of its stream.
+    pub(crate) fn remove(&mut self, rt: &mut Runtime, shard: ShardId) -> Stream {
         probe::witness(|| Witness::Left { shard });
-        saved.into_iter().for_each(|saved| self[shard].on_saved(rt, saved));
+        let committed = self[shard].stream().committed();
+        self[shard].on_saved(rt, committed);
         self.end_holds(rt, shard);
+        self.abort_txns_of(rt, shard);
         self.sessions.iter_mut().for_each(|session| session.on_lost_elsewhere(rt, shard));
         self.queries.cancel(rt, shard);
         self[shard].reset()

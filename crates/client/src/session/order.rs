@@ -4,7 +4,7 @@ use deputy_proto::{Instant, Progress, Seq, ShardId};
 
 use super::Sessions;
 use crate::runtime::{Runtime, Wait};
-use crate::stream::{Hold, Obstacle, Within};
+use crate::stream::{Hold, HoldKind, Obstacle, Within};
 
 impl Sessions {
     /// The last unsaved batch of each stream that modifies a remote file `within` that directory.
@@ -29,7 +29,13 @@ impl Sessions {
         assert!(earlier.1 < other.open_seq(), "batches could wait for each other");
         let (batch, depth) = (self[shard].stream().open_seq(), other.holds().depth() + 1);
         self.are_entangled = true;
-        self[shard].append(rt).hold(Hold { batch, until_saved: earlier, since: rt.now(), depth });
+        self[shard].append(rt).hold(Hold {
+            kind: HoldKind::Follows,
+            batch,
+            awaited: earlier,
+            since: rt.now(),
+            depth,
+        });
     }
 
     /// Sends the batches that were waiting only for what `shard` has saved by now.
@@ -38,7 +44,8 @@ impl Sessions {
             let saved = self[shard].stream().saved();
             self.sessions.iter_mut().for_each(|session| session.on_saved_elsewhere(rt, shard, saved));
             rt.waiters_mut().wake(Wait::Ready);
-            self.are_entangled = self.sessions.iter().any(|session| session.stream().is_entangled());
+            self.are_entangled = !self.open_txns.is_empty()
+                || self.sessions.iter().any(|session| session.stream().is_entangled());
         }
     }
 
@@ -50,17 +57,27 @@ impl Sessions {
     /// What keeps the first batch of `shard` that is not ready from being sent, traced through other streams to an
     /// upload, or to a shard that has a batch to save. Somebody has been waiting for it `since` then.
     pub(crate) fn holdup(&self, shard: ShardId, since: Instant, now: Instant) -> Option<Progress> {
+        match self.trace(shard, since, now)? {
+            // A transaction leads back to it.
+            Progress::AwaitingShard { shard: awaited, .. } if awaited == shard => Some(Progress::Answering),
+            holdup => Some(holdup),
+        }
+    }
+
+    fn trace(&self, shard: ShardId, since: Instant, now: Instant) -> Option<Progress> {
         if self[shard].stream().is_at_dead_end() {
             // Waiting is of no use.
             return Some(Progress::Done);
         }
-        match self[shard].stream().obstacle()? {
-            Obstacle::Upload(upload) => Some(upload.progress(now)),
-            Obstacle::Hold(Hold { until_saved: (other, seq), .. }) if self[other].stream().is_ready(seq) => {
-                let age = now.since(since.max(self[other].lease.confirmed_at()));
-                Some(Progress::AwaitingShard { shard: other, age })
-            }
-            Obstacle::Hold(hold) => self.holdup(hold.until_saved.0, since, now),
+        let Hold { kind, awaited: (other, seq), .. } = match self[shard].stream().obstacle()? {
+            Obstacle::Upload(upload) => return Some(upload.progress(now)),
+            Obstacle::Hold(hold) => hold,
+        };
+        let stream = self[other].stream();
+        if stream.is_ready(seq) || kind == HoldKind::Commits && stream.can_send(seq) {
+            let age = now.since(since.max(self[other].lease.confirmed_at()));
+            return Some(Progress::AwaitingShard { shard: other, age });
         }
+        self.trace(other, since, now)
     }
 }

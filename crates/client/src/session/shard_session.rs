@@ -17,6 +17,7 @@ use crate::stream::{Diversion, Stream, Window};
 
 /// A stream is steady for this long after the timer last sealed a batch, unless a sync comes first.
 const STEADY_FOR: Duration = Duration::from_secs(2);
+const NEAR: Duration = Duration::from_millis(250);
 /// The most uploads that are repeated at a time. If more are slow, this client's own link is probably the cause.
 const MAX_REPEATS: usize = 2;
 
@@ -154,7 +155,6 @@ impl Session {
     pub(super) fn on_bounced(&mut self, rt: &mut Runtime, batch: Seq) {
         if self.stream.on_bounced(rt, batch) {
             probe::reached("uploaded a batch that had bounced");
-            rt.waiters_mut().wake_all();
         }
         self.transmit(rt);
     }
@@ -184,6 +184,23 @@ impl Session {
         if self.stream.on_saved_elsewhere(shard, saved) {
             self.transmit(rt);
         }
+    }
+
+    pub(super) fn on_prepared_elsewhere(&mut self, rt: &mut Runtime, batch: (ShardId, Seq)) {
+        if self.stream.on_prepared_elsewhere(batch) {
+            self.transmit(rt);
+        }
+    }
+
+    /// The transaction of `batch` will never commit. Returns whether that is news.
+    pub(super) fn abort_from(&mut self, rt: &mut Runtime, batch: Seq) -> bool {
+        rt.set_timer(rt.now());
+        self.stream.abort_from(batch)
+    }
+
+    /// Whether a few more round trips would keep no reader waiting for long.
+    pub(crate) fn is_near(&self) -> bool {
+        self.link.round_trip() < NEAR
     }
 
     pub(super) fn on_lost_elsewhere(&mut self, rt: &mut Runtime, shard: ShardId) {
@@ -238,8 +255,7 @@ impl Session {
     }
 
     /// Takes the number that `Sessions::ensure_number` has returned.
-    pub(crate) fn take_number(&mut self, rt: &mut Runtime) -> Ino {
-        rt.waiters_mut().wake(Wait::NumberTaken(self.shard));
+    pub(crate) fn take_number(&mut self) -> Ino {
         self.numbers.take().expect("the caller has made sure of one")
     }
 
@@ -301,6 +317,7 @@ impl Session {
         self.lease.on_welcome(sent, lease);
         self.link.attach(server, sent, rt.now());
         rt.waiters_mut().wake(Wait::Attach(self.shard));
+        rt.waiters_mut().wake(Wait::Ready);
         rt.waiters_mut().wake(Wait::Lease(self.shard));
     }
 
@@ -316,8 +333,11 @@ impl Session {
 
     pub(super) fn on_renewed(&mut self, rt: &mut Runtime, sent: Instant, lease: Duration) {
         self.lease.on_renewed(sent, lease);
-        let was_late = self.link.is_late();
+        let (was_late, was_near) = (self.link.is_late(), self.is_near());
         self.link.on_round_trip(sent, rt.now());
+        if self.is_near() && !was_near {
+            rt.waiters_mut().wake(Wait::Ready);
+        }
         if (was_late || self.link.is_late()) && self.lease.is_confirmed() {
             // The shard extends no lease for a late client. One prompt reply clears that, and the next brings a lease.
             self.lease.renew_now(rt.now());

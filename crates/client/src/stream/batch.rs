@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use deputy_proto::{
     Change, Edits, Ino, Instant, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES, PackId, Record,
-    Settings, Span, decode, encode, encode_into,
+    Settings, Span, decode, encode_into,
 };
 
 use super::delivery::{Delivery, Upload};
@@ -175,9 +175,10 @@ impl OpenBatch {
 
     /// If the record in `slot` removes a name, makes it release that name's inode too. Returns whether it could.
     pub(crate) fn release_with_removal(&mut self, slot: Slot) -> bool {
-        let Record::Change(Change::Unlink { removed, .. } | Change::Rename { replaced: Some(removed), .. }) =
-            &mut self.records[slot.0 as usize]
-        else {
+        let (Record::Change(change) | Record::Part(change)) = &mut self.records[slot.0 as usize] else {
+            return false;
+        };
+        let (Change::Unlink { removed, .. } | Change::Rename { replaced: Some(removed), .. }) = change else {
             return false;
         };
         removed.retained = false;
@@ -215,16 +216,6 @@ impl SealedBatch {
 
     pub(super) fn records_to_send(&self) -> Bytes {
         self.delivery.as_ref().and_then(|it| it.diverted_records()).unwrap_or(&self.records).clone()
-    }
-
-    /// Takes out the records for which `is_withdrawn`. They must write no bytes.
-    pub(super) fn withdraw(&mut self, is_withdrawn: impl Fn(&Record) -> bool) {
-        let diverted = self.delivery.as_mut().and_then(|it| it.diverted_records_mut());
-        for encoded in [&mut self.records].into_iter().chain(diverted) {
-            let mut records: Vec<Record> = decode(encoded).expect("this client encoded it");
-            records.retain(|record| !is_withdrawn(record));
-            *encoded = encode(&records).into();
-        }
     }
 
     pub(super) fn decode(&self) -> Vec<Record> {

@@ -105,10 +105,6 @@ impl Delivery {
         self.diverted.as_ref().map(|(_, records)| records)
     }
 
-    pub(super) fn diverted_records_mut(&mut self) -> Option<&mut Bytes> {
-        self.diverted.as_mut().map(|(_, records)| records)
-    }
-
     pub(super) fn into_diversion(self) -> Option<Diversion> {
         self.diverted.map(|(diversion, _)| diversion)
     }

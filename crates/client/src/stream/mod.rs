@@ -2,7 +2,7 @@
 //!
 //! A batch is *open* while it takes records, then *sealed*. It is *ready* once neither it nor any batch before it
 //! waits for its bytes to reach the object store, or is *held* until another shard has saved a batch. Only ready batches
-//! are sent, in order. Each is kept until the shard confirms it as *saved*, so that it can be replayed to a new leader.
+//! are sent, in order, and one that is to be prepared for a transaction. Each is kept until the shard confirms it as *saved*, so that it can be replayed to a new leader.
 
 mod batch;
 mod delivery;
@@ -27,7 +27,7 @@ use self::batch::{SealedBatch, Summary};
 pub(crate) use self::delivery::Upload;
 pub(crate) use self::diversion::Diversion;
 use self::handbacks::Handbacks;
-pub(crate) use self::holds::{Hold, Holds};
+pub(crate) use self::holds::{Hold, HoldKind, Holds};
 use self::releases::Releases;
 use self::remote::RemoteChanges;
 pub(crate) use self::remote::Within;
@@ -52,6 +52,10 @@ pub(crate) struct Stream {
     remote_changes: RemoteChanges,
     /// How many of `sealed` have been sent since the last welcome.
     sent: usize,
+    /// The last batch that has been sent on any link.
+    last_ever_sent: Seq,
+    /// The last prepared batch whose transaction is known to have committed. It can't be lost any more.
+    committed: Seq,
     /// Sums over `sealed`.
     sealed_records: usize,
     sealed_wire_bytes: usize,
@@ -66,12 +70,9 @@ pub(crate) struct Stream {
 
     /// The last batch with *work*: anything that a program did, as opposed to releases.
     last_work: Seq,
-    /// The last batch that commits a transaction. That is no work, since its call has not been answered.
-    last_commit: Seq,
-    /// The client's work count as of the later of those.
+    /// The client's work count as of then.
     work_count: u64,
     recalls_since_work: u32,
-    withdrawals: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -99,13 +100,6 @@ impl Obstacle {
                 (upload.first_written_at + SLOW_UPLOAD).max(upload.began + BRIEF_UPLOAD)
             }
             Obstacle::Hold(hold) => hold.since + SLOW_UPLOAD,
-        }
-    }
-
-    pub(crate) fn since(self) -> Instant {
-        match self {
-            Obstacle::Upload(upload) => upload.began,
-            Obstacle::Hold(hold) => hold.since,
         }
     }
 }
@@ -180,11 +174,6 @@ impl Stream {
         }
     }
 
-    /// The same for the commit of a transaction.
-    pub(crate) fn note_commit(&mut self, work_count: u64) {
-        (self.last_commit, self.work_count) = (self.open_seq(), work_count);
-    }
-
     /// Adds a record to the open handback. No batch that is not ready may depend on what it gives up.
     pub(crate) fn hand_back(&mut self, record: Record) {
         self.handbacks.push(record);
@@ -197,20 +186,6 @@ impl Stream {
             // On this acknowledgement the shard also takes away any conflicting right that the client never knew of.
             self.handbacks.note_release(recall.ino, &recall.span);
         }
-    }
-
-    /// Takes the step of transaction `number` out of `batch`, unless that is ready. Returns whether it could.
-    ///
-    /// The shard has applied no batch that is not ready: it was never sent, or was dropped behind one that bounced.
-    pub(crate) fn withdraw_step(&mut self, batch: Seq, number: u64) -> bool {
-        let Some(index) = self.index_of(batch).filter(|_| !self.is_ready(batch)) else { return false };
-        self.sealed[index].withdraw(|record| match record {
-            Record::Prepare { txn, .. } => txn.number == number,
-            Record::Commit { number: of, .. } => *of == number,
-            _ => false,
-        });
-        self.withdrawals += 1;
-        true
     }
 
     pub(crate) fn seal_handback(&mut self) {
@@ -321,6 +296,7 @@ impl Stream {
         let is_ready = |batch: &&SealedBatch| batch.upload().is_none() && self.holds.allow(last_sent.next());
         let records = self.sealed.get(self.sent).filter(is_ready)?.records_to_send();
         self.sent += 1;
+        self.last_ever_sent = self.last_ever_sent.max(last_sent.next());
         Some(Request::Batch(Batch { seq: last_sent.next(), records }))
     }
 
@@ -349,6 +325,8 @@ impl Stream {
             self.kept_bytes -= batch.kept_bytes();
             self.saved_diversions.extend(batch.delivery.and_then(|delivery| delivery.into_diversion()));
             changes += batch.summary.namespace_changes;
+            // A participant may hear from the coordinator before this client does.
+            self.holds.end(|hold| hold.batch <= self.saved);
         }
         changes
     }
@@ -440,6 +418,11 @@ impl Stream {
     }
 
     fn ready_through(&self) -> Seq {
+        let before_held = self.holds.first_held().map_or(Seq(u64::MAX), |held| Seq(held.0 - 1));
+        self.sendable_through().min(before_held).max(self.saved)
+    }
+
+    fn sendable_through(&self) -> Seq {
         let last_sent = Seq(self.saved.0 + self.sent as u64);
         let unsent = self.sealed.iter().skip(self.sent).zip((last_sent.0 + 1..).map(Seq));
         let ready = unsent.take_while(|&(batch, seq)| batch.upload().is_none() && self.holds.allow(seq));
@@ -448,6 +431,28 @@ impl Stream {
 
     pub(crate) fn is_ready(&self, seq: Seq) -> bool {
         seq <= self.saved || seq <= self.ready_through()
+    }
+
+    pub(crate) fn can_send(&self, seq: Seq) -> bool {
+        seq <= self.sendable_through()
+    }
+
+    pub(crate) fn was_ever_sent(&self, seq: Seq) -> bool {
+        seq <= self.last_ever_sent
+    }
+
+    pub(crate) fn committed(&self) -> Seq {
+        self.committed
+    }
+
+    /// Whether all that it has could be sent at once.
+    pub(crate) fn is_clear(&self) -> bool {
+        self.obstacle().is_none() && self.holds.doomed().is_none() && self.open.written_bytes() == 0
+    }
+
+    /// At least what the open batch will take on the wire.
+    pub(crate) fn open_bytes(&self) -> usize {
+        self.open.wire_bytes()
     }
 
     /// Those that are under way, in the order of their batches.
@@ -463,7 +468,8 @@ impl Stream {
     pub(crate) fn obstacle(&self) -> Option<Obstacle> {
         let next = self.ready_through().next();
         let upload = self.sealed.get((next.0 - self.saved.0 - 1) as usize).and_then(SealedBatch::upload);
-        let hold = self.holds.first().filter(|hold| hold.batch == next);
+        let comes_first = |hold: &Hold| hold.kind == HoldKind::Follows || upload.is_none();
+        let hold = self.holds.first().filter(|hold| hold.batch == next && comes_first(hold));
         hold.map(Obstacle::Hold).or(upload.map(Obstacle::Upload))
     }
 
@@ -475,11 +481,6 @@ impl Stream {
             .flat_map(SealedBatch::decode)
     }
 
-    /// How many records have been taken out of those.
-    pub(crate) fn withdrawals(&self) -> u64 {
-        self.withdrawals
-    }
-
     pub(crate) fn last_work(&self) -> Seq {
         self.last_work
     }
@@ -488,10 +489,9 @@ impl Stream {
         self.last_work > self.saved
     }
 
-    /// The last batch with work or a commit, if that is unsaved, and came after the client's count was `work_count`.
+    /// The last batch with work, if that is unsaved, and came after the client's count was `work_count`.
     pub(crate) fn unsaved_since(&self, work_count: u64) -> Option<Seq> {
-        let last = self.last_work.max(self.last_commit);
-        (last > self.saved && self.work_count > work_count).then_some(last)
+        (self.has_unsaved_work() && self.work_count > work_count).then_some(self.last_work)
     }
 
     /// How many recalls have been acknowledged since the last work.
@@ -511,7 +511,7 @@ impl Stream {
 /// Its ties to the streams of other shards.
 impl Stream {
     pub(crate) fn is_entangled(&self) -> bool {
-        self.holds.first().is_some() || self.unsaved_remote_change(Within::Unknown).is_some()
+        self.holds.first_held().is_some() || self.unsaved_remote_change(Within::Unknown).is_some()
     }
 
     pub(crate) fn holds(&self) -> &Holds {
@@ -524,7 +524,24 @@ impl Stream {
 
     /// Returns whether that ends any hold.
     pub(crate) fn on_saved_elsewhere(&mut self, shard: ShardId, saved: Seq) -> bool {
-        self.holds.on_saved(shard, saved)
+        let over = self.holds.end(|hold| hold.is_ended_by((shard, saved)));
+        for &Hold { batch, .. } in over.iter().filter(|hold| hold.kind == HoldKind::Prepares) {
+            // This goes ahead of all that follows the batch, in either lane.
+            self.handbacks.push(Record::Finish { batch });
+            self.handbacks.seal(Seq(batch.0 - 1));
+            self.committed = batch;
+        }
+        !over.is_empty()
+    }
+
+    /// The same.
+    pub(crate) fn on_prepared_elsewhere(&mut self, batch: (ShardId, Seq)) -> bool {
+        !self.holds.end(|hold| hold.kind == HoldKind::Commits && hold.awaited == batch).is_empty()
+    }
+
+    /// Returns whether that is news.
+    pub(crate) fn abort_from(&mut self, batch: Seq) -> bool {
+        self.holds.abort(batch)
     }
 
     pub(crate) fn on_lost_elsewhere(&mut self, shard: ShardId) {
@@ -533,7 +550,7 @@ impl Stream {
 
     /// Whether it is doomed, and has saved all that it still could.
     pub(crate) fn is_at_dead_end(&self) -> bool {
-        self.holds.doomed() == Some(self.saved.next())
+        self.holds.doomed().is_some_and(|doomed| doomed <= self.saved.next())
     }
 
     pub(crate) fn note_remote_change(&mut self, within: Within) {

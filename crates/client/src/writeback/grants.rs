@@ -6,21 +6,20 @@ use rustc_hash::FxHashSet;
 
 use super::Writeback;
 use crate::api::Event;
-use crate::txn::Txns;
 
 impl Writeback<'_> {
     /// Returns whether the first grant, which is the one that was asked for, could be taken.
     ///
-    /// A grant is ignored if it crossed a release, or if it may or may not reflect a transaction. The shard then
+    /// A grant is ignored if it crossed a release. The shard then
     /// believes that this client holds more than it does, which is always safe.
-    pub(crate) fn install_grants(&mut self, txns: &Txns, shard: ShardId, grants: Vec<Grant>) -> bool {
+    pub(crate) fn install_grants(&mut self, shard: ShardId, grants: Vec<Grant>) -> bool {
         let mut grants = grants.into_iter();
         let Some(first) = grants.next() else { return false };
         let stream = self.stream(shard);
-        let is_valid = !stream.is_releasing(first.ino, &first.span) && !txns.involves(first.ino);
+        let is_valid = !stream.is_releasing(first.ino, &first.span);
         let mut excluded = FxHashSet::<Ino>::default();
         if grants.len() > 0 {
-            excluded.extend(stream.releasing().chain(txns.inodes().iter().copied()));
+            excluded.extend(stream.releasing());
         }
         if is_valid {
             let (ino, is_writable_dir) =

@@ -9,6 +9,7 @@ mod grants;
 mod order;
 pub(crate) mod record;
 mod release;
+mod txn;
 
 use deputy_proto::{Ino, Seq, ShardId};
 
@@ -45,13 +46,20 @@ impl Writeback<'_> {
         }
     }
 
-    /// Seals the open handback and batch, unless they are empty, and sets them on their way.
+    /// Seals the open handback and batch, unless they are empty, and sets them on their way. So it does with the other
+    /// batches of the same transaction.
     pub(crate) fn flush(&mut self, shard: ShardId) {
-        if self.sessions[shard].needs_flush() {
-            for ino in self.append(shard).open_batch().take_modified() {
-                self.write_out(ino);
-            }
+        if self.sessions.is_in_txn(shard) {
+            self.seal_txn(shard, None);
+        } else if self.sessions[shard].needs_flush() {
+            self.write_out_all(shard);
             self.sessions[shard].flush(self.rt);
+        }
+    }
+
+    fn write_out_all(&mut self, shard: ShardId) {
+        for ino in self.append(shard).open_batch().take_modified() {
+            self.write_out(ino);
         }
     }
 

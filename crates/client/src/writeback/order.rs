@@ -57,7 +57,7 @@ impl Writeback<'_> {
     }
 
     /// The last batch of each stream that has unsaved work.
-    pub(crate) fn unsaved_work(&self) -> Vec<(ShardId, Seq)> {
+    fn unsaved_work(&self) -> Vec<(ShardId, Seq)> {
         let busy = self.sessions.shards().filter(|&shard| self.stream(shard).has_unsaved_work());
         busy.map(|shard| (shard, self.stream(shard).last_work())).collect()
     }
@@ -79,6 +79,7 @@ impl Writeback<'_> {
     fn could_overtake(&self, shard: ShardId, batch: (ShardId, Seq)) -> bool {
         batch.0 != shard
             && !self.stream(shard).holds().cover(batch)
+            && !self.sessions.are_in_one_txn(&[shard, batch.0])
             && !probe::planted(Bug::OvertakeOtherShard)
     }
 

@@ -33,7 +33,7 @@ impl Writeback<'_> {
         if self.stream(shard).is_batch_ripe(self.rt.now()) {
             self.flush(shard);
         }
-        let target = Target { ino: self.sessions[shard].take_number(self.rt), kind };
+        let target = Target { ino: self.sessions[shard].take_number(), kind };
         let stream = self.append(shard);
         let (seq, slot) = (stream.open_seq(), stream.open_batch().next_slot());
         self.cache.insert_new(self.rt.now(), target, &settings, &link, place.dir, (shard, seq, slot));
@@ -57,7 +57,7 @@ impl Writeback<'_> {
     }
 
     /// The part of applying a rename that concerns no one shard.
-    pub(crate) fn note_moved(&mut self, change: &Change) {
+    pub(super) fn note_moved(&mut self, change: &Change) {
         if let Change::Rename { from, to, target, .. } = change {
             self.cache.note_place(to, *target);
             self.cache.carry_ttl(self.rt, from, to);
@@ -123,13 +123,14 @@ impl Writeback<'_> {
     }
 
     #[inline]
-    fn note_work(&mut self, call: CallId, shard: ShardId, made: Option<Ino>, changes_namespace: bool) {
-        probe::witness(|| Witness::Recorded {
-            call: call.0,
-            made,
-            batch: self.sessions[shard].open_pack(),
-            spans_shards: false,
-        });
+    pub(super) fn note_work(
+        &mut self,
+        call: CallId,
+        shard: ShardId,
+        made: Option<Ino>,
+        changes_namespace: bool,
+    ) {
+        probe::witness(|| Witness::Recorded { call: call.0, made, batch: self.sessions[shard].open_pack() });
         self.rt.counters_mut().changes += u64::from(changes_namespace);
         let work_count = self.sessions.count_work();
         self.append(shard).note_work(work_count, changes_namespace);

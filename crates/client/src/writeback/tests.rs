@@ -4,7 +4,6 @@ use super::record::Creation;
 use super::*;
 use crate::api::{CallId, Config, Event};
 use crate::fixtures::*;
-use crate::txn::Txns;
 
 const CALL: CallId = CallId(0);
 
@@ -57,7 +56,7 @@ fn a_file_removed_within_its_batch_needs_no_upload_and_no_release() {
 fn a_release_overtakes_an_upload_only_if_that_batch_does_not_need_the_right() {
     let mut rig = rig();
     let wb = &mut rig.writeback();
-    wb.install_grants(&Txns::default(), SHARD, vec![file_grant(Mode::Read)]);
+    wb.install_grants(SHARD, vec![file_grant(Mode::Read)]);
     wb.handles.open_file(FILE, OpenMode::READ);
     let written = put(wb);
     wb.flush(SHARD);
@@ -73,7 +72,7 @@ fn a_grant_that_crosses_a_release_is_ignored() {
     let mut rig = Rig::holding(file_grant(Mode::Read));
     let wb = &mut rig.writeback();
     wb.release(FILE);
-    assert!(!wb.install_grants(&Txns::default(), SHARD, vec![file_grant(Mode::Write)]));
+    assert!(!wb.install_grants(SHARD, vec![file_grant(Mode::Write)]));
     assert!(!wb.cache.contains(FILE));
 }
 

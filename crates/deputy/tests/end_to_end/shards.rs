@@ -9,7 +9,7 @@ use std::thread;
 use deputy_local::Node;
 use rustix::io::Errno;
 
-use crate::harness::{TestCluster, bash, eventually, list, succeed, syncfs, under_load};
+use crate::harness::{TestCluster, accept_loss, bash, eventually, list, succeed, syncfs, under_load};
 
 /// Makes directories in the root until two have their entries on different shards, and returns their names.
 pub(crate) fn directories_on_two_shards(cluster: &TestCluster) -> [String; 2] {
@@ -113,6 +113,8 @@ fn a_move_between_shards_happens_whole_or_not_at_all_when_everything_crashes() {
             cluster.kill(&[cluster.servers(), vec![Node::Mount(0)]].concat());
         });
         cluster.revive();
+        // Moves were unsaved, so the crash is a loss.
+        accept_loss(&cluster.mount(0));
 
         let mut found = Vec::new();
         for dir in [&a, &b].map(|dir| cluster.mount(1).join(dir)) {

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_proto::{
-    Answer, Attr, Batch, Change, Edit, Ino, Instant, Intent, Kind, Mode, Name, Place, Principal, Query,
-    QueryId, Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, TxnId, encode,
+    Answer, Attr, Batch, Change, Edit, Handback, Ino, Instant, Intent, Kind, Mode, Name, Place, Principal,
+    Query, QueryId, Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, TxnId,
+    encode,
 };
 use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
 
@@ -23,11 +24,18 @@ pub(crate) struct Farm {
     pub(crate) shards: [Shard; 2],
     sent: [Seq; 2],
     next_ino: [Ino; 2],
-    transactions: u64,
+    finished: Seq,
     pub(crate) a: Target,
     pub(crate) b: Target,
     pub(crate) a_file: Target,
     pub(crate) b_file: Target,
+}
+
+pub(crate) enum Step {
+    Local(usize, Change),
+    Prepare(Change),
+    Commit(Change),
+    Finish,
 }
 
 pub(crate) fn place(dir: Ino, name: &str) -> Place {
@@ -56,7 +64,7 @@ impl Farm {
             shards: [0, 1].map(shard),
             sent: Default::default(),
             next_ino: Default::default(),
-            transactions: 0,
+            finished: Seq(0),
             a: root,
             b: root,
             a_file: root,
@@ -111,26 +119,44 @@ impl Farm {
         target
     }
 
-    /// The three steps of a transaction that shard 0 coordinates, each with the shard that it is for.
-    pub(crate) fn steps(&mut self, change: Change) -> [(usize, Record); 3] {
-        self.transactions += 1;
-        let txn = TxnId { coordinator: ShardId(0), session: SessionId(1), number: self.transactions };
-        [
-            (1, Record::Prepare { txn, change: change.clone() }),
-            (0, Record::Commit { number: txn.number, change, participants: vec![ShardId(1)] }),
-            (1, Record::Finish { txn, committed: true }),
-        ]
+    /// The three steps of a transaction that shard 0 coordinates.
+    pub(crate) fn steps(change: Change) -> [Step; 3] {
+        [Step::Prepare(change.clone()), Step::Commit(change), Step::Finish]
     }
 
     pub(crate) fn transact(&mut self, change: Change) {
-        self.steps(change).into_iter().for_each(|(shard, record)| self.stream(shard, record));
+        Farm::steps(change).into_iter().for_each(|step| self.take(step));
+    }
+
+    pub(crate) fn take(&mut self, step: Step) {
+        match step {
+            Step::Local(shard, change) => self.stream(shard, Record::Change(change)),
+            Step::Prepare(change) => {
+                let txn =
+                    TxnId { coordinator: ShardId(0), session: SessionId(1), batch: self.sent[0].next() };
+                self.send(1, vec![Record::Part(change), Record::Prepare { txn }])
+            }
+            Step::Commit(change) => {
+                self.send(0, vec![Record::Part(change), Record::Commit { participants: vec![ShardId(1)] }])
+            }
+            Step::Finish => {
+                self.finished = self.finished.next();
+                let records = encode(&vec![Record::Finish { batch: self.sent[1] }]).into();
+                let batch = Batch { seq: self.finished, records };
+                self.request(1, Request::Handback(Handback { after: Seq(0), batch }))
+            }
+        }
     }
 
     pub(crate) fn stream(&mut self, shard: usize, record: Record) {
+        self.send(shard, vec![record])
+    }
+
+    fn send(&mut self, shard: usize, records: Vec<Record>) {
         self.sent[shard] = self.sent[shard].next();
         self.request(
             shard,
-            Request::Batch(Batch { seq: self.sent[shard], records: encode(&vec![record]).into() }),
+            Request::Batch(Batch { seq: self.sent[shard], records: encode(&records).into() }),
         );
     }
 
@@ -147,7 +173,8 @@ impl Farm {
         while let Some(entry) = self.shards[shard].propose(Instant(0)) {
             self.shards[shard].apply(Instant(0), &entry).unwrap();
         }
-        while let Some(Output::Reply { reply, .. }) = self.shards[shard].poll_output() {
+        while let Some(output) = self.shards[shard].poll_output() {
+            let Output::Reply { reply, .. } = output else { continue };
             match reply {
                 Reply::Answer { answer: Answer::Numbers(range), .. } => self.next_ino[shard] = range.start,
                 Reply::Refused(refusal) => panic!("{refusal}"),

@@ -4,12 +4,12 @@ use deputy_fsck::{Summary, Verdict, Violation, check, join};
 use deputy_proto::{Change, Ino, Kind, Record, Removal};
 use deputy_shard::{AuditId, Capture, Mark};
 
-use crate::farm::{Farm, TIME, place, rename};
+use crate::farm::{Farm, Step, TIME, place, rename};
 
 const AUDIT: AuditId = AuditId(7);
 
 /// One of each kind of transaction.
-fn transactions(farm: &mut Farm) -> Vec<(usize, Record)> {
+fn transactions(farm: &mut Farm) -> Vec<Step> {
     let (a, b) = (farm.a.ino, farm.b.ino);
     let empty = farm.create(0, place(a, "empty"), Kind::Dir);
     let removal = |target| Removal { target, retained: false };
@@ -28,7 +28,7 @@ fn transactions(farm: &mut Farm) -> Vec<(usize, Record)> {
         rename(place(Ino::ROOT, "a"), place(b, "a"), farm.a),
         Change::Unlink { place: place(a, "empty"), removed: removal(empty), time: TIME },
     ];
-    changes.into_iter().flat_map(|change| farm.steps(change)).collect()
+    changes.into_iter().flat_map(Farm::steps).collect()
 }
 
 fn mark(farm: &mut Farm, shard: usize, mark: Mark) {
@@ -37,11 +37,11 @@ fn mark(farm: &mut Farm, shard: usize, mark: Mark) {
 }
 
 /// Watches after `start` of the steps, and captures each shard after its own number of them.
-fn capture(farm: &mut Farm, steps: Vec<(usize, Record)>, start: usize, ends: [usize; 2]) -> [Capture; 2] {
+fn capture(farm: &mut Farm, steps: Vec<Step>, start: usize, ends: [usize; 2]) -> [Capture; 2] {
     for (done, step) in steps.into_iter().map(Some).chain([None]).enumerate() {
         (0..2).filter(|_| done == start).for_each(|shard| mark(farm, shard, Mark::Watch));
         (0..2).filter(|&shard| done == ends[shard]).for_each(|shard| mark(farm, shard, Mark::Capture));
-        step.into_iter().for_each(|(shard, record)| farm.stream(shard, record));
+        step.into_iter().for_each(|step| farm.take(step));
     }
     farm.shards.each_mut().map(|shard| shard.take_capture(AUDIT).unwrap())
 }
@@ -53,8 +53,8 @@ fn judge(captures: &[Capture; 2]) -> Verdict {
 #[test]
 fn every_step_of_every_transaction_is_sound() {
     let mut farm = Farm::new();
-    for (shard, record) in transactions(&mut farm) {
-        farm.stream(shard, record);
+    for step in transactions(&mut farm) {
+        farm.take(step);
         assert_eq!(check(&farm.snapshots()), []);
     }
 }
@@ -93,8 +93,8 @@ fn moves_within_two_shards_are_not_taken_for_a_cycle() {
     farm.transact(Farm::relocation(c.ino, y.ino));
     farm.transact(rename(place(Ino::ROOT, "a"), place(x.ino, "a"), a));
     let steps = vec![
-        (0, Record::Change(rename(place(a.ino, "y"), place(Ino::ROOT, "y"), y))),
-        (1, Record::Change(rename(place(b.ino, "x"), place(c.ino, "x"), x))),
+        Step::Local(0, rename(place(a.ino, "y"), place(Ino::ROOT, "y"), y)),
+        Step::Local(1, rename(place(b.ino, "x"), place(c.ino, "x"), x)),
     ];
     let captures = capture(&mut farm, steps, 0, [0, 2]);
     assert_eq!(judge(&captures).violations, []);
@@ -104,7 +104,7 @@ fn moves_within_two_shards_are_not_taken_for_a_cycle() {
 #[test]
 fn motion_excuses_only_the_inodes_that_move() {
     let mut farm = Farm::new();
-    let steps = farm.steps(rename(place(farm.b.ino, "file"), place(farm.a.ino, "moved"), farm.b_file));
+    let steps = Farm::steps(rename(place(farm.b.ino, "file"), place(farm.a.ino, "moved"), farm.b_file));
     let mut captures = capture(&mut farm, steps.into(), 0, [0, 3]);
     captures[0].snapshot.namespace_mut().remove(farm.a_file.ino);
     let verdict = judge(&captures);

@@ -183,7 +183,7 @@ impl Arbiter {
 
     /// Has a client commit or abort its transaction, which `participant` is in doubt about.
     pub(super) fn inquire_about(&mut self, round: &mut Round<'_>, txn: TxnId, participant: ShardId) {
-        let subject = Subject::Txn { number: txn.number, participant };
+        let subject = Subject::Txn { batch: txn.batch, participant };
         if !self.recalls.to(txn.session).any(|(_, open)| *open == subject) {
             probe::reached("inquired about a transaction");
             self.send_recall(round, txn.session, subject, Vec::new());
@@ -355,6 +355,10 @@ impl Arbiter {
             return None;
         }
         let Some(inode) = state.tree().get(ino) else {
+            if state.txns().may_bring(ino) {
+                probe::reached("waited for an inode that a prepared batch brings");
+                return None;
+            }
             return self
                 .is_confirmed(round, ino, waiter)
                 .then(|| state.tree().forward(ino).map_or(Answer::Gone, Answer::Moved));

@@ -186,7 +186,7 @@ fn message(id: RecallId, subject: &Subject, also: Vec<Ino>) -> Reply {
         Subject::Right { ino, ref span, kind } => {
             Reply::Recall(Recall { id, ino, span: span.clone(), kind, also })
         }
-        Subject::Txn { number, .. } => Reply::Inquiry(Inquiry { id, txn: Some(number), custody: None }),
+        Subject::Txn { batch, .. } => Reply::Inquiry(Inquiry { id, txn: Some(batch), custody: None }),
         Subject::Liveness => Reply::Inquiry(Inquiry { id, txn: None, custody: None }),
         Subject::Custody(ino) => Reply::Inquiry(Inquiry { id, txn: None, custody: Some(ino) }),
     }

@@ -5,7 +5,7 @@
 //! a reserve that the servers keep. Once there is no other room, every window is closed, and the shard still takes
 //! whatever they allowed, but no more.
 
-use deputy_proto::{Batch, MAX_NAME_BYTES, MAX_PREPARED, Record, Seq, encode};
+use deputy_proto::{Batch, Record, Seq, encode};
 use serde::{Deserialize, Serialize};
 
 use super::intake::{MAX_CREDIT, TOTAL_CREDIT};
@@ -14,8 +14,8 @@ use super::intake::{MAX_CREDIT, TOTAL_CREDIT};
 const AMPLE_RECORD_BYTES: u64 = 512;
 /// How many times the sum of the windows goes into the reserve.
 const RESERVE_FACTOR: u64 = 2;
-/// What may follow a full window: the last call's record, and the decisions of transactions that have begun.
-const SLACK_BYTES: usize = MAX_PREPARED * (2 * MAX_NAME_BYTES + 128);
+/// What may follow a full window: the last call's record.
+const SLACK_BYTES: usize = 128 << 10;
 
 /// By how much a shard's tree may grow, on the replica that has least room. It is no part of the replicated state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

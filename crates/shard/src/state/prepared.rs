@@ -1,71 +1,70 @@
-//! The transactions that a shard has prepared and not finished, by id, by inode and by session.
+//! The batches that a shard has prepared and not finished, by transaction, by inode and by session.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use deputy_namespace::Scope;
-use deputy_proto::{Change, Ino, SessionId, TxnId};
+use deputy_proto::{Batch, Ino, Record, SessionId, TxnId};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+use super::footprint::Footprint;
+
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Prepared {
     pub(crate) session: SessionId,
-    pub(crate) change: Change,
-    pub(crate) scope: Scope,
+    pub(crate) batch: Batch,
+    pub(crate) footprint: Footprint,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PreparedTable {
-    all: BTreeMap<TxnId, Prepared>,
-    by_inode: Index<Ino>,
-    by_session: Index<SessionId>,
+    all: BTreeMap<TxnId, Arc<Prepared>>,
+    by_inode: BTreeSet<(Ino, TxnId)>,
+    /// A stream stops at a prepared batch, so each has one at most.
+    by_session: BTreeMap<SessionId, TxnId>,
+    bytes: usize,
 }
 
-/// No set is empty.
-type Index<K> = BTreeMap<K, BTreeSet<TxnId>>;
-
 impl Prepared {
-    fn inodes(&self) -> impl Iterator<Item = Ino> {
-        self.scope.effects(&self.change).map(|effect| effect.subject())
+    pub(crate) fn records(&self) -> Vec<Record> {
+        self.batch.decode().expect("it was decoded when it was prepared")
     }
 }
 
 impl PreparedTable {
     pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = &Prepared> {
-        self.all.values()
+        self.all.values().map(Arc::as_ref)
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub(crate) fn get(&self, txn: TxnId) -> Option<&Prepared> {
-        self.all.get(&txn)
+        self.all.get(&txn).map(Arc::as_ref)
     }
 
-    /// Those whose part on this shard changes `ino`.
-    pub(crate) fn involving(&self, ino: Ino) -> impl Iterator<Item = TxnId> {
-        self.by_inode.get(&ino).into_iter().flatten().copied()
+    pub(crate) fn involving(&self, ino: Ino) -> impl Iterator<Item = (TxnId, &Prepared)> {
+        let from_ino = self.by_inode.range((ino, TxnId::default())..);
+        from_ino.take_while(move |&&(of, _)| of == ino).map(|(_, txn)| (*txn, &*self.all[txn]))
     }
 
-    pub(crate) fn of_session(&self, session: SessionId) -> impl Iterator<Item = TxnId> {
-        self.by_session.get(&session).into_iter().flatten().copied()
+    pub(crate) fn of_session(&self, session: SessionId) -> Option<(TxnId, &Prepared)> {
+        self.by_session.get(&session).map(|txn| (*txn, &*self.all[txn]))
     }
 
-    /// `txn` must be new.
+    /// `txn` must be new, and the session must have no other.
     pub(crate) fn insert(&mut self, txn: TxnId, prepared: Prepared) {
-        for ino in prepared.inodes() {
-            self.by_inode.entry(ino).or_default().insert(txn);
-        }
-        self.by_session.entry(prepared.session).or_default().insert(txn);
-        self.all.insert(txn, prepared);
+        self.by_inode.extend(prepared.footprint.iter().map(|(ino, _)| (ino, txn)));
+        self.by_session.insert(prepared.session, txn);
+        self.bytes += prepared.batch.records.len();
+        self.all.insert(txn, Arc::new(prepared));
     }
 
-    pub(crate) fn remove(&mut self, txn: TxnId) -> Option<Prepared> {
+    pub(crate) fn remove(&mut self, txn: TxnId) -> Option<Arc<Prepared>> {
         let prepared = self.all.remove(&txn)?;
-        prepared.inodes().for_each(|ino| unlist(&mut self.by_inode, ino, txn));
-        unlist(&mut self.by_session, prepared.session, txn);
+        prepared.footprint.iter().for_each(|(ino, _)| _ = self.by_inode.remove(&(ino, txn)));
+        self.by_session.remove(&prepared.session);
+        self.bytes -= prepared.batch.records.len();
         Some(prepared)
-    }
-}
-
-fn unlist<K: Ord>(index: &mut Index<K>, key: K, txn: TxnId) {
-    if index.get_mut(&key).is_some_and(|txns| txns.remove(&txn) && txns.is_empty()) {
-        index.remove(&key);
     }
 }

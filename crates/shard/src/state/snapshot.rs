@@ -6,14 +6,13 @@ use std::sync::Arc;
 
 use deputy_namespace::{Inode, Namespace};
 use deputy_proto::{
-    DecodeError, Extent, Ino, PackId, Retired, ShardId, decode_next, encode_into, stable_hash,
+    DecodeError, Edit, Extent, Ino, PackId, Retired, ShardId, decode_next, encode_into, stable_hash,
 };
 use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::rights::Readers;
 use super::split::Split;
-use super::stream::renamed_by;
 
 /// A chunk ends at the first item past this, so that it is still in the processor's cache when it is written.
 const CHUNK_BYTES: usize = 128 << 10;
@@ -52,7 +51,7 @@ impl Snapshot {
 
     /// Inodes that a prepared transaction is about to change, and may already have on other shards.
     pub fn prepared_inodes(&self) -> impl Iterator<Item = Ino> {
-        self.0.txns.prepared_changes().flat_map(renamed_by)
+        self.0.txns.prepared().iter().flat_map(|it| it.footprint.iter().map(|(ino, _)| ino))
     }
 
     /// Inode numbers that may yet be given to a new file.
@@ -69,9 +68,15 @@ impl Snapshot {
         &mut self.0.tree
     }
 
-    /// The extents of every file, those that are removed but still open included.
+    /// The extents of every file, those that are removed but still open included. A prepared batch can't bounce
+    /// any more, so its pointers into shared packs count too.
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.0.tree.iter().flat_map(|(_, inode)| inode.extents())
+        let prepared = self.0.txns.prepared().iter().flat_map(|it| it.records());
+        let pointers = prepared.flat_map(|record| record.edits().to_vec()).filter_map(|edit| match edit {
+            Edit::Point(extent) if extent.pack.is_shared() => Some(extent),
+            _ => None,
+        });
+        self.0.tree.iter().flat_map(|(_, inode)| inode.extents()).chain(pointers)
     }
 
     pub fn retired(&self) -> &Retired {
@@ -80,9 +85,10 @@ impl Snapshot {
 
     /// Whether the batch that goes with a private `pack` could still be applied after this snapshot.
     pub fn may_yet_claim(&self, pack: PackId) -> bool {
-        let sessions = &self.0.sessions;
-        !sessions.has_ended(pack.session)
-            && sessions.get(pack.session).is_none_or(|of| of.saved() < pack.whole().batch)
+        let (sessions, prepared) = (&self.0.sessions, self.0.txns.prepared().of_session(pack.session));
+        prepared.is_some_and(|(_, it)| it.batch.seq == pack.whole().batch)
+            || !sessions.has_ended(pack.session)
+                && sessions.get(pack.session).is_none_or(|of| of.saved() < pack.whole().batch)
     }
 
     /// The state in pieces. The caller frames and checksums them.

@@ -5,7 +5,7 @@ use deputy_namespace::{Access, Effect, InvalidChange, Scope, effects};
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
     Batch, Change, Handback, Ino, Kind, PackId, Place, RecallId, RecallKind, Record, Refusal, Removal, Reply,
-    Seq, SessionId, Span, TxnId,
+    Seq, SessionId, Span,
 };
 
 use super::State;
@@ -21,11 +21,11 @@ pub(super) enum Overstep {
     NoRight(Ino),
     #[error("inode number {0} is not one that it may use")]
     NotItsNumber(Ino),
-    #[error("it sent an impossible transaction, or too many")]
+    #[error("it sent an impossible transaction")]
     Transaction,
     #[error("it cut its rights or locks into too many pieces")]
     Fragments,
-    #[error("it put a change in a handback")]
+    #[error("it put a record in the wrong lane")]
     WrongLane,
     #[error("it pointed into a private pack that is not its batch's: {0:?}")]
     NotItsPack(PackId),
@@ -38,6 +38,9 @@ impl State {
         let Some(saved) = self.sessions.get_mut(id).map(|session| session.saved()) else { return };
         if batch.seq <= saved {
             return probe::reached("dropped a repeated batch");
+        }
+        if self.txns.prepared().of_session(id).is_some_and(|(_, it)| it.batch.seq == batch.seq) {
+            return events.push(|| Event::Reply(id, Reply::Prepared { batch: batch.seq }));
         }
         let has_room = |records: Vec<Record>| match self.txns.has_room_for(&records, &self.limits) {
             true => Ok(records),
@@ -59,29 +62,57 @@ impl State {
             return;
         }
 
-        // If it oversteps it is evicted, and its rights, pins, locks and recalls go with it. So only what would
-        // outlive it has to be restored: the tree, the orphans, and transactions.
-        self.tree.savepoint();
-        let (orphans, prepared) = (self.orphans.len(), self.sound_txns(id));
-        let pack = PackId { shard: self.id, session: id, batch: batch.seq };
-        let (mut changes, mut last_dir, mut last_range) = (0, None, LastRange::default());
-        for (index, record) in records.iter().enumerate() {
-            if let Err(overstep) = self.on_record(record, pack, &mut last_range, events) {
-                self.tree.roll_back();
-                self.orphans.truncate(orphans);
-                self.withdraw_commits(id, &records[..index]);
-                self.on_overstep(id, &overstep, events);
-                return self.txns.abandon(id, prepared);
-            }
-            let dir = changed_dir(record);
-            (changes, last_dir) = (changes + u64::from(dir.is_some()), dir.or(last_dir));
+        let verdict = match records.last() {
+            Some(&Record::Prepare { txn }) => self.prepare((id, txn), batch, &records, events),
+            _ => self.apply_batch(PackId { shard: self.id, session: id, batch: batch.seq }, &records, events),
+        };
+        if let Err(overstep) = verdict {
+            self.on_overstep(id, &overstep, events);
         }
-        self.tree.commit();
+    }
+
+    /// Applies the next batch of a live session, which must be evicted if this fails.
+    pub(super) fn apply_batch(
+        &mut self,
+        pack: PackId,
+        records: &[Record],
+        events: &mut Events,
+    ) -> Result<(), Overstep> {
+        let (mut changes, mut last_dir, mut last_range) = (0, None, LastRange::default());
+        self.atomically(events, |state, events| {
+            records.iter().try_for_each(|record| {
+                let dir = state.changed_dir(record);
+                (changes, last_dir) = (changes + u64::from(dir.is_some()), dir.or(last_dir));
+                state.on_record(record, pack, &mut last_range, events)
+            })
+        })?;
         self.totals.records += records.len() as u64;
         self.totals.changes += changes;
-        self.sessions.get_mut(id).expect("no record ends a session").save_batch(changes, last_dir);
+        self.sessions.get_mut(pack.session).expect("no record ends a session").save_batch(changes, last_dir);
         probe::witness(|| Witness::Applied { batch: pack });
-        events.push(|| Event::Saved { session: id, through: batch.seq });
+        events.push(|| Event::Saved { session: pack.session, through: pack.batch });
+        if let Some(Record::Commit { participants }) = records.last() {
+            self.announce_commit(pack, participants, events);
+        }
+        Ok(())
+    }
+
+    /// A session that oversteps is evicted, and its rights, pins, locks and recalls go with it. So if `apply` fails, only
+    /// what would outlive the session has to be restored: the tree and the orphans.
+    pub(super) fn atomically<E>(
+        &mut self,
+        events: &mut Events,
+        apply: impl FnOnce(&mut State, &mut Events) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.tree.savepoint();
+        let (orphans, outcome) = (self.orphans.len(), apply(self, events));
+        if outcome.is_ok() {
+            self.tree.commit();
+        } else {
+            self.tree.roll_back();
+            self.orphans.truncate(orphans);
+        }
+        outcome
     }
 
     pub(super) fn on_handback(&mut self, id: SessionId, handback: &Handback, events: &mut Events) {
@@ -98,9 +129,12 @@ impl State {
                 Err(refusal) => return self.refuse(id, refusal, events),
             };
             let pack = PackId { shard: self.id, session: id, batch: *after };
-            let verdict = records.iter().try_for_each(|record| match record.only_gives_back() {
-                true => self.on_record(record, pack, &mut LastRange::default(), events),
-                false => Err(Overstep::WrongLane),
+            let verdict = records.iter().try_for_each(|record| match *record {
+                Record::Finish { batch } => self.on_finish(id, batch, events),
+                _ if record.only_gives_back() => {
+                    self.on_record(record, pack, &mut LastRange::default(), events)
+                }
+                _ => Err(Overstep::WrongLane),
             });
             if let Err(overstep) = verdict {
                 return self.on_overstep(id, &overstep, events);
@@ -118,18 +152,9 @@ impl State {
         }
     }
 
-    fn on_overstep(&mut self, id: SessionId, overstep: &Overstep, events: &mut Events) {
+    pub(super) fn on_overstep(&mut self, id: SessionId, overstep: &Overstep, events: &mut Events) {
         events.push(|| Event::Reply(id, Reply::Refused(Refusal::Overstepped(overstep.to_string()))));
         self.evict(id, EvictionReason::Overstepped(overstep.to_string()), events);
-    }
-
-    fn withdraw_commits(&mut self, session: SessionId, records: &[Record]) {
-        for record in records {
-            if let Record::Commit { number, participants, .. } = record {
-                let txn = TxnId { coordinator: self.id, session, number: *number };
-                participants.iter().for_each(|&participant| self.txns.withdraw_decision(participant, txn));
-            }
-        }
     }
 
     fn on_record(
@@ -140,13 +165,13 @@ impl State {
         events: &mut Events,
     ) -> Result<(), Overstep> {
         let id = pack.session;
-        if !matches!(record, Record::Create { .. } | Record::Update { .. } | Record::Change(_)) {
+        if !matches!(
+            record,
+            Record::Create { .. } | Record::Update { .. } | Record::Change(_) | Record::Part(_)
+        ) {
             *last = LastRange::default();
         }
-        if let Some(other) = record.packs_pointed_into().find(|&it| !it.is_shared() && it != pack.remainder())
-        {
-            return Err(Overstep::NotItsPack(other));
-        }
+        check_pointers(record, pack)?;
         match *record {
             Record::Create { ref place, target, time, ref settings, ref edits, ref link } => {
                 self.require_name(id, place, last)?;
@@ -163,6 +188,11 @@ impl State {
             Record::Change(ref change) => {
                 self.authorise(id, change, Scope::Local, last)?;
                 self.perform(id, change, Scope::Local, events);
+            }
+            Record::Part(ref change) => {
+                let scope = self.scope_of(change);
+                self.authorise(id, change, scope, last)?;
+                self.perform(id, change, scope, events);
             }
             Record::Downgrade { ino } => {
                 self.rights.enforce(&mut self.tree, id, ino, &Span::Whole, RecallKind::Downgrade);
@@ -212,16 +242,9 @@ impl State {
                 self.check_fragments(id)?;
                 events.push(|| Event::Unlocked { session: id, ino, owner });
             }
-            Record::Prepare { txn, ref change } => self.prepare(id, txn, change)?,
-            Record::Commit { number, ref change, ref participants } => {
-                self.commit(id, number, change, participants, events)?
-            }
-            Record::Doubt { txn } => self.doubt(id, txn),
-            Record::Finish { txn, committed } => {
-                if self.txns.get(txn).is_some_and(|prepared| prepared.session == id) {
-                    self.finish(txn, committed, events);
-                }
-            }
+            Record::Prepare { .. } => {}
+            Record::Commit { ref participants } => self.check_participants(participants)?,
+            Record::Finish { .. } => return Err(Overstep::WrongLane),
         }
         Ok(())
     }
@@ -232,7 +255,7 @@ impl State {
             Subject::Right { ino, span, kind } => {
                 self.rights.enforce(&mut self.tree, holder, ino, &span, kind)
             }
-            Subject::Txn { number, participant } => self.presume_abort(holder, number, participant),
+            Subject::Txn { batch, participant } => self.presume_abort(holder, batch, participant),
             Subject::Liveness | Subject::Custody(_) => {}
         }
         events.push(|| Event::RecallClosed { holder, id, how: Closing::Acknowledged { is_complete } });
@@ -249,7 +272,7 @@ impl State {
     }
 
     /// Checks this shard's part of `change` against the session's rights and against the tree.
-    pub(super) fn authorise(
+    fn authorise(
         &self,
         id: SessionId,
         change: &Change,
@@ -266,7 +289,7 @@ impl State {
                 _ => self.require_whole(id, effect.subject())?,
             }
         }
-        Ok(self.tree.check(change, scope, |dir| self.txns.is_relocating(dir))?)
+        Ok(self.tree.check(change, scope)?)
     }
 
     /// Applies this shard's part of a change that has just been authorised.
@@ -303,12 +326,33 @@ impl State {
         self.orphans.add(ino, self.time + self.limits.orphan_lifetime);
     }
 
-    fn require_whole(&self, id: SessionId, ino: Ino) -> Result<(), Overstep> {
+    pub(super) fn require_whole(&self, id: SessionId, ino: Ino) -> Result<(), Overstep> {
         require(self.holders().writes_whole(id, ino), ino)
     }
 
-    fn require_name(&self, id: SessionId, place: &Place, last: &mut LastRange) -> Result<(), Overstep> {
+    pub(super) fn require_name(
+        &self,
+        id: SessionId,
+        place: &Place,
+        last: &mut LastRange,
+    ) -> Result<(), Overstep> {
         require(self.holders().writes_name(id, place, last), place.dir)
+    }
+
+    /// The directory of a record that counts as a namespace change. One that spans shards counts where that directory is.
+    fn changed_dir(&self, record: &Record) -> Option<Ino> {
+        let dir_of = |change: &Change| match change {
+            Change::Link { place, .. } | Change::Unlink { place, .. } | Change::Rename { to: place, .. } => {
+                Some(place.dir)
+            }
+            Change::Relocate { .. } => None,
+        };
+        match record {
+            Record::Create { place, .. } => Some(place.dir),
+            Record::Change(change) => dir_of(change),
+            Record::Part(change) => dir_of(change).filter(|&dir| self.tree.get(dir).is_some()),
+            _ => None,
+        }
     }
 
     fn check_fragments(&self, id: SessionId) -> Result<(), Overstep> {
@@ -331,20 +375,13 @@ fn decode_after(watermark: Seq, batch: &Batch) -> Result<Vec<Record>, Refusal> {
 }
 
 /// The inodes that gain, lose or change a name, or change shards.
-pub(super) fn renamed_by(change: &Change) -> impl Iterator<Item = Ino> {
+fn renamed_by(change: &Change) -> impl Iterator<Item = Ino> {
     effects(change).filter(|effect| !matches!(effect, Effect::Entry { .. })).map(|it| it.subject())
 }
 
-/// The directory of a record that counts as a namespace change. A transaction counts where it commits.
-fn changed_dir(record: &Record) -> Option<Ino> {
-    match record {
-        Record::Create { place, .. } => Some(place.dir),
-        Record::Change(change) | Record::Commit { change, .. } => match change {
-            Change::Link { place, .. } | Change::Unlink { place, .. } | Change::Rename { to: place, .. } => {
-                Some(place.dir)
-            }
-            Change::Relocate { .. } => None,
-        },
-        _ => None,
-    }
+/// A record of the batch that goes with `pack` may point only into shared packs, and into that batch's remainder.
+#[inline]
+pub(super) fn check_pointers(record: &Record, pack: PackId) -> Result<(), Overstep> {
+    let other = record.packs_pointed_into().find(|&it| !it.is_shared() && it != pack.remainder());
+    other.map_or(Ok(()), |other| Err(Overstep::NotItsPack(other)))
 }

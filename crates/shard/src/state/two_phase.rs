@@ -1,87 +1,100 @@
 //! This shard's side of two-phase commit.
 //!
-//! The client drives both phases through its streams, and holds every right involved when it begins, so a
-//! transaction never waits and is never refused. The shards' part is to finish without it:
+//! A *transaction* is one batch in each of several streams of a client. The participants keep theirs *prepared*, and
+//! apply it once the coordinator has applied its own. The client holds every right involved until then, so a
+//! transaction never waits and is never refused. The shards' part is to finish without the client:
 //!
 //! - A coordinator keeps each decision in its outbox until every participant has confirmed it.
-//! - A participant is *in doubt* if its client is evicted mid-way, or gives up the rights. It hides the inodes
-//!   involved and asks the coordinator.
+//! - A participant is *in doubt* if the session ends mid-way. It hides what the batch would change, and asks the coordinator.
 //! - A coordinator with no decision in its outbox has none that the participant has yet to hear. It inquires of the
 //!   client. Once that has answered without committing, or its session is over, the answer is to abort.
 
-use deputy_namespace::{Effect, Scope};
-use deputy_proto::probe;
-use deputy_proto::{Change, Note, SessionId, ShardId, TxnId};
+use deputy_namespace::{InvalidChange, Scope};
+use deputy_proto::probe::{self, Witness};
+use deputy_proto::{Batch, Change, Ino, Note, PackId, Place, Record, Reply, Seq, SessionId, ShardId, TxnId};
 
 use super::State;
 use super::events::{Event, Events};
+use super::footprint::{Footprint, Use};
 use super::prepared::Prepared;
 use super::rights::LastRange;
-use super::stream::Overstep;
+use super::stream::{Overstep, check_pointers};
 use crate::output::Output;
 
-/// A change has at most four inodes, and one of them is the coordinator's.
-const MAX_PARTICIPANTS: usize = 3;
-
+/// As a participant.
 impl State {
     pub(super) fn prepare(
         &mut self,
-        session: SessionId,
-        txn: TxnId,
-        change: &Change,
-    ) -> Result<(), Overstep> {
-        self.check_peer(txn.coordinator)?;
-        let scope = self.scope_of(change);
-        self.authorise(session, change, scope, &mut LastRange::default())?;
-        if self.txns.of_session(session).count() >= self.limits.prepared_per_session
-            || self.txns.get(txn).is_some()
-        {
-            return Err(Overstep::Transaction);
-        }
-        self.txns.insert(txn, Prepared { session, change: change.clone(), scope });
-        Ok(())
-    }
-
-    pub(super) fn commit(
-        &mut self,
-        session: SessionId,
-        number: u64,
-        change: &Change,
-        participants: &[ShardId],
+        (session, txn): (SessionId, TxnId),
+        batch: &Batch,
+        records: &[Record],
         events: &mut Events,
     ) -> Result<(), Overstep> {
-        if participants.len() > MAX_PARTICIPANTS {
+        self.check_peer(txn.coordinator)?;
+        if self.txns.prepared().get(txn).is_some() {
             return Err(Overstep::Transaction);
         }
-        participants.iter().try_for_each(|&participant| self.check_peer(participant))?;
-        let scope = self.scope_of(change);
-        self.authorise(session, change, scope, &mut LastRange::default())?;
-        self.perform(session, change, scope, events);
-        let txn = TxnId { coordinator: self.id, session, number };
-        participants.iter().for_each(|&to| self.txns.post(to, Note::Decided { txn, committed: true }));
+        let prepared =
+            Prepared { session, batch: batch.clone(), footprint: Footprint::of(records, &self.tree) };
+        self.authorise_footprint(&prepared)?;
+        let pack = self.pack_of(&prepared);
+        let mut numbers = self.sessions.get_mut(session).expect("it has sent this").numbers().clone();
+        for record in records {
+            check_pointers(record, pack)?;
+            match record {
+                Record::Create { target, .. } if !numbers.spend(target.ino) => {
+                    return Err(Overstep::NotItsNumber(target.ino));
+                }
+                // The origin coordinates, so that a directory is never on two shards at once.
+                Record::Part(Change::Relocate { dir, .. }) if dir.origin() != txn.coordinator => {
+                    return Err(Overstep::Transaction);
+                }
+                _ => {}
+            }
+        }
+        self.txns.insert(txn, prepared);
+        probe::witness(|| Witness::Prepared { batch: pack });
+        events.push(|| Event::Reply(session, Reply::Prepared { batch: batch.seq }));
         Ok(())
     }
 
-    /// The session has answered an inquiry about its transaction `number`.
-    pub(super) fn presume_abort(&mut self, session: SessionId, number: u64, participant: ShardId) {
-        let txn = TxnId { coordinator: self.id, session, number };
-        if self.txns.decision_for(participant, txn).is_none() {
-            self.txns.post(participant, Note::Decided { txn, committed: false });
+    /// The client says that the transaction of its `batch` has committed. Usually the coordinator has said so first.
+    pub(super) fn on_finish(
+        &mut self,
+        id: SessionId,
+        batch: Seq,
+        events: &mut Events,
+    ) -> Result<(), Overstep> {
+        match self.txns.prepared().of_session(id) {
+            Some((txn, prepared)) if prepared.batch.seq == batch => self.finish(txn, true, events),
+            _ => Ok(()),
         }
     }
 
-    /// The session is about to give up rights that `txn` relies on.
-    pub(super) fn doubt(&mut self, session: SessionId, txn: TxnId) {
-        if self.txns.get(txn).is_some_and(|it| it.session == session) && self.is_sound(txn) {
-            self.txns.doubt(txn);
+    /// Call just before a session ends, while its rights can still be checked.
+    pub(super) fn put_in_doubt(&mut self, id: SessionId, events: &mut Events) {
+        let Some((txn, prepared)) = self.txns.prepared().of_session(id) else { return };
+        // The client may have spoilt its own transaction, by giving up the rights too soon. Or it has lost a directory at
+        // its origin, and another has brought that here.
+        let is_here = |(ino, usage): (Ino, &Use)| *usage == Use::Brings && self.tree.get(ino).is_some();
+        if self.authorise_footprint(prepared).is_err() || prepared.footprint.iter().any(is_here) {
+            return drop(self.finish(txn, false, events));
         }
+        // The client must not be able to return these as unused.
+        for record in prepared.records() {
+            if let (Record::Create { target, .. }, Some(session)) = (record, self.sessions.get_mut(id)) {
+                session.numbers_mut().spend(target.ino);
+            }
+        }
+        self.txns.doubt(txn);
     }
 
-    /// Carries out a decision. Usually both the client and the coordinator report it.
-    pub(super) fn finish(&mut self, txn: TxnId, committed: bool, events: &mut Events) {
-        let was_in_doubt = self.txns.is_doubted(txn);
-        let Some(Prepared { session, change, scope }) = self.txns.remove(txn) else { return };
-        if was_in_doubt {
+    /// Carries out a decision. It fails only for a live session.
+    fn finish(&mut self, txn: TxnId, committed: bool, events: &mut Events) -> Result<(), Overstep> {
+        let Some(prepared) = self.txns.remove(txn) else { return Ok(()) };
+        let (pack, is_in_doubt) = (self.pack_of(&prepared), !self.sessions.is_live(prepared.session));
+        prepared.footprint.iter().filter(|(_, it)| **it == Use::Brings).for_each(|(ino, _)| events.free(ino));
+        if is_in_doubt {
             probe::reached(if committed {
                 "committed a transaction in doubt"
             } else {
@@ -89,21 +102,96 @@ impl State {
             });
             events.push(|| Event::Resolved);
         }
-        // This fails only if the client spoilt its own transaction after preparing it. The rights for one in doubt
-        // may be gone by now, and were checked as it went into doubt.
-        let is_sound = || match was_in_doubt {
-            true => self.tree.check(&change, scope, |dir| self.txns.is_relocating(dir)).is_ok(),
-            false => self.authorise(session, &change, scope, &mut LastRange::default()).is_ok(),
+        if !committed {
+            probe::witness(|| Witness::Aborted { batch: pack });
+        } else if is_in_doubt {
+            // Its rights were checked as it went into doubt, and what they covered has been hidden since.
+            let apply = |state: &mut State, events: &mut Events| {
+                prepared.records().iter().try_for_each(|it| state.apply_unchecked(it, pack, events))
+            };
+            if self.atomically(events, apply).is_ok() {
+                probe::witness(|| Witness::Applied { batch: pack });
+            }
+        } else {
+            self.apply_batch(pack, &prepared.records(), events)?;
+        }
+        Ok(())
+    }
+
+    fn apply_unchecked(
+        &mut self,
+        record: &Record,
+        pack: PackId,
+        events: &mut Events,
+    ) -> Result<(), InvalidChange> {
+        let (change, scope) = match record {
+            Record::Create { place, target, time, settings, edits, link } => {
+                return self.tree.create(place, *target, *time, settings, edits, link, pack);
+            }
+            Record::Update { ino, settings, edits } => return self.tree.update(*ino, settings, edits, pack),
+            Record::Change(change) => (change, Scope::Local),
+            Record::Part(change) => (change, self.scope_of(change)),
+            // Its rights and pins have gone with the session.
+            _ => return Ok(()),
         };
-        if committed && is_sound() {
-            self.perform(session, &change, scope, events);
+        self.tree.check(change, scope)?;
+        self.perform(pack.session, change, scope, events);
+        Ok(())
+    }
+
+    fn authorise_footprint(&self, Prepared { session, footprint, .. }: &Prepared) -> Result<(), Overstep> {
+        let last = &mut LastRange::default();
+        footprint.iter().try_for_each(|(ino, usage)| match usage {
+            Use::Mentions | Use::Brings => Ok(()),
+            Use::ChangesNames(names) => names.iter().try_for_each(|name| {
+                self.require_name(*session, &Place { dir: ino, name: name.clone() }, last)
+            }),
+            Use::ChangesWhole => self.require_whole(*session, ino),
+        })
+    }
+
+    fn pack_of(&self, prepared: &Prepared) -> PackId {
+        PackId { shard: self.id, session: prepared.session, batch: prepared.batch.seq }
+    }
+}
+
+/// As a coordinator.
+impl State {
+    pub(super) fn check_participants(&self, participants: &[ShardId]) -> Result<(), Overstep> {
+        if participants.len() >= self.shards.into() {
+            return Err(Overstep::Transaction);
+        }
+        participants.iter().try_for_each(|&participant| self.check_peer(participant))
+    }
+
+    /// `batch` has been applied.
+    pub(super) fn announce_commit(&mut self, batch: PackId, participants: &[ShardId], events: &mut Events) {
+        let txn = TxnId { coordinator: self.id, session: batch.session, batch: batch.batch };
+        for &to in participants {
+            let note = Note::Decided { txn, committed: true };
+            self.txns.post(to, note);
+            events.push(|| Event::Output(Output::Note { to, note }));
         }
     }
 
+    /// The session has answered an inquiry about the transaction that its `batch` would commit.
+    pub(super) fn presume_abort(&mut self, session: SessionId, batch: Seq, participant: ShardId) {
+        let txn = TxnId { coordinator: self.id, session, batch };
+        if self.txns.decision_for(participant, txn).is_none() {
+            self.txns.post(participant, Note::Decided { txn, committed: false });
+        }
+    }
+}
+
+impl State {
     pub(super) fn on_note(&mut self, from: ShardId, note: Note, events: &mut Events) {
         let reply = match note {
             Note::Decided { txn, committed } if txn.coordinator == from => {
-                self.finish(txn, committed, events);
+                if let Some(session) = self.txns.preparer(txn)
+                    && let Err(overstep) = self.finish(txn, committed, events)
+                {
+                    self.on_overstep(session, &overstep, events);
+                }
                 Note::Finished { txn }
             }
             Note::Finished { txn } => return self.txns.withdraw_decision(from, txn),
@@ -115,8 +203,8 @@ impl State {
                     decision => Note::Decided { txn, committed: decision == Some(true) },
                 }
             }
-            // The note will come again, after the forwarding that it is to end has begun.
-            Note::Removed { dir } if self.txns.is_relocating(dir) => return,
+            // A prepared batch tells by the forwarding that the directory is another shard's. The note will come again.
+            Note::Removed { dir } if self.txns.involves(dir) => return,
             Note::Removed { dir } => {
                 if self.tree.forward(dir) == Some(from) {
                     self.tree.set_forward(dir, None);
@@ -132,29 +220,8 @@ impl State {
         events.push(|| Event::Output(Output::Note { to: from, note: reply }));
     }
 
-    /// What a session has prepared, and has not spoilt by giving up the rights for it too soon.
-    pub(super) fn sound_txns(&self, session: SessionId) -> Vec<(TxnId, Prepared)> {
-        let sound = self.txns.of_session(session).filter(|&txn| self.is_sound(txn));
-        sound.filter_map(|txn| Some((txn, self.txns.get(txn)?.clone()))).collect()
-    }
-
-    fn is_sound(&self, txn: TxnId) -> bool {
-        let is_authorised = |it: &Prepared| {
-            self.authorise(it.session, &it.change, it.scope, &mut LastRange::default()).is_ok()
-        };
-        self.txns.is_doubted(txn) || self.txns.get(txn).is_some_and(is_authorised)
-    }
-
-    /// A directory that is prepared to leave may be in use at its new home before this shard hears of that.
-    fn scope_of(&self, change: &Change) -> Scope {
-        Scope::spanning(change, |effect| {
-            let has_left =
-                !matches!(effect, Effect::Relocated { .. }) && self.txns.is_relocating(effect.subject());
-            if has_left {
-                probe::reached("a change named a directory that was still leaving");
-            }
-            self.tree.concerns(effect) && !has_left
-        })
+    pub(super) fn scope_of(&self, change: &Change) -> Scope {
+        Scope::spanning(change, |effect| self.tree.concerns(effect))
     }
 
     pub(super) fn check_peer(&self, shard: ShardId) -> Result<(), Overstep> {

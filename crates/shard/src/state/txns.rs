@@ -1,9 +1,9 @@
-//! This shard's record of changes that span shards: what it has prepared, and what it has yet to tell others.
+//! This shard's record of transactions: what it has prepared, and what it has yet to tell others.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use deputy_namespace::Effect;
-use deputy_proto::{Change, Ino, Intent, Note, Record, SessionId, ShardId, TxnId};
+use deputy_proto::{Ino, Intent, Note, Record, SessionId, ShardId, TxnId};
 use serde::{Deserialize, Serialize};
 
 use super::prepared::{Prepared, PreparedTable};
@@ -12,7 +12,7 @@ use crate::limits::Limits;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Txns {
     prepared: PreparedTable,
-    /// Those of `prepared` whose session no longer holds the rights for them.
+    /// Those of `prepared` whose session has ended.
     in_doubt: BTreeSet<TxnId>,
     /// Notes to repeat until they are confirmed.
     outbox: BTreeMap<ShardId, BTreeSet<Note>>,
@@ -28,55 +28,36 @@ impl Txns {
         self.outbox_len() + self.in_doubt.len()
     }
 
-    pub(super) fn prepared_changes(&self) -> impl Iterator<Item = &Change> {
-        self.prepared.iter().map(|prepared| &prepared.change)
-    }
-
-    pub(super) fn get(&self, txn: TxnId) -> Option<&Prepared> {
-        self.prepared.get(txn)
-    }
-
-    pub(super) fn of_session(&self, session: SessionId) -> impl Iterator<Item = TxnId> {
-        self.prepared.of_session(session)
+    pub(super) fn prepared(&self) -> &PreparedTable {
+        &self.prepared
     }
 
     pub(crate) fn involves(&self, ino: Ino) -> bool {
         self.prepared.involving(ino).next().is_some()
     }
 
-    pub(crate) fn is_relocating(&self, dir: Ino) -> bool {
-        let mut prepared = self.prepared.involving(dir).filter_map(|txn| self.prepared.get(txn));
-        prepared.any(|prepared| matches!(prepared.change, Change::Relocate { .. }))
+    /// Whether `ino` comes to this shard if some transaction commits, which it may have done already.
+    pub(crate) fn may_bring(&self, ino: Ino) -> bool {
+        self.prepared.involving(ino).any(|(_, it)| it.footprint.brings(ino))
     }
 
-    pub(super) fn is_doubted(&self, txn: TxnId) -> bool {
-        self.in_doubt.contains(&txn)
-    }
-
-    /// The transactions in doubt that change `ino`. While there are any, no right on it is granted.
-    fn doubts_about(&self, ino: Ino) -> impl Iterator<Item = TxnId> {
-        self.prepared.involving(ino).filter(|&txn| self.is_doubted(txn))
+    /// The batches in doubt that involve `ino`. While there are any, no right on it is granted.
+    fn doubts_about(&self, ino: Ino) -> impl Iterator<Item = &Prepared> {
+        self.prepared.involving(ino).filter(|(txn, _)| self.in_doubt.contains(txn)).map(|(_, it)| it)
     }
 
     pub(crate) fn is_in_doubt(&self, ino: Ino) -> bool {
         self.doubts_about(ino).next().is_some()
     }
 
-    /// Whether a transaction in doubt may have changed what `intent` asks about `ino`. Of a directory in which it
-    /// only changes names, the other names and the permissions can still be shown.
+    /// Whether a transaction in doubt may have changed what `intent` asks about `ino`.
     pub(crate) fn hides(&self, ino: Ino, intent: &Intent) -> bool {
-        let doubts = self.doubts_about(ino).filter_map(|txn| self.prepared.get(txn));
-        let mut effects = doubts.flat_map(|it| it.scope.effects(&it.change)).filter(|it| it.subject() == ino);
-        effects.any(|effect| match (effect, intent) {
-            (Effect::Entry { .. }, Intent::Stat) => false,
-            (Effect::Entry { place, .. }, Intent::Lookup { name, .. }) => place.name == *name,
-            _ => true,
-        })
+        self.doubts_about(ino).any(|it| it.footprint.bears_on(ino, intent))
     }
 
     /// The transactions in doubt that `coordinator` can decide.
     pub(crate) fn doubts_for(&self, coordinator: ShardId) -> impl Iterator<Item = TxnId> {
-        let from = TxnId { coordinator, session: SessionId(0), number: 0 };
+        let from = TxnId { coordinator, ..TxnId::default() };
         self.in_doubt.range(from..).copied().take_while(move |txn| txn.coordinator == coordinator)
     }
 
@@ -90,11 +71,11 @@ impl Txns {
     }
 
     pub(super) fn has_room_for(&self, records: &[Record], limits: &Limits) -> bool {
-        !records.iter().any(|record| match record {
-            Record::Prepare { .. } => self.prepared_count() >= limits.prepared,
-            Record::Commit { .. } => self.outbox_len() >= limits.notes,
-            _ => false,
-        })
+        match records.last() {
+            Some(Record::Prepare { .. }) => self.prepared.bytes() < limits.prepared_bytes,
+            Some(Record::Commit { .. }) => self.outbox_len() < limits.notes,
+            _ => true,
+        }
     }
 
     /// `txn` must be new.
@@ -107,18 +88,9 @@ impl Txns {
         self.in_doubt.insert(txn);
     }
 
-    pub(super) fn remove(&mut self, txn: TxnId) -> Option<Prepared> {
+    pub(super) fn remove(&mut self, txn: TxnId) -> Option<Arc<Prepared>> {
         self.in_doubt.remove(&txn);
         self.prepared.remove(txn)
-    }
-
-    /// Replaces all that `session` has prepared with `txns`, which are then in doubt.
-    pub(super) fn abandon(&mut self, session: SessionId, txns: Vec<(TxnId, Prepared)>) {
-        Vec::from_iter(self.of_session(session)).into_iter().for_each(|txn| drop(self.remove(txn)));
-        for (txn, prepared) in txns {
-            self.insert(txn, prepared);
-            self.doubt(txn);
-        }
     }
 
     /// Whether `txn` committed, if `participant` has yet to confirm that it has heard.

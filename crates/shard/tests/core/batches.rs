@@ -1,8 +1,8 @@
 //! A batch applies whole or not at all.
 
 use deputy_proto::{
-    Change, Edit, Ino, Kind, Note, Place, Record, Refusal, Removal, Reply, SessionId, Settings, ShardId,
-    Span, Target, Timestamp, TxnId, encode,
+    Change, Edit, Ino, Kind, Note, PackId, Place, Record, Refusal, Removal, Reply, Seq, SessionId, Settings,
+    ShardId, Span, Target, Timestamp, TxnId, encode,
 };
 
 use crate::rig::{Rig, SECOND, create, place};
@@ -62,12 +62,9 @@ fn prepare() -> (Rig, usize, Vec<Record>) {
         write(large.ino, 0, &[]),
         rename(place(root, "a"), place(b.ino, "a"), a, None),
         Record::Change(unlink(place(root, "open"), open, true)),
-        Record::Commit {
-            number: 0,
-            change: crate::limits::change_elsewhere(),
-            participants: vec![ShardId(1)],
-        },
+        Record::Part(crate::limits::change_elsewhere()),
         Record::Release { ino: root, span: Span::Whole },
+        Record::Commit { participants: vec![ShardId(1)] },
     ];
     (rig, client, records)
 }
@@ -91,21 +88,59 @@ fn a_batch_that_oversteps_leaves_nothing_behind() {
     }
 }
 
-#[test]
-fn a_transaction_that_was_finished_in_a_batch_that_oversteps_still_follows_its_coordinator() {
-    let mut rig = Rig::new();
-    let client = rig.join();
-    rig.take_root(client);
-    let target = Target { ino: Ino::first_of(ShardId(1)), kind: Kind::File };
-    let txn = TxnId { coordinator: ShardId(1), session: SessionId(1), number: 0 };
-    let change = Change::Link { place: place(Ino::ROOT, "link"), target, time: TIME };
-    rig.stream(client, vec![Record::Prepare { txn, change }]);
-    let release = Record::Release { ino: Ino::ROOT, span: Span::Whole };
-    overstep(&mut rig, client, &[Record::Finish { txn, committed: true }, release]);
-    let entry = |rig: &Rig| rig.shard.namespace().get(Ino::ROOT)?.dir()?.entries.get(b"link");
-    assert_eq!(entry(&rig), None);
+const TXN: TxnId = TxnId { coordinator: ShardId(1), session: SessionId(1), batch: Seq(1) };
 
-    rig.shard.on_note(Default::default(), ShardId(1), Note::Decided { txn, committed: true });
+/// The same batch, as a participant's.
+fn prepared() -> (Rig, usize) {
+    let (mut rig, client, mut records) = prepare();
+    *records.last_mut().unwrap() = Record::Prepare { txn: TXN };
+    let before = tree(&rig);
+    assert!(matches!(rig.stream(client, records), Some(Reply::Prepared { .. })));
+    assert_eq!(tree(&rig), before);
+    (rig, client)
+}
+
+#[test]
+fn a_prepared_batch_follows_its_coordinator_whatever_becomes_of_its_session() {
+    let (mut applied, client, records) = prepare();
+    let before = tree(&applied);
+    applied.stream(client, records);
+    let live = |rig: &Rig| {
+        tree(rig)
+            .into_iter()
+            .filter(|(ino, _)| rig.shard.namespace().get(*ino).unwrap().attr.nlink > 0)
+            .collect::<Vec<_>>()
+    };
+
+    for (has_left, committed) in [(false, true), (true, true), (true, false)] {
+        let (mut rig, client) = prepared();
+        if has_left {
+            rig.leave(client);
+            rig.wait(20 * SECOND, &[]);
+        }
+        rig.shard.on_note(Default::default(), ShardId(1), Note::Decided { txn: TXN, committed });
+        rig.commit();
+        assert_eq!(live(&rig), if committed { live(&applied) } else { before.clone() });
+        assert_eq!(rig.shard.leftovers().prepared, 0);
+    }
+}
+
+#[test]
+fn the_pack_of_a_prepared_batch_outlives_its_session() {
+    let (mut rig, client) = prepared();
+    let pack = PackId { shard: ShardId(0), session: SessionId(1), batch: Seq(3) };
+    rig.leave(client);
+    assert!(rig.shard.snapshot().may_yet_claim(pack));
+    rig.shard.on_note(Default::default(), ShardId(1), Note::Decided { txn: TXN, committed: false });
     rig.commit();
-    assert_eq!(entry(&rig), Some(target));
+    assert!(!rig.shard.snapshot().may_yet_claim(pack));
+}
+
+#[test]
+fn a_batch_is_not_prepared_without_its_rights() {
+    let (mut rig, _, mut records) = prepare();
+    *records.last_mut().unwrap() = Record::Prepare { txn: TXN };
+    let other = rig.join();
+    assert!(matches!(rig.stream(other, records), Some(Reply::Refused(Refusal::Overstepped(_)))));
+    assert_eq!(rig.shard.leftovers().prepared, 0);
 }

@@ -1,9 +1,9 @@
 //! What a hostile client can leave behind in the replicated state.
 
 use deputy_proto::{
-    Change, Edit, Ino, Intent, Kind, Lock, LockFamily, LockOwner, LockPurpose, MAX_NAME_BYTES, MAX_PREPARED,
-    MAX_QUERIES, Mode, Name, NameRange, Place, QueryId, Record, Refusal, Removal, Reply, Request, SessionId,
-    Settings, ShardId, Span, Target, Timestamp, TxnId,
+    Change, Edit, Ino, Intent, Kind, Lock, LockFamily, LockOwner, LockPurpose, MAX_NAME_BYTES, MAX_QUERIES,
+    Mode, Name, NameRange, Place, QueryId, Record, Refusal, Removal, Reply, Request, SessionId, Settings,
+    ShardId, Span, Target, Timestamp, TxnId,
 };
 use deputy_shard::Snapshot;
 
@@ -61,10 +61,9 @@ fn decisions_that_nobody_confirms_are_bounded_and_repeated_a_few_at_a_time() {
     const EACH: u64 = 100_000;
     let mut rig = Rig::new();
     let client = rig.join();
-    let decide =
-        |number| Record::Commit { number, change: change_elsewhere(), participants: vec![ShardId(1)] };
-    let send = |batch| rig.stream(client, (batch * EACH..(batch + 1) * EACH).map(decide).collect());
-    assert!((0..20).map(send).any(is_over_a_limit));
+    let send = |_| rig.stream(client, vec![Record::Commit { participants: vec![ShardId(1)] }]);
+    assert!((0..20 * EACH).map(send).any(is_over_a_limit));
+    rig.notes = 0;
     rig.wait(SECOND / 4, &[]);
     assert!((1..EACH as usize).contains(&rig.notes), "{}", rig.notes);
 
@@ -79,10 +78,10 @@ fn transactions_that_outlive_their_sessions_are_bounded() {
     let mut rig = Rig::new();
     let change = change_elsewhere();
     let abandon = |session| {
-        let txn = |number| TxnId { coordinator: ShardId(1), session: SessionId(session), number };
-        let prepare = |number| Record::Prepare { txn: txn(number), change: change.clone() };
+        let txn = TxnId { coordinator: ShardId(1), session: SessionId(session), batch: Default::default() };
+        let parts = std::iter::repeat_n(Record::Part(change.clone()), 8192);
         let client = rig.join();
-        let reply = rig.stream(client, (0..MAX_PREPARED as u64).map(prepare).collect());
+        let reply = rig.stream(client, parts.chain([Record::Prepare { txn }]).collect());
         rig.leave(client);
         reply
     };

@@ -21,6 +21,7 @@ impl Acting {
             true => drop(self.calls.rename(from, to, (Kind::File, Some(file.ino)), false)?),
             false => drop(self.calls.link(from, to, file.ino)?),
         }
+        self.shuttle(&job, &draft.open)?;
         // Nothing from here on spans shards, and the signals have no contents. So they need not wait for the store.
         for _ in 0..self.rng.u32(10..60) {
             if !self.is_on() || self.round() != round.round {
@@ -39,6 +40,20 @@ impl Acting {
             }
             self.cue(Cue::Changed);
             self.pace();
+        }
+        Ok(())
+    }
+
+    /// Moves and links new files of `job` into `dir` without a pause, so that many share a transaction.
+    fn shuttle(&mut self, job: &Job, dir: &Open) -> Step {
+        for _ in 0..self.rng.u32(..12) {
+            let Some(file) = self.new_file(job, 0)? else { break };
+            let (from, to) = ((&job.dirs[0].open, file.name), (dir, file.name));
+            match self.rng.bool() {
+                true => drop(self.calls.rename(from, to, (Kind::File, Some(file.ino)), false)?),
+                false => drop(self.calls.link(from, to, file.ino)?),
+            }
+            self.cue(Cue::Changed);
         }
         Ok(())
     }

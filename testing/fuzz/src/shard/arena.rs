@@ -223,6 +223,7 @@ impl Arena {
             Reply::Answer { .. } | Reply::Renewed { .. } | Reply::Saved { .. } => {}
             Reply::Try { .. }
             | Reply::Found { .. }
+            | Reply::Prepared { .. }
             | Reply::Pong
             | Reply::Hail
             | Reply::Delayed

@@ -134,8 +134,11 @@ impl Forge<'_, '_> {
     }
 
     fn batch(&mut self) -> Result<Batch> {
-        let records: Vec<_> =
+        let mut records: Vec<_> =
             (0..=self.pick(6)?.saturating_sub(3)).map(|_| self.record()).collect::<Result<_>>()?;
+        if self.has_transacted {
+            records.push(self.end_of_txn()?);
+        }
         // Without the rights, a record gets no further than the check for them.
         if self.pick(4)? < 3 {
             self.arena.obtain(self.shard, self.client, &self.named);
@@ -185,14 +188,16 @@ impl Forge<'_, '_> {
                 first: self.number()?,
                 last: self.number()?,
             },
-            21 => Record::Prepare { txn: self.txn()?, change: self.change()? },
-            22 => Record::Commit {
-                number: self.pick(2)? as u64,
-                change: self.change()?,
-                participants: vec![self.other_shard()?; self.pick(5)?],
-            },
-            _ if self.pick(3)? == 0 => Record::Doubt { txn: self.txn()? },
-            _ => Record::Finish { txn: self.txn()?, committed: self.flag()? },
+            21 | 22 => Record::Part(self.change()?),
+            _ if self.flag()? => Record::Finish { batch: self.state().sent },
+            _ => self.end_of_txn()?,
+        })
+    }
+
+    fn end_of_txn(&mut self) -> Result<Record> {
+        Ok(match self.flag()? {
+            true => Record::Prepare { txn: self.txn()? },
+            false => Record::Commit { participants: vec![self.other_shard()?; self.pick(3)?] },
         })
     }
 
@@ -314,7 +319,7 @@ impl Forge<'_, '_> {
     fn txn(&mut self) -> Result<TxnId> {
         let there = self.arena.clients[1 - self.shard][self.client].session;
         let session = if self.is_lying()? { self.session()? } else { there.unwrap_or_default() };
-        Ok(TxnId { coordinator: self.other_shard()?, session, number: self.pick(2)? as u64 })
+        Ok(TxnId { coordinator: self.other_shard()?, session, batch: Seq(self.pick(2)? as u64) })
     }
 
     fn other_shard(&mut self) -> Result<ShardId> {

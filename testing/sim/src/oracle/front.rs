@@ -10,7 +10,7 @@ use deputy_proto::{Attr, Ino, Place, Target};
 
 use super::broken;
 use super::history::Change;
-use super::tree::{Op, Tree};
+use super::tree::Tree;
 use crate::time::Time;
 
 #[derive(Debug, PartialEq)]
@@ -91,13 +91,6 @@ impl Front {
             && old.data == data
         {
             self.pages.insert(ino, (version, new.data.clone()));
-        }
-    }
-
-    /// `op` has been withdrawn, so the kernel has not moved its name after all.
-    pub(crate) fn unfollow(&mut self, op: &Op) {
-        if let Call::Rename { to, .. } = &op.call {
-            self.items.retain(|item| !matches!(&item.fact, Fact::Entry(place, Some(_)) if place == to));
         }
     }
 

@@ -22,6 +22,12 @@ pub(crate) struct Stamp(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Moment(usize);
 
+pub(super) type Stream = (ShardId, SessionId);
+
+pub(super) fn stream_of(batch: PackId) -> Stream {
+    (batch.shard, batch.session)
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Change {
     pub client: ClientId,
@@ -30,11 +36,19 @@ pub(crate) struct Change {
     pub made: Option<Ino>,
     pub wall: Timestamp,
     pub batch: PackId,
+    /// If it spans shards, the batches with its other parts.
+    pub others: Vec<PackId>,
     pub print: Footprint,
     /// The locks under which it was made, unless they have ended with their sessions.
     pub guards: Vec<Guard>,
     /// When its call returned with success.
     pub returned: Option<Stamp>,
+}
+
+impl Change {
+    pub(crate) fn batches(&self) -> impl Iterator<Item = PackId> {
+        [self.batch].into_iter().chain(self.others.iter().copied())
+    }
 }
 
 pub(crate) struct History {
@@ -79,10 +93,10 @@ impl History {
 
     /// Fills in the footprint of `change`.
     pub(crate) fn record(&mut self, mut change: Change) -> Change {
-        if self.has_ended(change.batch.shard, change.batch.session) {
+        if change.batches().any(|batch| self.has_ended(batch.shard, batch.session)) {
             broken!(Fresh, "made under a session that had ended: {change:?}");
         }
-        if self.applied.contains(&change.batch) {
+        if change.batches().any(|batch| self.applied.contains(&batch)) {
             broken!(Saved, "put in a batch that had already been applied: {change:?}");
         }
         if change.made.is_some_and(|ino| !self.numbers.insert(ino)) {
@@ -98,61 +112,71 @@ impl History {
         change
     }
 
-    /// Each replica reports each batch, and again whenever it replays its log. Returns the directories
-    /// that have changed, if this is news.
-    pub(crate) fn apply(&mut self, batch: PackId) -> Vec<Ino> {
+    /// Each replica reports each batch, and again whenever it replays its log.
+    pub(crate) fn is_applied(&self, batch: PackId) -> bool {
+        self.applied.contains(&batch)
+    }
+
+    /// `batch` has been applied, which saves `all` of its transaction. Returns the directories that have changed.
+    pub(crate) fn apply(&mut self, batch: PackId, all: &BTreeSet<PackId>) -> Vec<Ino> {
         let mut dirs = Vec::new();
-        if !self.applied.insert(batch) {
-            return dirs;
-        }
+        self.applied.extend(all);
         if self.has_ended(batch.shard, batch.session) {
             broken!(Prefix, "{batch:?} was applied after its session had ended");
         }
-        for change in self.unsaved.extract_if(.., |change| change.batch == batch) {
-            replay(&mut self.saved, &change, "it was saved");
+        for change in self.unsaved.extract_if(.., |change| all.contains(&change.batch)) {
+            if let Err(outcome) = replay(&mut self.saved, &change) {
+                broken!(
+                    Prefix,
+                    "{change:?} rested on a change that was not saved: when it was saved, {outcome}"
+                );
+            }
             dirs.extend(change.print.dirs);
         }
-        let same_stream = |other: PackId| (other.shard, other.session) == (batch.shard, batch.session);
-        if let Some(skipped) = self.unsaved.iter().find(|it| same_stream(it.batch) && it.batch < batch) {
+        let is_passed = |it: PackId| all.iter().any(|&saved| stream_of(saved) == stream_of(it) && it < saved);
+        if let Some(skipped) = self.unsaved.iter().find(|it| it.batches().any(is_passed)) {
             broken!(Prefix, "{batch:?} was applied ahead of {skipped:?}");
         }
         dirs
     }
 
-    /// Returns the changes that are lost, or `None` if this is old news.
-    pub(crate) fn end(&mut self, shard: ShardId, session: SessionId) -> Option<Vec<Change>> {
-        if !self.ended.insert((shard, session)) {
-            return None;
-        }
-        let in_stream = |change: &mut Change| (change.batch.shard, change.batch.session) == (shard, session);
-        let lost: Vec<Change> = self.unsaved.extract_if(.., in_stream).collect();
-        if !lost.is_empty() {
-            self.rebuild("another stream was lost");
-        }
-        Some(lost)
+    /// Returns whether that is news.
+    pub(crate) fn end(&mut self, shard: ShardId, session: SessionId) -> bool {
+        self.ended.insert((shard, session))
     }
 
-    /// Takes back the change of a call that has not returned, unless it is lost already.
-    pub(crate) fn withdraw(&mut self, call: CallId) {
-        self.unsaved.retain(|change| change.call != call);
-        self.rebuild("a commit was withdrawn");
-    }
-
-    fn rebuild(&mut self, when: &str) {
+    /// Takes back each change that `is_lost`, and those that rest on them. They must be in batches that `may_fall`.
+    pub(crate) fn lose(
+        &mut self,
+        is_lost: impl Fn(&Change) -> bool,
+        may_fall: impl Fn(PackId) -> bool,
+    ) -> Vec<Change> {
+        let mut lost = Vec::from_iter(self.unsaved.extract_if(.., |change| is_lost(change)));
+        if lost.is_empty() {
+            return lost;
+        }
         let mut tree = self.saved.clone();
-        self.unsaved.iter().for_each(|change| replay(&mut tree, change, when));
+        lost.extend(self.unsaved.extract_if(.., |change| match replay(&mut tree, change) {
+            Err(outcome) if !may_fall(change.batch) => {
+                broken!(
+                    Prefix,
+                    "{change:?} rested on a change that was not saved: when that was lost, {outcome}"
+                )
+            }
+            outcome => outcome.is_err(),
+        }));
         self.moments.push(tree);
-    }
-
-    pub(crate) fn is_applied(&self, batch: PackId) -> bool {
-        self.applied.contains(&batch)
+        lost
     }
 }
 
-/// Repeats `change` without the unsaved changes that went before it, on which it must not depend.
-fn replay(tree: &mut Tree, change: &Change, when: &str) {
-    let outcome = tree.apply(&change.op, change.made, change.wall);
+/// Repeats `change` without the unsaved changes that went before it, unless it rests on them.
+fn replay(tree: &mut Tree, change: &Change) -> Result<(), String> {
+    let mut after = tree.clone();
+    let outcome = after.apply(&change.op, change.made, change.wall);
     if outcome.as_ref() != Ok(&change.print) {
-        broken!(Prefix, "{change:?} rested on a change that was not saved: when {when}, {outcome:?}");
+        return Err(format!("{outcome:?}"));
     }
+    *tree = after;
+    Ok(())
 }

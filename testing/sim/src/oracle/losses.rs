@@ -64,9 +64,9 @@ pub(super) fn is_write_back(call: &Call) -> bool {
 
 /// What is lost.
 impl Losses {
-    /// A session has ended with `changes` unsaved, and with locks on the files `unlocked`.
-    pub(crate) fn end_session(&mut self, now: Stamp, shard: ShardId, changes: &[Change], unlocked: &[Ino]) {
-        // A client that has given a session up by itself has declared all that it had not seen saved.
+    /// The session with `shard` has lost `changes`, and its locks on the files `unlocked`.
+    pub(crate) fn lose(&mut self, now: Stamp, shard: ShardId, changes: &[Change], unlocked: &[Ino]) {
+        // A client that has left a session has declared all that it had not seen saved.
         if self.left.contains(&shard) {
             return;
         }
@@ -79,6 +79,17 @@ impl Losses {
         if let Some(ino) = unlocked.first() {
             self.owe(format!("a lock on {ino}"), now, Some(shard));
         }
+    }
+
+    /// The session with `shard` has work that is lost, or that the client has good reason to give up.
+    pub(crate) fn note_cost(&mut self, shard: ShardId) {
+        self.costly.extend((!self.left.contains(&shard)).then_some(shard));
+    }
+
+    /// The client can't tell how much its session with `shard` has saved, whatever that shard says.
+    pub(crate) fn note_doubt_about(&mut self, shard: ShardId) {
+        self.note_cost(shard);
+        self.stakes.iter_mut().for_each(|stake| stake.is_saved &= stake.batch.shard != shard);
     }
 
     pub(crate) fn refuse_write_back(&mut self, now: Stamp, op: &Op) {
@@ -100,7 +111,8 @@ impl Losses {
 
     pub(crate) fn stake(&mut self, change: &Change, unnamed: Option<Ino>) {
         let files = change.print.subject.into_iter().chain(unnamed);
-        self.stakes.extend(files.map(|ino| Stake { ino, batch: change.batch, is_saved: false }));
+        let stakes = |ino| change.batches().map(move |batch| Stake { ino, batch, is_saved: false });
+        self.stakes.extend(files.flat_map(stakes));
     }
 
     pub(crate) fn apply(&mut self, batch: PackId) {

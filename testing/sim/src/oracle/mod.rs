@@ -2,7 +2,7 @@
 //!
 //! A call that changes the tree takes effect at the moment its client records it. Any other answer must
 //! fit some state that the tree was in during the call. That makes the history linearizable, except that
-//! an eviction takes back a suffix of one stream, which must then be reported and never be seen.
+//! an eviction takes back a suffix of one stream and of those that share a transaction with it, which must then be reported and never be seen.
 
 mod answers;
 mod dir_times;
@@ -18,6 +18,7 @@ mod order;
 mod sightings;
 mod tree;
 mod turns;
+mod txns;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,7 +41,7 @@ use dir_times::DirTimes;
 use file_times::FileTimes;
 use front::Front;
 use health::Health;
-use history::{Change, History, Moment, Stamp};
+use history::{Change, History, Moment, Stamp, stream_of};
 use locks::Locks;
 use losses::Losses;
 use open_modes::OpenModes;
@@ -48,6 +49,7 @@ use order::Order;
 use sightings::SystemCalls;
 use tree::Op;
 use turns::Turns;
+use txns::{Cuts, Txns};
 
 /// The five promises, and what else the documents guarantee. A violation's message starts with one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +85,8 @@ struct Pending {
     moment: Moment,
     /// Where it was recorded, and the inode that it changed, unless that has been lost.
     recorded: Option<(PackId, Option<Ino>)>,
+    /// The batches with the other parts of the change that it is about to record.
+    spans: Vec<PackId>,
     signal: Option<Signal>,
 }
 
@@ -132,6 +136,7 @@ pub(crate) struct Oracle {
     locks: Locks,
     open_modes: OpenModes,
     order: Order,
+    txns: Txns,
     system_calls: SystemCalls,
     pub open_misses: BTreeMap<CallId, OpenMiss>,
     pub health: Health,
@@ -155,6 +160,7 @@ impl Oracle {
             locks,
             open_modes: OpenModes::default(),
             order: Order::default(),
+            txns: Txns::default(),
             system_calls: SystemCalls::default(),
             health,
             full_until: Time::ZERO,
@@ -211,6 +217,7 @@ impl Oracle {
                 stamp,
                 moment,
                 recorded: None,
+                spans: Vec::new(),
                 signal: None,
             },
         );
@@ -282,21 +289,35 @@ impl Oracle {
     /// Takes in what a client has done, at the time of day `wall`.
     pub(crate) fn witness_client(&mut self, now: Time, client: ClientId, wall: Timestamp, witness: Witness) {
         match witness {
-            Witness::Recorded { call, made, batch, spans_shards } => {
-                self.record(now, CallId(call), made, batch, spans_shards, wall)
+            Witness::Recorded { call, made, batch } => self.record(now, CallId(call), made, batch, wall),
+            Witness::Spans { call, batch, other } => {
+                self.txns.join([batch, other]);
+                self.calls.entry(CallId(call)).and_modify(|pending| pending.spans.push(other));
             }
-            Witness::Withdrawn { call } => self.withdraw(now, client, CallId(call)),
+            Witness::Relocates { dir, from, to } => self.txns.relocate(dir, from, to),
             Witness::Joined { shard, session } => {
                 self.account(client).sessions.insert(shard, session);
                 self.account(client).losses.join(shard);
             }
-            Witness::Left { shard } => {
-                let (stamp, losses) = (self.next_stamp(), &mut self.account(client).losses);
-                let knows = losses.leave((now, stamp), shard);
-                self.order.learn(client, shard, knows);
-            }
+            Witness::Left { shard } => self.leave(now, client, shard),
             other => unreachable!("only shards say {other:?}"),
         }
+    }
+
+    fn leave(&mut self, now: Time, client: ClientId, shard: ShardId) {
+        let stream = (shard, self.account(client).sessions[&shard]);
+        // What is left of an ended stream is prepared. Its client gives that up, and so must never commit it.
+        let left = self.history.unsaved.iter().flat_map(Change::batches).find(|&it| stream_of(it) == stream);
+        left.into_iter().for_each(|batch| self.abort(now, batch));
+        let (stamp, account) = (self.next_stamp(), self.accounts.get_mut(&client).expect("just seen"));
+        let knows = account.losses.leave((now, stamp), shard);
+        // Nor can it then tell whether the participants' batches are saved.
+        for (other, session) in self.txns.participants_of(stream).filter(|_| !knows) {
+            if account.sessions.get(&other) == Some(&session) {
+                account.losses.note_doubt_about(other);
+            }
+        }
+        self.order.learn(client, shard, knows);
     }
 
     /// Takes in what a replica has done in one round, which left it as `replica`.
@@ -304,11 +325,17 @@ impl Oracle {
         let mut changed = BTreeSet::new();
         for witness in witnesses {
             match witness {
+                Witness::Applied { batch } if self.history.is_applied(batch) => {}
                 Witness::Applied { batch } => {
-                    self.order.apply(batch);
-                    self.accounts.values_mut().for_each(|account| account.losses.apply(batch));
-                    changed.extend(self.history.apply(batch))
+                    let all = self.txns.commit(batch);
+                    self.order.apply(&all);
+                    for account in self.accounts.values_mut() {
+                        all.iter().for_each(|&batch| account.losses.apply(batch));
+                    }
+                    changed.extend(self.history.apply(batch, &all))
                 }
+                Witness::Prepared { batch } => self.txns.prepare(batch),
+                Witness::Aborted { batch } => self.abort(now, batch),
                 Witness::Ended { shard, session, evicted } => self.end_session(now, shard, session, evicted),
                 Witness::Forfeited { shard, session, number } => self.forfeit(shard, session, number),
                 other => unreachable!("only clients say {other:?}"),
@@ -324,22 +351,14 @@ impl Oracle {
         }
     }
 
-    fn record(
-        &mut self,
-        now: Time,
-        call: CallId,
-        made: Option<Ino>,
-        batch: PackId,
-        spans_shards: bool,
-        wall: Timestamp,
-    ) {
+    fn record(&mut self, now: Time, call: CallId, made: Option<Ino>, batch: PackId, wall: Timestamp) {
         let (stamp, is_abandoned) = (self.stamp, self.abandoned.contains_key(&call));
         let pending = self
             .calls
             .get_mut(&call)
             .or(self.abandoned.get_mut(&call))
             .expect("a call is recorded before it ends");
-        let (client, op) = (pending.client, pending.op.clone());
+        let (client, op, others) = (pending.client, pending.op.clone(), std::mem::take(&mut pending.spans));
         if pending.recorded.is_some() {
             broken!(Unique, "{op:?} was carried out twice");
         }
@@ -349,10 +368,20 @@ impl Oracle {
         let guards = self.locks.guards(client);
         let before = self.history.current().clone();
         let (print, returned) = Default::default();
-        let change =
-            self.history.record(Change { client, call, op, made, wall, batch, print, guards, returned });
+        let change = self.history.record(Change {
+            client,
+            call,
+            op,
+            made,
+            wall,
+            batch,
+            others,
+            print,
+            guards,
+            returned,
+        });
         pending.recorded = Some((batch, change.print.subject));
-        self.order.record(&change, pending.stamp, (!spans_shards).then_some(stamp), &before);
+        self.order.record(&change, pending.stamp, stamp, &before);
         self.system_calls.note_change(call, self.history.moment());
         let at = self.next_stamp();
         self.open_modes.record(at, &before, &change);
@@ -365,19 +394,6 @@ impl Oracle {
         account.last_change = self.stamp;
         account.front.follow(&before, self.history.current(), &change);
         self.check_fronts(now, &change.print.dirs);
-    }
-
-    /// Nothing may have rested on the change, and nobody may have seen it.
-    fn withdraw(&mut self, now: Time, client: ClientId, call: CallId) {
-        let pending = self.calls.get_mut(&call).or(self.abandoned.get_mut(&call));
-        let Pending { op, recorded, .. } = pending.expect("a call is withdrawn before it ends");
-        if recorded.take().is_some_and(|(batch, _)| self.history.is_applied(batch)) {
-            broken!(Unique, "{op:?} was withdrawn after it had been saved");
-        }
-        self.history.withdraw(call);
-        self.order.withdraw(call);
-        self.accounts.entry(client).or_default().front.unfollow(op);
-        self.check_fronts(now, &[]);
     }
 
     pub(crate) fn note_headroom(&mut self, now: Time, is_full: bool) {
@@ -415,11 +431,25 @@ impl Oracle {
         }
     }
 
+    /// Where clients may cut their streams short, because of what has befallen the other batches of a transaction.
+    fn cuts(&self) -> Cuts {
+        let follows_loss = |batch: PackId| {
+            let is_ahead = |it: PackId| stream_of(it) == stream_of(batch) && it <= batch;
+            self.history.unsaved.iter().any(|it| self.order.is_doomed(it) && it.batches().any(is_ahead))
+        };
+        self.txns.cuts(|batch| self.history.has_ended(batch.shard, batch.session) || follows_loss(batch))
+    }
+
     fn end_session(&mut self, now: Time, shard: ShardId, session: SessionId, evicted: bool) {
-        let Some(lost) = self.history.end(shard, session) else { return };
+        if self.history.has_ended(shard, session) {
+            return;
+        }
+        let shares_loss = self.cuts().affect((shard, session));
+        self.history.end(shard, session);
+        let lost = self.lose(|txns, batch| stream_of(batch) == (shard, session) && !txns.is_prepared(batch));
         let stamp = self.next_stamp();
         let Some(client) = self.owner(shard, session) else { return };
-        let follows_loss = self.order.follows_loss(&lost);
+        let follows_loss = self.order.follows_loss(&lost) || shares_loss;
         if evicted && !follows_loss {
             self.check_cause(client, shard, session);
         }
@@ -435,18 +465,53 @@ impl Oracle {
             broken!(Saved, "a goodbye dropped {change:?}");
         }
         self.open_modes.end_session(stamp, client, shard, &lost);
-        let mut doomed = self.locks.end(client, shard);
-        account.losses.end_session(stamp, shard, &lost, &doomed);
+        let unlocked = self.locks.end(client, shard);
+        account.losses.lose(stamp, shard, &[], &unlocked);
         for change in self.history.unsaved.iter_mut().filter(|change| change.client == client) {
             change.guards.retain(|guard| guard.ino.origin() != shard);
         }
-        let of_the_file = |change: &&Change| change.made.is_some() || change.print.dirs.is_empty();
-        doomed.extend(lost.iter().filter(of_the_file).filter_map(|change| change.print.subject));
         for open in account.descriptors.values_mut() {
             open.unpinned |= open.ino.origin() == shard;
-            open.doomed = open.doomed.or(doomed.contains(&open.ino).then_some(stamp));
+            open.doomed = open.doomed.or(unlocked.contains(&open.ino).then_some(stamp));
         }
-        for change in &lost {
+        self.account_for(now, shard, &lost);
+    }
+
+    /// Takes back the changes that go with each batch that `is_lost`.
+    fn lose(&mut self, is_lost: impl Fn(&Txns, PackId) -> bool) -> Vec<Change> {
+        let (cuts, is_lost) = (self.cuts(), |batch| is_lost(&self.txns, batch));
+        let goes = |change: &Change| change.batches().any(is_lost) || self.txns.strands(change, is_lost);
+        self.history.lose(goes, |batch| cuts.drop_batch(batch))
+    }
+
+    /// A prepared batch has been dropped, or given up.
+    fn abort(&mut self, now: Time, batch: PackId) {
+        if self.history.is_applied(batch) {
+            broken!(Saved, "{batch:?} was dropped, though its transaction had committed");
+        }
+        if self.txns.abort(batch) {
+            let lost = self.lose(|_, it| it == batch);
+            self.next_stamp();
+            self.account_for(now, batch.shard, &lost);
+        }
+    }
+
+    /// These changes have just been lost, because of what happened on `shard`.
+    fn account_for(&mut self, now: Time, shard: ShardId, lost: &[Change]) {
+        for change in lost {
+            let account = self.accounts.entry(change.client).or_default();
+            // Its client must own up when it hears from that shard, or else from the change's own.
+            let told_by = change.batches().find(|batch| batch.shard == shard).unwrap_or(change.batch);
+            for batch in change.batches().filter(|it| account.sessions.get(&it.shard) == Some(&it.session)) {
+                match batch == told_by {
+                    true => account.losses.lose(self.stamp, batch.shard, std::slice::from_ref(change), &[]),
+                    false => account.losses.note_cost(batch.shard),
+                }
+            }
+            let file = change.print.subject.filter(|_| change.made.is_some() || change.print.dirs.is_empty());
+            for open in account.descriptors.values_mut().filter(|open| Some(open.ino) == file) {
+                open.doomed.get_or_insert(self.stamp);
+            }
             for calls in [&mut self.calls, &mut self.abandoned] {
                 calls.entry(change.call).and_modify(|pending| pending.recorded = None);
             }

@@ -10,18 +10,18 @@
 use std::collections::BTreeSet;
 
 use deputy_client::{Call, CallId};
-use deputy_proto::{Ino, Kind, PackId, SessionId, ShardId};
+use deputy_proto::{Ino, Kind, PackId, ShardId};
 
 use super::broken;
-use super::history::{Change, Stamp};
+use super::history::{Change, Stamp, stream_of};
 use super::tree::Tree;
 use crate::network::ClientId;
 
 struct Made {
     change: Change,
     dirs: BTreeSet<Ino>,
-    /// When it was recorded. `None` if it spans shards, and so takes effect only when it is saved.
-    at: Option<Stamp>,
+    /// When it was recorded.
+    at: Stamp,
     /// The changes that it follows and that are not saved.
     follows: Vec<Change>,
     /// Those, and the ones that a client can't tell from them.
@@ -42,7 +42,7 @@ pub(super) struct Order {
 
 impl Order {
     /// The call behind `change` began at `began`, and has just changed the tree `before`.
-    pub(super) fn record(&mut self, change: &Change, began: Stamp, at: Option<Stamp>, before: &Tree) {
+    pub(super) fn record(&mut self, change: &Change, began: Stamp, at: Stamp, before: &Tree) {
         let dirs = match change.print.subject.filter(|_| change.print.dirs.is_empty()) {
             Some(modified) => before.dirs_naming(modified).chain([modified]).collect(),
             None => BTreeSet::from_iter(change.print.dirs.iter().copied()),
@@ -50,19 +50,20 @@ impl Order {
         let renamed = if let Call::Rename { from, .. } = &change.op.call { before.entry(from) } else { None };
         let subject = change.print.subject;
         let modified = subject.filter(|_| change.print.dirs.is_empty());
-        self.crossed.extend(subject.filter(|ino| at.is_none() || ino.origin() != change.batch.shard));
+        self.crossed
+            .extend(subject.filter(|ino| !change.others.is_empty() || ino.origin() != change.batch.shard));
         let is_dir = |ino| before.get(ino).is_some_and(|node| node.kind == Kind::Dir);
         let is_remote = modified.is_some_and(|ino| is_dir(ino) || self.crossed.contains(&ino));
         let is_followed = |earlier: &&Made| {
             let bears_on_it =
                 |&dir: &Ino| dirs.contains(&dir) || renamed.is_some_and(|top| before.is_within(dir, top.ino));
-            earlier.at.is_some_and(|at| at < began) && earlier.dirs.iter().any(bears_on_it)
+            earlier.at < began && earlier.dirs.iter().any(bears_on_it)
         };
         let is_in_doubt =
             |earlier: &&Made| is_remote || earlier.is_remote || renamed.is_some_and(|top| is_dir(top.ino));
         // Within a stream, the history checks the order of all changes.
         let elsewhere = self.open.iter().filter(|it| {
-            it.change.client == change.client && stream(it.change.batch) != stream(change.batch)
+            it.change.client == change.client && stream_of(it.change.batch) != stream_of(change.batch)
         });
         let follows = elsewhere.clone().filter(is_followed).map(|earlier| earlier.change.clone()).collect();
         let may_follow =
@@ -70,15 +71,11 @@ impl Order {
         self.open.push(Made { change: change.clone(), dirs, at, follows, may_follow, is_remote });
     }
 
-    pub(super) fn withdraw(&mut self, call: CallId) {
-        self.open.retain(|it| it.change.call != call);
-        self.doomed.remove(&call);
-    }
-
-    pub(super) fn apply(&mut self, batch: PackId) {
+    pub(super) fn apply(&mut self, batches: &BTreeSet<PackId>) {
         let mut saved = Vec::<CallId>::new();
-        for Made { change, follows, .. } in self.open.extract_if(.., |it| it.change.batch == batch) {
-            if let Some(earlier) = follows.first() {
+        for Made { change, follows, .. } in self.open.extract_if(.., |it| batches.contains(&it.change.batch))
+        {
+            if let Some(earlier) = follows.iter().find(|it| !saved.contains(&it.call)) {
                 broken!(Prefix, "{change:?} was saved without {earlier:?}, which came before it");
             }
             saved.push(change.call);
@@ -89,11 +86,17 @@ impl Order {
     /// `client` has stopped using its session with `shard`. What it does from now on is no sequel to what that lost.
     /// Unless it `knows` how much was saved, it must take any change there for lost.
     pub(super) fn learn(&mut self, client: ClientId, shard: ShardId, knows: bool) {
-        let was_in_it = |it: &mut Made| it.change.client == client && it.change.batch.shard == shard;
+        let was_in_it = |it: &mut Made| {
+            it.change.client == client && it.change.batches().any(|batch| batch.shard == shard)
+        };
         let lost = Vec::from_iter(self.open.extract_if(.., was_in_it).map(|it| it.change.call));
         let unsaved = self.open.iter().filter(|it| it.change.client == client);
         let doomed = unsaved.filter(|it| !knows || it.may_follow.iter().any(|call| lost.contains(call)));
         self.doomed.extend(doomed.map(|it| it.change.call));
+    }
+
+    pub(super) fn is_doomed(&self, change: &Change) -> bool {
+        self.doomed.contains(&change.call)
     }
 
     /// Whether a session that has ended with these changes unsaved had to, because one of them followed a loss.
@@ -101,8 +104,4 @@ impl Order {
         // A call that has not returned may start over.
         lost.iter().filter(|change| self.doomed.remove(&change.call)).count() > 0
     }
-}
-
-fn stream(batch: PackId) -> (ShardId, SessionId) {
-    (batch.shard, batch.session)
 }

@@ -154,6 +154,28 @@ impl Worker {
         self.fs.call(Call::Rename { from: draft, to, victim: Victim::Any }).await.map(drop)
     }
 
+    pub(super) async fn move_many(&mut self) -> FsResult<()> {
+        let jobs = self.top("jobs").await?;
+        let [from, to] = [(); 2].map(|()| place(jobs, format!("tree{}", self.rng.u8(..4))));
+        let (from, to) = (self.dir(from).await?, self.dir(to).await?);
+        for dir in [from, from, from, to] {
+            let name = place(dir, format!("f{}", self.rng.u16(..)));
+            self.write_file(name).await?;
+        }
+        for (source, target) in self.fs.list(from).await? {
+            let dest = Place { dir: to, name: source.name.clone() };
+            match self.rng.u8(..8) {
+                _ if !self.goes_on().await => break,
+                0 => self.write_file(source).await?,
+                1 => self.write_file(dest).await?,
+                2 => _ = self.fs.call(Call::Unlink { place: source }).await?,
+                3 | 4 => _ = self.fs.call(Call::Link { ino: target.ino, place: dest }).await,
+                _ => _ = self.fs.call(Call::Rename { from: source, to: dest, victim: Victim::Any }).await?,
+            }
+        }
+        self.maybe_sync(to).await
+    }
+
     pub(super) async fn log(&mut self) -> FsResult<()> {
         if self.one_in(10) {
             return self.share_a_page().await;

@@ -41,10 +41,12 @@ pub(crate) enum Workload {
     Walker,
     /// Gathers files and directories from other shards, changes them, and publishes them by a name or a rename.
     Publisher,
+    /// Links and moves runs of files between two directories, as `cp -al` and `mv` do, and makes and changes others in both.
+    Mover,
 }
 
 impl Workload {
-    pub(crate) const ALL: [Workload; 11] = [
+    pub(crate) const ALL: [Workload; 12] = [
         Workload::Scramble,
         Workload::PrivateScramble,
         Workload::Job,
@@ -56,6 +58,7 @@ impl Workload {
         Workload::Watcher,
         Workload::Walker,
         Workload::Publisher,
+        Workload::Mover,
     ];
 }
 
@@ -86,6 +89,7 @@ impl Worker {
                 Workload::Watcher => self.watch().await,
                 Workload::Walker => self.walk().await,
                 Workload::Publisher => self.publish().await,
+                Workload::Mover => self.move_many().await,
             };
             let _ = self.recover(result).await;
         }

@@ -187,11 +187,13 @@ fn a_rename_across_shards_follows_the_changes_below_it_on_a_third() {
     });
     world.set_store_stalled(true);
     must(&mut world, a, async |fs| fs.put("d/p/out/x", "x").await);
-    let rename = world.spawn(a, async |fs| fs.rename("d/p", "d/final").await);
-    assert!(!world.run_until(secs(10), |_| rename.is_done()));
-    assert_eq!(ls(&mut world, b, "d"), ["old", "p"]);
+    must(&mut world, a, async |fs| fs.rename("d/p", "d/final").await);
+    let listing = world.spawn(b, async |fs| fs.ls("d").await);
+    assert!(!world.run_until(secs(10), |_| listing.is_done()));
+    assert_eq!(evictions(&mut world), 0);
+    world.crash_client(a);
+    assert_eq!(world.join(listing).unwrap(), ["old", "p"]);
     world.heal();
-    assert_eq!((world.join(rename), evictions(&mut world)), (Ok(()), 0));
     world.audit();
 }
 

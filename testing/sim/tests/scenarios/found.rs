@@ -68,18 +68,20 @@ fn with_each_number(script: impl Fn(&mut World, ClientId, ClientId) -> bool) {
 }
 
 #[test]
-fn a_mkdir_that_is_lost_while_it_relocates_fails() {
+fn a_directory_that_is_lost_while_it_relocates_takes_its_first_entry_with_it() {
     with_each_number(|world, a, b| {
-        // The failure fetches the directory, which then counts as shared.
-        assert_eq!(world.run(b, async |fs| fs.unlink("d/absent").await), Err(FsError::NotFound));
-        let new = must(world, b, async |fs| fs.locate("d/new").await);
+        let dir = must(world, a, async |fs| fs.mkdir("d/new").await);
+        // An earlier move fetches inode numbers, and the failure fetches the directory.
+        remote_dir(world, (b, a));
+        assert_eq!(world.run(b, async |fs| fs.unlink("d/new/absent").await), Err(FsError::NotFound));
+        must(world, b, async |fs| fs.stat("d/new").await.and(fs.syncfs().await));
         world.isolate(b);
-        let mkdir = world.spawn(b, async |fs| fs.make(new, NewInode::Dir).await.map(drop));
-        assert_eq!(ls(world, a, "d"), ["old"]);
-        let relocates = !mkdir.is_done();
+        let file = must(world, b, async move |fs| fs.make(place(dir, "f"), NewInode::File).await);
+        assert!(ls(world, a, "d/new").is_empty());
         readmit(world, b);
-        assert_eq!(world.join(mkdir), if relocates { LOST } else { Ok(()) });
-        relocates
+        assert_eq!(syncfs(world, b), LOST);
+        assert!(ls(world, b, "d/new").is_empty());
+        file.origin() == ShardId(1)
     });
 }
 
@@ -90,7 +92,6 @@ fn a_participant_commits_though_another_of_the_directories_has_moved_to_it() {
         must(world, a, async |fs| fs.mkdir("d/from").await);
         must(world, a, async move |fs| fs.rename(&remote, "d/from/moved").await);
         world.set_notes_lost(true);
-        // The participant hears of the decision only when the batch with its `Finish` has lingered.
         must(world, a, async |fs| fs.rename("d/from/moved", "d/moved").await);
         must(world, b, async |fs| fs.touch("d/from/f").await).origin() == ShardId(1)
     });
@@ -246,7 +247,10 @@ fn a_worker_that_is_left_alone_with_the_shared_parent_goes_on_spreading_its_jobs
     let relocated = |world: &mut World, client, jobs: std::ops::Range<u32>| {
         let has_moved = |job: &u32| {
             let path = format!("d/job{job}");
-            let dir = must(world, client, async move |fs| fs.mkdir(&path).await);
+            let dir = must(world, client, async move |fs| {
+                let dir = fs.mkdir(&path).await?;
+                fs.touch(&format!("{path}/first")).await.and(Ok(dir))
+            });
             world.run_for(millis(200));
             world.shard(dir.origin()).namespace().forward(dir).is_some()
         };
@@ -343,7 +347,7 @@ fn the_old_parent_of_a_directory_that_has_left_makes_no_cycle() {
         assert_eq!(world.run(b, async |fs| fs.unlink("d/absent").await), Err(FsError::NotFound));
         world.set_notes_lost(true);
         let file = must(world, b, async |fs| fs.mkdir("d/new").await.and(fs.touch("d/new/f").await));
-        // Its origin is left in doubt, with a copy that still says where it was made.
+        assert_eq!(syncfs(world, b), Ok(()));
         world.isolate(b);
         ls(world, a, "d");
         readmit(world, b);

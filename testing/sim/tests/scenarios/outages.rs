@@ -111,7 +111,7 @@ fn a_client_that_cannot_learn_a_transactions_fate_says_so_and_then_sees_it() {
         let remote = remote_dir(&mut world, (a, b));
         assert_eq!(syncfs(&mut world, a), Ok(()));
         let target = format!("{remote}/moved");
-        let rename = world.spawn(a, async move |fs| fs.rename("d/old", &target).await);
+        let rename = world.spawn(a, async move |fs| fs.rename("d/old", &target).await.and(fs.syncfs().await));
         world.run_for(moment);
         world.isolate(a);
         let left = ls(&mut world, b, "d").len();

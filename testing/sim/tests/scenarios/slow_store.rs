@@ -113,7 +113,7 @@ fn a_rename_that_is_stuck_behind_a_later_upload_hides_no_saved_directory() {
         fs.syncfs().await.map(|()| (moved, file))
     });
     world.run_for(secs(10));
-    // The rename waits for the first upload, and its prepare then joins the second.
+    // The rename follows the first upload, and the second must not join it.
     world.script_store([millis(100)].into_iter().chain([secs(60); 100]));
     must(&mut world, a, async move |fs| fs.append(file, "first").await);
     let rename = world.spawn(a, async move |fs| fs.rename(&source, "d/moved").await);
@@ -122,7 +122,8 @@ fn a_rename_that_is_stuck_behind_a_later_upload_hides_no_saved_directory() {
     world.run_for(secs(1));
 
     let listing = world.spawn(b, async move |fs| fs.list(moved).await);
-    assert!(world.run_until(secs(1), |_| listing.is_done()) && !rename.is_done());
+    assert!(world.run_until(secs(1), |_| listing.is_done()));
+    assert_eq!(world.join(rename), Ok(()));
 }
 
 #[test]

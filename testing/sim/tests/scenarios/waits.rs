@@ -84,7 +84,8 @@ fn new_leaders_do_not_restart_the_recall_timeout() {
 }
 
 /// Strikes at every step of a rename from shard 0 to shard 1, with `fault`. Then `check` gets the reader, the
-/// directory that the file is leaving and the one that it goes to. The rename must be whole in the end.
+/// directory that the file is leaving and the one that it goes to. The rename must be whole in the end,
+/// or else, after an eviction, be undone and reported.
 fn during_a_rename_across_shards(
     fault: impl Fn(&mut World, ClientId),
     check: impl Fn(&mut World, ClientId, Ino, Ino),
@@ -94,7 +95,9 @@ fn during_a_rename_across_shards(
         world.place(ShardId(1), [3, 4, 5].map(ServerId).into());
         let remote = remote_dir(&mut world, (a, b));
         let target = format!("{remote}/moved");
-        let to = must(&mut world, a, async move |fs| fs.stat(&remote).await).ino;
+        // The reader learns where that directory has gone.
+        let to = must(&mut world, b, async move |fs| fs.stat(&remote).await).ino;
+        must(&mut world, a, async move |fs| fs.make(place(to, "g"), deputy_client::NewInode::File).await);
         let from = must(&mut world, a, async |fs| fs.touch("d/stays").await.and(fs.stat("d").await)).ino;
         world.run_for(secs(10));
         must(&mut world, a, async |fs| fs.chmod("d", 0o700).await.and(fs.chmod("d/old", 0o600).await));
@@ -105,9 +108,12 @@ fn during_a_rename_across_shards(
         fault(&mut world, a);
         check(&mut world, b, from, to);
         world.heal();
-        let outcome = world.join(rename);
-        let arrived = must(&mut world, b, async move |fs| fs.list(to).await).len() - 1;
-        assert_eq!((outcome, arrived), (Ok(()), 1));
+        assert_eq!(world.join(rename), Ok(()));
+        let is_saved = syncfs(&mut world, a).is_ok();
+        let [left, arrived] = [(from, 1), (to, 2)]
+            .map(|(dir, others)| must(&mut world, b, async move |fs| fs.list(dir).await).len() - others);
+        assert_eq!((left, arrived), if is_saved { (0, 1) } else { (1, 0) }, "{moment:?}");
+        assert!(is_saved || evictions(&mut world) > 0);
         world.audit();
     }
 }
@@ -189,10 +195,11 @@ fn a_rename_across_shards_hides_nothing_while_the_store_is_away() {
         world.set_store_stalled(true);
         let rename = world.spawn(a, async move |fs| fs.rename(&from, &to).await);
         world.run_for(moment);
+        let comes_first = rename.is_done();
         world.spawn(a, async move |fs| fs.append(fs.create(place(dir, "new"), true).await?, "stuck").await);
         world.run_for(secs(2));
         assert!(time(&mut world, b, async move |fs| fs.lookup(place(dir, "old")).await) < millis(200));
-        if rename.is_done() {
+        if comes_first {
             assert!(time(&mut world, b, async move |fs| fs.stat(&target).await) < millis(200));
         }
         world.heal();
