@@ -16,7 +16,7 @@
 //! | `cache` | Inodes, the rights on them, and how long the kernel may cache them |
 //! | `handles` | Open files, and their pins and locks |
 //! | `loss` | What has been lost, until that is accepted |
-//! | `predict` | Guesses about which rights will be needed next |
+//! | `predict` | Guesses about which rights will be needed next, and which directories are worth moving |
 //! | `calls` | Calls that are waiting |
 //! | `writeback` | Nothing: changes the cache and the streams together |
 //! | `reclaim` | When to give back rights that are no longer used |

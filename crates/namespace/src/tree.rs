@@ -307,7 +307,11 @@ impl Namespace {
                 is_a(target.kind)?;
                 require(inode.dir().is_none_or(|dir| dir.parent == from), InvalidChange::WrongEntry(from))
             }
-            Effect::Relocated { .. } => is_a(Kind::Dir).and_then(|()| is_empty()),
+            Effect::Relocated { entries, .. } => {
+                let dir = inode.dir().ok_or(InvalidChange::WrongKind(ino))?;
+                let stated = entries.iter().map(|(name, target)| (&name[..], *target));
+                require(dir.entries.iter().eq(stated), InvalidChange::WrongEntry(ino))
+            }
         }
     }
 
@@ -318,13 +322,19 @@ impl Namespace {
     }
 
     fn apply_effect(&mut self, effect: &Effect<'_>, session: SessionId) {
-        if let Effect::Relocated { dir, home, parent, attr } = *effect {
+        if let Effect::Relocated { dir, home, parent, attr, entries } = *effect {
             if home == self.shard {
                 let access = Access { writer: session, is_known: true, is_remote: true };
-                self.insert(dir, Inode::new(*attr, access, parent, &Bytes::new()));
+                let mut inode = Inode::new(*attr, access, parent, &Bytes::new());
+                let arrived = inode.dir_mut().expect("checked to be a directory");
+                entries.iter().for_each(|(name, target)| arrived.set_entry(name, Some(*target)));
+                self.insert(dir, inode);
             } else if dir.origin() == self.shard {
                 self.remove(dir);
                 self.set_forward(dir, Some(home));
+                for (_, target) in entries {
+                    self.access_mut(target.ino).into_iter().for_each(|access| access.is_remote = true);
+                }
             }
             return;
         }
@@ -377,12 +387,19 @@ fn check_shape(change: &Change, scope: Scope) -> Result<(), InvalidChange> {
             require(old.ino != target.ino, InvalidChange::WrongEntry(to.dir))?;
             require((old.kind == Kind::Dir) == (target.kind == Kind::Dir), InvalidChange::WrongKind(old.ino))
         }
-        Change::Relocate { dir, home, attr, .. } => {
+        Change::Relocate { dir, home, attr, ref entries, .. } => {
             require(
                 scope != Scope::Local && dir != Ino::ROOT && home != dir.origin(),
                 InvalidChange::Missing(dir),
             )?;
-            require(attr.kind == Kind::Dir && attr.nlink == 2, InvalidChange::WrongKind(dir))
+            let are_names =
+                entries.iter().all(|(name, _)| name.is_entry()) && entries.is_sorted_by(|a, b| a.0 < b.0);
+            require(are_names, InvalidChange::OutOfRange(dir))?;
+            let subdirs = entries.iter().filter(|(_, target)| target.kind == Kind::Dir).count();
+            require(
+                attr.kind == Kind::Dir && attr.nlink as usize == 2 + subdirs,
+                InvalidChange::WrongKind(dir),
+            )
         }
     }
 }

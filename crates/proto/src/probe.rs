@@ -16,6 +16,8 @@ pub enum Bug {
     OvertakeOtherShard,
     /// Prefix: a client commits a transaction without waiting for its participants.
     CommitUnprepared,
+    /// Prefix: a client that relocates a directory forgets that the files in it have become remote.
+    ForgetFilesLeftBehind,
     /// Fresh: a client shows changes whose transaction may have been lost on another shard.
     ShowAbortedChanges,
     /// Fresh: a shard answers a reader without recalling the writer.
@@ -153,6 +155,7 @@ impl Bug {
         Bug::ReorderReplay,
         Bug::OvertakeOtherShard,
         Bug::CommitUnprepared,
+        Bug::ForgetFilesLeftBehind,
         Bug::ShowAbortedChanges,
         Bug::SkipRecall,
         Bug::StaleDirTimes,

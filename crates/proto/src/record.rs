@@ -185,12 +185,14 @@ pub enum Change {
         replaced: Option<Removal>,
         time: Timestamp,
     },
-    /// Moves an empty directory from the shard that issued its number to `home`. No name changes.
+    /// Moves a directory from the shard that issued its number to `home`. No name changes, and no other inode moves.
     Relocate {
         dir: Ino,
         home: ShardId,
         parent: Ino,
         attr: Attr,
+        /// All that it has, in order.
+        entries: Vec<(Name, Target)>,
     },
 }
 
@@ -203,6 +205,12 @@ impl Change {
             }
             _ => None,
         }
+    }
+
+    /// The inodes whose names go to another shard with their directory.
+    pub fn left_behind(&self) -> impl Iterator<Item = Ino> {
+        let entries = if let Change::Relocate { entries, .. } = self { &entries[..] } else { &[] };
+        entries.iter().map(|(_, target)| target.ino)
     }
 
     /// The inode that loses a name, if any.

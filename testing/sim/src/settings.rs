@@ -151,4 +151,5 @@ pub(crate) fn draw_client(rng: &mut Rng, config: &mut deputy_client::Config) {
     config.min_backlog_records = pick(rng, &[1, 4, config.min_backlog_records]);
     config.max_backlog_bytes = pick(rng, &[16, 4096, config.max_backlog_bytes, config.max_backlog_bytes]);
     config.cache_items = pick(rng, &[4, 24, config.cache_items, config.cache_items]);
+    config.busy_entries = pick(rng, &[1, 2, 3, 6, config.busy_entries]);
 }

@@ -57,6 +57,11 @@ fn a_commit_that_does_not_wait_for_its_participants_is_caught() {
 }
 
 #[test]
+fn a_file_that_is_forgotten_behind_its_relocated_directory_is_caught() {
+    assert_caught(Bug::ForgetFilesLeftBehind, Promise::Prefix);
+}
+
+#[test]
 fn a_change_that_is_shown_after_its_transaction_is_lost_is_caught() {
     assert_caught(Bug::ShowAbortedChanges, Promise::Fresh);
 }

@@ -45,6 +45,8 @@ pub struct Config {
     pub max_backlog_bytes: usize,
     /// Inodes and entries to keep. Beyond that, the least recently used rights go back.
     pub cache_items: usize,
+    /// A tree in which the client has made this many entries is worth moving to another shard.
+    pub busy_entries: u32,
 }
 
 impl Config {
@@ -65,6 +67,7 @@ impl Config {
             min_window_bytes: 0,
             max_backlog_bytes: 128 << 20,
             cache_items: 1_000_000,
+            busy_entries: 256,
         }
     }
 }

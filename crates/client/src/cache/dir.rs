@@ -1,6 +1,6 @@
 //! A cached directory: the entries that are known, and the rights on names that keep them valid.
 
-use deputy_proto::{Entries, Instant, Mode, NameRange, Seq, Span};
+use deputy_proto::{Entries, Ino, Instant, Mode, NameRange, Seq, Span};
 
 pub(crate) struct Dir {
     /// All of them under a right on the whole directory. Otherwise exactly those within `name_rights`.
@@ -14,8 +14,8 @@ pub(crate) struct Dir {
     /// Since when this client has held it with no contention. Zero if it created it.
     pub(super) uncontended_since: Instant,
     pub(super) was_listed: bool,
-    /// This client has made it in a shared parent.
-    pub(super) is_top: bool,
+    /// The top of the job's tree that it is in, if this client is building that.
+    pub(super) top: Option<Ino>,
 }
 
 /// A right on a range of names.
@@ -68,7 +68,7 @@ impl Dir {
             changing_until: Instant::default(),
             uncontended_since,
             was_listed: false,
-            is_top: false,
+            top: None,
         }
     }
 
@@ -80,8 +80,8 @@ impl Dir {
         self.was_listed
     }
 
-    pub(crate) fn is_top(&self) -> bool {
-        self.is_top
+    pub(crate) fn top(&self) -> Option<Ino> {
+        self.top
     }
 
     pub(crate) fn right_on(&self, name: &[u8]) -> Option<&NameRight> {

@@ -145,8 +145,8 @@ impl Cache {
         self.homes.retain(|_, known| *known != home);
     }
 
-    pub(crate) fn note_top(&mut self, dir: Ino) {
-        self.dir_mut(dir).into_iter().for_each(|dir| dir.is_top = true);
+    pub(crate) fn set_top(&mut self, dir: Ino, top: Option<Ino>) {
+        self.dir_mut(dir).into_iter().for_each(|dir| dir.top = top);
     }
 
     /// Notes that `target` has been found or put at `place`.

@@ -60,7 +60,7 @@ pub(crate) struct Retries {
     /// Whether a rename holds the first of its two names, and how often it has had to give that up.
     pub(crate) has_first_name: bool,
     pub(crate) first_name_losses: u32,
-    /// Until when it waits for the way to be clear, so as to relocate a directory.
+    /// Set once it has decided to relocate a directory: until when it waits for that.
     pub(crate) relocates_until: Option<Instant>,
     /// Another call's query that it waits out, because too many were open for it to send its own.
     pub(crate) crowded_into: Option<QueryId>,

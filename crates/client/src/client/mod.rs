@@ -14,7 +14,7 @@ use crate::cache::Cache;
 use crate::calls::Calls;
 use crate::handles::Handles;
 use crate::loss::OpenLosses;
-use crate::predict::{Prefixes, ReadAhead};
+use crate::predict::{Prefixes, ReadAhead, Spreading};
 use crate::recall::{self, Recalls};
 use crate::reclaim::Reclaimer;
 use crate::runtime::{OpError, Runtime};
@@ -32,6 +32,7 @@ pub struct Client {
     losses: OpenLosses,
     prefixes: Prefixes,
     read_ahead: ReadAhead,
+    spreading: Spreading,
     reclaimer: Reclaimer,
     is_synchronous: bool,
 }
@@ -66,6 +67,7 @@ impl Client {
             losses: OpenLosses::default(),
             prefixes: Prefixes::default(),
             read_ahead: ReadAhead::default(),
+            spreading: Spreading::new(&config),
             reclaimer: Reclaimer::default(),
             is_synchronous: config.synchronous,
         }

@@ -36,6 +36,7 @@ impl Client {
             Inbound::TimersChanged => self.poll_session(shard),
             Inbound::Answer { query, answer } => self.on_answer(query, answer),
             Inbound::Recall(recall) => {
+                self.spreading.note_end(recall.ino, self.base.rt.now());
                 Responder::new(self.base.writeback(), &self.calls, &mut self.prefixes).on_recall(
                     &mut self.recalls,
                     shard,

@@ -8,7 +8,7 @@ use crate::api::{FsError, Stat};
 use crate::cache::{Dentry, Node};
 use crate::calls::{CallState, Calls};
 use crate::loss::OpenLosses;
-use crate::predict::{Prefixes, ReadAhead};
+use crate::predict::{Prefixes, ReadAhead, Spreading};
 use crate::recall::Recalls;
 use crate::runtime::{OpError, OpResult, Wait};
 use crate::session::Sessions;
@@ -24,22 +24,25 @@ pub(crate) struct Attempt<'a> {
     pub(super) losses: &'a mut OpenLosses,
     pub(super) prefixes: &'a mut Prefixes,
     pub(super) read_ahead: &'a mut ReadAhead,
+    pub(super) spreading: &'a mut Spreading,
     pub(super) recalls: &'a Recalls,
     other_calls: &'a Calls,
 }
 
 impl<'a> Attempt<'a> {
     #[inline]
+    #[expect(clippy::too_many_arguments, reason = "one for each part")]
     pub(crate) fn new(
         call: &'a mut CallState,
         wb: Writeback<'a>,
         losses: &'a mut OpenLosses,
         prefixes: &'a mut Prefixes,
         read_ahead: &'a mut ReadAhead,
+        spreading: &'a mut Spreading,
         recalls: &'a Recalls,
         other_calls: &'a Calls,
     ) -> Self {
-        Attempt { call, wb, losses, prefixes, read_ahead, recalls, other_calls }
+        Attempt { call, wb, losses, prefixes, read_ahead, spreading, recalls, other_calls }
     }
 
     pub(super) fn now(&self) -> Instant {

@@ -15,8 +15,8 @@ use super::attempt::Attempt;
 use super::open_modes::ensure_right_to_open;
 use super::{files, relocate};
 use crate::api::{Caller, Created, Found, FsError, NewInode, Opened, Stat, Unnamed, Victim};
-use crate::cache::{Dentry, Dir, Node};
-use crate::runtime::{OpResult, Wait};
+use crate::cache::Dentry;
+use crate::runtime::OpResult;
 use crate::writeback::record::Creation;
 
 const MAX_LINKS: u32 = 65_000;
@@ -69,7 +69,7 @@ pub(super) fn make(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewIn
     let found = create_inode(at, place, perm, inode)?;
     if is_top {
         // A directory in a shared parent is likely to be the top of one job's tree.
-        at.wb.cache.note_top(found.stat.ino);
+        at.wb.cache.set_top(found.stat.ino, Some(found.stat.ino));
         if !at.wb.cache[place.dir].holds(Mode::Write) {
             at.prefixes.note_shared_parent(place.dir);
         }
@@ -98,9 +98,7 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
         NewInode::Special { kind, device } => (*kind, *device, Bytes::new()),
     };
     at.wb.ensure_space(at.wb.cache[place.dir].home())?;
-    if is_about_to_fill(&at.wb.cache[place.dir]) {
-        relocate::relocate(at, place.dir)?;
-    }
+    let top = relocate::spread(at, place.dir, kind)?;
     let parent = &at.wb.cache[place.dir];
     let (shard, time) = (parent.home(), parent.next_change_time(at.wb.rt));
     let settings = initial_settings(at.call.caller(), parent.attr(), kind, perm, size, at.wb.rt.wall_time());
@@ -110,15 +108,12 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
 
     let ino = at.wb.create(at.call.id(), shard, Creation { place, time, kind, settings, link });
     at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
+    top.into_iter().for_each(|top| at.spreading.note_entry(top));
+    if kind == Kind::Dir {
+        at.wb.cache.set_top(ino, top);
+    }
     at.wb.flush_if_full(shard);
     Ok(Found { stat: at.stat_for_kernel(ino), ttl: at.name_ttl_for_kernel(place, Some(kind)) })
-}
-
-/// Whether this is an empty directory that is in a shared parent or that another client made, and that this client
-/// has to itself.
-fn is_about_to_fill(node: &Node) -> bool {
-    let is_fresh = |dir: &Dir| (dir.is_top() || node.is_unchanged()) && dir.entries().is_empty();
-    node.holds(Mode::Write) && node.dir().is_some_and(is_fresh)
 }
 
 fn initial_settings(
@@ -175,6 +170,9 @@ pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool, victim: 
     let change = Change::Unlink { place: place.clone(), removed, time: change_time(at, place.dir) };
     make_change(at, change)?;
     at.read_ahead.on_removed();
+    if is_dir {
+        at.spreading.note_end(target.ino, at.wb.rt.now());
+    }
     Ok(unnamed)
 }
 
@@ -218,19 +216,9 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Vic
     }
     let unnamed = Unnamed { has_links_left: existing.is_some_and(|old| has_other_names(at, old)), ..unnamed };
     at.ensure_whole(target.ino, Mode::Write)?;
-    ensure_lease_outlasts_name(at, from.dir, to.dir)?;
     let time = change_time(at, from.dir).max(change_time(at, to.dir));
     make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time })?;
     Ok(unnamed)
-}
-
-/// The kernel moves a name with the rest of its TTL, which only the lease on `from` has limited.
-fn ensure_lease_outlasts_name(at: &mut Attempt<'_>, from: Ino, to: Ino) -> OpResult<()> {
-    let (source, shard) = (&at.wb.cache[from], at.wb.cache[to].home());
-    if source.home() == shard {
-        return Ok(());
-    }
-    at.wb.sessions[shard].ensure_lease_until(at.wb.rt, source.kernel_expiry())
 }
 
 /// Holding one name while waiting for another in the same directory could deadlock through the shard's queue, so the
@@ -307,16 +295,11 @@ fn make_change(at: &mut Attempt<'_>, change: Change) -> OpResult<()> {
     Ok(())
 }
 
-/// In a rename the kernel keeps the name for the rest of its TTL. None of these `shards` may lose the change before that.
+/// The kernel moves a name with the rest of its TTL, which only the lease on its old directory has limited. None of the
+/// other `shards` may lose the change before that.
 fn ensure_leases_outlast_name(at: &mut Attempt<'_>, shards: &[ShardId], change: &Change) -> OpResult<()> {
     let Change::Rename { from, .. } = change else { return Ok(()) };
-    let (now, expiry) = (at.now(), at.wb.cache[from.dir].kernel_expiry());
-    let Some(&shard) = shards.iter().find(|&&it| at.wb.sessions[it].lease_expires_at() < expiry) else {
-        return Ok(());
-    };
-    // So that its TTLs do not stay ahead of that lease for ever.
-    at.wb.cache.note_contended(from.dir, now);
-    at.wb.sessions[shard].renew_soon(at.wb.rt, now);
-    at.call.also_wake_on(Wait::Time(expiry));
-    Err(Wait::Lease(shard).into())
+    let source = &at.wb.cache[from.dir];
+    let mut others = shards.iter().filter(|&&shard| shard != source.home());
+    others.try_for_each(|&shard| at.wb.sessions[shard].ensure_lease_until(at.wb.rt, source.kernel_expiry()))
 }

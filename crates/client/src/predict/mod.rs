@@ -1,7 +1,9 @@
-//! Guesses about which rights a program will need next. They only shape queries, so a wrong one only costs time.
+//! Guesses about what a program will do next. They only shape queries and placement, so a wrong one only costs time.
 
 mod prefixes;
 mod read_ahead;
+mod spreading;
 
 pub(crate) use self::prefixes::Prefixes;
 pub(crate) use self::read_ahead::ReadAhead;
+pub(crate) use self::spreading::Spreading;

@@ -21,6 +21,8 @@ use crate::runtime::Runtime;
 /// The most that a record takes on the wire, its names aside, and the most that an edit takes.
 const RECORD_BYTES: usize = 96;
 const EDIT_BYTES: usize = 40;
+/// The most that an entry takes, its name aside.
+const ENTRY_BYTES: usize = 16;
 /// Leaves room for the largest operation that can follow a check.
 const MAX_WIRE_BYTES: usize = MAX_REQUEST_BYTES - (1 << 20);
 
@@ -112,6 +114,9 @@ impl OpenBatch {
             Record::Create { place, link, .. } => place.name.len() + link.len(),
             Record::Change(Change::Unlink { place, .. }) => place.name.len(),
             Record::Update { .. } | Record::Release { span: Span::Whole, .. } => 0,
+            Record::Part(Change::Relocate { entries, .. }) => {
+                entries.iter().map(|(name, _)| name.len() + ENTRY_BYTES).sum()
+            }
             _ => 2 * (MAX_NAME_BYTES + 1),
         };
         self.wire_bytes += RECORD_BYTES + name_bytes;

@@ -445,11 +445,6 @@ impl Stream {
         self.committed
     }
 
-    /// Whether all that it has could be sent at once.
-    pub(crate) fn is_clear(&self) -> bool {
-        self.obstacle().is_none() && self.holds.doomed().is_none() && self.open.written_bytes() == 0
-    }
-
     /// At least what the open batch will take on the wire.
     pub(crate) fn open_bytes(&self) -> usize {
         self.open.wire_bytes()

@@ -4,8 +4,8 @@
 //! A transaction is sealed as soon as none is under way ahead of it. So a lone change is saved without delay, and in a
 //! run of them, all that come during one commit share the next.
 
-use deputy_proto::probe::{self, Witness};
-use deputy_proto::{Change, Ino, Record, ShardId};
+use deputy_proto::probe::{self, Bug, Witness};
+use deputy_proto::{Change, Ino, Name, Record, ShardId};
 
 use super::Writeback;
 use crate::api::CallId;
@@ -50,15 +50,34 @@ impl Writeback<'_> {
         shards[1..].iter().for_each(|&shard| self.append(shard).note_work(work_count, false));
     }
 
-    /// Moves an empty directory that is held whole, in a transaction of its own. Neither shard may be in another.
+    /// Moves a directory in a transaction of its own. It and all that it names must be held for writing.
+    /// Neither shard may be in another.
     pub(crate) fn relocate(&mut self, dir: Ino, home: ShardId) {
         probe::reached("relocated a directory");
         let (origin, node) = (dir.origin(), &self.cache[dir]);
-        let change = Change::Relocate { dir, home, parent: node.parent().unwrap_or(dir), attr: *node.attr() };
+        let name = |name| Name::new(name).expect("it is an entry's");
+        let entries =
+            node.dir().into_iter().flat_map(|it| it.entries().iter()).map(|(it, target)| (name(it), target));
+        let change = Change::Relocate {
+            dir,
+            home,
+            parent: node.parent().unwrap_or(dir),
+            attr: *node.attr(),
+            entries: entries.collect(),
+        };
         self.join(&[origin, home]);
         let pack = |shard: ShardId| self.sessions[shard].open_pack();
         probe::witness(|| Witness::Relocates { dir, from: pack(origin), to: pack(home) });
-        self.append(origin).push(Record::Part(change.clone()));
+        let seq = self.append(origin).push(Record::Part(change.clone()));
+        for ino in change.left_behind().filter(|_| !probe::planted(Bug::ForgetFilesLeftBehind)) {
+            probe::reached("left an inode behind a relocated directory");
+            let node = self.cache.node_mut(ino);
+            node.mark_remote();
+            if node.home() == origin {
+                // Whoever gets it next must hear that it is remote.
+                node.note_dependent(seq);
+            }
+        }
         self.append(origin).open_batch().note_release(dir);
         let seq = self.append(home).push(Record::Part(change));
         self.cache.relocate(dir, home, seq);

@@ -95,15 +95,16 @@ impl Farm {
         );
         farm.a = farm.create(0, place(Ino::ROOT, "a"), Kind::Dir);
         farm.b = farm.create(0, place(Ino::ROOT, "b"), Kind::Dir);
-        farm.transact(Farm::relocation(farm.b.ino, Ino::ROOT));
+        farm.transact(Farm::relocation(farm.b.ino, Ino::ROOT, &[]));
         farm.a_file = farm.create(0, place(farm.a.ino, "file"), Kind::File);
         farm.b_file = farm.create(1, place(farm.b.ino, "file"), Kind::File);
         farm.transact(Change::Link { place: place(farm.b.ino, "link"), target: farm.a_file, time: TIME });
         farm
     }
 
-    pub(crate) fn relocation(dir: Ino, parent: Ino) -> Change {
-        Change::Relocate { dir, home: ShardId(1), parent, attr: Attr::new(Kind::Dir, &SETTINGS) }
+    pub(crate) fn relocation(dir: Ino, parent: Ino, files: &[(&str, Target)]) -> Change {
+        let entries = files.iter().map(|&(name, target)| (place(dir, name).name, target)).collect();
+        Change::Relocate { dir, home: ShardId(1), parent, attr: Attr::new(Kind::Dir, &SETTINGS), entries }
     }
 
     pub(crate) fn snapshots(&self) -> [Snapshot; 2] {

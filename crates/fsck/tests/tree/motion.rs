@@ -12,9 +12,12 @@ const AUDIT: AuditId = AuditId(7);
 fn transactions(farm: &mut Farm) -> Vec<Step> {
     let (a, b) = (farm.a.ino, farm.b.ino);
     let empty = farm.create(0, place(a, "empty"), Kind::Dir);
+    let full = farm.create(0, place(a, "full"), Kind::Dir);
+    let left = farm.create(0, place(full.ino, "left"), Kind::File);
     let removal = |target| Removal { target, retained: false };
     let changes = [
-        Farm::relocation(empty.ino, a),
+        Farm::relocation(empty.ino, a, &[]),
+        Farm::relocation(full.ino, a, &[("left", left)]),
         rename(place(b, "file"), place(a, "moved"), farm.b_file),
         Change::Link { place: place(b, "back"), target: farm.a_file, time: TIME },
         Change::Unlink { place: place(b, "link"), removed: removal(farm.a_file), time: TIME },
@@ -90,7 +93,7 @@ fn moves_within_two_shards_are_not_taken_for_a_cycle() {
     let x = farm.create(1, place(b.ino, "x"), Kind::Dir);
     let y = farm.create(0, place(a.ino, "y"), Kind::Dir);
     let c = farm.create(0, place(y.ino, "c"), Kind::Dir);
-    farm.transact(Farm::relocation(c.ino, y.ino));
+    farm.transact(Farm::relocation(c.ino, y.ino, &[]));
     farm.transact(rename(place(Ino::ROOT, "a"), place(x.ino, "a"), a));
     let steps = vec![
         Step::Local(0, rename(place(a.ino, "y"), place(Ino::ROOT, "y"), y)),

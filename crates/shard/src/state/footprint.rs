@@ -12,7 +12,7 @@ pub(crate) struct Footprint(BTreeMap<Ino, Use>);
 /// What the batch does with one inode. Each includes those before it.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Use {
-    /// It is another shard's.
+    /// It changes only on another shard, or not at all.
     Mentions,
     ChangesNames(BTreeSet<Name>),
     ChangesWhole,
@@ -44,7 +44,10 @@ impl Footprint {
     fn add_effect(&mut self, effect: Effect<'_>) {
         match effect {
             Effect::Entry { place, .. } => self.add_name(place),
-            Effect::Relocated { dir, .. } => self.add(dir, Use::Brings),
+            Effect::Relocated { dir, entries, .. } => {
+                self.add(dir, Use::Brings);
+                entries.iter().for_each(|(_, target)| self.add(target.ino, Use::Mentions));
+            }
             _ => self.add(effect.subject(), Use::ChangesWhole),
         }
     }

@@ -374,9 +374,12 @@ fn decode_after(watermark: Seq, batch: &Batch) -> Result<Vec<Record>, Refusal> {
     batch.decode().map_err(|error| Refusal::Malformed(error.to_string()))
 }
 
-/// The inodes that gain, lose or change a name, or change shards.
+/// The inodes that gain, lose or change a name, or change shards, or whose names do.
 fn renamed_by(change: &Change) -> impl Iterator<Item = Ino> {
-    effects(change).filter(|effect| !matches!(effect, Effect::Entry { .. })).map(|it| it.subject())
+    effects(change)
+        .filter(|effect| !matches!(effect, Effect::Entry { .. }))
+        .map(|it| it.subject())
+        .chain(change.left_behind())
 }
 
 /// A record of the batch that goes with `pack` may point only into shared packs, and into that batch's remainder.

@@ -215,7 +215,14 @@ impl Forge<'_, '_> {
             _ => {
                 let (kind, home) = (if self.is_lying()? { self.kind()? } else { Kind::Dir }, self.pick(3)?);
                 let attr = Attr::new(kind, &self.settings()?);
-                Change::Relocate { dir: self.ino()?, home: ShardId(home as u16), parent: place.dir, attr }
+                let entries = Vec::from_iter(self.flag()?.then_some((place.name, self.target()?)));
+                Change::Relocate {
+                    dir: self.ino()?,
+                    home: ShardId(home as u16),
+                    parent: place.dir,
+                    attr,
+                    entries,
+                }
             }
         })
     }

@@ -294,7 +294,10 @@ impl Oracle {
                 self.txns.join([batch, other]);
                 self.calls.entry(CallId(call)).and_modify(|pending| pending.spans.push(other));
             }
-            Witness::Relocates { dir, from, to } => self.txns.relocate(dir, from, to),
+            Witness::Relocates { dir, from, to } => {
+                self.txns.relocate(dir, from, to);
+                self.order.relocate(dir, self.history.current());
+            }
             Witness::Joined { shard, session } => {
                 self.account(client).sessions.insert(shard, session);
                 self.account(client).losses.join(shard);

@@ -71,6 +71,12 @@ impl Order {
         self.open.push(Made { change: change.clone(), dirs, at, follows, may_follow, is_remote });
     }
 
+    /// `dir` goes to another shard, and what it names stays.
+    pub(super) fn relocate(&mut self, dir: Ino, tree: &Tree) {
+        self.crossed
+            .extend(tree.get(dir).into_iter().flat_map(|node| node.entries.values()).map(|it| it.ino));
+    }
+
     pub(super) fn apply(&mut self, batches: &BTreeSet<PackId>) {
         let mut saved = Vec::<CallId>::new();
         for Made { change, follows, .. } in self.open.extract_if(.., |it| batches.contains(&it.change.batch))

@@ -154,6 +154,25 @@ impl Worker {
         self.fs.call(Call::Rename { from: draft, to, victim: Victim::Any }).await.map(drop)
     }
 
+    /// Fills a directory that may have to move when it is full already, and then changes its first files before each signal.
+    pub(super) async fn outgrow(&mut self) -> FsResult<()> {
+        let jobs = self.top("jobs").await?;
+        let [brief, lasting] = [(); 2].map(|()| place(jobs, format!("job{}", self.rng.u16(..))));
+        let dir = self.dir(brief.clone()).await?;
+        self.write_file(place(dir, "f")).await?;
+        self.remove_tree(brief, dir).await?;
+        let dir = self.dir(lasting).await?;
+        for file in 0..self.rng.u8(3..12) {
+            if !self.goes_on().await {
+                break;
+            }
+            self.write_file(place(dir, format!("f{}", file % 2))).await?;
+            let signal = if self.rng.bool() { NewInode::Dir } else { NewInode::File };
+            self.fs.make(place(dir, format!("done{file}")), signal).await?;
+        }
+        self.maybe_sync(dir).await
+    }
+
     pub(super) async fn move_many(&mut self) -> FsResult<()> {
         let jobs = self.top("jobs").await?;
         let [from, to] = [(); 2].map(|()| place(jobs, format!("tree{}", self.rng.u8(..4))));

@@ -80,6 +80,7 @@ impl Worker {
             let result = match workload {
                 Workload::Scramble => self.scramble(false).await,
                 Workload::PrivateScramble => self.scramble(true).await,
+                Workload::Job if self.one_in(3) => self.outgrow().await,
                 Workload::Job => self.job().await,
                 Workload::PrefixWriter => self.write_prefix().await,
                 Workload::TempFiles => self.temp_file().await,

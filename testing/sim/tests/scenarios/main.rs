@@ -26,6 +26,7 @@ mod shared_packs;
 mod silent_readers;
 mod slow_store;
 mod space;
+mod spreading;
 mod transactions;
 mod waits;
 mod wakeups;

@@ -1,0 +1,58 @@
+//! A directory moves to another shard if its tree is likely to be busy, or has proved to be.
+
+use deputy_proto::Ino;
+
+use super::*;
+
+/// A scheduler makes the directory `d/NAME`, and a worker puts a file in it. Returns whether that moved it.
+fn begin_job(world: &mut World, (scheduler, worker): (ClientId, ClientId), name: &str) -> bool {
+    let (dir, file) = (format!("d/{name}"), format!("d/{name}/first"));
+    let dir = must(world, scheduler, async move |fs| fs.mkdir(&dir).await);
+    must(world, worker, async move |fs| fs.touch(&file).await).origin() != dir.origin()
+}
+
+/// The same, and the scheduler removes both at once.
+fn brief_job(world: &mut World, clients: (ClientId, ClientId), name: &str) -> bool {
+    let (has_moved, dir) = (begin_job(world, clients, name), format!("d/{name}"));
+    must(world, clients.0, async move |fs| {
+        fs.unlink(&format!("{dir}/first")).await.and(fs.rmdir(&dir).await)
+    });
+    has_moved
+}
+
+#[test]
+fn of_many_brief_jobs_only_the_first_moves() {
+    let (mut world, a, b) = cluster_with(sharded(8), |_| ());
+    let moved = (0..20).filter(|job| brief_job(&mut world, (a, b), &job.to_string()));
+    assert!(moved.into_iter().all(|job| job == 0));
+    world.audit();
+}
+
+#[test]
+fn a_busy_job_that_follows_a_brief_one_moves_when_it_has_grown() {
+    // All in one directory, and in many below a single one, as in an archive of sources.
+    for (dirs, files) in [(1, 2000), (200, 10)] {
+        let (mut world, a, b) = cluster_with(sharded(4), |_| ());
+        let mut homes = Vec::new();
+        for job in 0..8 {
+            brief_job(&mut world, (a, b), &format!("brief{job}"));
+            assert!(!begin_job(&mut world, (a, b), &format!("busy{job}")));
+            let made: Vec<Ino> = must(&mut world, b, async move |fs| {
+                let (top, mut made) = (format!("d/busy{job}/sources"), Vec::new());
+                fs.mkdir(&top).await?;
+                for dir in (0..dirs).map(|dir| format!("{top}/{dir}")) {
+                    fs.mkdir(&dir).await?;
+                    for file in 0..files {
+                        made.push(fs.touch(&format!("{dir}/{file}")).await?);
+                    }
+                }
+                fs.syncfs().await.and(Ok(made))
+            });
+            let home = made[300].origin();
+            assert!(made[300..].iter().all(|file| file.origin() == home));
+            homes.push(home);
+        }
+        assert!(homes.iter().filter(|home| home.0 != 0).count() >= 4, "{homes:?}");
+        assert_eq!(ls(&mut world, a, "d/busy7/sources/0").len(), files);
+    }
+}
