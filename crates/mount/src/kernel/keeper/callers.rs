@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -15,6 +16,7 @@ const SYNCFS: [libc::c_long; 2] = [libc::SYS_syncfs, 344];
 /// A caller goes to sleep microseconds after it has found the sector clean. So a thread that the scheduler has charged
 /// this many times, and that still runs, was not on that stretch.
 const CHARGES: usize = 4;
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Where callers may be.
@@ -27,6 +29,8 @@ pub(super) enum Scope {
 #[derive(Clone)]
 pub(super) struct Caller {
     pub(super) thread: Task,
+    /// Whether it syncs the keeper's file system.
+    pub(super) is_ours: bool,
     /// The call's number, its arguments and its place in the program.
     call: String,
 }
@@ -34,15 +38,6 @@ pub(super) struct Caller {
 impl Caller {
     pub(super) fn is_in_call(&self) -> bool {
         self.thread.call().is_some_and(|call| call == self.call)
-    }
-
-    pub(super) fn syncs(&self, device: DeviceNumber) -> bool {
-        let argument = self.call.split(' ').nth(1).and_then(|word| word.strip_prefix("0x"));
-        let Some(descriptor) = argument.and_then(|hex| u64::from_str_radix(hex, 16).ok()) else {
-            return false;
-        };
-        let path = format!("/proc/{0}/task/{0}/fd/{1}", self.thread.0, descriptor as u32);
-        DeviceNumber::at(Path::new(&path)) == Ok(device)
     }
 
     /// For one that might otherwise be told that all is saved.
@@ -55,7 +50,23 @@ impl Caller {
 
 /// Finds callers on any file system, and among them all on `device` that the end of the write in hand would release. Call once the next sector is dirty, which
 /// holds back all who come later.
+///
+/// Looking at a descriptor holds its mount for a moment. Whoever lets go of a mount last must unmount it, and so wait
+/// for a keeper, perhaps this one. So another thread looks, and if that takes long, yet another.
 pub(super) fn find(scope: Scope, device: DeviceNumber) -> Vec<Caller> {
+    let (report, found) = mpsc::sync_channel(1);
+    let mut patience = FIRST_PATIENCE;
+    loop {
+        let report = report.clone();
+        let _ = thread::Builder::new().spawn(move || report.try_send(search(scope, device)).is_ok());
+        match found.recv_timeout(patience) {
+            Ok(callers) => return callers,
+            Err(_) => patience *= 2,
+        }
+    }
+}
+
+fn search(scope: Scope, device: DeviceNumber) -> Vec<Caller> {
     let mut callers = Vec::new();
     // With each, the run times that it was seen with.
     let mut undecided = Vec::from_iter(threads(scope).into_iter().map(|thread| (thread, BTreeSet::new())));
@@ -75,13 +86,20 @@ pub(super) fn find(scope: Scope, device: DeviceNumber) -> Vec<Caller> {
                 return run_times.len() <= CHARGES;
             };
             if may_be_syncfs(&call) {
-                callers.push(Caller { thread: *thread, call });
+                callers.push(Caller { thread: *thread, is_ours: syncs(*thread, &call, device), call });
             }
             false
         });
         thread::sleep(LOOK_INTERVAL);
     }
     callers
+}
+
+fn syncs(thread: Task, call: &str, device: DeviceNumber) -> bool {
+    let argument = call.split(' ').nth(1).and_then(|word| word.strip_prefix("0x"));
+    let Some(descriptor) = argument.and_then(|hex| u64::from_str_radix(hex, 16).ok()) else { return false };
+    let path = format!("/proc/{0}/task/{0}/fd/{1}", thread.0, descriptor as u32);
+    DeviceNumber::at(Path::new(&path)) == Ok(device)
 }
 
 /// This spares us waiting for strangers, which may be niced on a busy machine.

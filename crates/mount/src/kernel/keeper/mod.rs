@@ -91,15 +91,14 @@ impl Keeper {
             Some(Ok(())) => Ok(()),
             None if self.logbook.has_farewell() => Ok(()),
             Some(Err(errno)) => self.fail_callers(disk, errno),
-            None => self.fail_callers(disk, Errno::IO),
+            None => self.fail_callers(disk, Errno::NOTCONN),
         }
     }
 
     /// Returns the write's outcome. Its failure is not enough: the first caller to notice takes it away from the rest.
     fn fail_callers(&self, disk: &LoopDevice, errno: Errno) -> Result<(), Errno> {
-        let device = DeviceNumber::of_disk(disk);
-        let callers = callers::find(self.scope, device);
-        let ours = Vec::from_iter(callers.iter().filter(|caller| caller.syncs(device)));
+        let callers = callers::find(self.scope, DeviceNumber::of_disk(disk));
+        let ours = Vec::from_iter(callers.iter().filter(|caller| caller.is_ours));
         for caller in &ours {
             if self.tracer.fail(caller, errno).is_err() && ours.len() > 1 {
                 caller.kill();
