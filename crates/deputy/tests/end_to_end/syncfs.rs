@@ -66,7 +66,10 @@ fn flushing_cluster() -> TestCluster {
 fn keepers_shell(cluster: &TestCluster) -> Option<Pid> {
     let daemon = Pid::from_raw(cluster.layout.process(MOUNT).pid().unwrap().unwrap()).unwrap();
     let words = format!("\0deputy-keeper\0{}\0", daemon.as_raw_pid());
-    let is_shell = |pid| read_proc(pid, "cmdline").ends_with(&words);
+    let is_shell = |pid| {
+        let line = read_proc(pid, "cmdline");
+        line.contains(&words) && !line.ends_with("--private\0")
+    };
     cluster.log(MOUNT).contains("transport=Flush").then(|| await_child(daemon, is_shell))
 }
 

@@ -152,7 +152,7 @@ impl Connection {
             Some(device) => new_disk(device, audience).map(|(disk, block)| (Some(disk), Some(block)))?,
             None => (None, (transport == Transport::Block).then(LoopDevice::new).transpose()?),
         };
-        let source = block.as_ref().map_or(NAME.into(), LoopDevice::path);
+        let source = block.as_ref().map_or(NAME, |block| &block.path).to_owned();
         let device = open_device()?;
         let attributes = restrictions.attributes();
         let mount = new_mount(transport, &source, FileType::Directory, device.as_fd(), attributes)?;
@@ -315,8 +315,8 @@ impl DeviceNumber {
     }
 
     /// That of a file system on `disk`.
-    pub(super) fn of_disk(disk: &LoopDevice) -> DeviceNumber {
-        let device = fstat(disk.file()).expect("it is open").st_rdev;
+    pub(super) fn of_disk(disk: &File) -> DeviceNumber {
+        let device = fstat(disk).expect("it is open").st_rdev;
         DeviceNumber(major(device) << 20 | minor(device))
     }
 

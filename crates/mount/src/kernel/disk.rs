@@ -16,15 +16,16 @@ use anyhow::{Context, Result};
 use bytes::Buf;
 use rustix::io::Errno;
 
+use super::locker;
 use super::logbook::Logbook;
 use super::loop_device::LoopDevice;
 
 /// Runs a keeper, and another whenever one is killed. Whoever stops the daemon may signal both, and they must outlive it.
 const SCRIPT: &str = r#"
-    trap '' HUP INT TERM
-    exec 3>&2 2>/dev/null 4<"/proc/$1/exe"
+    trap '' HUP INT PIPE TERM
+    exec 3<>"/proc/$1/fd/$2" 4<"/proc/$1/exe"
     echo -1000 >/proc/self/oom_score_adj
-    while /dev/fd/4 keeper "$@"; [ $? -gt 128 ]; do :; done"#;
+    while /dev/fd/4 keeper $1 $3; [ $? -gt 128 ]; do :; done"#;
 
 /// Asks the daemon to save. The number is that of the kernel's write.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,6 +68,7 @@ pub(crate) enum Audience {
 /// Once this is dropped, or the daemon dies, every flush fails.
 pub(super) struct Disk {
     keeper: UnixStream,
+    locker: UnixStream,
     logbook: &'static Logbook,
 }
 
@@ -84,29 +86,33 @@ impl Disk {
     /// keeper, while anybody has `device` open.
     pub(super) fn new(backing: OwnedFd, device: File, audience: Audience) -> Result<(Disk, LoopDevice)> {
         let (keeper, theirs) = UnixStream::pair()?;
+        let (locker, their_locker) = UnixStream::pair()?;
+        // What they would print goes nowhere.
+        locker.shutdown(Shutdown::Read)?;
         let shared = Logbook::new_file()?;
         let (logbook, _) = Logbook::map(&shared)?;
         let mut shell = Command::new("/bin/sh")
             .args(["-c", SCRIPT, "deputy-keeper", &std::process::id().to_string()])
+            .arg(shared.as_raw_fd().to_string())
             .args((audience == Audience::Daemon).then_some("--private"))
             .current_dir("/")
             .process_group(0)
             .stdin(OwnedFd::from(theirs))
             .stdout(device)
-            .stderr(shared)
+            .stderr(OwnedFd::from(their_locker))
             .spawn()
             .context("cannot start the keeper")?;
         thread::Builder::new().name("reaper".into()).spawn(move || shell.wait())?;
         Question::read(&keeper).context("the keeper died")?;
         let path = format!("/proc/self/fd/{}", backing.as_fd().as_raw_fd());
         let device = LoopDevice::over(File::options().read(true).write(true).open(path)?)?;
-        Ok((Disk { keeper, logbook }, device))
+        Ok((Disk { keeper, locker, logbook }, device))
     }
 
     /// Call after mounting `device`, which empties its cache. Flushes wait until [`serve`](Self::serve).
     pub(super) fn begin(&self, device: LoopDevice) -> io::Result<()> {
-        self.logbook.set_disk(Some(device.number()));
-        self.logbook.dirty_next_sector(&device)
+        locker::put(&self.locker, &device.file)?;
+        self.logbook.dirty_next_sector(&device.file)
     }
 
     pub(super) fn serve(&self, mut saver: impl Saver) -> io::Result<()> {

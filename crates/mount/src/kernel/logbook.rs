@@ -9,8 +9,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 
-use super::loop_device::{LoopDevice, LoopNumber};
-
 /// A page, and the file system's block, so that dirtying one never has to read it.
 pub(super) const SECTOR_BYTES: usize = 4096;
 /// The sectors take turns, so that the keeper never touches one that is being written. Whoever has locked that one's page,
@@ -27,8 +25,6 @@ pub(super) type Inbox = [u8; 8192];
 
 #[repr(C)]
 pub(super) struct Logbook {
-    /// One more than the loop device's number, for as long as it must be kept dirty.
-    disk: AtomicU64,
     turns: AtomicU64,
     has_farewell: AtomicBool,
 }
@@ -53,16 +49,8 @@ impl Logbook {
         Ok((logbook, inbox))
     }
 
-    pub(super) fn disk(&self) -> Option<LoopNumber> {
-        self.disk.load(SeqCst).checked_sub(1).map(|number| LoopNumber(number as u32))
-    }
-
-    pub(super) fn set_disk(&self, disk: Option<LoopNumber>) {
-        self.disk.store(disk.map_or(0, |number| u64::from(number.0) + 1), SeqCst);
-    }
-
-    pub(super) fn dirty_next_sector(&self, disk: &LoopDevice) -> io::Result<()> {
-        disk.file().write_all_at(&[0; SECTOR_BYTES], sector(self.turns.fetch_add(1, SeqCst) + 1))
+    pub(super) fn dirty_next_sector(&self, disk: &File) -> io::Result<()> {
+        disk.write_all_at(&[0; SECTOR_BYTES], sector(self.turns.fetch_add(1, SeqCst) + 1))
     }
 
     pub(super) fn is_latest_sector(&self, offset: u64) -> bool {

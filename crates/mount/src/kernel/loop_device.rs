@@ -16,38 +16,12 @@ const BYTES: u64 = 1 << 20;
 /// Mounts that start together are offered the same device, and all but one must ask again.
 const ATTEMPTS: u32 = 1000;
 
-/// As in `/dev/loop7`.
-#[derive(Clone, Copy)]
-pub(super) struct LoopNumber(pub(super) u32);
-
-impl LoopNumber {
-    fn path(self) -> String {
-        format!("/dev/loop{}", self.0)
-    }
-}
-
 pub(super) struct LoopDevice {
-    number: LoopNumber,
-    file: File,
+    pub(super) path: String,
+    pub(super) file: File,
 }
 
 impl LoopDevice {
-    pub(super) fn number(&self) -> LoopNumber {
-        self.number
-    }
-
-    pub(super) fn path(&self) -> String {
-        self.number.path()
-    }
-
-    pub(super) fn file(&self) -> &File {
-        &self.file
-    }
-
-    pub(super) fn open(number: LoopNumber) -> Result<LoopDevice> {
-        Ok(LoopDevice { number, file: open(&number.path())? })
-    }
-
     pub(super) fn new() -> Result<LoopDevice> {
         let backing = memfd_create("deputy", MemfdFlags::CLOEXEC)?;
         ftruncate(&backing, BYTES)?;
@@ -68,7 +42,8 @@ impl LoopDevice {
             if number < 0 {
                 return Err(io::Error::last_os_error()).context(CONTROL);
             }
-            let device = match LoopDevice::open(LoopNumber(number.cast_unsigned())) {
+            let path = format!("/dev/loop{number}");
+            let device = match open(&path) {
                 Ok(device) => device,
                 // Another took it meanwhile, and is giving it back.
                 Err(error) if error.downcast_ref().and_then(io::Error::raw_os_error) == Some(libc::ENXIO) => {
@@ -77,12 +52,12 @@ impl LoopDevice {
                 Err(error) => return Err(error),
             };
             // SAFETY: this request reads one `loop_config`.
-            if unsafe { libc::ioctl(device.file.as_raw_fd(), LOOP_CONFIGURE as _, &raw const config) } == 0 {
-                return Ok(device);
+            if unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE as _, &raw const config) } == 0 {
+                return Ok(LoopDevice { path, file: device });
             }
             let error = io::Error::last_os_error();
             if error.kind() != io::ErrorKind::ResourceBusy {
-                return Err(error).context(device.path());
+                return Err(error).context(path);
             }
         }
         bail!("every loop device that {CONTROL} offered was taken")

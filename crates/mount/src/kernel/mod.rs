@@ -6,6 +6,7 @@ mod connection;
 mod disk;
 mod guardian;
 pub mod keeper;
+mod locker;
 mod logbook;
 mod loop_device;
 mod own_calls;

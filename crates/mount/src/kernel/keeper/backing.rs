@@ -3,10 +3,8 @@
 //! It is served by hand, since no library can take over a connection from a process that has died.
 
 use std::os::fd::OwnedFd;
-use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, read, write};
 
 use crate::kernel::disk::Question;
@@ -39,12 +37,8 @@ impl Backing {
     }
 
     /// Puts the next request into the inbox.
-    pub(super) fn receive(&mut self, timeout: Duration) -> Result<(), Errno> {
-        let timeout = timeout.try_into().expect("it is short");
-        match poll(&mut [PollFd::new(&self.device, PollFlags::IN)], Some(&timeout))? {
-            0 => Err(Errno::TIMEDOUT),
-            _ => read(&self.device, &mut self.inbox[..]).map(drop),
-        }
+    pub(super) fn receive(&mut self) -> Result<(), Errno> {
+        read(&self.device, &mut self.inbox[..]).map(drop)
     }
 
     /// Looks at the request in the inbox.

@@ -12,15 +12,17 @@ mod tracer;
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags, open};
-use rustix::io::Errno;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::process::configure_io_flusher_behavior;
 
 use self::backing::{Backing, Write};
@@ -28,13 +30,14 @@ use self::callers::Scope;
 use self::tracer::Tracer;
 use super::connection::DeviceNumber;
 use super::disk::Question;
+use super::locker;
 use super::logbook::Logbook;
-use super::loop_device::LoopDevice;
 use crate::task::Task;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The standard input is a socket to the daemon, the standard output a mounted `/dev/fuse`, and descriptor 3 the logbook.
+/// The standard input is a socket to the daemon, the standard output a mounted `/dev/fuse`, the standard error the
+/// [`locker`], and descriptor 3 the logbook.
 #[derive(clap::Args)]
 pub struct Args {
     /// The daemon's process id
@@ -53,8 +56,11 @@ pub fn run(args: Args) -> Result<()> {
     let _ = Question::GREETING.ask(&socket);
     let daemon = Daemon { socket, main_thread: Task(args.daemon) };
     let scope = if args.private { Scope::Process(daemon.main_thread) } else { Scope::Machine };
-    let mut keeper = Keeper { logbook, daemon, scope, tracer: Tracer::default(), disk: None };
+    let keeper =
+        Arc::new(Keeper { logbook, daemon, scope, tracer: Tracer::default(), disk: Mutex::default() });
     let mut backing = Backing::new(io::stdout().as_fd().try_clone_to_owned()?, inbox);
+    let watcher = Arc::clone(&keeper);
+    thread::Builder::new().spawn(move || watcher.let_go_once_unmounted())?;
 
     // An earlier keeper may have died before it had dirtied a sector, or answered.
     keeper.dirty_next_sector();
@@ -63,12 +69,9 @@ pub fn run(args: Args) -> Result<()> {
             let outcome = keeper.flush(&write);
             backing.answer(write, outcome);
         }
-        loop {
-            match backing.receive(POLL_INTERVAL) {
-                Ok(()) => break,
-                Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(()),
-                Err(_) => keeper.let_go_if_unmounted(),
-            }
+        match retry_on_intr(|| backing.receive()) {
+            Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(()),
+            received => received?,
         }
     }
 }
@@ -78,26 +81,26 @@ struct Keeper {
     daemon: Daemon,
     scope: Scope,
     tracer: Tracer,
-    disk: Option<LoopDevice>,
+    disk: Mutex<Option<File>>,
 }
 
 impl Keeper {
-    fn flush(&mut self, write: &Write) -> Result<(), Errno> {
+    fn flush(&self, write: &Write) -> Result<(), Errno> {
         if self.logbook.is_latest_sector(write.offset) {
             self.dirty_next_sector();
         }
-        let Some(disk) = &self.disk else { return Ok(()) };
+        let Some(device) = self.with_disk(DeviceNumber::of_disk) else { return Ok(()) };
         match self.daemon.save(write.question) {
             Some(Ok(())) => Ok(()),
             None if self.logbook.has_farewell() => Ok(()),
-            Some(Err(errno)) => self.fail_callers(disk, errno),
-            None => self.fail_callers(disk, Errno::NOTCONN),
+            Some(Err(errno)) => self.fail_callers(device, errno),
+            None => self.fail_callers(device, Errno::NOTCONN),
         }
     }
 
     /// Returns the write's outcome. Its failure is not enough: the first caller to notice takes it away from the rest.
-    fn fail_callers(&self, disk: &LoopDevice, errno: Errno) -> Result<(), Errno> {
-        let callers = callers::find(self.scope, DeviceNumber::of_disk(disk));
+    fn fail_callers(&self, device: DeviceNumber, errno: Errno) -> Result<(), Errno> {
+        let callers = callers::find(self.scope, device);
         let ours = Vec::from_iter(callers.iter().filter(|caller| caller.is_ours));
         for caller in &ours {
             if self.tracer.fail(caller, errno).is_err() && ours.len() > 1 {
@@ -109,30 +112,36 @@ impl Keeper {
     }
 
     /// Without it no later flush would arrive, so the one in hand must wait.
-    fn dirty_next_sector(&mut self) {
-        while self.try_to_dirty().is_err() {
+    fn dirty_next_sector(&self) {
+        while let Some(Err(_)) = self.with_disk(|disk| self.logbook.dirty_next_sector(disk)) {
             thread::sleep(POLL_INTERVAL);
         }
     }
 
-    fn try_to_dirty(&mut self) -> Result<()> {
-        let Some(number) = self.logbook.disk() else { return Ok(()) };
-        let disk = match &mut self.disk {
-            Some(disk) => disk,
-            unopened => unopened.insert(LoopDevice::open(number)?),
-        };
-        Ok(self.logbook.dirty_next_sector(disk)?)
+    /// `None` unless a file system may stand on it.
+    fn with_disk<T>(&self, look: impl FnOnce(&File) -> T) -> Option<T> {
+        let mut disk = self.disk.lock();
+        if disk.is_none() {
+            *disk = locker::copy(io::stderr()).map(File::from);
+        }
+        disk.as_ref().map(look)
     }
 
-    fn let_go_if_unmounted(&mut self) {
+    /// Opening and closing the disk can wait for a write, so this needs a thread of its own.
+    fn let_go_once_unmounted(&self) {
         // A file system holds its device exclusively.
-        let is_unmounted =
-            |disk: &mut LoopDevice| open(disk.path(), OFlags::RDONLY | OFlags::EXCL, Mode::empty()).is_ok();
-        if let Some(disk) = self.disk.take_if(|disk| self.daemon.has_left() && is_unmounted(disk)) {
-            self.logbook.set_disk(None);
-            // Closing waits for a last write. Then the disk clears itself, which ends the connection.
-            thread::spawn(|| drop(disk));
+        let is_unmounted = || {
+            let path = self.with_disk(|disk| format!("/proc/self/fd/{}", disk.as_raw_fd()));
+            path.is_some_and(|path| open(path, OFlags::RDONLY | OFlags::EXCL, Mode::empty()).is_ok())
+        };
+        while !(self.daemon.has_left() && is_unmounted()) {
+            thread::sleep(POLL_INTERVAL);
         }
+        let mut disk = self.disk.lock();
+        let descriptors = (locker::take(io::stderr()), disk.take());
+        drop(disk);
+        // Then the disk clears itself, which ends the connection.
+        drop(descriptors);
     }
 }
 
