@@ -81,12 +81,23 @@ fuser can't take over a connection, so those five requests are served by hand. T
 If daemon, keeper and shell are all killed, the kernel leaves two choices: success, or a wait without end. We could have the wait, by leaving a thread stuck in the kernel with `/dev/fuse` open. But that also hangs `umount`, every `sync` on the
 machine and its shutdown, even if nothing was lost. We did not build it, and SEMANTICS lists the miss.
 
+### What the keeper must not wait for
+
+It serves one write at a time, and whatever it waits for meanwhile may be waiting for that write. We found three such circles.
+
+- *Its file's attributes.* The checker hung in four runs of four. It restores a server's disk with `mount -o loop`, which asks every loop device about its file. The keeper was waiting for a save, and the save for that server. Now the attributes never expire.
+- *Opening the disk* (from the source). `sync` waits for the write with `open_mutex` held. So the descriptor stays queued in a socket, where each keeper takes a copy.
+- *Being a mount's last user* (from the source). Looking at `/proc/PID/fd` holds the mount for a moment, and whoever lets go last must flush it. So other threads look.
+
 ### Tests
 
 `scripts/test-old-kernel` boots Debian's 6.1 and 6.12 under emulation. `DEPUTY_FORCE_FLUSHES=true` makes mounts use a keeper on any kernel, so any test, and the checker, can run on it at full speed.
 
 Emulation is 20 to 50 times slower, and tests failed there when a lease or a cached name ran out in the middle of their set-up. So timeouts are four times as long in a guest, tests that
 need none have none, and the test of a blocked purge repeats its set-up until the purge has blocked. One test failed because the kernel flushed unasked; it now stops the keeper meanwhile.
+
+**Not run:** any kernel but Debian's 6.1 and 6.12, and 6.18 and 7.3 by force. Ubuntu 24.04's 6.8 lies between those, in the code that matters here. RHEL 9's 5.14 has backports of its own, and SELinux may refuse `ptrace`.
+A kernel built without `CONFIG_BLK_DEV_WRITE_MOUNTED` refuses the keeper's writes. In each of those cases the proof should fail, and the mount run synchronously.
 
 One of two runs on 6.1 saw a directory's old mtime after a create: see [old times](filing-is-not-atomic.md).
 

@@ -238,6 +238,24 @@ fn every_caller_fails_though_daemon_and_keeper_are_both_killed() {
     assert_all_fail_again_and_again(&files);
 }
 
+/// `mount -o loop` puts the same question to every loop device on the machine.
+#[test]
+fn a_flush_that_waits_for_the_servers_does_not_hold_up_losetup() {
+    let cluster = flushing_cluster();
+    let (keeper, file) = (keeper(keepers_shell(&cluster).unwrap()), File::open(cluster.mount(0)).unwrap());
+    let disk = succeed(Command::new("findmnt").args(["-no", "SOURCE"]).arg(cluster.mount(0)));
+    thread::scope(|scope| {
+        cluster.pause(&[MOUNT]);
+        scope.spawn(|| rustix::fs::syncfs(&file));
+        eventually("the keeper waits", || read_proc(keeper, "wchan").contains("unix_stream"));
+        let status = Command::new("timeout")
+            .args(["-sKILL", "170", "losetup", "-O", "BACK-INO", disk.trim()])
+            .status();
+        cluster.resume(&[MOUNT]);
+        assert!(status.unwrap().success());
+    });
+}
+
 /// Says that it is ready, waits for its input to end, and exits with the number of calls of `syncfs` that succeeded.
 const CALLER: &str = "
 import ctypes, os, sys

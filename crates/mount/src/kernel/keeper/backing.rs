@@ -77,9 +77,9 @@ impl Backing {
     }
 }
 
-/// A `struct fuse_attr_out`.
+/// A `struct fuse_attr_out` that never expires. `losetup` has the kernel look at it, and must not wait for a flush.
 fn attributes() -> Vec<u8> {
-    let (timeout, ino, blocks, times) = ([0; 2], 1, 0, [0; 3]);
+    let (timeout, ino, blocks, times) = ([u32::MAX.into(), 0], 1, 0, [0; 3]);
     let wide = [&timeout[..], &[ino, DISK_BYTES, blocks], &times].concat();
     let (nanoseconds, links, rest) = ([0; 3], 1, [0; 5]);
     let narrow = [&nanoseconds[..], &[libc::S_IFREG | 0o600, links], &rest].concat();
