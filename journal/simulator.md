@@ -115,8 +115,8 @@ We measured on one shard, with 15 ms each way, 12 ms a sync, no fault, and 5 to 
 That alone had an old call, stuck behind a dead holder, take its name back again and again, and die holding it. So a call that has lost a right asks for it again only when its query for a later one is answered.
 That replaces the same rule for opens with `O_CREAT`.
 
-A call that shared a younger one's query hid its age, and two calls then held each other up for 2 s, let go together, and began again (seed 140). So no call waits on a younger one's query for a right,
-and a hold out of order ends a quarter sooner, which breaks any ring that is left.
+In one seed two calls held each other up for 2 s, let go together, and began again. We first blamed a call that shares a younger one's query and so hides its age, and forbade that. But the cause was that both
+were older than the shard's lease clock, which had stood still through an outage, and so their ages were cut to the same. A hold out of order now also ends a quarter sooner, which breaks any ring that is left.
 
 We took 100 ms. Holding one name against a rival while waiting for another in the same directory was tried again, and tripled the scramble's calls over 3 s.
 

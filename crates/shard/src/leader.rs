@@ -18,6 +18,7 @@
 
 mod answers;
 mod arbiter;
+mod birth;
 mod clients;
 mod earshot;
 mod evictions;

@@ -266,9 +266,9 @@ impl Arbiter {
     fn urge(&mut self, round: &mut Round<'_>, ino: Ino) {
         let acquiring = self.queues.waiters(ino).filter(|it| matches!(it.stage, Stage::Acquiring { .. }));
         let oldest = acquiring.map(|waiter| waiter.began).min();
-        let Some(began) = oldest.filter(|&began| round.now.since(began) >= WORTH_URGING) else { return };
+        let Some(began) = oldest.filter(|&began| began.age(round.now) >= WORTH_URGING) else { return };
         for holder in self.recalls.take_unurged(ino, began) {
-            round.replies.push((holder, Reply::Urge { ino, call_age: round.now.since(began) }));
+            round.replies.push((holder, Reply::Urge { ino, call_age: began.age(round.now) }));
         }
     }
 
@@ -455,7 +455,7 @@ impl Arbiter {
     /// its turn. So a call that has nearly waited out one holder is passed only if a holder outlasts its patience.
     fn may_overtake(&self, round: &Round<'_>, right: &Right, neighbours: &Neighbours) -> bool {
         let has_waited_long =
-            neighbours.oldest_writer().is_some_and(|it| round.now.since(it) >= self.long_stall);
+            neighbours.oldest_writer().is_some_and(|it| it.age(round.now) >= self.long_stall);
         let stall = if has_waited_long && !round.is_store_down { self.long_stall * 3 / 2 } else { STALLED };
         (right.is_for_reader() || round.is_store_down) && self.recalls.is_stalled(right.ino, round.now, stall)
     }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use deputy_proto::{Instant, Intent, Mode, Name};
+use deputy_proto::{Intent, Mode, Name};
 
+use super::birth::Birth;
 use super::queues::{Pending, Stage, Waiter, is_for_reader};
 use crate::right::Right;
 
@@ -40,7 +41,7 @@ pub(super) struct Neighbours {
     granting_writes: Spans,
     has_writers: bool,
     /// When the oldest call began that waits to write.
-    oldest_writer: Option<Instant>,
+    oldest_writer: Option<Birth>,
     /// Several sessions are waiting to change names.
     is_crowded: bool,
     /// A listing has had a writer flush. No second writer may get in until it is answered.
@@ -94,7 +95,7 @@ impl Neighbours {
         self.has_writers
     }
 
-    pub(super) fn oldest_writer(&self) -> Option<Instant> {
+    pub(super) fn oldest_writer(&self) -> Option<Birth> {
         self.oldest_writer
     }
 

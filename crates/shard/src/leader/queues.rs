@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use deputy_proto::{Ino, Instant, Intent, MAX_QUERIES, Mode, QueryId, RecallId, SessionId};
 use rustc_hash::FxHashMap;
 
+use super::birth::Birth;
 use super::recalls::STALLED;
 use crate::right::Right;
 
@@ -31,7 +32,7 @@ pub(super) struct Waiter {
     pub(super) arrived_after: u64,
     pub(super) queued_at: Instant,
     /// When its call began, by its own account.
-    pub(super) began: Instant,
+    pub(super) began: Birth,
     /// Its place in the queue: the same, as far as it is believed.
     pub(super) rank: Instant,
     /// Its client is far away: see `precedence`.
@@ -190,7 +191,7 @@ mod tests {
             prefetch: 0,
             arrived_after: 0,
             queued_at: Instant(100),
-            began: Instant(rank),
+            began: Birth::default(),
             rank: Instant(rank),
             is_far: false,
             stage: Stage::Glimpsing,

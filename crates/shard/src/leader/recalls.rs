@@ -6,6 +6,7 @@ use std::time::Duration;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Ino, Inquiry, Instant, Recall, RecallId, RecallKind, Reply, SessionId, Span};
 
+use super::birth::Birth;
 use crate::entry::{NewRecall, Subject, Timer};
 use crate::state::{State, all_to};
 
@@ -28,7 +29,7 @@ struct OpenRecall {
     opened: Instant,
     timer: Timer,
     /// When the oldest call began that its holder has been urged for.
-    urged_for: Option<Instant>,
+    urged_for: Option<Birth>,
 }
 
 impl Recalls {
@@ -152,7 +153,7 @@ impl Recalls {
     }
 
     /// The holders that are being asked for a right on `ino`, and have not heard of a call that `began` so early.
-    pub(super) fn take_unurged(&mut self, ino: Ino, began: Instant) -> BTreeSet<SessionId> {
+    pub(super) fn take_unurged(&mut self, ino: Ino, began: Birth) -> BTreeSet<SessionId> {
         let is_news = |key: &(SessionId, RecallId)| {
             let urged_for = &mut self.open.get_mut(key).expect("it is open").urged_for;
             let is_news = urged_for.is_none_or(|known| began < known);

@@ -7,6 +7,7 @@ use deputy_proto::{
     Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId, Whereabouts,
 };
 
+use super::birth::Birth;
 use super::pipeline::Renewal;
 use super::precedence::HANDICAP;
 use super::queues::{Stage, Waiter, is_for_reader};
@@ -116,7 +117,7 @@ impl Leader {
                     prefetch,
                     arrived_after,
                     queued_at,
-                    began: queued_at.before(call_age),
+                    began: Birth::of(call_age, queued_at),
                     rank,
                     is_far,
                     stage,
