@@ -28,8 +28,14 @@ fn advance(at: &mut Attempt<'_>, call: &Call, synchronous: bool) -> OpResult<Don
     if is_change(call) {
         at.yield_to_relocations()?;
     }
+    let work_count = at.wb.sessions.work_count();
     let result = refuse_if_lost(at, call).and_then(|()| operate(at, call));
-    if synchronous && is_change(call) { sync::return_when_saved(at, result?) } else { result }
+    let has_only_opened = || matches!(call, Call::Create { .. }) && at.wb.sessions.work_count() == work_count;
+    if synchronous && is_change(call) && !has_only_opened() {
+        sync::return_when_saved(at, result?)
+    } else {
+        result
+    }
 }
 
 /// After a loss the client is read-only.

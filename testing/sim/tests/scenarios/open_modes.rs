@@ -5,6 +5,19 @@ use deputy_proto::{OpenMode, Reply};
 
 use super::*;
 
+#[test]
+fn a_synchronous_open_that_creates_nothing_waits_for_no_other_calls_change() {
+    let (mut world, a, _) = cluster_with(Settings::default(), |config| config.synchronous = true);
+    let place = must(&mut world, a, async |fs| fs.locate("d/old").await);
+    world.set_store_stalled(true);
+    world.spawn(a, async |fs| fs.put("d/new", "stuck").await);
+    world.run_for(secs(1));
+    let mode = OpenMode::MAP_WRITE;
+    let call = Call::Create { place, perm: 0o666, exclusive: false, truncate: false, mode };
+    let open = world.spawn(a, async |fs| fs.call(call).await.map(drop));
+    assert!(world.run_until(secs(1), |_| open.is_done()));
+}
+
 fn open(world: &mut World, client: ClientId, mode: OpenMode) -> FsResult<(Handle, OpenMode)> {
     world.run(client, async move |fs| fs.open_in(mode, fs.stat("d/old").await?.ino).await)
 }
