@@ -145,6 +145,9 @@ The rows have one thing in common: a far mount has the right again, or still, wh
 
 `sim/tests/scenarios/patience/beside_distance.rs` has two `stat`s and a `chmod` in a row. They take one round trip beside one far writer, and two beside three.
 
+**On real mounts that is not enough.** At 5b9b368, 10 of 39 runs on overloaded machines still had a read of 6.2 to 9.2 s, and none had an eviction. The few runs before (5 slow of 15) are too few to show a gain.
+Of the four slow reads that we looked at, two overlapped a slow change of their own mount in that directory, and two were of a file that all mounts write. So the test stays ignored, and a second one allows only slow reads.
+
 What remains, and was not built:
 
 - **Pins.** An open for writing still pays a round trip to confirm that a far mount has the file open. Asking that beside the right would save it, if the shard also flushed the holders of rights, whose pins may be on their way.
@@ -153,7 +156,7 @@ What remains, and was not built:
 
 ## Healthy mounts that were evicted
 
-About one simulated run in 20,000 still evicted a healthy mount, and one overloaded run of `--storms distance` in ten. All eleven that we had were traced, and none of the mounts had been silent for a patience
+About one simulated run in 20,000 still evicted a healthy mount, and one overloaded run of `--storms distance` in ten. All twelve that we had were traced, and none of the mounts had been silent for a patience
 by its own fault. We looked for one rule, "whoever is heard is never evicted". It can't stand alone: a mount that alone lacks the store talks all the time, and must go within the recall timeout.
 What does hold is that **the shard may count only a silence that the holder chose**. Each case broke that in one of three ways.
 
@@ -170,6 +173,7 @@ What does hold is that **the shard may count only a silence that the holder chos
 - A mount counted as failed after *one* round trip of 1.8 s, and got no lease until a quicker one. On a route of 1.4 s, TCP made one round trip in eight that slow (below). Two in a row leave the shard with no renewal for 4.5 s,
   and then it evicts at once. That fits the eviction in the checker: a call hung for want of a lease on that one shard, and the reader waited 4.6 s. It had no trace, so this is inferred. Now round trips must be slow for 5 s longer than they are quick.
   At first one quick reply began the 5 s anew, and a mount whose round trips varied from 1.5 to 2.8 s was waited for again and again (22 s).
+- It was 1.5 s away, and chased leaders that lasted 1.3 s each. It had reached one, but the next gave it only what was left of its patience (45804815). A holder that has been heard since it was asked now gets all of it.
 - It had been paused for 1.7 s of its upload (41401833), or was [starved](#what-it-costs-a-busy-machine). It now takes that time out of the wait that it reports.
 
 **The silence was the servers' own.**
@@ -219,6 +223,9 @@ We then logged each holder's reports, and sampled the state of each daemon's dri
 `sim/tests/scenarios/patience.rs` holds each limit at ten moments in the beat of the renewals. `scripts/bench-waits` times the same cases on real mounts.
 
 ## What is left
+
+**A cut of just under 2 s can still outlast the patience in the simulator** (one forfeit was seen, after a cut of 1.86 s that began 0.08 s after the recall). A connection needs
+up to half a second to wake afterwards. On real sockets the server would have seen its retransmissions end in time, and started the patience again. The simulator does not model that, and should.
 
 **Renewals still grow with clients times shards.** Nothing of this is built. A mount's renewals to one server already share a packet, so the packets grow with servers, and the work with shards.
 The design that we would use has one lease for each mount, held with three servers that a hash chooses, and valid while two answer:

@@ -15,7 +15,7 @@ fn the_promises_hold_through_a_minute_of_faults() {
 
 /// The checker delays packets, so TCP notices. The relays of `patience` delay only the bytes of a stream.
 #[test]
-#[ignore = "fails in about one run of three on a busy machine: see the known misses in docs/SEMANTICS.md"]
+#[ignore = "a read takes over 6 s in about one run of four: see the known misses in docs/SEMANTICS.md"]
 fn mounts_that_are_suddenly_far_away_are_not_evicted() {
     let dir = tempfile::tempdir().unwrap();
     let mut check = Command::new(env!("CARGO_BIN_EXE_deputy"));
@@ -26,6 +26,30 @@ fn mounts_that_are_suddenly_far_away_are_not_evicted() {
     let evictions: usize = (0..8).map(|mount| log(mount).unwrap().matches("evicted;").count()).sum();
     if !has_passed || evictions > 0 {
         panic!("{evictions} evictions; the logs and records are kept in {}", dir.keep().display());
+    }
+}
+
+/// The same run, judged on all but the one promise that it is known to miss.
+#[test]
+fn sudden_distance_costs_nothing_but_slow_reads() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut check = Command::new(env!("CARGO_BIN_EXE_deputy"));
+    check.arg("check").arg(dir.path()).args(["--seconds", "60", "--rate", "100", "--storms", "distance"]);
+    let has_passed = matches!(check.arg("--keep-going").status().unwrap().code(), Some(0 | 3));
+    let read = |path: &str| std::fs::read_to_string(dir.path().join("run-1").join(path)).unwrap();
+    let report = read("report.txt");
+    let faults = Vec::from_iter(
+        report.lines().filter(|it| it.contains(" violations of ") || it.starts_with("FAILED")),
+    );
+    let is_slow_read = |line: &&str| line.ends_with("violations of Readers wait at most the recall timeout");
+    let was_only_slow = !faults.is_empty() && faults.iter().all(is_slow_read);
+    let evictions: usize =
+        (0..8).map(|mount| read(&format!("log/mount-{mount}.log")).matches("evicted;").count()).sum();
+    if !(has_passed || was_only_slow) || evictions > 0 {
+        panic!(
+            "{evictions} evictions and {faults:?}; the logs and records are kept in {}",
+            dir.keep().display()
+        );
     }
 }
 

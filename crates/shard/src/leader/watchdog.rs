@@ -55,7 +55,8 @@ pub(super) enum Verdict {
 }
 
 impl Watchdog {
-    /// Takes over at the log's time. Each holder keeps the patience that it had left.
+    /// Takes over at the log's time. A holder keeps the patience that it had left. One that has reached an earlier leader
+    /// since it was asked may be far away and still chasing, so it gets all of it.
     pub(super) fn new(config: Config, state: &State, recalls: &Recalls) -> Watchdog {
         let start = state.time();
         // One that has let a whole patience pass, here or elsewhere, is probably not looking for a leader.
@@ -64,8 +65,9 @@ impl Watchdog {
         };
         let regrouping =
             state.sessions().iter().map(|(session, _)| session).filter(is_awaited).map(|session| {
-                let left =
-                    recalls.timer(session).map_or(config.patience(), |timer| timer.deadline.since(start));
+                let silent =
+                    recalls.timer(session).filter(|it| Some(it.since) <= recalls.first_asked(session));
+                let left = silent.map_or(config.patience(), |timer| timer.deadline.since(start));
                 (session, start + REGROUPING + left)
             });
         let (all_regrouping, reprieves, given_up) = Default::default();

@@ -159,3 +159,24 @@ fn a_holder_that_came_back_while_the_leader_was_paused_is_heard_before_it_is_jud
         assert_eq!(syncfs(&mut farm.world, holder), Ok(()));
     }
 }
+
+/// Each leader has gone by the time that the holder hears of it.
+#[test]
+fn a_distant_holder_that_has_reached_one_leader_has_time_to_chase_the_next_ones() {
+    for (beat, tenure) in beats().flat_map(|beat| [900, 1200, 1500].map(|it| (beat, millis(it)))) {
+        let mut farm = Farm::new(1, 2, beat);
+        let ino = append(&mut farm);
+        farm.world.set_distance(farm.holders[0], FAR);
+        let open = farm.world.spawn(farm.reader, async move |fs| fs.open_in(OpenMode::WRITE, ino).await);
+        farm.world.run_for(millis(100));
+        for _ in 0..4 {
+            let leader = farm.world.leader(ShardId(0)).unwrap();
+            farm.world.crash(leader);
+            farm.world.restart(leader);
+            farm.world.await_that("it had a leader", |world| world.leader(ShardId(0)).is_some());
+            farm.world.run_for(tenure);
+        }
+        farm.world.join(open).unwrap();
+        farm.assert_unharmed(0);
+    }
+}
