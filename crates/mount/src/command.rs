@@ -51,6 +51,9 @@ pub struct Args {
     /// For tests: take syncfs as on a kernel before 6.18
     #[arg(long, env = "DEPUTY_FORCE_FLUSHES", hide = true)]
     force_flushes: bool,
+    /// For benchmarks: send no change until there are this many, or something waits for them
+    #[arg(long, env = "DEPUTY_HOLD_RECORDS", hide = true)]
+    hold_records: Option<u16>,
     #[command(flatten)]
     restrictions: Restrictions,
     /// Leave the serving thread to the scheduler, instead of following a busy program to its core
@@ -87,6 +90,15 @@ pub fn run(args: Args) -> Result<()> {
         synchronous,
         kernel_ttl: Some(KERNEL_TTL),
         ..Config::new(cluster.shards, cluster.server_ids(), shorten(label))
+    };
+    let config = match args.hold_records.map(u32::from) {
+        Some(held) => Config {
+            batch_records: held,
+            min_backlog_records: 2 * held,
+            linger: Duration::from_secs(60),
+            ..config
+        },
+        None => config,
     };
     let mount = start(&args, &cluster, config, view.clone(), ledger, bell)?;
     let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, args.save_timeout)));

@@ -10,6 +10,7 @@ mod deaths;
 mod executor;
 mod farm;
 mod fault;
+mod fights;
 mod latency;
 mod numbers;
 mod recall;
@@ -39,6 +40,8 @@ enum Benchmark {
     Shared(shared::Args),
     /// Time fifteen common kinds of work through three real mounts
     Sharing(sharing::Args),
+    /// Have real mounts race for names, and watch each other's writing
+    Fights(fights::Args),
     /// List a directory that another client is writing
     Recall(recall::Args),
     /// Count idle sessions' packets, without and with the deaths of other clients that readers wait for
@@ -55,6 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Farm(args) => farm::run(&args),
         Benchmark::Shared(args) => shared::run(&args),
         Benchmark::Sharing(args) => sharing::run(&args),
+        Benchmark::Fights(args) => fights::run(&args),
         Benchmark::Recall(args) => recall::run(&args),
         Benchmark::Deaths(args) => deaths::run(&args),
         Benchmark::Replay(args) => replay::run(&args),

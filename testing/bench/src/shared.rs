@@ -1,7 +1,8 @@
 //! Many writers in one directory: half with prefixes of their own, half with random names.
 //!
 //! Afterwards another session lists the directory, which must hold exactly the files that the writers
-//! believe in. A second, shorter measurement compares writers with prefixes to writers who share nothing.
+//! believe in. A second, shorter measurement compares writers with prefixes to writers who share nothing, and to writers
+//! whose directory is listed without a break.
 
 use std::num::NonZero;
 use std::time::Duration;
@@ -37,6 +38,9 @@ pub(crate) struct Args {
     /// When this time is up, every writer syncs
     #[arg(long, value_name = "S", default_value = "10", value_parser = parse_seconds)]
     seconds: Duration,
+    /// Give all writers random names
+    #[arg(long)]
+    random: bool,
 }
 
 #[derive(Serialize)]
@@ -68,6 +72,9 @@ struct Neighbours {
     apart: Group,
     apart_on_one_shard: Group,
     together: Group,
+    together_and_listed: Group,
+    listings_per_s: u64,
+    share_kept_when_listed: f64,
     /// The lowest ratio, over all writers, of the rate in one directory to that in a directory each.
     least_share_kept: f64,
     least_share_kept_on_one_shard: f64,
@@ -89,7 +96,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let dir = workspace.dir(name(format_args!("everybody")))?;
     let writers =
         executor.add_workers((0..sessions).map(|id| testbed.config(format_args!("writer {id}"))))?;
-    let (mut rng, prefixed) = (Rng::with_seed(args.options.seed), sessions.div_ceil(2));
+    let (mut rng, prefixed) =
+        (Rng::with_seed(args.options.seed), if args.random { 0 } else { sessions.div_ceil(2) });
     let naming = |id| if id < prefixed { Naming::Prefixed(id) } else { Naming::Random(rng.fork()) };
     let churns = (0..sessions).map(naming).map(|naming| Churn::new(dir, naming, LIVE_FILES));
 
@@ -106,7 +114,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     }
 
     let neighbours = &writers[..sessions.min(NEIGHBOURS)];
-    let neighbours = compare(&workspace, neighbours, args.seconds.min(LONGEST_COMPARISON))?;
+    let lister = executor.add_worker(testbed.config("lister"))?;
+    let neighbours = compare(&workspace, neighbours, &lister, args.seconds.min(LONGEST_COMPARISON))?;
     if !args.options.keep {
         workspace.remove()?;
     }
@@ -116,7 +125,12 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     report::print(Figures { sessions, throughput, prefixed, random, neighbours }, &verdict, args.options.json)
 }
 
-fn compare(workspace: &Workspace, writers: &[Worker], span: Duration) -> anyhow::Result<Neighbours> {
+fn compare(
+    workspace: &Workspace,
+    writers: &[Worker],
+    lister: &Worker,
+    span: Duration,
+) -> anyhow::Result<Neighbours> {
     let count = writers.len();
     let homes = move || (0..count).map(|id| name(format_args!("writer{id}")));
     let (parent, common) =
@@ -144,6 +158,12 @@ fn compare(workspace: &Workspace, writers: &[Worker], span: Duration) -> anyhow:
     let (apart, rates_apart) = trial(workspace.dirs(homes().collect())?)?;
     let (apart_on_one_shard, rates_on_one_shard) = trial(on_one_shard)?;
     let (together, rates_together) = trial(vec![common; count])?;
+    let end = now().instant + span;
+    let listings = lister.start(async move |session| session.report(list_until(&session, common, end).await));
+    let (together_and_listed, _) = trial(vec![common; count])?;
+    let listings_per_s = rate(listings.wait()?.unwrap_or(0), span);
+    let share_kept_when_listed =
+        ratio(together_and_listed.saved_changes_per_s as f64, together.saved_changes_per_s as f64);
     let least_share = |rates: &[u64]| {
         let shares = rates_together.iter().zip(rates).map(|(&kept, &had)| ratio(kept as f64, had as f64));
         shares.fold(f64::INFINITY, f64::min)
@@ -152,9 +172,22 @@ fn compare(workspace: &Workspace, writers: &[Worker], span: Duration) -> anyhow:
         apart,
         apart_on_one_shard,
         together,
+        together_and_listed,
+        listings_per_s,
+        share_kept_when_listed,
         least_share_kept: least_share(&rates_apart),
         least_share_kept_on_one_shard: least_share(&rates_on_one_shard),
     })
+}
+
+async fn list_until(session: &Session, dir: Ino, end: Instant) -> Result<u64, Fault> {
+    let mut listings = 0;
+    while session.now() < end {
+        session.list(dir).await?;
+        session.give_way().await;
+        listings += 1;
+    }
+    Ok(listings)
 }
 
 fn measure(

@@ -53,6 +53,14 @@ fn every_pattern_of_sharing_gets_right_answers() {
 }
 
 #[test]
+fn every_race_has_one_winner_and_a_watched_writer_is_seen_in_order() {
+    let cluster = TestCluster::up("--shards 4 --mounts 3");
+    let mut command = Command::new(DEPUTY);
+    command.args(["bench", "fights", "--seconds", "0.3", "--json"]).args([0, 1, 2].map(|k| cluster.mount(k)));
+    assert!(faultless(&succeed(&mut command))["watched_writer"].is_object());
+}
+
+#[test]
 fn the_farm_counts_bytes_written_uploaded_and_stored() {
     let cluster = TestCluster::up("--shards 2 --mounts 0");
     let bytes = |option: &str| {
