@@ -67,6 +67,7 @@ impl Agent {
 
     #[inline]
     pub(crate) fn call(&mut self, now: Now, id: CallId, caller: Caller, call: Call) -> Option<CallResult> {
+        tracing::trace!(?id, ?call);
         if let Some(read) = Read::of(caller, &call) {
             return self.plan(now, id, read);
         }
@@ -111,6 +112,7 @@ impl Agent {
         // Fetches start last, since one that fails tells the core.
         let mut planned = Vec::new();
         while let Some(event) = self.core.poll_event() {
+            tracing::trace!(?event);
             let output = match event {
                 Event::Done { id, result } => match self.reads.remove(&id) {
                     Some(read) => {

@@ -257,7 +257,10 @@ impl State {
         let now = now();
         while let Some(event) = dialer.poll_event() {
             self.agent.tell(|core| match event {
-                DialEvent::Reply { server, shard, reply, .. } => core.on_reply(now, server, shard, reply),
+                DialEvent::Reply { server, shard, reply, .. } => {
+                    tracing::trace!(%shard, ?reply);
+                    core.on_reply(now, server, shard, reply)
+                }
                 DialEvent::Disconnected { server, reason, .. } => {
                     tracing::debug!(%server, %reason, "disconnected");
                     core.on_disconnect(now, server);
