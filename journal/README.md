@@ -17,6 +17,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Queries go through the log](questions-through-the-log.md), and what replaced that: [a log of decisions](log-of-decisions.md)
 - [The verdict on the last entry](last-verdict.md)
 - [A reader has the writer flush](read-recall.md)
+- [A name that nobody can predict](early-grants.md) costs one round trip, and no disk
+- [What is fought over](fights.md): one round of recalls for a system call, and no timers
 - [The times of a shared directory](directory-times.md)
 - [After a loss, a mount is read-only](loss.md); crashes, mounts of a subdirectory, and the hour's reconnect window
 - [Waiting and evicting on time, without `EBUSY`](nobody-fails-for-another.md)

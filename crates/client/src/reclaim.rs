@@ -6,7 +6,7 @@ use std::time::Duration;
 use deputy_proto::probe;
 use deputy_proto::{Ino, Instant};
 
-use crate::cache::NameRight;
+use crate::cache::{NameRight, Node};
 use crate::predict::Prefixes;
 use crate::runtime::Runtime;
 use crate::writeback::Writeback;
@@ -18,8 +18,11 @@ const NAMES_IDLE: Duration = Duration::from_secs(2);
 const PREFIX_IDLE: Duration = Duration::from_secs(20);
 /// An orphan goes back after this long unused, by when the kernel should have forgotten it.
 const ORPHAN_IDLE: Duration = Duration::from_secs(10);
-/// With more rights on names than this in one directory, the older half goes back at once.
-const MAX_NAME_RIGHTS: usize = 32;
+/// The rights on names in one directory are thinned out each time that they have grown by this many. Half as many stay of
+/// those without a file.
+const SPARE_NAMES: usize = 32;
+/// And at most this many of those with one, which this client will probably remove or rename.
+const NAMES_IN_USE: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Reclaimer {
@@ -51,13 +54,26 @@ impl Reclaimer {
 
 /// Keeps a client that takes one name after another from piling them up. Call after each grant.
 pub(crate) fn limit_name_rights(wb: &mut Writeback<'_>, dir: Ino) {
-    let Some(node) = wb.cache.get(dir).filter(|node| node.name_rights().len() > MAX_NAME_RIGHTS) else {
-        return;
-    };
-    let (shard, mut used) = (node.home(), Vec::from_iter(node.name_rights().iter().map(NameRight::used_at)));
-    let (_, &mut cutoff, _) = used.select_nth_unstable(MAX_NAME_RIGHTS / 2);
+    let is_due = |node: &&Node| node.name_rights().len() % SPARE_NAMES == SPARE_NAMES - 1;
+    let Some(node) = wb.cache.get(dir).filter(is_due) else { return };
+    let (shard, rights) = (node.home(), node.name_rights());
+    let has_file =
+        |right: &NameRight| node.dir().is_some_and(|it| it.entries().within(right.range()).next().is_some());
+    let (mut in_use, mut spare): (Vec<_>, Vec<_>) = (0..rights.len()).partition(|&it| has_file(&rights[it]));
+    let mut is_old = vec![false; rights.len()];
+    for (indices, kept) in [(&mut in_use, NAMES_IN_USE), (&mut spare, SPARE_NAMES / 2)] {
+        if let Some(excess) = indices.len().checked_sub(kept) {
+            indices.select_nth_unstable_by_key(excess, |&it| rights[it].used_at());
+            indices[..excess].iter().for_each(|&it| is_old[it] = true);
+        }
+    }
+    let mut is_old = is_old.into_iter();
     wb.release_names(dir, |rt, right| {
-        right.used_at() < cutoff && right.range().is_single() && !is_referenced(rt, dir, right)
+        let is_anchor = right.range().start.is_empty();
+        is_old.next() == Some(true)
+            && right.range().is_for_one_name()
+            && !is_anchor
+            && !is_referenced(rt, dir, right)
     });
     wb.flush_if_full(shard);
 }

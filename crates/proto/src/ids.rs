@@ -63,6 +63,22 @@ impl RecallId {
     pub fn number(self) -> u64 {
         self.0 % Self::PER_LEADER
     }
+
+    /// Whether the shard's `leader`th leader sent it.
+    pub fn is_from(self, leader: u64) -> bool {
+        self == RecallId::new(leader, self.number())
+    }
+}
+id! {
+    /// A shard's number for an [early grant](crate::EarlyGrant). It rises from one to the next, and from leader to leader.
+    EarlyGrantId(u64)
+}
+
+impl EarlyGrantId {
+    /// The id of the `number`th early grant that the shard's `leader`th leader makes.
+    pub fn new(leader: u64, number: u64) -> EarlyGrantId {
+        EarlyGrantId(RecallId::new(leader, number).0)
+    }
 }
 id! {
     /// Who is at the other end of a connection, as proved by its certificate.

@@ -28,18 +28,20 @@ pub use codec::{
 pub use entries::Entries;
 pub use extents::{Extent, Extents, MAX_FILE_BYTES};
 pub use hash::stable_hash;
-pub use ids::{Ino, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionId, ShardId, TxnId};
+pub use ids::{
+    EarlyGrantId, Ino, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionId, ShardId, TxnId,
+};
 pub use lock::{Lock, LockFamily, LockOwner, LockPurpose, LockQuery};
 pub use lock_table::LockTable;
 pub use message::{
-    Answer, Batch, Distance, Glimpse, Handback, MAX_LABEL_BYTES, MAX_PREFETCH, MAX_QUERIES, MountKey, Note,
-    Progress, Query, RANGE_SIZE, Refusal, Reply, Request, Space, Usage,
+    Answer, Batch, Distance, Glimpse, Handback, MAX_EARLY_GRANTS, MAX_LABEL_BYTES, MAX_PREFETCH, MAX_QUERIES,
+    MountKey, Note, Progress, Query, RANGE_SIZE, Refusal, Reply, Request, Space, Usage,
 };
 pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal};
-pub use right::{Body, Grant, Inquiry, Intent, Recall, RecallKind, Span};
+pub use right::{Body, EarlyGrant, Grant, Inquiry, Intent, Recall, RecallKind, Span};
 pub use sharing::{
     Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, Stock, Whereabouts,
 };

@@ -8,14 +8,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attr, Chunk, ChunkHash, DecodeError, Entries, Grant, Ino, Inquiry, Instant, Intent, Lock, LockQuery,
-    OpenMode, PackId, QueryId, Recall, Record, Seq, ServerId, SessionId, ShardId, TxnId, Whereabouts,
+    Attr, Chunk, ChunkHash, DecodeError, EarlyGrant, EarlyGrantId, Entries, Grant, Ino, Inquiry, Instant,
+    Intent, Lock, LockQuery, OpenMode, PackId, QueryId, Recall, Record, Seq, ServerId, SessionId, ShardId,
+    TxnId, Whereabouts,
 };
 
 /// Inode numbers are granted in multiples of this.
 pub const RANGE_SIZE: u64 = 1000;
 /// The most queries that a session may have unanswered.
 pub const MAX_QUERIES: usize = 256;
+/// The most early grants that a session may have which are not in the log yet.
+pub const MAX_EARLY_GRANTS: usize = 256;
 /// The most inodes that one query may fetch ahead.
 pub const MAX_PREFETCH: u32 = 8192;
 /// The longest label that a session may have.
@@ -75,6 +78,9 @@ pub enum Request {
     Damaged {
         pack: PackId,
     },
+    /// The early grants that the client has taken, and that may not be in the log. If there are any, this is the first
+    /// request after each welcome. No reply comes.
+    Restate(Vec<EarlyGrant>),
 }
 
 /// Records that apply atomically.
@@ -256,6 +262,12 @@ pub enum Answer {
     /// The lock may be free now, or the query has been held for long enough.
     AskAgain,
     Space(Space),
+    /// An [`EarlyGrant`]. The session's earlier ones are in the log up to `logged`.
+    Early {
+        id: EarlyGrantId,
+        logged: EarlyGrantId,
+        grant: Box<Grant>,
+    },
 }
 
 /// An inode as it was at some moment after the query was sent. It comes with no right, so it serves that one call

@@ -128,9 +128,22 @@ impl NameRange {
         NameRange { start: name.clone(), end }
     }
 
+    /// The range of a name and those that extend it, as `x.tmp.123` extends `x`. It stops just short of all that
+    /// [share that prefix](NameRange::sharing_prefix), and so can be told from those.
+    pub fn stem(name: &Name) -> NameRange {
+        let mut end = name.clone();
+        end.0.push(u8::MAX);
+        NameRange { start: name.clone(), end }
+    }
+
     /// The range that holds every name.
     pub fn all() -> NameRange {
         NameRange::sharing_prefix(&Name::default(), 0)
+    }
+
+    /// The same, without the empty name that anchors are on. No entry has that.
+    pub fn entries() -> NameRange {
+        NameRange { start: NameRange::only(&Name::default()).end, ..NameRange::all() }
     }
 
     /// The range of all names that begin with the first `len` bytes of `name`.
@@ -150,6 +163,16 @@ impl NameRange {
     /// Whether this is the range of [`only`](NameRange::only) one name.
     pub fn is_single(&self) -> bool {
         self.end.split_last() == Some((&0, &self.start))
+    }
+
+    /// Whether it was granted for the sake of one name: it is [`only`](NameRange::only) that, or its [`stem`](NameRange::stem).
+    pub fn is_for_one_name(&self) -> bool {
+        matches!(self.end.split_last(), Some((&(0 | u8::MAX), name)) if *name == *self.start)
+    }
+
+    /// Whether it is for a series of names that begin alike, as opposed to one name or all.
+    pub fn is_prefix(&self) -> bool {
+        !self.is_for_one_name() && self.start.first() > Some(&0)
     }
 
     pub fn contains(&self, name: &[u8]) -> bool {

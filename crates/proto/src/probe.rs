@@ -52,6 +52,10 @@ pub enum Bug {
     LoseAtEveryEviction,
     /// Unique: a shard hands out again the numbers of a client that it evicted.
     ReuseRange,
+    /// Unique: a new leader grants a free name without hearing which names its predecessor gave out early.
+    IgnoreEarlyGrants,
+    /// Unique: a leader gives a name out early although it has just given it to another.
+    GrantEarlyTwice,
     /// Time: a leader stays although no client reaches it.
     KeepUnreachableLeader,
     /// Time: a dead server keeps its vote, so one that restarts waits for it.

@@ -53,6 +53,11 @@ pub enum Record {
         /// result must not have one of those.
         ctime: Timestamp,
     },
+    /// Trades the right to write the whole of `dir` for one to read it, and one to write [every entry](crate::NameRange::entries).
+    /// Others can then hold anchors on it.
+    Share {
+        dir: Ino,
+    },
     /// Acknowledges a recall. It follows all that was done under the recalled right and, if `is_complete`, everything
     /// else that the client had done when it received the recall.
     RecallAck {
@@ -143,6 +148,7 @@ impl Record {
             Record::Downgrade { .. }
             | Record::Release { .. }
             | Record::Narrow { .. }
+            | Record::Share { .. }
             | Record::RecallAck { .. }
             | Record::ForfeitAck { .. }
             | Record::Pin { .. }

@@ -15,7 +15,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attr, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId, Seq};
+use crate::{Attr, EarlyGrantId, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId, Seq};
 
 /// How much of an inode a right covers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,7 +47,8 @@ pub enum Intent {
     List,
     /// Read one entry. A client that expects to create the name says which `creating` range would
     /// serve it, and so spares the create a second round trip.
-    Lookup { name: Name, creating: Option<NameRange> },
+    /// One that is `opening` what it finds would have no use for a glimpse.
+    Lookup { name: Name, creating: Option<NameRange>, opening: bool },
     /// Keep a directory from being moved, as a rename's check for cycles needs, without recalling rights on its names.
     Anchor,
     /// Hold the whole inode.
@@ -72,6 +73,17 @@ pub struct Grant {
     pub open_elsewhere: OpenMode,
     /// Whether it may have a name in a directory of another shard.
     pub is_remote: bool,
+}
+
+/// A right to write free names, which a leader has given from memory and logs only afterwards.
+///
+/// It goes only to a session that writes other names in `dir`. So the next leader knows who may have some, and grants no free
+/// name there until each has [restated](crate::Request::Restate) its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlyGrant {
+    pub id: EarlyGrantId,
+    pub dir: Ino,
+    pub range: NameRange,
 }
 
 /// What an inode holds besides its attributes.

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, Handback, Ino, Instant, LockQuery, Name, Note, Principal, QueryId, RecallId, RecallKind, Retired,
-    Seq, SessionId, ShardId, Span, Timestamp,
+    Batch, EarlyGrant, Handback, Ino, Instant, LockQuery, Name, Note, Principal, QueryId, RecallId,
+    RecallKind, Retired, Seq, SessionId, ShardId, Span, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ pub(crate) struct Entry {
     pub(crate) queries: u32,
     /// They have been sent already, so they come before any command that could acknowledge them.
     pub(crate) recalls: Vec<NewRecall>,
+    /// The same: they come before any batch that could use them.
+    pub(crate) early_grants: Vec<(SessionId, EarlyGrant)>,
     pub(crate) commands: Vec<Command>,
     /// They come last, so that the state which goes to the client with a right is the one that the entry leaves.
     pub(crate) decisions: Vec<Decision>,
@@ -101,6 +103,17 @@ pub(crate) enum Subject {
     Custody(Ino),
 }
 
+impl Subject {
+    /// Asks only for an answer, which shows that the session has restated its early grants. No batch depends on an anchor.
+    pub(crate) fn roll_call(dir: Ino) -> Subject {
+        Subject::Right { ino: dir, span: Right::anchor(dir).span, kind: RecallKind::Flush }
+    }
+
+    pub(crate) fn is_roll_call(&self) -> bool {
+        matches!(*self, Subject::Right { ino, .. } if *self == Subject::roll_call(ino))
+    }
+}
+
 /// The leader decides on the state that it has applied, while earlier entries may still be on their way.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Decision {
@@ -108,6 +121,12 @@ pub(crate) enum Decision {
     Grant { session: SessionId, rights: Vec<Right> },
     /// A glimpse is about to show an inode, and what `name` in it points to, to a session that holds no right on them.
     Reveal { ino: Ino, name: Option<Name> },
+}
+
+impl Decision {
+    pub(crate) fn rights(&self) -> &[Right] {
+        if let Decision::Grant { rights, .. } = self { rights } else { &[] }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

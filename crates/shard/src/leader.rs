@@ -5,7 +5,7 @@
 //! | | |
 //! |---|---|
 //! | `clients` | Each session's connection, `lease` and allowance of `space` |
-//! | `arbiter` | The `queues` of waiting queries, who has `precedence`, the `policy` that chooses their rights, and the `recalls` |
+//! | `arbiter` | The `queues` of waiting queries, who has `precedence`, the `policy` that chooses their rights, the `recalls`, and the `name_grants` that are not applied yet |
 //! | `lock_queues` | The queries that wait for an advisory lock |
 //! | `watchdog` | Who is evicted, and when |
 //! | `holdups` | What a holder gains by reporting progress, or a wait for the store or another shard |
@@ -29,6 +29,7 @@ mod lease;
 mod lock_queues;
 mod locks;
 mod log;
+mod name_grants;
 mod neighbours;
 mod notes;
 mod peer_watch;
@@ -149,7 +150,7 @@ impl Leader {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.intake.is_full()
+        self.intake.is_full() || self.arbiter.is_full()
     }
 
     pub(crate) fn queued_bytes(&self) -> usize {

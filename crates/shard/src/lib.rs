@@ -8,6 +8,7 @@
 //!   entry holds what clients have done and what the leader has decided, so no replica ever needs the [`Policy`].
 
 mod audit;
+mod bound;
 mod config;
 mod doubt;
 mod entry;

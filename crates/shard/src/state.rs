@@ -4,6 +4,7 @@
 //! chooses. [`State`] joins parts that each keep one table. The rules that involve several of them are here (entries
 //! and sessions), in `stream` (a client's records), in `two_phase` (changes that span shards) and in `forfeit` (silent readers).
 
+mod early_grants;
 mod events;
 mod footprint;
 mod forfeit;
@@ -222,6 +223,7 @@ impl State {
                 self.void_settled_recalls(holder, events);
             }
         }
+        entry.early_grants.into_iter().for_each(|(session, grant)| self.on_early_grant(session, grant));
         entry.commands.into_iter().for_each(|command| self.on_command(command, events));
         self.reap_orphans(events);
         for decision in entry.decisions {
@@ -285,6 +287,7 @@ impl State {
                 (self.leaders_build, self.limits) = (build, limits);
                 self.lease_bound.on_new_leader(self.time, patience);
                 self.recalls.skip_leaders(1);
+                self.rights.on_new_leader();
             }
             Command::Hello { conn, who, sent, resume, label } => match self.admit(who, resume, label) {
                 Ok(session) => {

@@ -42,7 +42,8 @@ impl Cue {
             | Request::Reached { .. }
             | Request::Find { .. }
             | Request::Offer { .. }
-            | Request::Damaged { .. } => None,
+            | Request::Damaged { .. }
+            | Request::Restate(_) => None,
         }
     }
 }

@@ -157,6 +157,11 @@ fn a_reused_range_is_caught() {
 }
 
 #[test]
+fn a_name_that_is_granted_early_twice_is_caught() {
+    assert_caught(Bug::GrantEarlyTwice, Promise::Unique);
+}
+
+#[test]
 fn a_recall_timeout_that_restarts_with_each_leader_is_caught() {
     assert_caught(Bug::RestartRecallTimeout, Promise::Progress);
 }

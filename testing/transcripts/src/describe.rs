@@ -45,6 +45,10 @@ impl Paths {
         let start = self.child(dir, &range.start);
         if range.is_single() {
             format!("name {start}")
+        } else if *range == NameRange::entries() {
+            format!("names {}*", self.child(dir, b""))
+        } else if range.is_for_one_name() {
+            format!("name {start} and longer")
         } else if *range == NameRange::sharing_prefix(&range.start, range.start.len()) {
             format!("names {start}*")
         } else if range.end == NameRange::all().end {
@@ -85,6 +89,10 @@ impl Paths {
                 format!("handback, after batch {}:{}", handback.after, self.records(&handback.batch))
             }
             Request::Query { query, .. } => format!("query: {}", self.query(query)),
+            Request::Restate(grants) => {
+                let names = grants.iter().map(|grant| self.names(grant.dir, &grant.range));
+                format!("restate: {}", shorten(names.collect()).join("; "))
+            }
             Request::Goodbye { .. } => "goodbye".to_owned(),
             other => format!("{other:?}"),
         };
@@ -114,8 +122,11 @@ impl Paths {
         match intent {
             Intent::Stat => format!("stat {}", self.path(ino)),
             Intent::List => format!("list {}", self.path(ino)),
-            Intent::Lookup { name, creating: None } => format!("look up {}", self.child(ino, name)),
-            Intent::Lookup { name, creating: Some(range) } => {
+            Intent::Lookup { name, creating: None, opening: true } => {
+                format!("look up {}, to open it", self.child(ino, name))
+            }
+            Intent::Lookup { name, creating: None, .. } => format!("look up {}", self.child(ino, name)),
+            Intent::Lookup { name, creating: Some(range), .. } => {
                 format!("look up {}, to create it{}", self.child(ino, name), wider(range))
             }
             Intent::Anchor => format!("anchor {}", self.path(ino)),
@@ -147,6 +158,7 @@ impl Paths {
             Record::Downgrade { ino } => format!("downgrade {}", self.path(*ino)),
             Record::Release { ino, span } => format!("release {}", self.span(*ino, span)),
             Record::Narrow { dir, .. } => format!("narrow {}", self.path(*dir)),
+            Record::Share { dir } => format!("share {}", self.path(*dir)),
             Record::RecallAck { recall, .. } => format!("ack {}", recall.number()),
             Record::Pin { ino, mode } if *mode == OpenMode::READ => format!("pin {}", self.path(*ino)),
             Record::Pin { ino, .. } => format!("pin {} with its open mode", self.path(*ino)),
@@ -211,6 +223,7 @@ impl Paths {
             Answer::Granted(grants) => {
                 format!("grant: {}", shorten(grants.iter().map(grant).collect()).join("; "))
             }
+            Answer::Early { grant: early, .. } => format!("early grant: {}", grant(early)),
             Answer::Glimpse(_) => "glimpse".to_owned(),
             Answer::Moved(home) => format!("moved to shard{home}"),
             Answer::Gone => "gone".to_owned(),

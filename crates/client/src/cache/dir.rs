@@ -1,6 +1,10 @@
 //! A cached directory: the entries that are known, and the rights on names that keep them valid.
 
+use std::time::Duration;
+
 use deputy_proto::{Entries, Ino, Instant, Mode, NameRange, Seq, Span};
+
+const AFTER_A_FIGHT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Dir {
     /// All of them under a right on the whole directory. Otherwise exactly those within `name_rights`.
@@ -13,6 +17,10 @@ pub(crate) struct Dir {
     pub(super) changing_until: Instant,
     /// Since when this client has held it with no contention. Zero if it created it.
     pub(super) uncontended_since: Instant,
+    /// Until then the kernel caches no name in it, if it is split. What is fought over can so go back with no purge.
+    pub(super) uncached_until: Instant,
+    /// When this client last flushed it for a reader, and kept the right to write it all.
+    pub(super) glimpsed_at: Instant,
     pub(super) was_listed: bool,
     /// The top of the job's tree that it is in, if this client is building that.
     pub(super) top: Option<Ino>,
@@ -67,9 +75,16 @@ impl Dir {
             name_rights: Vec::new(),
             changing_until: Instant::default(),
             uncontended_since,
+            uncached_until: Instant::default(),
+            glimpsed_at: Instant::default(),
             was_listed: false,
             top: None,
         }
+    }
+
+    /// A name has been taken for writing, here or elsewhere.
+    pub(super) fn note_fight(&mut self, now: Instant) {
+        (self.uncontended_since, self.uncached_until) = (now, now + AFTER_A_FIGHT);
     }
 
     pub(crate) fn entries(&self) -> &Entries {

@@ -50,13 +50,13 @@ impl Cache {
         let max_ttl @ Some(_) = self.kernel_ttl else { return Duration::ZERO };
         let node = self.node_mut(place.dir);
         let (ttl, is_split) = (ttl(node, max_ttl, now, limit), node.whole.is_none());
-        if ttl.is_zero() {
-            return ttl;
+        if ttl.is_zero() || is_split && node.dir().is_some_and(|dir| now < dir.uncached_until) {
+            return Duration::ZERO;
         }
         let expiry = now + ttl + MARGIN;
         if is_split && let Some(right) = node.dir_mut().and_then(|dir| dir.right_on_mut(&place.name)) {
             // A single name that is held for writing will soon go back, and should need no purge then.
-            if right.mode == Mode::Write && right.range.is_single() && found != Some(Kind::Dir) {
+            if right.mode == Mode::Write && right.range.is_for_one_name() && found != Some(Kind::Dir) {
                 return Duration::ZERO;
             }
             right.kernel_expiry = right.kernel_expiry.max(expiry);
@@ -83,6 +83,11 @@ impl Cache {
             self.note_contended(from.dir, now);
             rt.set_timer(now);
         }
+    }
+
+    /// Another client has taken a name in the directory.
+    pub(crate) fn note_fight(&mut self, dir: Ino, now: Instant) {
+        self.dir_mut(dir).into_iter().for_each(|dir| dir.note_fight(now));
     }
 
     /// Shortens the directory's TTLs for a while.

@@ -142,6 +142,16 @@ impl Node {
         self.dir().map_or(&[], |dir| &dir.name_rights)
     }
 
+    /// Whether `name` in it is held in at least this mode.
+    pub(crate) fn covers(&self, name: &[u8], mode: Mode) -> bool {
+        self.holds(mode)
+            || self.dir().and_then(|dir| dir.right_on(name)).is_some_and(|right| right.mode >= mode)
+    }
+
+    pub(crate) fn writes_names(&self) -> bool {
+        self.name_rights().iter().any(|right| right.mode == Mode::Write)
+    }
+
     pub(crate) fn name_rights_in<'a>(&'a self, span: &'a Span) -> impl Iterator<Item = &'a NameRight> {
         self.name_rights().iter().filter(|right| right.overlaps(span))
     }

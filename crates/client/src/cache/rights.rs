@@ -1,6 +1,10 @@
 //! Rights arriving in the cache, and leaving it.
 
-use deputy_proto::{self as proto, Attr, Grant, Ino, Kind, Mode, NameRange, OpenMode, Seq, ShardId, Span};
+use std::time::Duration;
+
+use deputy_proto::{
+    self as proto, Attr, Grant, Ino, Instant, Kind, Mode, NameRange, OpenMode, Seq, ShardId, Span,
+};
 
 use super::Cache;
 use super::contents::Contents;
@@ -9,6 +13,9 @@ use super::kernel::note_released;
 use super::node::{Body, Node};
 use super::times::with_unsaved_changes;
 use crate::runtime::Runtime;
+
+/// A reader that is back within this time counts as watching a directory.
+const WATCHED_FOR: Duration = Duration::from_secs(1);
 
 impl Cache {
     /// Takes in a grant from `shard`, which had saved this client's batches up to `saved`. It must not have crossed
@@ -54,6 +61,9 @@ impl Cache {
                         dir.merge_range(&entries);
                     }
                     dir.add_right(range, mode, now);
+                    if mode == Mode::Write {
+                        dir.note_fight(now);
+                    }
                     self.split_dirs.entry(ino).or_insert(now);
                 }
                 Span::Whole if is_complete => {}
@@ -94,6 +104,26 @@ impl Cache {
         let node = self.node_mut(ino);
         (node.whole, node.was_downgraded, node.last_record) = (Some(Mode::Read), true, None);
         rt.waiters_mut().wake_inode(ino);
+    }
+
+    /// Trades the right to write a whole directory for one to read it, and one to write every entry.
+    pub(crate) fn share(&mut self, rt: &mut Runtime, ino: Ino) {
+        let node = self.node_mut(ino);
+        let last_batch = node.last_batch;
+        (node.whole, node.last_record) = (Some(Mode::Read), None);
+        let dir = node.dir_mut().expect("only directories are shared");
+        dir.add_right(NameRange::entries(), Mode::Write, rt.now()).last_batch = last_batch;
+        self.split_dirs.entry(ino).or_insert(rt.now());
+        rt.waiters_mut().wake_inode(ino);
+    }
+
+    /// Notes a flush for a reader. Returns whether this client has changed the directory since a recent one.
+    pub(crate) fn note_glimpsed(&mut self, ino: Ino, now: Instant) -> bool {
+        let changed_at = self[ino].changed_at;
+        let last = self.dir_mut(ino).map(|dir| std::mem::replace(&mut dir.glimpsed_at, now));
+        last.is_some_and(|last| {
+            last != Instant::default() && last < changed_at && now.since(last) < WATCHED_FOR
+        })
     }
 
     /// Removes the chosen rights on names. Returns each range, and the last batch that depends on the right to it.

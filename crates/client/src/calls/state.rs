@@ -48,6 +48,7 @@ pub(crate) struct CallState {
     lock_in_doubt: Option<(Ino, Lock)>,
     /// Its caller has been killed, and answered already.
     is_abandoned: bool,
+    has_blocked: bool,
     retries: Retries,
 }
 
@@ -89,6 +90,7 @@ impl CallState {
             earlier_work: None,
             lock_in_doubt: None,
             is_abandoned: false,
+            has_blocked: false,
             retries: Retries::default(),
         }
     }
@@ -132,7 +134,13 @@ impl CallState {
         }
     }
 
+    /// Whether this is not its first attempt.
+    pub(crate) fn has_blocked(&self) -> bool {
+        self.has_blocked
+    }
+
     pub(super) fn take_waits(&mut self) -> Vec<Wait> {
+        self.has_blocked = true;
         self.waits.drain(..).collect()
     }
 

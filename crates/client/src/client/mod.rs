@@ -14,7 +14,7 @@ use crate::cache::Cache;
 use crate::calls::Calls;
 use crate::handles::Handles;
 use crate::loss::OpenLosses;
-use crate::predict::{Prefixes, ReadAhead, Spreading};
+use crate::predict::{Findings, Prefixes, ReadAhead, Spreading};
 use crate::recall::{self, Recalls};
 use crate::reclaim::Reclaimer;
 use crate::runtime::{OpError, Runtime};
@@ -31,6 +31,7 @@ pub struct Client {
     calls: Calls,
     losses: OpenLosses,
     prefixes: Prefixes,
+    findings: Findings,
     read_ahead: ReadAhead,
     spreading: Spreading,
     reclaimer: Reclaimer,
@@ -66,6 +67,7 @@ impl Client {
             calls: Calls::default(),
             losses: OpenLosses::default(),
             prefixes: Prefixes::default(),
+            findings: Findings::default(),
             read_ahead: ReadAhead::default(),
             spreading: Spreading::new(&config),
             reclaimer: Reclaimer::default(),

@@ -1,7 +1,7 @@
 //! Routing what a shard says to the parts that it concerns.
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Answer, Ino, Progress, Reply, Seq, ServerId, ShardId};
+use deputy_proto::{Answer, Ino, Intent, Progress, Reply, Seq, ServerId, ShardId};
 use rustc_hash::FxHashSet;
 
 use super::Client;
@@ -78,6 +78,7 @@ impl Client {
             Subject::Right(ino, _) | Subject::Lock(ino) => ino,
             Subject::Numbers | Subject::Space => Ino::first_of(shard),
         };
+        let is_for_stat = matches!(subject, Subject::Right(_, Intent::Stat));
         let wb = &mut self.base.writeback();
         match answer {
             Answer::Glimpse(ref glimpse) if glimpse.is_changing => wb.cache.note_changing(wb.rt, ino),
@@ -86,6 +87,8 @@ impl Client {
             Answer::Moved(home) => wb.cache.note_home(wb.rt, ino, home),
             _ => {}
         }
+        // An empty grant tells the call that its own was of no use.
+        let unless = |is_installed: bool| (!is_installed).then(|| Answer::Granted(Vec::new()));
         let for_owner = match answer {
             Answer::Moved(_) => None,
             Answer::Custody => {
@@ -93,16 +96,19 @@ impl Client {
                 wb.rt.waiters_mut().wake_inode(ino);
                 None
             }
-            Answer::Granted(grants) => {
-                let is_installed = wb.install_grants(shard, grants);
-                if is_installed {
-                    reclaim::limit_name_rights(wb, ino);
-                }
-                // An empty grant tells the call that its own was of no use.
-                (!is_installed).then(|| Answer::Granted(Vec::new()))
+            Answer::Granted(grants) => unless(wb.install_grants(shard, grants)),
+            Answer::Early { id, logged, grant } => {
+                unless(wb.install_early_grant(shard, (id, logged), *grant))
             }
             answer => Some(answer),
         };
+        if for_owner.is_none() {
+            if is_for_stat && wb.cache.get(ino).is_some_and(|node| node.whole().is_none()) {
+                // It has got only an anchor, since others are writing there.
+                wb.cache.note_changing(wb.rt, ino);
+            }
+            reclaim::limit_name_rights(wb, ino);
+        }
         if let Some(owner) = owner {
             self.calls.on_answer(
                 wb.rt,

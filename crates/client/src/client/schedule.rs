@@ -88,9 +88,18 @@ impl Client {
     #[inline]
     pub(super) fn attempt(&mut self, call: &mut PendingCall) -> OpResult<Done> {
         let (call, state) = call.parts_mut();
-        let Client { base, prefixes, read_ahead, spreading, recalls, calls, losses, .. } = self;
-        let mut attempt =
-            Attempt::new(state, base.writeback(), losses, prefixes, read_ahead, spreading, recalls, calls);
+        let Client { base, prefixes, findings, read_ahead, spreading, recalls, calls, losses, .. } = self;
+        let mut attempt = Attempt::new(
+            state,
+            base.writeback(),
+            losses,
+            prefixes,
+            findings,
+            read_ahead,
+            spreading,
+            recalls,
+            calls,
+        );
         ops::run(&mut attempt, call, self.is_synchronous)
     }
 

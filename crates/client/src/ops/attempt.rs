@@ -8,7 +8,7 @@ use crate::api::{FsError, Stat};
 use crate::cache::{Dentry, Node};
 use crate::calls::{CallState, Calls};
 use crate::loss::OpenLosses;
-use crate::predict::{Prefixes, ReadAhead, Spreading};
+use crate::predict::{Findings, Prefixes, ReadAhead, Spreading};
 use crate::recall::Recalls;
 use crate::runtime::{OpError, OpResult, Wait};
 use crate::session::Sessions;
@@ -23,6 +23,7 @@ pub(crate) struct Attempt<'a> {
     pub(super) wb: Writeback<'a>,
     pub(super) losses: &'a mut OpenLosses,
     pub(super) prefixes: &'a mut Prefixes,
+    pub(super) findings: &'a mut Findings,
     pub(super) read_ahead: &'a mut ReadAhead,
     pub(super) spreading: &'a mut Spreading,
     pub(super) recalls: &'a Recalls,
@@ -37,12 +38,13 @@ impl<'a> Attempt<'a> {
         wb: Writeback<'a>,
         losses: &'a mut OpenLosses,
         prefixes: &'a mut Prefixes,
+        findings: &'a mut Findings,
         read_ahead: &'a mut ReadAhead,
         spreading: &'a mut Spreading,
         recalls: &'a Recalls,
         other_calls: &'a Calls,
     ) -> Self {
-        Attempt { call, wb, losses, prefixes, read_ahead, spreading, recalls, other_calls }
+        Attempt { call, wb, losses, prefixes, findings, read_ahead, spreading, recalls, other_calls }
     }
 
     pub(super) fn now(&self) -> Instant {
@@ -139,6 +141,26 @@ impl<'a> Attempt<'a> {
             self.call.retries().awaited = Some((ino, query));
         }
         outcome.map_or_else(|error| error, OpError::WouldBlock)
+    }
+
+    /// Sends a query that the call will not wait for, unless it is open already or can't go at once.
+    pub(super) fn query_ahead(&mut self, ino: Ino, intent: Intent) {
+        let shard = self.wb.cache.home_of(ino);
+        let is_needed = self.wb.sessions.has_shard(shard)
+            && self.wb.sessions.ensure_attached(self.wb.rt, shard).is_ok()
+            && self.wb.sessions.queries().is_half_empty()
+            && self.wb.sessions.queries().find_right(ino, &intent).is_none()
+            && self
+                .span_to_await(ino, &intent)
+                .is_none_or(|span| self.wb.ensure_released(shard, ino, &span).is_ok());
+        if is_needed {
+            let (also, prefetch, call_age) = Default::default();
+            self.wb.sessions.query_ahead(
+                self.wb.rt,
+                shard,
+                Query::Right { ino, intent, also, prefetch, call_age },
+            );
+        }
     }
 
     fn try_query(&mut self, ino: Ino, intent: Intent) -> OpResult<Wait> {

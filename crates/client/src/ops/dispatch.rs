@@ -3,7 +3,7 @@
 use deputy_proto::probe::{self, Bug};
 
 use super::attempt::Attempt;
-use super::{files, locks, lookup, names, stat_fs, sync};
+use super::{files, foresight, locks, lookup, names, stat_fs, sync};
 use crate::api::{Call, Done, FsError, Operation, Position, Victim, op};
 use crate::calls::Stage;
 use crate::runtime::{OpError, OpResult};
@@ -12,6 +12,9 @@ use crate::runtime::{OpError, OpResult};
 #[inline]
 pub(crate) fn run(at: &mut Attempt<'_>, call: &Call, synchronous: bool) -> OpResult<Done> {
     let result = advance(at, call, synchronous);
+    if at.call.is_missing_a_right() && !at.call.has_blocked() {
+        foresight::ask_for_the_rest(at, call);
+    }
     if let Err(OpError::Failed(refusal)) = result
         && let Call::Write { handle, position: Position::Mapped(_), .. } = *call
     {

@@ -56,6 +56,7 @@ pub(super) fn open(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode, truncate: boo
         set_attr(at, ino, None, &SetAttr { size: Some(0), ..SetAttr::default() })?;
     }
     let handle = at.wb.handles.open_file(ino, mode);
+    at.findings.on_opened(ino);
     Ok(Opened { stat: at.stat_for_kernel(ino), handle, mode })
 }
 

@@ -23,7 +23,8 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
         (None, None) if let Some(target) = at.call.found() => (Some(target), None),
         (None, None) => {
             let creating = at.prefixes.range_for_lookup(place, at.now());
-            return Err(at.query(place.dir, Intent::Lookup { name: place.name.clone(), creating }));
+            let opening = at.findings.expects_open_in(place.dir);
+            return Err(at.query(place.dir, Intent::Lookup { name: place.name.clone(), creating, opening }));
         }
     };
     let Some(target) = dentry else {
@@ -32,6 +33,9 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
     };
     at.call.note_found(target);
     at.wb.cache.note_place(place, target);
+    if at.call.has_blocked() {
+        at.findings.on_found(place, target.ino);
+    }
     at.read_ahead.on_found(place.dir, target.ino);
     let stat = match glimpsed_attr.filter(|_| !at.wb.cache.contains(target.ino)) {
         Some(attr) => uncacheable(at, target.ino, attr, place.dir),

@@ -7,6 +7,7 @@
 mod attempt;
 mod dispatch;
 mod files;
+mod foresight;
 mod locks;
 mod lookup;
 mod names;

@@ -1,9 +1,11 @@
 //! Guesses about what a program will do next. They only shape queries and placement, so a wrong one only costs time.
 
+mod findings;
 mod prefixes;
 mod read_ahead;
 mod spreading;
 
+pub(crate) use self::findings::Findings;
 pub(crate) use self::prefixes::Prefixes;
 pub(crate) use self::read_ahead::ReadAhead;
 pub(crate) use self::spreading::Spreading;

@@ -97,13 +97,13 @@ impl Prefixes {
     fn learn(&mut self, place: &Place, range: &NameRange, now: Instant) {
         let history = self.dirs.entry(place.dir).or_default();
         history.used_at = now;
-        if range.is_single() {
-            if !history.names.contains(&place.name) {
+        if range.is_for_one_name() {
+            if range.start == place.name && !history.names.contains(&place.name) {
                 remember(&mut history.names, place.name.clone());
             }
         } else if let Some((_, used_at)) = self.granted.iter_mut().find(|(granted, _)| granted == range) {
             *used_at = now;
-        } else if !range.start.is_empty() {
+        } else if range.is_prefix() {
             remember(&mut self.granted, (range.clone(), now));
         }
     }

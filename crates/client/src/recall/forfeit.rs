@@ -19,11 +19,10 @@ pub(crate) fn on_forfeit(wb: &mut Writeback<'_>, shard: ShardId, number: u64) {
     }
     for ino in wb.cache.inodes_from(shard) {
         let node = &wb.cache[ino];
-        let writes_names = node.name_rights().iter().any(|right| right.mode() == Mode::Write);
         match node.whole() {
             Some(Mode::Write) => {}
             _ if probe::planted(Bug::KeepForfeitedRights) => {}
-            _ if !writes_names => wb.release(ino),
+            _ if !node.writes_names() => wb.release(ino),
             whole => {
                 whole.into_iter().for_each(|_| wb.narrow(ino));
                 wb.release_names(ino, |_, right| right.mode() == Mode::Read);

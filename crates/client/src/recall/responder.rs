@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Ino, Instant, Progress, Recall, RecallKind, Record, Seq, ShardId, Span};
+use deputy_proto::{Ino, Instant, Mode, Progress, Recall, RecallKind, Record, Seq, ShardId, Span};
 
 use super::give_up::{GiveUp, last_dependent_batch};
 use super::inquiry::OpenInquiry;
@@ -178,6 +178,36 @@ impl<'a> Responder<'a> {
         }
     }
 
+    /// A kernel asks for a directory's attributes before each use of a name in it. With an anchor, its mount can answer that.
+    fn share_if_watched(&mut self, shard: ShardId, dir: Ino) {
+        let is_written = |node: &&Node| node.holds(Mode::Write) && node.is_dir() && node.attr().nlink > 0;
+        let Some(last_batch) = self.wb.cache.get_from(shard, dir).filter(is_written).map(Node::last_batch)
+        else {
+            return;
+        };
+        if self.wb.cache.note_glimpsed(dir, self.wb.rt.now())
+            && self.wb.stream(shard).is_ready(last_batch)
+            && !self.calls.needs(dir)
+        {
+            probe::reached("shared a directory that another client watches");
+            self.wb.share(dir);
+        }
+    }
+
+    /// A reader that needs a right on a file's name is about to open it. It would only come back for the file.
+    fn share_file(&mut self, shard: ShardId, dir: Ino, name: &[u8]) {
+        let Some(target) = self.wb.cache.get(dir).and_then(|dir| dir.dir()?.entries().get(name)) else {
+            return;
+        };
+        let is_finished = self.wb.cache.get_from(shard, target.ino).is_some_and(|file| {
+            !file.is_dir() && file.holds(Mode::Write) && self.wb.stream(shard).is_ready(file.last_batch())
+        });
+        if is_finished && !self.wb.handles.is_open_for_writing(target.ino) && !self.calls.needs(target.ino) {
+            probe::reached("shared a file together with its name");
+            self.wb.downgrade(target.ino);
+        }
+    }
+
     fn acknowledge(&mut self, open: &OpenRecall) {
         let (now, shard, recall) = (self.wb.rt.now(), open.shard, &open.recall);
         // Decided all at once, since giving up a directory would change whether its files seem idle.
@@ -187,8 +217,13 @@ impl<'a> Responder<'a> {
             // The shard believes in a right that never arrived, or has not seen it released yet.
             self.wb.release_uncached(shard, recall.ino);
         }
-        if let (RecallKind::Revoke, Span::Names(range)) = (recall.kind, &recall.span) {
-            self.prefixes.note_conflict(recall.ino, &range.start, now);
+        match (recall.kind, &recall.span) {
+            (RecallKind::Revoke, Span::Names(range)) => {
+                self.prefixes.note_conflict(recall.ino, &range.start, now);
+                self.wb.cache.note_fight(recall.ino, now);
+            }
+            (RecallKind::Downgrade, Span::Names(range)) => self.share_file(shard, recall.ino, &range.start),
+            _ => {}
         }
         for (ino, give_up) in decisions {
             match give_up {
@@ -203,6 +238,9 @@ impl<'a> Responder<'a> {
             }
             self.wb.cache.end_purge(ino, now);
             self.wb.flush_if_full(shard);
+        }
+        if recall.kind == RecallKind::Flush {
+            self.share_if_watched(shard, recall.ino);
         }
         let stream = self.wb.append(shard);
         stream.ack_recall(recall, open.flushed.is_some_and(|flushed| stream.is_ready(flushed.with_any_work)));

@@ -189,6 +189,11 @@ impl Sessions {
         self.send_query(rt, shard, Some(owner), query)
     }
 
+    /// The same for a query that no call waits for yet.
+    pub(crate) fn query_ahead(&mut self, rt: &mut Runtime, shard: ShardId, query: Query) {
+        self.send_query(rt, shard, None, query);
+    }
+
     fn send_query(&mut self, rt: &mut Runtime, shard: ShardId, owner: Option<Ticket>, query: Query) -> Wait {
         rt.counters_mut().queries += 1;
         let id = self.queries.open(shard, owner, &query);

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
-    Distance, Ino, Instant, PackId, Progress, Request, Seq, ServerId, SessionId, ShardId, Space,
+    Distance, EarlyGrant, EarlyGrantId, Ino, Instant, PackId, Progress, Request, Seq, ServerId, SessionId,
+    ShardId, Space,
 };
 
 use super::greeting::Greeting;
@@ -29,6 +30,8 @@ pub(crate) struct Session {
     pub(super) lease: Lease,
     pub(super) numbers: Numbers,
     stream: Stream,
+    /// Those that it has taken, and that may not be in the shard's log. The shard sees to it that they are few.
+    early_grants: Vec<EarlyGrant>,
     linger: Duration,
     space_lifetime: Duration,
     /// When to seal the open batch and handback. `None` if nothing has been added since the last flush, or
@@ -52,6 +55,7 @@ impl Session {
             lease: Lease::default(),
             numbers: Numbers::default(),
             stream: Stream::new(config),
+            early_grants: Vec::new(),
             linger: config.linger,
             space_lifetime: config.space_lifetime,
             flush_at: None,
@@ -261,7 +265,7 @@ impl Session {
 
     pub(super) fn send(&mut self, rt: &mut Runtime, request: Request) {
         // A query may wait for other clients, so silence after one proves nothing.
-        if !matches!(request, Request::Query { .. }) {
+        if !matches!(request, Request::Query { .. } | Request::Restate(_)) {
             self.link.expect_reply(rt.now());
         }
         self.set_link_timer(rt);
@@ -321,7 +325,16 @@ impl Session {
         rt.waiters_mut().wake(Wait::Lease(self.shard));
     }
 
+    /// It has taken `grant`, and those up to `logged` are in the log.
+    pub(crate) fn on_early_grant(&mut self, grant: EarlyGrant, logged: EarlyGrantId) {
+        self.early_grants.retain(|earlier| earlier.id > logged);
+        self.early_grants.push(grant);
+    }
+
     pub(super) fn replay(&mut self, rt: &mut Runtime) {
+        if !self.early_grants.is_empty() {
+            self.send(rt, Request::Restate(self.early_grants.clone()));
+        }
         if self.stream.rewind() {
             probe::reached("replayed a stream");
         }
@@ -435,6 +448,7 @@ impl Session {
     /// Forgets the session, and returns its stream.
     pub(super) fn reset(&mut self) -> Stream {
         self.link.detach();
+        self.early_grants.clear();
         (self.id, self.lease, self.numbers, self.flush_at, self.steady_until, self.has_left) =
             Default::default();
         self.stream.take()

@@ -20,7 +20,9 @@ impl Releases {
     pub(super) fn add_record(&mut self, record: &Record) {
         match record {
             Record::Release { ino, span } => self.add(*ino, span),
-            Record::Downgrade { ino } | Record::Narrow { dir: ino, .. } => self.add(*ino, &Span::Whole),
+            Record::Downgrade { ino } | Record::Share { dir: ino } | Record::Narrow { dir: ino, .. } => {
+                self.add(*ino, &Span::Whole)
+            }
             _ => {}
         }
     }

@@ -1,11 +1,12 @@
 //! Taking granted rights into the cache.
 
 use deputy_proto::probe;
-use deputy_proto::{Body, Grant, Ino, Kind, Mode, ShardId};
+use deputy_proto::{Body, EarlyGrant, EarlyGrantId, Grant, Ino, Kind, Mode, ShardId, Span};
 use rustc_hash::FxHashSet;
 
 use super::Writeback;
 use crate::api::Event;
+use crate::cache::Node;
 
 impl Writeback<'_> {
     /// Returns whether the first grant, which is the one that was asked for, could be taken.
@@ -34,6 +35,23 @@ impl Writeback<'_> {
         }
         grants.filter(|grant| !excluded.contains(&grant.ino)).for_each(|grant| self.install(shard, grant));
         is_valid
+    }
+
+    /// The same for an early grant. The shard logs that only if this client still writes another name there by then.
+    pub(crate) fn install_early_grant(
+        &mut self,
+        shard: ShardId,
+        (id, logged): (EarlyGrantId, EarlyGrantId),
+        grant: Grant,
+    ) -> bool {
+        let (dir, Span::Names(range)) = (grant.ino, grant.span.clone()) else { return false };
+        let will_be_logged = self.cache.get_from(shard, dir).is_some_and(Node::writes_names)
+            || !self.stream(shard).is_releasing(dir, &Span::Whole);
+        let is_installed = will_be_logged && self.install_grants(shard, vec![grant]);
+        if is_installed {
+            self.sessions[shard].on_early_grant(EarlyGrant { id, dir, range }, logged);
+        }
+        is_installed
     }
 
     fn install(&mut self, shard: ShardId, grant: Grant) {

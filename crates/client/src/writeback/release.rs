@@ -19,6 +19,12 @@ impl Writeback<'_> {
         self.append(self.cache[ino].home()).hand_back(Record::Downgrade { ino });
     }
 
+    /// Lets others pass through a directory that this client goes on writing in. Every batch that depends on it must be ready.
+    pub(crate) fn share(&mut self, dir: Ino) {
+        self.cache.share(self.rt, dir);
+        self.append(self.cache[dir].home()).hand_back(Record::Share { dir });
+    }
+
     /// Trades the right on a whole directory for rights on names.
     pub(crate) fn narrow(&mut self, dir: Ino) {
         self.cache.narrow(self.rt, dir);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use deputy_net::{Link, LinkError, Scratch, ToClient, ToServer, Traffic};
-use deputy_proto::{MAX_REQUEST_BYTES, Principal, Refusal, Reply, Request, ShardId, decode};
+use deputy_proto::{EarlyGrant, MAX_REQUEST_BYTES, Principal, Refusal, Reply, Request, ShardId, decode};
 use deputy_replica::ShardInput;
 use deputy_shard::ConnId;
 
@@ -204,6 +204,8 @@ fn weight(request: &Request, encoded_bytes: usize) -> usize {
         Request::Find { .. } | Request::Offer { .. } => 2,
         // Lists of inode numbers, each of which may have been one byte.
         Request::Query { .. } | Request::Goodbye { .. } => size_of::<u64>(),
+        // Each may have been four bytes.
+        Request::Restate(_) => size_of::<EarlyGrant>() / 4,
     };
     size_of::<ShardInput>() + growth * encoded_bytes
 }

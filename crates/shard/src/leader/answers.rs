@@ -2,21 +2,31 @@
 
 use deputy_namespace::Inode;
 use deputy_proto::probe;
-use deputy_proto::{Answer, Entries, Glimpse, Grant, Ino, Intent, Mode, Name, SessionId, Target};
+use deputy_proto::{
+    Answer, EarlyGrantId, Entries, Glimpse, Grant, Ino, Intent, Mode, Name, SessionId, Target,
+};
 
+use super::policy::Chooser;
 use super::queues::Waiter;
 use crate::right::Right;
 use crate::state::State;
 
 /// The entry that gave `rights` must be the last one applied.
 pub(super) fn granted(state: &State, session: SessionId, rights: Vec<Right>) -> Answer {
-    let grant = |Right { ino, mode, span }| {
-        let inode = state.tree().get(ino).expect("it has just been granted");
-        let open_elsewhere = state.pins().elsewhere(ino, session);
-        let is_remote = inode.access.is_remote;
-        Grant { ino, mode, attr: inode.attr, body: inode.body(&span), span, open_elsewhere, is_remote }
-    };
-    Answer::Granted(rights.into_iter().map(grant).collect())
+    Answer::Granted(rights.into_iter().map(|right| grant(state, session, right)).collect())
+}
+
+pub(super) fn early(state: &State, session: SessionId, id: EarlyGrantId, right: Right) -> Answer {
+    probe::reached("granted a name early");
+    let logged = state.sessions().get(session).expect("waiters leave with their session").last_early_grant();
+    Answer::Early { id, logged, grant: Box::new(grant(state, session, right)) }
+}
+
+fn grant(state: &State, session: SessionId, Right { ino, mode, span }: Right) -> Grant {
+    let inode = state.tree().get(ino).expect("it has just been granted");
+    let open_elsewhere = state.pins().elsewhere(ino, session);
+    let is_remote = inode.access.is_remote;
+    Grant { ino, mode, attr: inode.attr, body: inode.body(&span), span, open_elsewhere, is_remote }
 }
 
 pub(super) fn name_in(intent: &Intent) -> Option<&Name> {
@@ -63,7 +73,12 @@ pub(super) fn is_revealed(state: &State, ino: Ino, intent: &Intent) -> bool {
 }
 
 /// Every writer that the waiter could otherwise miss must have flushed.
-pub(super) fn glimpse(state: &State, (ino, inode): (Ino, &Inode), waiter: &Waiter) -> Answer {
+pub(super) fn glimpse(
+    state: &State,
+    chooser: &Chooser,
+    (ino, inode): (Ino, &Inode),
+    waiter: &Waiter,
+) -> Answer {
     probe::reached("answered with a glimpse");
     let (holders, named) = (state.holders(), named_child(state, ino, &waiter.intent));
     let has_name_writers = |dir| holders.of_names(dir, Mode::Write).next().is_some();
@@ -80,7 +95,7 @@ pub(super) fn glimpse(state: &State, (ino, inode): (Ino, &Inode), waiter: &Waite
     let child = named.map(|target| target.ino).filter(is_current).and_then(|child| state.tree().get(child));
     Answer::Glimpse(Glimpse {
         attr: inode.attr,
-        is_changing: has_name_writers(ino) || state.txns().is_in_doubt(ino),
+        is_changing: chooser.is_changing(state, ino) || state.txns().is_in_doubt(ino),
         parent: inode.dir().map_or(ino, |dir| dir.parent),
         entries,
         child: child.map(|child| child.attr),

@@ -4,6 +4,7 @@
 //!
 //! - **A grant.** Once no holder conflicts, the arbiter decides on one and the log records it. The answer goes out when
 //!   that entry is applied. If an earlier entry has got in the way, the grant is declined, and the waiter tries again.
+//!   A free name beside others that the session writes is granted *early*: the answer goes out at once.
 //! - **A glimpse,** for a reader that meets a busy writer. The writer only flushes, and keeps its right.
 //!
 //! Waiters for a right are served in order. A reader that can do with a glimpse does not queue behind them.
@@ -14,12 +15,13 @@ use std::time::Duration;
 use deputy_namespace::Inode;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Answer, Ino, Instant, Intent, Kind, Mode, OpenMode, RecallId, RecallKind, Reply, SessionId, ShardId,
-    TxnId,
+    Answer, EarlyGrant, Ino, Instant, Intent, Kind, Mode, NameRange, OpenMode, RecallId, RecallKind, Reply,
+    SessionId, ShardId, Span, TxnId,
 };
 use rustc_hash::FxHashMap;
 
 use super::answers;
+use super::name_grants::NameGrants;
 use super::neighbours::Neighbours;
 use super::policy::Chooser;
 use super::precedence::Precedence;
@@ -42,6 +44,7 @@ pub(super) struct Arbiter {
     queues: Queues,
     precedence: Precedence,
     recalls: Recalls,
+    name_grants: NameGrants,
     last_waiter: WaiterId,
     /// Decisions that are not in any entry yet, and then those that are, with the waiter that each is for.
     unlogged: VecDeque<(Ino, WaiterId, Decision)>,
@@ -71,6 +74,7 @@ impl Arbiter {
             queues: Queues::default(),
             precedence: Precedence::default(),
             recalls: Recalls::inherit(state),
+            name_grants: NameGrants::default(),
             last_waiter: WaiterId::default(),
             unlogged: VecDeque::new(),
             logged: VecDeque::new(),
@@ -100,6 +104,18 @@ impl Arbiter {
     pub(super) fn enqueue(&mut self, ino: Ino, waiter: impl FnOnce(WaiterId) -> Waiter) -> bool {
         self.last_waiter.0 += 1;
         self.queues.push(ino, waiter(self.last_waiter))
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.name_grants.is_full()
+    }
+
+    pub(super) fn on_restated(&mut self, state: &State, session: SessionId, grants: Vec<EarlyGrant>) {
+        let logged = state.sessions().get(session).map(|it| it.last_early_grant());
+        for grant in grants.into_iter().filter(|grant| Some(grant.id) > logged) {
+            probe::reached("logged an early grant that was restated");
+            self.name_grants.log(session, grant);
+        }
     }
 
     pub(super) fn on_freed(&mut self, ino: Ino) {
@@ -162,7 +178,7 @@ impl Arbiter {
     /// The flushes that `holder` owes and nobody waits for. They would pile up through a long outage.
     pub(super) fn abandoned_flushes(&mut self, holder: SessionId) -> Vec<RecallId> {
         let is_abandoned = |&(id, subject): &(RecallId, &Subject)| match *subject {
-            Subject::Right { ino, kind: RecallKind::Flush, .. } => {
+            Subject::Right { ino, kind: RecallKind::Flush, .. } if !subject.is_roll_call() => {
                 !self.queues.waiters(ino).any(|it| it.flushes().contains(&(holder, id)))
             }
             _ => false,
@@ -220,22 +236,26 @@ impl Arbiter {
         let (unconfirmed, entries_before) = &self.unconfirmed;
         !self.unlogged.is_empty()
             || self.recalls.has_unlogged()
+            || self.name_grants.needs_entry()
             || !unconfirmed.is_empty() && *entries_before >= proposed
     }
 
-    /// The recalls and decisions for the next entry.
-    pub(super) fn take_for_entry(&mut self) -> (Vec<NewRecall>, Vec<Decision>) {
+    /// The recalls, early grants and decisions for the next entry.
+    pub(super) fn take_for_entry(&mut self) -> (Vec<NewRecall>, Vec<(SessionId, EarlyGrant)>, Vec<Decision>) {
         let (mut decisions, mut rights) = (Vec::new(), 0);
         while let Some((ino, waiter, decision)) = self.unlogged.pop_front_if(|_| rights < RIGHTS_PER_ENTRY) {
             rights += if let Decision::Grant { rights, .. } = &decision { rights.len() } else { 1 };
             self.logged.push_back((ino, waiter));
             decisions.push(decision);
         }
-        (self.recalls.take_unlogged(), decisions)
+        let decided =
+            decisions.iter().flat_map(Decision::rights).filter(|it| it.name().is_some()).cloned().collect();
+        (self.recalls.take_unlogged(), self.name_grants.take_for_entry(decided), decisions)
     }
 
     /// Sends the grants of the entry that has just been applied. They go before any recall of the same rights.
     pub(super) fn on_applied(&mut self, round: &mut Round<'_>) {
+        self.name_grants.on_applied();
         for (ino, mut given) in std::mem::take(&mut self.given) {
             self.retain_waiters(round, ino, |_, round, _, waiter| {
                 let rights = given.remove(&waiter.id)?;
@@ -299,6 +319,7 @@ impl Arbiter {
         let is_due = !waiter.has_asked_ahead
             && round.now.since(waiter.queued_at) >= STALLED
             && (self.open_flushes(waiter).next().is_some()
+                || waiter.awaits_roll_call
                 || self.recalls.is_stalled(ino, round.now, STALLED));
         let Some(inode) = state.tree().get(ino).filter(|_| is_due) else { return };
         waiter.has_asked_ahead = true;
@@ -367,15 +388,25 @@ impl Arbiter {
             probe::reached("waited for a transaction in doubt");
             return None;
         }
+        // A lookup waits for a right only to save itself the next query, which is not worth a long wait.
+        let is_in_a_hurry =
+            matches!(waiter.intent, Intent::Lookup { .. }) && round.now.since(waiter.queued_at) >= STALLED;
+        if is_in_a_hurry && let Intent::Lookup { creating, .. } = &mut waiter.intent {
+            *creating = None;
+        }
         let right = self.chooser.choose(state, asker, (ino, inode), &waiter.intent, neighbours.is_crowded());
         if let Intent::Open(mode) = waiter.intent {
             return self.advance_open(round, waiter, &right, mode);
         }
-        // A lookup waits for a right only to save itself the next query, which is not worth a long wait.
-        let is_in_a_hurry =
-            matches!(waiter.intent, Intent::Lookup { .. }) && round.now.since(waiter.queued_at) >= STALLED;
-        if is_in_a_hurry && matches!(waiter.stage, Stage::Acquiring { .. }) {
-            waiter.stage = Stage::Glimpsing;
+        if self.call_roll(round, waiter, &right, neighbours) {
+            return None;
+        }
+        match waiter.stage {
+            Stage::Acquiring { .. } if is_in_a_hurry => waiter.stage = Stage::Glimpsing,
+            Stage::Glimpsing if right.mode == Mode::Write => {
+                waiter.stage = Stage::Acquiring { has_displaced: false }
+            }
+            _ => {}
         }
         let may_overtake = self.may_overtake(round, &right, neighbours);
         let is_behind =
@@ -396,7 +427,24 @@ impl Arbiter {
         let is_in_doubt = state.txns().is_in_doubt(ino);
         let is_held_back = is_behind || is_in_doubt || neighbours.is_listing() && right.mode == Mode::Write;
         if holders.is_empty() && !is_held_back && !skips_name_writers {
+            // The writers will be back at once, and a right to read would be in their way.
+            if let Some(since) = waiter.stopped_writers_at
+                && state.holders().of_names(ino, Mode::Write).next().is_none()
+                && round.applied > waiter.arrived_after
+                && answers::is_revealed(state, ino, &waiter.intent)
+            {
+                self.chooser.note_stopped(ino, since, round.now);
+                return Some(answers::glimpse(state, &self.chooser, (ino, inode), waiter));
+            }
             return self.grant(round, waiter, right, neighbours);
+        }
+
+        if skips_name_writers
+            && holders.is_empty()
+            && !is_held_back
+            && let Some(anchor) = self.chooser.anchor_for_stat(state, asker, ino)
+        {
+            return self.grant(round, waiter, anchor, neighbours);
         }
 
         let named_child = || answers::named_child(state, ino, &waiter.intent);
@@ -407,7 +455,12 @@ impl Arbiter {
             {
                 // One writer's changes up to a flush are a state that the directory was really in. Several writers
                 // would each flush at a different time, so they all have to stop.
+                if !self.chooser.may_stop_writers(ino, round.now) {
+                    self.await_entry(ino, 0);
+                    return None;
+                }
                 probe::reached("stopped several writers for a listing");
+                waiter.stopped_writers_at = Some(round.now);
                 waiter.stage = Stage::Acquiring { has_displaced: false };
                 self.advance(round, ino, waiter, neighbours)
             }
@@ -426,8 +479,7 @@ impl Arbiter {
                     && named_child().is_some_and(|child| child.kind == Kind::Dir) =>
             {
                 // Whoever looks up a directory will pass through that name again and again, and so gets a right to it.
-                probe::reached("split a directory for a path that leads through it");
-                self.chooser.note_contention(ino, round.now);
+                probe::reached("took a right for a path that leads through a directory");
                 waiter.stage = Stage::Acquiring { has_displaced: false };
                 self.advance(round, ino, waiter, neighbours)
             }
@@ -437,6 +489,12 @@ impl Arbiter {
                 *has_displaced |= inode.dir().is_some()
                     && writes
                     && (whole_writer.is_some() || self.chooser.is_widely_read(state, asker, ino));
+                if !writes && whole_writer.is_some() && matches!(waiter.intent, Intent::Lookup { .. }) {
+                    self.chooser.note_handover(ino, round.now);
+                }
+                if right.name().is_some() && writes && !holders.is_empty() {
+                    self.chooser.note_fight(ino, round.now);
+                }
                 holders.retain(|&holder| !self.recalls.is_redundant(ino, holder, &right.span, round.now));
                 self.recall(
                     round,
@@ -458,6 +516,30 @@ impl Arbiter {
             neighbours.oldest_writer().is_some_and(|it| it.age(round.now) >= self.long_stall);
         let stall = if has_waited_long && !round.is_store_down { self.long_stall * 3 / 2 } else { STALLED };
         (right.is_for_reader() || round.is_store_down) && self.recalls.is_stalled(right.ino, round.now, stall)
+    }
+
+    /// Returns whether the waiter must wait for writers that may hold its name by a former leader's early grant.
+    fn call_roll(
+        &mut self,
+        round: &mut Round<'_>,
+        waiter: &mut Waiter,
+        right: &Right,
+        neighbours: &mut Neighbours,
+    ) -> bool {
+        let (state, dir) = (round.state, right.ino);
+        let mut unheard = state.holders().unheard_over(dir, &right.span).peekable();
+        unheard.next_if_eq(&waiter.session);
+        waiter.awaits_roll_call = unheard.peek().is_some();
+        if waiter.awaits_roll_call && neighbours.note_roll_call() {
+            let (subject, leader) = (Subject::roll_call(dir), state.recalls().leader_number());
+            for writer in state.holders().unheard_over(dir, &right.span) {
+                if !self.recalls.to(writer).any(|(id, open)| id.is_from(leader) && *open == subject) {
+                    probe::reached("called the roll of a directory's writers");
+                    self.send_recall(round, writer, subject.clone(), Vec::new());
+                }
+            }
+        }
+        waiter.awaits_roll_call
     }
 
     /// Finds out how others have a file open. One that is in the way may have closed it, and not yet said so.
@@ -504,10 +586,20 @@ impl Arbiter {
         {
             return Some(Answer::Exhausted);
         }
+        let widened = self.chooser.widen(state, session, &right, &waiter.intent, neighbours.is_crowded());
+        if self.name_grants.is_in_way_of(&widened) {
+            self.await_entry(ino, round.applied);
+            neighbours.note_ahead(&right);
+            return None;
+        }
+        if let Some(id) = self.name_grants.try_early(state, session, &widened) {
+            return Some(answers::early(state, session, id, widened));
+        }
+        if waiter.intent == Intent::Whole(Mode::Write) {
+            self.chooser.end_fight(ino);
+        }
         if matches!(waiter.stage, Stage::Acquiring { has_displaced: true }) {
-            // This client gets the whole directory, in case the last one has finished with it. If anybody asks for a
-            // name in it soon, the two are sharing it, and each gets only names.
-            self.chooser.note_contention(ino, round.now);
+            self.chooser.note_handover(ino, round.now);
         }
         let writes = matches!(waiter.intent, Intent::Change { .. } | Intent::Whole(Mode::Write));
         let is_free = |next: &Right| {
@@ -523,9 +615,9 @@ impl Arbiter {
         let next = next
             .map(|next| Right::whole(next, if writes { Mode::Write } else { Mode::Read }))
             .filter(is_free);
-        let widened =
-            self.chooser.widen(state, session, right.clone(), &waiter.intent, neighbours.is_crowded());
-        let rights = [widened].into_iter().chain(next).collect();
+        let anchor = self.chooser.anchor_beside(state, session, &widened);
+        let mut rights = Vec::from_iter([widened].into_iter().chain(anchor).chain(next));
+        rights.retain(|right| self.name_grants.add(right));
         self.unlogged.push_back((ino, waiter.id, Decision::Grant { session, rights }));
         neighbours.note_grant(&right);
         waiter.pending = Some(Pending::Grant(right));
@@ -544,7 +636,8 @@ impl Arbiter {
             waiter.pending = Some(Pending::Reveal);
             return None;
         }
-        self.is_confirmed(round, ino, waiter).then(|| answers::glimpse(round.state, (ino, inode), waiter))
+        self.is_confirmed(round, ino, waiter)
+            .then(|| answers::glimpse(round.state, &self.chooser, (ino, inode), waiter))
     }
 
     /// Whether an entry proposed after the query came has been applied. As with Raft's ReadIndex, that shows that no
@@ -552,10 +645,15 @@ impl Arbiter {
     fn is_confirmed(&mut self, round: &Round<'_>, ino: Ino, waiter: &Waiter) -> bool {
         let is_confirmed = round.applied > waiter.arrived_after;
         if !is_confirmed {
-            self.unconfirmed.0.insert(ino);
-            self.unconfirmed.1 = self.unconfirmed.1.max(waiter.arrived_after);
+            self.await_entry(ino, waiter.arrived_after);
         }
         is_confirmed
+    }
+
+    /// Has a queue woken when the next entry is applied, and sees to it that there are more than `entries_before`.
+    fn await_entry(&mut self, ino: Ino, entries_before: u64) {
+        self.unconfirmed.0.insert(ino);
+        self.unconfirmed.1 = self.unconfirmed.1.max(entries_before);
     }
 
     fn recall(
@@ -578,7 +676,12 @@ impl Arbiter {
                 state.holders().writes_whole(holder, ino)
                     || kind == RecallKind::Revoke && state.holders().reads_whole(holder, ino)
             };
-            let subject = Subject::Right { ino: right.ino, span: right.span.clone(), kind };
+            // A writer of the whole must stop in any case. If it knows the name, it shares that file too.
+            let is_for_name =
+                kind == RecallKind::Downgrade && state.holders().writes_whole(holder, right.ino);
+            let name = answers::name_in(&waiter.intent).filter(|_| is_for_name);
+            let span = name.map_or_else(|| right.span.clone(), |name| Span::Names(NameRange::only(name)));
+            let subject = Subject::Right { ino: right.ino, span, kind };
             (
                 holder,
                 self.send_recall(round, holder, subject, next.iter().copied().filter(is_in_way).collect()),

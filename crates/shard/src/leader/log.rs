@@ -19,11 +19,11 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) -> Option<Entry> {
+        let time = self.advance_clock(now);
+        self.with_arbiter(state, out, Arbiter::arbitrate);
         if !self.pipeline.has_room() {
             return None;
         }
-        let time = self.advance_clock(now);
-        self.with_arbiter(state, out, Arbiter::arbitrate);
         // One that has long been silent goes with the entry that asks it.
         self.judge(Vec::from_iter(self.arbiter.recalls().newly_asked()), state, out);
         let is_needed = !self.intake.is_empty()
@@ -35,13 +35,21 @@ impl Leader {
         }
         self.is_clock_due = false;
         self.pipeline.on_proposed(now);
-        let ((mut recalls, decisions), queries) =
+        let ((mut recalls, early_grants, decisions), queries) =
             (self.arbiter.take_for_entry(), std::mem::take(&mut self.queries));
         for recall in &mut recalls {
             let lease = self.clients.lease(recall.holder);
             recall.is_given_up = lease.is_some_and(|it| self.watchdog.is_given_up(state, recall.holder, it));
         }
-        Some(Entry { time, basis: state.basis(), queries, recalls, commands: self.intake.take(), decisions })
+        Some(Entry {
+            time,
+            basis: state.basis(),
+            queries,
+            recalls,
+            early_grants,
+            commands: self.intake.take(),
+            decisions,
+        })
     }
 
     /// Acts on the oldest proposal having been applied.

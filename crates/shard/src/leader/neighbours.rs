@@ -46,6 +46,7 @@ pub(super) struct Neighbours {
     is_crowded: bool,
     /// A listing has had a writer flush. No second writer may get in until it is answered.
     is_listing: bool,
+    has_called_roll: bool,
 }
 
 impl Neighbours {
@@ -101,6 +102,11 @@ impl Neighbours {
 
     pub(super) fn is_crowded(&self) -> bool {
         self.is_crowded
+    }
+
+    /// Returns true the first time.
+    pub(super) fn note_roll_call(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_called_roll, true)
     }
 
     pub(super) fn note_listing(&mut self) {

@@ -3,37 +3,106 @@
 //! A directory is granted whole unless there are signs that it is shared. No right is ever recalled just to make a
 //! directory whole again: clients return the names that they have stopped using, and that is enough.
 
+use std::time::Duration;
+
 use deputy_namespace::Inode;
-use deputy_proto::{Ino, Instant, Intent, Mode, Name, NameRange, SessionId, Span};
+use deputy_proto::{Ino, Instant, Intent, Kind, Mode, Name, NameRange, SessionId, Span, Target};
 use rustc_hash::FxHashMap;
 
 use crate::config::Policy;
 use crate::right::Right;
 use crate::state::State;
 
+/// Writers that a listing has stopped get this many times as long to work, within a limit. It takes them about as long
+/// again to get their names back.
+const WORK_PER_STOP: u32 = 5;
+const LONGEST_RESPITE: Duration = Duration::from_millis(200);
+
 pub(super) struct Chooser {
     policy: Policy,
     shards: u16,
-    /// Directories that one client has lately taken from another, and until when that counts.
-    contended: FxHashMap<Ino, Instant>,
+    /// Directories that one client has lately taken whole from another.
+    handed_over: Marks,
+    /// Those in which clients have lately wanted the same name, or names at the same time.
+    fought_over: Marks,
+    /// Those whose writers a listing has lately stopped.
+    stopped: Marks,
+}
+
+/// Directories, and until when each counts.
+#[derive(Default)]
+struct Marks(FxHashMap<Ino, Instant>);
+
+impl Marks {
+    fn has(&self, dir: Ino) -> bool {
+        self.0.contains_key(&dir)
+    }
 }
 
 impl Chooser {
     pub(super) fn new(policy: Policy, shards: u16) -> Chooser {
-        Chooser { policy, shards, contended: FxHashMap::default() }
+        let (handed_over, fought_over, stopped) = Default::default();
+        Chooser { policy, shards, handed_over, fought_over, stopped }
     }
 
     pub(super) fn policy(&self) -> &Policy {
         &self.policy
     }
 
+    /// The last holder may have finished with `dir`. But if a writer asks for it soon, they are sharing it, and that one gets only names.
+    pub(super) fn note_handover(&mut self, dir: Ino, now: Instant) {
+        self.handed_over.0.insert(dir, now + self.policy.contention_period);
+    }
+
     /// For a while, whoever asks for a name in `dir` gets that name and not the whole directory.
-    pub(super) fn note_contention(&mut self, dir: Ino, now: Instant) {
-        self.contended.insert(dir, now + self.policy.contention_period);
+    pub(super) fn note_fight(&mut self, dir: Ino, now: Instant) {
+        self.fought_over.0.insert(dir, now + self.policy.contention_period);
+    }
+
+    /// A client that takes all of `dir` may set its times, and others must then see those.
+    pub(super) fn end_fight(&mut self, dir: Ino) {
+        self.fought_over.0.remove(&dir);
+    }
+
+    /// A listing has stopped the writers of `dir` from `since` until `now`.
+    pub(super) fn note_stopped(&mut self, dir: Ino, since: Instant, now: Instant) {
+        self.note_handover(dir, now);
+        self.stopped.0.insert(dir, now + (now.since(since) * WORK_PER_STOP).min(LONGEST_RESPITE));
+    }
+
+    pub(super) fn may_stop_writers(&self, dir: Ino, now: Instant) -> bool {
+        self.stopped.0.get(&dir).is_none_or(|&until| until <= now)
+    }
+
+    /// Whether names in `dir` are held for writing, or will be again in a moment. It then shows the present as its mtime.
+    pub(super) fn is_changing(&self, state: &State, dir: Ino) -> bool {
+        let holders = state.holders();
+        holders.of_names(dir, Mode::Write).next().is_some()
+            || self.fought_over.has(dir) && holders.writer(dir).is_none()
+    }
+
+    /// An anchor to go with a right on names that may soon be recalled. The directory then stays cached, and with it the
+    /// permissions that a kernel checks before each lookup.
+    pub(super) fn anchor_beside(&self, state: &State, asker: SessionId, right: &Right) -> Option<Right> {
+        let is_shared = self.fought_over.has(right.ino)
+            || state.holders().of_names(right.ino, Mode::Write).any(|writer| writer != asker);
+        let anchor = Right::anchor(right.ino);
+        let is_of_use = right.name().is_some_and(|name| !name.is_empty())
+            && !state.holders().holds_whole(asker, right.ino);
+        (is_shared && is_of_use && state.is_grantable(asker, &anchor)).then_some(anchor)
+    }
+
+    /// The same for a `stat` of a directory that others are writing in. Its times are the present in any case.
+    pub(super) fn anchor_for_stat(&self, state: &State, asker: SessionId, dir: Ino) -> Option<Right> {
+        let has_some = state.holders().split(dir).is_some_and(|split| split.parts_of(asker) > 0);
+        let (is_of_use, anchor) = (!has_some && self.is_changing(state, dir), Right::anchor(dir));
+        (is_of_use && state.is_grantable(asker, &anchor)).then_some(anchor)
     }
 
     pub(super) fn tick(&mut self, now: Instant) {
-        self.contended.retain(|_, until| now < *until);
+        for marks in [&mut self.handed_over, &mut self.fought_over, &mut self.stopped] {
+            marks.0.retain(|_, until| now < *until);
+        }
     }
 
     /// The least right that `asker` should get. `is_crowded` says that others are waiting to write here too.
@@ -61,12 +130,24 @@ impl Chooser {
             Intent::Whole(mode) => Right::whole(ino, *mode),
             Intent::Anchor => Right::anchor(ino),
             Intent::Change { name, .. } => whole_or_name(Mode::Write, name),
-            Intent::Lookup { name, creating } => {
-                let will_create = creating.is_some() && dir.entries.get(name).is_none();
-                let for_create = will_create.then(|| whole_or_name(Mode::Write, name));
-                let for_create =
-                    for_create.filter(|right| state.holders().conflicting(asker, right).is_empty());
-                for_create.unwrap_or_else(|| whole_or_name(Mode::Read, name))
+            Intent::Lookup { name, creating, .. } => {
+                // It will probably create a free name, and remove or rename a file of its own. That is worth a recall
+                // only where reading would take one too, and not if it would cost a writer its prefix.
+                let (holders, found) = (state.holders(), dir.entries.get(name));
+                let is_own = |it: Target| it.kind != Kind::Dir && holders.writes_whole(asker, it.ino);
+                let is_in_prefix = || {
+                    let range = holders.split(ino).and_then(|split| split.written_range(name));
+                    range.is_some_and(|(range, _)| range.is_prefix())
+                };
+                let is_cheap = |right: &Right| {
+                    let in_way = holders.conflicting(asker, right);
+                    let in_way_of_reading =
+                        || holders.conflicting(asker, &Right::on_name(ino, Mode::Read, name));
+                    in_way.is_empty() || found.is_none() && in_way == in_way_of_reading() && !is_in_prefix()
+                };
+                let will_change = creating.is_some() && found.is_none_or(is_own);
+                let for_change = will_change.then(|| whole_or_name(Mode::Write, name)).filter(is_cheap);
+                for_change.unwrap_or_else(|| whole_or_name(Mode::Read, name))
             }
         }
     }
@@ -76,46 +157,49 @@ impl Chooser {
         let Some(dir) = state.tree().get(ino).and_then(Inode::dir) else { return true };
         let disturbed = if mode == Mode::Write { Mode::Read } else { Mode::Write };
         dir.entries.len() <= self.policy.max_entries_unasked
-            && !self.contended.contains_key(&ino)
+            && !self.fought_over.has(ino)
             && state.holders().of_names(ino, disturbed).all(|holder| holder == asker)
-            && (mode == Mode::Read || !self.is_widely_read(state, asker, ino))
+            && (mode == Mode::Read || !self.handed_over.has(ino) && !self.is_widely_read(state, asker, ino))
     }
 
     pub(super) fn is_widely_read(&self, state: &State, asker: SessionId, ino: Ino) -> bool {
         state.holders().readers(ino).filter(|&reader| reader != asker).nth(self.policy.few_readers).is_some()
     }
 
-    /// Widens a right to write one name, which conflicts with none, to as much as is free of the range that the
-    /// client could use.
+    /// Widens a right to write one name, which conflicts with none, to as much as is free of the range that the client
+    /// could use. Failing that, a new name comes with those that extend it, which a temporary file often gets.
     pub(super) fn widen(
         &self,
         state: &State,
         asker: SessionId,
-        right: Right,
+        right: &Right,
         intent: &Intent,
         is_crowded: bool,
     ) -> Right {
-        let wanted = match intent {
-            Intent::Change { range, .. } | Intent::Lookup { creating: Some(range), .. } => range,
-            _ => return right,
-        };
-        let Some(name) = right
-            .name()
-            .filter(|name| right.mode == Mode::Write && !wanted.is_single() && wanted.contains(name))
+        let (
+            Intent::Change { range: wanted, .. } | Intent::Lookup { creating: Some(wanted), .. },
+            Some(name),
+            Mode::Write,
+        ) = (intent, right.name(), right.mode)
         else {
-            return right;
+            return right.clone();
         };
-        let split = state.holders().split(right.ino);
-        let room = split.map_or_else(|| wanted.clone(), |split| split.room(asker, name, wanted));
-        // While other writers wait, a range as wide as the directory would be recalled at once.
-        if is_crowded && room.start.is_empty() || self.is_too_full(state, right.ino, &room) {
-            return right;
-        }
-        Right { span: Span::Names(room), ..right }
+        let (holders, dir) = (state.holders(), right.ino);
+        let room =
+            || holders.split(dir).map_or_else(|| wanted.clone(), |split| split.room(asker, name, wanted));
+        let predicted = (!wanted.is_single() && wanted.contains(name))
+            .then(room)
+            // While other writers wait, a range as wide as the directory would be recalled at once.
+            .filter(|room| !(room.is_single() || is_crowded && room.start.is_empty()))
+            .filter(|room| !has_more_entries(state, dir, room, self.policy.max_entries_unasked));
+        let stem = Some(NameRange::stem(name)).filter(|stem| !has_more_entries(state, dir, stem, 0));
+        let mut wider =
+            predicted.into_iter().chain(stem).map(|range| Right { span: Span::Names(range), ..*right });
+        wider.find(|it| holders.conflicting(asker, it).is_empty()).unwrap_or_else(|| right.clone())
     }
+}
 
-    fn is_too_full(&self, state: &State, dir: Ino, range: &NameRange) -> bool {
-        let entries = state.tree().get(dir).and_then(Inode::dir).map(|dir| &dir.entries);
-        entries.is_some_and(|entries| entries.within(range).nth(self.policy.max_entries_unasked).is_some())
-    }
+fn has_more_entries(state: &State, dir: Ino, range: &NameRange, than: usize) -> bool {
+    let entries = state.tree().get(dir).and_then(Inode::dir).map(|dir| &dir.entries);
+    entries.is_some_and(|entries| entries.within(range).nth(than).is_some())
 }

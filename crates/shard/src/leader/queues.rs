@@ -40,6 +40,9 @@ pub(super) struct Waiter {
     pub(super) stage: Stage,
     pub(super) pending: Option<Pending>,
     pub(super) has_asked_ahead: bool,
+    pub(super) awaits_roll_call: bool,
+    /// When it began to stop several writers, for a listing.
+    pub(super) stopped_writers_at: Option<Instant>,
     /// It has sat through a long stall, and its client may have failed meanwhile.
     pub(super) may_have_died: bool,
 }
@@ -77,10 +80,13 @@ impl Waiter {
 impl Stage {
     pub(super) fn first_for(intent: &Intent) -> Stage {
         match intent {
-            Intent::Stat | Intent::List | Intent::Lookup { .. } | Intent::Open(_) => Stage::Glimpsing,
-            Intent::Anchor | Intent::Whole(_) | Intent::Change { .. } => {
-                Stage::Acquiring { has_displaced: false }
+            Intent::Stat | Intent::List | Intent::Lookup { opening: false, .. } | Intent::Open(_) => {
+                Stage::Glimpsing
             }
+            Intent::Anchor
+            | Intent::Lookup { opening: true, .. }
+            | Intent::Whole(_)
+            | Intent::Change { .. } => Stage::Acquiring { has_displaced: false },
         }
     }
 }
@@ -197,6 +203,8 @@ mod tests {
             stage: Stage::Glimpsing,
             pending: None,
             has_asked_ahead: false,
+            stopped_writers_at: None,
+            awaits_roll_call: false,
             may_have_died: false,
         }
     }

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use deputy_proto::{
-    Answer, Distance, Instant, Intent, MAX_CHUNKS, MAX_LABEL_BYTES, MAX_NAME_BYTES, MAX_PREFETCH, Principal,
-    Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId, Whereabouts,
+    Answer, Distance, Instant, Intent, MAX_CHUNKS, MAX_EARLY_GRANTS, MAX_LABEL_BYTES, MAX_NAME_BYTES,
+    MAX_PREFETCH, Principal, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId, Whereabouts,
 };
 
 use super::birth::Birth;
@@ -71,6 +71,10 @@ impl Leader {
             }
             (Request::Batch(_), Some(_)) => return self.refuse(conn, "the servers are full"),
             (Request::Handback(handback), Some(session)) => Command::Handback { session, handback },
+            (Request::Restate(grants), Some(session)) => {
+                self.arbiter.on_restated(state, session, grants);
+                return None;
+            }
             (Request::Query { id, query }, Some(session)) => {
                 return self.on_query(session, id, query, state, out);
             }
@@ -123,6 +127,8 @@ impl Leader {
                     stage,
                     pending: None,
                     has_asked_ahead: false,
+                    stopped_writers_at: None,
+                    awaits_roll_call: false,
                     may_have_died: false,
                 };
                 let is_queued = self.arbiter.enqueue(ino, waiter);
@@ -155,6 +161,7 @@ fn exceeded_limit(request: &Request, state: &State) -> Option<&'static str> {
         {
             Some("the query reads too far ahead")
         }
+        Request::Restate(grants) if grants.len() > MAX_EARLY_GRANTS => Some("too many early grants"),
         Request::Find { hashes, .. } if hashes.len() > MAX_CHUNKS => Some("too many hashes"),
         Request::Offer { chunks, .. } if chunks.len() > MAX_CHUNKS => Some("too many hashes"),
         // A bound may be longer than a name, but the bound that follows it could never be decoded.

@@ -25,7 +25,9 @@ impl State {
         let &Subject::Right { ino, ref span, kind } = subject else { return false };
         // That is how a pin is asked after.
         let is_for_pin = kind == RecallKind::Flush && self.pins.mode(ino, holder).writes;
-        !is_for_pin && self.holders().writers_over(ino, span).all(|writer| writer != holder)
+        !is_for_pin
+            && !subject.is_roll_call()
+            && self.holders().writers_over(ino, span).all(|writer| writer != holder)
     }
 
     /// The session's lease must have ended.

@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use deputy_namespace::{Access, CowMap, Namespace};
-use deputy_proto::{Ino, Mode, NameRange, Place, RecallKind, SessionId, Span};
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Ino, Mode, Name, NameRange, Place, RecallKind, SessionId, Span};
 use smallvec::SmallVec;
 
 use super::sessions::Sessions;
@@ -75,6 +76,27 @@ impl<'a> Holders<'a> {
         })
     }
 
+    /// Those who may hold some of `span` by an early grant that a former leader never logged. Such a grant is for names
+    /// that did not exist and that nobody held, and they can have come to neither since.
+    pub(crate) fn unheard_over(self, dir: Ino, span: &Span) -> impl Iterator<Item = SessionId> {
+        let may_be_taken = |split: &&Split| {
+            let exists =
+                |name: &Name| self.tree.get(dir).and_then(|it| it.dir()?.entries.get(name)).is_some();
+            let is_held = |name| split.written_range(name).is_some_and(|(.., it)| self.sessions.is_live(it));
+            match span {
+                _ if split.unheard().is_empty() || probe::planted(Bug::IgnoreEarlyGrants) => false,
+                Span::Names(range @ NameRange { start: name, .. }) if range.is_single() => {
+                    name.is_entry() && !exists(name) && !is_held(name)
+                }
+                Span::Names(_) => true,
+                // That has every writer in its way already.
+                Span::Whole => false,
+            }
+        };
+        let unheard = self.split(dir).filter(may_be_taken).into_iter().flat_map(Split::unheard);
+        unheard.copied().filter(move |&id| self.sessions.is_live(id))
+    }
+
     pub(crate) fn is_held(self, ino: Ino) -> bool {
         let mut all = self.writers_over(ino, &Span::Whole).chain(self.readers_over(ino, &Span::Whole));
         all.any(|id| self.sessions.is_live(id))
@@ -101,9 +123,7 @@ impl<'a> Holders<'a> {
             return true;
         }
         let found = self.split(place.dir).and_then(|split| split.written_range(&place.name));
-        last.0 = found
-            .filter(|&(_, _, holder)| holder == session)
-            .map(|(start, end, _)| (place.dir, NameRange { start: start.clone(), end: end.clone() }));
+        last.0 = found.filter(|&(_, holder)| holder == session).map(|(range, _)| (place.dir, range));
         last.0.is_some()
     }
 
@@ -114,7 +134,8 @@ impl<'a> Holders<'a> {
     /// The sessions whose rights keep `asker` from having `right`.
     pub(crate) fn conflicting(self, asker: SessionId, right: &Right) -> BTreeSet<SessionId> {
         let Right { ino, mode, ref span } = *right;
-        let writers = self.writers_over(ino, span).filter(|&id| id != asker && self.sessions.is_live(id));
+        let writers = self.writers_over(ino, span).chain(self.unheard_over(ino, span));
+        let writers = writers.filter(|&id| id != asker && self.sessions.is_live(id));
         let readers = (mode == Mode::Write).then(|| self.readers_over(ino, span)).into_iter().flatten();
         writers.chain(readers.filter(|&id| id != asker && self.sessions.may_read(id))).collect()
     }
@@ -197,6 +218,27 @@ impl Rights {
                 &Right { ino: dir, mode: Mode::Write, span: Span::Names(NameRange::all()) },
             );
         }
+    }
+
+    /// The session must write the whole of `dir`.
+    pub(super) fn share(&mut self, tree: &mut Namespace, sessions: &Sessions, session: SessionId, dir: Ino) {
+        if tree.get(dir).is_some_and(|it| it.dir().is_some()) {
+            self.enforce(tree, session, dir, &Span::Whole, RecallKind::Downgrade);
+            let entries = Right { ino: dir, mode: Mode::Write, span: Span::Names(NameRange::entries()) };
+            self.give(tree, sessions, session, &entries);
+        }
+    }
+
+    pub(super) fn on_new_leader(&mut self) {
+        let written = self.all_splits().filter(|(_, split)| split.holders(Mode::Write).next().is_some());
+        for dir in Vec::from_iter(written.map(|(dir, _)| dir)) {
+            self.splits.get_mut(dir.0).map(Arc::make_mut).into_iter().for_each(Split::on_new_leader);
+        }
+    }
+
+    /// The session has restated its early grants to the present leader.
+    pub(super) fn on_heard(&mut self, session: SessionId, dir: Ino) {
+        self.edit_split(session, dir, |split| split.on_heard(session));
     }
 
     /// Drops all rights on an inode that has left this shard.
@@ -286,6 +328,9 @@ impl Rights {
         let Some(split) = self.splits.get_mut(dir.0).map(Arc::make_mut) else { return };
         let before = split.parts_of(session);
         edit(split);
+        if !split.unheard().is_empty() && !split.is_writer(session) {
+            split.on_heard(session);
+        }
         let count = self.name_rights.entry(session).or_default();
         *count = *count + split.parts_of(session) - before;
         if split.is_empty() {
@@ -305,7 +350,7 @@ fn clear_writer(tree: &mut Namespace, session: SessionId, ino: Ino) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use deputy_proto::{Name, Principal, ShardId};
+    use deputy_proto::{Principal, ShardId};
 
     use super::*;
     use crate::limits::Limits;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
 
-use deputy_proto::{Ino, MountKey, Principal, Seq, SessionId};
+use deputy_proto::{EarlyGrantId, Ino, MountKey, Principal, Seq, SessionId};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,7 @@ pub(crate) struct Session {
     label: String,
     saved: Seq,
     handed_back: Seq,
+    last_early_grant: EarlyGrantId,
     numbers: Ranges,
     is_used: bool,
     changes: u64,
@@ -53,6 +54,18 @@ impl Session {
     /// The same for handbacks.
     pub(super) fn handed_back(&self) -> Seq {
         self.handed_back
+    }
+
+    /// The same for early grants.
+    pub(crate) fn last_early_grant(&self) -> EarlyGrantId {
+        self.last_early_grant
+    }
+
+    /// Returns false if it is a repeat.
+    pub(super) fn log_early_grant(&mut self, id: EarlyGrantId) -> bool {
+        let is_new = id > self.last_early_grant;
+        self.last_early_grant = self.last_early_grant.max(id);
+        is_new
     }
 
     /// Whether it has ever had a right, a lock or a number, or sent a batch.
@@ -148,6 +161,7 @@ impl Sessions {
             label,
             saved,
             handed_back,
+            last_early_grant: EarlyGrantId::default(),
             numbers,
             is_used,
             changes,

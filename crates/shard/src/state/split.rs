@@ -6,14 +6,18 @@ use deputy_proto::{Mode, Name, NameRange, SessionId, Span};
 use either::Either::{Left, Right};
 use serde::{Deserialize, Serialize};
 
+use crate::bound::Bound;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Split {
     /// Disjoint ranges held for writing, by start: each one's end and holder.
-    writers: BTreeMap<Name, (Name, SessionId)>,
+    writers: BTreeMap<Bound, (Bound, SessionId)>,
     /// Single names held for reading.
     readers: BTreeSet<(Name, SessionId)>,
     /// How many of each a session has. None has none.
     holders: BTreeMap<SessionId, Count>,
+    /// The writers that may have early grants from a former leader which are not in the log.
+    unheard: BTreeSet<SessionId>,
 
     /// The count of ended sessions when their rights were last cleared out.
     pruned_at: u32,
@@ -53,6 +57,19 @@ impl Split {
         self.holders.get(&session).is_some_and(|count| count.writes > 0)
     }
 
+    pub(crate) fn unheard(&self) -> &BTreeSet<SessionId> {
+        &self.unheard
+    }
+
+    pub(crate) fn on_new_leader(&mut self) {
+        self.unheard = self.holders(Mode::Write).collect();
+    }
+
+    /// All of the session's early grants are in the log.
+    pub(crate) fn on_heard(&mut self, session: SessionId) {
+        self.unheard.remove(&session);
+    }
+
     /// The sessions that write a name in `span`, with repeats.
     pub(crate) fn writers_in(&self, span: &Span) -> impl Iterator<Item = SessionId> {
         match span {
@@ -72,14 +89,15 @@ impl Split {
         }
     }
 
-    /// The start, end and holder of the range that `name` is written under.
-    pub(crate) fn written_range(&self, name: &Name) -> Option<(&Name, &Name, SessionId)> {
-        let (start, (end, session)) = self.writers.range::<Name, _>(..=name).next_back()?;
-        (name < end).then_some((start, end, *session))
+    /// The range that `name` is written under, and its holder.
+    pub(crate) fn written_range(&self, name: &Name) -> Option<(NameRange, SessionId)> {
+        let name = Bound::from(name);
+        let (start, (end, session)) = self.writers.range(..=&name).next_back()?;
+        (name < *end).then(|| (NameRange { start: start.into(), end: end.into() }, *session))
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (SessionId, Mode, NameRange)> {
-        let range = |start: &Name, end: &Name| NameRange { start: start.clone(), end: end.clone() };
+        let range = |start: &Bound, end: &Bound| NameRange { start: start.into(), end: end.into() };
         let writers =
             self.writers.iter().map(move |(start, (end, id))| (*id, Mode::Write, range(start, end)));
         writers.chain(self.readers.iter().map(|(name, id)| (*id, Mode::Read, NameRange::only(name))))
@@ -108,9 +126,10 @@ impl Split {
         }
     }
 
-    fn overlapping(&self, range: &NameRange) -> impl Iterator<Item = (&Name, &Name, SessionId)> {
-        let from_end = self.writers.range::<Name, _>(..&range.end).rev();
-        from_end.map(|(start, (end, id))| (start, end, *id)).take_while(|(_, end, _)| **end > range.start)
+    fn overlapping(&self, range: &NameRange) -> impl Iterator<Item = (&Bound, &Bound, SessionId)> + use<'_> {
+        let (first, from_end) =
+            (Bound::from(&range.start), self.writers.range(..Bound::from(&range.end)).rev());
+        from_end.map(|(start, (end, id))| (start, end, *id)).take_while(move |(_, end, _)| **end > first)
     }
 
     /// No other session may hold anything that conflicts.
@@ -122,7 +141,7 @@ impl Split {
             Mode::Read => {}
             Mode::Write => {
                 self.subtract(session, Mode::Write, range);
-                self.add_writer(session, range.start.clone(), range.end.clone());
+                self.add_writer(session, (&range.start).into(), (&range.end).into());
             }
         }
     }
@@ -134,18 +153,19 @@ impl Split {
         if range.start >= range.end || !self.holders.contains_key(&session) {
             return;
         }
+        let (first, after) = (Bound::from(&range.start), Bound::from(&range.end));
         let own = self.overlapping(range).filter(|&(_, _, holder)| holder == session);
         for (start, end) in own.map(|(start, end, _)| (start.clone(), end.clone())).collect::<Vec<_>>() {
             self.writers.remove(&start);
             self.recount(session, |count| count.writes -= 1);
-            if start < range.start {
-                self.add_writer(session, start, range.start.clone());
+            if start < first {
+                self.add_writer(session, start, first.clone());
             }
-            if range.end < end {
-                self.add_writer(session, range.end.clone(), end);
+            if after < end {
+                self.add_writer(session, after.clone(), end);
             }
         }
-        if mode == Mode::Read {
+        if mode == Mode::Read && self.holders.get(&session).is_some_and(|count| count.reads > 0) {
             let within = (range.start.clone(), SessionId(0))..(range.end.clone(), SessionId(0));
             let dropped = self.readers.extract_if(within, |&(_, reader)| reader == session).count();
             self.recount(session, |count| count.reads -= dropped);
@@ -171,10 +191,11 @@ impl Split {
         if self.holders.extract_if(.., |&id, _| !keep(id)).count() > 0 {
             self.writers.retain(|_, (_, holder)| keep(*holder));
             self.readers.retain(|&(_, reader)| keep(reader));
+            self.unheard.retain(|&writer| keep(writer));
         }
     }
 
-    fn add_writer(&mut self, session: SessionId, start: Name, end: Name) {
+    fn add_writer(&mut self, session: SessionId, start: Bound, end: Bound) {
         self.writers.insert(start, (end, session));
         self.recount(session, |count| count.writes += 1);
     }

@@ -214,6 +214,11 @@ impl State {
                 self.void_recalls_of(id, dir, events);
                 events.free(dir);
             }
+            Record::Share { dir } => {
+                self.require_whole(id, dir)?;
+                self.rights.share(&mut self.tree, &self.sessions, id, dir);
+                events.free(dir);
+            }
             Record::RecallAck { recall, is_complete } => self.on_recall_ack(id, recall, is_complete, events),
             Record::ForfeitAck { number } => self.on_forfeit_ack(id, number),
             Record::Pin { ino, mode } if self.sessions.is_lapsed(id) => self.pin_late(id, ino, mode),
@@ -253,6 +258,7 @@ impl State {
         let Some(subject) = self.recalls.close(holder, id) else { return };
         match subject {
             Subject::Right { ino, span, kind } => {
+                self.note_heard(holder, id, ino);
                 self.rights.enforce(&mut self.tree, holder, ino, &span, kind)
             }
             Subject::Txn { batch, participant } => self.presume_abort(holder, batch, participant),

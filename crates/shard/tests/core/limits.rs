@@ -13,7 +13,10 @@ use crate::rig::{Rig, SECOND, config};
 fn a_name_that_only_a_bound_may_be_cannot_spoil_the_checkpoint() {
     let name = NameRange::only(&Name::new(&[b'x'; MAX_NAME_BYTES]).unwrap()).end;
     let range = NameRange { start: name.clone(), end: name.clone() };
-    for intent in [Intent::Change { name: name.clone(), range }, Intent::Lookup { name, creating: None }] {
+    for intent in [
+        Intent::Change { name: name.clone(), range },
+        Intent::Lookup { name, creating: None, opening: false },
+    ] {
         let mut rig = Rig::new();
         let (holder, hostile, other) = (rig.join(), rig.join(), rig.join());
         // A fight, so that the root goes out name by name.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use deputy_proto::{
-    Attr, Batch, Change, Chunk, ChunkHash, Distance, Edit, Edits, Extent, Handback, Ino, Instant, Intent,
-    Kind, Lock, LockFamily, LockOwner, LockPurpose, LockQuery, Mode, Name, NameRange, Note, OpenMode, PackId,
-    Place, Progress, Query, QueryId, RecallId, Record, Removal, Request, Seq, SessionId, Settings, ShardId,
-    Span, Target, Timestamp, TxnId, encode,
+    Attr, Batch, Change, Chunk, ChunkHash, Distance, EarlyGrant, EarlyGrantId, Edit, Edits, Extent, Handback,
+    Ino, Instant, Intent, Kind, Lock, LockFamily, LockOwner, LockPurpose, LockQuery, Mode, Name, NameRange,
+    Note, OpenMode, PackId, Place, Progress, Query, QueryId, RecallId, Record, Removal, Request, Seq,
+    SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId, encode,
 };
 
 use super::arena::{Arena, ClientState};
@@ -31,7 +31,7 @@ pub(super) struct Forge<'a, 'b> {
 
 impl Forge<'_, '_> {
     pub(super) fn request(&mut self) -> Result<Request> {
-        Ok(match self.pick(26)? {
+        Ok(match self.pick(27)? {
             0..=11 => Request::Batch(self.batch()?),
             12 | 13 => Request::Handback(self.handback()?),
             14..=20 => Request::Query { id: QueryId(self.number()?), query: self.query()? },
@@ -59,6 +59,10 @@ impl Forge<'_, '_> {
                 pack: self.pack()?,
                 hashes: self.chunks()?.iter().map(|it| it.hash).collect(),
             },
+            26 => {
+                let id = EarlyGrantId(self.number()?);
+                Request::Restate(vec![EarlyGrant { id, dir: self.ino()?, range: self.range()? }])
+            }
             24 => Request::Offer { pack: self.pack()?, chunks: self.chunks()? },
             _ => {
                 let ClientState { numbers, .. } = self.state().clone();
@@ -101,7 +105,11 @@ impl Forge<'_, '_> {
             3 => Intent::List,
             4 if self.flag()? => Intent::Open(self.open_mode()?),
             4 => Intent::Anchor,
-            5 | 6 => Intent::Lookup { name: self.name()?, creating: self.flag()?.then_some(self.range()?) },
+            5 | 6 => Intent::Lookup {
+                name: self.name()?,
+                creating: self.flag()?.then_some(self.range()?),
+                opening: self.flag()?,
+            },
             7 | 8 => Intent::Change { name: self.name()?, range: self.range()? },
             _ => Intent::Whole(self.mode()?),
         };

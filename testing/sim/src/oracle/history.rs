@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use deputy_client::CallId;
+use deputy_client::{Call, CallId};
 use deputy_proto::{Ino, PackId, SessionId, ShardId, Timestamp};
 
 use super::broken;
@@ -101,6 +101,12 @@ impl History {
         }
         if change.made.is_some_and(|ino| !self.numbers.insert(ino)) {
             broken!(Unique, "an inode number was used again by {change:?}");
+        }
+        if let Call::Make { place, .. } | Call::Create { place, .. } = &change.op.call
+            && change.made.is_some()
+            && let Some(first) = self.current().entry(place)
+        {
+            broken!(Unique, "a name of {first:?} was given to a second file by {change:?}");
         }
         let mut tree = self.current().clone();
         match tree.apply(&change.op, change.made, change.wall) {

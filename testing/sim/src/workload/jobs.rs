@@ -256,7 +256,7 @@ impl Worker {
         if self.one_in(6) { self.remove_tree(name, dir).await } else { read_tree(&self.fs, dir).await }
     }
 
-    async fn write_file(&mut self, name: Place) -> FsResult<()> {
+    pub(super) async fn write_file(&mut self, name: Place) -> FsResult<()> {
         if self.one_in(3) {
             let made = self.fs.make(name, NewInode::File).await;
             return self.recover(made).await.map(drop);

@@ -1,5 +1,6 @@
 //! The programs that a seed runs. They ignore most errors: judging answers is the oracle's job.
 
+mod fights;
 mod jobs;
 mod scramble;
 
@@ -43,10 +44,14 @@ pub(crate) enum Workload {
     Publisher,
     /// Links and moves runs of files between two directories, as `cp -al` and `mv` do, and makes and changes others in both.
     Mover,
+    /// Races the others for each of a series of names that nobody has used yet.
+    Claimer,
+    /// Replaces a shared file by a rename, reads it, or takes and drops a lock file beside it.
+    Rival,
 }
 
 impl Workload {
-    pub(crate) const ALL: [Workload; 12] = [
+    pub(crate) const ALL: [Workload; 14] = [
         Workload::Scramble,
         Workload::PrivateScramble,
         Workload::Job,
@@ -59,6 +64,8 @@ impl Workload {
         Workload::Walker,
         Workload::Publisher,
         Workload::Mover,
+        Workload::Claimer,
+        Workload::Rival,
     ];
 }
 
@@ -91,6 +98,8 @@ impl Worker {
                 Workload::Walker => self.walk().await,
                 Workload::Publisher => self.publish().await,
                 Workload::Mover => self.move_many().await,
+                Workload::Claimer => self.claim().await,
+                Workload::Rival => self.vie().await,
             };
             let _ = self.recover(result).await;
         }

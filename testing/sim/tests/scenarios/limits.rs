@@ -30,8 +30,14 @@ fn any_number_of_programs_may_span_shards_at_once() {
 fn any_number_of_names_can_be_given_back_at_once() {
     let (mut world, a, b) = cluster_with(Settings::default(), |config| config.kernel_ttl = Some(secs(4)));
     let dir = must(&mut world, b, async |fs| fs.stat("d").await).ino;
-    // Two writers keep the directory split, and old enough for its names to be cached for long.
-    for (client, prefix) in [(a, "a"), (b, "b")] {
+    // Two writers keep the directory split, and the reader holds it for long enough that its names are cached for long.
+    world.spawn(b, async move |fs| {
+        for _ in 0..100 {
+            let _ = fs.lookup(place(dir, "old")).await;
+            fs.sleep(millis(80)).await;
+        }
+    });
+    for (client, prefix) in [(a, "a"), (world.add_client(), "b")] {
         world.spawn(client, async move |fs| {
             for number in 0..100 {
                 fs.touch(&format!("d/{prefix}{}{number}", number % 7)).await.unwrap();

@@ -72,7 +72,8 @@ fn a_call_does_not_wait_on_a_younger_ones_query() {
     add_distant_holder(&mut world, chmod(dir), millis(300));
     add_distant_holder(&mut world, chmod(after), millis(600));
     must(&mut world, b, async |fs| fs.stat("d").await);
-    let older = start(&mut world, b, Call::Link { ino: after, place: place(dir, "x") });
+    // It can't ask for the file before it knows the name.
+    let older = start(&mut world, b, Call::Unlink { place: place(dir, "after") });
     world.run_for(millis(100));
     start(&mut world, b, chmod(after));
     world.run_for(millis(100));

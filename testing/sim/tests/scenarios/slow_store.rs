@@ -155,8 +155,12 @@ fn rename_beside_a_writer(
     (delay, every): (Duration, Duration),
 ) -> Task<FsResult<()>> {
     let (source, log) = (format!("{remote}/f"), format!("{busy}/log"));
+    let log = must(world, a, async move |fs| fs.open_in(OpenMode::WRITE, fs.stat(&log).await?.ino).await).0;
+    let changes = world.counters(a).changes;
+    let rename = world.spawn(a, async move |fs| fs.rename(&source, "d/moved").await);
+    // It would have to follow an earlier write.
+    world.await_that("the rename was made", |world| world.counters(a).changes > changes);
     world.spawn(a, async move |fs| {
-        let log = fs.open_in(OpenMode::WRITE, fs.stat(&log).await?.ino).await?.0;
         fs.sleep(delay).await;
         for _ in 0..100 {
             fs.append(log, "later").await?;
@@ -164,7 +168,7 @@ fn rename_beside_a_writer(
         }
         fs.close(log).await
     });
-    world.spawn(a, async move |fs| fs.rename(&source, "d/moved").await)
+    rename
 }
 
 /// Each has a saved file `log`, which the first client holds.

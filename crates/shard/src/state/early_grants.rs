@@ -1,0 +1,38 @@
+//! Recording the rights on names that a leader has given from memory. See [`EarlyGrant`].
+//!
+//! After an election, each session that writes names in a directory is *unheard* there, and stands in the way of every free
+//! name. A client restates its early grants before anything else that it says to a leader. So it has been heard once it
+//! acknowledges any recall that the present leader has sent.
+
+use deputy_proto::{EarlyGrant, Ino, Mode, RecallId, SessionId, Span};
+
+use super::State;
+use crate::right::Right;
+
+impl State {
+    /// A correct client has ignored any that this leaves out: the grant crossed its release of its last name there.
+    pub(super) fn on_early_grant(&mut self, session: SessionId, EarlyGrant { id, dir, range }: EarlyGrant) {
+        if !self.sessions.get_mut(session).is_some_and(|it| it.log_early_grant(id))
+            || range.start >= range.end
+        {
+            return;
+        }
+        let (holders, right) =
+            (self.holders(), Right { ino: dir, mode: Mode::Write, span: Span::Names(range) });
+        if holders.split(dir).is_some_and(|split| split.is_writer(session))
+            && holders.writers_over(dir, &right.span).all(|it| it == session || !self.sessions.is_live(it))
+            && holders.name_rights_of(session) / 2 < self.limits.name_rights_per_session
+        {
+            self.take_forfeited(session, &right);
+            self.rights.give(&mut self.tree, &self.sessions, session, &right);
+            self.totals.grants += 1;
+        }
+    }
+
+    /// The holder has acknowledged a recall about `dir`.
+    pub(super) fn note_heard(&mut self, holder: SessionId, recall: RecallId, dir: Ino) {
+        if recall.is_from(self.recalls.leader_number()) {
+            self.rights.on_heard(holder, dir);
+        }
+    }
+}

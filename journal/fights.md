@@ -1,0 +1,49 @@
+# What is fought over
+
+**Problem.** The kernel turns one system call into several requests: the attributes of each directory on the path, a lookup, the file's attributes, and then the call. Beside a busy writer each was a recall of its own, at
+two round trips. One mount replacing a file and another reading it cost 14 round trips a step. Some races for a name took a second.
+
+We found each cause by reading the mounts' messages in order (`DEPUTY_LOG=deputy_driver=trace`), at a round trip of 10 ms. The transcripts show only some of them, since they have no kernel.
+
+| What the trace showed | Cure |
+|---|---|
+| A flush for each check of the directory's permissions | A writer that is flushed twice, with changes between, *shares* the directory. A reader then keeps an anchor, and answers those checks by itself. |
+| A reader lost its last name, and with it the directory | A right on a name in a contended directory comes with an anchor. |
+| Flushes for a lookup, for the same lookup again, and for the file's attributes; then a downgrade to open it | A client that opened what it last found in a directory says so, and gets a right at once. The writer gives up the file with the name. |
+| The directory went whole to the reader, whole to the writer, and back | A handover marks it, and the writer gets only names. So does any recall of a name for writing. |
+| A flush to learn that a name is free, then a revoke to create it | A lookup that expects to create revokes at once, if only writers are in the way, and none by a prefix. |
+| A rename asked for a name, then the other, then the file that it replaces | The first attempt sends them all (`ops/foresight.rs`). |
+| A recall waited 380 ms for a purge, which a rename on the same mount blocked while it waited for the rival | For half a second after a name in a split directory is taken for writing, the kernel caches no name there. |
+| A listing left its client the right to read, which each writer then had to revoke | It gets a glimpse, and the next listing waits five times as long as this one stopped the writers, 200 ms at most. |
+
+The step of replacing and reading is now four round trips: one round of recalls each way.
+
+**Why the reader gets a right, and not a glimpse.** A kernel that had another inode under the name looks it up twice, and nothing in the second request says that it belongs to the same system call. A glimpse may serve only one.
+
+**Why the writer shares only at the second flush.** A shared directory shows the present as its mtime to others. One `stat` after a burst of work should show the true one.
+
+**Why sharing keeps the right to read the whole.** A narrowed directory loses it, and its own kernel would then ask for the attributes before every name.
+
+**Not built: a writer's right ends with its change.** Then nothing is left to recall, but each of the writer's calls costs a round trip, and a second to wait for its own release. With the right left where it is, a turn costs two round trips however many calls it has.
+[The shard making the change itself](early-grants.md#the-shard-makes-the-change-itself) is the limit of that idea, and was measured.
+
+## Figures
+
+`deputy bench fights` with three mounts, 0.5 ms away; one run of 2 s each, on 32 cores with Linux 6.18.
+
+| Race | Median | p99 |
+|---|---|---|
+| `O_EXCL` on a new name | 3.2 ms | 4.2 ms |
+| `rmdir` against a create | 5.0 ms | 27 ms |
+| Publishing a directory by a rename | 18 ms | 27 ms |
+| A lock file | 0.4 ms | 26 ms |
+
+A writer that two mounts list, look up names of, or both, kept 73 to 76% of its rate, and stalled for 4.5 ms at most. 64 writers with prefixes kept all of theirs under listings without a break (`deputy bench shared`). They fill the shard's queue, so a listing took a third of a second.
+
+## What is left
+
+- **One timer remains.** Two mounts have both cached names in a quiet directory, and both start to change it at the same moment. Each call holds the kernel's lock on the directory while it waits for the other mount's purge, which needs that lock.
+  The first to time out ends it, within 0.85 s. It happens once, since nothing is cached there afterwards. The cure would be to give the right up as soon as the attributes are invalidated, and to hold getattrs as for a late name. But a create
+  checks permissions again under the lock, and would be held there.
+- A `stat` of a file that a busy writer has just made is two flushes, one for the lookup and one for the attributes.
+- A query waits for its client's own release to be saved. It could follow that release at once, and name it.
