@@ -14,6 +14,7 @@ mod numbers;
 mod orphans;
 mod pins;
 mod prepared;
+mod readers;
 mod recalls;
 mod rights;
 mod sessions;

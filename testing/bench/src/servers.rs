@@ -112,6 +112,16 @@ impl Servers {
     }
 }
 
+impl Reading {
+    /// By how much the resident memory of each server has grown.
+    pub(crate) fn growth_mb(&self, before: &Reading) -> Vec<u64> {
+        let of_server = |(id, now): (_, &ServerStatus)| {
+            Some(now.resident_bytes.saturating_sub(before.servers.get(id)?.resident_bytes) / 1_000_000)
+        };
+        self.servers.iter().filter_map(of_server).collect()
+    }
+}
+
 impl Work {
     pub(crate) fn changes(&self) -> u64 {
         self.sum(|shard| shard.changes)

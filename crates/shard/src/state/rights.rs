@@ -12,19 +12,15 @@ use std::sync::Arc;
 use deputy_namespace::{Access, CowMap, Namespace};
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Ino, Mode, Name, NameRange, Place, RecallKind, SessionId, Span};
-use smallvec::SmallVec;
 
+use super::readers::{Page, Readers};
 use super::sessions::Sessions;
 use super::split::Split;
 use crate::right::Right;
 
-/// Sorted.
-pub(super) type Readers = SmallVec<[SessionId; 4]>;
-
 #[derive(Clone, Default)]
 pub(crate) struct Rights {
-    /// Those who read a whole inode. No list is empty.
-    readers: CowMap<Readers>,
+    readers: Readers,
     /// None is empty.
     splits: CowMap<Arc<Split>>,
     /// How many rights on names each live session has, over all of `splits`.
@@ -54,7 +50,7 @@ impl<'a> Holders<'a> {
     }
 
     pub(crate) fn readers(self, ino: Ino) -> impl Iterator<Item = SessionId> {
-        self.rights.readers_of(ino).filter(move |&id| self.sessions.may_read(id))
+        self.rights.readers.of(ino).filter(move |&id| self.sessions.may_read(id))
     }
 
     /// Those whose rights to write overlap `span`, with repeats. Their sessions may have ended.
@@ -64,7 +60,7 @@ impl<'a> Holders<'a> {
 
     /// The same for rights to read. Their sessions may be lapsed too.
     pub(super) fn readers_over(self, ino: Ino, span: &Span) -> impl Iterator<Item = SessionId> {
-        self.rights.readers_of(ino).chain(self.split(ino).into_iter().flat_map(|it| it.readers_in(span)))
+        self.rights.readers.of(ino).chain(self.split(ino).into_iter().flat_map(|it| it.readers_in(span)))
     }
 
     /// Those who hold some name in `dir` in at least `mode`.
@@ -108,7 +104,7 @@ impl<'a> Holders<'a> {
     }
 
     pub(crate) fn reads_whole(self, session: SessionId, ino: Ino) -> bool {
-        self.rights.is_reader(session, ino)
+        self.rights.readers.contains(session, ino)
     }
 
     pub(crate) fn holds_whole(self, session: SessionId, ino: Ino) -> bool {
@@ -160,9 +156,9 @@ impl Rights {
         match (span, mode) {
             (Span::Whole, Mode::Write) => {
                 access.writer = session;
-                self.readers.remove(ino.0);
+                self.readers.remove_all(ino);
             }
-            (Span::Whole, Mode::Read) => self.add_reader(session, ino),
+            (Span::Whole, Mode::Read) => self.readers.add(session, ino),
             (Span::Names(range), _) => {
                 let split = self.splits.get_or_default(ino.0);
                 // The ranges of ended sessions would overlap the new one.
@@ -195,7 +191,7 @@ impl Rights {
             RecallKind::Flush => {}
             RecallKind::Downgrade => {
                 if clear_writer(tree, session, ino) {
-                    self.add_reader(session, ino);
+                    self.readers.add(session, ino);
                 }
                 self.take_names(session, ino, span, Mode::Write);
             }
@@ -243,7 +239,7 @@ impl Rights {
 
     /// Drops all rights on an inode that has left this shard.
     pub(super) fn forget_inode(&mut self, ino: Ino) {
-        self.readers.remove(ino.0);
+        self.readers.remove_all(ino);
         if let Some(split) = self.splits.remove(ino.0) {
             for id in split.holders(Mode::Read) {
                 self.name_rights.entry(id).and_modify(|count| *count -= split.parts_of(id));
@@ -258,10 +254,7 @@ impl Rights {
     /// One step of the slow sweep that frees what ended sessions left on inodes that nobody asks about.
     pub(super) fn sweep(&mut self, turn: u64, sessions: &Sessions) {
         let is_live = |id| sessions.is_live(id);
-        self.readers.retain_some(turn, |readers| {
-            readers.retain(|reader| is_live(*reader));
-            !readers.is_empty()
-        });
+        self.readers.sweep(turn, is_live);
         self.splits.retain_some(turn, |split| {
             if !split.holders(Mode::Read).all(is_live) {
                 Arc::make_mut(split).prune(sessions.ended_count(), is_live);
@@ -271,16 +264,16 @@ impl Rights {
     }
 
     /// For checkpoints.
-    pub(super) fn all_readers(&self) -> impl Iterator<Item = (Ino, &Readers)> {
-        self.readers.iter().map(|(ino, readers)| (Ino(ino), readers))
+    pub(super) fn all_readers(&self) -> impl Iterator<Item = (u64, &Page)> {
+        self.readers.pages()
     }
 
     pub(super) fn all_splits(&self) -> impl Iterator<Item = (Ino, &Arc<Split>)> {
         self.splits.iter().map(|(dir, split)| (Ino(dir), split))
     }
 
-    pub(super) fn restore_readers(&mut self, ino: Ino, readers: Readers) {
-        *self.readers.get_or_default(ino.0) = readers;
+    pub(super) fn restore_readers(&mut self, number: u64, page: Page) {
+        self.readers.restore(number, page);
     }
 
     pub(super) fn restore_split(&mut self, dir: Ino, split: Arc<Split>, sessions: &Sessions) {
@@ -290,30 +283,9 @@ impl Rights {
         *self.splits.get_or_default(dir.0) = split;
     }
 
-    fn readers_of(&self, ino: Ino) -> impl Iterator<Item = SessionId> {
-        self.readers.get(ino.0).into_iter().flatten().copied()
-    }
-
-    fn is_reader(&self, session: SessionId, ino: Ino) -> bool {
-        self.readers.get(ino.0).is_some_and(|readers| readers.binary_search(&session).is_ok())
-    }
-
-    fn add_reader(&mut self, session: SessionId, ino: Ino) {
-        let readers = self.readers.get_or_default(ino.0);
-        if let Err(index) = readers.binary_search(&session) {
-            readers.insert(index, session);
-        }
-    }
-
     fn revoke_whole(&mut self, tree: &mut Namespace, session: SessionId, ino: Ino) {
         clear_writer(tree, session, ino);
-        if self.is_reader(session, ino) {
-            let readers = self.readers.get_or_default(ino.0);
-            readers.retain(|reader| *reader != session);
-            if readers.is_empty() {
-                self.readers.remove(ino.0);
-            }
-        }
+        self.readers.remove(session, ino);
     }
 
     fn take_names(&mut self, session: SessionId, dir: Ino, span: &Span, at_least: Mode) {

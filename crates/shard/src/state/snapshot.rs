@@ -11,7 +11,7 @@ use deputy_proto::{
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use super::rights::Readers;
+use super::readers::Page;
 use super::split::Split;
 
 /// A chunk ends at the first item past this, so that it is still in the processor's cache when it is written.
@@ -35,7 +35,7 @@ enum Item<'a> {
     Head(Cow<'a, State>),
     Inode(Ino, Cow<'a, Inode>),
     Forward(Ino, ShardId),
-    Readers(Ino, Readers),
+    Readers(u64, Cow<'a, Page>),
     Split(Ino, Arc<Split>),
     End { inodes: u64 },
 }
@@ -115,7 +115,9 @@ impl Snapshot {
                     }
                     (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
                     (Item::Forward(dir, home), Some(state)) => state.tree.set_forward(dir, Some(home)),
-                    (Item::Readers(ino, readers), Some(state)) => state.rights.restore_readers(ino, readers),
+                    (Item::Readers(number, page), Some(state)) => {
+                        state.rights.restore_readers(number, page.into_owned())
+                    }
                     (Item::Split(dir, split), Some(state)) => {
                         state.rights.restore_split(dir, split, &state.sessions)
                     }
@@ -144,7 +146,7 @@ impl Snapshot {
         std::iter::once(Item::Head(Cow::Borrowed(&self.0)))
             .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))
-            .chain(rights.all_readers().map(|(ino, readers)| Item::Readers(ino, readers.clone())))
+            .chain(rights.all_readers().map(|(number, page)| Item::Readers(number, Cow::Borrowed(page))))
             .chain(rights.all_splits().map(|(dir, split)| Item::Split(dir, Arc::clone(split))))
             .chain([Item::End { inodes: tree.usage().inodes }])
     }

@@ -32,6 +32,9 @@ pub(crate) struct Args {
     /// Readers in the `readers` case
     #[arg(long, value_name = "N", default_value = "100")]
     sessions: NonZero<u32>,
+    /// Files in the tree that they read. If there are over 1,000, they are empty
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    files: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -75,7 +78,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
             .transpose()?
             .map(|wait| wait.as_millis()),
         readers: (readers > 0)
-            .then(|| trees::share(&testbed, executor, &workspace, seed, readers))
+            .then(|| trees::share(&testbed, executor, &workspace, seed, readers, args.files))
             .transpose()?,
         handover: wants(Case::Handover)
             .then(|| trees::hand_over(&testbed, executor, &workspace, seed))

@@ -14,14 +14,18 @@ use crate::rounding::{ratio, seconds};
 use crate::source::Source;
 use crate::testbed::{Testbed, Workspace};
 
-const TOOLCHAIN_FILES: usize = 1000;
+/// Thousands of sessions on one machine could not read the bytes of a larger tree in any useful time.
+const MAX_FILES_WITH_CONTENTS: usize = 1000;
 const HANDED_OVER_FILES: usize = 10_000;
 
 #[derive(Serialize)]
 pub(super) struct Readers {
     sessions: usize,
+    files: usize,
     queries_on_first_reading: u64,
     queries_on_reading_again: u64,
+    /// How much each server's resident memory grew while they read. It includes their connections' buffers.
+    server_growth_mb: Option<Vec<u64>>,
     /// From the start of a create in the tree, until every reader has found the new file.
     seconds_until_all_see_a_change: f64,
 }
@@ -45,8 +49,9 @@ pub(super) fn share(
     workspace: &Workspace,
     seed: u64,
     sessions: usize,
+    files: usize,
 ) -> anyhow::Result<Readers> {
-    let source = Arc::new(Source::new(seed, TOOLCHAIN_FILES, true));
+    let source = Arc::new(Source::new(seed, files, files <= MAX_FILES_WITH_CONTENTS));
     let root = workspace.dir(name(format_args!("toolchain")))?;
     let readers =
         executor.add_workers((0..sessions).map(|id| testbed.config(format_args!("reader {id}"))))?;
@@ -65,7 +70,9 @@ pub(super) fn share(
         }))?;
         Ok(counts.into_iter().sum())
     };
+    let before = testbed.servers.read();
     let (queries_on_first_reading, queries_on_reading_again) = (queries()?, queries()?);
+    let server_growth_mb = before.zip(testbed.servers.read()).map(|(before, after)| after.growth_mb(&before));
 
     let began = deputy_driver::now().instant;
     let new = || name(format_args!("new.so"));
@@ -76,8 +83,10 @@ pub(super) fn share(
     let seconds_until_all_see_a_change = seconds(deputy_driver::now().instant.since(began));
     Ok(Readers {
         sessions,
+        files,
         queries_on_first_reading,
         queries_on_reading_again,
+        server_growth_mb,
         seconds_until_all_see_a_change,
     })
 }
