@@ -17,9 +17,10 @@ stop_cluster() {
     rm -rf --one-file-system "$cluster"
 }
 
-# Unpacks about 10,000 files of the Linux sources into $work/linux, and archives them as $work/linux.tar.
+# prepare_tree [PART...]: unpacks about 10,000 files of the Linux sources, and any further parts,
+# into $work/linux, and archives them as $work/linux.tar.
 prepare_tree() {
-    local parts=(fs include net scripts usr)
+    local parts=(fs include net scripts usr "$@")
     mkdir "$work/linux"
     xz -dcT0 /usr/src/linux-source-6.1.tar.xz | tar -xC "$work/linux" --strip-components=1 "${parts[@]/#/linux-source-6.1/}"
     tar -cf "$work/linux.tar" -C "$work" linux
