@@ -22,6 +22,8 @@ pub enum Bug {
     ShowAbortedChanges,
     /// Fresh: a shard answers a reader without recalling the writer.
     SkipRecall,
+    /// Fresh: a client gives up rights that a recall only suggests, without purging the kernel's caches.
+    SpareWithoutPurge,
     /// Fresh: a client shows cached times for a directory that others are changing.
     StaleDirTimes,
     /// Fresh: a client ignores how others have a file open.

@@ -52,8 +52,8 @@ pub struct Policy {
     pub max_entries_unasked: usize,
     /// With more readers than this, a writer gets only a name, since the readers will be back for the rest.
     pub few_readers: usize,
-    /// A recall that goes to more holders than this asks for nothing that the waiter might want next.
-    pub few_holders: usize,
+    /// The most that the recalls for one query suggest between them, of what the waiter might want next.
+    pub max_suggestions: usize,
     /// Entries of directories that are read ahead, beyond those that the query asks for.
     pub spare_entries: usize,
     /// The most that a query may jump the queue by, so that a client which lies starves nobody.
@@ -74,7 +74,7 @@ impl Default for Policy {
             contention_period: Duration::from_secs(1),
             max_entries_unasked: 1 << 16,
             few_readers: 2,
-            few_holders: 4,
+            max_suggestions: 1 << 18,
             spare_entries: 4096,
             max_call_age: Duration::from_secs(4),
             max_number_ranges: 256,

@@ -38,6 +38,7 @@ mod policy;
 mod precedence;
 mod queues;
 mod reach;
+mod read_ahead;
 mod recalls;
 mod requests;
 mod shared_packs;

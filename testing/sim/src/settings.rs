@@ -130,7 +130,7 @@ pub(crate) fn draw_policy(rng: &mut Rng) -> Policy {
         contention_period: pick(rng, &[millis(100), usual.contention_period, secs(20)]),
         max_entries_unasked: pick(rng, &[0, 3, usual.max_entries_unasked, usual.max_entries_unasked]),
         few_readers: pick(rng, &[0, usual.few_readers, 100]),
-        few_holders: pick(rng, &[0, 1, usual.few_holders]),
+        max_suggestions: pick(rng, &[0, 5, usual.max_suggestions]),
         spare_entries: pick(rng, &[0, 5, usual.spare_entries]),
         max_call_age: pick(rng, &[secs(1), usual.max_call_age, secs(60)]),
         max_number_ranges: pick(rng, &[1, 3, usual.max_number_ranges]),

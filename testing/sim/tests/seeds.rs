@@ -72,6 +72,11 @@ fn a_skipped_recall_is_caught() {
 }
 
 #[test]
+fn rights_that_go_in_bulk_without_a_purge_are_caught() {
+    assert_caught(Bug::SpareWithoutPurge, Promise::Fresh);
+}
+
+#[test]
 fn stale_times_of_a_shared_directory_are_caught() {
     assert_caught(Bug::StaleDirTimes, Promise::Fresh);
 }

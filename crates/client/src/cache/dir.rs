@@ -21,7 +21,6 @@ pub(crate) struct Dir {
     pub(super) uncached_until: Instant,
     /// When this client last flushed it for a reader, and kept the right to write it all.
     pub(super) glimpsed_at: Instant,
-    pub(super) was_listed: bool,
     /// The top of the job's tree that it is in, if this client is building that.
     pub(super) top: Option<Ino>,
 }
@@ -77,7 +76,6 @@ impl Dir {
             uncontended_since,
             uncached_until: Instant::default(),
             glimpsed_at: Instant::default(),
-            was_listed: false,
             top: None,
         }
     }
@@ -89,10 +87,6 @@ impl Dir {
 
     pub(crate) fn entries(&self) -> &Entries {
         &self.entries
-    }
-
-    pub(crate) fn was_listed(&self) -> bool {
-        self.was_listed
     }
 
     pub(crate) fn top(&self) -> Option<Ino> {

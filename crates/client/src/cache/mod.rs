@@ -42,6 +42,8 @@ pub(crate) struct Cache {
     /// Those of `nodes` that may have rights on names, and when to look for idle ones next.
     split_dirs: FxHashMap<Ino, Instant>,
     last_version: u64,
+    /// How many rights have gone again [unused](Node::is_unused).
+    wasted_rights: u64,
 
     /// The longest that the kernel may cache anything. `None` if there is no kernel.
     kernel_ttl: Option<Duration>,
@@ -114,6 +116,7 @@ impl Cache {
     /// Drops a node whose rights are gone.
     pub(crate) fn remove(&mut self, rt: &mut Runtime, ino: Ino) -> Option<Box<Node>> {
         let node = self.nodes.remove(&ino)?;
+        self.wasted_rights += u64::from(node.is_unused());
         kernel::note_released(rt, ino, node.kernel_expiry);
         if node.home != ino.origin() {
             self.note_home(rt, ino, node.home);
@@ -125,6 +128,10 @@ impl Cache {
         self.purges.remove(&ino);
         rt.waiters_mut().wake_inode(ino);
         Some(node)
+    }
+
+    pub(crate) fn wasted_rights(&self) -> u64 {
+        self.wasted_rights
     }
 
     /// The shard to ask about `ino`.
@@ -171,7 +178,7 @@ impl Cache {
     }
 
     /// Where `ino` was last seen, whether or not it is still cached.
-    fn parent_of(&self, ino: Ino) -> Option<Ino> {
+    pub(crate) fn parent_of(&self, ino: Ino) -> Option<Ino> {
         self.get(ino).and_then(Node::parent).or_else(|| Some(self.places.get(&ino)?.dir))
     }
 

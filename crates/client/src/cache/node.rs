@@ -32,6 +32,8 @@ pub(crate) struct Node {
     pub(super) used_at: Instant,
     pub(super) changed_at: Instant,
     pub(super) was_downgraded: bool,
+    /// The mode of a right that came by read-ahead, until a call has needed that much.
+    pub(super) unused: Option<Mode>,
     pub(super) kernel_expiry: Instant,
     /// A right on it is about to go, so the kernel gets nothing more to cache.
     pub(super) is_purging: bool,
@@ -66,6 +68,7 @@ impl Node {
             used_at: now,
             changed_at: Instant::default(),
             was_downgraded: false,
+            unused: None,
             kernel_expiry: Instant::default(),
             is_purging: false,
             created_in: Seq(0),
@@ -167,6 +170,12 @@ impl Node {
 
     pub(crate) fn touch(&mut self, now: Instant) {
         self.used_at = now;
+        self.unused.take_if(|mode| *mode == Mode::Read);
+    }
+
+    /// Whether its right was fetched ahead, and no call has needed it yet.
+    pub(crate) fn is_unused(&self) -> bool {
+        self.unused.is_some()
     }
 
     /// When this client last changed it, or zero.
@@ -210,10 +219,8 @@ impl Node {
     }
 
     /// The directory must be held whole.
-    pub(crate) fn list(&mut self) -> Result<deputy_proto::Entries, FsError> {
-        let dir = self.dir_mut().ok_or(FsError::NotDir)?;
-        dir.was_listed = true;
-        Ok(dir.entries.clone())
+    pub(crate) fn list(&self) -> Result<deputy_proto::Entries, FsError> {
+        Ok(self.dir().ok_or(FsError::NotDir)?.entries.clone())
     }
 
     pub(crate) fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, FsError> {
@@ -309,7 +316,7 @@ impl Node {
     }
 
     pub(super) fn note_changed(&mut self, seq: Seq, record: Option<Slot>, now: Instant) {
-        (self.last_batch, self.last_record, self.changed_at) = (seq, record, now);
+        (self.last_batch, self.last_record, self.changed_at, self.unused) = (seq, record, now, None);
         if let Some(dir) = self.dir_mut() {
             dir.last_change = seq;
         }

@@ -78,6 +78,15 @@ impl Cache {
         node.holds(Mode::Write)
     }
 
+    /// Notes that no call has asked for the right that `ino` has just been given. It was held in the mode `before`.
+    pub(crate) fn mark_unused(&mut self, ino: Ino, before: Option<Mode>) {
+        let Some(node) = self.get_mut(ino).filter(|node| node.whole > before) else { return };
+        node.unused = node.whole;
+        if before.is_none() {
+            node.used_at = Instant::default();
+        }
+    }
+
     /// Brings the times and link count of a directory that is held only in part up to date.
     fn refresh_split_dir(&mut self, shard: ShardId, saved: Seq, ino: Ino, fresh: &Attr) {
         let Some(node) = self.nodes.get_mut(&ino).filter(|node| node.home == shard && node.whole.is_none())
@@ -103,6 +112,10 @@ impl Cache {
     pub(crate) fn downgrade(&mut self, rt: &mut Runtime, ino: Ino) {
         let node = self.node_mut(ino);
         (node.whole, node.was_downgraded, node.last_record) = (Some(Mode::Read), true, None);
+        if let Some(mode) = &mut node.unused {
+            *mode = Mode::Read;
+            self.wasted_rights += 1;
+        }
         rt.waiters_mut().wake_inode(ino);
     }
 

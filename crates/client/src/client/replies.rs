@@ -1,7 +1,7 @@
 //! Routing what a shard says to the parts that it concerns.
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Answer, Ino, Intent, Progress, Reply, Seq, ServerId, ShardId};
+use deputy_proto::{Answer, Ino, Intent, Progress, Reply, Seq, ServerId, ShardId, Span};
 use rustc_hash::FxHashSet;
 
 use super::Client;
@@ -87,6 +87,9 @@ impl Client {
             Answer::Moved(home) => wb.cache.note_home(wb.rt, ino, home),
             _ => {}
         }
+        if is_short_of_whole(&answer) {
+            self.read_ahead.on_busy(ino);
+        }
         // An empty grant tells the call that its own was of no use.
         let unless = |is_installed: bool| (!is_installed).then(|| Answer::Granted(Vec::new()));
         let for_owner = match answer {
@@ -154,5 +157,13 @@ impl Client {
         wb.cache.forget_homes_on(shard);
         self.recalls.on_session_end(shard);
         self.calls.on_session_end(wb.rt, shard, known_saved);
+    }
+}
+
+fn is_short_of_whole(answer: &Answer) -> bool {
+    match answer {
+        Answer::Glimpse(_) | Answer::Early { .. } => true,
+        Answer::Granted(grants) => grants.first().is_some_and(|grant| grant.span != Span::Whole),
+        _ => false,
     }
 }

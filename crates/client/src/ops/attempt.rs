@@ -8,7 +8,7 @@ use crate::api::{FsError, Stat};
 use crate::cache::{Dentry, Node};
 use crate::calls::{CallState, Calls};
 use crate::loss::OpenLosses;
-use crate::predict::{Findings, Prefixes, ReadAhead, Spreading};
+use crate::predict::{Findings, Prefixes, ReadAhead, Spreading, Tally};
 use crate::recall::Recalls;
 use crate::runtime::{OpError, OpResult, Wait};
 use crate::session::Sessions;
@@ -183,7 +183,8 @@ impl<'a> Attempt<'a> {
         if let Some(span) = self.span_to_await(ino, &intent) {
             self.wb.ensure_released(shard, ino, &span)?;
         }
-        let (also, prefetch) = self.read_ahead.plan(self.wb.cache, ino, &intent);
+        let tally = Tally { now, calls: self.call.ticket().number(), wasted: self.wb.cache.wasted_rights() };
+        let (also, prefetch) = self.read_ahead.plan(self.wb.cache, ino, &intent, tally);
         let query = Query::Right { ino, intent, also, prefetch, call_age: now.since(self.call.began()) };
         Ok(self.wb.sessions.query(self.wb.rt, shard, self.call.ticket(), query))
     }

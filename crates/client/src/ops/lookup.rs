@@ -36,7 +36,7 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
     if at.call.has_blocked() {
         at.findings.on_found(place, target.ino);
     }
-    at.read_ahead.on_found(place.dir, target.ino);
+    at.read_ahead.on_found(place.dir, target);
     let stat = match glimpsed_attr.filter(|_| !at.wb.cache.contains(target.ino)) {
         Some(attr) => uncacheable(at, target.ino, attr, place.dir),
         None => match stat(at, target.ino) {
@@ -81,13 +81,13 @@ pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {
     let own_changes = node.as_ref().map(|node| (node.home(), node.last_batch()));
     if let Some(node) = node.filter(|node| node.holds(Mode::Read)) {
         let listing = Listing { parent: node.parent().unwrap_or(dir), entries: node.list()? };
-        at.read_ahead.on_listed(dir, listing.entries.len());
+        at.read_ahead.on_listed(dir);
         return Ok(listing);
     }
     match at.call.glimpse(dir) {
         Some(glimpse) if glimpse.attr.kind != Kind::Dir => Err(FsError::NotDir.into()),
         Some(glimpse) => {
-            at.read_ahead.on_glimpsed(dir, glimpse.entries.len());
+            at.read_ahead.on_listed(dir);
             Ok(Listing { parent: glimpse.parent, entries: glimpse.entries.clone() })
         }
         None => {

@@ -108,6 +108,7 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
 
     let ino = at.wb.create(at.call.id(), shard, Creation { place, time, kind, settings, link });
     at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
+    at.read_ahead.on_created(place.dir);
     top.into_iter().for_each(|top| at.spreading.note_entry(top));
     if kind == Kind::Dir {
         at.wb.cache.set_top(ino, top);
@@ -169,7 +170,6 @@ pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool, victim: 
     let unnamed = Unnamed { ino: target.ino, replaced: None, has_links_left: has_other_names(at, target) };
     let change = Change::Unlink { place: place.clone(), removed, time: change_time(at, place.dir) };
     make_change(at, change)?;
-    at.read_ahead.on_removed();
     if is_dir {
         at.spreading.note_end(target.ino, at.wb.rt.now());
     }
@@ -185,7 +185,7 @@ fn ensure_removable(at: &mut Attempt<'_>, dir: Ino, target: Target, is_dir: bool
     if (target.kind == Kind::Dir) != is_dir {
         return Err(if is_dir { FsError::NotDir } else { FsError::IsDir }.into());
     }
-    at.read_ahead.on_reached(dir, target.ino);
+    at.read_ahead.on_found(dir, target);
     if at.ensure_whole(target.ino, Mode::Write)?.dir().is_some_and(|dir| !dir.entries().is_empty()) {
         return Err(FsError::NotEmpty.into());
     }

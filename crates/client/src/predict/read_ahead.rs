@@ -1,124 +1,116 @@
-//! Asking for more rights than are needed, when a program seems to be walking a tree.
+//! Asking for more rights than a call needs, when a program seems to be going over many files.
 //!
-//! Listing a directory and visiting its entries widen the read-ahead window, and each miss halves it. So it grows
-//! quickly while what was fetched gets used, and what is fetched in vain is never more than a constant times what
-//! was not. Removals have a window of their own, for rights to write.
+//! A miss asks for more of the same. `streak` says how many and from below which directory, and `neighbours` which.
+//! `name_runs` does the same for the names in one directory. The shard gives those that nobody else is using.
 
-use deputy_proto::{Ino, Intent, MAX_PREFETCH, Mode};
+use deputy_proto::{Ino, Intent, Kind, MAX_PREFETCH, Mode, Target, probe};
 
-use crate::cache::{Cache, Dir};
+use super::name_runs::NameRuns;
+use super::neighbours::{self, Need};
+use super::streak::{FIRST_WINDOW, Streak, Tally};
+use crate::cache::{Cache, Node};
 
-/// Inodes fetched for each one in the window.
-const FETCH_FACTOR: u32 = 4;
-/// How far up a walker is expected to come back.
+/// How far up from a miss its directories are followed.
 const MAX_CLIMB: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct ReadAhead {
-    read_window: u32,
-    remove_window: u32,
-    /// The inode last reached through a name, and the directory of that name.
-    last_reached: (Ino, Ino),
-    /// The directory last listed from a glimpse. It counts as listed if a right on it comes later.
-    last_glimpsed: Ino,
-    /// The directory last listed under a right.
-    last_listed: Ino,
+    /// One for each [`Need`].
+    streaks: [Streak; Need::COUNT],
+    name_runs: NameRuns,
+    /// The directory last looked in, and what was found there.
+    last_dir: Ino,
+    last_found: Option<Target>,
 }
 
 impl ReadAhead {
-    pub(crate) fn on_listed(&mut self, dir: Ino, entries: usize) {
-        self.last_listed = dir;
-        self.on_visited(entries);
+    pub(crate) fn on_listed(&mut self, dir: Ino) {
+        (self.last_dir, self.last_found) = (dir, None);
     }
 
-    pub(crate) fn on_glimpsed(&mut self, dir: Ino, entries: usize) {
-        self.last_glimpsed = dir;
-        self.on_visited(entries);
+    pub(crate) fn on_found(&mut self, dir: Ino, target: Target) {
+        (self.last_dir, self.last_found) = (dir, Some(target));
     }
 
-    pub(crate) fn on_found(&mut self, dir: Ino, ino: Ino) {
-        self.on_reached(dir, ino);
-        self.on_visited(1);
+    pub(crate) fn on_created(&mut self, dir: Ino) {
+        self.name_runs.end(dir);
     }
 
-    pub(crate) fn on_reached(&mut self, dir: Ino, ino: Ino) {
-        self.last_reached = (ino, dir);
+    /// A query was answered with less than the whole of `ino`.
+    pub(crate) fn on_busy(&mut self, ino: Ino) {
+        self.streaks.iter_mut().for_each(|streak| streak.on_busy(ino));
     }
 
-    pub(crate) fn on_removed(&mut self) {
-        self.remove_window = (self.remove_window + 1).min(MAX_PREFETCH);
+    /// The `also` and `prefetch` for a query about `ino`.
+    pub(crate) fn plan(&mut self, cache: &Cache, ino: Ino, intent: &Intent, tally: Tally) -> (Vec<Ino>, u32) {
+        let run = self.name_runs.on_miss(ino, intent, tally);
+        let (also, count) = self.plan_for_tree(cache, ino, intent, tally).unwrap_or_default();
+        (also, count.max(run))
     }
 
-    fn on_visited(&mut self, entries: usize) {
-        self.read_window = (self.read_window + entries.min(MAX_PREFETCH as usize) as u32).min(MAX_PREFETCH);
+    fn plan_for_tree(
+        &mut self,
+        cache: &Cache,
+        ino: Ino,
+        intent: &Intent,
+        tally: Tally,
+    ) -> Option<(Vec<Ino>, u32)> {
+        let need = self.need(cache, ino, intent)?;
+        let mut path = self.path_to(cache, ino);
+        // What lies side by side in a shared directory belongs to different jobs. Files that it writes there are this client's.
+        let surely = if need == Need::WriteFile { 2 } else { 1 };
+        let is_whole = |dir: &&Ino| cache.get(**dir).is_some_and(|it| it.whole().is_some());
+        path.truncate(surely + path.iter().skip(surely).take_while(is_whole).count());
+        let (top, count) = self.streaks[need as usize].on_miss(&path, tally)?;
+        // Any move has two directories, and whoever passes through one is troubled by its writer.
+        if need == Need::WriteDir && count <= FIRST_WINDOW {
+            return None;
+        }
+        probe::reached(if need == Need::Read { "read ahead" } else { "read ahead for writing" });
+        path.truncate(1 + path.iter().take_while(|&&dir| dir != top).count());
+        Some((neighbours::lacking(cache, &path, need, cache.home_of(ino), count as usize), count))
     }
 
-    /// The `also` and `reach` for a query about `ino`. Only directories that were listed count as being walked.
-    pub(crate) fn plan(&mut self, cache: &Cache, ino: Ino, intent: &Intent) -> (Vec<Ino>, u32) {
-        let siblings = self.parent_of(cache, ino, intent).and_then(|parent| self.if_listed(cache, parent));
-        let (mode, window) = match intent {
-            Intent::Change { .. } if self.if_listed(cache, ino).is_some() => {
-                (Mode::Write, &mut self.remove_window)
+    /// `None` for a miss that says nothing about other inodes.
+    fn need(&self, cache: &Cache, ino: Ino, intent: &Intent) -> Option<Need> {
+        let node = cache.get(ino);
+        let was_seen_as_dir =
+            || cache.parent_of(ino).is_some() || self.last_found == Some(Target { ino, kind: Kind::Dir });
+        let is_dir = || node.map_or_else(was_seen_as_dir, Node::is_dir);
+        match intent {
+            // It is a directory that others are using.
+            _ if node.is_some_and(|node| node.whole().is_none()) => None,
+            Intent::Anchor | Intent::Open(_) => None,
+            Intent::Stat | Intent::List | Intent::Lookup { .. } | Intent::Whole(Mode::Read) => {
+                Some(Need::Read)
             }
-            Intent::Whole(Mode::Write) if siblings.is_some() => (Mode::Write, &mut self.remove_window),
-            Intent::Stat | Intent::List | Intent::Whole(Mode::Read)
-                if siblings.is_some() && !cache.contains(ino) =>
-            {
-                (Mode::Read, &mut self.read_window)
-            }
-            _ => return (Vec::new(), 0),
-        };
-        let prefetch = (*window * FETCH_FACTOR).min(MAX_PREFETCH);
-        *window /= 2;
-        let all = siblings.into_iter().flat_map(|dir| dir.entries().iter()).map(|(_, target)| target.ino);
-        let later = all.skip_while(|&sibling| prefetch > 0 && sibling != ino).skip(1).take(prefetch as usize);
-        (
-            later.filter(|&sibling| !cache.get(sibling).is_some_and(|node| node.holds(mode))).collect(),
-            prefetch,
-        )
+            Intent::Whole(Mode::Write) if !is_dir() => Some(Need::WriteFile),
+            Intent::Whole(Mode::Write) | Intent::Change { .. } => Some(Need::WriteDir),
+        }
     }
 
-    fn if_listed<'a>(&self, cache: &'a Cache, ino: Ino) -> Option<&'a Dir> {
-        cache.get(ino)?.dir().filter(|dir| dir.was_listed() || ino == self.last_glimpsed)
-    }
-
-    fn parent_of(&self, cache: &Cache, ino: Ino, intent: &Intent) -> Option<Ino> {
-        let (reached, reached_from) = self.last_reached;
+    /// `ino`, then the directories above it, as far as they are known.
+    fn path_to(&self, cache: &Cache, ino: Ino) -> Vec<Ino> {
         let parent =
-            cache.get(ino).and_then(|node| node.parent()).or((reached == ino).then_some(reached_from));
-        let walked = || if *intent == Intent::List { self.walked_parent(cache, ino) } else { None };
-        parent.or_else(walked).filter(|&parent| parent != ino)
+            (ino != Ino::ROOT).then(|| cache.parent_of(ino).unwrap_or_else(|| self.guess_parent(cache, ino)));
+        let above =
+            parent.filter(|&parent| parent != ino).into_iter().flat_map(|parent| climb(cache, parent));
+        [ino].into_iter().chain(above).collect()
     }
 
-    /// A walker may go from a listing straight to a subdirectory, with no lookup. That subdirectory is
-    /// then in the directory listed last, or in one above it.
-    fn walked_parent(&self, cache: &Cache, ino: Ino) -> Option<Ino> {
-        let above = |&dir: &Ino| cache.get(dir)?.parent().filter(|&parent| parent != dir);
+    /// A walker may go from a listing straight to an entry, or to one of a directory above, and the kernel may have a name cached.
+    fn guess_parent(&self, cache: &Cache, ino: Ino) -> Ino {
+        if self.last_found.is_some_and(|found| found.ino == ino) {
+            return self.last_dir;
+        }
         let has_entry = |&dir: &Ino| {
-            let entries =
-                cache.get(dir).and_then(|node| node.dir()).into_iter().flat_map(|dir| dir.entries().iter());
-            entries.take(MAX_PREFETCH as usize).any(|(_, target)| target.ino == ino)
+            neighbours::entries(cache, dir).take(MAX_PREFETCH as usize).any(|target| target.ino == ino)
         };
-        std::iter::successors(Some(self.last_listed), above).take(MAX_CLIMB).find(has_entry)
+        climb(cache, self.last_dir).find(has_entry).unwrap_or(self.last_dir)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use deputy_proto::Span;
-
-    use super::*;
-    use crate::fixtures::*;
-
-    #[test]
-    fn only_a_listing_starts_it_and_each_miss_halves_it() {
-        let mut rig = Rig::holding(dir_grant(Mode::Read, Span::Whole, &["a"]));
-        let (cache, mut read_ahead) = (rig.writeback().cache, ReadAhead::default());
-        read_ahead.on_found(DIR, FILE);
-        assert_eq!(read_ahead.plan(cache, FILE, &Intent::Stat).1, 0);
-
-        cache.node_mut(DIR).list().unwrap();
-        read_ahead.on_listed(DIR, 7);
-        assert_eq!([(); 3].map(|()| read_ahead.plan(cache, FILE, &Intent::Stat).1), [32, 16, 8]);
-    }
+fn climb(cache: &Cache, dir: Ino) -> impl Iterator<Item = Ino> {
+    std::iter::successors(Some(dir), |&dir| cache.parent_of(dir).filter(|&parent| parent != dir))
+        .take(MAX_CLIMB)
 }

@@ -12,6 +12,7 @@
 
 mod forfeit;
 mod give_up;
+mod idle;
 mod inquiry;
 mod narrow;
 mod open;

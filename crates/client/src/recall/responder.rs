@@ -7,6 +7,7 @@ use deputy_proto::probe::{self, Bug};
 use deputy_proto::{Ino, Instant, Mode, Progress, Recall, RecallKind, Record, Seq, ShardId, Span};
 
 use super::give_up::{GiveUp, last_dependent_batch};
+use super::idle::Idleness;
 use super::inquiry::OpenInquiry;
 use super::narrow::try_narrowing;
 use super::open::{Flushed, OpenRecall, Recalls};
@@ -16,13 +17,8 @@ use crate::predict::Prefixes;
 use crate::runtime::Wait;
 use crate::writeback::Writeback;
 
-/// A writer that has left an inode alone for this long gives it to a reader.
-const IDLE: Duration = Duration::from_millis(100);
-/// The same, if it has done that before and then needed it back.
-const IDLE_AGAIN: Duration = Duration::from_secs(1);
-/// A reader on a fast network could ask hundreds of times in [`IDLE`]. So a client that has done no work through
-/// this many recalls counts as idle at once.
-const IDLE_RECALLS: u32 = 16;
+/// Rights that a recall only suggests are kept, if the kernel takes longer than this to forget what it has cached under them.
+const SPARE_PURGE_WAIT: Duration = Duration::from_millis(50);
 
 pub(crate) struct Responder<'a> {
     wb: Writeback<'a>,
@@ -47,8 +43,7 @@ impl<'a> Responder<'a> {
         if self.wb.sessions[shard].is_far() {
             recall.kind = recall.kind.max(RecallKind::Downgrade);
         }
-        let kind = recall.kind;
-        recall.also.retain(|&ino| self.can_spare(shard, ino, kind));
+        self.idleness(shard).choose_spare(&mut recall);
         if recalls.add(self.wb.rt, shard, recall) {
             let unsaved = self.wb.stream(shard).unsaved_records() as u64;
             let counters = self.wb.rt.counters_mut();
@@ -149,18 +144,26 @@ impl<'a> Responder<'a> {
         }
     }
 
-    /// Purges what the kernel has cached under the rights that will go. Returns when all that expires by itself.
+    /// Purges what the kernel has cached under the rights that will go. Returns when all that expires by itself, or
+    /// is no longer worth waiting for.
     fn purge_for(&mut self, open: &OpenRecall) -> Instant {
         let mut latest = Instant::default();
         for ino in inodes_of(&open.recall) {
-            let Some(node) = self.wb.cache.get(ino) else { continue };
-            let expiry = self.decide(open, ino).kernel_expiry(node, &open.recall.span);
+            let expiry = self.kernel_expiry(open, ino, self.decide(open, ino));
             if expiry > self.wb.rt.now() {
                 self.wb.cache.begin_purge(self.wb.rt, ino);
-                latest = latest.max(expiry);
+                let is_spare = ino != open.recall.ino;
+                latest =
+                    latest.max(if is_spare { expiry.min(open.since + SPARE_PURGE_WAIT) } else { expiry });
             }
         }
         latest
+    }
+
+    fn kernel_expiry(&self, open: &OpenRecall, ino: Ino, give_up: GiveUp) -> Instant {
+        let is_ignored = ino != open.recall.ino && probe::planted(Bug::SpareWithoutPurge);
+        let node = self.wb.cache.get(ino).filter(|_| !is_ignored);
+        node.map(|node| give_up.kernel_expiry(node, &open.recall.span)).unwrap_or_default()
     }
 
     /// The last batch that must reach the shard before the acknowledgement. For a flush recall that covers what was done under
@@ -228,6 +231,9 @@ impl<'a> Responder<'a> {
         for (ino, give_up) in decisions {
             match give_up {
                 _ if !self.wb.cache.contains(ino) => {}
+                _ if ino != recall.ino && self.kernel_expiry(open, ino, give_up) > now => {
+                    probe::reached("kept a spare right whose purge was slow")
+                }
                 GiveUp::Nothing => {}
                 GiveUp::Writing => self.wb.downgrade(ino),
                 GiveUp::Names(mode) => {
@@ -258,7 +264,7 @@ impl Responder<'_> {
         let keeps = match recall.kind {
             // A flush recall must cost the holder nothing: not a right that it is using, nor a purge.
             RecallKind::Flush => {
-                !self.is_done_writing(node)
+                !self.idleness(open.shard).is_done_writing(node, !recall.also.is_empty())
                     || give_up.kernel_expiry(node, &recall.span) > self.wb.rt.now()
                     || is_in_use()
             }
@@ -272,30 +278,8 @@ impl Responder<'_> {
         }
     }
 
-    /// Whether to give up an inode in a recall's `also`.
-    fn can_spare(&self, shard: ShardId, ino: Ino, kind: RecallKind) -> bool {
-        let Some(node) = self.wb.cache.get_from(shard, ino) else { return false };
-        let is_being_read = || {
-            self.wb.rt.now().since(node.used_at()) < self.idle_after(shard)
-                || self.wb.handles.is_open(ino)
-                || self.wb.rt.waiters().has_waiter_on(ino)
-        };
-        self.is_done_writing(node) && !(kind == RecallKind::Revoke && is_being_read())
-    }
-
-    /// A file counts as busy for as long as its directory is: whoever created it may well remove it.
-    fn is_done_writing(&self, node: &Node) -> bool {
-        let is_idle = |node: &Node| {
-            let idle_after = if node.was_regained() { IDLE_AGAIN } else { self.idle_after(node.home()) };
-            self.wb.rt.now().since(node.changed_at()) >= idle_after
-        };
-        let dir = node.parent().filter(|_| !node.is_dir()).and_then(|parent| self.wb.cache.get(parent));
-        is_idle(node) && dir.is_none_or(is_idle)
-    }
-
-    fn idle_after(&self, shard: ShardId) -> Duration {
-        let has_stopped = self.wb.stream(shard).recalls_since_work() >= IDLE_RECALLS && self.calls.is_empty();
-        if has_stopped { Duration::ZERO } else { IDLE }
+    fn idleness(&self, shard: ShardId) -> Idleness<'_> {
+        Idleness::new(&self.wb, self.calls, shard)
     }
 }
 

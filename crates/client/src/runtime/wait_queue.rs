@@ -21,6 +21,10 @@ impl Ticket {
     pub(crate) fn next(self) -> Ticket {
         Ticket(self.0 + 1)
     }
+
+    pub(crate) fn number(self) -> u64 {
+        self.0
+    }
 }
 
 /// A call stays in the indexes until it is removed, even once it has been woken.

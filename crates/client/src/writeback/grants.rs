@@ -33,7 +33,16 @@ impl Writeback<'_> {
         } else {
             probe::reached("ignored a grant that crossed a release");
         }
-        grants.filter(|grant| !excluded.contains(&grant.ino)).for_each(|grant| self.install(shard, grant));
+        for grant in grants {
+            let has_crossed = excluded.contains(&grant.ino)
+                && self.stream(shard).is_releasing(grant.ino, &grant.span);
+            if has_crossed {
+                continue;
+            }
+            let (ino, before) = (grant.ino, self.cache.get(grant.ino).and_then(Node::whole));
+            self.install(shard, grant);
+            self.cache.mark_unused(ino, before);
+        }
         is_valid
     }
 

@@ -1,4 +1,4 @@
-//! What goes into an answer: the state that comes with a right, what is read ahead with it, or a glimpse.
+//! What goes into an answer: the state that comes with a right or a glimpse.
 
 use deputy_namespace::Inode;
 use deputy_proto::probe;
@@ -36,33 +36,6 @@ pub(super) fn name_in(intent: &Intent) -> Option<&Name> {
 /// What the name that `intent` is about points to.
 pub(super) fn named_child(state: &State, dir: Ino, intent: &Intent) -> Option<Target> {
     state.tree().get(dir)?.dir()?.entries.get(name_in(intent)?)
-}
-
-/// The inodes of this shard that the waiter will probably want after `ino`, in the order in which `find`, `tar` and
-/// `rm` visit them. Their directories have at most `spare_entries` more entries than the waiter asks for.
-pub(super) fn read_ahead(state: &State, ino: Ino, waiter: &Waiter, spare_entries: usize) -> Vec<Ino> {
-    let mut entries_left = waiter.prefetch as usize + spare_entries;
-    let mut affordable = |ino| {
-        entries_left =
-            entries_left.checked_sub(state.tree().get(ino)?.dir().map_or(0, |dir| dir.entries.len()))?;
-        Some(ino)
-    };
-    let child = named_child(state, ino, &waiter.intent).map(|child| child.ino);
-    let mut next = Vec::from_iter(child.and_then(&mut affordable));
-    let mut stack = Vec::from_iter(waiter.also.iter().rev().copied().chain([ino]));
-    for _ in 0..waiter.prefetch {
-        let Some(visited) = stack.pop() else { break };
-        if visited != ino && Some(visited) != child {
-            let Some(visited) = affordable(visited) else { continue };
-            next.push(visited);
-        }
-        if let Some(dir) = state.tree().get(visited).and_then(Inode::dir) {
-            let first = stack.len();
-            stack.extend(dir.entries.iter().take(waiter.prefetch as usize).map(|(_, target)| target.ino));
-            stack[first..].reverse();
-        }
-    }
-    next
 }
 
 /// Whether the log already says that others know of all that a glimpse would show. If not, such an inode could be

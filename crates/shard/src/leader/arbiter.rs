@@ -26,6 +26,7 @@ use super::neighbours::Neighbours;
 use super::policy::Chooser;
 use super::precedence::Precedence;
 use super::queues::{Pending, Queues, Stage, Waiter, WaiterId};
+use super::read_ahead;
 use super::recalls::{Recalls, STALLED};
 use crate::config::Config;
 use crate::entry::{Decision, NewRecall, Subject, Timer};
@@ -601,20 +602,9 @@ impl Arbiter {
         if matches!(waiter.stage, Stage::Acquiring { has_displaced: true }) {
             self.chooser.note_handover(ino, round.now);
         }
-        let writes = matches!(waiter.intent, Intent::Change { .. } | Intent::Whole(Mode::Write));
-        let is_free = |next: &Right| {
-            let is_held = state.holders().writes_whole(session, next.ino)
-                || !writes && state.holders().reads_whole(session, next.ino);
-            !is_held
-                && next.ino != ino
-                && !self.queues.is_wanted(next.ino)
-                && self.chooser.suits_whole(state, session, next.ino, next.mode)
-                && state.is_grantable(session, next)
-        };
-        let next = answers::read_ahead(state, ino, waiter, self.chooser.policy().spare_entries).into_iter();
-        let next = next
-            .map(|next| Right::whole(next, if writes { Mode::Write } else { Mode::Read }))
-            .filter(is_free);
+        let next = read_ahead::rights_after(state, &self.chooser, waiter, &right)
+            .into_iter()
+            .filter(|next| !self.queues.is_wanted(next.ino) && state.is_grantable(session, next));
         let anchor = self.chooser.anchor_beside(state, session, &widened);
         let mut rights = Vec::from_iter([widened].into_iter().chain(anchor).chain(next));
         rights.retain(|right| self.name_grants.add(right));
@@ -664,13 +654,8 @@ impl Arbiter {
         holders: BTreeSet<SessionId>,
         kind: RecallKind,
     ) -> Vec<(SessionId, RecallId)> {
-        let (state, policy) = (round.state, *self.chooser.policy());
-        let are_few = (1..=policy.few_holders).contains(&holders.len());
-        let next = if are_few {
-            answers::read_ahead(state, right.ino, waiter, policy.spare_entries)
-        } else {
-            Vec::new()
-        };
+        let state = round.state;
+        let next = read_ahead::suggestions(state, &self.chooser, waiter, right, holders.len());
         let recall_from = |holder| {
             let is_in_way = |&ino: &Ino| {
                 state.holders().writes_whole(holder, ino)

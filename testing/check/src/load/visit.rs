@@ -18,7 +18,7 @@ const DEEPEST: u32 = 16;
 impl Acting {
     pub(super) fn audit_or_visit(&mut self, audited: &mut u32) -> Step {
         if *audited == self.round() {
-            return self.visit();
+            return if self.one_in(5) { self.pass_over_job() } else { self.visit() };
         }
         self.audit(*audited, false);
         if let Some(old) = (*audited + 1).checked_sub(LIFETIME).filter(|old| old % KEPT != 0) {
@@ -71,6 +71,27 @@ impl Acting {
             self.pace();
         }
         if self.one_in(4) { self.syncfs() } else { Ok(()) }
+    }
+
+    /// Reads or changes every file at the top of one job, running or not, in any order. So rights move in bulk.
+    fn pass_over_job(&mut self) -> Step {
+        let Some(round) = self.enter_round()? else { return Ok(()) };
+        let jobs = self.calls.list(&round)?.unwrap_or_default();
+        // The first few, so that mounts take them from each other again and again.
+        let jobs = Vec::from_iter(jobs.into_iter().filter(|name| name.is_for_one_inode()).take(6));
+        let Some(job) = self.rng.choice(jobs) else { return Ok(()) };
+        let Some(dir) = self.calls.open(&round, job, Kind::Directory)? else { return Ok(()) };
+        let (mut names, changes) = (self.calls.list(&dir)?.unwrap_or_default(), self.rng.bool());
+        self.rng.shuffle(&mut names);
+        self.cue(Cue::Recalling);
+        for name in names {
+            match self.calls.stat(&dir, name)? {
+                Some(Kind::File) if changes => self.change_file(&dir, name)?,
+                Some(Kind::File) => self.read_file(&dir, name)?,
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Reads this worker's share of a round's tree, and tries again after trouble.

@@ -2,6 +2,7 @@
 
 mod fights;
 mod jobs;
+mod passes;
 mod scramble;
 
 use std::cell::Cell;
@@ -48,10 +49,12 @@ pub(crate) enum Workload {
     Claimer,
     /// Replaces a shared file by a rename, reads it, or takes and drops a lock file beside it.
     Rival,
+    /// Reads, changes or removes most of a tree that all share, by name and in any order.
+    Passer,
 }
 
 impl Workload {
-    pub(crate) const ALL: [Workload; 14] = [
+    pub(crate) const ALL: [Workload; 15] = [
         Workload::Scramble,
         Workload::PrivateScramble,
         Workload::Job,
@@ -66,6 +69,7 @@ impl Workload {
         Workload::Mover,
         Workload::Claimer,
         Workload::Rival,
+        Workload::Passer,
     ];
 }
 
@@ -100,6 +104,7 @@ impl Worker {
                 Workload::Mover => self.move_many().await,
                 Workload::Claimer => self.claim().await,
                 Workload::Rival => self.vie().await,
+                Workload::Passer => self.pass_over_tree().await,
             };
             let _ = self.recover(result).await;
         }

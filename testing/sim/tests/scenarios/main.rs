@@ -5,6 +5,7 @@
 mod across_shards;
 mod availability;
 mod builds;
+mod bulk;
 mod custody;
 mod dir_times;
 mod early_grants;

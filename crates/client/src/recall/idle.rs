@@ -1,0 +1,78 @@
+//! Which rights this client is done with, and so gives up although a recall does not demand them.
+
+use std::time::Duration;
+
+use deputy_proto::{Ino, Recall, RecallKind, ShardId, probe};
+
+use crate::cache::Node;
+use crate::calls::Calls;
+use crate::writeback::Writeback;
+
+/// An inode that has been left alone for this long is idle.
+const IDLE: Duration = Duration::from_millis(100);
+/// The same, for a writer that has given it up before and then needed it back.
+const IDLE_AGAIN: Duration = Duration::from_secs(1);
+/// A reader on a fast network could ask hundreds of times in [`IDLE`]. So a client that has done no work through
+/// this many recalls has stopped.
+const IDLE_RECALLS: u32 = 16;
+/// The asker waits for these too, and they take some tens of microseconds each.
+const MAX_SPARE_PURGES: usize = 512;
+
+pub(super) struct Idleness<'a> {
+    wb: &'a Writeback<'a>,
+    shard: ShardId,
+    has_stopped: bool,
+}
+
+impl<'a> Idleness<'a> {
+    pub(super) fn new(wb: &'a Writeback<'a>, calls: &Calls, shard: ShardId) -> Idleness<'a> {
+        let has_stopped = wb.stream(shard).recalls_since_work() >= IDLE_RECALLS && calls.is_empty();
+        Idleness { wb, shard, has_stopped }
+    }
+
+    /// Leaves in the recall's `also` only what this client can spare.
+    ///
+    /// If the asker needs something that this client never used, that is no sign that it needs what this client did use.
+    /// So two clients that each work on their own half of a tree soon stop taking from each other.
+    pub(super) fn choose_spare(&self, recall: &mut Recall) {
+        let node = |ino| self.wb.cache.get_from(self.shard, ino);
+        let (kind, only_unused) = (recall.kind, node(recall.ino).is_none_or(Node::is_unused));
+        let mut purges = 0;
+        recall.also.retain(|&ino| {
+            let Some(node) = node(ino).filter(|node| node.is_unused() || !only_unused) else { return false };
+            let needs_purge = kind == RecallKind::Revoke && node.kernel_expiry() > self.wb.rt.now();
+            let is_spare = self.can_spare(ino, node, kind) && !(needs_purge && purges == MAX_SPARE_PURGES);
+            purges += usize::from(is_spare && needs_purge);
+            is_spare
+        });
+        if !recall.also.is_empty() {
+            probe::reached(if purges > 0 { "spared rights that need a purge" } else { "spared rights" });
+        }
+    }
+
+    fn can_spare(&self, ino: Ino, node: &Node, kind: RecallKind) -> bool {
+        let is_being_read = || {
+            self.wb.rt.now().since(node.used_at()) < self.pause() || self.wb.rt.waiters().has_waiter_on(ino)
+        };
+        let is_open_file = !node.is_dir() && self.wb.handles.is_open(ino);
+        self.is_done_writing(node, true)
+            && !is_open_file
+            && !(kind == RecallKind::Revoke && (is_being_read() || self.wb.handles.is_open(ino)))
+    }
+
+    /// A file counts as busy for as long as its directory is: whoever created it may well remove it.
+    ///
+    /// An asker that `is_walking` wants many inodes once. Any other may be polling one that is written now and then.
+    pub(super) fn is_done_writing(&self, node: &Node, is_walking: bool) -> bool {
+        let is_idle = |node: &Node| {
+            let is_wary = node.was_regained() && !(is_walking && self.has_stopped);
+            self.wb.rt.now().since(node.changed_at()) >= if is_wary { IDLE_AGAIN } else { self.pause() }
+        };
+        let dir = node.parent().filter(|_| !node.is_dir()).and_then(|parent| self.wb.cache.get(parent));
+        is_idle(node) && dir.is_none_or(is_idle)
+    }
+
+    fn pause(&self) -> Duration {
+        if self.has_stopped { Duration::ZERO } else { IDLE }
+    }
+}

@@ -1,0 +1,92 @@
+//! The rights that a waiter will probably want next. A recall asks for them too, and the grant has those that are free.
+//!
+//! The client chooses, as far as it knows the tree. Below a directory that it has yet to read, the shard goes on for it.
+
+use deputy_namespace::Inode;
+use deputy_proto::{Ino, Intent, Mode, Name, Span};
+
+use super::answers;
+use super::policy::Chooser;
+use super::queues::Waiter;
+use crate::right::Right;
+use crate::state::State;
+
+/// Entries and extents that may come with each inode that is asked for, on average.
+const ITEMS_PER_INODE: usize = 8;
+/// Entries that are looked at for each name that is asked for.
+const NAMES_SEARCHED: usize = 16;
+/// A client keeps only so many in one directory.
+const MAX_NAMES: usize = 512;
+
+/// What `waiter` should get with `right`, and does not hold yet. Inodes are in the order in which `find`, `tar` and `rm` visit them.
+pub(super) fn rights_after(state: &State, chooser: &Chooser, waiter: &Waiter, right: &Right) -> Vec<Right> {
+    let (holders, asker) = (state.holders(), waiter.session);
+    let writes = matches!(waiter.intent, Intent::Change { .. } | Intent::Whole(Mode::Write));
+    let mode = if writes { Mode::Write } else { Mode::Read };
+    // A client that gets only some names is sharing the directory, and not walking it.
+    let count = if right.span == Span::Whole { waiter.prefetch as usize } else { 0 };
+
+    let mut items_left = count * ITEMS_PER_INODE + chooser.policy().spare_entries;
+    let mut take = |ino: Ino| {
+        let is_held = if writes { holders.writes_whole(asker, ino) } else { holders.holds_whole(asker, ino) };
+        let inode =
+            state.tree().get(ino).filter(|_| !is_held && chooser.suits_whole(state, asker, ino, mode))?;
+        items_left = items_left.checked_sub(items_in(inode))?;
+        Some(Right::whole(ino, mode))
+    };
+    let child = answers::named_child(state, right.ino, &waiter.intent).map(|child| child.ino);
+    let mut next = Vec::from_iter(child.and_then(&mut take));
+
+    if let (Mode::Write, Some(name), Some(child)) = (right.mode, right.name(), child)
+        && holders.writes_whole(asker, child)
+    {
+        next.extend(own_names(state, waiter, right.ino, name));
+    }
+
+    let mut stack = Vec::from_iter(waiter.also.iter().take(count).rev().copied().chain([right.ino]));
+    // The second half is for those that turn out to be held, or on another shard.
+    for _ in 0..2 * count {
+        let Some(ino) = stack.pop().filter(|_| next.len() < count) else { break };
+        if ino != right.ino && Some(ino) != child {
+            let Some(right) = take(ino) else { continue };
+            next.push(right);
+        }
+        if let Some(dir) = state.tree().get(ino).and_then(Inode::dir).filter(|_| !writes) {
+            let first = stack.len();
+            stack.extend(dir.entries.iter().take(count).map(|(_, target)| target.ino));
+            stack[first..].reverse();
+        }
+    }
+    next
+}
+
+/// Those of them that the recalls of `right` to so many `holders` should suggest.
+pub(super) fn suggestions(
+    state: &State,
+    chooser: &Chooser,
+    waiter: &Waiter,
+    right: &Right,
+    holders: usize,
+) -> Vec<Ino> {
+    let Some(most) = chooser.policy().max_suggestions.checked_div(holders) else { return Vec::new() };
+    let whole = rights_after(state, chooser, waiter, right).into_iter().filter(|it| it.span == Span::Whole);
+    whole.map(|it| it.ino).take(most).collect()
+}
+
+/// A client that removes or renames its own files in a shared directory, one after another, gets their names together.
+fn own_names(state: &State, waiter: &Waiter, dir: Ino, after: &Name) -> Vec<Right> {
+    let Some(entries) = state.tree().get(dir).and_then(Inode::dir).map(|it| &it.entries) else {
+        return Vec::new();
+    };
+    let (holders, asker, count) = (state.holders(), waiter.session, waiter.prefetch as usize);
+    let room = state.limits().name_rights_per_session.saturating_sub(holders.name_rights_of(asker)) / 2;
+    let is_written = |name: &Name| holders.split(dir).is_some_and(|it| it.written_range(name).is_some());
+    let all = entries.iter_from(after).chain(entries.iter().take_while(|(name, _)| **name < **after));
+    let own = all.take(count * NAMES_SEARCHED).filter(|(_, target)| holders.writes_whole(asker, target.ino));
+    let free = own.filter_map(|(name, _)| Name::new(name)).filter(|name| name != after && !is_written(name));
+    free.take(count.min(room).min(MAX_NAMES)).map(|name| Right::on_name(dir, Mode::Write, &name)).collect()
+}
+
+fn items_in(inode: &Inode) -> usize {
+    inode.dir().map_or_else(|| inode.extents().count(), |dir| dir.entries.len())
+}

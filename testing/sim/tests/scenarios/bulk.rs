@@ -1,0 +1,220 @@
+//! Rights move in bulk: work over many files that nobody is using asks few questions, and takes nothing that is in use.
+
+use deputy_sim::millis;
+use fastrand::Rng;
+
+use super::*;
+
+const DIRS: usize = 50;
+const FILES: usize = 2000;
+/// A fiftieth of a question for each file.
+const FEW: u64 = FILES as u64 / 50;
+
+fn paths() -> Vec<String> {
+    (0..FILES).map(|file| format!("d/{:02}/{file:04}", file * DIRS / FILES)).collect()
+}
+
+fn shuffled(seed: u64) -> Vec<String> {
+    let mut paths = paths();
+    Rng::with_seed(seed).shuffle(&mut paths);
+    paths
+}
+
+/// One client makes the directories. If another fills them, they go to other shards.
+fn make_tree(world: &mut World, (maker, filler): (ClientId, ClientId), files: Vec<String>) {
+    must(world, maker, async |fs| {
+        for dir in 0..DIRS {
+            fs.mkdir(&format!("d/{dir:02}")).await?;
+        }
+        Ok(())
+    });
+    pass(world, filler, files, async |fs, path| fs.touch(path).await.map(drop));
+    syncfs(world, filler).unwrap();
+    world.run_for(secs(2));
+}
+
+async fn for_each(fs: Fs, paths: Vec<String>, step: impl AsyncFn(&Fs, &str) -> FsResult<()>) -> FsResult<()> {
+    for path in paths {
+        step(&fs, &path).await?;
+    }
+    Ok(())
+}
+
+/// Returns how many questions it took.
+fn pass(
+    world: &mut World,
+    client: ClientId,
+    paths: Vec<String>,
+    step: impl AsyncFn(&Fs, &str) -> FsResult<()> + 'static,
+) -> u64 {
+    let before = world.counters(client).queries;
+    must(world, client, async |fs| for_each(fs, paths, step).await);
+    world.counters(client).queries - before
+}
+
+async fn stat(fs: &Fs, path: &str) -> FsResult<()> {
+    fs.stat(path).await.map(drop)
+}
+
+async fn chmod(fs: &Fs, path: &str) -> FsResult<()> {
+    fs.chmod(path, 0o600).await
+}
+
+async fn unlink(fs: &Fs, path: &str) -> FsResult<()> {
+    fs.unlink(path).await
+}
+
+fn with_kernel(config: &mut Config) {
+    config.kernel_ttl = Some(secs(1));
+}
+
+#[test]
+fn a_tree_passes_to_and_fro_in_bulk_in_any_order() {
+    for order in [|_| paths(), |_| paths().into_iter().rev().collect(), shuffled] {
+        let (mut world, a, b) = cluster_with(Settings::default(), with_kernel);
+        make_tree(&mut world, (a, a), paths());
+        let asked = [
+            pass(&mut world, b, order(1), stat),
+            pass(&mut world, a, order(2), chmod),
+            pass(&mut world, b, order(3), stat),
+            pass(&mut world, a, order(4), unlink),
+        ];
+        assert!(asked.iter().all(|&it| it <= FEW), "{asked:?}");
+        world.audit();
+    }
+}
+
+#[test]
+fn a_tree_that_is_spread_over_shards_costs_a_few_more_questions_for_each() {
+    let (mut world, a, b) = cluster_with(sharded(4), with_kernel);
+    make_tree(&mut world, (b, a), paths());
+    let asked = [pass(&mut world, b, shuffled(1), stat), pass(&mut world, b, shuffled(2), unlink)];
+    assert!(asked.iter().all(|&it| it <= 2 * FEW), "{asked:?}");
+    world.audit();
+}
+
+#[test]
+fn a_tree_that_many_have_read_is_removed_with_few_recalls_to_each() {
+    let (mut world, a, _) = cluster();
+    make_tree(&mut world, (a, a), paths());
+    let readers = [(); 6].map(|()| world.add_client());
+    readers.into_iter().for_each(|reader| _ = pass(&mut world, reader, paths(), stat));
+    world.run_for(secs(1));
+    pass(&mut world, a, paths(), unlink);
+    let recalls = readers.map(|reader| world.counters(reader).recalls);
+    assert!(recalls.iter().all(|&it| it <= 2 * FEW), "{recalls:?}");
+}
+
+#[test]
+fn a_look_at_one_file_takes_nothing_else_from_its_maker() {
+    let (mut world, a, b) = cluster();
+    make_tree(&mut world, (a, a), paths());
+    let others = paths().split_off(1);
+    for _ in 0..50 {
+        pass(&mut world, b, paths()[..1].to_vec(), stat);
+        pass(&mut world, a, paths()[..1].to_vec(), chmod);
+        world.run_for(secs(2));
+    }
+    assert_eq!(pass(&mut world, a, others, chmod), 0);
+}
+
+/// Each is slow enough for most of its files to be idle at any time.
+#[test]
+fn two_clients_that_keep_to_their_own_files_in_one_tree_stop_asking() {
+    for second_writes in [false, true] {
+        let (mut world, a, b) = cluster();
+        let c = world.add_client();
+        make_tree(&mut world, (a, a), paths());
+        let mut round = || {
+            let before = [b, c].map(|client| world.counters(client).queries);
+            let tasks = [(b, 0, true), (c, 1, second_writes)].map(|(client, half, writes)| {
+                let own = paths().into_iter().skip(half).step_by(2).take(200).collect();
+                let step = async move |fs: &Fs, path: &str| {
+                    fs.sleep(millis(10)).await;
+                    if writes { chmod(fs, path).await } else { stat(fs, path).await }
+                };
+                world.spawn(client, async move |fs| for_each(fs, own, step).await)
+            });
+            tasks.into_iter().for_each(|task| world.join(task).unwrap());
+            [b, c].map(|client| world.counters(client).queries) != before
+        };
+        assert_eq!([(); 4].map(|()| round())[2..], [false, false]);
+    }
+}
+
+#[test]
+fn a_writer_that_keeps_going_over_its_files_loses_few_to_a_reader() {
+    let (mut world, a, b) = cluster();
+    make_tree(&mut world, (a, a), paths());
+    let reader = world.spawn(b, async |fs| {
+        let slowly = async |fs: &Fs, path: &str| {
+            fs.sleep(millis(2)).await;
+            stat(fs, path).await
+        };
+        for_each(fs, [shuffled(1), shuffled(2)].concat(), slowly).await
+    });
+    let mut asked = Vec::new();
+    while !reader.is_done() {
+        asked.push(pass(&mut world, a, paths(), async |fs, path| {
+            fs.sleep(Duration::from_micros(200)).await;
+            chmod(fs, path).await
+        }));
+    }
+    assert!(asked.len() > 10 && asked.iter().sum::<u64>() <= 2 * FEW, "{asked:?}");
+}
+
+#[test]
+fn two_clients_get_the_names_of_their_own_files_back_together() {
+    let (mut world, a, b) = cluster();
+    let [_, asked] = [false, true].map(|removes| {
+        let before = world.counters(a).queries + world.counters(b).queries;
+        let step = async move |fs: &Fs, path: &str| {
+            fs.sleep(millis(1)).await;
+            if removes {
+                stat(fs, path).await.and(unlink(fs, path).await)
+            } else {
+                fs.touch(path).await.map(drop)
+            }
+        };
+        let tasks = [(a, 1), (b, 2)].map(|(client, seed)| {
+            let mut rng = Rng::with_seed(seed);
+            let own = (0..500).map(|_| format!("d/{:016x}", rng.u64(..))).collect();
+            world.spawn(client, async move |fs| for_each(fs, own, step).await)
+        });
+        tasks.into_iter().for_each(|task| world.join(task).unwrap());
+        world.run_for(secs(10));
+        world.counters(a).queries + world.counters(b).queries - before
+    });
+    assert!(asked <= FEW, "{asked}");
+    world.audit();
+}
+
+/// The oracle judges each answer, the kernel's among them.
+#[test]
+fn a_new_leader_or_an_eviction_in_the_middle_of_a_handover_costs_only_time() {
+    let faults: [fn(&mut World, ClientId); 4] = [
+        |world, _| world.rotate_leader(ShardId(0)),
+        |world, _| restart_servers(world),
+        |world, holder| world.evict(holder, ShardId(0)),
+        |world, holder| world.isolate(holder),
+    ];
+    for (fault, questions) in faults.into_iter().flat_map(|fault| [2, 4].map(|it| (fault, it))) {
+        for delay in [0, 300, 600, 1500].map(Duration::from_micros) {
+            let (mut world, a, b) = cluster_with(Settings::default(), with_kernel);
+            let some = || Vec::from_iter(paths().into_iter().step_by(5));
+            make_tree(&mut world, (a, a), some());
+            pass(&mut world, b, some(), stat);
+            world.run_for(millis(150));
+            let before = world.counters(a).queries;
+            let writer = world.spawn(a, async move |fs| for_each(fs, some(), chmod).await);
+            world.await_that("the writer had asked", |world| world.counters(a).queries >= before + questions);
+            world.run_for(delay);
+            fault(&mut world, b);
+            assert_eq!(world.join(writer), Ok(()));
+            readmit(&mut world, b);
+            pass(&mut world, b, some(), stat);
+            assert_eq!(syncfs(&mut world, a), Ok(()));
+            world.audit();
+        }
+    }
+}
