@@ -10,12 +10,27 @@ The messages are as before.
 
 - **Where.** One miss, or several on the way down one path, fetch nothing. Two side by side say that the directory above both is being worked through.
   Nothing outside it is fetched, so a reader of one job's output leaves the next job alone.
-- **How many.** 16, then four times as many at each miss. Up to 1,024 that needs no evidence, since they cost about what the miss does. Beyond that, the client must have made a call for every four.
+- **How many.** 16, then four times as many at each miss. That needs no evidence while they cost about what the miss does: 1,024, or one for each 5 µs that the last miss took. Beyond that, the client must have made a call for every four.
   A busy answer shrinks the window, and so do rights that went again unused.
 - **Which.** The nearest first, in both directions. A directory whose shard is not known is named to every shard that is asked.
 - **What the holder gives.** What it has left alone for 100 ms and does not have open. If the recall is for a right that it never used, it gives only others that it never used.
 - **Purges.** At most 512 for one recall, and the asker waits at most 50 ms for them. The holder keeps the rest.
 - **Names.** A client that removes its own files from a shared directory, one after another, gets the names of the others that it holds.
+  If others have read those files, it finds them by their numbers.
+- **A directory whose writers have finished.** A client that looks up one name after another there stops offering to change them, and the shard has the writers flush, once a second at most.
+  Those that are idle give up their names, and the next lookup gets the whole directory.
+- **Large and widely read directories.** A client that keeps missing on names gets the whole directory after all: twice the usual limit after 32 misses, and nine times after 256.
+
+## A directory that goes to a worker and back
+
+A scheduler makes a directory, a worker puts a file in it, and the scheduler reads that and removes both. That took 32 round trips: each side asked for the name, the directory
+and the file in turn, first to read and then to write. It is what caches call migratory sharing.
+
+A client that has just filled or removed the last entry that it found in a directory says that it is *taking* the next. If one writer has the name and nobody else, that writer gives up the name,
+the inode and up to 16 files in it with one answer, and the asker gets all for writing. The holder finds them by name, since the shard has usually not heard of them yet.
+A round then costs 5 round trips: 1 for the new name, and 2 each way.
+
+Only the first entry and the removal count as evidence, since each happens to an inode once. With "wrote in it", clients would take each other's scratch directories for ever.
 
 ## Not chosen
 

@@ -41,7 +41,7 @@ pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal};
-pub use right::{Body, EarlyGrant, Grant, Inquiry, Intent, Recall, RecallKind, Span};
+pub use right::{Body, EarlyGrant, Grant, Inquiry, Intent, MAX_ENTRIES_TAKEN, Recall, RecallKind, Span};
 pub use sharing::{
     Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, Stock, Whereabouts,
 };

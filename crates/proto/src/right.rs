@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Attr, EarlyGrantId, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId, Seq};
 
+/// A directory with no more entries than this is [taken](Intent::Lookup) together with them.
+pub const MAX_ENTRIES_TAKEN: usize = 16;
+
 /// How much of an inode a right covers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Span {
@@ -48,7 +51,8 @@ pub enum Intent {
     /// Read one entry. A client that expects to create the name says which `creating` range would
     /// serve it, and so spares the create a second round trip.
     /// One that is `opening` what it finds would have no use for a glimpse.
-    Lookup { name: Name, creating: Option<NameRange>, opening: bool },
+    /// One that is `taking` it expects to fill or remove it, and would like the rights for that from whoever made it.
+    Lookup { name: Name, creating: Option<NameRange>, opening: bool, taking: bool },
     /// Keep a directory from being moved, as a rename's check for cycles needs, without recalling rights on its names.
     Anchor,
     /// Hold the whole inode.
@@ -119,6 +123,8 @@ pub struct Recall {
     pub kind: RecallKind,
     /// Inodes that the waiting client is likely to want next. The holder gives up those that it is done with.
     pub also: Vec<Ino>,
+    /// The waiting client is [taking](Intent::Lookup) what the name in `span` points to. The shard may not have heard of that yet.
+    pub with_target: bool,
 }
 
 /// Asks a session to show that it is alive, since somebody is waiting for its lock or its transaction. It is answered

@@ -122,7 +122,10 @@ impl Paths {
         match intent {
             Intent::Stat => format!("stat {}", self.path(ino)),
             Intent::List => format!("list {}", self.path(ino)),
-            Intent::Lookup { name, creating: None, opening: true } => {
+            Intent::Lookup { name, taking: true, .. } => {
+                format!("look up {}, to take it", self.child(ino, name))
+            }
+            Intent::Lookup { name, creating: None, opening: true, .. } => {
                 format!("look up {}, to open it", self.child(ino, name))
             }
             Intent::Lookup { name, creating: None, .. } => format!("look up {}", self.child(ino, name)),
@@ -239,7 +242,7 @@ impl Paths {
         }
     }
 
-    fn recall(&self, Recall { id, ino, span, kind, also }: &Recall) -> String {
+    fn recall(&self, Recall { id, ino, span, kind, also, with_target }: &Recall) -> String {
         let kind = match kind {
             RecallKind::Flush => "flush",
             RecallKind::Downgrade => "downgrade",
@@ -247,7 +250,8 @@ impl Paths {
         };
         let also = shorten(also.iter().map(|&ino| self.path(ino)).collect()).join(", ");
         let also = if also.is_empty() { also } else { format!(" (and, if idle, {also})") };
-        format!("recall {}: {kind} {}{also}", id.number(), self.span(*ino, span))
+        let target = if *with_target { ", with what it names" } else { "" };
+        format!("recall {}: {kind} {}{target}{also}", id.number(), self.span(*ino, span))
     }
 
     pub(crate) fn note(&self, note: Note) -> String {

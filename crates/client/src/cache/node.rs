@@ -183,6 +183,11 @@ impl Node {
         self.changed_at
     }
 
+    /// Whether this client created it, and has held some right on it since.
+    pub(crate) fn was_made_here(&self) -> bool {
+        self.created_in != Seq(0)
+    }
+
     pub(crate) fn is_unchanged(&self) -> bool {
         self.changed_at == Instant::default()
     }

@@ -1,7 +1,7 @@
 //! Routing what a shard says to the parts that it concerns.
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Answer, Ino, Intent, Progress, Reply, Seq, ServerId, ShardId, Span};
+use deputy_proto::{Answer, Ino, Intent, Progress, Reply, Seq, ServerId, ShardId};
 use rustc_hash::FxHashSet;
 
 use super::Client;
@@ -36,7 +36,9 @@ impl Client {
             Inbound::TimersChanged => self.poll_session(shard),
             Inbound::Answer { query, answer } => self.on_answer(query, answer),
             Inbound::Recall(recall) => {
-                self.spreading.note_end(recall.ino, self.base.rt.now());
+                for wanted in [recall.ino].into_iter().chain(recall::target_of(&self.base.cache, &recall)) {
+                    self.spreading.note_end(wanted, self.base.rt.now());
+                }
                 Responder::new(self.base.writeback(), &self.calls, &mut self.prefixes).on_recall(
                     &mut self.recalls,
                     shard,
@@ -87,9 +89,7 @@ impl Client {
             Answer::Moved(home) => wb.cache.note_home(wb.rt, ino, home),
             _ => {}
         }
-        if is_short_of_whole(&answer) {
-            self.read_ahead.on_busy(ino);
-        }
+        self.read_ahead.on_answer(ino, &answer, wb.rt.now());
         // An empty grant tells the call that its own was of no use.
         let unless = |is_installed: bool| (!is_installed).then(|| Answer::Granted(Vec::new()));
         let for_owner = match answer {
@@ -157,13 +157,5 @@ impl Client {
         wb.cache.forget_homes_on(shard);
         self.recalls.on_session_end(shard);
         self.calls.on_session_end(wb.rt, shard, known_saved);
-    }
-}
-
-fn is_short_of_whole(answer: &Answer) -> bool {
-    match answer {
-        Answer::Glimpse(_) | Answer::Early { .. } => true,
-        Answer::Granted(grants) => grants.first().is_some_and(|grant| grant.span != Span::Whole),
-        _ => false,
     }
 }

@@ -154,12 +154,8 @@ impl<'a> Attempt<'a> {
                 .span_to_await(ino, &intent)
                 .is_none_or(|span| self.wb.ensure_released(shard, ino, &span).is_ok());
         if is_needed {
-            let (also, prefetch, call_age) = Default::default();
-            self.wb.sessions.query_ahead(
-                self.wb.rt,
-                shard,
-                Query::Right { ino, intent, also, prefetch, call_age },
-            );
+            let query = self.right_query(ino, intent, Duration::ZERO);
+            self.wb.sessions.query_ahead(self.wb.rt, shard, query);
         }
     }
 
@@ -183,10 +179,15 @@ impl<'a> Attempt<'a> {
         if let Some(span) = self.span_to_await(ino, &intent) {
             self.wb.ensure_released(shard, ino, &span)?;
         }
-        let tally = Tally { now, calls: self.call.ticket().number(), wasted: self.wb.cache.wasted_rights() };
-        let (also, prefetch) = self.read_ahead.plan(self.wb.cache, ino, &intent, tally);
-        let query = Query::Right { ino, intent, also, prefetch, call_age: now.since(self.call.began()) };
+        let query = self.right_query(ino, intent, now.since(self.call.began()));
         Ok(self.wb.sessions.query(self.wb.rt, shard, self.call.ticket(), query))
+    }
+
+    fn right_query(&mut self, ino: Ino, intent: Intent, call_age: Duration) -> Query {
+        let (now, calls) = (self.now(), self.call.ticket().number());
+        let tally = Tally { now, calls, wasted: self.wb.cache.wasted_rights() };
+        let (also, prefetch) = self.read_ahead.plan(self.wb.cache, ino, &intent, tally);
+        Query::Right { ino, intent, also, prefetch, call_age }
     }
 
     /// An open query whose answer this call should wait for, rather than send its own.

@@ -22,9 +22,13 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
         (None, Some(glimpse)) => (glimpse.entries.get(&place.name), glimpse.child),
         (None, None) if let Some(target) = at.call.found() => (Some(target), None),
         (None, None) => {
-            let creating = at.prefixes.range_for_lookup(place, at.now());
+            let creating = at
+                .prefixes
+                .range_for_lookup(place, at.now())
+                .filter(|_| !at.read_ahead.is_only_looking(place.dir));
             let opening = at.findings.expects_open_in(place.dir);
-            return Err(at.query(place.dir, Intent::Lookup { name: place.name.clone(), creating, opening }));
+            let (name, taking) = (place.name.clone(), at.read_ahead.handovers().is_expected(place));
+            return Err(at.query(place.dir, Intent::Lookup { name, creating, opening, taking }));
         }
     };
     let Some(target) = dentry else {
@@ -35,6 +39,7 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
     at.wb.cache.note_place(place, target);
     if at.call.has_blocked() {
         at.findings.on_found(place, target.ino);
+        at.read_ahead.handovers().on_found(place, target.ino, at.wb.rt.now());
     }
     at.read_ahead.on_found(place.dir, target);
     let stat = match glimpsed_attr.filter(|_| !at.wb.cache.contains(target.ino)) {

@@ -101,6 +101,7 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
     let top = relocate::spread(at, place.dir, kind)?;
     let parent = &at.wb.cache[place.dir];
     let (shard, time) = (parent.home(), parent.next_change_time(at.wb.rt));
+    let was_empty = parent.holds(Mode::Write) && parent.dir().is_some_and(|dir| dir.entries().is_empty());
     let settings = initial_settings(at.call.caller(), parent.attr(), kind, perm, size, at.wb.rt.wall_time());
     at.wb.ensure_credit(shard)?;
     at.wb.sessions.ensure_number(at.wb.rt, shard)?;
@@ -109,6 +110,9 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
     let ino = at.wb.create(at.call.id(), shard, Creation { place, time, kind, settings, link });
     at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
     at.read_ahead.on_created(place.dir);
+    if was_empty {
+        at.read_ahead.handovers().on_taken(place.dir, at.wb.rt.now());
+    }
     top.into_iter().for_each(|top| at.spreading.note_entry(top));
     if kind == Kind::Dir {
         at.wb.cache.set_top(ino, top);
@@ -170,6 +174,8 @@ pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool, victim: 
     let unnamed = Unnamed { ino: target.ino, replaced: None, has_links_left: has_other_names(at, target) };
     let change = Change::Unlink { place: place.clone(), removed, time: change_time(at, place.dir) };
     make_change(at, change)?;
+    at.read_ahead.on_unnamed(place.dir);
+    at.read_ahead.handovers().on_taken(target.ino, at.wb.rt.now());
     if is_dir {
         at.spreading.note_end(target.ino, at.wb.rt.now());
     }
@@ -218,6 +224,7 @@ pub(super) fn rename(at: &mut Attempt<'_>, from: &Place, to: &Place, victim: Vic
     at.ensure_whole(target.ino, Mode::Write)?;
     let time = change_time(at, from.dir).max(change_time(at, to.dir));
     make_change(at, Change::Rename { from: from.clone(), to: to.clone(), target, replaced, time })?;
+    at.read_ahead.on_unnamed(from.dir);
     Ok(unnamed)
 }
 

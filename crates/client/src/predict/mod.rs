@@ -1,6 +1,7 @@
 //! Guesses about what a program will do next. They only shape queries and placement, so a wrong one only costs time.
 
 mod findings;
+mod handovers;
 mod name_runs;
 mod neighbours;
 mod prefixes;

@@ -37,6 +37,11 @@ impl Need {
 pub(super) fn lacking(cache: &Cache, path: &[Ino], need: Need, shard: ShardId, count: usize) -> Vec<Ino> {
     let mut search = Search { cache, need, shard, count, found: Vec::new(), held_run: 0, visits: 0 };
     search.follow(entries(cache, path[0]));
+    if let (Need::WriteFile, &[file, dir, ..]) = (need, path)
+        && cache.get(dir).is_none_or(|it| it.whole().is_none())
+    {
+        search.follow(made_beside(cache, file, dir, count as u64));
+    }
     for (&below, &dir) in path.iter().zip(&path[1..]) {
         if search.is_full() {
             break;
@@ -50,6 +55,16 @@ pub(super) fn lacking(cache: &Cache, path: &[Ino], need: Need, shard: ShardId, c
         }
     }
     search.found
+}
+
+/// Few names are known in a shared directory. But this client's own files there have numbers near each other.
+fn made_beside(cache: &Cache, file: Ino, dir: Ino, count: u64) -> impl Iterator<Item = Target> {
+    let numbers =
+        (1..=2 * count).flat_map(move |step| [file.0.wrapping_add(step), file.0.wrapping_sub(step)]);
+    numbers.map(Ino).filter_map(move |ino| {
+        let node = cache.get(ino).filter(|it| it.parent() == Some(dir) && it.was_made_here())?;
+        node.dir().is_none().then_some(Target { ino, kind: node.attr().kind })
+    })
 }
 
 /// Those that are known.

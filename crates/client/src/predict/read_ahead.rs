@@ -3,8 +3,9 @@
 //! A miss asks for more of the same. `streak` says how many and from below which directory, and `neighbours` which.
 //! `name_runs` does the same for the names in one directory. The shard gives those that nobody else is using.
 
-use deputy_proto::{Ino, Intent, Kind, MAX_PREFETCH, Mode, Target, probe};
+use deputy_proto::{Answer, Ino, Instant, Intent, Kind, MAX_PREFETCH, Mode, Span, Target, probe};
 
+use super::handovers::Handovers;
 use super::name_runs::NameRuns;
 use super::neighbours::{self, Need};
 use super::streak::{FIRST_WINDOW, Streak, Tally};
@@ -18,12 +19,17 @@ pub(crate) struct ReadAhead {
     /// One for each [`Need`].
     streaks: [Streak; Need::COUNT],
     name_runs: NameRuns,
+    handovers: Handovers,
     /// The directory last looked in, and what was found there.
     last_dir: Ino,
     last_found: Option<Target>,
 }
 
 impl ReadAhead {
+    pub(crate) fn handovers(&mut self) -> &mut Handovers {
+        &mut self.handovers
+    }
+
     pub(crate) fn on_listed(&mut self, dir: Ino) {
         (self.last_dir, self.last_found) = (dir, None);
     }
@@ -36,9 +42,25 @@ impl ReadAhead {
         self.name_runs.end(dir);
     }
 
-    /// A query was answered with less than the whole of `ino`.
-    pub(crate) fn on_busy(&mut self, ino: Ino) {
-        self.streaks.iter_mut().for_each(|streak| streak.on_busy(ino));
+    /// A name in `dir` has been removed or renamed.
+    pub(crate) fn on_unnamed(&mut self, dir: Ino) {
+        self.name_runs.on_change(dir);
+    }
+
+    /// Whether this client seems to be going over the names in `dir` without changing any.
+    pub(crate) fn is_only_looking(&self, dir: Ino) -> bool {
+        self.name_runs.is_only_looking(dir)
+    }
+
+    pub(crate) fn on_answer(&mut self, ino: Ino, answer: &Answer, now: Instant) {
+        let is_short = match answer {
+            Answer::Glimpse(_) | Answer::Early { .. } => true,
+            Answer::Granted(grants) => {
+                grants.len() == 1 || grants.first().is_some_and(|it| it.span != Span::Whole)
+            }
+            _ => false,
+        };
+        self.streaks.iter_mut().for_each(|streak| streak.on_answer(ino, is_short, now));
     }
 
     /// The `also` and `prefetch` for a query about `ino`.
@@ -64,7 +86,7 @@ impl ReadAhead {
         let (top, count) = self.streaks[need as usize].on_miss(&path, tally)?;
         // Any move has two directories, and whoever passes through one is troubled by its writer.
         if need == Need::WriteDir && count <= FIRST_WINDOW {
-            return None;
+            return Some((Vec::new(), count));
         }
         probe::reached(if need == Need::Read { "read ahead" } else { "read ahead for writing" });
         path.truncate(1 + path.iter().take_while(|&&dir| dir != top).count());

@@ -10,10 +10,13 @@ use deputy_proto::{Ino, Instant, MAX_PREFETCH};
 
 /// What the first miss beside another fetches.
 pub(super) const FIRST_WINDOW: u32 = 16;
+/// The most that the first miss in a sibling of the directory that was being worked through does.
+const NEXT_DOOR_WINDOW: u32 = 64;
 const GROWTH: u32 = 4;
-/// Fetching this many takes about as long as the miss does anyway. More are fetched only for a client that has made
-/// a call for every few of them since its last miss, so that reading a huge tree at random wastes little.
+/// A miss may fetch as many as take about as long as the last one did anyway, or this many. More are fetched only for a client that
+/// has made a call for every few of them since, so that reading a huge tree at random wastes little.
 const BLIND_WINDOW: u32 = 1024;
+const TIME_PER_INODE: Duration = Duration::from_micros(5);
 /// Misses that are further apart have nothing to do with each other.
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
@@ -25,6 +28,8 @@ pub(super) struct Streak {
     top: Option<Ino>,
     window: u32,
     last: Tally,
+    /// How long the last miss took.
+    wait: Duration,
 }
 
 /// Running counts, which a streak compares from one miss to the next.
@@ -58,6 +63,12 @@ impl Streak {
             _ if before.first() == path.first() => return None,
             (Some(_), Some(_)) => self.window = self.next_window(last, tally),
             (Some(_), None) => {}
+            // It has finished one directory, and goes on to the next.
+            (None, Some(_))
+                if before.windows(2).any(|pair| (Some(pair[0]), Some(pair[1])) == (self.top, beside)) =>
+            {
+                (self.top, self.window) = (beside, self.window.clamp(FIRST_WINDOW, NEXT_DOOR_WINDOW))
+            }
             (None, _) => (self.top, self.window) = (beside, FIRST_WINDOW),
         }
         Some((self.top?, self.window))
@@ -67,14 +78,18 @@ impl Streak {
         if tally.wasted - last.wasted > (self.window / GROWTH).into() {
             return FIRST_WINDOW;
         }
-        let earned = tally.calls.saturating_sub(last.calls).min(MAX_PREFETCH.into()) as u32 * GROWTH;
-        (self.window * GROWTH).min(earned.clamp(BLIND_WINDOW, MAX_PREFETCH))
+        let earned = tally.calls.saturating_sub(last.calls).saturating_mul(GROWTH.into());
+        let affordable = earned.max((self.wait.as_nanos() / TIME_PER_INODE.as_nanos()) as u64);
+        (self.window * GROWTH).min(affordable.clamp(BLIND_WINDOW.into(), MAX_PREFETCH.into()) as u32)
     }
 
-    /// The shard did not give the whole of `ino`, since another client is using it.
-    pub(super) fn on_busy(&mut self, ino: Ino) {
+    /// An answer `is_short` if another client is using the inode, or there was nothing more to give.
+    pub(super) fn on_answer(&mut self, ino: Ino, is_short: bool, now: Instant) {
         if self.path.first() == Some(&ino) {
-            self.window = (self.window / GROWTH / GROWTH).max(FIRST_WINDOW / GROWTH);
+            self.wait = now.since(self.last.now);
+            if is_short && self.window > FIRST_WINDOW {
+                self.window = (self.window / GROWTH / GROWTH).max(FIRST_WINDOW / GROWTH);
+            }
         }
     }
 }
@@ -112,6 +127,7 @@ mod tests {
     fn a_miss_elsewhere_starts_small_again() {
         let streak = &mut Streak::default();
         (10..15).for_each(|file| _ = miss(streak, &[file, 3, 2, 1], file, 0));
-        assert_eq!(miss(streak, &[20, 4, 2, 1], 20, 0), Some((2, 16)));
+        assert_eq!(miss(streak, &[20, 4, 2, 1], 20, 0), Some((2, 64)));
+        assert_eq!(miss(streak, &[30, 5, 0], 30, 0), None);
     }
 }

@@ -80,7 +80,10 @@ mod tests {
         for (mode, span) in held {
             cache.install(rt, SHARD, Seq(0), dir_grant(*mode, span.clone(), &[]));
         }
-        GiveUp::of_target(&cache[DIR], &Recall { id: RecallId(1), ino: DIR, span, kind, also: Vec::new() })
+        GiveUp::of_target(
+            &cache[DIR],
+            &Recall { id: RecallId(1), ino: DIR, span, kind, also: Vec::new(), with_target: false },
+        )
     }
 
     #[test]

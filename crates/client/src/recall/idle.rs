@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Ino, Recall, RecallKind, ShardId, probe};
+use deputy_proto::{Entries, Ino, MAX_ENTRIES_TAKEN, Mode, Recall, RecallKind, ShardId, Span, probe};
 
-use crate::cache::Node;
+use crate::cache::{Cache, Dir, Node};
 use crate::calls::Calls;
 use crate::writeback::Writeback;
 
@@ -45,8 +45,26 @@ impl<'a> Idleness<'a> {
             purges += usize::from(is_spare && needs_purge);
             is_spare
         });
+        self.add_target(recall);
         if !recall.also.is_empty() {
             probe::reached(if purges > 0 { "spared rights that need a purge" } else { "spared rights" });
+        }
+    }
+
+    /// What is being handed over has only just been made, and so need not be idle. It must be closed.
+    fn add_target(&self, recall: &mut Recall) {
+        let written = |ino| self.wb.cache.get_from(self.shard, ino).filter(|node| node.holds(Mode::Write));
+        let target = target_of(self.wb.cache, recall);
+        let Some((target, node)) = target.and_then(|it| Some((it, written(it)?))) else { return };
+        let entries = node.dir().map(Dir::entries);
+        if entries.is_some_and(|entries| entries.len() > MAX_ENTRIES_TAKEN) {
+            return;
+        }
+        probe::reached("handed over an inode together with its name");
+        for ino in entries.into_iter().flat_map(Entries::iter).map(|(_, it)| it.ino).chain([target]) {
+            if written(ino).is_some() && !self.wb.handles.is_open(ino) && !recall.also.contains(&ino) {
+                recall.also.push(ino);
+            }
         }
     }
 
@@ -60,7 +78,7 @@ impl<'a> Idleness<'a> {
             && !(kind == RecallKind::Revoke && (is_being_read() || self.wb.handles.is_open(ino)))
     }
 
-    /// A file counts as busy for as long as its directory is: whoever created it may well remove it.
+    /// A file of its own counts as busy for as long as its directory is: whoever created it may well remove it.
     ///
     /// An asker that `is_walking` wants many inodes once. Any other may be polling one that is written now and then.
     pub(super) fn is_done_writing(&self, node: &Node, is_walking: bool) -> bool {
@@ -68,11 +86,18 @@ impl<'a> Idleness<'a> {
             let is_wary = node.was_regained() && !(is_walking && self.has_stopped);
             self.wb.rt.now().since(node.changed_at()) >= if is_wary { IDLE_AGAIN } else { self.pause() }
         };
-        let dir = node.parent().filter(|_| !node.is_dir()).and_then(|parent| self.wb.cache.get(parent));
+        let is_own_file = !node.is_dir() && (node.holds(Mode::Write) || node.was_made_here());
+        let dir = node.parent().filter(|_| is_own_file).and_then(|parent| self.wb.cache.get(parent));
         is_idle(node) && dir.is_none_or(is_idle)
     }
 
     fn pause(&self) -> Duration {
         if self.has_stopped { Duration::ZERO } else { IDLE }
     }
+}
+
+/// The inode that is wanted together with the recalled name, if any.
+pub(crate) fn target_of(cache: &Cache, recall: &Recall) -> Option<Ino> {
+    let (true, Span::Names(range)) = (recall.with_target, &recall.span) else { return None };
+    Some(cache.get(recall.ino)?.dir()?.entries().get(&range.start)?.ino)
 }

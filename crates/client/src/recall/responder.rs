@@ -17,8 +17,8 @@ use crate::predict::Prefixes;
 use crate::runtime::Wait;
 use crate::writeback::Writeback;
 
-/// Rights that a recall only suggests are kept, if the kernel takes longer than this to forget what it has cached under them.
-const SPARE_PURGE_WAIT: Duration = Duration::from_millis(50);
+/// Rights that a recall only suggests are kept, if their purge or their upload takes longer than this.
+const SPARE_WAIT: Duration = Duration::from_millis(50);
 
 pub(crate) struct Responder<'a> {
     wb: Writeback<'a>,
@@ -119,7 +119,7 @@ impl<'a> Responder<'a> {
         if open.since + hold <= now {
             self.flush_for(open);
         }
-        let ready_at = (open.since + hold).max(self.purge_for(open));
+        let ready_at = (open.since + hold).max(self.purge_for(open)).max(self.target_ready_by(open));
         if ready_at > now {
             self.wb.rt.set_timer(ready_at);
             return Readiness::Blocked;
@@ -153,11 +153,22 @@ impl<'a> Responder<'a> {
             if expiry > self.wb.rt.now() {
                 self.wb.cache.begin_purge(self.wb.rt, ino);
                 let is_spare = ino != open.recall.ino;
-                latest =
-                    latest.max(if is_spare { expiry.min(open.since + SPARE_PURGE_WAIT) } else { expiry });
+                latest = latest.max(if is_spare { expiry.min(open.since + SPARE_WAIT) } else { expiry });
             }
         }
         latest
+    }
+
+    /// What goes with a name can do so only once its batch is ready. Returns until when that is worth waiting for.
+    fn target_ready_by(&self, open: &OpenRecall) -> Instant {
+        let is_unready = |&ino: &Ino| {
+            self.wb
+                .cache
+                .get_from(open.shard, ino)
+                .is_some_and(|node| !self.wb.stream(open.shard).is_ready(node.last_batch()))
+        };
+        let waits = open.recall.with_target && open.recall.also.iter().any(is_unready);
+        if waits { open.since + SPARE_WAIT } else { Instant::default() }
     }
 
     fn kernel_expiry(&self, open: &OpenRecall, ino: Ino, give_up: GiveUp) -> Instant {

@@ -11,7 +11,14 @@ fn recall(rig: &mut Rig, kind: RecallKind) -> Recalls {
     let (mut recalls, calls, prefixes) = (Recalls::default(), Calls::default(), &mut Prefixes::default());
     let mut responder = Responder::new(rig.writeback(), &calls, prefixes);
     for _ in 0..2 {
-        let recall = Recall { id: RecallId(1), ino: FILE, span: Span::Whole, kind, also: Vec::new() };
+        let recall = Recall {
+            id: RecallId(1),
+            ino: FILE,
+            span: Span::Whole,
+            kind,
+            also: Vec::new(),
+            with_target: false,
+        };
         responder.on_recall(&mut recalls, SHARD, recall);
     }
     responder.acknowledge_ready(&mut recalls);

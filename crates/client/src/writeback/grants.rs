@@ -34,8 +34,8 @@ impl Writeback<'_> {
             probe::reached("ignored a grant that crossed a release");
         }
         for grant in grants {
-            let has_crossed = excluded.contains(&grant.ino)
-                && self.stream(shard).is_releasing(grant.ino, &grant.span);
+            let has_crossed =
+                excluded.contains(&grant.ino) && self.stream(shard).is_releasing(grant.ino, &grant.span);
             if has_crossed {
                 continue;
             }

@@ -27,7 +27,7 @@ use super::policy::Chooser;
 use super::precedence::Precedence;
 use super::queues::{Pending, Queues, Stage, Waiter, WaiterId};
 use super::read_ahead;
-use super::recalls::{Recalls, STALLED};
+use super::recalls::{Extras, Recalls, STALLED};
 use crate::config::Config;
 use crate::entry::{Decision, NewRecall, Subject, Timer};
 use crate::right::Right;
@@ -189,12 +189,12 @@ impl Arbiter {
 
     /// Has the holder of a lock show that it is alive, so that a dead one's locks end.
     pub(super) fn inquire_after(&mut self, round: &mut Round<'_>, holder: SessionId) {
-        self.send_recall(round, holder, Subject::Liveness, Vec::new());
+        self.send_recall(round, holder, Subject::Liveness, Extras::default());
     }
 
     pub(super) fn recall_custody(&mut self, round: &mut Round<'_>, custodian: SessionId, ino: Ino) {
         if !self.recalls.to(custodian).any(|(_, open)| *open == Subject::Custody(ino)) {
-            self.send_recall(round, custodian, Subject::Custody(ino), Vec::new());
+            self.send_recall(round, custodian, Subject::Custody(ino), Extras::default());
         }
     }
 
@@ -203,7 +203,7 @@ impl Arbiter {
         let subject = Subject::Txn { batch: txn.batch, participant };
         if !self.recalls.to(txn.session).any(|(_, open)| *open == subject) {
             probe::reached("inquired about a transaction");
-            self.send_recall(round, txn.session, subject, Vec::new());
+            self.send_recall(round, txn.session, subject, Extras::default());
         }
     }
 
@@ -276,6 +276,7 @@ impl Arbiter {
                     return None;
                 }
                 arbiter.ask_ahead(round, ino, waiter);
+                arbiter.prompt_writers(round, ino, waiter);
                 arbiter.advance(round, ino, waiter, neighbours)
             });
             self.urge(round, ino);
@@ -327,7 +328,7 @@ impl Arbiter {
 
         let mut needed = Vec::new();
         if let Stage::Acquiring { .. } = waiter.stage {
-            let right = self.chooser.choose(state, asker, (ino, inode), &waiter.intent, true);
+            let right = self.chooser.choose(state, waiter, (ino, inode), true);
             needed
                 .extend(state.holders().conflicting(asker, &right).into_iter().map(|it| (it, right.clone())));
         }
@@ -346,8 +347,20 @@ impl Arbiter {
                     round,
                     holder,
                     Subject::Right { ino, span, kind: RecallKind::Flush },
-                    Vec::new(),
+                    Extras::default(),
                 );
+            }
+        }
+    }
+
+    /// Nobody waits for these flushes. A later lookup gets the whole directory if its writers turn out to be idle.
+    fn prompt_writers(&mut self, round: &mut Round<'_>, dir: Ino, waiter: &Waiter) {
+        let writers = read_ahead::writers_in_way(round.state, waiter, dir);
+        if !writers.is_empty() && self.chooser.may_prompt(dir, round.now) {
+            probe::reached("prompted the writers of a directory for a reader of many names");
+            for writer in writers {
+                let subject = Subject::Right { ino: dir, span: Span::Whole, kind: RecallKind::Flush };
+                self.send_recall(round, writer, subject, Extras::default());
             }
         }
     }
@@ -392,10 +405,10 @@ impl Arbiter {
         // A lookup waits for a right only to save itself the next query, which is not worth a long wait.
         let is_in_a_hurry =
             matches!(waiter.intent, Intent::Lookup { .. }) && round.now.since(waiter.queued_at) >= STALLED;
-        if is_in_a_hurry && let Intent::Lookup { creating, .. } = &mut waiter.intent {
-            *creating = None;
+        if is_in_a_hurry && let Intent::Lookup { creating, taking, .. } = &mut waiter.intent {
+            (*creating, *taking) = (None, false);
         }
-        let right = self.chooser.choose(state, asker, (ino, inode), &waiter.intent, neighbours.is_crowded());
+        let right = self.chooser.choose(state, waiter, (ino, inode), neighbours.is_crowded());
         if let Intent::Open(mode) = waiter.intent {
             return self.advance_open(round, waiter, &right, mode);
         }
@@ -419,7 +432,7 @@ impl Arbiter {
 
         // A `stat` of a shared directory is not worth a recall to each writer of a name. Its mtime is the current time.
         let skips_name_writers =
-            waiter.intent == Intent::Stat && !self.chooser.suits_whole(state, asker, ino, Mode::Read);
+            waiter.intent == Intent::Stat && !self.chooser.suits_whole(state, waiter, ino, Mode::Read);
         let mut holders = state.holders().conflicting(asker, &right);
         let whole_writer = state.holders().writer(ino).filter(|writer| holders.contains(writer));
         if skips_name_writers {
@@ -536,7 +549,7 @@ impl Arbiter {
             for writer in state.holders().unheard_over(dir, &right.span) {
                 if !self.recalls.to(writer).any(|(id, open)| id.is_from(leader) && *open == subject) {
                     probe::reached("called the roll of a directory's writers");
-                    self.send_recall(round, writer, subject.clone(), Vec::new());
+                    self.send_recall(round, writer, subject.clone(), Extras::default());
                 }
             }
         }
@@ -656,6 +669,7 @@ impl Arbiter {
     ) -> Vec<(SessionId, RecallId)> {
         let state = round.state;
         let next = read_ahead::suggestions(state, &self.chooser, waiter, right, holders.len());
+        let with_target = read_ahead::is_taking(waiter, right);
         let recall_from = |holder| {
             let is_in_way = |&ino: &Ino| {
                 state.holders().writes_whole(holder, ino)
@@ -667,10 +681,8 @@ impl Arbiter {
             let name = answers::name_in(&waiter.intent).filter(|_| is_for_name);
             let span = name.map_or_else(|| right.span.clone(), |name| Span::Names(NameRange::only(name)));
             let subject = Subject::Right { ino: right.ino, span, kind };
-            (
-                holder,
-                self.send_recall(round, holder, subject, next.iter().copied().filter(is_in_way).collect()),
-            )
+            let also = next.iter().copied().filter(is_in_way).collect();
+            (holder, self.send_recall(round, holder, subject, Extras { also, with_target }))
         };
         holders.into_iter().map(recall_from).collect()
     }
@@ -680,9 +692,9 @@ impl Arbiter {
         round: &mut Round<'_>,
         holder: SessionId,
         subject: Subject,
-        also: Vec<Ino>,
+        extras: Extras,
     ) -> RecallId {
-        let (id, message) = self.recalls.open(round.state, round.now, holder, subject, also);
+        let (id, message) = self.recalls.open(round.state, round.now, holder, subject, extras);
         round.replies.push((holder, message));
         id
     }

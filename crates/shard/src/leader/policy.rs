@@ -9,6 +9,7 @@ use deputy_namespace::Inode;
 use deputy_proto::{Ino, Instant, Intent, Kind, Mode, Name, NameRange, SessionId, Span, Target};
 use rustc_hash::FxHashMap;
 
+use super::queues::Waiter;
 use crate::config::Policy;
 use crate::right::Right;
 use crate::state::State;
@@ -17,6 +18,10 @@ use crate::state::State;
 /// again to get their names back.
 const WORK_PER_STOP: u32 = 5;
 const LONGEST_RESPITE: Duration = Duration::from_millis(200);
+/// A client that reads this far ahead is working through many files, and gets a directory whole even from many readers.
+const WORKING_THROUGH: usize = 16;
+/// For each so many that it reads ahead, it is sent as many entries again as any other.
+const PREFETCH_PER_DOUBLE: usize = 1024;
 
 pub(super) struct Chooser {
     policy: Policy,
@@ -27,6 +32,8 @@ pub(super) struct Chooser {
     fought_over: Marks,
     /// Those whose writers a listing has lately stopped.
     stopped: Marks,
+    /// Those whose writers have lately been asked to give up the names that they are done with.
+    prompted: Marks,
 }
 
 /// Directories, and until when each counts.
@@ -41,8 +48,8 @@ impl Marks {
 
 impl Chooser {
     pub(super) fn new(policy: Policy, shards: u16) -> Chooser {
-        let (handed_over, fought_over, stopped) = Default::default();
-        Chooser { policy, shards, handed_over, fought_over, stopped }
+        let (handed_over, fought_over, stopped, prompted) = Default::default();
+        Chooser { policy, shards, handed_over, fought_over, stopped, prompted }
     }
 
     pub(super) fn policy(&self) -> &Policy {
@@ -74,6 +81,13 @@ impl Chooser {
         self.stopped.0.get(&dir).is_none_or(|&until| until <= now)
     }
 
+    /// Whether to prompt the writers of `dir` now. It says so once in a while.
+    pub(super) fn may_prompt(&mut self, dir: Ino, now: Instant) -> bool {
+        let is_due = !self.prompted.has(dir);
+        self.prompted.0.entry(dir).or_insert(now + self.policy.contention_period);
+        is_due
+    }
+
     /// Whether names in `dir` are held for writing, or will be again in a moment. It then shows the present as its mtime.
     pub(super) fn is_changing(&self, state: &State, dir: Ino) -> bool {
         let holders = state.holders();
@@ -100,7 +114,7 @@ impl Chooser {
     }
 
     pub(super) fn tick(&mut self, now: Instant) {
-        for marks in [&mut self.handed_over, &mut self.fought_over, &mut self.stopped] {
+        for marks in [&mut self.handed_over, &mut self.fought_over, &mut self.stopped, &mut self.prompted] {
             marks.0.retain(|_, until| now < *until);
         }
     }
@@ -109,11 +123,11 @@ impl Chooser {
     pub(super) fn choose(
         &self,
         state: &State,
-        asker: SessionId,
+        waiter: &Waiter,
         (ino, inode): (Ino, &Inode),
-        intent: &Intent,
         is_crowded: bool,
     ) -> Right {
+        let (asker, intent) = (waiter.session, &waiter.intent);
         let Some(dir) = inode.dir() else {
             let writes = matches!(intent, Intent::Change { .. } | Intent::Whole(Mode::Write));
             return Right::whole(ino, if writes { Mode::Write } else { Mode::Read });
@@ -122,7 +136,7 @@ impl Chooser {
         let may_move = self.shards > 1 && ino.origin() == state.tree().shard() && dir.entries.is_empty();
         let whole_or_name = |mode, name: &Name| {
             let is_shared =
-                is_crowded && !may_move && mode == Mode::Write || !self.suits_whole(state, asker, ino, mode);
+                is_crowded && !may_move && mode == Mode::Write || !self.suits_whole(state, waiter, ino, mode);
             if is_shared { Right::on_name(ino, mode, name) } else { Right::whole(ino, mode) }
         };
         match intent {
@@ -130,6 +144,9 @@ impl Chooser {
             Intent::Whole(mode) => Right::whole(ino, *mode),
             Intent::Anchor => Right::anchor(ino),
             Intent::Change { name, .. } => whole_or_name(Mode::Write, name),
+            Intent::Lookup { name, taking: true, .. } if is_with_one_writer(state, asker, ino, name) => {
+                Right::on_name(ino, Mode::Write, name)
+            }
             Intent::Lookup { name, creating, .. } => {
                 // It will probably create a free name, and remove or rename a file of its own. That is worth a recall
                 // only where reading would take one too, and not if it would cost a writer its prefix.
@@ -152,14 +169,24 @@ impl Chooser {
         }
     }
 
-    /// Whether a client that needs only a little of this inode should get all of it.
-    pub(super) fn suits_whole(&self, state: &State, asker: SessionId, ino: Ino, mode: Mode) -> bool {
+    /// Whether a client that needs only a little of this inode should get all of it. The further it reads ahead, the more it may cost.
+    pub(super) fn suits_whole(&self, state: &State, waiter: &Waiter, ino: Ino, mode: Mode) -> bool {
+        let (asker, prefetch, unasked) =
+            (waiter.session, waiter.prefetch as usize, self.policy.max_entries_unasked);
+        let is_working_through = prefetch >= WORKING_THROUGH;
+        // Whoever it was taken from has not been back for a name.
+        let has_it_alone =
+            || is_working_through && state.holders().of_names(ino, Mode::Write).next().is_some();
+        let is_wanted_back = || {
+            self.handed_over.has(ino) && !has_it_alone()
+                || !is_working_through && self.is_widely_read(state, asker, ino)
+        };
         let Some(dir) = state.tree().get(ino).and_then(Inode::dir) else { return true };
         let disturbed = if mode == Mode::Write { Mode::Read } else { Mode::Write };
-        dir.entries.len() <= self.policy.max_entries_unasked
+        dir.entries.len() <= unasked + unasked.saturating_mul(prefetch) / PREFETCH_PER_DOUBLE
             && !self.fought_over.has(ino)
             && state.holders().of_names(ino, disturbed).all(|holder| holder == asker)
-            && (mode == Mode::Read || !self.handed_over.has(ino) && !self.is_widely_read(state, asker, ino))
+            && (mode == Mode::Read || !is_wanted_back())
     }
 
     pub(super) fn is_widely_read(&self, state: &State, asker: SessionId, ino: Ino) -> bool {
@@ -197,6 +224,13 @@ impl Chooser {
             predicted.into_iter().chain(stem).map(|range| Right { span: Span::Names(range), ..*right });
         wider.find(|it| holders.conflicting(asker, it).is_empty()).unwrap_or_else(|| right.clone())
     }
+}
+
+/// Whether nobody else has a right on `name`, but for one client that writes it. Taking it then troubles no reader.
+fn is_with_one_writer(state: &State, asker: SessionId, dir: Ino, name: &Name) -> bool {
+    let [of_reading, of_writing] = [Mode::Read, Mode::Write]
+        .map(|mode| state.holders().conflicting(asker, &Right::on_name(dir, mode, name)));
+    of_reading == of_writing
 }
 
 fn has_more_entries(state: &State, dir: Ino, range: &NameRange, than: usize) -> bool {

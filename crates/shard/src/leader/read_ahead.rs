@@ -3,7 +3,7 @@
 //! The client chooses, as far as it knows the tree. Below a directory that it has yet to read, the shard goes on for it.
 
 use deputy_namespace::Inode;
-use deputy_proto::{Ino, Intent, Mode, Name, Span};
+use deputy_proto::{Ino, Intent, MAX_ENTRIES_TAKEN, Mode, Name, SessionId, Span};
 
 use super::answers;
 use super::policy::Chooser;
@@ -17,11 +17,15 @@ const ITEMS_PER_INODE: usize = 8;
 const NAMES_SEARCHED: usize = 16;
 /// A client keeps only so many in one directory.
 const MAX_NAMES: usize = 512;
+/// What a client reads ahead after about ten misses in one directory.
+const LONG_RUN: u32 = 256;
+const MAX_PROMPTED: usize = 64;
 
 /// What `waiter` should get with `right`, and does not hold yet. Inodes are in the order in which `find`, `tar` and `rm` visit them.
 pub(super) fn rights_after(state: &State, chooser: &Chooser, waiter: &Waiter, right: &Right) -> Vec<Right> {
     let (holders, asker) = (state.holders(), waiter.session);
-    let writes = matches!(waiter.intent, Intent::Change { .. } | Intent::Whole(Mode::Write));
+    let is_taking = is_taking(waiter, right);
+    let writes = is_taking || matches!(waiter.intent, Intent::Change { .. } | Intent::Whole(Mode::Write));
     let mode = if writes { Mode::Write } else { Mode::Read };
     // A client that gets only some names is sharing the directory, and not walking it.
     let count = if right.span == Span::Whole { waiter.prefetch as usize } else { 0 };
@@ -30,13 +34,16 @@ pub(super) fn rights_after(state: &State, chooser: &Chooser, waiter: &Waiter, ri
     let mut take = |ino: Ino| {
         let is_held = if writes { holders.writes_whole(asker, ino) } else { holders.holds_whole(asker, ino) };
         let inode =
-            state.tree().get(ino).filter(|_| !is_held && chooser.suits_whole(state, asker, ino, mode))?;
+            state.tree().get(ino).filter(|_| !is_held && chooser.suits_whole(state, waiter, ino, mode))?;
         items_left = items_left.checked_sub(items_in(inode))?;
         Some(Right::whole(ino, mode))
     };
     let child = answers::named_child(state, right.ino, &waiter.intent).map(|child| child.ino);
     let mut next = Vec::from_iter(child.and_then(&mut take));
-
+    let taken_dir = child.filter(|_| is_taking).and_then(|child| state.tree().get(child)?.dir());
+    if let Some(dir) = taken_dir.filter(|dir| dir.entries.len() <= MAX_ENTRIES_TAKEN) {
+        next.extend(dir.entries.iter().filter_map(|(_, target)| take(target.ino)));
+    }
     if let (Mode::Write, Some(name), Some(child)) = (right.mode, right.name(), child)
         && holders.writes_whole(asker, child)
     {
@@ -60,7 +67,26 @@ pub(super) fn rights_after(state: &State, chooser: &Chooser, waiter: &Waiter, ri
     next
 }
 
-/// Those of them that the recalls of `right` to so many `holders` should suggest.
+/// The writers of names in `dir` who keep a reader that has looked up many from getting all of it. They may be done, and a
+/// flush would have them say so. None, if they are so many that some must be at work.
+pub(super) fn writers_in_way(state: &State, waiter: &Waiter, dir: Ino) -> Vec<SessionId> {
+    if !matches!(waiter.intent, Intent::Lookup { creating: None, taking: false, .. })
+        || waiter.prefetch < LONG_RUN
+    {
+        return Vec::new();
+    }
+    let writers = Vec::from_iter(state.holders().of_names(dir, Mode::Write).take(MAX_PROMPTED + 1));
+    if writers.len() <= MAX_PROMPTED { writers } else { Vec::new() }
+}
+
+/// Whether `waiter` gets the inode under the name that `right` is on, as well.
+pub(super) fn is_taking(waiter: &Waiter, right: &Right) -> bool {
+    matches!(waiter.intent, Intent::Lookup { taking: true, .. })
+        && right.mode == Mode::Write
+        && right.name().is_some()
+}
+
+/// The inodes that the recalls of `right` to so many `holders` should suggest.
 pub(super) fn suggestions(
     state: &State,
     chooser: &Chooser,

@@ -24,6 +24,13 @@ pub(super) struct Recalls {
     unlogged: Vec<NewRecall>,
 }
 
+/// What a [`Recall`] only suggests. That is neither logged nor repeated.
+#[derive(Default)]
+pub(super) struct Extras {
+    pub(super) also: Vec<Ino>,
+    pub(super) with_target: bool,
+}
+
 struct OpenRecall {
     subject: Subject,
     opened: Instant,
@@ -54,18 +61,18 @@ impl Recalls {
         self.open.is_empty()
     }
 
-    /// Opens a recall. Returns its id and the message to send, which names `also`.
+    /// Opens a recall. Returns its id and the message to send.
     pub(super) fn open(
         &mut self,
         state: &State,
         now: Instant,
         holder: SessionId,
         subject: Subject,
-        also: Vec<Ino>,
+        extras: Extras,
     ) -> (RecallId, Reply) {
         self.sent += 1;
         let (id, timer) = (state.recalls().id(self.sent), new_timer(state, now));
-        let message = message(id, &subject, also);
+        let message = message(id, &subject, extras);
         self.unlogged.push(NewRecall { holder, id, subject: subject.clone(), timer, is_given_up: false });
         self.insert(holder, id, OpenRecall { subject, opened: now, timer, urged_for: None });
         (id, message)
@@ -106,7 +113,7 @@ impl Recalls {
 
     /// What to send again to a holder that has reconnected.
     pub(super) fn messages_to(&self, holder: SessionId) -> impl Iterator<Item = Reply> {
-        self.to(holder).map(|(id, subject)| message(id, subject, Vec::new()))
+        self.to(holder).map(|(id, subject)| message(id, subject, Extras::default()))
     }
 
     /// The earliest times of `holder`'s recalls, if it has any.
@@ -182,10 +189,10 @@ fn new_timer(state: &State, now: Instant) -> Timer {
     Timer { since: now, deadline: state.leases_end(now) }
 }
 
-fn message(id: RecallId, subject: &Subject, also: Vec<Ino>) -> Reply {
+fn message(id: RecallId, subject: &Subject, Extras { also, with_target }: Extras) -> Reply {
     match *subject {
         Subject::Right { ino, ref span, kind } => {
-            Reply::Recall(Recall { id, ino, span: span.clone(), kind, also })
+            Reply::Recall(Recall { id, ino, span: span.clone(), kind, also, with_target })
         }
         Subject::Txn { batch, .. } => Reply::Inquiry(Inquiry { id, txn: Some(batch), custody: None }),
         Subject::Liveness => Reply::Inquiry(Inquiry { id, txn: None, custody: None }),
@@ -205,7 +212,7 @@ mod tests {
         let span = |name: &[u8]| Span::Names(NameRange::only(&Name::new(name).unwrap()));
         let mut recalls = Recalls::inherit(&state);
         let subject = Subject::Right { ino: Ino::ROOT, span: span(b"a"), kind: RecallKind::Revoke };
-        let (id, _) = recalls.open(&state, now, holder, subject, Vec::new());
+        let (id, _) = recalls.open(&state, now, holder, subject, Extras::default());
         let redundant = |recalls: &Recalls, now| {
             [b"a", b"b"].map(|name| recalls.is_redundant(Ino::ROOT, holder, &span(name), now))
         };

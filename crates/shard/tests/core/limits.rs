@@ -15,7 +15,7 @@ fn a_name_that_only_a_bound_may_be_cannot_spoil_the_checkpoint() {
     let range = NameRange { start: name.clone(), end: name.clone() };
     for intent in [
         Intent::Change { name: name.clone(), range },
-        Intent::Lookup { name, creating: None, opening: false },
+        Intent::Lookup { name, creating: None, opening: false, taking: false },
     ] {
         let mut rig = Rig::new();
         let (holder, hostile, other) = (rig.join(), rig.join(), rig.join());

@@ -109,6 +109,7 @@ impl Forge<'_, '_> {
                 name: self.name()?,
                 creating: self.flag()?.then_some(self.range()?),
                 opening: self.flag()?,
+                taking: self.flag()?,
             },
             7 | 8 => Intent::Change { name: self.name()?, range: self.range()? },
             _ => Intent::Whole(self.mode()?),

@@ -164,7 +164,11 @@ fn a_writer_that_keeps_going_over_its_files_loses_few_to_a_reader() {
 }
 
 #[test]
-fn two_clients_get_the_names_of_their_own_files_back_together() {
+fn two_clients_get_their_own_files_in_a_shared_directory_back_together() {
+    [false, true].into_iter().for_each(remove_own_files);
+}
+
+fn remove_own_files(is_scanned: bool) {
     let (mut world, a, b) = cluster();
     let [_, asked] = [false, true].map(|removes| {
         let before = world.counters(a).queries + world.counters(b).queries;
@@ -182,11 +186,68 @@ fn two_clients_get_the_names_of_their_own_files_back_together() {
             world.spawn(client, async move |fs| for_each(fs, own, step).await)
         });
         tasks.into_iter().for_each(|task| world.join(task).unwrap());
+        if is_scanned && !removes {
+            let all = Vec::from_iter(ls(&mut world, a, "d").into_iter().map(|name| format!("d/{name}")));
+            let asked = [a, b].map(|client| pass(&mut world, client, all.clone(), stat));
+            assert!(asked.iter().all(|&it| it <= 100), "{asked:?} questions to look at 1,000 files");
+        }
         world.run_for(secs(10));
         world.counters(a).queries + world.counters(b).queries - before
     });
-    assert!(asked <= FEW, "{asked}");
+    assert!(asked <= 50, "{asked} questions for 1,000 files");
     world.audit();
+}
+
+async fn work(fs: Fs, job: u32) -> FsResult<()> {
+    fs.put(&format!("d/{job}/result"), "done").await
+}
+
+async fn collect(fs: Fs, job: u32) -> FsResult<()> {
+    let (dir, result) = (format!("d/{job}"), format!("d/{job}/result"));
+    assert_eq!(fs.cat(&result).await?, "done");
+    fs.unlink(&result).await.and(fs.rmdir(&dir).await)
+}
+
+fn run_job(world: &mut World, (scheduler, worker): (ClientId, ClientId), job: u32) {
+    must(world, scheduler, async move |fs| fs.mkdir(&format!("d/{job}")).await);
+    must(world, worker, async move |fs| work(fs, job).await);
+    must(world, scheduler, async move |fs| collect(fs, job).await);
+}
+
+#[test]
+fn a_directory_that_goes_to_a_worker_and_back_costs_one_question_each_way() {
+    let (mut world, a, b) = cluster_with(sharded(4), with_kernel);
+    (0..3).for_each(|job| run_job(&mut world, (a, b), job));
+    let before = [a, b].map(|client| world.counters(client).queries);
+    (3..23).for_each(|job| run_job(&mut world, (a, b), job));
+    // The scheduler also asks for the new name.
+    let asked = [world.counters(a).queries - before[0], world.counters(b).queries - before[1]];
+    assert!(asked[0] <= 42 && asked[1] <= 22, "{asked:?}");
+    world.audit();
+}
+
+#[test]
+fn a_result_that_is_being_taken_is_kept_or_loudly_lost_whatever_fails() {
+    for (delay, is_election) in every_moment().step_by(3).flat_map(|delay| [(delay, false), (delay, true)]) {
+        let (mut world, a, b) = cluster_with(Settings::default(), with_kernel);
+        (0..3).for_each(|job| run_job(&mut world, (a, b), job));
+        must(&mut world, a, async |fs| fs.mkdir("d/3").await);
+        must(&mut world, b, async |fs| work(fs, 3).await);
+        let collector = world.spawn(a, async |fs| collect(fs, 3).await);
+        world.run_for(delay);
+        if is_election {
+            restart_servers(&mut world)
+        } else {
+            world.isolate(b)
+        }
+        let collected = world.join(collector);
+        readmit(&mut world, b);
+        let saved = syncfs(&mut world, b);
+        assert!(
+            collected.is_ok() || (collected, saved, is_election) == (Err(FsError::NotFound), LOST, false)
+        );
+        world.audit();
+    }
 }
 
 /// The oracle judges each answer, the kernel's among them.
