@@ -85,7 +85,9 @@ fn operate(at: &mut Attempt<'_>, call: &Call) -> OpResult<Done> {
         Call::Fsync { handle } => done::<op::Fsync>(sync::sync(at, Some(handle))),
         Call::SyncAll => done::<op::SyncAll>(sync::sync(at, None)),
         Call::ShowLoss => done::<op::ShowLoss>(Ok(at.losses.get().clone())),
-        Call::AcceptLoss { .. } if at.wb.sessions.is_any_doomed() => Err(FsError::Lost.into()),
+        Call::AcceptLoss { .. } if at.losses.any() && at.wb.sessions.is_any_doomed() => {
+            Err(FsError::Lost.into())
+        }
         Call::AcceptLoss { seen } => done::<op::AcceptLoss>(Ok(at.losses.accept(at.wb.rt, seen)?)),
 
         Call::Lock { handle, lock, wait } => {

@@ -131,6 +131,8 @@ pub(crate) struct Footprint {
     pub dirs: Vec<Ino>,
     /// The inode that was made, changed, or given a name.
     pub subject: Option<Ino>,
+    /// The inode that lost a name for good.
+    pub unlinked: Option<Ino>,
     /// The directory of a file that was changed in place, unless it has had several.
     pub home: Option<Ino>,
     /// Where an append went.
@@ -350,6 +352,7 @@ impl Tree {
 
     fn unlink(&mut self, place: &Place, print: &mut Footprint) {
         let Some(target) = self.withdraw(place, print) else { return };
+        print.unlinked = Some(target.ino);
         let node = self.node(target.ino);
         node.nlink = if target.kind == Kind::Dir { 0 } else { node.nlink - 1 };
         node.home = None;

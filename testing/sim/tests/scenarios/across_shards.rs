@@ -322,3 +322,46 @@ fn writing_to_two_shards_in_turn_neither_deadlocks_nor_piles_up() {
     assert_eq!(world.join(writer), Ok(()));
     world.audit();
 }
+
+#[test]
+fn a_lost_removal_takes_with_it_the_removal_of_what_took_its_name() {
+    let (mut world, a, b) = job();
+    let dir = must(&mut world, a, async |fs| {
+        let dir = fs.mkdir("d/p/out/e").await?;
+        fs.rename("d/p/out/e", "d/q/e").await.and(fs.syncfs().await).map(|()| dir)
+    });
+    assert_eq!(dir.origin(), FAR);
+    must(&mut world, b, async |fs| fs.ls("d").await);
+    world.isolate(a);
+    must(&mut world, a, async |fs| {
+        fs.rmdir("d/q/e").await?;
+        fs.mkdir("d/q/e").await.and(fs.rmdir("d/q/e").await)
+    });
+    let place = deputy_sim::place(dir, "back");
+    must(&mut world, b, async |fs| fs.make(place, deputy_client::NewInode::File).await);
+}
+
+#[test]
+fn there_is_no_loss_to_refuse_when_an_eviction_only_ends_a_relocation() {
+    for (number, shard) in (0..8).flat_map(|number| [(number, NEAR), (number, FAR)]) {
+        let (mut world, a, b) = job();
+        let name = format!("fresh{number}");
+        let mut dir = deputy_proto::Ino::ROOT;
+        for _ in 0..=number {
+            let name = format!("{name}-{dir}");
+            dir = must(&mut world, b, async move |fs| fs.mkdir(&name).await);
+        }
+        assert_eq!(syncfs(&mut world, b), Ok(()));
+        world.evict(a, shard);
+        pause_far_shard(&mut world);
+        let place = deputy_sim::place(dir, "first");
+        world.spawn(a, async |fs| fs.make(place, deputy_client::NewInode::File).await);
+        let accepting = world.spawn(a, async |fs| {
+            for _ in 0..500 {
+                let _ = fs.call(Call::AcceptLoss { seen: fs.losses().await.unwrap().latest }).await;
+                fs.sleep(millis(10)).await;
+            }
+        });
+        world.join(accepting);
+    }
+}
