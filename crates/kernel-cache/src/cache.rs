@@ -501,6 +501,11 @@ impl KernelCache {
         self.inodes.fill_pages(NodeId::of(ino));
     }
 
+    /// Whether what the client core takes for a hole may have stores through a mapping, which the kernel has not written back.
+    pub fn may_hide_data(&self, ino: Ino) -> bool {
+        self.inodes.may_hide_data(NodeId::of(ino))
+    }
+
     /// That read is about to get less than it asked for.
     pub fn read_short(&mut self, ino: Ino, end: u64) {
         self.doubt(NodeId::of(ino), self.inodes.read_short(NodeId::of(ino), end));

@@ -88,6 +88,8 @@ struct Inode {
     replies_since_change: u8,
     deadline: Deadline,
     may_have_pages: bool,
+    /// Only a read brings a page of a hole into the cache.
+    has_read_pages: bool,
     /// Open descriptors that can read or map the pages.
     readers: u32,
     writers: u32,
@@ -207,7 +209,14 @@ impl Inodes {
     }
 
     pub(crate) fn fill_pages(&mut self, node: NodeId) {
-        self.0.get_mut(&node).into_iter().for_each(|inode| inode.may_have_pages = true);
+        self.0
+            .get_mut(&node)
+            .into_iter()
+            .for_each(|inode| (inode.may_have_pages, inode.has_read_pages) = (true, true));
+    }
+
+    pub(crate) fn may_hide_data(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|inode| inode.has_read_pages && inode.writers > 0)
     }
 
     pub(crate) fn drop_pages(&mut self, node: NodeId) {

@@ -117,6 +117,16 @@ impl Inode {
         small.into_iter().chain(large.into_iter().flatten())
     }
 
+    /// How many of a file's bytes are in no extent.
+    pub fn holes(&self) -> u64 {
+        self.attr.size.saturating_sub(match &self.contents {
+            Contents::None if self.attr.kind == Kind::File => 0,
+            Contents::Small { len, .. } => u64::from(*len),
+            Contents::Large(extents) => extents.bytes(),
+            _ => self.attr.size,
+        })
+    }
+
     /// What a right on `span` lets a client cache.
     pub fn body(&self, span: &Span) -> Body {
         match (&self.contents, span) {

@@ -46,6 +46,8 @@ impl Extent {
 pub struct Extents {
     /// In order. None is empty.
     leaves: SmallVec<[Vec<Extent>; 1]>,
+    /// The sum of their lengths.
+    bytes: u64,
 }
 
 impl Extents {
@@ -55,6 +57,10 @@ impl Extents {
 
     pub fn count(&self) -> usize {
         self.leaves.iter().map(Vec::len).sum()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     /// The parts of extents that fall in `range`, in order.
@@ -75,6 +81,7 @@ impl Extents {
         } else {
             self.replace(extent.offset..extent.end(), Some(extent));
         }
+        self.bytes += u64::from(extent.len);
     }
 
     /// Makes `range` a hole.
@@ -86,6 +93,7 @@ impl Extents {
         if range.is_empty() || self.leaves.is_empty() {
             return;
         }
+        self.bytes -= self.within(range.clone()).map(|old| u64::from(old.len)).sum::<u64>();
         let Range { start: index, end } = self.leaves_touching(&range);
         if end > index + 1 {
             // Those in between are covered whole.
@@ -141,7 +149,8 @@ impl Serialize for Extents {
 impl<'de> Deserialize<'de> for Extents {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Extents, D::Error> {
         let all = Vec::<Extent>::deserialize(deserializer)?;
-        Ok(Extents { leaves: all.chunks(LEAF_EXTENTS).map(<[Extent]>::to_vec).collect() })
+        let bytes = all.iter().map(|extent| u64::from(extent.len)).sum();
+        Ok(Extents { leaves: all.chunks(LEAF_EXTENTS).map(<[Extent]>::to_vec).collect(), bytes })
     }
 }
 
@@ -171,6 +180,7 @@ mod tests {
             }
             let bytes = |e: Extent| (0..e.len).map(move |i| (e.pack, e.pack_offset + i));
             prop_assert!(extents.within(9..50).flat_map(bytes).eq(model[9..50].iter().flatten().copied()));
+            prop_assert_eq!(extents.bytes(), model.iter().flatten().count() as u64);
             prop_assert_eq!(crate::decode(&crate::encode(&extents)), Ok(extents));
         }
     }

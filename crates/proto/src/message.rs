@@ -275,6 +275,8 @@ pub enum Answer {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Glimpse {
     pub attr: Attr,
+    /// How many of a file's bytes are in no extent.
+    pub holes: u64,
     /// It is a directory in which names are held for writing. Those writers were not all asked, so its times
     /// and link count may be out of date.
     pub is_changing: bool,
@@ -282,7 +284,7 @@ pub struct Glimpse {
     pub parent: Ino,
     /// All entries for a listing; the one, if it exists, for a lookup.
     pub entries: Entries,
-    /// For a lookup, the attributes of the entry's inode, if this shard knows them to be current.
+    /// For a lookup, the attributes of the entry's inode, if this shard knows them to be current, and it has no holes.
     pub child: Option<Attr>,
 }
 

@@ -40,6 +40,7 @@ pub struct Receipt(pub(crate) Sending);
 pub struct AttrReply {
     pub ino: Ino,
     pub attr: Attr,
+    pub holes: u64,
     pub timeout: Duration,
     /// It answers the daemon's own request, and must leave a mark by which [`Cached`](crate::Cached) can tell.
     pub is_own: bool,

@@ -78,3 +78,10 @@ pub struct Allocation {
     /// Make the range read as zeros.
     pub zero: bool,
 }
+
+/// `SEEK_DATA` or `SEEK_HOLE`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sought {
+    Data,
+    Hole,
+}

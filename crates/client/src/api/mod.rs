@@ -10,7 +10,7 @@ pub mod op;
 mod pack_bytes;
 mod results;
 
-pub use args::{Allocation, CallId, Caller, Handle, NewInode, Position, SetAttr, SetTime, Victim};
+pub use args::{Allocation, CallId, Caller, Handle, NewInode, Position, SetAttr, SetTime, Sought, Victim};
 pub use config::{Config, Now};
 pub use error::FsError;
 pub use event::{Counters, Event, PurgeId};

@@ -94,6 +94,8 @@ operations! {
     } -> Vec<Piece>;
     /// Writes all of `data`, which may be at most a few megabytes.
     Write { handle: Handle, position: Position, data: Bytes } -> ();
+    /// `None` if the file ends first.
+    Seek { handle: Handle, offset: u64, sought: args::Sought } -> Option<u64>;
     Allocate { handle: Handle, offset: u64, len: u64, how: Allocation } -> ();
     /// Gives the result of `close`. It does not wait for changes to be saved, only for an expired lease to be renewed.
     Flush { handle: Handle } -> ();

@@ -12,6 +12,8 @@ use super::loss::Losses;
 pub struct Stat {
     pub ino: Ino,
     pub attr: Attr,
+    /// How many of a file's bytes are in holes.
+    pub holes: u64,
     /// How long `attr` may be cached, unless a purge of the inode comes first.
     pub ttl: Duration,
     /// While this stays the same, the contents have changed only through this client's calls. A later state never has a lower one.
@@ -123,6 +125,7 @@ results! {
     OpenedDir(Handle),
     Data(Vec<Piece>),
     Conflict(Option<Lock>),
+    Offset(Option<u64>),
     Space(Space),
     Losses(Losses),
 }

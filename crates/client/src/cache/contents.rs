@@ -8,6 +8,9 @@ use deputy_proto::{Edit, Edits, Extent, Extents, PackId};
 
 use crate::api::{PackBytes, Piece};
 
+/// Holes are reported in whole blocks of this size, as archivers expect.
+const BLOCK_BYTES: u64 = 4096;
+
 #[derive(Default)]
 pub(super) struct Contents {
     /// Never overlaps the bytes in `dirty`.
@@ -22,6 +25,8 @@ struct Dirty {
     cleared: Vec<Range<u64>>,
     /// Disjoint, by offset.
     bytes: BTreeMap<u64, Bytes>,
+    /// The sum of their lengths.
+    len: usize,
 }
 
 impl Contents {
@@ -38,7 +43,39 @@ impl Contents {
     }
 
     pub(super) fn dirty_bytes(&self) -> usize {
-        self.dirty.iter().flat_map(|dirty| dirty.bytes.values()).map(Bytes::len).sum()
+        self.dirty.as_ref().map_or(0, |dirty| dirty.len)
+    }
+
+    /// All but the holes.
+    pub(super) fn data_bytes(&self) -> u64 {
+        self.extents.bytes() + self.dirty_bytes() as u64
+    }
+
+    /// The first offset from `offset` on whose block has any data.
+    pub(super) fn next_data(&self, offset: u64) -> Option<u64> {
+        self.next_blocks(offset).map(|blocks| blocks.start.max(offset))
+    }
+
+    /// The first whose block has none.
+    pub(super) fn next_hole(&self, mut offset: u64) -> u64 {
+        while let Some(blocks) = self.next_blocks(offset).filter(|blocks| blocks.start <= offset) {
+            offset = blocks.end;
+        }
+        offset
+    }
+
+    /// The blocks of the first extent or dirty run that reaches the block of `offset`, or a later one.
+    fn next_blocks(&self, offset: u64) -> Option<Range<u64>> {
+        let block_start = |offset| offset - offset % BLOCK_BYTES;
+        let from = block_start(offset);
+        let packed =
+            self.extents.overlapping(from..u64::MAX).next().map(|extent| extent.offset..extent.end());
+        let dirty = self.dirty.iter().flat_map(|dirty| {
+            let runs = dirty.bytes.range(..from).next_back().into_iter().chain(dirty.bytes.range(from..));
+            runs.map(|(&at, bytes)| at..at + bytes.len() as u64).find(|run| run.end > from)
+        });
+        let first = dirty.chain(packed).min_by_key(|run| run.start)?;
+        Some(block_start(first.start)..first.end.next_multiple_of(BLOCK_BYTES))
     }
 
     pub(super) fn write(&mut self, offset: u64, data: Bytes) {
@@ -46,6 +83,7 @@ impl Contents {
         self.extents.clear(range.clone());
         let dirty = self.dirty.get_or_insert_default();
         dirty.cut(&range);
+        dirty.len += data.len();
         dirty.bytes.insert(offset, data);
     }
 
@@ -120,6 +158,7 @@ impl Dirty {
             self.touching(range).map(|(at, bytes)| (at, bytes.clone())).collect();
         for (offset, bytes) in touched {
             self.bytes.remove(&offset);
+            self.len -= (range.end.min(offset + bytes.len() as u64) - range.start.max(offset)) as usize;
             if offset < range.start {
                 self.bytes.insert(offset, bytes.slice(..(range.start - offset) as usize));
             }
@@ -146,6 +185,21 @@ mod tests {
         contents.write(2, "bbbb".into());
         let edits = contents.write_out(PACK, &mut PackBytes::default());
         assert_eq!(edits[..], [Edit::Put { offset: 0, len: 6, pack_offset: 0 }]);
+    }
+
+    #[test]
+    fn holes_are_the_blocks_that_neither_packed_nor_dirty_bytes_touch() {
+        let mut contents = Contents::default();
+        contents.write(4095, "aa".into());
+        contents.write_out(PACK, &mut PackBytes::default());
+        contents.write(8200, "bbbb".into());
+        contents.write(8202, "cccc".into());
+        contents.write(20_000, "dd".into());
+        contents.clear(20_001..20_005);
+        assert_eq!(contents.data_bytes(), 2 + 6 + 1);
+        assert_eq!([7, 12_288, 20_400].map(|at| contents.next_hole(at)), [12_288, 12_288, 20_480]);
+        let next_data = [7, 12_288, 20_400, 20_480].map(|at| contents.next_data(at));
+        assert_eq!(next_data, [Some(7), Some(16_384), Some(20_400), None]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use deputy_proto::{
 
 use super::contents::Contents;
 use super::dir::{Dir, NameRight};
-use crate::api::{Allocation, FsError, Piece, SetAttr, SetTime};
+use crate::api::{Allocation, FsError, Piece, SetAttr, SetTime, Sought};
 use crate::stream::{Modification, OpenBatch, Slot, Within};
 
 /// What a name points to. `None` if there is no such name.
@@ -232,6 +232,24 @@ impl Node {
         let Body::File(contents) = &self.body else { return Err(FsError::IsDir) };
         let end = offset.saturating_add(len.into()).min(self.attr.size);
         Ok(contents.read(offset.min(end)..end))
+    }
+
+    pub(crate) fn holes(&self) -> u64 {
+        if let Body::File(contents) = &self.body {
+            self.attr.size.saturating_sub(contents.data_bytes())
+        } else {
+            0
+        }
+    }
+
+    /// `None` if there is no such place before the end of the file, which counts as a hole.
+    pub(crate) fn seek(&self, offset: u64, sought: Sought) -> Result<Option<u64>, FsError> {
+        let Body::File(contents) = &self.body else { return Err(FsError::IsDir) };
+        Ok(match sought {
+            _ if offset >= self.attr.size => None,
+            Sought::Data => contents.next_data(offset),
+            Sought::Hole => Some(contents.next_hole(offset).min(self.attr.size)),
+        })
     }
 
     pub(crate) fn require_file(&self) -> Result<(), FsError> {

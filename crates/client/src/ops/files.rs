@@ -6,7 +6,9 @@ use deputy_proto::{Ino, Mode, OpenMode};
 
 use super::attempt::Attempt;
 use super::open_modes::ensure_open_mode;
-use crate::api::{Allocation, FsError, Handle, Loss, LossCause, Opened, Piece, Position, SetAttr, Stat};
+use crate::api::{
+    Allocation, FsError, Handle, Loss, LossCause, Opened, Piece, Position, SetAttr, Sought, Stat,
+};
 use crate::cache::file_range;
 use crate::runtime::{OpResult, Wait};
 
@@ -75,6 +77,16 @@ pub(super) fn read(
         mapped.mark_fresh(offset..offset.saturating_add(len.into()));
     }
     Ok(pieces)
+}
+
+pub(super) fn seek(
+    at: &mut Attempt<'_>,
+    handle: Handle,
+    offset: u64,
+    sought: Sought,
+) -> OpResult<Option<u64>> {
+    let ino = at.wb.handles.inode(handle)?;
+    Ok(at.ensure_whole(ino, Mode::Read)?.seek(offset, sought)?)
 }
 
 pub(super) fn write(at: &mut Attempt<'_>, handle: Handle, position: Position, data: &Bytes) -> OpResult<()> {

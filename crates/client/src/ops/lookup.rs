@@ -72,13 +72,14 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
         }
         (None, None) => return Err(at.query(ino, Intent::Stat)),
     };
-    Ok(uncacheable(at, ino, attr, ino))
+    let holes = at.call.glimpse(ino).map_or(0, |glimpse| glimpse.holes);
+    Ok(Stat { holes, ..uncacheable(at, ino, attr, ino) })
 }
 
 /// For attributes that no right keeps valid. They are as old as the glimpse of `source`, if they come from one.
 fn uncacheable(at: &mut Attempt<'_>, ino: Ino, attr: Attr, source: Ino) -> Stat {
     let version = at.call.glimpse_version(source).unwrap_or_else(|| at.wb.cache.next_version());
-    Stat { ino, attr, ttl: Duration::ZERO, version }
+    Stat { ino, attr, holes: 0, ttl: Duration::ZERO, version }
 }
 
 pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {

@@ -151,14 +151,14 @@ pub(super) fn link(at: &mut Attempt<'_>, ino: Ino, place: &Place) -> OpResult<Fo
     }
     let time = change_time(at, place.dir);
     let node = at.ensure_whole(ino, Mode::Write)?;
-    let (mut attr, version) = (*node.attr(), node.version());
+    let (mut attr, holes, version) = (*node.attr(), node.holes(), node.version());
     match attr.nlink {
         _ if node.is_dir() => return Err(FsError::NotPermitted.into()),
         0 => return Err(FsError::NotFound.into()),
         MAX_LINKS.. => return Err(FsError::TooManyLinks.into()),
         _ => attr.linked(time),
     }
-    let found = Found { stat: Stat { ino, attr, ttl: Duration::ZERO, version }, ttl: Duration::ZERO };
+    let found = Found { stat: Stat { ino, attr, holes, ttl: Duration::ZERO, version }, ttl: Duration::ZERO };
     let change = Change::Link { place: place.clone(), target: Target { ino, kind: attr.kind }, time };
     make_change(at, change)?;
     at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());

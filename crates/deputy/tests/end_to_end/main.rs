@@ -9,6 +9,7 @@ mod contents;
 mod crashes;
 mod delegation;
 mod harness;
+mod holes;
 mod kernel;
 mod lifecycle;
 mod locks;

@@ -31,13 +31,14 @@ pub(crate) const NO_INODE: FileAttr = FileAttr {
     flags: 0,
 };
 
-pub(crate) fn file_attr(AttrReply { ino, attr, is_own, .. }: &AttrReply) -> FileAttr {
+pub(crate) fn file_attr(AttrReply { ino, attr, holes, is_own, .. }: &AttrReply) -> FileAttr {
     let is_device = matches!(attr.kind, Kind::CharDevice | Kind::BlockDevice);
     let (size, rdev) = if is_device { (0, attr.size as u32) } else { (attr.size, 0) };
     FileAttr {
         ino: INodeNo(ino.0),
         size,
-        blocks: size.div_ceil(512),
+        // tar takes a file without blocks for one hole. With any, it asks, and so learns of stores through a mapping.
+        blocks: size.saturating_sub(*holes).max(size.min(1)).div_ceil(512),
         atime: system_time(attr.atime),
         mtime: system_time(attr.mtime),
         ctime: system_time(attr.ctime),

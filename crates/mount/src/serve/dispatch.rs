@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{Allocation, CallId, Caller, Handle, NewInode, op};
+use deputy_client::{Allocation, CallId, Caller, Handle, NewInode, Sought, op};
 use deputy_kernel_cache::{Dentry, NodeId, Tid};
 use deputy_proto::{Ino, Kind, LockFamily, LockOwner, Name};
 use deputy_serve::{
@@ -20,8 +20,8 @@ use deputy_serve::{
 use fuser::{
     Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
     KernelConfig, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, Request,
-    RequestId, SecurityContext, SetAttr, WriteFlags,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
+    Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
 };
 use futures_util::FutureExt;
 
@@ -419,6 +419,24 @@ impl Filesystem for Adapter {
         };
         let ((server, origin), len) = (self.begin(request), data.len() as u32);
         self.answer_cacheable(reply, server.write(origin, write), move |reply, ()| reply.written(len));
+    }
+
+    fn lseek(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        file: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let sought = match whence {
+            Whence::Data => Sought::Data,
+            Whence::Hole => Sought::Hole,
+        };
+        let ((server, origin), call) =
+            (self.begin(request), op::Seek { handle: handle(file), offset, sought });
+        answer(reply, server.seek(origin, Ino(ino.0), call), ReplyLseek::offset);
     }
 
     fn fallocate(

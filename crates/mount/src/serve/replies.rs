@@ -10,7 +10,7 @@ use deputy_proto::{Lock, MAX_NAME_BYTES, Mode};
 use deputy_serve::{AttrReply, DirEntry, EntryReply, Errno, OpenReply, StatFs};
 use fuser::{
     FileHandle, FopenFlags, Generation, INodeNo, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, RequestId,
+    ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, RequestId,
 };
 
 use crate::kernel::{Device, NO_INODE, file_attr, file_type};
@@ -33,7 +33,7 @@ macro_rules! impl_refuse {
     )*};
 }
 
-impl_refuse!(ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyEmpty ReplyEntry ReplyLock ReplyOpen ReplyStatfs ReplyWrite);
+impl_refuse!(ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyEmpty ReplyEntry ReplyLock ReplyLseek ReplyOpen ReplyStatfs ReplyWrite);
 
 pub(super) fn send_attr(reply: ReplyAttr, attributes: AttrReply) {
     reply.attr(&attributes.timeout, &file_attr(&attributes));

@@ -43,7 +43,7 @@ impl StatFs {
 }
 
 pub(super) fn attr_reply(stat: &Stat, timeout: Duration) -> AttrReply {
-    AttrReply { ino: stat.ino, attr: stat.attr, timeout, is_own: false }
+    AttrReply { ino: stat.ino, attr: stat.attr, holes: stat.holes, timeout, is_own: false }
 }
 
 impl<H: Host> Server<H> {

@@ -4,13 +4,13 @@
 //! recall. Reads use the page cache, unless the descriptor must not be mapped.
 
 use bytes::Bytes;
-use deputy_client::{Created, Handle, Opened, Piece, Position, Stat, op};
+use deputy_client::{Created, Handle, Opened, Piece, Position, Sought, Stat, op};
 use deputy_kernel_cache::{Access, Dentry, EntryFor, NodeId, Reply, Write};
 use deputy_proto::{Ino, OpenMode};
 
 use super::names::entry_reply;
 use super::{Origin, Server};
-use crate::errno::Result;
+use crate::errno::{Errno, Result};
 use crate::host::Host;
 use crate::reply::{Cacheable, EntryReply, OpenReply, Receipt};
 
@@ -171,6 +171,17 @@ impl<H: Host> Server<H> {
             self.fsync(origin, handle).await?;
         }
         Ok(())
+    }
+
+    /// Any hole may be reported as data, and so it is if there is a doubt.
+    pub async fn seek(&self, origin: Origin, ino: Ino, call: op::Seek) -> Result<u64> {
+        let found = if self.with(|cache| cache.may_hide_data(ino)).await {
+            let size = self.call(origin, op::GetAttr { ino }).await?.attr.size;
+            (call.offset < size).then_some(if call.sought == Sought::Data { call.offset } else { size })
+        } else {
+            self.call(origin, call).await?
+        };
+        found.ok_or(Errno::NXIO)
     }
 
     pub async fn allocate(&self, origin: Origin, ino: Ino, call: op::Allocate) -> Cacheable<Result<()>> {

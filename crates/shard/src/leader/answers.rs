@@ -68,9 +68,10 @@ pub(super) fn glimpse(
     let child = named.map(|target| target.ino).filter(is_current).and_then(|child| state.tree().get(child));
     Answer::Glimpse(Glimpse {
         attr: inode.attr,
+        holes: inode.holes(),
         is_changing: chooser.is_changing(state, ino) || state.txns().is_in_doubt(ino),
         parent: inode.dir().map_or(ino, |dir| dir.parent),
         entries,
-        child: child.map(|child| child.attr),
+        child: child.filter(|child| child.holes() == 0).map(|child| child.attr),
     })
 }
