@@ -27,6 +27,16 @@ The step of replacing and reading is now four round trips: one round of recalls 
 **Not built: a writer's right ends with its change.** Then nothing is left to recall, but each of the writer's calls costs a round trip, and a second to wait for its own release. With the right left where it is, a turn costs two round trips however many calls it has.
 [The shard making the change itself](early-grants.md#the-shard-makes-the-change-itself) is the limit of that idea, and was measured.
 
+## Two purges that block each other
+
+Two mounts have both cached names in a quiet directory, and both start to change it. Each call holds the kernel's lock on the directory while it waits for the other mount's purge, which needs that lock. Only a timeout ended that, after 860 ms.
+
+The kernel checks a directory's attributes before it uses any name in it, and the mount already holds that check while a late name is stale. So once a purge has only names left, it lists them in the same way (*bars* them), and tells the client core.
+If a change is waiting in that directory, the core gives the right up at once. That change has passed its checks, so it ends, lets the lock go, and the names are expired. The same race then took 5 ms, and 11 ms at p99
+(`deputy bench fights --only exclusive_create_after_calm`, Linux 7.3, a debug build on a busy machine).
+
+The core does not do so for every purge: a thread that took the lock just before would be held under it, and stall its own mount for as long.
+
 ## Figures
 
 `deputy bench fights` with three mounts, 0.5 ms away; one run of 2 s each, on 32 cores with Linux 6.18.
@@ -42,8 +52,6 @@ A writer that two mounts list, look up names of, or both, kept 73 to 76% of its 
 
 ## What is left
 
-- **One timer remains.** Two mounts have both cached names in a quiet directory, and both start to change it at the same moment. Each call holds the kernel's lock on the directory while it waits for the other mount's purge, which needs that lock.
-  The first to time out ends it, within 0.85 s. It happens once, since nothing is cached there afterwards. The cure would be to give the right up as soon as the attributes are invalidated, and to hold getattrs as for a late name. But a create
-  checks permissions again under the lock, and would be held there.
+- A purge can still wait out its names: if the directory has more than 1,024 cached, or if the call that holds its lock is a lookup or a listing. After a lookup the kernel checks permissions again under the lock, and would be held there.
 - A `stat` of a file that a busy writer has just made is two flushes, one for the lookup and one for the attributes.
 - A query waits for its client's own release to be saved. It could follow that release at once, and name it.

@@ -143,6 +143,11 @@ impl Driver {
         self.with_state(|state, now| state.agent.tell(|core| core.forget(now, ino)));
     }
 
+    /// A [`Notice::Purge`] has got so far that the right may go.
+    pub fn barred(&self, id: PurgeId) {
+        self.with_state(|state, now| state.agent.tell(|core| core.on_barred(now, id)));
+    }
+
     /// Completes a [`Notice::Purge`].
     pub fn purged(&self, id: PurgeId) {
         self.with_state(|state, now| state.agent.tell(|core| core.on_purged(now, id)));

@@ -16,6 +16,9 @@ use crate::recipients::{Effects, Filed, LastReplies, Recipient, Recipients, Seri
 use crate::request::{CallKind, Dentry, KERNEL_TTL, NodeId, Request, Tid};
 use crate::settle::{Hold, Settle, Ticket, Unsettled};
 
+/// Each getattr of a directory looks through all barred names. The rights on more than this wait for them to expire.
+const MAX_BARRED: usize = 1024;
+
 /// After any input, invalidate the attributes of each node that [`poll_stale_attributes`](Self::poll_stale_attributes)
 /// gives, have a task take the [`next_invalidation`](Self::next_invalidation) if there is one, and start one
 /// that [watches](Self::watch) if that is [needed](Self::needs_watcher).
@@ -330,6 +333,17 @@ impl KernelCache {
         let mut trusted = Vec::from_iter(nodes.iter().map(|&(node, _)| node).filter(is_trusted));
         trusted.retain(|_| !purges.is_empty() && Defence::InvalidateInodes.is_on());
         Some(Invalidation { ino, recipients, purges, trusted, nodes, names, serial: self.serial })
+    }
+
+    /// Only the names of `invalidation` are left to expire. Returns whether the gate will keep the kernel from those, should
+    /// their rights go first.
+    pub fn bar(&mut self, now: Instant, invalidation: &Invalidation) -> bool {
+        let Invalidation { ino: dir, ref names, ref purges, serial, .. } = *invalidation;
+        let is_barred = !purges.is_empty() && (1..=MAX_BARRED).contains(&names.len());
+        for name in names.iter().filter(|_| is_barred && Defence::BarNames.is_on()) {
+            self.names.add_barred(now, TimedName { dir, name: name.clone(), timeout: KERNEL_TTL }, serial);
+        }
+        is_barred
     }
 
     pub fn invalidated(&mut self, done: Invalidation) {

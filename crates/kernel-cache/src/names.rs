@@ -3,6 +3,8 @@
 //! The client core knows when each should time out, and may let its right go then with no purge. A name from a late reply
 //! outlasts that. It is *stale* from when the right goes, and the kernel must be kept out of its directory until it has been
 //! expired or has timed out after all. Both can take long: the thread has to run first.
+//!
+//! A name whose expiry waits for its directory's lock is *barred* in the same way, so that its right need not wait too.
 
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Instant, Name};
@@ -90,6 +92,11 @@ impl Names {
 impl Names {
     pub(crate) fn add_late(&mut self, name: TimedName, serial: Serial, recipient: Recipient) {
         self.late.push(LateName { name, serial, filing: Filing::Awaited(recipient), is_stale: false });
+    }
+
+    /// For a name that is filed, and about to be expired. Its right may go first.
+    pub(crate) fn add_barred(&mut self, now: Instant, name: TimedName, serial: Serial) {
+        self.late.push(LateName { name, serial, filing: Filing::DoneBy(now), is_stale: false });
     }
 
     pub(crate) fn filed(&mut self, then: Instant, recipient: Recipient) {

@@ -120,6 +120,7 @@ pub enum Defence {
     RepeatBeforeTimeout,
     FileNothingWhileExposed,
     ExposeToOvertakenAnswers,
+    BarNames,
 }
 
 impl Defence {
@@ -134,7 +135,7 @@ impl Defence {
             ListRenamedNames, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename,
             NoMoveIntoItself, LookAgainAfterRename, SpareMovedVictims, DecoyTargets, InvalidateUnnamed,
             UpdateOvertakenAnswers, NoMoveWhileNaming, NoTimeoutUntilAsked, NoMoveBeforeFiling,
-            RecountLinks, RepeatBeforeTimeout, FileNothingWhileExposed, ExposeToOvertakenAnswers,
+            RecountLinks, RepeatBeforeTimeout, FileNothingWhileExposed, ExposeToOvertakenAnswers, BarNames,
         ]
     };
 
@@ -177,6 +178,8 @@ impl Bug {
         Bug::ForgetRefusedStores,
         Bug::LoseAtEveryEviction,
         Bug::ReuseRange,
+        Bug::IgnoreEarlyGrants,
+        Bug::GrantEarlyTwice,
         Bug::KeepUnreachableLeader,
         Bug::KeepDeadVoter,
         Bug::ForgetSilentVoter,

@@ -42,6 +42,7 @@ pub trait ClientCore {
     fn abandon(&self, id: CallId);
     fn close(&self, handle: Handle);
     fn forget(&self, ino: Ino);
+    fn on_barred(&self, id: PurgeId);
     fn on_purged(&self, id: PurgeId);
 }
 

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use deputy_proto::{Entries, Ino, Instant, Mode, NameRange, Seq, Span};
 
+use crate::api::PurgeId;
+
 const AFTER_A_FIGHT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Dir {
@@ -19,6 +21,8 @@ pub(crate) struct Dir {
     pub(super) uncontended_since: Instant,
     /// Until then the kernel caches no name in it, if it is split. What is fought over can so go back with no purge.
     pub(super) uncached_until: Instant,
+    /// The last purge that got as far as barring its names.
+    pub(super) barred_by: Option<PurgeId>,
     /// When this client last flushed it for a reader, and kept the right to write it all.
     pub(super) glimpsed_at: Instant,
     /// The top of the job's tree that it is in, if this client is building that.
@@ -75,6 +79,7 @@ impl Dir {
             changing_until: Instant::default(),
             uncontended_since,
             uncached_until: Instant::default(),
+            barred_by: None,
             glimpsed_at: Instant::default(),
             top: None,
         }

@@ -108,6 +108,15 @@ impl Cache {
         });
     }
 
+    pub(crate) fn on_barred(&mut self, id: PurgeId) {
+        self.dir_mut(id.ino).into_iter().for_each(|dir| dir.barred_by = Some(id));
+    }
+
+    /// Whether rights on `ino` may go before the purge that is in progress has ended.
+    pub(crate) fn is_barred(&self, ino: Ino) -> bool {
+        self.purges.get(&ino).is_some_and(|&id| self[ino].dir().is_some_and(|dir| dir.barred_by == Some(id)))
+    }
+
     /// Returns false if the purge no longer covers all that the kernel has been told.
     pub(crate) fn on_purged(&mut self, id: PurgeId) -> bool {
         if self.purges.get(&id.ino) != Some(&id) {

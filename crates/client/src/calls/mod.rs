@@ -187,6 +187,12 @@ impl Calls {
             .unwrap_or_default()
     }
 
+    /// Whether any waits to change a name in `dir`. A kernel has the directory locked for it, and has checked its permissions.
+    pub(crate) fn is_any_changing(&self, dir: Ino) -> bool {
+        let mut changes = self.waiting.values().filter(|it| !matches!(it.call, Call::Lookup { .. }));
+        changes.any(|call| call.places().any(|place| place.dir == dir))
+    }
+
     pub(crate) fn is_any_stalled_in(&self, dir: Ino, now: Instant) -> bool {
         self.waiting.values().any(|call| call.stalled_in(now).any(|stalled| stalled == dir))
     }

@@ -98,6 +98,10 @@ impl Client {
                 None
             }
         };
+        // A call that waits may block the purge that a recall is waiting for.
+        if result.is_none() && self.base.cache.has_purges_in_progress() {
+            self.resume_waiters();
+        }
         self.resume_if_woken();
         result
     }
@@ -178,6 +182,16 @@ impl Client {
     /// A read has failed for good, since bytes of `pack` are damaged or lost.
     pub fn on_unreadable(&mut self, pack: PackId) {
         self.base.sessions.report_damage(&mut self.base.rt, pack);
+    }
+
+    /// The purge has only names left, which take their directory's lock. If a right goes before they do, the kernel will be kept
+    /// from using them, from the [`Event::Released`] on.
+    pub fn on_barred(&mut self, now: Now, id: PurgeId) {
+        self.base.rt.set_now(now);
+        self.base.cache.on_barred(id);
+        if self.calls.is_any_changing(id.ino) {
+            self.resume_waiters();
+        }
     }
 
     /// The kernel has dropped everything that the purge covered.

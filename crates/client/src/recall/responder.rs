@@ -152,6 +152,11 @@ impl<'a> Responder<'a> {
             let expiry = self.kernel_expiry(open, ino, self.decide(open, ino));
             if expiry > self.wb.rt.now() {
                 self.wb.cache.begin_purge(self.wb.rt, ino);
+                // A change that waits there keeps the purge from ending, and may be waiting for this recall's sender.
+                if self.wb.cache.is_barred(ino) && self.calls.is_any_changing(ino) {
+                    probe::reached("gave a right up while a purge was blocked");
+                    continue;
+                }
                 let is_spare = ino != open.recall.ino;
                 latest = latest.max(if is_spare { expiry.min(open.since + SPARE_WAIT) } else { expiry });
             }

@@ -133,6 +133,10 @@ impl ClientCore for Linux {
         self.driver.forget(ino);
     }
 
+    fn on_barred(&self, id: PurgeId) {
+        self.driver.barred(id);
+    }
+
     fn on_purged(&self, id: PurgeId) {
         self.driver.purged(id);
     }

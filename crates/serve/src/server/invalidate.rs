@@ -138,6 +138,9 @@ impl<H: Host> Server<H> {
         for &node in &invalidation.trusted {
             self.hand_over(node).await;
         }
+        if self.cache.lock().bar(self.host.now(), invalidation) {
+            invalidation.purges.iter().for_each(|&id| self.host.on_barred(id));
+        }
         for notification in Vec::from_iter(invalidation.entries()) {
             self.host.notify(notification).await?;
         }

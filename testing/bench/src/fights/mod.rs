@@ -43,6 +43,7 @@ pub(crate) struct Args {
 #[value(rename_all = "snake_case")]
 enum Case {
     ExclusiveCreate,
+    ExclusiveCreateAfterCalm,
     RmdirAgainstCreate,
     PublishDirectory,
     LockFile,
@@ -64,6 +65,9 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         fs::create_dir(&dirs[0]).with_context(|| format!("cannot make {}", dirs[0].display()))?;
         let measure = || match case {
             Case::ExclusiveCreate => anyhow::Ok(to_value(races::exclusive_create(&dirs, args.seconds)?)?),
+            Case::ExclusiveCreateAfterCalm => {
+                Ok(to_value(races::exclusive_create_after_calm(&dirs, args.seconds)?)?)
+            }
             Case::RmdirAgainstCreate => Ok(to_value(races::rmdir_against_create(&dirs, args.seconds)?)?),
             Case::PublishDirectory => Ok(to_value(races::publish_directory(&dirs, args.seconds)?)?),
             Case::LockFile => Ok(to_value(races::lock_file(&dirs, args.seconds)?)?),

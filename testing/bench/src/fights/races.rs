@@ -79,6 +79,26 @@ pub(super) fn exclusive_create(dirs: &[PathBuf], span: Duration) -> anyhow::Resu
     Ok(watch.figures())
 }
 
+/// Each round has a directory of its own, which has been left alone for so long that every kernel caches what it looks up there.
+pub(super) fn exclusive_create_after_calm(dirs: &[PathBuf], span: Duration) -> anyhow::Result<Race> {
+    const DIRECTORIES: usize = 100;
+    const CALM: Duration = Duration::from_millis(1500);
+    let look = |round: usize| together(dirs, |_, dir| Ok(fs::exists(dir.join(format!("{round}/lock")))?));
+    (0..DIRECTORIES).try_for_each(|round| fs::create_dir(dirs[0].join(round.to_string())))?;
+    for _ in 0..2 {
+        thread::sleep(CALM);
+        (0..DIRECTORIES).try_for_each(|round| look(round).map(drop))?;
+    }
+    let watch = Stopwatch::default();
+    for (round, _) in (0..DIRECTORIES).zip(rounds(span)) {
+        look(round)?;
+        let create = |dir: &Path| File::create_new(dir.join(format!("{round}/lock")));
+        let winners = together(dirs, |_, dir| Ok(watch.race(&[ErrorKind::AlreadyExists], || create(dir))?))?;
+        ensure!(winners == 1, "{winners} mounts created one name");
+    }
+    Ok(watch.figures())
+}
+
 /// One mount removes an empty directory while the others try to put a file in it.
 pub(super) fn rmdir_against_create(dirs: &[PathBuf], span: Duration) -> anyhow::Result<Race> {
     let watch = Stopwatch::default();

@@ -69,6 +69,10 @@ impl ClientCore for Daemon {
         self.machine().output(Output::Forget(ino));
     }
 
+    fn on_barred(&self, id: PurgeId) {
+        self.machine().output(Output::Barred(id));
+    }
+
     fn on_purged(&self, id: PurgeId) {
         self.machine().output(Output::Purged(id));
     }

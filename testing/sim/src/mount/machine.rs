@@ -91,6 +91,7 @@ pub(crate) enum Output {
     Call(CallId, Option<Tid>, Caller, Call),
     Signal(CallId, Signal),
     Close(Handle),
+    Barred(PurgeId),
     Purged(PurgeId),
     Forget(Ino),
     /// A thread begins a system call.

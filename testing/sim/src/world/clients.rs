@@ -189,6 +189,10 @@ impl World {
             }
             ClientEvent::Hashed(hashed) => self.drive(client, |core, now| core.on_hashed(now, hashed)),
             ClientEvent::Uploaded(pack) => self.drive(client, |core, now| core.on_uploaded(now, pack)),
+            ClientEvent::Barred(id) => {
+                self.oracle.front(client).end_purge(id);
+                self.drive(client, |core, now| core.on_barred(now, id));
+            }
             ClientEvent::Purged(id) => {
                 self.oracle.front(client).end_purge(id);
                 self.drive(client, |core, now| core.on_purged(now, id));

@@ -65,6 +65,7 @@ enum ClientEvent {
     Interrupt(CallId, Signal),
     Hashed(Hashed),
     Uploaded(PackId),
+    Barred(PurgeId),
     Purged(PurgeId),
 }
 

@@ -53,6 +53,7 @@ impl World {
                 }
             }
             Output::Close(handle) => self.close(client, handle),
+            Output::Barred(id) => self.on_client_event(client, ClientEvent::Barred(id)),
             Output::Purged(id) => self.on_client_event(client, ClientEvent::Purged(id)),
             Output::Forget(ino) => self.forget(client, ino),
             Output::Enter(thread) => self.oracle.enter_system_call(client, thread),
