@@ -119,19 +119,13 @@ impl Subject {
 pub(crate) enum Decision {
     /// Gives each right that conflicts with none. If the first does, the whole grant is declined.
     Grant { session: SessionId, rights: Vec<Right> },
-    /// Carries an order out under `right`, which ends with it. If that fails, the right stays.
-    Order { session: SessionId, right: Right, order: Box<deputy_proto::Order> },
     /// A glimpse is about to show an inode, and what `name` in it points to, to a session that holds no right on them.
     Reveal { ino: Ino, name: Option<Name> },
 }
 
 impl Decision {
     pub(crate) fn rights(&self) -> &[Right] {
-        match self {
-            Decision::Grant { rights, .. } => rights,
-            Decision::Order { right, .. } => std::slice::from_ref(right),
-            Decision::Reveal { .. } => &[],
-        }
+        if let Decision::Grant { rights, .. } = self { rights } else { &[] }
     }
 }
 
