@@ -6,7 +6,7 @@ BUILD_PACKAGES := build-essential protobuf-compiler
 MOUNT_PACKAGES := fuse3 mount util-linux
 DEMO_PACKAGES  := $(MOUNT_PACKAGES) linux-source-6.1 xz-utils
 CHECK_PACKAGES := $(MOUNT_PACKAGES) e2fsprogs iproute2 libfaketime
-TEST_PACKAGES  := $(CHECK_PACKAGES) bubblewrap ccache curl git libacl1-dev pkg-config prometheus python3 rsync sqlite3
+TEST_PACKAGES  := $(CHECK_PACKAGES) bubblewrap ccache acl attr curl git libacl1-dev libcap2-bin pkg-config prometheus python3 rsync sqlite3
 # Debian's conflicts with those from elsewhere.
 TEST_PACKAGES  += $(if $(shell command -v npm),,npm)
 LINT_TOOLS     := cargo-deny@0.22.3 cargo-machete@0.9.1

@@ -68,12 +68,30 @@ pub(crate) fn update_with(ino: Ino, edits: Edits) -> Record {
 pub(crate) fn dir_grant(mode: Mode, span: Span, names: &[&str]) -> Grant {
     let entries = names.iter().map(|name| (name.as_bytes(), file(FILE))).collect();
     let (attr, body) = (Attr::new(Kind::Dir, &settings()), Body::Dir { parent: Ino::ROOT, entries });
-    Grant { ino: DIR, mode, span, attr, body, open_elsewhere: OpenMode::READ, is_remote: false }
+    Grant {
+        ino: DIR,
+        mode,
+        span,
+        attr,
+        xattrs: Default::default(),
+        body,
+        open_elsewhere: OpenMode::READ,
+        is_remote: false,
+    }
 }
 
 pub(crate) fn file_grant(mode: Mode) -> Grant {
     let (attr, body) = (Attr::new(Kind::File, &settings()), Body::File(Default::default()));
-    Grant { ino: FILE, mode, span: Span::Whole, attr, body, open_elsewhere: OpenMode::READ, is_remote: false }
+    Grant {
+        ino: FILE,
+        mode,
+        span: Span::Whole,
+        attr,
+        xattrs: Default::default(),
+        body,
+        open_elsewhere: OpenMode::READ,
+        is_remote: false,
+    }
 }
 
 /// What a [`Writeback`] needs, with a session on [`SHARD`] that has inode numbers and one grant.

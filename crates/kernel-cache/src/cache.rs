@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use deputy_client::{FsError, PurgeId, Stat};
 use deputy_proto::probe::Defence;
-use deputy_proto::{Ino, Instant, Place};
+use deputy_proto::{AclDigest, Ino, Instant, Place};
 
 use crate::inodes::{Access, Doubts, Essentials, Inodes};
 use crate::invalidation::{Invalidation, Queue};
@@ -506,6 +506,11 @@ impl KernelCache {
 
 /// Changes that the kernel did not see.
 impl KernelCache {
+    /// The kernel is about to be given an access ACL, or told that there is none. It keeps that with no timeout.
+    pub fn acl_told(&mut self, node: NodeId, acl: AclDigest) {
+        self.doubt(node, self.inodes.acl_told(node, acl));
+    }
+
     pub(crate) fn doubt(&mut self, node: NodeId, doubts: Doubts) {
         self.unsettled.add(node, doubts, self.serial.advance());
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deputy_client::Stat;
 use deputy_proto::probe::Defence;
-use deputy_proto::{Attr, Instant, Kind};
+use deputy_proto::{AclDigest, Attr, Instant, Kind};
 use rustc_hash::FxHashMap;
 
 use crate::deadline::{BRIEF, Deadline};
@@ -80,6 +80,8 @@ struct Inode {
     is_in_kernel: bool,
     /// The latest that the client core has said, with this mount's writes since.
     essentials: Essentials,
+    /// The kernel has no other access ACL cached, unless the essentials are in doubt. Settling those drops it.
+    acl: AclDigest,
     version: u64,
     stored: Stored,
     /// When this mount last changed it.
@@ -108,7 +110,12 @@ impl Inodes {
 
     /// A reply gives the kernel a reference. Returns whether it has the inode already, so far as we know.
     pub(crate) fn looked_up(&mut self, node: NodeId, stat: &Stat) -> bool {
-        let new = || Inode { essentials: (&stat.attr).into(), version: stat.version, ..Inode::default() };
+        let new = || Inode {
+            essentials: (&stat.attr).into(),
+            acl: stat.acl,
+            version: stat.version,
+            ..Inode::default()
+        };
         let inode = self.0.entry(node).or_insert_with(new);
         inode.lookups += 1;
         if Defence::NoTimeoutUntilAsked.is_on() { inode.is_in_kernel } else { inode.lookups > 1 }
@@ -130,13 +137,17 @@ impl Inodes {
         let (inode, essentials) = (self.0.entry(node).or_default(), Essentials::from(&stat.attr));
         inode.stored.tell(&stat.attr);
         let doubts = Doubts {
-            essentials: inode.essentials != essentials,
+            essentials: inode.essentials != essentials || inode.acl != stat.acl,
             pages: inode.may_have_pages && inode.version != stat.version,
         };
         if stat.version >= inode.version {
-            (inode.essentials, inode.version) = (essentials, stat.version);
+            (inode.essentials, inode.acl, inode.version) = (essentials, stat.acl, stat.version);
         }
         doubts
+    }
+
+    pub(crate) fn acl_told(&self, node: NodeId, acl: AclDigest) -> Doubts {
+        Doubts { essentials: self.0.get(&node).is_some_and(|inode| inode.acl != acl), pages: false }
     }
 
     pub(crate) fn stored(&mut self, node: NodeId) -> Option<&mut Stored> {
@@ -159,6 +170,7 @@ impl Inodes {
         let size = if stat.attr.kind == Kind::File { size } else { stat.attr.size };
         Stat {
             attr: Attr { perm, uid, gid, size, ..stat.attr },
+            acl: inode.acl,
             version: inode.version,
             ttl: Duration::ZERO,
             ..stat

@@ -74,13 +74,16 @@ pub enum CallKind {
 impl CallKind {
     pub fn of(call: &Call) -> CallKind {
         match call {
-            Call::Lookup { .. } | Call::GetAttr { .. } | Call::ReadLink { .. } => CallKind::PathWalk,
+            Call::Lookup { .. } | Call::GetAttr { .. } | Call::GetXattrs { .. } | Call::ReadLink { .. } => {
+                CallKind::PathWalk
+            }
             Call::Make { .. }
             | Call::Create { .. }
             | Call::Link { .. }
             | Call::Unlink { .. }
             | Call::Rmdir { .. }
             | Call::Rename { .. }
+            | Call::ChangeXattr { .. }
             | Call::SetAttr { .. } => CallKind::Change,
             _ => CallKind::Other,
         }

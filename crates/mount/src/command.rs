@@ -54,6 +54,9 @@ pub struct Args {
     /// For benchmarks: send no change until there are this many, or something waits for them
     #[arg(long, env = "DEPUTY_HOLD_RECORDS", hide = true)]
     hold_records: Option<u16>,
+    /// Allow extended attributes and enforce POSIX ACLs; the kernel then asks more about each file that is written
+    #[arg(long, env = "DEPUTY_XATTRS")]
+    xattrs: bool,
     #[command(flatten)]
     restrictions: Restrictions,
     /// Leave the serving thread to the scheduler, instead of following a busy program to its core
@@ -102,7 +105,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let mount = start(&args, &cluster, config, view.clone(), ledger, bell)?;
     let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, args.save_timeout)));
-    let adapter = Adapter { server: mount, departure, transport };
+    let adapter = Adapter { server: mount, departure, transport, has_xattrs: args.xattrs };
     let (mut connection, session) =
         Connection::open(transport, Audience::Programs, args.restrictions, adapter)?;
     let superblock = connection.superblock(session.as_fd().try_clone_to_owned()?);

@@ -3,7 +3,7 @@
 //! Each effect touches one inode, and so belongs to one shard. That is all that a change which spans
 //! shards needs: every shard sees the whole list and takes the effects on its own inodes.
 
-use deputy_proto::{Attr, Change, Ino, Name, Place, Removal, ShardId, Target, Timestamp};
+use deputy_proto::{Attr, Change, Ino, Name, Place, Removal, ShardId, Target, Timestamp, Xattrs};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Effect<'a> {
@@ -34,6 +34,7 @@ pub enum Effect<'a> {
         home: ShardId,
         parent: Ino,
         attr: &'a Attr,
+        xattrs: &'a Xattrs,
         entries: &'a [(Name, Target)],
     },
 }
@@ -100,8 +101,8 @@ fn nth_effect(change: &Change, index: usize) -> Option<Effect<'_>> {
             3 => replaced.map(|removed| Effect::Unlinked { removed, time }),
             _ => None,
         },
-        Change::Relocate { dir, home, parent, ref attr, ref entries } => {
-            (index == 0).then_some(Effect::Relocated { dir, home, parent, attr, entries })
+        Change::Relocate { dir, home, parent, ref attr, ref xattrs, ref entries } => {
+            (index == 0).then_some(Effect::Relocated { dir, home, parent, attr, xattrs, entries })
         }
     }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use deputy_proto::{
     Attr, Body, Edit, Entries, Extent, Extents, Ino, Kind, PackId, Seq, SessionId, ShardId, Span, Target,
+    Xattrs,
 };
 use serde::{Deserialize, Serialize};
 use triomphe::Arc;
@@ -23,6 +24,12 @@ const INODE_BYTES: u64 = 96;
 const DIR_BYTES: u64 = 256;
 const ALLOCATION_BYTES: u64 = 96;
 const EXTENT_BYTES: u64 = 56;
+const XATTR_MAP_BYTES: u64 = 96;
+
+pub(crate) fn xattr_bytes(xattrs: &Xattrs) -> u64 {
+    let bytes = xattrs.iter().map(|(name, value)| (name.len() + value.len()) as u64 + ALLOCATION_BYTES);
+    bytes.reduce(|sum, bytes| sum + bytes).map_or(0, |bytes| XATTR_MAP_BYTES + bytes)
+}
 
 pub(crate) fn entry_bytes(name: &[u8]) -> u64 {
     (name.len() as u64 + 12) * 3 / 2

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use deputy_proto::{
-    Attr, Change, Edit, Extent, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES, PackId, Place, SessionId,
-    Settings, ShardId, Target, Timestamp, Usage,
+    Attr, Change, Edit, Extent, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES,
+    PackId, Place, SessionId, Settings, ShardId, Target, Timestamp, Usage, Xattrs,
 };
 
-use crate::inode::entry_bytes;
+use crate::inode::{entry_bytes, xattr_bytes};
 use crate::table::Table;
 use crate::undo::{Undo, UndoLog};
 use crate::{Access, CowMap, Effect, Inode, Scope};
@@ -39,6 +39,8 @@ pub enum InvalidChange {
 pub struct Namespace {
     shard: ShardId,
     inodes: Table,
+    /// Apart from the inodes, since few have any.
+    xattrs: CowMap<Xattrs>,
     /// Where directories that were born here have gone.
     forwards: CowMap<ShardId>,
     usage: Usage,
@@ -52,6 +54,7 @@ impl Namespace {
         Namespace {
             shard,
             inodes: Table::default(),
+            xattrs: CowMap::default(),
             forwards: CowMap::default(),
             usage: Usage::default(),
             undo: UndoLog::default(),
@@ -129,6 +132,7 @@ impl Namespace {
                 extents.clear(range);
                 old.into_iter().for_each(|extent| extents.put(extent));
             }),
+            Undo::Xattrs(ino, xattrs) => self.put_xattrs(ino, xattrs),
             Undo::Forward(dir, home) => self.set_forward(dir, home),
         }
         Some(())
@@ -171,6 +175,7 @@ impl Namespace {
         if let Some(old) = self.inodes.remove(ino) {
             self.uncount(&old);
             self.undo.push(|| Undo::Inode(ino, Some(old)));
+            self.put_xattrs(ino, Xattrs::default());
         }
     }
 
@@ -178,6 +183,38 @@ impl Namespace {
         self.usage.inodes -= 1;
         self.usage.tree_bytes -= inode.tree_bytes();
         self.usage.bytes = self.usage.bytes.wrapping_sub(file_bytes(&inode.attr));
+    }
+
+    #[inline]
+    pub fn xattrs(&self, ino: Ino) -> Xattrs {
+        self.xattrs.get(ino.0).cloned().unwrap_or_default()
+    }
+
+    pub fn all_xattrs(&self) -> impl Iterator<Item = (Ino, &Xattrs)> {
+        self.xattrs.iter().map(|(ino, xattrs)| (Ino(ino), xattrs))
+    }
+
+    pub fn set_xattrs(&mut self, ino: Ino, xattrs: &Xattrs, may_grow: bool) -> Result<(), InvalidChange> {
+        require(self.get(ino).is_some(), InvalidChange::Missing(ino))?;
+        require(may_grow || xattrs.bytes() <= self.xattrs(ino).bytes(), InvalidChange::OutOfRange(ino))?;
+        check_xattrs(ino, xattrs)?;
+        self.put_xattrs(ino, xattrs.clone());
+        Ok(())
+    }
+
+    /// With no check.
+    #[inline]
+    pub fn put_xattrs(&mut self, ino: Ino, new: Xattrs) {
+        let old = self.xattrs(ino);
+        if old.is_empty() && new.is_empty() {
+            return;
+        }
+        self.usage.tree_bytes = self.usage.tree_bytes + xattr_bytes(&new) - xattr_bytes(&old);
+        self.undo.push(|| Undo::Xattrs(ino, old));
+        match new.is_empty() {
+            true => drop(self.xattrs.remove(ino.0)),
+            false => *self.xattrs.get_or_default(ino.0) = new,
+        }
     }
 
     pub fn forward(&self, dir: Ino) -> Option<ShardId> {
@@ -322,13 +359,14 @@ impl Namespace {
     }
 
     fn apply_effect(&mut self, effect: &Effect<'_>, session: SessionId) {
-        if let Effect::Relocated { dir, home, parent, attr, entries } = *effect {
+        if let Effect::Relocated { dir, home, parent, attr, xattrs, entries } = *effect {
             if home == self.shard {
                 let access = Access { writer: session, is_known: true, is_remote: true };
                 let mut inode = Inode::new(*attr, access, parent, &Bytes::new());
                 let arrived = inode.dir_mut().expect("checked to be a directory");
                 entries.iter().for_each(|(name, target)| arrived.set_entry(name, Some(*target)));
                 self.insert(dir, inode);
+                self.put_xattrs(dir, xattrs.clone());
             } else if dir.origin() == self.shard {
                 self.remove(dir);
                 self.set_forward(dir, Some(home));
@@ -387,7 +425,8 @@ fn check_shape(change: &Change, scope: Scope) -> Result<(), InvalidChange> {
             require(old.ino != target.ino, InvalidChange::WrongEntry(to.dir))?;
             require((old.kind == Kind::Dir) == (target.kind == Kind::Dir), InvalidChange::WrongKind(old.ino))
         }
-        Change::Relocate { dir, home, attr, ref entries, .. } => {
+        Change::Relocate { dir, home, attr, ref xattrs, ref entries, .. } => {
+            check_xattrs(dir, xattrs)?;
             require(
                 scope != Scope::Local && dir != Ino::ROOT && home != dir.origin(),
                 InvalidChange::Missing(dir),
@@ -402,6 +441,12 @@ fn check_shape(change: &Change, scope: Scope) -> Result<(), InvalidChange> {
             )
         }
     }
+}
+
+fn check_xattrs(ino: Ino, xattrs: &Xattrs) -> Result<(), InvalidChange> {
+    let is_name = |name: &[u8]| (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(&0);
+    let is_sound = xattrs.bytes() <= MAX_XATTR_BYTES && xattrs.iter().all(|(name, _)| is_name(name));
+    require(is_sound, InvalidChange::OutOfRange(ino))
 }
 
 fn check_contents(target: Target, settings: &Settings, edits: &[Edit]) -> Result<(), InvalidChange> {

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use deputy_proto::{Attr, Extent, Ino, Place, ShardId, Target};
+use deputy_proto::{Attr, Extent, Ino, Place, ShardId, Target, Xattrs};
 
 use crate::{Access, Inode};
 
@@ -22,6 +22,7 @@ pub(crate) enum Undo {
     Parent(Ino, Ino),
     /// The extents that overlapped a range, whole.
     Extents(Ino, Range<u64>, Vec<Extent>),
+    Xattrs(Ino, Xattrs),
     Forward(Ino, Option<ShardId>),
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Encodings are positional. Any change to a type here that is serialised needs a new [`VERSION`].
 
+mod acl;
 mod attr;
 mod codec;
 mod entries;
@@ -20,7 +21,9 @@ mod record;
 mod right;
 mod sharing;
 mod time;
+mod xattrs;
 
+pub use acl::Acl;
 pub use attr::{Attr, Kind, Settings, Target};
 pub use codec::{
     DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, VERSION, decode, decode_next, encode, encode_into,
@@ -46,3 +49,4 @@ pub use sharing::{
     Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, Stock, Whereabouts,
 };
 pub use time::{Instant, Timestamp};
+pub use xattrs::{AclDigest, MAX_XATTR_BYTES, Xattrs};

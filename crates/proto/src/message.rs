@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Attr, Chunk, ChunkHash, DecodeError, EarlyGrant, EarlyGrantId, Entries, Grant, Ino, Inquiry, Instant,
     Intent, Lock, LockQuery, OpenMode, PackId, QueryId, Recall, Record, Seq, ServerId, SessionId, ShardId,
-    TxnId, Whereabouts,
+    TxnId, Whereabouts, Xattrs,
 };
 
 /// Inode numbers are granted in multiples of this.
@@ -277,6 +277,7 @@ pub struct Glimpse {
     pub attr: Attr,
     /// How many of a file's bytes are in no extent.
     pub holes: u64,
+    pub xattrs: Xattrs,
     /// It is a directory in which names are held for writing. Those writers were not all asked, so its times
     /// and link count may be out of date.
     pub is_changing: bool,
@@ -284,7 +285,7 @@ pub struct Glimpse {
     pub parent: Ino,
     /// All entries for a listing; the one, if it exists, for a lookup.
     pub entries: Entries,
-    /// For a lookup, the attributes of the entry's inode, if this shard knows them to be current, and it has no holes.
+    /// For a lookup, the attributes of the entry's inode, if this shard knows them to be current, and it has no holes and no extended attributes.
     pub child: Option<Attr>,
 }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Attr, Extent, Ino, Lock, LockOwner, Name, OpenMode, PackId, RecallId, Seq, Settings, ShardId, Span,
-    Target, Timestamp, TxnId,
+    Target, Timestamp, TxnId, Xattrs,
 };
 
 /// The longest target that a symlink may have.
@@ -30,6 +30,13 @@ pub enum Record {
         ino: Ino,
         settings: Settings,
         edits: Edits,
+    },
+    /// All of an inode's extended attributes. It follows that inode's `Create` or `Update`, in the same batch.
+    Xattrs {
+        ino: Ino,
+        xattrs: Xattrs,
+        /// Whether they take more room than before.
+        grows: bool,
     },
     /// A change whose inodes all live on this shard.
     Change(Change),
@@ -125,6 +132,7 @@ impl Record {
     pub fn grows(&self) -> bool {
         match self {
             Record::Create { .. } => true,
+            Record::Xattrs { grows, .. } => *grows,
             Record::Update { settings, edits, .. } => edits.iter().any(|edit| match *edit {
                 Edit::Put { .. } | Edit::Point(_) => true,
                 // A hole in the middle cuts an extent in two.
@@ -159,6 +167,7 @@ impl Record {
             | Record::Finish { .. } => true,
             Record::Create { .. }
             | Record::Update { .. }
+            | Record::Xattrs { .. }
             | Record::Change(_)
             | Record::BeginCustody { .. }
             | Record::Part(_)
@@ -197,6 +206,7 @@ pub enum Change {
         home: ShardId,
         parent: Ino,
         attr: Attr,
+        xattrs: Xattrs,
         /// All that it has, in order.
         entries: Vec<(Name, Target)>,
     },

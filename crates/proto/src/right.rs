@@ -10,12 +10,14 @@
 //! | read names    |            | conflict    |             | if overlap  |
 //! | write names   | conflict   | conflict    | if overlap  | if overlap  |
 //!
-//! So while a client has any right at all on a directory, no other can remove it, move it or change its permissions.
+//! So while a client has any right at all on a directory, no other can remove it, move it or change its permissions or extended attributes.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attr, EarlyGrantId, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId, Seq};
+use crate::{
+    Attr, EarlyGrantId, Entries, Extents, Ino, Mode, Name, NameRange, OpenMode, RecallId, Seq, Xattrs,
+};
 
 /// A directory with no more entries than this is [taken](Intent::Lookup) together with them.
 pub const MAX_ENTRIES_TAKEN: usize = 16;
@@ -71,6 +73,7 @@ pub struct Grant {
     pub mode: Mode,
     pub span: Span,
     pub attr: Attr,
+    pub xattrs: Xattrs,
     pub body: Body,
     /// How other sessions have it open, according to their pins. While this right lasts, they can add no mode that
     /// conflicts with one that the right allows.

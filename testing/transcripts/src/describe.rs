@@ -157,6 +157,7 @@ impl Paths {
                 format!("create {}{}", self.place(place), contents(edits))
             }
             Record::Update { ino, edits, .. } => format!("update {}{}", self.path(*ino), contents(edits)),
+            Record::Xattrs { ino, .. } => format!("set the extended attributes of {}", self.path(*ino)),
             Record::Change(change) => self.change(change),
             Record::Downgrade { ino } => format!("downgrade {}", self.path(*ino)),
             Record::Release { ino, span } => format!("release {}", self.span(*ino, span)),

@@ -15,6 +15,8 @@ pub struct Handle(pub u64);
 pub struct Caller {
     pub uid: u32,
     pub gid: u32,
+    /// The permissions that a new inode does not get, unless its directory has a default ACL.
+    pub umask: u16,
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +55,17 @@ pub struct SetAttr {
     pub size: Option<u64>,
     pub atime: Option<SetTime>,
     pub mtime: Option<SetTime>,
+}
+
+/// Sets or removes one extended attribute.
+#[derive(Clone, Debug)]
+pub struct XattrChange {
+    pub name: Bytes,
+    pub value: Option<Bytes>,
+    /// Whether it must be there beforehand, or must not. That is not asked of an ACL.
+    pub must_exist: Option<bool>,
+    /// An access ACL sets the mode, and like `chmod` takes the setgid bit from a caller outside the group.
+    pub drops_setgid: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

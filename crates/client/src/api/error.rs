@@ -29,6 +29,15 @@ pub enum FsError {
     /// `EFBIG`
     #[error("the file would be too large")]
     TooLarge,
+    /// `ENODATA`
+    #[error("no such extended attribute")]
+    NoXattr,
+    /// `ENOSPC`
+    #[error("the inode has no room for more extended attributes")]
+    XattrsFull,
+    /// `EOPNOTSUPP`
+    #[error("not supported")]
+    Unsupported,
     /// `EBADF`
     #[error("no such handle")]
     BadHandle,

@@ -10,7 +10,9 @@ pub mod op;
 mod pack_bytes;
 mod results;
 
-pub use args::{Allocation, CallId, Caller, Handle, NewInode, Position, SetAttr, SetTime, Sought, Victim};
+pub use args::{
+    Allocation, CallId, Caller, Handle, NewInode, Position, SetAttr, SetTime, Sought, Victim, XattrChange,
+};
 pub use config::{Config, Now};
 pub use error::FsError;
 pub use event::{Counters, Event, PurgeId};

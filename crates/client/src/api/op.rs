@@ -4,9 +4,9 @@
 //! against attributes that a right keeps current.
 
 use bytes::Bytes;
-use deputy_proto::{Ino, LockOwner, OpenMode, Place, Space};
+use deputy_proto::{Ino, LockOwner, OpenMode, Place, Space, Xattrs};
 
-use super::args::{self, Allocation, Handle, NewInode, Position, Victim};
+use super::args::{self, Allocation, Handle, NewInode, Position, Victim, XattrChange};
 use super::loss::{LossId, Losses};
 use super::results::{Created, Done, Found, FromDone, Listing, LookupResult, Opened, Piece, Stat, Unnamed};
 
@@ -69,6 +69,8 @@ operations! {
     Lookup { place: Place } -> LookupResult;
     GetAttr { ino: Ino } -> Stat;
     SetAttr { ino: Ino, handle: Option<Handle>, set: args::SetAttr } -> Stat;
+    GetXattrs { ino: Ino } -> Xattrs;
+    ChangeXattr { ino: Ino, change: XattrChange } -> ();
     ReadLink { ino: Ino } -> Bytes;
     List { dir: Ino } -> Listing;
 

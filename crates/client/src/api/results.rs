@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_proto::{Attr, Entries, Ino, Lock, OpenMode, PackId, Space};
+use deputy_proto::{AclDigest, Attr, Entries, Ino, Lock, OpenMode, PackId, Space, Xattrs};
 
 use super::args::Handle;
 use super::loss::Losses;
@@ -14,6 +14,7 @@ pub struct Stat {
     pub attr: Attr,
     /// How many of a file's bytes are in holes.
     pub holes: u64,
+    pub acl: AclDigest,
     /// How long `attr` may be cached, unless a purge of the inode comes first.
     pub ttl: Duration,
     /// While this stays the same, the contents have changed only through this client's calls. A later state never has a lower one.
@@ -117,6 +118,7 @@ macro_rules! results {
 results! {
     Found(Found),
     Stat(Stat),
+    Xattrs(Xattrs),
     Link(Bytes),
     Listing(Listing),
     Created(Created),

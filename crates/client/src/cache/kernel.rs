@@ -36,7 +36,14 @@ impl Cache {
         if !ttl.is_zero() {
             node.kernel_expiry = node.kernel_expiry.max(now + ttl + MARGIN);
         }
-        Stat { ino, attr: node.attr, holes: node.holes(), ttl, version: node.version }
+        Stat {
+            ino,
+            attr: node.attr,
+            holes: node.holes(),
+            acl: node.xattrs.acl_digest(),
+            ttl,
+            version: node.version,
+        }
     }
 
     /// The TTL of a held name, which points to an inode of kind `found` or to nothing.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use deputy_proto::{
     Attr, Extents, Ino, Instant, Kind, MAX_FILE_BYTES, Mode, OpenMode, PackId, Seq, ShardId, Span, Target,
-    Timestamp,
+    Timestamp, Xattrs,
 };
 
 use super::contents::Contents;
@@ -18,6 +18,7 @@ pub(crate) type Dentry = Option<Target>;
 
 pub(crate) struct Node {
     pub(super) attr: Attr,
+    pub(super) xattrs: Xattrs,
     pub(super) body: Body,
     pub(super) home: ShardId,
     /// The right on the whole inode. Only a directory can be cached without one, under rights on names.
@@ -45,6 +46,8 @@ pub(crate) struct Node {
     pub(super) last_record: Option<Slot>,
     /// Whether it has changes of attributes or contents that are in no record yet.
     pub(super) is_modified: bool,
+    /// If those include its extended attributes, the size that these had before.
+    pub(super) recorded_xattr_bytes: Option<u32>,
 }
 
 pub(super) enum Body {
@@ -58,6 +61,7 @@ impl Node {
     pub(super) fn new(attr: Attr, body: Body, home: ShardId, version: u64, now: Instant) -> Node {
         Node {
             attr,
+            xattrs: Xattrs::default(),
             body,
             home,
             whole: None,
@@ -75,11 +79,16 @@ impl Node {
             last_batch: Seq(0),
             last_record: None,
             is_modified: false,
+            recorded_xattr_bytes: None,
         }
     }
 
     pub(crate) fn attr(&self) -> &Attr {
         &self.attr
+    }
+
+    pub(crate) fn xattrs(&self) -> &Xattrs {
+        &self.xattrs
     }
 
     pub(crate) fn is_dir(&self) -> bool {
@@ -274,6 +283,9 @@ impl Node {
 /// once [`Node::require_file`] and [`file_range`] have allowed it.
 impl Node {
     pub(crate) fn set_attr(&mut self, set: &SetAttr, time: Timestamp) {
+        if set.size.is_some() || set.uid.is_some() || set.gid.is_some() {
+            self.drop_capabilities();
+        }
         if let Some(size) = set.size {
             let old_size = std::mem::replace(&mut self.attr.size, size);
             self.contents_mut().expect("it is a file").clear(size..old_size);
@@ -290,12 +302,14 @@ impl Node {
     }
 
     pub(crate) fn write(&mut self, offset: u64, data: Bytes, time: Timestamp) {
+        self.drop_capabilities();
         let end = offset + data.len() as u64;
         self.contents_mut().expect("it is a file").write(offset, data);
         (self.attr.size, self.attr.mtime, self.attr.ctime) = (self.attr.size.max(end), time, time);
     }
 
     pub(crate) fn allocate(&mut self, range: Range<u64>, how: Allocation, time: Timestamp) {
+        self.drop_capabilities();
         let size = if how.extend { self.attr.size.max(range.end) } else { self.attr.size };
         if how.zero {
             self.contents_mut().expect("it is a file").clear(range);
@@ -304,6 +318,21 @@ impl Node {
             (self.attr.size, self.attr.mtime) = (size, time);
         }
         self.attr.ctime = time;
+    }
+
+    pub(crate) fn set_xattrs(&mut self, xattrs: Xattrs) {
+        self.recorded_xattr_bytes.get_or_insert(self.xattrs.bytes() as u32);
+        self.xattrs = xattrs;
+    }
+
+    /// A file's capabilities go with any change of its contents or owners.
+    #[inline]
+    fn drop_capabilities(&mut self) {
+        if self.xattrs.get(Xattrs::CAPABILITIES).is_some() && !self.is_dir() {
+            let mut xattrs = self.xattrs.clone();
+            xattrs.set(Xattrs::CAPABILITIES, None);
+            self.set_xattrs(xattrs);
+        }
     }
 
     fn contents_mut(&mut self) -> Option<&mut Contents> {
@@ -354,7 +383,14 @@ impl Node {
         now: Instant,
     ) -> Modification {
         self.note_changed(seq, self.last_record.filter(|_| self.last_batch == seq), now);
-        Modification { ino, is_first: !std::mem::replace(&mut self.is_modified, true), written, at: now }
+        let is_first = !std::mem::replace(&mut self.is_modified, true);
+        Modification {
+            ino,
+            is_first,
+            written,
+            xattr_bytes: self.recorded_xattr_bytes.map(|_| self.xattrs.bytes()),
+            at: now,
+        }
     }
 
     /// Puts its modifications into a record of the open batch, and its dirty bytes into that batch's `pack`.
@@ -362,6 +398,9 @@ impl Node {
         self.is_modified = false;
         let edits = self.contents_mut().map(|contents| contents.write_out(pack, batch.pack_mut()));
         batch.write_out(ino, self.last_record.take(), self.attr.settings(), edits.unwrap_or_default());
+        if let Some(before) = self.recorded_xattr_bytes.take() {
+            batch.write_out_xattrs(ino, self.xattrs.clone(), self.xattrs.bytes() > before as usize);
+        }
     }
 
     /// For an inode with no name left. If it was created in the open batch `seq` too, nobody else can know of it, or want its

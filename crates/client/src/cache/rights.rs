@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_proto::{
-    self as proto, Attr, Grant, Ino, Instant, Kind, Mode, NameRange, OpenMode, Seq, ShardId, Span,
+    self as proto, Attr, Grant, Ino, Instant, Kind, Mode, NameRange, OpenMode, Seq, ShardId, Span, Xattrs,
 };
 
 use super::Cache;
@@ -21,13 +21,13 @@ impl Cache {
     /// Takes in a grant from `shard`, which had saved this client's batches up to `saved`. It must not have crossed
     /// a release. Returns whether the inode is newly held whole for writing.
     pub(crate) fn install(&mut self, rt: &mut Runtime, shard: ShardId, saved: Seq, grant: Grant) -> bool {
-        let Grant { ino, mode, span, attr, body, open_elsewhere, is_remote } = grant;
+        let Grant { ino, mode, span, attr, xattrs, body, open_elsewhere, is_remote } = grant;
         let (now, version) = (rt.now(), self.next_version());
         match &span {
             Span::Names(range) if self.contains(ino) => rt.waiters_mut().wake_names(ino, range),
             _ => rt.waiters_mut().wake_inode(ino),
         }
-        self.refresh_split_dir(shard, saved, ino, &attr);
+        self.refresh_split_dir(shard, saved, ino, &attr, &xattrs);
         let (body, parent, entries) = match body {
             proto::Body::File(extents) => (Body::File(Contents::new(extents)), None, None),
             proto::Body::Dir { parent, entries } => {
@@ -36,7 +36,7 @@ impl Cache {
             proto::Body::Symlink(target) => (Body::Symlink(Box::new(target)), None, None),
             proto::Body::Special => (Body::Special, None, None),
         };
-        let new = || Box::new(Node { parent, ..Node::new(attr, body, shard, version, now) });
+        let new = || Box::new(Node { parent, xattrs, ..Node::new(attr, body, shard, version, now) });
         let node = self.nodes.entry(ino).or_insert_with(new);
         if node.home != shard || node.holds(Mode::Write) {
             return false;
@@ -88,13 +88,13 @@ impl Cache {
     }
 
     /// Brings the times and link count of a directory that is held only in part up to date.
-    fn refresh_split_dir(&mut self, shard: ShardId, saved: Seq, ino: Ino, fresh: &Attr) {
+    fn refresh_split_dir(&mut self, shard: ShardId, saved: Seq, ino: Ino, fresh: &Attr, xattrs: &Xattrs) {
         let Some(node) = self.nodes.get_mut(&ino).filter(|node| node.home == shard && node.whole.is_none())
         else {
             return;
         };
         if node.dir().is_none_or(|dir| dir.last_change <= saved) {
-            node.attr = *fresh;
+            (node.attr, node.xattrs) = (*fresh, xattrs.clone());
         } else {
             // The shard had yet to merge this client's latest changes into what it sent.
             node.attr.ctime = with_unsaved_changes(node.attr.ctime, fresh.ctime);

@@ -3,7 +3,7 @@
 use deputy_proto::probe::{self, Bug};
 
 use super::attempt::Attempt;
-use super::{files, foresight, locks, lookup, names, stat_fs, sync};
+use super::{files, foresight, locks, lookup, names, stat_fs, sync, xattrs};
 use crate::api::{Call, Done, FsError, Operation, Position, Victim, op};
 use crate::calls::Stage;
 use crate::runtime::{OpError, OpResult};
@@ -56,6 +56,7 @@ fn operate(at: &mut Attempt<'_>, call: &Call) -> OpResult<Done> {
     match *call {
         Call::Lookup { ref place } => done::<op::Lookup>(lookup::lookup(at, place)),
         Call::GetAttr { ino } => done::<op::GetAttr>(lookup::stat(at, ino)),
+        Call::GetXattrs { ino } => done::<op::GetXattrs>(xattrs::get(at, ino)),
         Call::ReadLink { ino } => done::<op::ReadLink>(lookup::read_link(at, ino)),
         Call::List { dir } => done::<op::List>(lookup::list(at, dir)),
 
@@ -69,6 +70,7 @@ fn operate(at: &mut Attempt<'_>, call: &Call) -> OpResult<Done> {
         Call::Rename { ref from, ref to, victim } => done::<op::Rename>(names::rename(at, from, to, victim)),
 
         Call::SetAttr { ino, handle, ref set } => done::<op::SetAttr>(files::set_attr(at, ino, handle, set)),
+        Call::ChangeXattr { ino, ref change } => done::<op::ChangeXattr>(xattrs::change(at, ino, change)),
         Call::Open { ino, mode } => done::<op::Open>(files::open(at, ino, mode, false)),
         Call::OpenDir { dir } => done::<op::OpenDir>(Ok(at.wb.handles.open_dir(dir))),
         Call::Read { handle, offset, len, fills_pages } => {
@@ -114,6 +116,7 @@ fn is_change(call: &Call) -> bool {
     matches!(
         call,
         Call::SetAttr { .. }
+            | Call::ChangeXattr { .. }
             | Call::Make { .. }
             | Call::Create { .. }
             | Call::Link { .. }

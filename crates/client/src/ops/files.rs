@@ -18,7 +18,11 @@ const MAX_WRITE_BYTES: usize = 64 << 20;
 /// Makes sure that `ino` can be modified now. Given its size, `grows` says whether that could add to its extents.
 ///
 /// This may tie the shard's later work to another shard's, so the call must not fail after it.
-fn ensure_writable(at: &mut Attempt<'_>, ino: Ino, grows: impl FnOnce(u64) -> bool) -> OpResult<()> {
+pub(super) fn ensure_writable(
+    at: &mut Attempt<'_>,
+    ino: Ino,
+    grows: impl FnOnce(u64) -> bool,
+) -> OpResult<()> {
     let node = at.ensure_whole(ino, Mode::Write)?;
     let (home, size, needs_record) = (node.home(), node.attr().size, !node.is_modified());
     if grows(size) {

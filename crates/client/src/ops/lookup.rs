@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_proto::probe;
-use deputy_proto::{Attr, Glimpse, Ino, Intent, Kind, Mode, Place};
+use deputy_proto::{AclDigest, Attr, Glimpse, Ino, Intent, Kind, Mode, Place};
 
 use super::attempt::Attempt;
 use crate::api::{Found, FsError, Listing, LookupResult, Stat};
@@ -65,6 +65,8 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
     if at.cached(ino)?.is_some_and(|node| node.holds(Mode::Read)) {
         return Ok(at.stat_for_kernel(ino));
     }
+    let cached_acl = || at.wb.cache.get(ino).map(|node| node.xattrs().acl_digest());
+    let acl = at.call.glimpse(ino).map(|glimpse| glimpse.xattrs.acl_digest()).or_else(cached_acl);
     let attr = match (at.call.glimpse(ino), at.wb.cache.attr_if_changing(ino, at.now())) {
         (Some(glimpse), _) if !glimpse.is_changing => glimpse.attr,
         (Some(&Glimpse { attr, .. }), _) | (None, Some(attr)) => {
@@ -73,13 +75,13 @@ pub(super) fn stat(at: &mut Attempt<'_>, ino: Ino) -> OpResult<Stat> {
         (None, None) => return Err(at.query(ino, Intent::Stat)),
     };
     let holes = at.call.glimpse(ino).map_or(0, |glimpse| glimpse.holes);
-    Ok(Stat { holes, ..uncacheable(at, ino, attr, ino) })
+    Ok(Stat { holes, acl: acl.unwrap_or_default(), ..uncacheable(at, ino, attr, ino) })
 }
 
 /// For attributes that no right keeps valid. They are as old as the glimpse of `source`, if they come from one.
 fn uncacheable(at: &mut Attempt<'_>, ino: Ino, attr: Attr, source: Ino) -> Stat {
     let version = at.call.glimpse_version(source).unwrap_or_else(|| at.wb.cache.next_version());
-    Stat { ino, attr, holes: 0, ttl: Duration::ZERO, version }
+    Stat { ino, attr, holes: 0, acl: AclDigest::default(), ttl: Duration::ZERO, version }
 }
 
 pub(super) fn list(at: &mut Attempt<'_>, dir: Ino) -> OpResult<Listing> {

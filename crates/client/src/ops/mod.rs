@@ -15,6 +15,7 @@ mod open_modes;
 mod relocate;
 mod stat_fs;
 mod sync;
+mod xattrs;
 
 pub(crate) use self::attempt::Attempt;
 pub(crate) use self::dispatch::run;

@@ -7,15 +7,15 @@ use deputy_namespace::effects;
 use deputy_proto::probe;
 use deputy_proto::{
     Attr, Change, Ino, Kind, MAX_LINK_BYTES, Mode, OpenMode, Place, Removal, Settings, ShardId, Target,
-    Timestamp,
+    Timestamp, Xattrs,
 };
 use smallvec::SmallVec;
 
 use super::attempt::Attempt;
 use super::open_modes::ensure_right_to_open;
-use super::{files, relocate};
+use super::{files, relocate, xattrs};
 use crate::api::{Caller, Created, Found, FsError, NewInode, Opened, Stat, Unnamed, Victim};
-use crate::cache::Dentry;
+use crate::cache::{Dentry, Node};
 use crate::runtime::OpResult;
 use crate::writeback::record::Creation;
 
@@ -46,9 +46,7 @@ pub(super) fn create(
     match existing.kind {
         _ if exclusive => Err(FsError::Exists.into()),
         Kind::Dir => Err(FsError::IsDir.into()),
-        Kind::File
-            if may_read_and_write(caller, ensure_right_to_open(at, existing.ino, strongest)?.attr()) =>
-        {
+        Kind::File if may_read_and_write(caller, ensure_right_to_open(at, existing.ino, strongest)?) => {
             at.wb.cache.set_parent(at.wb.rt, existing.ino, place.dir);
             let Opened { stat, handle, mode } = files::open(at, existing.ino, mode, truncate)?;
             Ok(Created {
@@ -102,12 +100,13 @@ fn create_inode(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode
     let parent = &at.wb.cache[place.dir];
     let (shard, time) = (parent.home(), parent.next_change_time(at.wb.rt));
     let was_empty = parent.holds(Mode::Write) && parent.dir().is_some_and(|dir| dir.entries().is_empty());
+    let (xattrs, perm) = xattrs::inherit(parent.xattrs(), kind, perm, at.call.caller().umask)?;
     let settings = initial_settings(at.call.caller(), parent.attr(), kind, perm, size, at.wb.rt.wall_time());
     at.wb.ensure_credit(shard)?;
     at.wb.sessions.ensure_number(at.wb.rt, shard)?;
     at.wb.ensure_follows(shard, at.wb.before_entry_in(place.dir))?;
 
-    let ino = at.wb.create(at.call.id(), shard, Creation { place, time, kind, settings, link });
+    let ino = at.wb.create(at.call.id(), shard, Creation { place, time, kind, settings, xattrs, link });
     at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());
     at.read_ahead.on_created(place.dir);
     if was_empty {
@@ -135,10 +134,12 @@ fn initial_settings(
     Settings { perm, uid: caller.uid, gid, size, atime: time, mtime: time, ctime: time }
 }
 
-fn may_read_and_write(caller: Caller, attr: &Attr) -> bool {
+fn may_read_and_write(caller: Caller, file: &Node) -> bool {
+    let attr = file.attr();
     let needed = match caller {
         Caller { uid: 0, .. } => 0,
         Caller { uid, .. } if uid == attr.uid => 0o600,
+        _ if file.xattrs().get(Xattrs::ACCESS_ACL).is_some() => return false,
         Caller { gid, .. } if gid == attr.gid => 0o060,
         _ => 0o066,
     };
@@ -152,13 +153,15 @@ pub(super) fn link(at: &mut Attempt<'_>, ino: Ino, place: &Place) -> OpResult<Fo
     let time = change_time(at, place.dir);
     let node = at.ensure_whole(ino, Mode::Write)?;
     let (mut attr, holes, version) = (*node.attr(), node.holes(), node.version());
+    let acl = node.xattrs().acl_digest();
     match attr.nlink {
         _ if node.is_dir() => return Err(FsError::NotPermitted.into()),
         0 => return Err(FsError::NotFound.into()),
         MAX_LINKS.. => return Err(FsError::TooManyLinks.into()),
         _ => attr.linked(time),
     }
-    let found = Found { stat: Stat { ino, attr, holes, ttl: Duration::ZERO, version }, ttl: Duration::ZERO };
+    let found =
+        Found { stat: Stat { ino, attr, holes, acl, ttl: Duration::ZERO, version }, ttl: Duration::ZERO };
     let change = Change::Link { place: place.clone(), target: Target { ino, kind: attr.kind }, time };
     make_change(at, change)?;
     at.prefixes.note_created(at.wb.cache, place, at.wb.rt.now());

@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use deputy_proto::{
     Change, Edits, Ino, Instant, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES, PackId, Record,
-    Settings, Span, decode, encode_into,
+    Settings, Span, Xattrs, decode, encode_into,
 };
 
 use super::delivery::{Delivery, Upload};
@@ -37,6 +37,8 @@ pub(crate) struct Modification {
     pub(crate) is_first: bool,
     /// The bytes that it writes, if any.
     pub(crate) written: Range<u64>,
+    /// The size of the extended attributes, if those are in no record yet.
+    pub(crate) xattr_bytes: Option<usize>,
     pub(crate) at: Instant,
 }
 
@@ -114,8 +116,8 @@ impl OpenBatch {
             Record::Create { place, link, .. } => place.name.len() + link.len(),
             Record::Change(Change::Unlink { place, .. }) => place.name.len(),
             Record::Update { .. } | Record::Release { span: Span::Whole, .. } => 0,
-            Record::Part(Change::Relocate { entries, .. }) => {
-                entries.iter().map(|(name, _)| name.len() + ENTRY_BYTES).sum()
+            Record::Part(Change::Relocate { entries, xattrs, .. }) => {
+                xattrs.bytes() + entries.iter().map(|(name, _)| name.len() + ENTRY_BYTES).sum::<usize>()
             }
             _ => 2 * (MAX_NAME_BYTES + 1),
         };
@@ -135,7 +137,8 @@ impl OpenBatch {
     }
 
     pub(crate) fn note_modified(&mut self, modification: Modification) {
-        let Modification { ino, is_first, written, at } = modification;
+        let Modification { ino, is_first, written, xattr_bytes, at } = modification;
+        self.wire_bytes += xattr_bytes.map_or(0, |bytes| RECORD_BYTES + bytes);
         let written_bytes = (written.end - written.start) as usize;
         self.written_bytes += written_bytes;
         self.first_written_at = self.first_written_at.or((written_bytes > 0).then_some(at));
@@ -176,6 +179,10 @@ impl OpenBatch {
             }
             _ => self.records.push(Record::Update { ino, settings, edits }),
         }
+    }
+
+    pub(crate) fn write_out_xattrs(&mut self, ino: Ino, xattrs: Xattrs, grows: bool) {
+        self.records.push(Record::Xattrs { ino, xattrs, grows });
     }
 
     /// If the record in `slot` removes a name, makes it release that name's inode too. Returns whether it could.

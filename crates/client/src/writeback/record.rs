@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{
-    Change, Edits, Ino, Kind, MAX_CHUNK_BYTES, Place, Record, Settings, ShardId, Target, Timestamp,
+    Change, Edits, Ino, Kind, MAX_CHUNK_BYTES, Place, Record, Settings, ShardId, Target, Timestamp, Xattrs,
 };
 
 use super::Writeback;
@@ -20,6 +20,7 @@ pub(crate) struct Creation<'a> {
     pub(crate) time: Timestamp,
     pub(crate) kind: Kind,
     pub(crate) settings: Settings,
+    pub(crate) xattrs: Xattrs,
     /// Empty unless it is a symlink.
     pub(crate) link: Bytes,
 }
@@ -28,7 +29,7 @@ impl Writeback<'_> {
     /// `shard` is the home of the directory, and must have an inode number left.
     #[inline]
     pub(crate) fn create(&mut self, call: CallId, shard: ShardId, creation: Creation<'_>) -> Ino {
-        let Creation { place, time, kind, settings, link } = creation;
+        let Creation { place, time, kind, settings, xattrs, link } = creation;
         // Rather now than just after. A file's bytes can be spared only if one batch sees its whole life.
         if self.stream(shard).is_batch_ripe(self.rt.now()) {
             self.flush(shard);
@@ -41,6 +42,12 @@ impl Writeback<'_> {
         let record =
             Record::Create { place: place.clone(), target, time, settings, edits: Edits::new(), link };
         self.append(shard).push(record);
+        if !xattrs.is_empty() {
+            let node = self.cache.node_mut(target.ino);
+            node.set_xattrs(xattrs);
+            let modification = node.note_modified(target.ino, seq, 0..0, self.rt.now());
+            self.append(shard).open_batch().note_modified(modification);
+        }
         self.note_work(call, shard, Some(target.ino), true);
         target.ino
     }

@@ -17,7 +17,14 @@ fn put(wb: &mut Writeback<'_>) -> Ino {
     let ino = wb.create(
         CALL,
         SHARD,
-        Creation { place, time: Timestamp(1), kind: Kind::File, settings: settings(), link },
+        Creation {
+            place,
+            time: Timestamp(1),
+            kind: Kind::File,
+            settings: settings(),
+            xattrs: Default::default(),
+            link,
+        },
     );
     wb.write(CALL, ino, 0, "data".into(), false);
     ino

@@ -63,6 +63,7 @@ impl Writeback<'_> {
             home,
             parent: node.parent().unwrap_or(dir),
             attr: *node.attr(),
+            xattrs: node.xattrs().clone(),
             entries: entries.collect(),
         };
         self.join(&[origin, home]);

@@ -38,3 +38,4 @@ mod syncfs;
 mod tools;
 mod tree;
 mod unpacking;
+mod xattrs;

@@ -104,7 +104,14 @@ impl Farm {
 
     pub(crate) fn relocation(dir: Ino, parent: Ino, files: &[(&str, Target)]) -> Change {
         let entries = files.iter().map(|&(name, target)| (place(dir, name).name, target)).collect();
-        Change::Relocate { dir, home: ShardId(1), parent, attr: Attr::new(Kind::Dir, &SETTINGS), entries }
+        Change::Relocate {
+            dir,
+            home: ShardId(1),
+            parent,
+            attr: Attr::new(Kind::Dir, &SETTINGS),
+            xattrs: Default::default(),
+            entries,
+        }
     }
 
     pub(crate) fn snapshots(&self) -> [Snapshot; 2] {

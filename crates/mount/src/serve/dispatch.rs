@@ -1,7 +1,7 @@
 //! The requests that we take, and what we ask of the kernel at the start.
 //!
 //! What is not listed here gets `ENOSYS`, on which the kernel refuses it with the proper errno
-//! (extended attributes, `O_TMPFILE`, `ioctl`) or does it by other means (`copy_file_range`, `lseek`).
+//! (`O_TMPFILE`, `ioctl`) or does it by other means (`copy_file_range`, `lseek`).
 
 use std::ffi::OsStr;
 use std::io;
@@ -10,9 +10,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deputy_client::{Allocation, CallId, Caller, Handle, NewInode, Sought, op};
+use deputy_client::{Allocation, CallId, Caller, Handle, NewInode, Sought, XattrChange, op};
 use deputy_kernel_cache::{Dentry, NodeId, Tid};
-use deputy_proto::{Ino, Kind, LockFamily, LockOwner, Name};
+use deputy_proto::{Ino, Kind, LockFamily, LockOwner, Name, Xattrs};
 use deputy_serve::{
     Cacheable, DirEntry, EntryReply, LAST_BYTE, LockRequest, LookupReply, Opening, Origin, Result,
     SetAttrRequest, WriteRequest,
@@ -21,7 +21,7 @@ use fuser::{
     Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
     KernelConfig, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
     ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
-    Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
+    ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use futures_util::FutureExt;
 
@@ -29,7 +29,7 @@ use super::host::Mount;
 use super::leaving::Departure;
 use super::replies::{
     Refuse, add_entry, send_absent, send_attr, send_conflict, send_created, send_entry, send_opened,
-    send_pieces, send_statfs,
+    send_pieces, send_statfs, send_xattr,
 };
 use super::tasks::run;
 use crate::kernel::{Errand, NO_INODE, Transport, set_time};
@@ -56,6 +56,10 @@ const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
 const WELCOME: InitFlags =
     InitFlags::FUSE_HAS_SYNCFS.union(InitFlags::FUSE_PARALLEL_DIROPS).union(InitFlags::FUSE_CACHE_SYMLINKS);
 
+/// A default ACL overrides the umask, so the kernel must leave that to us.
+const FOR_ACLS: InitFlags =
+    InitFlags::FUSE_POSIX_ACL.union(InitFlags::FUSE_DONT_MASK).union(InitFlags::FUSE_SETXATTR_EXT);
+
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 /// Read-ahead that waits for the store must not hold up other files'.
 const MAX_BACKGROUND_REQUESTS: u16 = 1024;
@@ -67,6 +71,7 @@ pub(crate) struct Adapter {
     pub(crate) server: &'static Mount,
     pub(crate) departure: &'static Departure,
     pub(crate) transport: Transport,
+    pub(crate) has_xattrs: bool,
 }
 
 fn answer<R: Refuse, T>(
@@ -104,8 +109,11 @@ impl Adapter {
     fn begin(&self, request: &Request) -> (&'static Mount, Origin) {
         self.server.host().placement.note(Task(request.pid()));
         // Missing only on idmapped mounts, which we don't allow.
-        let caller =
-            Caller { uid: request.uid().unwrap_or(u32::MAX), gid: request.gid().unwrap_or(u32::MAX) };
+        let caller = Caller {
+            uid: request.uid().unwrap_or(u32::MAX),
+            gid: request.gid().unwrap_or(u32::MAX),
+            umask: 0,
+        };
         (self.server, self.server.origin(CallId(request.request_id().0), caller, Tid(request.pid())))
     }
 
@@ -145,18 +153,30 @@ impl Adapter {
         self.answer_cacheable(reply, work, move |reply, entry| send_entry(device, id, reply, entry));
     }
 
+    fn change_xattr(&self, request: &Request, ino: INodeNo, change: XattrChange, reply: ReplyEmpty) {
+        if !self.has_xattrs {
+            return reply.error(Errno::ENOSYS);
+        }
+        let (server, origin) = self.begin(request);
+        acknowledge(reply, server.change_xattr(origin, NodeId(ino.0), change));
+    }
+
     fn make(
         &self,
         request: &Request,
         dir: INodeNo,
         name: &OsStr,
-        perm: u16,
+        [mode, umask]: [Mode; 2],
         inode: NewInode,
         reply: ReplyEntry,
     ) {
         let dentry = or_refuse!(dentry(dir, name), reply);
         let (server, origin) = self.begin(request);
-        self.answer_entry(request, reply, server.make(origin, dentry, perm, inode));
+        self.answer_entry(
+            request,
+            reply,
+            server.make(origin.with_umask(umask.bits()), dentry, mode.bits(), inode),
+        );
     }
 }
 
@@ -164,7 +184,8 @@ impl Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let unsupported =
             |what| io::Error::new(io::ErrorKind::Unsupported, format!("this kernel lacks {what}"));
-        let wanted = REQUIRED | WELCOME & config.capabilities();
+        let for_acls = if self.has_xattrs { FOR_ACLS } else { InitFlags::empty() };
+        let wanted = REQUIRED | for_acls | WELCOME & config.capabilities();
         config.add_capabilities(wanted).map_err(|missing| unsupported(format!("{missing:?}")))?;
         // The parts of one large write would be sent side by side, and could append out of order.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
@@ -235,6 +256,64 @@ impl Filesystem for Adapter {
         self.answer_cacheable(reply, server.setattr(origin, change), send_attr);
     }
 
+    /// After one `ENOSYS` the kernel asks no more, which spares a request before each file's first write.
+    fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        if !self.has_xattrs {
+            return reply.error(Errno::ENOSYS);
+        }
+        // The daemon's own calls must not wait for an ACL, nor have a file's capabilities taken off. At this error the
+        // kernel goes on as if there were neither, and caches nothing.
+        if self.server.host().own_calls().errand(Tid(request.pid())).is_some() {
+            return reply.error(Errno::EAGAIN);
+        }
+        let (server, origin) = self.begin(request);
+        let value = server.getxattr(origin, NodeId(ino.0), Bytes::copy_from_slice(name.as_bytes()));
+        answer(reply, value, move |reply, value| send_xattr(reply, room, &value));
+    }
+
+    fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        if !self.has_xattrs {
+            return send_xattr(reply, room, &[]);
+        }
+        let (server, origin) = self.begin(request);
+        answer(reply, server.listxattr(origin, NodeId(ino.0)), move |reply, names| {
+            send_xattr(reply, room, &names)
+        });
+    }
+
+    fn setxattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _position: u32,
+        drops_setgid: bool,
+        reply: ReplyEmpty,
+    ) {
+        let must_exist = (!flags.is_empty()).then_some(flags.contains(XattrFlags::XATTR_REPLACE));
+        let [name, value] = [name.as_bytes(), value].map(Bytes::copy_from_slice);
+        self.change_xattr(
+            request,
+            ino,
+            XattrChange { name, value: Some(value), must_exist, drops_setgid },
+            reply,
+        );
+    }
+
+    fn removexattr(&self, request: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = Bytes::copy_from_slice(name.as_bytes());
+        // The kernel removes capabilities before a write, which must not fail if another mount has just done so.
+        let must_exist = (name != Xattrs::CAPABILITIES).then_some(true);
+        self.change_xattr(
+            request,
+            ino,
+            XattrChange { name, value: None, must_exist, drops_setgid: false },
+            reply,
+        );
+    }
+
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
         let (server, origin) = self.begin(request);
         answer(reply, server.readlink(origin, Ino(ino.0)), |reply, target| reply.data(&target));
@@ -247,7 +326,7 @@ impl Filesystem for Adapter {
         name: &OsStr,
         kind: FileType,
         mode: Mode,
-        _umask: Mode,
+        umask: Mode,
         device: u32,
         _: Owner,
         _: &[SecurityContext<'_>],
@@ -261,7 +340,7 @@ impl Filesystem for Adapter {
             FileType::BlockDevice => NewInode::Special { kind: Kind::BlockDevice, device: device.into() },
             FileType::Directory | FileType::Symlink => return reply.error(Errno::EINVAL),
         };
-        self.make(request, dir, name, mode.bits(), inode, reply);
+        self.make(request, dir, name, [mode, umask], inode, reply);
     }
 
     fn mkdir(
@@ -270,12 +349,12 @@ impl Filesystem for Adapter {
         dir: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _umask: Mode,
+        umask: Mode,
         _: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        self.make(request, dir, name, mode.bits(), NewInode::Dir, reply);
+        self.make(request, dir, name, [mode, umask], NewInode::Dir, reply);
     }
 
     fn symlink(
@@ -289,7 +368,7 @@ impl Filesystem for Adapter {
         reply: ReplyEntry,
     ) {
         let inode = NewInode::Symlink(Bytes::copy_from_slice(target.as_os_str().as_bytes()));
-        self.make(request, dir, name, 0o777, inode, reply);
+        self.make(request, dir, name, [0o777, 0].map(Mode::from_bits_truncate), inode, reply);
     }
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -338,7 +417,7 @@ impl Filesystem for Adapter {
         dir: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _umask: Mode,
+        umask: Mode,
         flags: OpenFlags,
         _drop_privileges: bool,
         _: Owner,
@@ -349,7 +428,7 @@ impl Filesystem for Adapter {
         let (server, origin) = self.begin(request);
         self.answer_cacheable(
             reply,
-            server.create(origin, dentry, mode.bits(), Opening(flags.0)),
+            server.create(origin.with_umask(umask.bits()), dentry, mode.bits(), Opening(flags.0)),
             move |reply, (open, entry)| {
                 server.host().mappable_files.opened(open.handle, entry.node, flags);
                 send_created(reply, (open, entry));

@@ -10,7 +10,7 @@ use deputy_proto::{Lock, MAX_NAME_BYTES, Mode};
 use deputy_serve::{AttrReply, DirEntry, EntryReply, Errno, OpenReply, StatFs};
 use fuser::{
     FileHandle, FopenFlags, Generation, INodeNo, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, RequestId,
+    ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, RequestId,
 };
 
 use crate::kernel::{Device, NO_INODE, file_attr, file_type};
@@ -33,7 +33,7 @@ macro_rules! impl_refuse {
     )*};
 }
 
-impl_refuse!(ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyEmpty ReplyEntry ReplyLock ReplyLseek ReplyOpen ReplyStatfs ReplyWrite);
+impl_refuse!(ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyEmpty ReplyEntry ReplyLock ReplyLseek ReplyOpen ReplyStatfs ReplyWrite ReplyXattr);
 
 pub(super) fn send_attr(reply: ReplyAttr, attributes: AttrReply) {
     reply.attr(&attributes.timeout, &file_attr(&attributes));
@@ -111,4 +111,13 @@ pub(super) fn send_conflict(reply: ReplyLock, conflict: Option<Lock>) {
         return reply.locked(0, 0, LockType::Unlock, 0);
     };
     reply.locked(first, last, if mode == Mode::Read { LockType::Read } else { LockType::Write }, pid);
+}
+
+/// A caller with no `room` asks only for the size.
+pub(super) fn send_xattr(reply: ReplyXattr, room: u32, bytes: &[u8]) {
+    match room as usize {
+        0 => reply.size(bytes.len() as u32),
+        room if room < bytes.len() => reply.error(fuser::Errno::ERANGE),
+        _ => reply.data(bytes),
+    }
 }

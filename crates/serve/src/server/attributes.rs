@@ -115,7 +115,8 @@ impl<H: Host> Server<H> {
 
     /// The file's permissions without its privileges, if it has any.
     async fn unprivileged_perm(&self, origin: Origin, ino: Ino) -> Result<Option<u16>> {
-        let (Caller { uid, gid }, attr) = (origin.caller, self.call(origin, op::GetAttr { ino }).await?.attr);
+        let (Caller { uid, gid, .. }, attr) =
+            (origin.caller, self.call(origin, op::GetAttr { ino }).await?.attr);
         // Without the group's execute bit, Linux leaves setgid to those who could set it again.
         let keeps_setgid = attr.perm & (SETGID | GROUP_EXECUTE) == SETGID
             && (gid == attr.gid || self.host.may_keep_setgid(origin.request.thread, uid, attr.gid));

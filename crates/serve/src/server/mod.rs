@@ -9,6 +9,7 @@ mod locks;
 mod names;
 mod recipients;
 mod withdraw;
+mod xattrs;
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -53,6 +54,11 @@ pub struct Origin {
 }
 
 impl Origin {
+    /// For a request that makes an inode.
+    pub fn with_umask(self, umask: u16) -> Origin {
+        Origin { caller: Caller { umask, ..self.caller }, ..self }
+    }
+
     fn about(self, node: NodeId) -> Origin {
         Origin { node: Some(node), ..self }
     }
@@ -112,7 +118,8 @@ impl<H: Host> Server<H> {
     async fn call<O: Operation>(&self, origin: Origin, operation: O) -> Result<O::Output> {
         let (Origin { id, caller, request, node }, call) = (origin, operation.into());
         let (is_lock, is_flush) = (matches!(call, Call::Lock { .. }), matches!(call, Call::Flush { .. }));
-        let (kind, is_setattr) = (CallKind::of(&call), matches!(call, Call::SetAttr { .. }));
+        let (kind, is_setattr) =
+            (CallKind::of(&call), matches!(call, Call::SetAttr { .. } | Call::ChangeXattr { .. }));
         self.admit(origin, &call)?;
         let mut answer = pin!(self.host.call(id, caller, call));
         let outcome = match answer.as_mut().now_or_never() {

@@ -25,8 +25,8 @@ pub(super) fn early(state: &State, session: SessionId, id: EarlyGrantId, right: 
 fn grant(state: &State, session: SessionId, Right { ino, mode, span }: Right) -> Grant {
     let inode = state.tree().get(ino).expect("it has just been granted");
     let open_elsewhere = state.pins().elsewhere(ino, session);
-    let is_remote = inode.access.is_remote;
-    Grant { ino, mode, attr: inode.attr, body: inode.body(&span), span, open_elsewhere, is_remote }
+    let (xattrs, is_remote) = (state.tree().xattrs(ino), inode.access.is_remote);
+    Grant { ino, mode, attr: inode.attr, xattrs, body: inode.body(&span), span, open_elsewhere, is_remote }
 }
 
 pub(super) fn name_in(intent: &Intent) -> Option<&Name> {
@@ -64,11 +64,13 @@ pub(super) fn glimpse(
         holders.writer(child).is_none_or(|writer| waiter.has_flushed(writer))
             && !state.txns().involves(child)
             && !has_name_writers(child)
+            && state.tree().xattrs(child).is_empty()
     };
     let child = named.map(|target| target.ino).filter(is_current).and_then(|child| state.tree().get(child));
     Answer::Glimpse(Glimpse {
         attr: inode.attr,
         holes: inode.holes(),
+        xattrs: state.tree().xattrs(ino),
         is_changing: chooser.is_changing(state, ino) || state.txns().is_in_doubt(ino),
         parent: inode.dir().map_or(ino, |dir| dir.parent),
         entries,

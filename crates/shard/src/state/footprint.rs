@@ -29,7 +29,9 @@ impl Footprint {
                     footprint.add_name(place);
                     footprint.add(target.ino, Use::Brings);
                 }
-                Record::Update { ino, .. } => footprint.add(*ino, Use::ChangesWhole),
+                Record::Update { ino, .. } | Record::Xattrs { ino, .. } => {
+                    footprint.add(*ino, Use::ChangesWhole)
+                }
                 Record::Change(change) => effects(change).for_each(|effect| footprint.add_effect(effect)),
                 Record::Part(change) => effects(change).for_each(|effect| match tree.concerns(&effect) {
                     true => footprint.add_effect(effect),

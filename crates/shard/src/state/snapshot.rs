@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use deputy_namespace::{Inode, Namespace};
 use deputy_proto::{
-    DecodeError, Edit, Extent, Ino, PackId, Retired, ShardId, decode_next, encode_into, stable_hash,
+    DecodeError, Edit, Extent, Ino, PackId, Retired, ShardId, Xattrs, decode_next, encode_into, stable_hash,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,7 @@ pub enum RestoreError {
 enum Item<'a> {
     Head(Cow<'a, State>),
     Inode(Ino, Cow<'a, Inode>),
+    Xattrs(Ino, Xattrs),
     Forward(Ino, ShardId),
     Readers(u64, Cow<'a, Page>),
     Split(Ino, Arc<Split>),
@@ -114,6 +115,7 @@ impl Snapshot {
                         restored = Some(State { tree: Namespace::empty(head.id), ..head.into_owned() })
                     }
                     (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
+                    (Item::Xattrs(ino, xattrs), Some(state)) => state.tree.put_xattrs(ino, xattrs),
                     (Item::Forward(dir, home), Some(state)) => state.tree.set_forward(dir, Some(home)),
                     (Item::Readers(number, page), Some(state)) => {
                         state.rights.restore_readers(number, page.into_owned())
@@ -145,6 +147,7 @@ impl Snapshot {
         let State { tree, rights, .. } = &self.0;
         std::iter::once(Item::Head(Cow::Borrowed(&self.0)))
             .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))
+            .chain(tree.all_xattrs().map(|(ino, xattrs)| Item::Xattrs(ino, xattrs.clone())))
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))
             .chain(rights.all_readers().map(|(number, page)| Item::Readers(number, Cow::Borrowed(page))))
             .chain(rights.all_splits().map(|(dir, split)| Item::Split(dir, Arc::clone(split))))

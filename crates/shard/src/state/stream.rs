@@ -185,6 +185,10 @@ impl State {
                 self.require_whole(id, ino)?;
                 self.tree.update(ino, settings, edits, pack)?;
             }
+            Record::Xattrs { ino, ref xattrs, grows } => {
+                self.require_whole(id, ino)?;
+                self.tree.set_xattrs(ino, xattrs, grows)?;
+            }
             Record::Change(ref change) => {
                 self.authorise(id, change, Scope::Local, last)?;
                 self.perform(id, change, Scope::Local, events);

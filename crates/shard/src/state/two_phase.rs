@@ -129,6 +129,7 @@ impl State {
                 return self.tree.create(place, *target, *time, settings, edits, link, pack);
             }
             Record::Update { ino, settings, edits } => return self.tree.update(*ino, settings, edits, pack),
+            Record::Xattrs { ino, xattrs, grows } => return self.tree.set_xattrs(*ino, xattrs, *grows),
             Record::Change(change) => (change, Scope::Local),
             Record::Part(change) => (change, self.scope_of(change)),
             // Its rights and pins have gone with the session.

@@ -9,7 +9,7 @@ use deputy_proto::{
     Attr, Batch, Change, Chunk, ChunkHash, Distance, EarlyGrant, EarlyGrantId, Edit, Edits, Extent, Handback,
     Ino, Instant, Intent, Kind, Lock, LockFamily, LockOwner, LockPurpose, LockQuery, Mode, Name, NameRange,
     Note, OpenMode, PackId, Place, Progress, Query, QueryId, RecallId, Record, Removal, Request, Seq,
-    SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId, encode,
+    SessionId, Settings, ShardId, Span, Target, Timestamp, TxnId, Xattrs, encode,
 };
 
 use super::arena::{Arena, ClientState};
@@ -173,6 +173,9 @@ impl Forge<'_, '_> {
                 let (place, time, settings) = (self.place()?, self.time()?, self.settings()?);
                 Record::Create { place, target, time, settings, edits, link: Bytes::from_static(b"to") }
             }
+            8 if self.number()? % 2 == 1 => {
+                Record::Xattrs { ino: self.ino()?, xattrs: self.xattrs()?, grows: true }
+            }
             7 | 8 => Record::Update { ino: self.ino()?, settings: self.settings()?, edits: self.edits()? },
             9..=13 => Record::Change(self.change()?),
             14 if self.flag()? => Record::Narrow { dir: self.ino()?, ctime: self.time()? },
@@ -230,6 +233,7 @@ impl Forge<'_, '_> {
                     home: ShardId(home as u16),
                     parent: place.dir,
                     attr,
+                    xattrs: self.xattrs()?,
                     entries,
                 }
             }
@@ -325,6 +329,12 @@ impl Forge<'_, '_> {
             })
         };
         (0..self.pick(3)?).map(|_| edit(self)).collect()
+    }
+
+    fn xattrs(&mut self) -> Result<Xattrs> {
+        let (mut xattrs, len) = (Xattrs::default(), self.number()? as usize % 5000);
+        xattrs.set(b"user.a", (len > 0).then(|| vec![0; len].into()));
+        Ok(xattrs)
     }
 
     fn settings(&mut self) -> Result<Settings> {

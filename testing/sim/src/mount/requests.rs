@@ -20,7 +20,7 @@ use super::machine::{Daemon, Request};
 use super::thread::{Thread, any_delay};
 use crate::time::{any_span, millis, secs};
 
-const CALLER: Caller = Caller { uid: 1000, gid: 100 };
+const CALLER: Caller = Caller { uid: 1000, gid: 100, umask: 0 };
 /// So few that a listing takes several requests.
 const ENTRIES_PER_READDIR: usize = 4;
 

@@ -44,7 +44,7 @@ fn covers(ino: Option<Ino>, change: &Change) -> bool {
 fn is_refused_after_loss(call: &Call) -> bool {
     use Call::*;
     matches!(call, Make { .. } | Create { .. } | Link { .. } | Unlink { .. } | Rmdir { .. } | Rename { .. })
-        || matches!(call, SetAttr { .. } | Write { .. } | Allocate { .. })
+        || matches!(call, SetAttr { .. } | ChangeXattr { .. } | Write { .. } | Allocate { .. })
         || matches!(call, Fsync { .. } | SyncAll | AcceptLoss { .. })
 }
 
@@ -56,6 +56,7 @@ fn may_add(call: &Call) -> bool {
         | Call::Link { .. }
         | Call::Write { .. }
         | Call::Allocate { .. } => true,
+        Call::ChangeXattr { change, .. } => change.value.is_some(),
         Call::Rename { from, to, .. } => to.name.len() > from.name.len(),
         Call::SetAttr { set, .. } => set.size.is_some_and(|size| size > 0),
         _ => false,

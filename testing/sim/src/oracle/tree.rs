@@ -7,7 +7,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use deputy_client::{Allocation, Call, Caller, FsError, NewInode, Position, SetAttr, SetTime, Victim};
-use deputy_proto::{Attr, Ino, Kind, Name, Place, Target, Timestamp};
+use deputy_proto::{Attr, Ino, Kind, Name, Place, Target, Timestamp, Xattrs};
 use rpds::RedBlackTreeMap;
 
 /// A call, and the inode behind its handle if it has one.
@@ -38,6 +38,8 @@ impl Op {
         let named = match self.call {
             Call::GetAttr { ino }
             | Call::SetAttr { ino, .. }
+            | Call::GetXattrs { ino }
+            | Call::ChangeXattr { ino, .. }
             | Call::ReadLink { ino }
             | Call::Link { ino, .. }
             | Call::Open { ino, .. }
@@ -66,15 +68,31 @@ pub(crate) struct Node {
     /// The directory in which a file was made, for as long as its one name stays there.
     pub home: Option<Ino>,
     pub entries: RedBlackTreeMap<Name, Target>,
+    /// The only ACLs here are default ones that allow everything, and those inherited from them.
+    pub xattrs: RedBlackTreeMap<Bytes, Bytes>,
 }
 
 impl Node {
     fn new(kind: Kind, perm: u16, caller: Caller, parent: Ino, time: Option<Timestamp>) -> Node {
         let Caller { uid, gid, .. } = caller;
         let nlink = if kind == Kind::Dir { 2 } else { 1 };
-        let (data, entries) = Default::default();
+        let (data, entries, xattrs) = Default::default();
         let home = (kind != Kind::Dir).then_some(parent);
-        Node { kind, perm, uid, gid, nlink, atime: time, mtime: time, data, device: 0, parent, home, entries }
+        Node {
+            kind,
+            perm,
+            uid,
+            gid,
+            nlink,
+            atime: time,
+            mtime: time,
+            data,
+            device: 0,
+            parent,
+            home,
+            entries,
+            xattrs,
+        }
     }
 
     /// Whether `attr` describes this.
@@ -92,6 +110,30 @@ impl Node {
             && (self.nlink == 0) == (attr.nlink == 0)
     }
 
+    /// An access ACL's value follows the mode, so only its presence is compared.
+    pub(crate) fn has_xattrs(&self, xattrs: &Xattrs) -> bool {
+        let is_same = |(name, value): (&Bytes, &Bytes)| {
+            xattrs.get(name).is_some_and(|theirs| theirs == value || name == Xattrs::ACCESS_ACL)
+        };
+        self.xattrs.size() == xattrs.iter().count() && self.xattrs.iter().all(is_same)
+    }
+
+    fn inheriting_from(mut self, dir: &Node) -> Node {
+        if let Some(acl) = dir.xattrs.get(Xattrs::DEFAULT_ACL).filter(|_| self.kind != Kind::Symlink) {
+            self.xattrs.insert_mut(Xattrs::ACCESS_ACL.into(), acl.clone());
+            if self.kind == Kind::Dir {
+                self.xattrs.insert_mut(Xattrs::DEFAULT_ACL.into(), acl.clone());
+            }
+        }
+        self
+    }
+
+    fn drop_capabilities(&mut self) {
+        if self.kind != Kind::Dir {
+            self.xattrs.remove_mut(Xattrs::CAPABILITIES);
+        }
+    }
+
     /// Whether this is a file that `caller` may surely read and write.
     fn is_open_to(&self, caller: Caller) -> bool {
         let bits = if caller.uid == self.uid {
@@ -101,7 +143,8 @@ impl Node {
         } else {
             0o066
         };
-        self.kind == Kind::File && self.perm & bits == bits
+        let goes_by_mode = caller.uid == self.uid || !self.xattrs.contains_key(Xattrs::ACCESS_ACL);
+        self.kind == Kind::File && goes_by_mode && self.perm & bits == bits
     }
 
     fn edit(&mut self, edit: impl FnOnce(&mut Vec<u8>)) {
@@ -109,6 +152,7 @@ impl Node {
         edit(&mut data);
         self.data = data.into();
         self.mtime = None;
+        self.drop_capabilities();
     }
 }
 
@@ -119,6 +163,7 @@ impl fmt::Display for Node {
             f,
             "a {kind:?} in {parent}, mode {perm}, of {uid}:{gid}, {nlink} links, {atime:?}, {mtime:?}, "
         )?;
+        write!(f, "{:?}, ", Vec::from_iter(self.xattrs.iter()))?;
         write!(f, "{} bytes {:?} ", data.len(), data.slice(..data.len().min(100)))?;
         f.debug_map().entries(self.entries.iter().take(50).map(|(name, target)| (name, target.ino))).finish()
     }
@@ -221,6 +266,11 @@ impl Tree {
                 object(kind(*ino) == Kind::Dir, IsDir);
                 object(kind(*ino) != Kind::File, Invalid);
             }
+            Call::ChangeXattr { ino, change } => {
+                let exists = self.0[ino].xattrs.contains_key(&change.name);
+                object(change.must_exist == Some(true) && !exists, NoXattr);
+                object(change.must_exist == Some(false) && exists, Exists);
+            }
             Call::ReadLink { ino } => object(kind(*ino) != Kind::Symlink, Invalid),
             _ => {}
         }
@@ -232,7 +282,7 @@ impl Tree {
         let is_empty = |ino| self.0[&ino].data.is_empty();
         match &op.call {
             Call::Make { .. } | Call::Link { .. } | Call::Unlink { .. } | Call::Rmdir { .. } => true,
-            Call::SetAttr { .. } | Call::Write { .. } => true,
+            Call::SetAttr { .. } | Call::ChangeXattr { .. } | Call::Write { .. } => true,
             Call::Create { place, truncate, .. } => {
                 self.entry(place).is_none_or(|old| *truncate && !is_empty(old.ino))
             }
@@ -261,11 +311,12 @@ impl Tree {
                     NewInode::Special { kind, device } => (*kind, Bytes::new(), *device),
                 };
                 let node = Node::new(kind, *perm, op.caller, place.dir, Some(time));
-                self.0.insert_mut(ino, Node { data, device, ..node });
+                self.0.insert_mut(ino, Node { data, device, ..node.inheriting_from(&self.0[&place.dir]) });
                 self.enter(place, Target { ino, kind }, &mut print);
             }
             (Call::Create { place, perm, .. }, Some(ino)) if self.entry(place).is_none() => {
-                self.0.insert_mut(ino, Node::new(Kind::File, *perm, op.caller, place.dir, Some(time)));
+                let node = Node::new(Kind::File, *perm, op.caller, place.dir, Some(time));
+                self.0.insert_mut(ino, node.inheriting_from(&self.0[&place.dir]));
                 self.enter(place, Target { ino, kind: Kind::File }, &mut print);
             }
             (Call::Create { place, truncate: true, .. }, None) => {
@@ -284,6 +335,13 @@ impl Tree {
                 self.enter(to, moved, &mut print);
             }
             (Call::SetAttr { ino, set, .. }, None) => set_attr(self.subject(*ino, &mut print), set, time),
+            (Call::ChangeXattr { ino, change }, None) => {
+                let xattrs = &mut self.subject(*ino, &mut print).xattrs;
+                match &change.value {
+                    Some(value) => xattrs.insert_mut(change.name.clone(), value.clone()),
+                    None => drop(xattrs.remove_mut(&change.name)),
+                }
+            }
             (Call::Write { position, data, .. }, None) => {
                 let node = self.subject(op.inos()[0], &mut print);
                 let start = if let Position::At(offset) | Position::Mapped(offset) = position {
@@ -363,6 +421,9 @@ fn set_attr(node: &mut Node, set: &SetAttr, now: Timestamp) {
     let time = |set| if let SetTime::At(time) = set { time } else { now };
     if let Some(size) = set.size {
         node.edit(|bytes| bytes.resize(size as usize, 0));
+    }
+    if set.uid.is_some() || set.gid.is_some() {
+        node.drop_capabilities();
     }
     node.perm = set.perm.unwrap_or(node.perm);
     node.uid = set.uid.unwrap_or(node.uid);

@@ -24,6 +24,7 @@ const MARGIN: Duration = secs(1);
 fn is_read(call: &Call) -> bool {
     use Call::*;
     matches!(call, Lookup { .. } | GetAttr { .. } | ReadLink { .. } | List { .. } | Open { .. } | Read { .. })
+        || matches!(call, GetXattrs { .. })
 }
 
 impl Oracle {

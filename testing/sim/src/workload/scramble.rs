@@ -6,9 +6,9 @@
 use bytes::Bytes;
 use deputy_client::{
     Allocation, Call, Created, Done, FsError, Handle, NewInode, Opened, Position, SetAttr, SetTime, Stat,
-    Victim,
+    Victim, XattrChange,
 };
-use deputy_proto::{Ino, Kind, Lock, LockFamily, LockOwner, Mode, OpenMode, Place, Timestamp};
+use deputy_proto::{Ino, Kind, Lock, LockFamily, LockOwner, Mode, OpenMode, Place, Timestamp, Xattrs};
 
 use super::Worker;
 use crate::process::{FsResult, place};
@@ -100,7 +100,7 @@ impl Worker {
         let place = self.any_place(memory, names);
         let ino = self.pick(&[&memory.dirs[..], &memory.files, &memory.others].concat())?;
         let perm = self.rng.u16(..0o1000) | if self.one_in(4) { 0 } else { 0o666 };
-        Some(match self.rng.u8(..43) {
+        Some(match self.rng.u8(..47) {
             0..6 => Call::Lookup { place },
             6..8 => Call::GetAttr { ino },
             8..10 => Call::SetAttr { ino, handle: None, set: self.any_settings() },
@@ -130,6 +130,9 @@ impl Worker {
                 victim: if self.one_in(5) { Victim::None } else { Victim::Any },
             },
             35 | 40..43 => Call::Open { ino: self.pick(&memory.files)?, mode: self.any_open_mode() },
+            43 | 44 => Call::GetXattrs { ino },
+            45 if self.one_in(2) => Call::ChangeXattr { ino: place.dir, change: self.any_default_acl() },
+            45 | 46 => Call::ChangeXattr { ino, change: self.any_xattr() },
             36 => Call::OpenDir { dir: place.dir },
             37 | 38 => Call::Fsync { handle: self.pick(&memory.open_dirs)? },
             _ if self.one_in(4) => Call::StatFs,
@@ -177,6 +180,19 @@ impl Worker {
             _ => set.size = Some(self.rng.u64(..50)),
         }
         set
+    }
+
+    fn any_xattr(&mut self) -> XattrChange {
+        let name = [b"user.a", b"user.b", Xattrs::CAPABILITIES][self.rng.usize(..3)].into();
+        let value = (!self.one_in(3)).then(|| self.rng.u32(..).to_string().into());
+        XattrChange { name, value, must_exist: self.one_in(3).then(|| self.one_in(2)), drops_setgid: false }
+    }
+
+    /// It allows everything to the owner, one other user, the group, the mask and all others.
+    fn any_default_acl(&mut self) -> XattrChange {
+        let entries = [0x01, 0x02, 0x04, 0x10, 0x20].map(|tag| [tag, 0, 7, 0, 0, 0, 0, 0]);
+        let value = (!self.one_in(3)).then(|| [&[2, 0, 0, 0], entries.as_flattened()].concat().into());
+        XattrChange { name: Xattrs::DEFAULT_ACL.into(), value, must_exist: None, drops_setgid: false }
     }
 
     fn any_lock(&mut self, token: u64) -> Lock {

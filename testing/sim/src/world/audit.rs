@@ -99,15 +99,18 @@ impl World {
         }
         // The reference tree has no cycles, orphans or wrong link counts, so nor has any that equals it.
         for (ino, node) in self.oracle.settled().linked() {
-            let Some((_, inode)) = inodes.remove(&ino) else { broken!(Saved, "no shard has {ino}, {node}") };
+            let Some((home, inode)) = inodes.remove(&ino) else {
+                broken!(Saved, "no shard has {ino}, {node}")
+            };
             let has_contents = match inode.body(&Span::Whole) {
                 Body::Dir { parent, entries } => parent == node.parent && lists(node, &entries),
                 Body::File(extents) => node.data == self.store.contents(&extents, inode.attr.size),
                 Body::Symlink(target) => node.data == target,
                 Body::Special => node.kind != Kind::File,
             };
-            if !has_contents || !node.has(&inode.attr) {
-                broken!(Saved, "inode {ino} should be {node}, and is {inode:?}");
+            let xattrs = self.shard(home).namespace().xattrs(ino);
+            if !has_contents || !node.has(&inode.attr) || !node.has_xattrs(&xattrs) {
+                broken!(Saved, "inode {ino} should be {node}, and is {inode:?} with {xattrs:?}");
             }
         }
         if !inodes.is_empty() {

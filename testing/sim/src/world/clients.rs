@@ -119,7 +119,7 @@ impl World {
     ) -> Task<T> {
         let task = Task(Rc::default());
         let result = Rc::clone(&task.0);
-        let caller = Caller { uid: 1000 + user, gid: 100 + client.0 as u32 };
+        let caller = Caller { uid: 1000 + user, gid: 100 + client.0 as u32, umask: 0 };
         let processes = &mut self.machine(client).processes;
         processes
             .push(Some(Process::new(caller, async move |fs| drop(result.replace(Some(program(fs).await))))));

@@ -1,0 +1,179 @@
+//! Extended attributes and POSIX ACLs, with the tools that use them.
+
+use std::fs;
+use std::path::Path;
+
+use deputy_local::Node;
+use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
+use rustix::io::Errno;
+
+use crate::harness::{TestCluster, bash, eventually, succeed, with_slowed_timeouts};
+
+/// Mounts 0 and 1 have `--xattrs`, and anybody can reach them.
+fn cluster() -> TestCluster {
+    let cluster = TestCluster::empty();
+    succeed(
+        cluster.up_command().args(with_slowed_timeouts("--mounts 2 --shards 4")).env("DEPUTY_XATTRS", "true"),
+    );
+    bash(cluster.layout.root(), "chmod 755 .");
+    cluster
+}
+
+/// Starts mount 2.
+fn mount_with(cluster: &TestCluster, options: &str) {
+    fs::create_dir(cluster.mount(2)).unwrap();
+    let mut command = cluster.command(&format!("mount {options}"));
+    command.arg(cluster.mount(2));
+    cluster.start(Node::Mount(2), command);
+    eventually("it is mounted", || cluster.log(Node::Mount(2)).contains("mounted"));
+}
+
+fn get(path: &Path, name: &str) -> Result<Vec<u8>, Errno> {
+    let mut value = [0; 4096];
+    getxattr(path, name, &mut value).map(|len| value[..len].to_vec())
+}
+
+const AS_USER: &str = "setpriv --reuid 1234 --regid 1234 --clear-groups";
+/// Everything about a tree that these tests care for.
+const DESCRIBE: &str =
+    "find . | sort | xargs stat -c '%n %A %u'; find . | sort | xargs getfattr -hd -m- -e hex";
+
+#[test]
+fn attributes_are_set_replaced_and_removed_and_the_other_mount_sees_each_step() {
+    let cluster = cluster();
+    let [here, there] = [0, 1].map(|k| cluster.mount(k).join("f"));
+    fs::write(&here, "").unwrap();
+    let set = |name, value: &[u8], flags| setxattr(&here, name, value, flags);
+    assert_eq!(get(&there, "user.a"), Err(Errno::NODATA));
+    assert_eq!(set("user.a", b"1", XattrFlags::REPLACE), Err(Errno::NODATA));
+    for value in [&b"1"[..], b"", &[7; 4000]] {
+        set("user.a", value, XattrFlags::empty()).unwrap();
+        assert_eq!(get(&there, "user.a").unwrap(), value);
+    }
+    assert_eq!(getxattr(&there, "user.a", &mut [0; 10]), Err(Errno::RANGE));
+    assert_eq!(set("user.a", b"2", XattrFlags::CREATE), Err(Errno::EXIST));
+    assert_eq!(set("user.b", &[0; 100], XattrFlags::empty()), Err(Errno::NOSPC));
+    assert_eq!(set("other.b", b"", XattrFlags::empty()), Err(Errno::OPNOTSUPP));
+    removexattr(&there, "user.a").unwrap();
+    assert_eq!(
+        (get(&here, "user.a"), removexattr(&here, "user.a")),
+        (Err(Errno::NODATA), Err(Errno::NODATA))
+    );
+
+    set("trusted.t", b"", XattrFlags::empty()).unwrap();
+    set("user.u", b"", XattrFlags::empty()).unwrap();
+    let names = |who| bash(&cluster.mount(1), &format!("{who} getfattr -m- f"));
+    assert_eq!([names(""), names(AS_USER)], ["# file: f\ntrusted.t\nuser.u\n\n", "# file: f\nuser.u\n\n"]);
+}
+
+#[test]
+fn copies_keep_attributes_and_acls_through_a_restart_of_everything() {
+    let cluster = cluster();
+    let source = cluster.scratch().join("tree");
+    bash(
+        &cluster.scratch(),
+        "mkdir -p tree/dir; cd tree; echo 1 | tee plain program >dir/f; ln -s plain link
+         setfattr -n user.a -v 1 dir dir/f; setfattr -hn trusted.b -v 2 link
+         setfacl -m u:1234:rw dir/f; setfacl -dm g:77:rx dir; setcap cap_net_raw+ep program",
+    );
+    let copies = [
+        "cp -a $0/. .",
+        "rsync -aXA $0/ .",
+        "tar --xattrs --acls -cC $0 . | tar --xattrs --xattrs-include='*' --acls -x",
+    ];
+    for (n, copy) in copies.iter().enumerate() {
+        let copy = copy.replace("$0", source.to_str().unwrap());
+        assert_eq!(bash(&cluster.mount(0), &format!("mkdir {n}; cd {n}; ({copy}) 2>&1; sync -f .")), "");
+    }
+    cluster.kill(&cluster.servers());
+    cluster.kill(&[Node::Mount(0)]);
+    cluster.revive();
+    for n in 0..copies.len() {
+        assert_eq!(bash(&cluster.mount(1).join(n.to_string()), DESCRIBE), bash(&source, DESCRIBE), "{n}");
+    }
+    succeed(&mut cluster.command("fsck"));
+}
+
+/// The second mount fills directories that the first has made, so they move to other shards with their ACLs.
+#[test]
+fn acls_follow_the_rules_of_a_local_disk() {
+    let cluster = cluster();
+    let steps = [
+        "mkdir top; cd top; mkdir {a..h} minimal; setfacl -dm u:1234:rwx,o::- {a..h}; setfacl -dm g::rwx minimal",
+        "cd top; umask 77; for d in *; do mkdir $d/dir; touch $d/f $d/dir/g; mkfifo $d/p; ln -s f $d/l; done; touch f",
+        "cd top; chmod 640 a/f; chmod g=x b/dir; setfacl -b c/f; setfacl -k d minimal minimal; touch d/later",
+        &format!("cd top; chown 1234:77 e/f; chmod 2775 e/f; chmod o+x e; {AS_USER} setfacl -m u:5:r e/f"),
+    ];
+    let local = cluster.scratch();
+    for (n, step) in steps.into_iter().enumerate() {
+        bash(&local, step);
+        bash(&cluster.mount(n as u32 % 2), step);
+        for k in [0, 1] {
+            assert_eq!(
+                bash(&cluster.mount(k).join("top"), DESCRIBE),
+                bash(&local.join("top"), DESCRIBE),
+                "{step}"
+            );
+        }
+    }
+}
+
+/// The mode stays the same throughout, and the kernel keeps an ACL with no timeout.
+#[test]
+fn a_change_of_an_acl_binds_users_of_another_mount_at_once() {
+    let cluster = cluster();
+    bash(&cluster.mount(0), "mkdir dir; touch dir/g f; ln f link; setfacl -m u:1234:rx,m::rx,o::- dir f");
+    let ours = cluster.mount(0);
+    let script = format!(
+        "for round in {{1..30}}; do
+             for perm in - rx; do
+                 setfacl -nm u:1234:$perm {0}/f {0}/dir
+                 ((round % 3)) || stat link dir >/dev/null
+                 for path in f dir/g f dir/g f dir/g; do
+                     {AS_USER} cat $path 2>/dev/null && got=rx || got=-
+                     [[ $got == $perm ]] || {{ echo \"round $round: $path gave $got\"; exit 1; }}
+                 done
+             done
+         done",
+        ours.display()
+    );
+    bash(&cluster.mount(1), &script);
+}
+
+#[test]
+fn capabilities_work_until_any_mount_changes_the_program() {
+    let cluster = cluster();
+    mount_with(&cluster, "--xattrs --allow-setuid");
+    let can_read =
+        || bash(&cluster.mount(2), &format!("{AS_USER} ./cat secret 2>/dev/null || :")) == "read\n";
+    bash(&cluster.mount(0), "cp /bin/cat .; echo read >secret; chmod 600 secret");
+    for (k, change) in
+        [(0, "echo >>cat"), (1, "chown 1 cat"), (2, "truncate -s +1 cat"), (1, "fallocate -l 1M cat")]
+    {
+        assert!(!can_read());
+        bash(&cluster.mount(0), "setcap cap_dac_override+ep cat");
+        // The mounts' own calls, by which they follow such a change, must leave them alone.
+        for mode in ["555", "755"] {
+            bash(&cluster.mount(1), &format!("chmod {mode} cat"));
+            assert!(can_read());
+        }
+        bash(&cluster.mount(k), change);
+    }
+    assert!(!can_read());
+}
+
+#[test]
+fn a_mount_without_the_option_lists_none_and_keeps_to_their_rules() {
+    let cluster = cluster();
+    mount_with(&cluster, "");
+    bash(
+        &cluster.mount(0),
+        "mkdir d; cd d; touch f; setcap cap_kill+p f; setfattr -n user.a f; setfacl -dm u:5:r .",
+    );
+    let plain = cluster.mount(2).join("d");
+    assert_eq!(bash(&plain, "(tar --xattrs --acls -c . | tar -t | sort; getfattr -m- f) 2>&1"), "./\n./f\n");
+    assert_eq!(get(&plain.join("f"), "user.a"), Err(Errno::OPNOTSUPP));
+    bash(&plain, "echo changed >>f; touch new");
+    let seen = bash(&cluster.mount(1).join("d"), "getfattr -m- f new");
+    assert_eq!(seen, "# file: f\nuser.a\n\n# file: new\nsystem.posix_acl_access\n\n");
+}

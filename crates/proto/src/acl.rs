@@ -1,0 +1,65 @@
+//! POSIX access control lists, in the form that Linux gives them as extended attributes. The kernel enforces them.
+
+use bytes::{BufMut, Bytes};
+
+const VERSION: [u8; 4] = 2_u32.to_le_bytes();
+const OWNER: u16 = 0x01;
+const OWNING_GROUP: u16 = 0x04;
+const MASK: u16 = 0x10;
+const OTHERS: u16 = 0x20;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Acl {
+    entries: Vec<Entry>,
+    /// Which entries stand for the mode's three classes, from the owner down.
+    classes: [usize; 3],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Entry {
+    tag: u16,
+    perm: u16,
+    id: u32,
+}
+
+impl Acl {
+    pub fn parse(value: &[u8]) -> Option<Acl> {
+        let (entries, []) = value.strip_prefix(&VERSION)?.as_chunks() else { return None };
+        let entries = Vec::from_iter(entries.iter().map(|&[t0, t1, p0, p1, i0, i1, i2, i3]| Entry {
+            tag: u16::from_le_bytes([t0, t1]),
+            perm: u16::from_le_bytes([p0, p1]) & 0o7,
+            id: u32::from_le_bytes([i0, i1, i2, i3]),
+        }));
+        let find = |tag| entries.iter().position(|entry| entry.tag == tag);
+        let classes = [find(OWNER)?, find(MASK).or(find(OWNING_GROUP))?, find(OTHERS)?];
+        Some(Acl { entries, classes })
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        let mut bytes = VERSION.to_vec();
+        for entry in &self.entries {
+            bytes.put_u16_le(entry.tag);
+            bytes.put_u16_le(entry.perm);
+            bytes.put_u32_le(entry.id);
+        }
+        bytes.into()
+    }
+
+    /// Whether it says more than a mode can.
+    pub fn is_extended(&self) -> bool {
+        self.entries.len() > self.classes.len()
+    }
+
+    /// The nine bits of the mode that go with it.
+    pub fn perm(&self) -> u16 {
+        self.classes.iter().fold(0, |perm, &class| perm << 3 | self.entries[class].perm)
+    }
+
+    /// What `chmod` makes of it.
+    pub fn with_perm(mut self, perm: u16) -> Acl {
+        for (class, shift) in self.classes.into_iter().zip([6, 3, 0]) {
+            self.entries[class].perm = perm >> shift & 0o7;
+        }
+        self
+    }
+}
