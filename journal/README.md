@@ -59,6 +59,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 **The kernel**
 - [Getting syncfs to the mount](syncfs.md)
+- [Extended attributes and ACLs](xattrs.md)
 - [Letting the kernel cache](kernel-caches.md)
 - [The serving code as a core](serving-core.md)
 - [A model of the kernel's caches](kernel-model.md), and which defences it proves

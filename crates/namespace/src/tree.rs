@@ -1,6 +1,7 @@
 //! The tree, and the rules that keep it one.
 
 use bytes::Bytes;
+use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Attr, Change, Edit, Extent, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES,
     PackId, Place, SessionId, Settings, ShardId, Target, Timestamp, Usage, Xattrs,
@@ -366,7 +367,9 @@ impl Namespace {
                 let arrived = inode.dir_mut().expect("checked to be a directory");
                 entries.iter().for_each(|(name, target)| arrived.set_entry(name, Some(*target)));
                 self.insert(dir, inode);
-                self.put_xattrs(dir, xattrs.clone());
+                if !probe::planted(Bug::RelocateWithoutXattrs) {
+                    self.put_xattrs(dir, xattrs.clone());
+                }
             } else if dir.origin() == self.shard {
                 self.remove(dir);
                 self.set_forward(dir, Some(home));

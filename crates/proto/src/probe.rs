@@ -10,6 +10,8 @@ use crate::{Ino, PackId, SessionId, ShardId};
 pub enum Bug {
     /// Saved: a sync returns without waiting for the shard.
     AnswerBeforeSync,
+    /// Saved: a directory that moves to another shard leaves its extended attributes behind.
+    RelocateWithoutXattrs,
     /// Prefix: a client that reconnects swaps the contents of two unsaved batches.
     ReorderReplay,
     /// Prefix: a client sends a change without waiting for those on other shards that it must follow.

@@ -5,7 +5,9 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use rustix::fs::{self, AtFlags, FileType, FlockOperation, Mode, OFlags, RenameFlags, Timespec, Timestamps};
+use rustix::fs::{
+    self, AtFlags, FileType, FlockOperation, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags,
+};
 use rustix::io::Errno;
 
 use super::contents::{self, append_size, cell_size};
@@ -276,7 +278,15 @@ impl Calls {
 
     pub(super) fn chmod(&mut self, file: &Open, mode: u8) -> Answer<()> {
         let bits = Mode::from(FILE_MODE | u32::from(mode));
-        self.perform(file.round, Call::Chmod { file: file.ino, mode }, || fs::fchmod(&file.fd, bits))
+        // Half of the modes are set by way of an ACL, on mounts that have them.
+        let by_acl =
+            || fs::fsetxattr(&file.fd, "system.posix_acl_access", &acl_for(bits), XattrFlags::empty());
+        self.perform(file.round, Call::Chmod { file: file.ino, mode }, || {
+            match (mode % 2 == 1).then(by_acl) {
+                None | Some(Err(Errno::OPNOTSUPP)) => fs::fchmod(&file.fd, bits),
+                Some(result) => result,
+            }
+        })
     }
 
     pub(super) fn touch(&mut self, file: &Open, time: u8) -> Answer<()> {
@@ -357,6 +367,13 @@ fn target(dir: &Open, name: Name) -> String {
 
 fn file_flags(name: Name) -> OFlags {
     OFlags::RDWR | if name == Name::Log { OFlags::APPEND } else { OFlags::empty() }
+}
+
+/// Entries for the owner, one other user, the group, the mask and all others.
+fn acl_for(mode: Mode) -> Vec<u8> {
+    let [owner, group, others] = [6, 3, 0].map(|shift| (mode.bits() >> shift & 7) as u8);
+    let entries = [(0x01, owner), (0x02, others), (0x04, group), (0x10, group), (0x20, others)];
+    [&[2, 0, 0, 0], entries.map(|(tag, perm)| [tag, 0, perm, 0, 1, 0, 0, 0]).as_flattened()].concat()
 }
 
 fn ino_of(fd: &OwnedFd) -> rustix::io::Result<Ino> {
