@@ -42,6 +42,11 @@ fn an_answer_before_the_sync_is_caught() {
 }
 
 #[test]
+fn extended_attributes_that_a_directory_leaves_behind_are_caught() {
+    assert_caught(Bug::RelocateWithoutXattrs, Promise::Saved);
+}
+
+#[test]
 fn a_reordered_replay_is_caught() {
     assert_caught(Bug::ReorderReplay, Promise::Prefix);
 }
