@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -144,6 +144,7 @@ impl TestRun {
     fn conduct(&mut self, storms: Storms) -> anyhow::Result<()> {
         self.prepare()?;
         self.start_actors(Plan::roles)?;
+        self.wait_until_actors_have_begun()?;
         self.weather(storms)?;
         self.report.say("Healing everything");
         self.injector.heal_everything(&mut self.rig)?;
@@ -176,6 +177,24 @@ impl TestRun {
                 let (actor, mountpoint) = (Actor { worker, role }, self.rig.mountpoint(worker.0));
                 self.actors
                     .push((actor, start_actor(actor, &self.plan, &mountpoint, &self.dir.join("records"))?));
+            }
+        }
+        Ok(())
+    }
+
+    /// An actor whose mount is killed before it has opened its directory would give up.
+    fn wait_until_actors_have_begun(&mut self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + LONGEST_HANG;
+        for (actor, child) in &mut self.actors {
+            let (files, mountpoint) =
+                (format!("/proc/{}/fd", child.id()), self.rig.mountpoint(actor.worker.0));
+            let is_on_mount =
+                |file: fs::DirEntry| fs::read_link(file.path()).is_ok_and(|it| it.starts_with(&mountpoint));
+            while child.try_wait()?.is_none()
+                && !fs::read_dir(&files).into_iter().flatten().flatten().any(is_on_mount)
+            {
+                ensure!(Instant::now() < deadline, "{actor} cannot open its directory");
+                sleep(Duration::from_millis(5));
             }
         }
         Ok(())
