@@ -248,11 +248,11 @@ fn a_flush_that_waits_for_the_servers_does_not_hold_up_losetup() {
         cluster.pause(&[MOUNT]);
         scope.spawn(|| rustix::fs::syncfs(&file));
         eventually("the keeper waits", || read_proc(keeper, "wchan").contains("unix_stream"));
-        let status = Command::new("timeout")
+        let losetup = Command::new("timeout")
             .args(["-sKILL", "170", "losetup", "-O", "BACK-INO", disk.trim()])
-            .status();
+            .output();
         cluster.resume(&[MOUNT]);
-        assert!(status.unwrap().success());
+        assert!(losetup.unwrap().status.success());
     });
 }
 
