@@ -99,6 +99,9 @@ need none have none, and the test of a blocked purge repeats its set-up until th
 **Not run:** any kernel but Debian's 6.1 and 6.12, and 6.18 and 7.3 by force. Ubuntu 24.04's 6.8 lies between those, in the code that matters here. RHEL 9's 5.14 has backports of its own, and SELinux may refuse `ptrace`.
 A kernel built without `CONFIG_BLK_DEV_WRITE_MOUNTED` refuses the keeper's writes. In each of those cases the proof should fail, and the mount run synchronously.
 
+`deputy check DIR --seconds 90 --mounts 3 --shards 1 --rate 20 --storms losses,mounts` found no violation on 6.1 (10,551 calls, 28 faults, 5 losses) or on 6.12 (30 faults, 6 losses).
+Forced on 7.3, with all storms, seed 4301 had none in 331,538 calls. An earlier run there had: the keeper of a dead mount gave `EIO`, which means a loss. It now gives `ENOTCONN`, as new kernels do.
+
 One of two runs on 6.1 saw a directory's old mtime after a create: see [old times](filing-is-not-atomic.md).
 
 ## A killed daemon could hang for good

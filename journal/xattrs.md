@@ -17,10 +17,12 @@ So without `--xattrs` the mount gives `ENOSYS`, and answers `listxattr` with an 
 
 ## The kernel caches ACLs with no timeout
 
-It drops one when it asks for the inode's attributes, but not when a lookup brings them. So a lookup through another name can renew the attributes and keep an old ACL. Each `Stat` therefore has a digest of the ACL, and a new digest puts the
-inode's essentials in doubt, as a new mode does. The mount's own `stat`, which settles that, drops the ACL. MUTATION
+It drops one when it asks for the inode's attributes, but not when a lookup brings them. So a lookup through another name could renew the attributes and keep an old ACL, and so could a getattr that overlaps a permission check. Each `Stat` therefore has a digest of the ACL, and a new digest puts the
+inode's essentials in doubt, as a new mode does. The mount's own `stat`, which settles that, drops the ACL.
 
 The mount's own empty `chown`, by which it settles a busy file, would have had the kernel remove that file's capabilities. So the daemon's own threads get `EAGAIN` for every attribute, which the kernel takes for none, and does not cache.
+
+Both hazards are from the source of 6.12. We could provoke neither on 7.3: the end-to-end tests pass without these two rules, and only the first has a unit test.
 
 ## Tests
 

@@ -8,7 +8,7 @@ use deputy_kernel_cache::{
     Reclaim, Reply, Request, SLACK, Settle, Ticket, Tid, Write,
 };
 use deputy_proto::probe::{self, Bug, Defence};
-use deputy_proto::{Attr, Ino, Instant, Kind, Name, Timestamp};
+use deputy_proto::{AclDigest, Attr, Ino, Instant, Kind, Name, Timestamp};
 
 const ROOT: NodeId = NodeId(Ino::ROOT.0);
 const FILE: Ino = Ino(10);
@@ -338,6 +338,24 @@ fn no_getattr_is_held_on_a_file_that_only_this_mount_changes() {
     assert!(mount.getattr(sized(0, 3)).is_ok());
     // The right has been away, but nothing has changed.
     assert!(mount.getattr(sized(1, 3)).is_ok());
+}
+
+#[test]
+fn an_acl_that_has_changed_is_dropped_before_attributes_are_trusted() {
+    let mut mount = Mount::default();
+    mount.lookup(ROOT, "f", file(0));
+    mount.getattr(file(0)).unwrap();
+    let changed = Stat { acl: AclDigest(1), ..file(1) };
+    assert_eq!(mount.lookup(ROOT, "link", changed).attr_timeout, Duration::ZERO);
+    let ticket = mount.getattr(changed).unwrap_err();
+    let round = mount.round(ticket);
+    assert!(round.sets_essentials);
+    mount.cache.settled(round);
+    assert!(mount.getattr(changed).is_ok());
+
+    // The kernel gets yet another, and then the first comes back.
+    mount.cache.acl_told(NODE, AclDigest(2));
+    assert!(mount.getattr(Stat { version: 2, ..changed }).is_err());
 }
 
 #[test]
