@@ -139,7 +139,7 @@ impl<'a> Responder<'a> {
             self.wb.flush(open.shard);
         }
         if open.flushed.is_none() {
-            let with_any_work = self.wb.stream(open.shard).last_work();
+            let with_any_work = self.wb.stream(open.shard).last_work_or_departure();
             open.flushed = Some(Flushed { with_any_work, under_the_right: self.batch_to_follow(open) });
         }
     }

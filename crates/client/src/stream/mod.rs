@@ -70,6 +70,8 @@ pub(crate) struct Stream {
 
     /// The last batch with *work*: anything that a program did, as opposed to releases.
     last_work: Seq,
+    /// The last batch with which a directory leaves for another shard.
+    last_departure: Seq,
     /// The client's work count as of then.
     work_count: u64,
     recalls_since_work: u32,
@@ -172,6 +174,12 @@ impl Stream {
         if changes_namespace {
             self.open.count_namespace_change();
         }
+    }
+
+    /// Notes that `dir` leaves this shard with the open batch, and every right on it too.
+    pub(crate) fn note_departure(&mut self, dir: Ino) {
+        self.open.note_release(dir);
+        self.last_departure = self.open_seq();
     }
 
     /// Adds a record to the open handback. No batch that is not ready may depend on what it gives up.
@@ -478,6 +486,11 @@ impl Stream {
 
     pub(crate) fn last_work(&self) -> Seq {
         self.last_work
+    }
+
+    /// Once that batch is applied, the shard has no inode that this client has changed further, here or elsewhere.
+    pub(crate) fn last_work_or_departure(&self) -> Seq {
+        self.last_work.max(self.last_departure)
     }
 
     pub(crate) fn has_unsaved_work(&self) -> bool {

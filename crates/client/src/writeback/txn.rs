@@ -79,7 +79,7 @@ impl Writeback<'_> {
                 node.note_dependent(seq);
             }
         }
-        self.append(origin).open_batch().note_release(dir);
+        self.append(origin).note_departure(dir);
         let seq = self.append(home).push(Record::Part(change));
         self.cache.relocate(dir, home, seq);
         self.cache.note_home(self.rt, dir, home);

@@ -365,3 +365,34 @@ fn there_is_no_loss_to_refuse_when_an_eviction_only_ends_a_relocation() {
         world.join(accepting);
     }
 }
+
+#[test]
+fn a_lookup_does_not_show_a_directory_as_it_was_before_it_left_for_a_shard_that_is_down() {
+    for number in 0..8 {
+        let (mut world, a, b) = job();
+        for older in 0..=number {
+            must(&mut world, b, async move |fs| fs.mkdir(&format!("d/q/{older}")).await);
+        }
+        assert_eq!(syncfs(&mut world, b), Ok(()));
+        world.run_for(secs(10));
+        let path = format!("d/q/{number}");
+        let place = must(&mut world, b, async move |fs| fs.locate(&path).await);
+        let name = place.clone();
+        let dir = must(&mut world, a, async |fs| {
+            fs.chmod("d/q", 0o777).await.and(fs.touch("d/p/out/warm").await).and(fs.syncfs().await)?;
+            Ok(fs.lookup(name).await?.ino)
+        });
+        pause_far_shard(&mut world);
+        must(&mut world, a, async move |fs| {
+            fs.chmod("d/q", 0o777).await?;
+            fs.make(deputy_sim::place(dir, "below"), deputy_client::NewInode::Dir).await
+        });
+        // A lookup that has waited this long makes do with a glimpse.
+        world.set_distance(a, millis(700));
+        let lookup = world.spawn(b, async |fs| fs.lookup(place).await);
+        world.run_for(secs(1));
+        world.heal();
+        world.join(lookup).unwrap();
+        world.audit();
+    }
+}
