@@ -53,14 +53,12 @@ impl ReadAhead {
     }
 
     pub(crate) fn on_answer(&mut self, ino: Ino, answer: &Answer, now: Instant) {
-        let is_short = match answer {
-            Answer::Glimpse(_) | Answer::Early { .. } => true,
-            Answer::Granted(grants) => {
-                grants.len() == 1 || grants.first().is_some_and(|it| it.span != Span::Whole)
-            }
-            _ => false,
+        let fetched = match answer {
+            Answer::Moved(_) => return,
+            Answer::Granted(grants) if grants.first().is_some_and(|it| it.span == Span::Whole) => grants.len() - 1,
+            _ => 0,
         };
-        self.streaks.iter_mut().for_each(|streak| streak.on_answer(ino, is_short, now));
+        self.streaks.iter_mut().for_each(|streak| streak.on_answer(ino, fetched as u32, now));
     }
 
     /// The `also` and `prefetch` for a query about `ino`.

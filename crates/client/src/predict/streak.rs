@@ -28,8 +28,9 @@ pub(super) struct Streak {
     top: Option<Ino>,
     window: u32,
     last: Tally,
-    /// How long the last miss took.
+    /// How long the last miss took, and how many rights it got ahead.
     wait: Duration,
+    fetched: u32,
 }
 
 /// Running counts, which a streak compares from one miss to the next.
@@ -75,7 +76,7 @@ impl Streak {
     }
 
     fn next_window(&self, last: Tally, tally: Tally) -> u32 {
-        if tally.wasted - last.wasted > (self.window / GROWTH).into() {
+        if tally.wasted - last.wasted > (self.fetched / GROWTH).into() {
             return FIRST_WINDOW;
         }
         let earned = tally.calls.saturating_sub(last.calls).saturating_mul(GROWTH.into());
@@ -83,11 +84,11 @@ impl Streak {
         (self.window * GROWTH).min(affordable.clamp(BLIND_WINDOW.into(), MAX_PREFETCH.into()) as u32)
     }
 
-    /// An answer `is_short` if another client is using the inode, or there was nothing more to give.
-    pub(super) fn on_answer(&mut self, ino: Ino, is_short: bool, now: Instant) {
+    /// Nothing is `fetched` if another client is using the inode, or there was nothing more to give.
+    pub(super) fn on_answer(&mut self, ino: Ino, fetched: u32, now: Instant) {
         if self.path.first() == Some(&ino) {
-            self.wait = now.since(self.last.now);
-            if is_short && self.window > FIRST_WINDOW {
+            (self.wait, self.fetched) = (now.since(self.last.now), fetched);
+            if fetched == 0 && self.window > FIRST_WINDOW {
                 self.window = (self.window / GROWTH / GROWTH).max(FIRST_WINDOW / GROWTH);
             }
         }
