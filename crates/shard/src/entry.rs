@@ -118,7 +118,11 @@ impl Subject {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Decision {
     /// Gives each right that conflicts with none. If the first does, the whole grant is declined.
-    Grant { session: SessionId, rights: Vec<Right> },
+    Grant {
+        session: SessionId,
+        #[serde(with = "crate::right::run")]
+        rights: Vec<Right>,
+    },
     /// A glimpse is about to show an inode, and what `name` in it points to, to a session that holds no right on them.
     Reveal { ino: Ino, name: Option<Name> },
 }

@@ -35,3 +35,66 @@ impl Right {
         self.mode == Mode::Read && self.name().is_none_or(|name| !name.is_empty())
     }
 }
+
+/// A grant's rights in the log. Thousands may be fetched ahead, and files that were made together have numbers near each other,
+/// so most take two bytes.
+pub(crate) mod run {
+    use serde::{Deserializer, Serializer, de::Error};
+
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    enum Step {
+        To(Right),
+        /// The same right as the last, on the inode with a number so much higher.
+        By(i32),
+    }
+
+    pub(crate) fn serialize<S: Serializer>(rights: &[Right], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(rights.iter().enumerate().map(|(index, right)| {
+            let last = rights[..index].last().filter(|it| (it.mode, &it.span) == (right.mode, &right.span));
+            let step =
+                last.and_then(|last| i32::try_from(right.ino.0.wrapping_sub(last.ino.0).cast_signed()).ok());
+            step.map_or_else(|| Step::To(right.clone()), Step::By)
+        }))
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Right>, D::Error> {
+        let mut rights = Vec::<Right>::new();
+        for step in Vec::<Step>::deserialize(deserializer)? {
+            rights.push(match (step, rights.last()) {
+                (Step::To(right), _) => right,
+                (Step::By(step), Some(last)) => {
+                    Right { ino: Ino(last.ino.0.wrapping_add_signed(step.into())), ..last.clone() }
+                }
+                (Step::By(_), None) => return Err(D::Error::custom("a run of rights has no start")),
+            });
+        }
+        Ok(rights)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{ShardId, decode, encode};
+
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Logged(#[serde(with = "run")] Vec<Right>);
+
+    #[test]
+    fn neighbouring_rights_take_two_bytes_each_in_the_log() {
+        let first = Ino::first_of(ShardId(5)).0;
+        let near = (0..1000).map(|step| Right::whole(Ino(first + (step ^ 15)), Mode::Read));
+        let others = [
+            Right::anchor(Ino(first)),
+            Right::whole(Ino(first), Mode::Write),
+            Right::whole(Ino::ROOT, Mode::Write),
+        ];
+        let rights = Logged(near.chain(others).collect());
+        let bytes = encode(&rights);
+        assert!(bytes.len() < 2100, "{}", bytes.len());
+        assert_eq!(decode::<Logged>(&bytes).unwrap(), rights);
+    }
+}

@@ -55,7 +55,9 @@ impl ReadAhead {
     pub(crate) fn on_answer(&mut self, ino: Ino, answer: &Answer, now: Instant) {
         let fetched = match answer {
             Answer::Moved(_) => return,
-            Answer::Granted(grants) if grants.first().is_some_and(|it| it.span == Span::Whole) => grants.len() - 1,
+            Answer::Granted(grants) if grants.first().is_some_and(|it| it.span == Span::Whole) => {
+                grants.len() - 1
+            }
             _ => 0,
         };
         self.streaks.iter_mut().for_each(|streak| streak.on_answer(ino, fetched as u32, now));
