@@ -88,6 +88,7 @@ impl Streak {
     pub(super) fn on_answer(&mut self, ino: Ino, fetched: u32, now: Instant) {
         if self.path.first() == Some(&ino) {
             (self.wait, self.fetched) = (now.since(self.last.now), fetched);
+            self.window = self.window.min((fetched * GROWTH).max(BLIND_WINDOW / GROWTH));
             if fetched == 0 && self.window > FIRST_WINDOW {
                 self.window = (self.window / GROWTH / GROWTH).max(FIRST_WINDOW / GROWTH);
             }

@@ -104,7 +104,9 @@ impl Arbiter {
     /// Returns false if the session has too many queries waiting.
     pub(super) fn enqueue(&mut self, ino: Ino, waiter: impl FnOnce(WaiterId) -> Waiter) -> bool {
         self.last_waiter.0 += 1;
-        self.queues.push(ino, waiter(self.last_waiter))
+        let mut waiter = waiter(self.last_waiter);
+        read_ahead::ration(&mut waiter, || self.queues.len());
+        self.queues.push(ino, waiter)
     }
 
     pub(super) fn is_full(&self) -> bool {

@@ -20,6 +20,18 @@ const MAX_NAMES: usize = 512;
 /// What a client reads ahead after about ten misses in one directory.
 const LONG_RUN: u32 = 256;
 const MAX_PROMPTED: usize = 64;
+/// About how many rights all waiting queries may read ahead between them, and the least that one is cut down to.
+const TOTAL: usize = 1 << 15;
+const LEAST_SHARE: u32 = 64;
+
+/// Cuts a query down to its share, beside so many others that are `waiting`. A whole farm may start on one toolchain at once.
+pub(super) fn ration(waiter: &mut Waiter, waiting: impl FnOnce() -> usize) {
+    if waiter.prefetch > LEAST_SHARE {
+        waiter.prefetch = waiter.prefetch.min(LEAST_SHARE.max((TOTAL / (waiting() + 1)) as u32));
+        waiter.also.truncate(waiter.prefetch as usize);
+        waiter.also.shrink_to_fit();
+    }
+}
 
 /// What `waiter` should get with `right`, and does not hold yet. Inodes are in the order in which `find`, `tar` and `rm` visit them.
 pub(super) fn rights_after(state: &State, chooser: &Chooser, waiter: &Waiter, right: &Right) -> Vec<Right> {
