@@ -11,7 +11,7 @@ The messages are as before.
 - **Where.** One miss, or several on the way down one path, fetch nothing. Two side by side say that the directory above both is being worked through.
   Nothing outside it is fetched, so a reader of one job's output leaves the next job alone.
 - **How many.** 16, then four times as many at each miss. That needs no evidence while they cost about what the miss does: 1,024, or one for each 5 µs that the last miss took. Beyond that, the client must have made a call for every four.
-  A busy answer shrinks the window, and so do rights that went again unused.
+  A busy answer shrinks the window, and so do rights that went again unused. A shard rations 32,768 among the sessions that are waiting.
 - **Which.** The nearest first, in both directions. A directory whose shard is not known is named to every shard that is asked.
 - **What the holder gives.** What it has left alone for 100 ms and does not have open. If the recall is for a right that it never used, it gives only others that it never used.
 - **Purges.** At most 512 for one recall, and the asker waits at most 50 ms for them. The holder keeps the rest.
@@ -31,6 +31,32 @@ the inode and up to 16 files in it with one answer, and the asker gets all for w
 A round then costs 5 round trips: 1 for the new name, and 2 each way.
 
 Only the first entry and the removal count as evidence, since each happens to an inode once. With "wrote in it", clients would take each other's scratch directories for ever.
+
+## Figures
+
+Milliseconds a step at a round trip of 10 ms, through three mounts and eight shards. "After" is a build with debug assertions on a machine that other work kept busy, so it is an upper bound.
+
+| Pattern | Before | After | Budget |
+|---|---|---|---|
+| change_after_scan | 22.8 | 0.19 | 0.9 |
+| remove_after_glance | 22.5 | 0.06 | 0.9 |
+| stat_by_name | 24.9 | 0.20 | 0.9 |
+| read_at_random | 44.4 | 0.19 | 1.5 |
+| remove_own_later | 8.0 | 0.43 | 0.9 |
+| link_tree, with changes across shards answered at once | 104 | 3.7 to 5.5 | 6.3 |
+| job_directory, while a small write still asked the index first | 373 | 82 to 102 | 72.3 |
+
+Reading at random, rewriting, renaming, compiling into and removing such a tree took 0.3 to 0.5, also with its directories on eight shards, and a `stat` in a directory of 70,000 files 0.04.
+Two mounts that each touch every other file of one tree take 9 ms a file the first time, and ask nothing after that. The empty farm with 200 sessions sent 1.02 records for each change, and 1.03 before.
+
+`scripts/bench-tools` counted these questions: tar 4, rsync 22, git commit 26, status 35, clone 29, make 16, rm 125. What time is left there is the cost of each request from the kernel.
+Two mounts that compile the same 300 files from one ccache at the same moment ask 1,000 to 2,000. Each hit sets the times of two files, and replaces a file of statistics in a directory that the other mount had last.
+
+## What is left
+
+- ccache. A file that is read and then touched costs two recalls. The habit that takes a directory for writing could be learnt for files too, but needs a guard against taking a toolchain from its readers.
+- A small tree costs more than it did if it was listed first: six files in two directories take 10 round trips, and took 4.
+- Removing a tree still costs each of its readers one release for each file.
 
 ## Not chosen
 

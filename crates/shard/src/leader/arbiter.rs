@@ -105,7 +105,7 @@ impl Arbiter {
     pub(super) fn enqueue(&mut self, ino: Ino, waiter: impl FnOnce(WaiterId) -> Waiter) -> bool {
         self.last_waiter.0 += 1;
         let mut waiter = waiter(self.last_waiter);
-        read_ahead::ration(&mut waiter, || self.queues.len());
+        read_ahead::ration(&mut waiter, self.queues.session_count());
         self.queues.push(ino, waiter)
     }
 

@@ -105,6 +105,10 @@ impl Queues {
         self.counts.values().sum()
     }
 
+    pub(super) fn session_count(&self) -> usize {
+        self.counts.len()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.counts.is_empty()
     }

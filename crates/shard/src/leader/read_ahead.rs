@@ -24,10 +24,10 @@ const MAX_PROMPTED: usize = 64;
 const TOTAL: usize = 1 << 15;
 const LEAST_SHARE: u32 = 64;
 
-/// Cuts a query down to its share, beside so many others that are `waiting`. A whole farm may start on one toolchain at once.
-pub(super) fn ration(waiter: &mut Waiter, waiting: impl FnOnce() -> usize) {
+/// Cuts a query down to its share, beside so many sessions that are `waiting`. A whole farm may start on one toolchain at once.
+pub(super) fn ration(waiter: &mut Waiter, waiting: usize) {
     if waiter.prefetch > LEAST_SHARE {
-        waiter.prefetch = waiter.prefetch.min(LEAST_SHARE.max((TOTAL / (waiting() + 1)) as u32));
+        waiter.prefetch = waiter.prefetch.min(LEAST_SHARE.max((TOTAL / (waiting + 1)) as u32));
         waiter.also.truncate(waiter.prefetch as usize);
         waiter.also.shrink_to_fit();
     }
