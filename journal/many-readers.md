@@ -16,4 +16,17 @@ The last changes nothing in the protocol: a right is still on one inode, and is 
 and because [read-ahead](bulk-rights.md) has all readers end up with the same files. A session that reads only some of a page costs 12 bytes there, so the worst case for a dense tree is 38 MB.
 If each file had a page to itself, the cost would be what it was.
 
-**What it does not save** is the cold start: each session is still sent each file's attributes, and each of those rights is logged.
+**Measured.** The table of 4,000 sessions and 2,000 files, filled in 4,000 different orders at once, takes under 0.6 MB (a test in `shard/src/state/readers.rs`), and it grows in proportion.
+Through real servers, 1,000 sessions read 50,000 empty files on one shard, and then asked nothing:
+
+    SHARDS=1 scripts/bench-case recall --also readers --sessions 1000 --files 50000 --keep
+
+| Growth of resident memory, MB | Leader | Followers | Questions for each session |
+|---|---|---|---|
+| At first | 225 | 124, 111 | 58 |
+| With runs of rights logged in two bytes each, not ten, and read-ahead rationed among those who wait | 118 | 0, 1 | 230 |
+
+So the table was never the larger part: it was the cold start, in which each session is sent each file's attributes and each of those rights is logged. The followers reused memory that they had freed
+when the tree was made.
+
+**What is left.** The leader's growth is not traced. It is probably the connections' buffers and freed pages, which are not released while the process stays the same size. 4,000 sessions have not been run, since their caches need 40 GB.
