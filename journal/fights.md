@@ -7,7 +7,7 @@ We found each cause by reading the mounts' messages in order (`DEPUTY_LOG=deputy
 
 | What the trace showed | Cure |
 |---|---|
-| A flush for each check of the directory's permissions | A writer that is flushed twice, with changes between, *shares* the directory. A reader then keeps an anchor, and answers those checks by itself. |
+| A flush for each check of the directory's permissions | A writer that goes on changing it during a flush, or between two, *shares* the directory. A reader then keeps an anchor, and answers those checks by itself. |
 | A reader lost its last name, and with it the directory | A right on a name in a contended directory comes with an anchor. |
 | Flushes for a lookup, for the same lookup again, and for the file's attributes; then a downgrade to open it | A client that opened what it last found in a directory says so, and gets a right at once. The writer gives up the file with the name. |
 | The directory went whole to the reader, whole to the writer, and back | A handover marks it, and the writer gets only names. So does any recall of a name for writing. |
@@ -20,7 +20,7 @@ The step of replacing and reading is now four round trips: one round of recalls 
 
 **Why the reader gets a right, and not a glimpse.** A kernel that had another inode under the name looks it up twice, and nothing in the second request says that it belongs to the same system call. A glimpse may serve only one.
 
-**Why the writer shares only at the second flush.** A shared directory shows the present as its mtime to others. One `stat` after a burst of work should show the true one.
+**Why the writer does not share at every flush.** A shared directory shows the present as its mtime to others. One `stat` after a burst of work should show the true one.
 
 **Why sharing keeps the right to read the whole.** A narrowed directory loses it, and its own kernel would then ask for the attributes before every name.
 

@@ -24,7 +24,7 @@ pub(crate) struct Dir {
     /// The last purge that got as far as barring its names.
     pub(super) barred_by: Option<PurgeId>,
     /// When this client last flushed it for a reader, and kept the right to write it all.
-    pub(super) glimpsed_at: Instant,
+    pub(super) glimpsed_at: Option<Instant>,
     /// The top of the job's tree that it is in, if this client is building that.
     pub(super) top: Option<Ino>,
 }
@@ -80,7 +80,7 @@ impl Dir {
             uncontended_since,
             uncached_until: Instant::default(),
             barred_by: None,
-            glimpsed_at: Instant::default(),
+            glimpsed_at: None,
             top: None,
         }
     }

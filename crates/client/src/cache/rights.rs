@@ -130,13 +130,11 @@ impl Cache {
         rt.waiters_mut().wake_inode(ino);
     }
 
-    /// Notes a flush for a reader. Returns whether this client has changed the directory since a recent one.
-    pub(crate) fn note_glimpsed(&mut self, ino: Ino, now: Instant) -> bool {
-        let changed_at = self[ino].changed_at;
-        let last = self.dir_mut(ino).map(|dir| std::mem::replace(&mut dir.glimpsed_at, now));
-        last.is_some_and(|last| {
-            last != Instant::default() && last < changed_at && now.since(last) < WATCHED_FOR
-        })
+    /// Notes a flush for a reader that `asked` then. Returns whether this client has changed the directory since then, or
+    /// since a recent one.
+    pub(crate) fn note_glimpsed(&mut self, ino: Ino, asked: Instant) -> bool {
+        let last = self.dir_mut(ino).and_then(|dir| dir.glimpsed_at.replace(asked));
+        last.filter(|&last| asked.since(last) < WATCHED_FOR).unwrap_or(asked) < self[ino].changed_at
     }
 
     /// Removes the chosen rights on names. Returns each range, and the last batch that depends on the right to it.

@@ -6,7 +6,7 @@
 
 use deputy_namespace::{Effect, effects};
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Ino, Mode, Name, NameRange, RecallKind, Record, Seq, Span};
+use deputy_proto::{Ino, Mode, Name, NameRange, RecallKind, Record, Seq, ShardId, Span};
 
 use super::open::OpenRecall;
 use crate::runtime::Wait;
@@ -60,6 +60,14 @@ pub(super) fn try_narrowing(wb: &mut Writeback<'_>, open: &mut OpenRecall) -> bo
     wb.rt.waiters_mut().wake(Wait::Recall(ino));
     wb.rt.set_timer(wb.rt.now());
     false
+}
+
+/// Whether the batches that are not ready can do without the right to write the whole of `dir`.
+pub(super) fn needs_only_names(wb: &mut Writeback<'_>, shard: ShardId, dir: Ino) -> bool {
+    wb.stream(shard).is_ready(wb.cache[dir].last_batch()) || {
+        wb.flush(shard);
+        !Uses::of(dir, wb.stream(shard).unready_records()).changes_itself
+    }
 }
 
 /// What the records that are not ready do to one inode.

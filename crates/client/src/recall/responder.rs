@@ -9,7 +9,7 @@ use deputy_proto::{Ino, Instant, Mode, Progress, Recall, RecallKind, Record, Seq
 use super::give_up::{GiveUp, last_dependent_batch};
 use super::idle::Idleness;
 use super::inquiry::OpenInquiry;
-use super::narrow::try_narrowing;
+use super::narrow::{needs_only_names, try_narrowing};
 use super::open::{Flushed, OpenRecall, Recalls};
 use crate::cache::Node;
 use crate::calls::Calls;
@@ -198,15 +198,13 @@ impl<'a> Responder<'a> {
     }
 
     /// A kernel asks for a directory's attributes before each use of a name in it. With an anchor, its mount can answer that.
-    fn share_if_watched(&mut self, shard: ShardId, dir: Ino) {
-        let is_written = |node: &&Node| node.holds(Mode::Write) && node.is_dir() && node.attr().nlink > 0;
-        let Some(last_batch) = self.wb.cache.get_from(shard, dir).filter(is_written).map(Node::last_batch)
-        else {
-            return;
-        };
-        if self.wb.cache.note_glimpsed(dir, self.wb.rt.now())
-            && self.wb.stream(shard).is_ready(last_batch)
+    fn share_if_watched(&mut self, open: &OpenRecall) {
+        let (shard, dir) = (open.shard, open.recall.ino);
+        let is_written = |node: &Node| node.holds(Mode::Write) && node.is_dir() && node.attr().nlink > 0;
+        if self.wb.cache.get_from(shard, dir).is_some_and(is_written)
+            && self.wb.cache.note_glimpsed(dir, open.since)
             && !self.calls.needs(dir)
+            && needs_only_names(&mut self.wb, shard, dir)
         {
             probe::reached("shared a directory that another client watches");
             self.wb.share(dir);
@@ -262,7 +260,7 @@ impl<'a> Responder<'a> {
             self.wb.flush_if_full(shard);
         }
         if recall.kind == RecallKind::Flush {
-            self.share_if_watched(shard, recall.ino);
+            self.share_if_watched(open);
         }
         let stream = self.wb.append(shard);
         stream.ack_recall(recall, open.flushed.is_some_and(|flushed| stream.is_ready(flushed.with_any_work)));

@@ -19,7 +19,7 @@ impl Writeback<'_> {
         self.append(self.cache[ino].home()).hand_back(Record::Downgrade { ino });
     }
 
-    /// Lets others pass through a directory that this client goes on writing in. Every batch that depends on it must be ready.
+    /// Lets others pass through a directory that this client goes on writing in. Every batch that changes the directory itself must be ready.
     pub(crate) fn share(&mut self, dir: Ino) {
         self.cache.share(self.rt, dir);
         self.append(self.cache[dir].home()).hand_back(Record::Share { dir });

@@ -43,6 +43,25 @@ fn a_writer_that_is_watched_is_not_asked_for_each_stat_of_its_directory() {
 }
 
 #[test]
+fn a_writer_that_always_has_an_upload_under_way_shares_its_directory_too() {
+    let (mut world, a, b) = cluster();
+    let dir = must(&mut world, a, async |fs| fs.stat("d").await).ino;
+    world.script_store([millis(20); 100]);
+    let writer = world.spawn(a, async |fs| {
+        for number in 0..200 {
+            fs.put(&format!("d/{number}"), vec![b'x'; 5000]).await.unwrap();
+            fs.sleep(millis(2)).await;
+        }
+    });
+    world.run_for(millis(10));
+    let before = recalls(&world);
+    (0..10).for_each(|_| _ = must(&mut world, b, async move |fs| fs.call(Call::GetAttr { ino: dir }).await));
+    assert_eq!(recalls(&world) - before, 1);
+    world.join(writer);
+    world.audit();
+}
+
+#[test]
 fn listings_without_a_break_leave_several_writers_half_their_time() {
     let changes = [false, true].map(|is_listed| {
         let (mut world, _, reader) = cluster();
