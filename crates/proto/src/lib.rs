@@ -16,7 +16,6 @@ mod message;
 mod mode;
 mod name;
 mod open_mode;
-mod order;
 pub mod probe;
 mod record;
 mod right;
@@ -44,7 +43,6 @@ pub use message::{
 pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
-pub use order::Order;
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal};
 pub use right::{Body, EarlyGrant, Grant, Inquiry, Intent, MAX_ENTRIES_TAKEN, Recall, RecallKind, Span};
 pub use sharing::{

@@ -147,8 +147,6 @@ pub enum Query {
         /// The call may have waited for other rights already. It queues as if it had asked that much sooner.
         call_age: Duration,
     },
-    /// Has the shard make a change. If it can't, it grants the name instead.
-    Order { place: crate::Place, order: Box<crate::Order> },
     /// Asks for this many more ranges of inode numbers.
     Numbers {
         ranges: u32,
@@ -156,13 +154,6 @@ pub enum Query {
     Lock(LockQuery),
     /// Asks for what `statfs` shows.
     Space,
-}
-
-impl Query {
-    pub fn right(ino: Ino, intent: Intent) -> Query {
-        let (also, prefetch, call_age) = Default::default();
-        Query::Right { ino, intent, also, prefetch, call_age }
-    }
 }
 
 /// From a shard to a client.
@@ -255,8 +246,6 @@ pub enum Answer {
     /// The right that was asked for, then any that were prefetched. With none, the client must ask again.
     Granted(Vec<Grant>),
     Glimpse(Glimpse),
-    /// An order has been carried out, on this file.
-    Made(Box<Grant>),
     /// How other sessions have the file open, according to their pins.
     OpenElsewhere(OpenMode),
     /// The directory has been relocated to that shard.

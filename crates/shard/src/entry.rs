@@ -123,19 +123,13 @@ pub(crate) enum Decision {
         #[serde(with = "crate::right::run")]
         rights: Vec<Right>,
     },
-    /// Carries an order out under `right`, which ends with it. If that fails, the right stays.
-    Order { session: SessionId, right: Right, order: Box<deputy_proto::Order> },
     /// A glimpse is about to show an inode, and what `name` in it points to, to a session that holds no right on them.
     Reveal { ino: Ino, name: Option<Name> },
 }
 
 impl Decision {
     pub(crate) fn rights(&self) -> &[Right] {
-        match self {
-            Decision::Grant { rights, .. } => rights,
-            Decision::Order { right, .. } => std::slice::from_ref(right),
-            Decision::Reveal { .. } => &[],
-        }
+        if let Decision::Grant { rights, .. } = self { rights } else { &[] }
     }
 }
 

@@ -228,7 +228,7 @@ impl State {
         entry.commands.into_iter().for_each(|command| self.on_command(command, events));
         self.reap_orphans(events);
         for decision in entry.decisions {
-            let given = self.on_decision(decision, events);
+            let given = self.on_decision(decision);
             events.push(|| Event::Decided(given));
         }
         let Totals { changes, records, grants, evictions, .. } = self.totals;
@@ -251,7 +251,7 @@ impl State {
     }
 
     /// Returns the rights that it gave.
-    fn on_decision(&mut self, decision: Decision, events: &mut Events) -> Vec<Right> {
+    fn on_decision(&mut self, decision: Decision) -> Vec<Right> {
         match decision {
             Decision::Grant { session, mut rights } => {
                 let first = rights.first().filter(|first| self.is_grantable(session, first));
@@ -267,12 +267,6 @@ impl State {
                 }
                 self.totals.grants += rights.len() as u64;
                 rights
-            }
-            Decision::Order { session, right, order } => {
-                let given =
-                    self.on_decision(Decision::Grant { session, rights: vec![right.clone()] }, events);
-                let made = given.first().and_then(|right| self.carry_out(session, right, *order, events));
-                made.map_or(given, |file| vec![Right::whole(file, deputy_proto::Mode::Write)])
             }
             Decision::Reveal { ino, name } => {
                 let child = name.and_then(|name| self.tree.get(ino)?.dir()?.entries.get(&name));

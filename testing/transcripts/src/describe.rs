@@ -105,7 +105,6 @@ impl Paths {
             Query::Right { ino, intent, prefetch, .. } => {
                 format!("{}, reading {prefetch} ahead", self.intent(*ino, intent))
             }
-            Query::Order { place, .. } => format!("change {}", self.place(place)),
             Query::Numbers { .. } => "inode numbers".to_owned(),
             Query::Lock(wants) => match wants.purpose {
                 LockPurpose::Test => format!("test for locks on {}", self.path(wants.ino)),

@@ -37,11 +37,6 @@ impl Cache {
         self.weight_at_most += 1;
     }
 
-    /// The shard has removed a name of it.
-    pub(crate) fn note_unlinked(&mut self, ino: Ino, time: Timestamp) {
-        self.node_mut(ino).attr.unlinked(time);
-    }
-
     /// Adds the first name of a new inode.
     pub(crate) fn insert_entry(
         &mut self,

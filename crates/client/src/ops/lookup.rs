@@ -22,7 +22,10 @@ pub(super) fn lookup(at: &mut Attempt<'_>, place: &Place) -> OpResult<LookupResu
         (None, Some(glimpse)) => (glimpse.entries.get(&place.name), glimpse.child),
         (None, None) if let Some(target) = at.call.found() => (Some(target), None),
         (None, None) => {
-            let creating = None;
+            let creating = at
+                .prefixes
+                .range_for_lookup(place, at.now())
+                .filter(|_| !at.read_ahead.is_only_looking(place.dir));
             let opening = at.findings.expects_open_in(place.dir);
             let (name, taking) = (place.name.clone(), at.read_ahead.handovers().is_expected(place));
             return Err(at.query(place.dir, Intent::Lookup { name, creating, opening, taking }));

@@ -16,7 +16,7 @@ use super::open_modes::ensure_right_to_open;
 use super::{files, relocate, xattrs};
 use crate::api::{Caller, Created, Found, FsError, NewInode, Opened, Stat, Unnamed, Victim};
 use crate::cache::{Dentry, Node};
-use crate::runtime::{OpResult, Wait};
+use crate::runtime::OpResult;
 use crate::writeback::record::Creation;
 
 const MAX_LINKS: u32 = 65_000;
@@ -34,19 +34,6 @@ pub(super) fn create(
     truncate: bool,
     mode: OpenMode,
 ) -> OpResult<Created> {
-    let order = |at: &mut Attempt<'_>| {
-        let parent = &at.wb.cache[place.dir];
-        let (shard, time) = (parent.home(), parent.next_change_time(at.wb.rt));
-        let settings =
-            initial_settings(at.call.caller(), parent.attr(), Kind::File, perm, 0, at.wb.rt.wall_time());
-        at.wb.sessions.ensure_number(at.wb.rt, shard)?;
-        let target = Target { ino: at.wb.sessions[shard].take_number(), kind: Kind::File };
-        Ok(deputy_proto::Order::Create { target, time, settings })
-    };
-    if let Some(ino) = leave_to_shard(at, place, order)? {
-        let found = Found { stat: at.stat_for_kernel(ino), ttl: Duration::ZERO };
-        return Ok(Created { found, handle: at.wb.handles.open_file(ino, mode), mode });
-    }
     let Some(existing) = at.ensure_name(place)? else {
         let found = create_inode(at, place, perm, &NewInode::File)?;
         return Ok(Created { found, handle: at.wb.handles.open_file(found.stat.ino, mode), mode });
@@ -70,46 +57,6 @@ pub(super) fn create(
         }
         _ => Err(FsError::Stale.into()),
     }
-}
-
-/// In a split directory, has the shard carry out an order. Returns the file once it has.
-fn leave_to_shard(
-    at: &mut Attempt<'_>,
-    place: &Place,
-    order: impl FnOnce(&mut Attempt<'_>) -> OpResult<deputy_proto::Order>,
-) -> OpResult<Option<Ino>> {
-    let shard = at.wb.cache.home_of(place.dir);
-    let made = at.call.answers_about(place.dir).find_map(|answer| match answer {
-        deputy_proto::Answer::Made(grant) => Some((**grant).clone()),
-        _ => None,
-    });
-    if let Some(grant) = made {
-        let file = grant.ino;
-        at.wb.install_grants(shard, vec![grant]);
-        at.wb.rt.counters_mut().saved_changes += 1;
-        return Ok(Some(file));
-    }
-    if let Some((query, _)) =
-        at.wb.sessions.queries().sent_by(at.call.ticket()).next().filter(|_| at.call.retries().count > 0)
-    {
-        return Err(Wait::Answer(query).into());
-    }
-    let is_split = at
-        .wb
-        .cache
-        .get(place.dir)
-        .is_some_and(|dir| dir.whole().is_none() && !dir.covers(&place.name, Mode::Read));
-    if !is_split || at.call.retries().count > 0 {
-        return Ok(None);
-    }
-    // The anchor is in use.
-    at.cached_entry(&Place { dir: place.dir, name: Default::default() }, Mode::Read)?;
-    at.wb.sessions.ensure_attached(at.wb.rt, shard)?;
-    // Inode numbers are used in order.
-    at.wb.ensure_saved(shard, at.wb.cache[place.dir].last_batch())?;
-    let query = deputy_proto::Query::Order { place: place.clone(), order: Box::new(order(at)?) };
-    at.call.retries().count += 1;
-    Err(at.wb.sessions.query(at.wb.rt, shard, at.call.ticket(), query).into())
 }
 
 pub(super) fn make(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode) -> OpResult<Found> {
@@ -222,12 +169,6 @@ pub(super) fn link(at: &mut Attempt<'_>, ino: Ino, place: &Place) -> OpResult<Fo
 }
 
 pub(super) fn remove(at: &mut Attempt<'_>, place: &Place, is_dir: bool, victim: Victim) -> OpResult<Unnamed> {
-    let order = |at: &mut Attempt<'_>| Ok(deputy_proto::Order::Unlink { time: change_time(at, place.dir) });
-    if !is_dir && let Some(ino) = leave_to_shard(at, place, order)? {
-        at.wb.cache.note_unlinked(ino, at.wb.rt.wall_time());
-        at.wb.on_unlinked(ino);
-        return Ok(Unnamed { ino, replaced: None, has_links_left: false });
-    }
     let target = at.ensure_name(place)?.ok_or(FsError::NotFound)?;
     let removed = ensure_removable(at, place.dir, target, is_dir)?;
     if victim.is_other_than(Some(target.ino)) {

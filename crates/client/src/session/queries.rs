@@ -51,10 +51,6 @@ impl Queries {
     pub(super) fn open(&mut self, shard: ShardId, owner: Option<Ticket>, query: &Query) -> QueryId {
         let subject = match query {
             Query::Right { ino, intent, .. } => Subject::Right(*ino, intent.clone()),
-            Query::Order { place, .. } => {
-                let range = deputy_proto::NameRange::only(&place.name);
-                Subject::Right(place.dir, Intent::Change { name: place.name.clone(), range })
-            }
             Query::Numbers { .. } => Subject::Numbers,
             Query::Lock(wants) => Subject::Lock(wants.ino),
             Query::Space => Subject::Space,

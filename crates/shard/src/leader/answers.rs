@@ -22,7 +22,7 @@ pub(super) fn early(state: &State, session: SessionId, id: EarlyGrantId, right: 
     Answer::Early { id, logged, grant: Box::new(grant(state, session, right)) }
 }
 
-pub(super) fn grant(state: &State, session: SessionId, Right { ino, mode, span }: Right) -> Grant {
+fn grant(state: &State, session: SessionId, Right { ino, mode, span }: Right) -> Grant {
     let inode = state.tree().get(ino).expect("it has just been granted");
     let open_elsewhere = state.pins().elsewhere(ino, session);
     let (xattrs, is_remote) = (state.tree().xattrs(ino), inode.access.is_remote);

@@ -263,16 +263,6 @@ impl Arbiter {
             self.retain_waiters(round, ino, |_, round, _, waiter| {
                 let rights = given.remove(&waiter.id)?;
                 waiter.pending = None;
-                if waiter.order.is_some()
-                    && let [file] = &rights[..]
-                    && file.ino != ino
-                {
-                    return Some(Answer::Made(Box::new(answers::grant(
-                        round.state,
-                        waiter.session,
-                        file.clone(),
-                    ))));
-                }
                 (!rights.is_empty()).then(|| answers::granted(round.state, waiter.session, rights))
             });
             self.queues.wake(ino);
@@ -462,14 +452,6 @@ impl Arbiter {
                 self.chooser.note_stopped(ino, since, round.now);
                 return Some(answers::glimpse(state, &self.chooser, (ino, inode), waiter));
             }
-            // A right on the name would only have to be given back.
-            if matches!(waiter.intent, Intent::Lookup { opening: false, .. })
-                && right.name().is_some()
-                && answers::named_child(state, ino, &waiter.intent)
-                    .is_none_or(|child| child.kind != Kind::Dir)
-            {
-                return self.glimpse(round, (ino, inode), waiter);
-            }
             return self.grant(round, waiter, right, neighbours);
         }
 
@@ -619,19 +601,6 @@ impl Arbiter {
             && state.holders().name_rights_of(session) >= state.limits().name_rights_per_session
         {
             return Some(Answer::Exhausted);
-        }
-        if let Some(order) = waiter.order.clone().filter(|_| right.name().is_some())
-            && self.name_grants.add(&right)
-        {
-            self.chooser.note_fight(ino, round.now);
-            self.unlogged.push_back((
-                ino,
-                waiter.id,
-                Decision::Order { session, right: right.clone(), order },
-            ));
-            neighbours.note_grant(&right);
-            waiter.pending = Some(Pending::Grant(right));
-            return None;
         }
         let widened = self.chooser.widen(state, session, &right, &waiter.intent, neighbours.is_crowded());
         if self.name_grants.is_in_way_of(&widened) {

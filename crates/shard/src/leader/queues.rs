@@ -38,7 +38,6 @@ pub(super) struct Waiter {
     /// Its client is far away: see `precedence`.
     pub(super) is_far: bool,
     pub(super) stage: Stage,
-    pub(super) order: Option<Box<deputy_proto::Order>>,
     pub(super) pending: Option<Pending>,
     pub(super) has_asked_ahead: bool,
     pub(super) awaits_roll_call: bool,
@@ -207,7 +206,6 @@ mod tests {
             is_far: false,
             stage: Stage::Glimpsing,
             pending: None,
-            order: None,
             has_asked_ahead: false,
             stopped_writers_at: None,
             awaits_roll_call: false,

@@ -103,16 +103,7 @@ impl Leader {
         let saved = state.sessions().get(session)?.saved();
         let policy = &self.config.policy;
         self.queries = self.queries.saturating_add(1);
-        let (query, order) = match query {
-            Query::Order { place, order } => {
-                let intent =
-                    Intent::Change { range: deputy_proto::NameRange::only(&place.name), name: place.name };
-                (Query::right(place.dir, intent), Some(order))
-            }
-            query => (query, None),
-        };
         let command = match query {
-            Query::Order { .. } => unreachable!("it has become a query for a right"),
             Query::Right { ino, intent, also, prefetch, call_age } => {
                 let (queued_at, stage) = (self.clock.now(), Stage::first_for(&intent));
                 let is_far = self.clients.lease(session).is_some_and(|it| it.distance() != Distance::Near);
@@ -135,7 +126,6 @@ impl Leader {
                     is_far,
                     stage,
                     pending: None,
-                    order,
                     has_asked_ahead: false,
                     stopped_writers_at: None,
                     awaits_roll_call: false,

@@ -157,34 +157,6 @@ impl State {
         self.evict(id, EvictionReason::Overstepped(overstep.to_string()), events);
     }
 
-    /// Returns the file that was made or removed.
-    pub(super) fn carry_out(
-        &mut self,
-        id: SessionId,
-        right: &crate::right::Right,
-        order: deputy_proto::Order,
-        events: &mut Events,
-    ) -> Option<Ino> {
-        let place = Place { dir: right.ino, name: right.name()?.clone() };
-        let (file, record) = match (order, self.tree.get(place.dir)?.dir()?.entries.get(&place.name)) {
-            (deputy_proto::Order::Create { target, time, settings }, None) => {
-                let (edits, link) = Default::default();
-                (target.ino, Record::Create { place, target, time, settings, edits, link })
-            }
-            (deputy_proto::Order::Unlink { time }, Some(target)) if target.kind == Kind::File => (
-                target.ino,
-                Record::Change(Change::Unlink { place, removed: Removal { target, retained: true }, time }),
-            ),
-            _ => return None,
-        };
-        let pack = PackId { shard: self.id, session: id, batch: Seq(0) };
-        self.on_record(&record, pack, &mut LastRange::default(), events).ok()?;
-        self.totals.changes += 1;
-        self.rights.release(&mut self.tree, id, right.ino, &right.span);
-        events.free(right.ino);
-        Some(file)
-    }
-
     fn on_record(
         &mut self,
         record: &Record,
