@@ -33,9 +33,21 @@ That logged right keeps out every right on the whole directory, and tells the ne
 A new name comes with its *stem*, all names that extend it, if those are free. That makes `x`, `x.tmp.123` and the rename between them one query. Names with a file stay with their maker while it is busy there, up to 1,024.
 They still go back after 2 s of rest: a directory shows its true mtime only when no name is held for writing.
 
+## Where the 2 ms went
+
+From the mounts' traces, 0.5 ms away, with the servers' disks in memory (medians, a debug build on a busy machine):
+
+| | |
+|---|---|
+| An early grant: the network, and four threads woken in turn | 0.74 ms |
+| An answer through the log adds the trip to a follower, two writes and their threads | 1.4 ms or more |
+| The kernel's requests for one temporary file | 13 calls of the client core |
+
+So the rest is the kernel. A directory that others are changing can't have its attributes cached, and the kernel asks for them at each step of each path. On Linux 6.18, where a private temporary file takes 0.5 ms, that is about half of the 1.8 ms.
+
 ## The shard makes the change itself
 
-The commit "Try having the shard make a contended change itself" has it, and the next removes it. A client in a split directory sends its create or unlink, and holds no name. It leaves out two things that would have cost it more: the order behind unsaved batches, and a table of results
+The commit "Bring back the trial in which the shard makes a change" has it, and the next removes it. (8abcb677 has it too, with a slip from a merge that keeps it from compiling.) A client in a split directory sends its create or unlink, and holds no name. It leaves out two things that would have cost it more: the order behind unsaved batches, and a table of results
 for requests that are repeated after an election. One run each, on 32 cores with Linux 6.18, 8 shards and three replicas:
 
 | | The shard makes it | Early grants |
@@ -51,3 +63,11 @@ It loses because the kernel looks a name up before it creates or removes it, and
 It wins only on one name that all want all the time, where a right has to travel. That does not pay for a second way to change the tree ([why not](one-way-to-change-the-tree.md)).
 
 To repeat it: `deputy up DIR --mounts 3 --shards 8 --rtt-us 500`, then `deputy bench sharing`, `deputy bench fights`, and `deputy bench shared --random --sessions 4000`.
+
+## What is left
+
+**One directory takes 128,000 changes a second with 4,000 sessions, and 181,000 with 512, where 300,000 are wanted** (one run of 4 s each, as above). With 512 the leader's thread is full, at about 6 µs a change, and its profile is flat:
+36% decides on grants, 15% applies them, 30% applies batches and releases. A quarter of it all is searches of the split's B-tree, which we made cheaper with compact keys (`shard/src/bound.rs`). With 4,000 each message also wakes a thread for itself, and the servers' time for a change doubles.
+
+Trimming would not be enough. We would keep a name that is made and removed within one batch out of the replicated state altogether: log early grants only when a batch or a rival needs them, and let the client's release cancel the rest in the leader's memory.
+Beyond that, the decision needs only the names of one directory, and could move to the threads that read the connections.

@@ -52,6 +52,9 @@ A writer that two mounts list, look up names of, or both, kept 73 to 76% of its 
 
 ## What is left
 
+- **A listing behind 50,000 unsent creates has not been timed through real mounts on a quiet machine.** Five rounds of a debug build on an overloaded one took 209 ms at the median, where 100 ms are wanted at p99. The command is
+  `DEPUTY_HOLD_RECORDS=60000 deputy up DIR --mounts 2 --rtt-us 500`, then `deputy bench fights DIR/mnt0 DIR/mnt1 --cluster DIR/cluster.toml --only unsent_creates`.
+- A mount's first create beside a busy writer of the whole directory still draws four or five recalls in turn. Nothing in a lookup says that a create will follow, until the mount has made one there.
 - A purge can still wait out its names: if the directory has more than 1,024 cached, or if the call that holds its lock is a lookup or a listing. After a lookup the kernel checks permissions again under the lock, and would be held there.
 - A `stat` of a file that a busy writer has just made is two flushes, one for the lookup and one for the attributes.
 - A query waits for its client's own release to be saved. It could follow that release at once, and name it.
