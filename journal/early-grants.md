@@ -47,7 +47,7 @@ So the rest is the kernel. A directory that others are changing can't have its a
 
 ## The shard makes the change itself
 
-The commit "Bring back the trial in which the shard makes a change" has it, and the next removes it. (8abcb677 has it too, with a slip from a merge that keeps it from compiling.) A client in a split directory sends its create or unlink, and holds no name. It leaves out two things that would have cost it more: the order behind unsaved batches, and a table of results
+Commit e2b13ada has it, and the next removes it. (8abcb677 has it too, with a slip from a merge that keeps it from compiling.) A client in a split directory sends its create or unlink, and holds no name. It leaves out two things that would have cost it more: the order behind unsaved batches, and a table of results
 for requests that are repeated after an election. One run each, on 32 cores with Linux 6.18, 8 shards and three replicas:
 
 | | The shard makes it | Early grants |
