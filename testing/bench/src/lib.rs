@@ -38,7 +38,7 @@ enum Benchmark {
     Farm(farm::Args),
     /// Create and remove files in one directory from every session
     Shared(shared::Args),
-    /// Time fifteen common kinds of work through three real mounts
+    /// Time common kinds of work through three real mounts
     Sharing(sharing::Args),
     /// Have real mounts race for names, and watch each other's writing
     Fights(fights::Args),

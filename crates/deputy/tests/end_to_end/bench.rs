@@ -49,7 +49,7 @@ fn every_pattern_of_sharing_gets_right_answers() {
         .args(["bench", "sharing", "--seconds", "0.2", "--json"])
         .args([0, 1, 2].map(|k| cluster.mount(k)));
     let report = faultless(&succeed(&mut command));
-    assert_eq!(report.as_object().unwrap().values().filter(|it| it["step_ms"].is_number()).count(), 15);
+    assert_eq!(report.as_object().unwrap().values().filter(|it| it["step_ms"].is_number()).count(), 18);
 }
 
 #[test]

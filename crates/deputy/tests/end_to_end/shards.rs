@@ -69,6 +69,41 @@ fn names_move_and_link_between_shards() {
 }
 
 #[test]
+fn linking_moving_and_removing_a_tree_between_shards_waits_for_few_round_trips() {
+    const FILES: usize = 600;
+    let cluster = TestCluster::up("--mounts 2 --shards 4");
+    let [a, b] = directories_on_two_shards(&cluster);
+    let ours = cluster.mount(1);
+    bash(&ours, &format!("mkdir {a}/tree; cd {a}/tree; touch $(seq {FILES}); sync -f ."));
+    let waits = || cluster.metric(Node::Mount(1), "deputy_mount_blocking_round_trips_total");
+    let before = waits();
+    bash(&ours, &format!("cp -al {a}/tree {b}/links; mv {a}/tree/* {b}; rm -r {b}/links; sync -f ."));
+    assert!(waits() - before < FILES as f64 / 10.0, "{}", waits() - before);
+
+    assert_eq!(list(&cluster.mount(0).join(&b)).len(), FILES);
+    assert_eq!(fs::metadata(cluster.mount(0).join(&b).join("1")).unwrap().nlink(), 1);
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn a_job_that_was_left_on_its_parents_shard_moves_once_it_is_busy() {
+    let cluster = TestCluster::up("--mounts 2 --shards 8");
+    let (scheduler, worker) = (cluster.mount(0), cluster.mount(1));
+    let shard = |path: &str| deputy_proto::Ino(inode(&worker.join(path))).origin();
+    let mut jobs = 0..;
+    eventually("a job has begun on one shard and gone on on another", || {
+        let job = jobs.next().unwrap();
+        bash(&scheduler, &format!("mkdir brief{job} busy{job}"));
+        bash(&worker, &format!("touch brief{job}/f; rm -r brief{job}; cd busy{job}; touch $(seq 600)"));
+        assert_eq!(list(&scheduler.join(format!("busy{job}"))).len(), 600);
+        shard(&format!("busy{job}/1")) != shard(&format!("busy{job}/600"))
+    });
+    succeed(&mut cluster.command("fsck"));
+    bash(&scheduler, "rm -r busy*; sync -f .");
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
 fn two_mounts_that_each_move_a_directory_into_the_other_make_no_cycle() {
     let cluster = TestCluster::up("--mounts 2 --shards 4");
     let [a, b] = directories_on_two_shards(&cluster);

@@ -3,6 +3,7 @@
 //! Each pattern has a budget of round trips. One or more is about what a synchronous server would need, and less is what
 //! delegation should give. They are best counted on a slow network: `deputy up DIR --mounts 3 --rtt-us 10000`.
 
+mod across;
 mod alone;
 mod in_turn;
 mod steps;
@@ -76,6 +77,9 @@ const PATTERNS: &[Pattern] = &[
     pattern!(in_turn::link_tree, 0.5),
     pattern!(in_turn::job_directory, 6.0),
     pattern!(in_turn::ping_pong, 5.0),
+    pattern!(across::link_across_shards, 0.05),
+    pattern!(across::move_across_shards, 0.05),
+    pattern!(across::publish_across_shards, 1.5),
 ];
 
 #[derive(Serialize)]
