@@ -67,7 +67,7 @@ impl Config {
             min_window_bytes: 0,
             max_backlog_bytes: 128 << 20,
             cache_items: 1_000_000,
-            busy_entries: 256,
+            busy_entries: 64,
         }
     }
 }
