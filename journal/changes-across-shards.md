@@ -53,6 +53,17 @@ A relocation is such a transaction too, but no program has asked for it, and nob
 The first version skipped the move otherwise. With eight jobs starting at once on each mount that was nearly always, and 3,331 of 4,000 job directories stayed on one shard.
 Now the mount's later changes wait until the streams have drained, which takes one upload. After half a second the directory stays where it is.
 
+## Measured
+
+Through real mounts, 10 ms from 8 shards, in the development profile on a busy machine, so these are upper bounds: `deputy bench sharing DIR/mnt{0,1,2} --rtt-us 10000`.
+
+| Pattern | A step | Round trips |
+|---|---|---|
+| `link_across_shards`: link 3,000 files into a job on another shard, remove both jobs, sync | 0.20 ms | 0.02 |
+| `move_across_shards`: the same with renames | 0.15 ms | 0.015 |
+
+Before, each of those files took two transactions of two round trips.
+
 ## The judges
 
 The oracle used to take a spanning change for made when its commit was recorded, and its call for unanswered. Now it is made at once, with a part in several batches. A transaction is saved when any of its batches is applied,
