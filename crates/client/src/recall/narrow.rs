@@ -26,7 +26,8 @@ pub(super) fn try_narrowing(wb: &mut Writeback<'_>, open: &mut OpenRecall) -> bo
         wb.rt.set_timer(obstacle.slow_from());
         return false;
     }
-    if std::mem::replace(&mut open.has_tried_narrowing, true) || probe::planted(Bug::AnswerBehindStore) {
+    let saved = wb.stream(shard).saved();
+    if open.tried_narrowing_at.replace(saved) == Some(saved) || probe::planted(Bug::AnswerBehindStore) {
         return false;
     }
     wb.flush(shard);

@@ -25,7 +25,8 @@ pub(super) struct OpenRecall {
     pub(super) flushed: Option<Flushed>,
     /// It is waiting for a batch that is not ready.
     pub(super) awaits_batch: bool,
-    pub(super) has_tried_narrowing: bool,
+    /// How far the stream was saved when narrowing was last tried. What was in the way may have gone since.
+    pub(super) tried_narrowing_at: Option<Seq>,
 }
 
 /// The last batches, as of the first flush for a recall.
@@ -50,7 +51,7 @@ impl Recalls {
             rival_began: since,
             flushed: None,
             awaits_batch: false,
-            has_tried_narrowing: false,
+            tried_narrowing_at: None,
         });
         true
     }

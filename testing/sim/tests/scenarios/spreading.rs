@@ -1,6 +1,8 @@
 //! A directory moves to another shard if its tree is likely to be busy, or has proved to be.
 
-use deputy_proto::Ino;
+use deputy_client::NewInode;
+use deputy_proto::{Ino, ServerId};
+use deputy_sim::{millis, place};
 
 use super::*;
 
@@ -55,4 +57,37 @@ fn a_busy_job_that_follows_a_brief_one_moves_when_it_has_grown() {
         assert!(homes.iter().filter(|home| home.0 != 0).count() >= 4, "{homes:?}");
         assert_eq!(ls(&mut world, a, "d/busy7/sources/0").len(), files);
     }
+}
+
+/// The reader's recall comes while the new home still counts the move as unsaved, and the first file is stuck after it.
+#[test]
+fn a_directory_that_was_slow_to_move_is_found_while_the_store_is_away() {
+    let (mut world, a, b) =
+        cluster_with(Settings { servers: 6, ..sharded(2) }, |config| config.busy_entries = 1);
+    world.place(ShardId(1), [3, 4, 5].map(ServerId).into());
+    remote_dir(&mut world, (b, a));
+    let mut moves = 0;
+    for job in 0..8 {
+        let dir = must(&mut world, a, async move |fs| fs.mkdir(&format!("job{job}")).await);
+        world.run_for(secs(11));
+        let absent = format!("job{job}/absent");
+        assert_eq!(world.run(b, async move |fs| fs.unlink(&absent).await), Err(FsError::NotFound));
+        world.set_store_stalled(true);
+        world.drop_replies(b, Some(|reply| matches!(reply, deputy_proto::Reply::Saved { .. })));
+        let file = must(&mut world, b, async move |fs| {
+            let file = fs.make(place(dir, "f"), NewInode::File).await?;
+            fs.append(fs.open(file).await?, "stuck").await.and(Ok(file))
+        });
+        moves += usize::from(file.origin() != dir.origin());
+        world.run_for(millis(20));
+        let stat = world.spawn(a, async move |fs| fs.call(Call::GetAttr { ino: dir }).await);
+        world.run_for(millis(800));
+        world.drop_replies(b, None);
+        world.reset_connections(b);
+        assert!(world.run_until(secs(3), |_| stat.is_done()), "job {job}");
+        world.heal();
+        assert_eq!(syncfs(&mut world, b), Ok(()));
+    }
+    assert!(moves > 0);
+    world.audit();
 }
