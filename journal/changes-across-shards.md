@@ -73,4 +73,12 @@ A session may say goodbye to unsaved work if one of its transactions has a batch
 The first 2,000 seeds found three faults. A create in a directory whose move was lost was the oracle's own mistake. A waiting call missed the wake-up when another joined its shards.
 And a move that had been lost at its origin was prepared after another client had brought the same directory there, which counted as overstepping.
 
+One run of the checker in nine found a saved name hidden while the store was away. Its records were lost, and two more runs of its seed were clean. Reading turned up one cause that fits: a holder tried only once to narrow a recalled right,
+and could not while the directory's move was undecided. It now tries again whenever more is saved (`a_directory_that_was_slow_to_move…`). That this was the checker's case is not shown.
+
 Tests: `sim: transactions`, the workload `Mover`, the checker's publisher, and `shards` on real processes.
+
+## What is left
+
+A session whose transaction is aborted ends only once it has saved what came before. If that waits for the store, the mount's own calls on the directories that it has changed since wait too, even for names that are saved.
+Other mounts are not held up. This was found by reading, and has no test. The cure is to block only the names that the lost batches use, as narrowing finds them, and to show such a directory as changing.
