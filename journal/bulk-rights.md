@@ -72,4 +72,5 @@ Two mounts that compile the same 300 files from one ccache at the same moment as
   Misses of one call now count once, and directories are taken for writing only from the third.
 - That a look into each of many jobs is a walk over their parent. The farm's inspectors took whole trees from running jobs, which cost 13% more records. A shared directory now ends the search.
 - That a recall to many holders should suggest nothing, as before. Removing 50,000 files that 200 sessions had read took 6 million recalls in nine minutes, and was not done.
+- That taking a free name is harmless. It split the directory of a client that was alone, which then showed one link and the present as its mtime. Four seeds in 34,000 caught that.
 - That the asker may as well wait for all purges. In the simulator one that was blocked held up the right that was really wanted for a second.

@@ -144,7 +144,7 @@ impl Chooser {
             Intent::Whole(mode) => Right::whole(ino, *mode),
             Intent::Anchor => Right::anchor(ino),
             Intent::Change { name, .. } => whole_or_name(Mode::Write, name),
-            Intent::Lookup { name, taking: true, .. } if is_with_one_writer(state, asker, ino, name) => {
+            Intent::Lookup { name, taking: true, .. } if self.may_take(state, waiter, ino, name) => {
                 Right::on_name(ino, Mode::Write, name)
             }
             Intent::Lookup { name, creating, .. } => {
@@ -167,6 +167,14 @@ impl Chooser {
                 for_change.unwrap_or_else(|| whole_or_name(Mode::Read, name))
             }
         }
+    }
+
+    /// Taking a name must trouble no reader, nor split a directory that nobody else is using.
+    fn may_take(&self, state: &State, waiter: &Waiter, dir: Ino, name: &Name) -> bool {
+        let in_way = |mode| state.holders().conflicting(waiter.session, &Right::on_name(dir, mode, name));
+        let writers = in_way(Mode::Read);
+        writers == in_way(Mode::Write)
+            && !(writers.is_empty() && self.suits_whole(state, waiter, dir, Mode::Write))
     }
 
     /// Whether a client that needs only a little of this inode should get all of it. The further it reads ahead, the more it may cost.
@@ -224,13 +232,6 @@ impl Chooser {
             predicted.into_iter().chain(stem).map(|range| Right { span: Span::Names(range), ..*right });
         wider.find(|it| holders.conflicting(asker, it).is_empty()).unwrap_or_else(|| right.clone())
     }
-}
-
-/// Whether nobody else has a right on `name`, but for one client that writes it. Taking it then troubles no reader.
-fn is_with_one_writer(state: &State, asker: SessionId, dir: Ino, name: &Name) -> bool {
-    let [of_reading, of_writing] = [Mode::Read, Mode::Write]
-        .map(|mode| state.holders().conflicting(asker, &Right::on_name(dir, mode, name)));
-    of_reading == of_writing
 }
 
 fn has_more_entries(state: &State, dir: Ino, range: &NameRange, than: usize) -> bool {

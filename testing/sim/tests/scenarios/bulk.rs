@@ -226,6 +226,27 @@ fn a_directory_that_goes_to_a_worker_and_back_costs_one_question_each_way() {
     world.audit();
 }
 
+/// A directory that is held in part shows the present as its mtime, and one link.
+#[test]
+fn a_client_that_takes_entries_from_nobody_leaves_their_directory_whole() {
+    let mut world = World::new(0, Settings::default());
+    let alone = world.add_client_with(|config| config.cache_items = 1);
+    must(&mut world, alone, async |fs| {
+        fs.mkdir("d").await?;
+        touch_many(&fs, "d/f", 4).await?;
+        let dir = fs.stat("d").await?.ino;
+        for file in 0..4 {
+            fs.syncfs().await?;
+            fs.sleep(secs(3)).await;
+            let name = deputy_sim::place(dir, format!("f{file}"));
+            fs.lookup(name.clone()).await?;
+            fs.call(Call::Unlink { place: name }).await?;
+            assert_eq!(fs.call(deputy_client::op::GetAttr { ino: dir }).await?.attr.nlink, 2);
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn a_result_that_is_being_taken_is_kept_or_loudly_lost_whatever_fails() {
     for (delay, is_election) in every_moment().step_by(3).flat_map(|delay| [(delay, false), (delay, true)]) {
