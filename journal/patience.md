@@ -107,6 +107,8 @@ Mended:
 
 - **Readers that passed a waiting writer died in turn** (seeds 41102227 and 41627243 at 86da0d4). Each got the right to read while the writer's recall was stalled, and so a patience of its own, without end.
   Now nobody passes a writer that has nearly waited out one holder, unless the store is down or a holder has outlasted its patience. Such a reader waits for one more turn at most.
+- **An open for mapping met failed holders in three phases**: for its right, for the question about pins, and for the right again. That was 11 of the 19 failures in 49,000 seeds. After half a second it now asks the question while it waits.
+  An early answer could miss a pin that is on its way, so the shard then flushes the holders of rights as well.
 
 Left, as known misses:
 

@@ -12,11 +12,13 @@ use deputy_proto::{Answer, Ino, Intent, Mode, OpenMode};
 use super::attempt::Attempt;
 use crate::api::FsError;
 use crate::cache::Node;
-use crate::runtime::{OpResult, Wait};
+use crate::runtime::{OpError, OpResult, Wait};
 
 /// A kernel tells its mount of the last close only after `close` or `exit` has returned. This much time is left for
 /// that before a file is called busy.
 const CLOSE_GRACE: Duration = Duration::from_millis(250);
+/// An open that may map, and has waited this long for its right, asks about pins meanwhile. Then the holders of both are waited for together.
+const ASKS_AHEAD_AFTER: Duration = Duration::from_millis(500);
 
 /// Makes sure of the right that `mode` takes.
 pub(super) fn ensure_right_to_open<'a>(
@@ -24,13 +26,40 @@ pub(super) fn ensure_right_to_open<'a>(
     ino: Ino,
     mode: OpenMode,
 ) -> OpResult<&'a Node> {
+    let needed = if mode.writes { Mode::Write } else { Mode::Read };
+    let is_clear = |node: &Node| node.holds(needed) && !mode.conflicts_with(node.open_elsewhere());
     // If it took the right back meanwhile, two such calls would pass it to and fro for as long as they wait.
-    if let Some(query) = at.wb.sessions.queries().find_open_modes(at.call.ticket()) {
+    if let Some(query) = at.wb.sessions.queries().find_open_modes(at.call.ticket())
+        && !at.wb.cache.get(ino).is_some_and(is_clear)
+    {
+        at.call.also_wake_on(Wait::Inode(ino));
         at.call.note_missing(ino);
         at.call.note_lacking_an_answer();
         return Err(Wait::Answer(query).into());
     }
-    at.ensure_whole(ino, if mode.writes { Mode::Write } else { Mode::Read })
+    match at.ensure_whole(ino, needed).map(drop) {
+        Err(OpError::WouldBlock(Wait::Answer(right)))
+            if mode.maps.is_some() && confirmations(at, ino) == 0 =>
+        {
+            let asks_at = at.call.began() + ASKS_AHEAD_AFTER;
+            at.call.also_wake_on(Wait::Answer(right));
+            if at.now() < asks_at {
+                return Err(Wait::Time(asks_at).into());
+            }
+            probe::reached("asked about pins while waiting for a right");
+            Err(ask_about_pins(at, ino, mode))
+        }
+        outcome => outcome.map(|()| &at.wb.cache[ino]),
+    }
+}
+
+fn ask_about_pins(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -> OpError {
+    at.call.note_lacking_an_answer();
+    at.query(ino, Intent::Open(mode))
+}
+
+fn confirmations(at: &Attempt<'_>, ino: Ino) -> usize {
+    at.call.answers_about(ino).filter(|it| matches!(it, Answer::OpenElsewhere(_))).count()
 }
 
 /// Makes sure of that right too. Returns `mode`, without its mappings if those would conflict.
@@ -39,10 +68,8 @@ pub(super) fn ensure_open_mode(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -
     if !mode.conflicts_with(elsewhere) || probe::planted(Bug::IgnoreOpenModes) {
         return Ok(mode);
     }
-    let confirmations =
-        at.call.answers_about(ino).filter(|it| matches!(it, Answer::OpenElsewhere(_))).count();
     let grace_ends = at.call.began() + CLOSE_GRACE;
-    match (confirmations, mode.is_text_busy(elsewhere)) {
+    match (confirmations(at, ino), mode.is_text_busy(elsewhere)) {
         (1.., false) => {
             probe::reached("refused a mapping");
             Ok(OpenMode { maps: None, ..mode })
@@ -52,9 +79,6 @@ pub(super) fn ensure_open_mode(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -
             Err(FsError::TextBusy.into())
         }
         (1, true) if at.now() < grace_ends => Err(Wait::Time(grace_ends).into()),
-        _ => {
-            at.call.note_lacking_an_answer();
-            Err(at.query(ino, Intent::Open(mode)))
-        }
+        _ => Err(ask_about_pins(at, ino, mode)),
     }
 }

@@ -569,7 +569,10 @@ impl Arbiter {
         let (pins, asker) = (round.state.pins(), waiter.session);
         let in_way =
             pins.on(right.ino).filter(|&(holder, pinned)| holder != asker && mode.conflicts_with(pinned));
-        let holders: BTreeSet<_> = in_way.map(|(holder, _)| holder).collect();
+        // If the asker has no right yet, those who have may have a pin on its way.
+        let needed = Right::whole(right.ino, if mode.writes { Mode::Write } else { Mode::Read });
+        let mut holders = round.state.holders().conflicting(asker, &needed);
+        holders.extend(in_way.map(|(holder, _)| holder));
 
         if !holders.is_empty() && !matches!(waiter.stage, Stage::Flushing(_)) {
             waiter.stage = Stage::Flushing(self.recall(round, waiter, right, holders, RecallKind::Flush));

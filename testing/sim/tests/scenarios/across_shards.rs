@@ -388,9 +388,9 @@ fn a_lookup_does_not_show_a_directory_as_it_was_before_it_left_for_a_shard_that_
             fs.make(deputy_sim::place(dir, "below"), deputy_client::NewInode::Dir).await
         });
         // A lookup that has waited this long makes do with a glimpse.
-        world.set_distance(a, millis(700));
+        (0..3).for_each(|server| world.set_disk_lag(ServerId(server), millis(600)));
         let lookup = world.spawn(b, async |fs| fs.lookup(place).await);
-        world.run_for(secs(1));
+        world.run_for(secs(4));
         world.heal();
         world.join(lookup).unwrap();
         world.audit();

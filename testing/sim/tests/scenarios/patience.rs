@@ -466,6 +466,20 @@ fn readers_that_pass_a_waiting_writer_and_die_cost_it_two_turns_at_most() {
 }
 
 #[test]
+fn an_open_waits_out_a_dead_holder_and_a_dead_mounts_pin_together() {
+    let (mut world, mapper, holder) = cluster();
+    let opener = world.add_client();
+    let ino = must(&mut world, opener, async |fs| fs.stat("d/old").await).ino;
+    must(&mut world, mapper, async move |fs| fs.open_in(OpenMode::MAP_READ, ino).await);
+    must(&mut world, holder, async |fs| fs.chmod("d/old", 0o666).await);
+    [mapper, holder].into_iter().for_each(|it| world.crash_client(it));
+    let open = world.spawn(opener, async move |fs| fs.open_in(OpenMode::MAP_WRITE, ino).await);
+    assert!(world.run_until(ONE_HOLDER + millis(500), |_| open.is_done()));
+    assert_eq!(world.join(open).unwrap().1, OpenMode::MAP_WRITE);
+    world.audit();
+}
+
+#[test]
 fn opens_that_wait_for_a_dead_mounts_pin_do_not_fight_over_the_file_meanwhile() {
     let mapping = OpenMode { writes: true, executes: false, maps: Some(Mode::Write) };
     let (mut world, dead, a) = cluster();
