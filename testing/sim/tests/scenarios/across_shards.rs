@@ -388,9 +388,13 @@ fn a_lookup_does_not_show_a_directory_as_it_was_before_it_left_for_a_shard_that_
             fs.make(deputy_sim::place(dir, "below"), deputy_client::NewInode::Dir).await
         });
         // A lookup that has waited this long makes do with a glimpse.
-        (0..3).for_each(|server| world.set_disk_lag(ServerId(server), millis(600)));
+        let leader = world.leader(NEAR).unwrap();
+        world.run_for(millis(10));
+        world.cut(a, leader);
         let lookup = world.spawn(b, async |fs| fs.lookup(place).await);
-        world.run_for(secs(4));
+        world.run_for(millis(600));
+        world.mend(a, leader);
+        world.run_for(secs(1));
         world.heal();
         world.join(lookup).unwrap();
         world.audit();
