@@ -19,7 +19,9 @@ pub(crate) const DIR: Ino = Ino(2);
 pub(crate) const FILE: Ino = Ino(3);
 
 pub(crate) fn config() -> Config {
-    Config::new(2, vec![ServerId(0), ServerId(1), ServerId(2)], "test".into())
+    let config = Config::new(2, vec![ServerId(0), ServerId(1), ServerId(2)], "test".into());
+    // A test's few bytes stand for a large file.
+    Config { max_resident_bytes: 0, ..config }
 }
 
 /// So many milliseconds into the test, which starts well after the clock's origin.

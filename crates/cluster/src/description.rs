@@ -34,6 +34,9 @@ pub struct Cluster {
     /// How long bytes that were written more than once are kept for the next writer, when no file has them.
     #[serde(with = "humantime_serde", default = "usual_shared_pack_grace")]
     pub shared_pack_grace: Duration,
+    /// A client that has no more than this to save takes the bytes to the servers, and does not wait for the store.
+    #[serde(default = "usual_small_write_bytes")]
+    pub small_write_bytes: u32,
     /// Added to every round trip between a client and a server, to try a network out on one machine.
     #[serde(with = "humantime_serde", default, skip_serializing_if = "Duration::is_zero")]
     pub added_round_trip: Duration,
@@ -91,6 +94,10 @@ fn usual_shared_pack_grace() -> Duration {
     Duration::from_secs(180)
 }
 
+fn usual_small_write_bytes() -> u32 {
+    32 << 10
+}
+
 impl Cluster {
     /// A new cluster of one shard, with a fresh id and the default timeouts.
     pub fn new(base: PathBuf, servers: Vec<Server>) -> Cluster {
@@ -102,6 +109,7 @@ impl Cluster {
             recall_timeout: Duration::from_secs(5),
             reconnect_window: Duration::from_secs(3600),
             shared_pack_grace: usual_shared_pack_grace(),
+            small_write_bytes: usual_small_write_bytes(),
             added_round_trip: Duration::ZERO,
             credentials: "credentials".into(),
             store: Store::Directory { path: "store".into() },

@@ -56,6 +56,9 @@ pub(crate) struct Settings {
     /// How long repeated bytes that no file has are kept for the next writer [default: 3m]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     shared_pack_grace: Option<Duration>,
+    /// Up to how many bytes a client takes to the servers, instead of waiting for the store [default: 32768]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=64 << 10))]
+    small_write_bytes: Option<u32>,
 }
 
 impl Settings {
@@ -66,6 +69,7 @@ impl Settings {
         cluster.recall_timeout = self.recall_timeout.unwrap_or(cluster.recall_timeout);
         cluster.reconnect_window = self.reconnect_window.unwrap_or(cluster.reconnect_window);
         cluster.shared_pack_grace = self.shared_pack_grace.unwrap_or(cluster.shared_pack_grace);
+        cluster.small_write_bytes = self.small_write_bytes.unwrap_or(cluster.small_write_bytes);
         if let Some(store) = &self.store {
             cluster.store = self.parse_store(store).with_context(|| format!("--store {store}"))?;
         }

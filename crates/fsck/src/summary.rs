@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use deputy_namespace::{Dir, Inode, Namespace};
-use deputy_proto::{Ino, Kind, ShardId};
+use deputy_proto::{Ino, Kind, Residence, ShardId};
 use deputy_shard::Snapshot;
 use serde::{Deserialize, Serialize};
 
@@ -129,8 +129,12 @@ impl Summary {
             self.relocated.push(ino);
         }
         for extent in inode.extents() {
-            let is_claimed = extent.pack.is_shared()
-                || extent.pack.shard == self.shard && !snapshot.may_yet_claim(extent.pack);
+            let is_claimed = match extent.pack {
+                pack if snapshot.keeps(pack) => {
+                    matches!(snapshot.read_resident(extent.source()), Residence::Here(_))
+                }
+                pack => pack.is_shared() || pack.shard == self.shard && !snapshot.may_yet_claim(pack),
+            };
             if !is_claimed || extent.offset.saturating_add(extent.len.into()) > inode.attr.size {
                 self.report(Violation::BadExtent { ino, extent });
             }

@@ -92,6 +92,7 @@ pub fn run(args: Args) -> Result<()> {
     let config = Config {
         synchronous,
         kernel_ttl: Some(KERNEL_TTL),
+        max_resident_bytes: cluster.small_write_bytes,
         ..Config::new(cluster.shards, cluster.server_ids(), shorten(label))
     };
     let config = match args.hold_records.map(u32::from) {

@@ -134,6 +134,16 @@ impl Inode {
         })
     }
 
+    /// Whether the file still has any of `extent`, in the same place.
+    pub fn has_any_of(&self, extent: &Extent) -> bool {
+        let origin = |it: &Extent| (it.pack, it.offset.wrapping_sub(it.pack_offset.into()));
+        let range = extent.offset..extent.end();
+        match &self.contents {
+            Contents::Large(extents) => extents.within(range).any(|it| origin(&it) == origin(extent)),
+            _ => self.extents().any(|it| it.clipped(&range).is_some() && origin(&it) == origin(extent)),
+        }
+    }
+
     /// What a right on `span` lets a client cache.
     pub fn body(&self, span: &Span) -> Body {
         match (&self.contents, span) {

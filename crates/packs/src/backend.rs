@@ -4,6 +4,7 @@
 //! <cluster>/deputy-store                  the marker
 //! <cluster>/<shard>/<session>-<batch>     a private pack
 //! <cluster>/<shard>/<session>-<batch>r    a remainder
+//! <cluster>/<shard>/<session>-<batch>s    a resident pack that has been shelved
 //! <cluster>/shared/<leader>-<number>      a shared pack; only servers write here
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs
 //! ```
@@ -59,14 +60,14 @@ pub(crate) fn dir_name(shard: ShardId) -> String {
 }
 
 pub(crate) fn pack_name(pack: PackId) -> String {
-    format!("{}-{}{}", pack.session, pack.whole().batch, if pack == pack.whole() { "" } else { "r" })
+    format!("{}-{}{}", pack.session, pack.whole().batch, pack.suffix())
 }
 
 pub(crate) fn pack_named(shard: ShardId, name: &str) -> Option<PackId> {
     let (session, batch) = name.split_once('-')?;
-    let (session, batch) = (session.parse().ok()?, batch.trim_end_matches('r').parse().ok()?);
+    let (session, batch) = (session.parse().ok()?, batch.trim_end_matches(['r', 's']).parse().ok()?);
     let pack = PackId { shard, session: SessionId(session), batch: Seq(batch) };
-    [pack, pack.remainder()].into_iter().find(|&pack| pack_name(pack) == name)
+    [pack, pack.remainder(), pack.resident()].into_iter().find(|&pack| pack_name(pack) == name)
 }
 
 pub(crate) fn missing_marker(cluster: impl Display) -> String {

@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use deputy_proto::PackId;
 
-use crate::StoreError;
 use crate::fetch::{self, Failure};
 use crate::format::{BLOCK_BYTES, Block, Layout, blocks_of};
 use crate::parts::{Parts, join};
 use crate::store::Objects;
+use crate::{Store, StoreError};
 
 /// The start of a pack, or all of it.
 #[derive(Default)]
@@ -60,4 +60,15 @@ pub(crate) async fn write(objects: &Objects, pack: PackId, parts: Vec<Bytes>) ->
     let blocks = layout.encode_blocks(seed, 0..layout.block_count(), &mut parts.reader());
     drop(parts);
     objects.put(pack, vec![layout.header(seed).into(), blocks.into()]).await
+}
+
+impl Store {
+    /// Tries once, in the background, to write a resident pack. Tells `done` whether it is durable.
+    pub fn shelve(&self, pack: PackId, contents: Bytes, done: impl FnOnce(bool) + Send + 'static) {
+        let objects = self.objects.clone();
+        self.runtime().spawn(async move {
+            let written = objects.in_time(write(&objects, pack, vec![contents])).await.flatten();
+            done(written.inspect_err(|error| tracing::debug!(%pack, %error, "cannot shelve a pack")).is_ok());
+        });
+    }
 }

@@ -6,7 +6,7 @@ use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use crate::PackId;
+use crate::{PackId, PackRange};
 
 /// The largest size that a file may have: what `off_t` can express.
 pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
@@ -25,6 +25,10 @@ pub struct Extent {
 impl Extent {
     pub fn end(&self) -> u64 {
         self.offset + u64::from(self.len)
+    }
+
+    pub fn source(&self) -> PackRange {
+        PackRange { pack: self.pack, offset: self.pack_offset, len: self.len }
     }
 
     /// Its part in `range`, if any.
@@ -76,12 +80,23 @@ impl Extents {
 
     /// Lays `extent` over whatever was there.
     pub fn put(&mut self, extent: Extent) {
+        let extent = self.joined_to_previous(extent).unwrap_or(extent);
         if self.leaves.is_empty() && extent.len > 0 {
             self.leaves.push(vec![extent]);
         } else {
             self.replace(extent.offset..extent.end(), Some(extent));
         }
         self.bytes += u64::from(extent.len);
+    }
+
+    /// Small appends follow each other in their resident pack as they do in the file, and so make one extent.
+    fn joined_to_previous(&self, next: Extent) -> Option<Extent> {
+        let last_byte = next.offset.checked_sub(1).filter(|_| next.pack.is_resident() && next.len > 0)?;
+        let previous = self.overlapping(last_byte..next.offset).next()?;
+        let gap = (next.offset - previous.offset) as u32;
+        let follows =
+            previous.pack == next.pack && previous.pack_offset.checked_add(gap) == Some(next.pack_offset);
+        follows.then_some(Extent { len: gap.checked_add(next.len)?, ..previous })
     }
 
     /// Makes `range` a hole.

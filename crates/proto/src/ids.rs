@@ -121,6 +121,7 @@ impl PackId {
     /// What shared packs have in place of a shard. No cluster has that many.
     pub const SHARED: ShardId = ShardId(u16::MAX);
     const REMAINDER: u64 = 1 << 63;
+    const RESIDENT: u64 = 1 << 62;
 
     /// The `number`th pack that the index's `leader`th leader has had a server write.
     pub fn shared(leader: u32, number: u64) -> PackId {
@@ -138,10 +139,30 @@ impl PackId {
         PackId { batch: Seq(self.batch.0 | Self::REMAINDER), ..self }
     }
 
-    /// The pack that this is the [remainder](PackId::remainder) of, or else itself.
+    /// The pack for [resident](crate::Resident) bytes that a batch begins. Later batches of its session may add to it.
+    #[must_use]
+    pub fn resident(self) -> PackId {
+        PackId { batch: Seq(self.batch.0 | Self::RESIDENT), ..self }
+    }
+
+    /// Whether it began as resident bytes. It may have been shelved since.
+    pub fn is_resident(self) -> bool {
+        self == self.whole().resident() && !self.is_shared()
+    }
+
+    /// The own pack of the batch that this is named for.
     #[must_use]
     pub fn whole(self) -> PackId {
-        PackId { batch: Seq(self.batch.0 & !Self::REMAINDER), ..self }
+        PackId { batch: Seq(self.batch.0 & !(Self::REMAINDER | Self::RESIDENT)), ..self }
+    }
+
+    /// What follows the batch's number in its name.
+    pub fn suffix(self) -> &'static str {
+        match self.batch.0 & (Self::REMAINDER | Self::RESIDENT) {
+            0 => "",
+            Self::RESIDENT => "s",
+            _ => "r",
+        }
     }
 }
 
@@ -149,13 +170,7 @@ impl PackId {
 impl fmt::Display for PackId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let dir: &dyn fmt::Display = if self.is_shared() { &"shared" } else { &self.shard };
-        write!(
-            f,
-            "{dir}/{}-{}{}",
-            self.session,
-            self.whole().batch,
-            if *self == self.whole() { "" } else { "r" }
-        )
+        write!(f, "{dir}/{}-{}{}", self.session, self.whole().batch, self.suffix())
     }
 }
 

@@ -18,6 +18,7 @@ mod name;
 mod open_mode;
 pub mod probe;
 mod record;
+mod resident;
 mod right;
 mod sharing;
 mod time;
@@ -44,6 +45,10 @@ pub use mode::Mode;
 pub use name::{MAX_NAME_BYTES, Name, NameRange};
 pub use open_mode::OpenMode;
 pub use record::{Change, Edit, Edits, MAX_LINK_BYTES, Place, Record, Removal};
+pub use resident::{
+    FULL_RESIDENT_PACK, MAX_RESIDENT_BYTES, MAX_RESIDENT_READ, PackRange, RESIDENT_PACK_OPEN_FOR, Residence,
+    Resident,
+};
 pub use right::{Body, EarlyGrant, Grant, Inquiry, Intent, MAX_ENTRIES_TAKEN, Recall, RecallKind, Span};
 pub use sharing::{
     Checkup, Chunk, ChunkHash, Health, INDEX_SHARD, MAX_CHUNK_BYTES, MAX_CHUNKS, Retired, Stock, Whereabouts,

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attr, Chunk, ChunkHash, DecodeError, EarlyGrant, EarlyGrantId, Entries, Grant, Ino, Inquiry, Instant,
-    Intent, Lock, LockQuery, OpenMode, PackId, QueryId, Recall, Record, Seq, ServerId, SessionId, ShardId,
-    TxnId, Whereabouts, Xattrs,
+    Intent, Lock, LockQuery, OpenMode, PackId, PackRange, QueryId, Recall, Record, Residence, Seq, ServerId,
+    SessionId, ShardId, TxnId, Whereabouts, Xattrs,
 };
 
 /// Inode numbers are granted in multiples of this.
@@ -101,6 +101,14 @@ impl Batch {
             _ => crate::decode(&self.records),
         }
     }
+
+    /// The length of `records` without any [resident](Record::Resident) bytes, which are no part of the tree.
+    pub fn tree_bytes(&self) -> usize {
+        match postcard::take_from_bytes::<(usize, Record)>(&self.records) {
+            Ok(((_, Record::Resident(_)), rest)) => rest.len(),
+            _ => self.records.len(),
+        }
+    }
 }
 
 /// Records that give rights back and acknowledge recalls. They have a lane of their own, numbered apart, so that they
@@ -154,6 +162,8 @@ pub enum Query {
     Lock(LockQuery),
     /// Asks for what `statfs` shows.
     Space,
+    /// Reads resident packs. That takes no right, since their bytes never change.
+    Resident(Vec<PackRange>),
 }
 
 /// From a shard to a client.
@@ -234,8 +244,8 @@ pub enum Reply {
         pack: PackId,
         whereabouts: Vec<Whereabouts>,
     },
-    /// `batch` points into a retired pack, and will never be applied in that form. The shard drops what follows it, in both
-    /// lanes. The client uploads the batch's whole pack, and sends again all that is not confirmed.
+    /// `batch` points into a retired pack, or has resident bytes that the shard can't take, and will never be applied in that
+    /// form. The shard drops what follows it, in both lanes. The client uploads the batch's whole pack, and sends again all that is not confirmed.
     Bounced {
         batch: Seq,
     },
@@ -268,6 +278,7 @@ pub enum Answer {
         logged: EarlyGrantId,
         grant: Box<Grant>,
     },
+    Resident(Vec<(PackRange, Residence)>),
 }
 
 /// An inode as it was at some moment after the query was sent. It comes with no right, so it serves that one call

@@ -80,6 +80,8 @@ pub enum Bug {
     RefuseRemovals,
     /// Fresh: a server shares bytes under the hash that a client claims for them.
     TrustOfferedHash,
+    /// A leader shelves a resident pack that can still grow.
+    ShelveOpenPack,
     /// Saved: a shard applies a batch that points into a retired pack.
     PointIntoRetiredPack,
     /// Saved: a shared pack is collected once the index's shard has retired it, whether or not the others have.
@@ -191,6 +193,7 @@ impl Bug {
         Bug::ApplyOwnLimits,
         Bug::RefuseRemovals,
         Bug::TrustOfferedHash,
+        Bug::ShelveOpenPack,
         Bug::PointIntoRetiredPack,
         Bug::CollectBeforeAllRetire,
     ];

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Attr, Extent, Ino, Lock, LockOwner, Name, OpenMode, PackId, RecallId, Seq, Settings, ShardId, Span,
-    Target, Timestamp, TxnId, Xattrs,
+    Attr, Extent, Ino, Lock, LockOwner, Name, OpenMode, PackId, RecallId, Resident, Seq, Settings, ShardId,
+    Span, Target, Timestamp, TxnId, Xattrs,
 };
 
 /// The longest target that a symlink may have.
@@ -42,6 +42,8 @@ pub enum Record {
     Change(Change),
     /// A change that spans shards. Each has it in its batch of one transaction, and applies its own part.
     Part(Change),
+    /// If a batch has this, it comes first.
+    Resident(Resident),
 
     /// Gives up writing the whole of `ino`, and keeps reading it.
     Downgrade {
@@ -171,6 +173,7 @@ impl Record {
             | Record::Change(_)
             | Record::BeginCustody { .. }
             | Record::Part(_)
+            | Record::Resident(_)
             | Record::Prepare { .. }
             | Record::Commit { .. } => false,
         }
@@ -275,7 +278,7 @@ pub enum Edit {
     Clear { start: u64, end: u64 },
     /// Points into the pack of this record's batch. Several edits may point to the same bytes.
     Put { offset: u64, len: u32, pack_offset: u32 },
-    /// Points into a shared pack, or into the [remainder](PackId::remainder) of this record's batch.
+    /// Points into a shared pack, or at the [remainder](PackId::remainder) or the [`Resident`] bytes of this record's batch.
     Point(Extent),
 }
 

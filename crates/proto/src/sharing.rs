@@ -55,8 +55,10 @@ pub enum Whereabouts {
     Shared { pack: PackId, offset: u32 },
     /// Somebody is uploading or copying them. It is worth asking again in a moment.
     Coming,
-    /// The asker should upload them. For a while, others are told that they are coming.
+    /// They are new. For a while, others are told that they are coming.
     Unknown,
+    /// The same, but they have been seen before. So the asker should upload them, however few, and they will be shared.
+    Wanted,
 }
 
 /// A shared pack that a collector has found in the store.

@@ -51,6 +51,7 @@ fn examine(shared: &Shared, audit: &Audit, capture: Capture) -> Result<Examinati
     let mut packs = BTreeSet::new();
     // Not `collect`, which would first gather an id for every file.
     packs.extend(capture.snapshot.extents().map(|extent| extent.pack));
+    packs.retain(|&pack| !capture.snapshot.keeps(pack));
     drop(capture.snapshot);
     let depth = if audit.reads_contents { Depth::Contents } else { Depth::Headers };
     let failed = |error: StoreError| Declined::Failed(error.to_string());

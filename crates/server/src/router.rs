@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use deputy_packs::{Sharer, StoreTester};
-use deputy_proto::{Chunk, Note, PackId, ServerId, ShardId};
+use deputy_packs::{Sharer, Store, StoreTester};
+use deputy_proto::{Checkup, Note, ServerId, ShardId};
 use deputy_replica::{PeerMessage, ShardInput};
 use deputy_replica_host::{Handle, Sink};
 use deputy_shard::{IndexJob, Output, Shard};
@@ -20,7 +20,8 @@ pub(crate) struct Router {
     mailboxes: Arc<Mailboxes>,
     peers: Arc<Peers>,
     siblings: Siblings,
-    store: StoreTester,
+    store: Store,
+    tester: StoreTester,
     sharer: Sharer,
     replies: Replies,
     frames: Vec<(ServerId, PeerFrame)>,
@@ -33,8 +34,8 @@ impl Router {
         mailboxes: Arc<Mailboxes>,
         peers: Arc<Peers>,
         siblings: Siblings,
-        store: StoreTester,
-        sharer: Sharer,
+        store: Store,
+        tester: StoreTester,
     ) -> Router {
         let replies = Replies::new(mailboxes.clone());
         Router {
@@ -42,18 +43,19 @@ impl Router {
             mailboxes,
             peers,
             siblings,
+            sharer: Sharer(store.clone()),
             store,
-            sharer,
+            tester,
             replies,
             frames: Vec::new(),
             notes: Vec::new(),
         }
     }
 
-    /// What ends an [`IndexJob`] for `pack`.
-    fn on_listed(&self, pack: PackId) -> impl FnOnce(Option<Vec<Chunk>>) + Send + use<> {
+    /// What tells the shard how its work in the object store has ended.
+    fn report<T, F: FnOnce(T) -> ShardInput + Send>(&self, input: F) -> impl FnOnce(T) + Send + use<T, F> {
         let (siblings, index) = (self.siblings.clone(), usize::from(self.shard.0));
-        move |list| siblings.wait()[index].submit([ShardInput::Listed { pack, list }], 0)
+        move |result| siblings.wait()[index].submit([input(result)], 0)
     }
 }
 
@@ -66,23 +68,27 @@ impl Sink<Shard> for Router {
         match output {
             Output::Reply { conn, reply } => self.replies.push(conn, self.shard, reply),
             Output::Note { to, note } => self.notes.push((to, note)),
-            Output::TestStore(test) => {
-                let (siblings, index) = (self.siblings.clone(), usize::from(self.shard.0));
-                self.store.test(test.bytes, move |has_passed| {
-                    siblings.wait()[index].submit([ShardInput::StoreTested { test, has_passed }], 0);
-                });
+            Output::TestStore(test) => self.tester.test(
+                test.bytes,
+                self.report(move |has_passed| ShardInput::StoreTested { test, has_passed }),
+            ),
+            Output::Index(IndexJob::Copy { from, to: pack, chunks }) => self.sharer.copy(
+                from,
+                pack,
+                chunks,
+                self.report(move |list| ShardInput::Listed { pack, list }),
+            ),
+            Output::Index(IndexJob::ReadList(pack)) => {
+                self.sharer.read_list(pack, self.report(move |list| ShardInput::Listed { pack, list }))
             }
-            Output::Index(IndexJob::Copy { from, to, chunks }) => {
-                self.sharer.copy(from, to, chunks, self.on_listed(to))
+            Output::Check(checkup @ Checkup { pack, .. }) => {
+                self.sharer.check(checkup, self.report(move |health| ShardInput::Checked { pack, health }))
             }
-            Output::Index(IndexJob::ReadList(pack)) => self.sharer.read_list(pack, self.on_listed(pack)),
-            Output::Check(checkup) => {
-                let (siblings, index, pack) =
-                    (self.siblings.clone(), usize::from(self.shard.0), checkup.pack);
-                self.sharer.check(checkup, move |health| {
-                    siblings.wait()[index].submit([ShardInput::Checked { pack, health }], 0);
-                });
-            }
+            Output::Shelve { pack, contents } => self.store.shelve(
+                pack,
+                contents,
+                self.report(move |is_durable| ShardInput::Shelved { pack, is_durable }),
+            ),
             Output::Evicted { session, label, reason } => {
                 warn!(shard = self.shard.0, session = session.0, label, %reason, "evicted a session");
             }

@@ -10,7 +10,7 @@ use std::time::{Instant, SystemTime};
 use anyhow::{Context, ensure};
 use deputy_cluster::Cluster;
 use deputy_net::{Credentials, Role, resolve};
-use deputy_packs::{Collector, Sharer, Store, StoreTester, Sweeper};
+use deputy_packs::{Collector, Store, StoreTester, Sweeper};
 use deputy_proto::{ServerId, ShardId, Timestamp};
 use deputy_replica_host::{Handle, Host, Identity, Sink};
 use deputy_shard::Shard;
@@ -99,8 +99,8 @@ impl Server {
                     mailboxes.clone(),
                     peers.clone(),
                     siblings.clone(),
+                    store.clone(),
                     tester,
-                    Sharer(store.clone()),
                 )) as Box<dyn Sink<Shard>>
             },
         )?;

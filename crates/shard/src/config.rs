@@ -64,6 +64,9 @@ pub struct Policy {
     pub shared_pack_grace: Duration,
     /// The date of the root directory, if this is the first leader that the cluster has had.
     pub root_time: Timestamp,
+    /// A resident pack is shelved this long after it closed, or sooner while they all take more memory than that.
+    pub shelve_after: Duration,
+    pub shelve_above_bytes: usize,
     /// What it writes to the log when it takes over.
     pub limits: Limits,
 }
@@ -80,6 +83,8 @@ impl Default for Policy {
             max_number_ranges: 256,
             shared_pack_grace: Duration::from_secs(180),
             root_time: Timestamp::default(),
+            shelve_after: Duration::from_secs(300),
+            shelve_above_bytes: 64 << 20,
             limits: Limits::default(),
         }
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, EarlyGrant, Handback, Ino, Instant, LockQuery, Name, Note, Principal, QueryId, RecallId,
+    Batch, EarlyGrant, Handback, Ino, Instant, LockQuery, Name, Note, PackId, Principal, QueryId, RecallId,
     RecallKind, Retired, Seq, SessionId, ShardId, Span, Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -200,6 +200,8 @@ pub(crate) enum Command {
     },
     /// No later batch may point into these.
     Retire(Retired),
+    /// All that files need of this resident pack is in the object store.
+    Shelved(PackId),
     /// Changes nothing, but every replica passes it at the same state.
     Audit {
         id: AuditId,

@@ -42,6 +42,7 @@ mod read_ahead;
 mod recalls;
 mod requests;
 mod shared_packs;
+mod shelving;
 mod space;
 mod standing;
 mod store_watch;
@@ -50,7 +51,7 @@ mod watchdog;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Answer, Instant, QueryId, Reply, Seq, ServerId, SessionId};
+use deputy_proto::{Answer, Instant, PackId, QueryId, Reply, Seq, ServerId, SessionId};
 
 use self::arbiter::{Arbiter, Round};
 use self::clients::Clients;
@@ -64,6 +65,7 @@ use self::pipeline::Pipeline;
 use self::reach::Audience;
 pub use self::reach::Reachability;
 pub(crate) use self::reach::Stranded;
+use self::shelving::Shelving;
 pub use self::space::Headroom;
 use self::watchdog::Watchdog;
 use crate::config::Config;
@@ -89,6 +91,7 @@ pub(crate) struct Leader {
     pipeline: Pipeline,
     /// From when its first entry is applied, which gives it a number to name packs by.
     index: Option<Index>,
+    shelving: Shelving,
     /// Whether to propose an entry even with nothing in it, to move the log's time on.
     is_clock_due: bool,
     notes_sent_at: Instant,
@@ -126,6 +129,7 @@ impl Leader {
             intake,
             pipeline: Pipeline::default(),
             index: None,
+            shelving: Shelving::default(),
             is_clock_due: false,
             notes_sent_at: start,
             queries: 0,
@@ -171,6 +175,10 @@ impl Leader {
         self.intake.push(Command::Audit { id, mark });
     }
 
+    pub(crate) fn on_shelved(&mut self, pack: PackId, is_durable: bool) {
+        self.shelving.on_written(self.clock.now(), pack, is_durable, &mut self.intake);
+    }
+
     pub(crate) fn tick(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
         self.audience.tick(now, self.is_prompt(now));
         let now = self.advance_clock(now);
@@ -187,9 +195,10 @@ impl Leader {
             self.notes_sent_at = now;
             self.repeat_notes(now, state, out);
         }
+        let is_closing = self.shelving.tick(now, (state, &self.config.policy), &mut self.intake, out);
         // While anybody waits, the log's time must keep up, or the next leader would count the same seconds again.
         self.is_clock_due = now.since(state.time()) >= CLOCK_INTERVAL
-            && (state.orphans().any_due(now) || self.arbiter.is_busy());
+            && (state.orphans().any_due(now) || is_closing || self.arbiter.is_busy());
     }
 
     fn is_prompt(&self, now: Instant) -> bool {

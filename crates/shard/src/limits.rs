@@ -30,6 +30,11 @@ pub struct Limits {
     pub orphan_lifetime: Duration,
     /// Orphans looked at for one entry, so that a mass removal causes no pause later.
     pub orphans_per_entry: usize,
+    /// The memory that resident packs may take. A batch that would need more bounces.
+    pub resident_bytes: usize,
+    pub resident_pack_open_for: Duration,
+    /// How many of their parts are looked at, ten times a second, to drop the dead ones.
+    pub parts_per_sweep: usize,
 }
 
 impl Default for Limits {
@@ -46,6 +51,9 @@ impl Default for Limits {
             notes: 1 << 17,
             orphan_lifetime: Duration::from_secs(10),
             orphans_per_entry: 4096,
+            resident_bytes: 96 << 20,
+            resident_pack_open_for: deputy_proto::RESIDENT_PACK_OPEN_FOR * 3 / 2,
+            parts_per_sweep: 256,
         }
     }
 }

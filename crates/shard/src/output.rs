@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use bytes::Bytes;
 use deputy_proto::{Checkup, Chunk, Instant, Note, PackId, Reply, SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,8 @@ pub enum Output {
     Index(IndexJob),
     /// Try this once, then call [`on_checked`](crate::Shard::on_checked).
     Check(Checkup),
+    /// Try once to write this to the object store, then call [`on_shelved`](crate::Shard::on_shelved).
+    Shelve { pack: PackId, contents: Bytes },
     /// For the operator's log.
     Evicted { session: SessionId, label: String, reason: EvictionReason },
 }

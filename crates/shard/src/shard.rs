@@ -107,6 +107,13 @@ impl Shard {
         }
     }
 
+    /// Ends an [`Output::Shelve`].
+    pub fn on_shelved(&mut self, pack: PackId, is_durable: bool) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_shelved(pack, is_durable);
+        }
+    }
+
     /// Ends an [`Output::Check`].
     pub fn on_checked(&mut self, pack: PackId, health: Health) {
         if let Some(leader) = &mut self.leader {

@@ -16,8 +16,10 @@ mod pins;
 mod prepared;
 mod readers;
 mod recalls;
+mod residents;
 mod rights;
 mod sessions;
+mod small_writes;
 mod snapshot;
 mod split;
 mod stream;
@@ -32,7 +34,8 @@ use std::time::Duration;
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
-    Answer, Ino, Instant, Note, Principal, QueryId, RecallId, Refusal, Reply, Retired, SessionId, ShardId,
+    Answer, Ino, Instant, Note, PackId, Principal, QueryId, RecallId, Refusal, Reply, Retired, SessionId,
+    ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +47,7 @@ use self::orphans::Orphans;
 use self::pins::Pins;
 use self::recalls::Recalls;
 pub(crate) use self::recalls::all_to;
+use self::residents::Residents;
 pub(crate) use self::rights::Holders;
 use self::rights::Rights;
 use self::sessions::Sessions;
@@ -56,7 +60,7 @@ use crate::limits::Limits;
 use crate::output::{ConnId, EvictionReason, Output};
 use crate::right::Right;
 
-/// How often, in log time, a step of the sweep for ended sessions' rights is taken. Nothing else depends on it.
+/// How often, in log time, a step is taken of the sweeps for ended sessions' rights and for dead resident bytes.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// More leaders than take over in any end of a log that an override gives up.
 const LEADERS_SKIPPED: u64 = 1 << 12;
@@ -84,6 +88,7 @@ pub(crate) struct State {
     locks: Locks,
     txns: Txns,
     retired: Arc<Retired>,
+    residents: Residents,
     totals: Totals,
     verdicts: Verdicts,
     /// For audits: inodes whose names or place the latest entry changed, in a way that other shards can see.
@@ -157,6 +162,18 @@ impl State {
         &self.retired
     }
 
+    pub(crate) fn residents(&self) -> &Residents {
+        &self.residents
+    }
+
+    /// Whether the batch whose own pack this is could still be applied.
+    fn may_yet_apply(&self, batch: PackId) -> bool {
+        let prepared = self.txns.prepared().of_session(batch.session);
+        prepared.is_some_and(|(_, it)| it.batch.seq == batch.batch)
+            || !self.sessions.has_ended(batch.session)
+                && self.sessions.get(batch.session).is_none_or(|of| of.saved() < batch.batch)
+    }
+
     pub(crate) fn totals(&self) -> Totals {
         self.totals
     }
@@ -204,6 +221,7 @@ impl State {
             locks: Locks::default(),
             txns: Txns::default(),
             retired: Arc::default(),
+            residents: Residents::default(),
             totals: Totals::default(),
             verdicts: Verdicts::default(),
             moved: Vec::new(),
@@ -246,6 +264,7 @@ impl State {
         let turn = |time: Instant| time.0 / SWEEP_INTERVAL.as_nanos() as u64;
         if turn(time) > turn(self.time) {
             self.rights.sweep(turn(time), &self.sessions);
+            self.sweep_residents();
         }
         self.time = self.time.max(time);
     }
@@ -331,6 +350,7 @@ impl State {
             }
             Command::Note { from, note } => self.on_note(from, note, events),
             Command::Retire(more) => self.retired = Arc::new(self.retired.union(&more)),
+            Command::Shelved(pack) => self.residents.remove(pack),
             Command::Lock { .. } | Command::Audit { .. } => {}
         }
     }

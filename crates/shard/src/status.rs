@@ -56,6 +56,7 @@ pub struct Leftovers {
     pub orphans: usize,
     pub pins: usize,
     pub locks: usize,
+    pub resident_packs: usize,
 }
 
 impl Status {
@@ -96,6 +97,7 @@ impl SessionStatus {
 impl Leftovers {
     pub(crate) fn of(state: &State) -> Leftovers {
         Leftovers {
+            resident_packs: state.residents().len(),
             prepared: state.txns().prepared_count(),
             notes: state.txns().notes_count(),
             orphans: state.orphans().len(),

@@ -19,6 +19,9 @@ pub struct Settings {
     pub recall_timeout: Duration,
     pub reconnect_window: Duration,
     pub shared_pack_grace: Duration,
+    /// Scenarios write a few bytes where programs write megabytes, so those bytes are uploaded unless this is raised.
+    pub max_resident_bytes: u32,
+    pub shelve_after: Duration,
     /// Of each hundred questions to the index, how many come just after a lie about their hashes.
     pub lies: u32,
     pub limits: Limits,
@@ -50,6 +53,8 @@ impl Default for Settings {
             recall_timeout: RECALL_TIMEOUT,
             reconnect_window: secs(45),
             shared_pack_grace: Policy::default().shared_pack_grace,
+            max_resident_bytes: 0,
+            shelve_after: secs(5),
             lies: 0,
             limits: Limits::default(),
             build: Build::default(),
@@ -88,6 +93,8 @@ impl Settings {
             blocked_purges: pick(rng, &[0, 0, 5, 50]),
             shared_pack_grace: pick(rng, &[Duration::ZERO, Duration::ZERO, millis(300), secs(5)]),
             lies: pick(rng, &[0, 0, 0, 30]),
+            max_resident_bytes: pick(rng, &[0, 0, 12, 32 << 10]),
+            shelve_after: pick(rng, &[Duration::ZERO, secs(5)]),
             forgets_evictions: false,
             counts_open_misses: true,
         }
@@ -124,6 +131,8 @@ pub(crate) fn draw_policy(rng: &mut Rng) -> Policy {
         returned_number_ranges: pick(rng, &[0, 1, usual.limits.returned_number_ranges]),
         orphan_lifetime: secs(pick(rng, &[10, 11, 13])),
         orphans_per_entry: pick(rng, &[64, usual.limits.orphans_per_entry]),
+        resident_bytes: pick(rng, &[2000, usual.limits.resident_bytes, usual.limits.resident_bytes]),
+        resident_pack_open_for: pick(rng, &[millis(300), secs(3), usual.limits.resident_pack_open_for]),
         ..usual.limits
     };
     Policy {
@@ -134,6 +143,7 @@ pub(crate) fn draw_policy(rng: &mut Rng) -> Policy {
         spare_entries: pick(rng, &[0, 5, usual.spare_entries]),
         max_call_age: pick(rng, &[secs(1), usual.max_call_age, secs(60)]),
         max_number_ranges: pick(rng, &[1, 3, usual.max_number_ranges]),
+        shelve_above_bytes: pick(rng, &[0, usual.shelve_above_bytes]),
         limits,
         ..usual
     }

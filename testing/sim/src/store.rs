@@ -138,6 +138,10 @@ impl Store {
         if !self.shared_names.insert(id) {
             broken!(Unique, "{id} was written twice");
         }
+        self.write(id, bytes);
+    }
+
+    pub(crate) fn write(&mut self, id: PackId, bytes: Bytes) {
         self.packs.insert(id, Pack { kept: vec![true; bytes.len()], bytes, is_durable: true });
     }
 
@@ -163,7 +167,7 @@ impl Store {
         {
             Health::Sound
         } else if let Some(bytes) = shared::recompose(&list, spare).map(|parts| Bytes::from(parts.concat())) {
-            self.packs.insert(pack, Pack { kept: vec![true; bytes.len()], bytes, is_durable: true });
+            self.write(pack, bytes);
             Health::Sound
         } else {
             Health::Damaged(list)
@@ -217,6 +221,9 @@ impl Store {
                 probe::reached("sim: pack collected");
                 self.packs.remove(&id);
             } else if let Some(pack) = self.packs.get_mut(&id) {
+                if ranges.iter().any(|range| range.end > pack.bytes.len()) {
+                    broken!(Saved, "a file points beyond the end of {id}");
+                }
                 let old = std::mem::replace(&mut pack.kept, vec![false; pack.bytes.len()]);
                 ranges.into_iter().for_each(|range| pack.kept[range.clone()].copy_from_slice(&old[range]));
             }

@@ -196,6 +196,11 @@ fn a_collector_that_does_not_wait_for_every_shard_is_caught() {
     assert_caught(Bug::CollectBeforeAllRetire, Promise::Saved);
 }
 
+#[test]
+fn shelving_a_pack_too_soon_is_caught() {
+    assert_caught(Bug::ShelveOpenPack, Promise::Saved);
+}
+
 /// Some seed with mounts must fail without `defence`, and pass with it.
 fn assert_needed(defence: Defence) {
     let fails_with = |bug, seed| {

@@ -253,6 +253,8 @@ impl Cluster {
         if !self.mounts.contains_key(&client) {
             let config =
                 deputy_client::Config::new(self.leaders.len() as u16, vec![SERVER], client.to_string());
+            // A script's few bytes stand for a large file.
+            let config = deputy_client::Config { max_resident_bytes: 0, ..config };
             let mount = Mount { core: Client::new(config), conn: self.new_conn() };
             self.mounts.insert(client, mount);
         }
@@ -312,6 +314,7 @@ impl Cluster {
                     self.send(node, Node::Shard(to), Message::Note { from: shard, to, note })
                 }
                 Output::Index(job) => unreachable!("no script writes the same bytes twice: {job:?}"),
+                Output::Shelve { pack, .. } => unreachable!("no script has resident bytes: {pack}"),
                 Output::Check(checkup) => unreachable!("no script damages a pack: {checkup:?}"),
                 Output::TestStore(test) => {
                     self.send(node, Node::Store, Message::TestStore { from: shard, test })

@@ -110,6 +110,7 @@ impl Paths {
                 LockPurpose::Test => format!("test for locks on {}", self.path(wants.ino)),
                 LockPurpose::Try | LockPurpose::Wait => format!("lock {}", self.path(wants.ino)),
             },
+            Query::Resident(_) => "resident bytes".to_owned(),
             Query::Space => "space".to_owned(),
         }
     }
@@ -171,6 +172,7 @@ impl Paths {
             Record::BeginCustody { ino } => format!("take custody of the locks on {}", self.path(*ino)),
             Record::Lock { ino, lock } => format!("I have a {} lock on {}", mode(lock.mode), self.path(*ino)),
             Record::EndCustody { ino } => format!("end custody of the locks on {}", self.path(*ino)),
+            Record::Resident(it) => format!("{} resident bytes", it.bytes.len()),
             Record::Unlock { ino, .. } => format!("unlock {}", self.path(*ino)),
             Record::Part(change) => self.change(change),
             Record::Prepare { txn } => format!("prepare for shard{}", txn.coordinator),
@@ -238,6 +240,7 @@ impl Paths {
             }
             Answer::Custody => "take custody of its locks".to_owned(),
             Answer::AskAgain => "ask again".to_owned(),
+            Answer::Resident(_) => "resident bytes".to_owned(),
             Answer::Space(_) => "space".to_owned(),
             other => format!("{other:?}"),
         }

@@ -36,6 +36,8 @@ pub struct Config {
     pub batch_bytes: usize,
     /// A batch with fewer bytes of contents uploads them without asking whether the cluster has them.
     pub min_shared_bytes: usize,
+    /// A batch that would upload no more than this takes the bytes to its shard instead.
+    pub max_resident_bytes: u32,
     /// Unsaved records allowed for each shard, however little credit a crowded shard gives.
     pub min_backlog_records: u32,
     /// Unsaved bytes allowed for each shard, however small a window it gives, short of none. Only for benchmarks: if the
@@ -63,6 +65,7 @@ impl Config {
             batch_records: 1024,
             batch_bytes: 8 << 20,
             min_shared_bytes: 1024,
+            max_resident_bytes: 32 << 10,
             min_backlog_records: 64,
             min_window_bytes: 0,
             max_backlog_bytes: 128 << 20,

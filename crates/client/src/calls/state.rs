@@ -32,6 +32,8 @@ pub(crate) struct CallState {
     lacks_only_an_answer: bool,
     /// The last attempt waited for two streams to drain, so as to relocate a directory.
     is_clearing_the_way: bool,
+    /// The file whose resident bytes the last attempt was waiting for.
+    fetching: Option<Ino>,
     /// What could change the course of the current attempt, besides the thing that ends up blocking it.
     waits: SmallVec<[Wait; 4]>,
     /// Answers that are for this call alone, with the inode that each is about.
@@ -82,6 +84,7 @@ impl CallState {
             missing: None,
             lacks_only_an_answer: false,
             is_clearing_the_way: false,
+            fetching: None,
             waits: SmallVec::new(),
             answers: Vec::new(),
             glimpse_versions: Vec::new(),
@@ -119,6 +122,7 @@ impl CallState {
     pub(crate) fn begin_attempt(&mut self) -> Stage {
         (self.missing, self.lacks_only_an_answer) = (None, false);
         self.is_clearing_the_way = false;
+        self.fetching = None;
         std::mem::take(&mut self.stage)
     }
 
@@ -177,6 +181,11 @@ impl CallState {
         self.is_clearing_the_way
     }
 
+    /// It keeps its right meanwhile, or a reader could starve behind a busy writer. The answer waits for no other client.
+    pub(crate) fn note_fetching(&mut self, ino: Ino) {
+        self.fetching = Some(ino);
+    }
+
     pub(crate) fn is_missing_a_right(&self) -> bool {
         self.missing.is_some()
     }
@@ -202,13 +211,15 @@ impl CallState {
     /// The older call wins, so that the oldest of all gets through. Each side takes the other for a little younger than
     /// it is. So between calls of about one age, it also takes an order of inodes that all clients share.
     pub(super) fn hold_on(&self, ino: Ino, kind: RecallKind, now: Instant, rival: Instant) -> Duration {
-        let Some(missing) = self.missing.filter(|_| self.needs(ino)) else { return Duration::ZERO };
         let longest = match kind {
             RecallKind::Flush => Duration::ZERO,
             RecallKind::Downgrade => 2 * MIN_HOLD,
             RecallKind::Revoke => MAX_HOLD,
         };
         let hold = (MIN_HOLD + now.since(self.began)).min(longest);
+        let Some(missing) = self.missing.filter(|_| self.needs(ino)) else {
+            return if self.fetching == Some(ino) { hold } else { Duration::ZERO };
+        };
         match ino.cmp(&missing) {
             Ordering::Less if self.began <= rival => hold,
             // Should calls wait in a ring all the same, one is out of order. It lets go first, and the others get through.

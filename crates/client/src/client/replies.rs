@@ -78,7 +78,7 @@ impl Client {
         let owner = owner.filter(|&owner| self.calls.contains(owner));
         let ino = match subject {
             Subject::Right(ino, _) | Subject::Lock(ino) => ino,
-            Subject::Numbers | Subject::Space => Ino::first_of(shard),
+            Subject::Numbers | Subject::Space | Subject::Resident => Ino::first_of(shard),
         };
         let is_for_stat = matches!(subject, Subject::Right(_, Intent::Stat));
         let wb = &mut self.base.writeback();

@@ -6,6 +6,7 @@ use deputy_proto::{Ino, Mode, OpenMode};
 
 use super::attempt::Attempt;
 use super::open_modes::ensure_open_mode;
+use super::resident;
 use crate::api::{
     Allocation, FsError, Handle, Loss, LossCause, Opened, Piece, Position, SetAttr, Sought, Stat,
 };
@@ -76,7 +77,8 @@ pub(super) fn read(
     let ino = at.wb.handles.inode(handle)?;
     let node = at.ensure_whole(ino, Mode::Read)?;
     let (home, pieces) = (node.home(), node.read(offset, len)?);
-    let pieces = at.wb.sessions.with_unsaved_bytes(home, pieces);
+    let mut pieces = at.wb.sessions.with_unsaved_bytes(home, pieces);
+    resident::fill(at, ino, home, &mut pieces)?;
     if fills_pages && let Some(mapped) = at.wb.handles.mapped(ino) {
         mapped.mark_fresh(offset..offset.saturating_add(len.into()));
     }

@@ -13,6 +13,7 @@ mod lookup;
 mod names;
 mod open_modes;
 mod relocate;
+mod resident;
 mod stat_fs;
 mod sync;
 mod xattrs;

@@ -37,14 +37,13 @@ impl Sessions {
 
     pub(crate) fn on_uploaded(&mut self, rt: &mut Runtime, pack: PackId) {
         if let Some(offer) = self[pack.shard].on_uploaded(rt, pack) {
-            self.offers.push(offer.clone());
             self.tell_index(rt, offer);
         }
     }
 
     pub(super) fn repeat_an_offer(&mut self, rt: &mut Runtime) {
         if let Some(offer) = self.offers.next_to_repeat() {
-            self.tell_index(rt, offer);
+            self.send_to_index(rt, offer);
         }
     }
 
@@ -61,12 +60,19 @@ impl Sessions {
 
     pub(super) fn advance_searches(&mut self, rt: &mut Runtime, shard: ShardId) {
         let can_ask = self[INDEX_SHARD].link.is_answering();
-        for question in self[shard].advance_searches(rt, can_ask) {
-            self.tell_index(rt, question);
+        for request in self[shard].advance_searches(rt, can_ask) {
+            self.tell_index(rt, request);
         }
     }
 
-    fn tell_index(&self, rt: &mut Runtime, request: Request) {
+    fn tell_index(&mut self, rt: &mut Runtime, request: Request) {
+        if matches!(request, Request::Offer { .. }) {
+            self.offers.push(request.clone());
+        }
+        self.send_to_index(rt, request);
+    }
+
+    fn send_to_index(&self, rt: &mut Runtime, request: Request) {
         let link = &self[INDEX_SHARD].link;
         if link.is_attached() {
             rt.emit(Event::Send { server: link.server(), shard: INDEX_SHARD, request });

@@ -14,6 +14,7 @@ mod offers;
 mod order;
 mod queries;
 mod shard_session;
+mod shelved;
 mod txns;
 
 use std::ops::{Index, IndexMut};
@@ -30,6 +31,7 @@ use self::link::LinkState;
 use self::offers::Offers;
 pub(crate) use self::queries::{OpenQuery, Queries, Subject};
 pub(crate) use self::shard_session::Session;
+use self::shelved::Shelved;
 use crate::api::{Config, Event};
 use crate::runtime::{OpResult, Runtime, Ticket, Wait};
 use crate::stream::{SLOW_UPLOAD, Stream, Upload};
@@ -39,6 +41,7 @@ pub(crate) struct Sessions {
     sessions: Vec<Session>,
     queries: Queries,
     offers: Offers,
+    shelved: Shelved,
     servers: Vec<ServerId>,
     greeting: Greeting,
     /// How many dirty bytes all streams together may have, and how many while the object store is slow.
@@ -95,6 +98,7 @@ impl Sessions {
             sessions: (0..config.shards).map(|shard| Session::new(ShardId(shard), config)).collect(),
             queries: Queries::default(),
             offers: Offers::default(),
+            shelved: Shelved::default(),
             servers: config.servers.clone(),
             greeting: Greeting::new(&config.label),
             max_dirty_bytes: config.max_backlog_bytes.max(1),
@@ -117,6 +121,10 @@ impl Sessions {
 
     pub(crate) fn queries(&self) -> &Queries {
         &self.queries
+    }
+
+    pub(crate) fn shelved(&mut self) -> &mut Shelved {
+        &mut self.shelved
     }
 
     pub(crate) fn set_servers(&mut self, servers: Vec<ServerId>) {

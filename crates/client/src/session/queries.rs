@@ -25,6 +25,7 @@ pub(crate) enum Subject {
     Numbers,
     Lock(Ino),
     Space,
+    Resident,
 }
 
 impl OpenQuery {
@@ -54,6 +55,7 @@ impl Queries {
             Query::Numbers { .. } => Subject::Numbers,
             Query::Lock(wants) => Subject::Lock(wants.ino),
             Query::Space => Subject::Space,
+            Query::Resident(_) => Subject::Resident,
         };
         self.last_id = self.last_id.next();
         self.open.insert(self.last_id, OpenQuery { shard, owner, subject });
@@ -131,6 +133,10 @@ impl Queries {
         self.find(|query| {
             query.owner == Some(owner) && matches!(query.subject, Subject::Right(_, Intent::Open(_)))
         })
+    }
+
+    pub(crate) fn find_resident(&self, owner: Ticket) -> Option<QueryId> {
+        self.find(|query| query.owner == Some(owner) && matches!(query.subject, Subject::Resident))
     }
 
     pub(crate) fn sent_by(&self, owner: Ticket) -> impl Iterator<Item = (QueryId, ShardId)> {

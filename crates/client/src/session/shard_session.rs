@@ -141,7 +141,7 @@ impl Session {
         self.stream.hurry(rt, through, deadline);
     }
 
-    /// Returns the questions for the index.
+    /// Returns the requests for the index.
     pub(super) fn advance_searches(&mut self, rt: &mut Runtime, can_ask: bool) -> Vec<Request> {
         let questions = self.stream.advance_searches(rt, can_ask);
         self.transmit(rt);

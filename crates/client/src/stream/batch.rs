@@ -14,6 +14,7 @@ use deputy_proto::{
 };
 
 use super::delivery::{Delivery, Upload};
+use super::lodging::Lodging;
 use super::releases::Releases;
 use crate::api::PackBytes;
 use crate::runtime::Runtime;
@@ -199,14 +200,14 @@ impl OpenBatch {
     }
 
     /// Sets the bytes of its pack, which is called `own`, on their way.
-    pub(super) fn seal(self, rt: &mut Runtime, own: PackId, min_shared_bytes: usize) -> SealedBatch {
+    pub(super) fn seal(self, rt: &mut Runtime, own: PackId, ways: (usize, &mut Lodging)) -> SealedBatch {
         let OpenBatch { records, modified, pack, first_written_at, wire_bytes, summary, .. } = self;
         debug_assert!(modified.is_empty(), "modified inodes are written out first");
         let mut encoded = Vec::with_capacity(wire_bytes);
         encode_into(&records, &mut encoded);
         let written_at = first_written_at.unwrap_or(rt.now());
-        let delivery = (pack.len() > 0)
-            .then(|| Box::new(Delivery::begin(rt, own, pack, written_at, &records, min_shared_bytes)));
+        let delivery =
+            (pack.len() > 0).then(|| Box::new(Delivery::begin(rt, own, pack, written_at, &records, ways)));
         SealedBatch { records: encoded.into(), count: records.len(), wire_bytes, delivery, summary }
     }
 

@@ -1,15 +1,18 @@
 //! The way of a sealed batch's bytes to the object store, if they need to go there at all.
 //!
 //! After a [search](super::search), the pack is either uploaded whole, or [diverted](super::diversion). Then its bytes are
-//! kept until the batch is saved, since a shared pack may be retired before the batch reaches its shard.
+//! kept until the batch is saved, since its shard may yet bounce it.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deputy_proto::{Chunk, Instant, PackId, Progress, Record, Request, Whereabouts, decode, encode, probe};
+use deputy_proto::{
+    Chunk, Instant, PackId, Progress, Record, Request, Resident, Whereabouts, decode, encode, probe,
+};
 
 use super::diversion::Diversion;
+use super::lodging::Lodging;
 use super::search::{Search, Step, chunks_of};
 use crate::api::{Event, HashJob, PackBytes};
 use crate::runtime::{Runtime, Wait};
@@ -63,7 +66,7 @@ impl Delivery {
         bytes: PackBytes,
         first_written_at: Instant,
         records: &[Record],
-        min_shared_bytes: usize,
+        (min_shared_bytes, lodging): (usize, &mut Lodging),
     ) -> Delivery {
         let (bytes, stage) = (Arc::new(bytes), Stage::Searching(Search::new(rt.now())));
         let mut delivery =
@@ -74,7 +77,7 @@ impl Delivery {
             rt.counters_mut().hashed_bytes += sought as u64;
             rt.emit(Event::Hash(HashJob { pack: own, bytes: delivery.bytes.clone(), chunks }));
         } else {
-            delivery.upload_whole(rt, Vec::new());
+            delivery.dispatch(rt, || records.to_vec(), &[], lodging);
         }
         delivery
     }
@@ -113,42 +116,78 @@ impl Delivery {
         if let Stage::Searching(search) = &mut self.stage { Some(search) } else { None }
     }
 
-    /// Does what is due in the search, and returns any question for the index. `records` are the batch's.
-    pub(super) fn advance(&mut self, rt: &mut Runtime, records: &Bytes, can_ask: bool) -> Option<Request> {
+    /// Does what is due in the search, and returns any request for the index. `records` are the batch's.
+    pub(super) fn advance(
+        &mut self,
+        rt: &mut Runtime,
+        records: &Bytes,
+        can_ask: bool,
+        lodging: &mut Lodging,
+    ) -> Option<Request> {
         match self.search_mut()?.step(rt.now(), can_ask) {
             Step::Wait { until } => until.into_iter().for_each(|at| rt.set_timer(at)),
             Step::Ask(hashes) => {
                 // That sets the timer for the answer.
-                self.advance(rt, records, can_ask);
+                self.advance(rt, records, can_ask, lodging);
                 return Some(Request::Find { pack: self.own, hashes });
             }
             Step::Finish => {
                 rt.waiters_mut().wake(Wait::Ready);
                 if let Stage::Searching(search) = std::mem::replace(&mut self.stage, Stage::Durable) {
-                    self.upload_missing(rt, records, search.chunks());
+                    let records = || decode(records).expect("this client encoded it");
+                    return self.dispatch(rt, records, search.chunks(), lodging);
                 }
             }
         }
         None
     }
 
-    fn upload_missing(&mut self, rt: &mut Runtime, records: &Bytes, chunks: &[(Chunk, Whereabouts)]) {
+    /// Sets the bytes that are in none of the shared `chunks` on their way. Returns what to tell the index.
+    fn dispatch(
+        &mut self,
+        rt: &mut Runtime,
+        records: impl FnOnce() -> Vec<Record>,
+        chunks: &[(Chunk, Whereabouts)],
+        lodging: &mut Lodging,
+    ) -> Option<Request> {
         let missing = chunks.iter().filter(|(_, known)| !matches!(known, Whereabouts::Shared { .. }));
+        let found = chunks.iter().filter(|(_, known)| matches!(known, Whereabouts::Shared { .. }));
+        let found: u32 = found.map(|(chunk, _)| chunk.len).sum();
+        // Only what has been uploaded can be shared.
+        let is_wanted = missing.clone().any(|(_, known)| *known == Whereabouts::Wanted);
+        let place =
+            if is_wanted { None } else { lodging.place(rt.now(), self.own, self.bytes.len() - found) };
         let missing = missing.map(|&(chunk, _)| chunk);
-        let Some(mut diversion) = Diversion::new(self.own, self.bytes.len(), chunks) else {
-            return self.upload_whole(rt, missing.collect());
-        };
-        probe::reached("pointed into a shared pack");
-        let mut records: Vec<Record> = decode(records).expect("this client encoded it");
+        if found == 0 && place.is_none() {
+            self.upload_whole(rt, missing.collect());
+            return None;
+        }
+        if found > 0 {
+            probe::reached("pointed into a shared pack");
+        }
+        rt.counters_mut().found_bytes += u64::from(found);
+
+        let (pack, offset) = place.unwrap_or((self.own.remainder(), 0));
+        let mut diversion = Diversion::new(self.own, self.bytes.len(), chunks, (pack, offset));
+        let parts = Vec::from_iter(diversion.remainder().flat_map(|range| self.bytes.slices(range)));
+        let chunks =
+            Vec::from_iter(missing.map(|chunk| Chunk { offset: diversion.offset_of(chunk.offset), ..chunk }));
+        let (mut records, mut offer) = (records(), None);
         records.iter_mut().for_each(|record| diversion.rewrite(record));
-        let remaining: usize = diversion.remainder().map(|range| range.len()).sum();
-        rt.counters_mut().found_bytes += (self.len() - remaining) as u64;
-        if remaining > 0 {
-            let parts = diversion.remainder().flat_map(|range| self.bytes.slices(range)).collect();
-            let chunks = missing.map(|chunk| Chunk { offset: diversion.offset_of(chunk.offset), ..chunk });
-            self.start_upload(rt, self.own.remainder(), parts, chunks.collect());
+        self.stage = Stage::Durable;
+        if place.is_some() {
+            probe::reached("sent resident bytes");
+            records.insert(0, Record::Resident(Resident { pack, offset, bytes: parts.concat().into() }));
+            offer = (!chunks.is_empty()).then_some(Request::Offer { pack, chunks });
+        } else if !parts.is_empty() {
+            self.start_upload(rt, pack, parts, chunks);
         }
         self.diverted = Some((diversion, encode(&records).into()));
+        offer
+    }
+
+    pub(super) fn has_resident_bytes(&self) -> bool {
+        self.diverted.as_ref().is_some_and(|(diversion, _)| diversion.has_resident_bytes())
     }
 
     /// Also takes back a diversion.

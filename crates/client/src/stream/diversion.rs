@@ -1,4 +1,4 @@
-//! Where a batch's bytes are instead of in its own pack: some in shared packs, and the rest in its remainder.
+//! Where a batch's bytes are instead of in its own pack: some in shared packs, and the rest in its remainder or a resident pack.
 //!
 //! Until the batch is saved, the shard may yet bounce it. So the cache goes on naming the batch's own pack, and is
 //! repointed only then.
@@ -17,19 +17,24 @@ pub(crate) struct Diversion {
 }
 
 impl Diversion {
-    /// For a pack of `len` bytes. `None` if none of its `chunks` is shared.
-    pub(super) fn new(own: PackId, len: u32, chunks: &[(Chunk, Whereabouts)]) -> Option<Diversion> {
+    /// For a pack of `len` bytes. Those that are in none of the shared `chunks` go to the pack `rest`, from `next` on.
+    pub(super) fn new(
+        own: PackId,
+        len: u32,
+        chunks: &[(Chunk, Whereabouts)],
+        (rest, mut next): (PackId, u32),
+    ) -> Diversion {
         let mut diversion = Diversion { own, runs: Vec::new(), written: Vec::new() };
-        let mut found = 0;
         for &(chunk, whereabouts) in chunks {
             if let Whereabouts::Shared { pack, offset } = whereabouts {
-                diversion.extend_to(chunk.offset, own.remainder(), diversion.end() - found);
+                let skipped = chunk.offset - diversion.end();
+                diversion.extend_to(chunk.offset, rest, next);
                 diversion.extend_to(chunk.offset + chunk.len, pack, offset);
-                found += chunk.len;
+                next += skipped;
             }
         }
-        diversion.extend_to(len, own.remainder(), diversion.end() - found);
-        (found > 0).then_some(diversion)
+        diversion.extend_to(len, rest, next);
+        diversion
     }
 
     fn end(&self) -> u32 {
@@ -45,9 +50,13 @@ impl Diversion {
         }
     }
 
-    /// The parts of the batch's own pack that make up its remainder.
+    /// The parts of the batch's own pack that are in no shared pack.
     pub(super) fn remainder(&self) -> impl Iterator<Item = Range<u32>> {
         self.runs.iter().filter(|run| !run.pack.is_shared()).map(|run| run.offset as u32..run.end() as u32)
+    }
+
+    pub(super) fn has_resident_bytes(&self) -> bool {
+        self.runs.iter().any(|run| run.pack.is_resident())
     }
 
     /// Where the byte at `offset` in the batch's own pack has gone, within the pack that has it.
@@ -114,7 +123,7 @@ mod tests {
         let chunk = |offset| Chunk { hash: ChunkHash([0; 32]), offset, len: 10 };
         let shared = |offset| Whereabouts::Shared { pack: PackId::shared(1, 1), offset };
         let chunks = [(chunk(10), shared(100)), (chunk(20), shared(110)), (chunk(40), Whereabouts::Unknown)];
-        Diversion::new(OWN, 50, &chunks).unwrap()
+        Diversion::new(OWN, 50, &chunks, (OWN.remainder(), 0))
     }
 
     #[test]

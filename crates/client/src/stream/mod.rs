@@ -9,6 +9,7 @@ mod delivery;
 mod diversion;
 mod handbacks;
 mod holds;
+mod lodging;
 mod releases;
 mod remote;
 mod search;
@@ -28,6 +29,7 @@ pub(crate) use self::delivery::Upload;
 pub(crate) use self::diversion::Diversion;
 use self::handbacks::Handbacks;
 pub(crate) use self::holds::{Hold, HoldKind, Holds};
+use self::lodging::Lodging;
 use self::releases::Releases;
 use self::remote::RemoteChanges;
 pub(crate) use self::remote::Within;
@@ -49,6 +51,7 @@ pub(crate) struct Stream {
     open: OpenBatch,
     handbacks: Handbacks,
     holds: Holds,
+    lodging: Lodging,
     remote_changes: RemoteChanges,
     /// How many of `sealed` have been sent since the last welcome.
     sent: usize,
@@ -83,6 +86,7 @@ struct Limits {
     batch_bytes: usize,
     write_linger: Duration,
     min_shared_bytes: usize,
+    max_resident_bytes: u32,
     min_credit: u32,
     min_window: u32,
 }
@@ -133,15 +137,20 @@ impl Stream {
             write_linger: config.write_linger,
             // Asking would add a round trip to each write of a synchronous client.
             min_shared_bytes: if config.synchronous { usize::MAX } else { config.min_shared_bytes },
+            max_resident_bytes: config.max_resident_bytes,
             min_credit: config.min_backlog_records.max(1),
             min_window: config.min_window_bytes,
         };
-        Stream { limits, ..Stream::default() }
+        Stream::with(limits)
+    }
+
+    fn with(limits: Limits) -> Stream {
+        Stream { limits, lodging: Lodging::new(limits.max_resident_bytes), ..Stream::default() }
     }
 
     /// Leaves an empty stream for the next session.
     pub(crate) fn take(&mut self) -> Stream {
-        std::mem::replace(self, Stream { limits: self.limits, ..Stream::default() })
+        std::mem::replace(self, Stream::with(self.limits))
     }
 
     /// Nothing, unless some work was unsaved.
@@ -204,7 +213,11 @@ impl Stream {
     /// have been written out.
     pub(crate) fn seal(&mut self, rt: &mut Runtime, pack: PackId) {
         if self.open.wire_bytes() > 0 {
-            let batch = std::mem::take(&mut self.open).seal(rt, pack, self.limits.min_shared_bytes);
+            let batch = std::mem::take(&mut self.open).seal(
+                rt,
+                pack,
+                (self.limits.min_shared_bytes, &mut self.lodging),
+            );
             self.kept_bytes += batch.kept_bytes();
             self.sealed_records += batch.count;
             self.sealed_wire_bytes += batch.wire_bytes;
@@ -247,11 +260,15 @@ impl Stream {
         }
     }
 
-    /// Does what is due in each search, and returns the questions for the index.
+    /// Does what is due in each search, and returns the requests for the index.
     pub(crate) fn advance_searches(&mut self, rt: &mut Runtime, can_ask: bool) -> Vec<Request> {
         let mut questions = Vec::new();
         for SealedBatch { delivery, records, .. } in self.sealed.iter_mut().skip(self.sent) {
-            questions.extend(delivery.as_mut().and_then(|delivery| delivery.advance(rt, records, can_ask)));
+            questions.extend(
+                delivery
+                    .as_mut()
+                    .and_then(|delivery| delivery.advance(rt, records, can_ask, &mut self.lodging)),
+            );
         }
         questions
     }
@@ -274,6 +291,10 @@ impl Stream {
         let delivery = self.sealed[index].delivery.as_mut();
         let Some(delivery) = delivery.filter(|it| it.diverted_records().is_some()) else { return false };
         delivery.upload_whole(rt, Vec::new());
+        // The resident bytes of later batches would follow a gap, and bounce one at a time.
+        self.lodging.on_bounced(rt.now());
+        let later = self.sealed.iter_mut().skip(index).filter_map(|batch| batch.delivery.as_mut());
+        later.filter(|it| it.has_resident_bytes()).for_each(|it| it.upload_whole(rt, Vec::new()));
         self.sent = self.sent.min(index);
         self.handbacks.rewind();
         true

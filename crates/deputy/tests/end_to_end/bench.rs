@@ -75,7 +75,7 @@ fn the_farm_counts_bytes_written_uploaded_and_stored() {
 
 #[test]
 fn a_worker_that_has_lost_work_accepts_that_and_goes_on() {
-    let cluster = TestCluster::up("--shards 1 --mounts 0");
+    let cluster = TestCluster::up_uploading_all("--shards 1 --mounts 0");
     // It is still unpacking when the store goes. Later in a job it might wait for a read, with nothing to lose.
     let mut farm = cluster.command("bench farm --sessions 1 --seconds 15 --files 100000 --rate 500 --json");
     let farm = farm.stdout(Stdio::piped()).spawn().unwrap();

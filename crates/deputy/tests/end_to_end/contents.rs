@@ -59,7 +59,7 @@ fn the_store_shrinks_to_what_is_needed_through_crashes_and_keeps_what_is_open() 
     const ROUNDS: u64 = 6;
     const FILES: u64 = 400;
     const LENGTH: usize = 30 * KIB;
-    let cluster = TestCluster::up("--shards 2 --mounts 3");
+    let cluster = TestCluster::up_uploading_all("--shards 2 --mounts 3");
     let path = |mount, n: u64| cluster.mount(mount).join(format!("job{}/{n}", n / FILES));
     let is_kept = |n: &u64| n.is_multiple_of(20);
 
@@ -101,7 +101,7 @@ fn the_store_shrinks_to_what_is_needed_through_crashes_and_keeps_what_is_open() 
 
 #[test]
 fn a_pack_waits_for_its_replay_but_not_for_a_dead_client() {
-    let cluster = TestCluster::up("--mounts 3 --recall-timeout 30s --reconnect-window 30s");
+    let cluster = TestCluster::up_uploading_all("--mounts 3 --recall-timeout 30s --reconnect-window 30s");
     // Each has its file open before the servers go, and gets its input after.
     let mut writers = [0, 1].map(|k| {
         let file = File::create(cluster.mount(k).join(format!("file{k}"))).unwrap();
@@ -132,7 +132,7 @@ fn a_pack_waits_for_its_replay_but_not_for_a_dead_client() {
 
 #[test]
 fn a_damaged_or_missing_pack_gives_eio_for_its_own_bytes_and_fsck_names_the_file() {
-    let cluster = TestCluster::up("--mounts 2");
+    let cluster = TestCluster::up_uploading_all("--mounts 2");
     // Their contents differ, or they would share a pack.
     let [damaged, missing, _] = [("damaged", 4), ("missing", 5), ("sound", 6)].map(|(name, seed)| {
         let before = packs(&cluster);
@@ -169,7 +169,7 @@ fn a_damaged_or_missing_pack_gives_eio_for_its_own_bytes_and_fsck_names_the_file
 
 #[test]
 fn a_store_that_is_away_for_longer_than_any_timeout_fails_nobody() {
-    let cluster = TestCluster::up("--mounts 3 --recall-timeout 3s --reconnect-window 3s");
+    let cluster = TestCluster::up_uploading_all("--mounts 3 --recall-timeout 3s --reconnect-window 3s");
     let (old, new) = (Tree::new("old", 1000), Tree::new("new", 3000));
     let (_open, job) = enter_job(&cluster);
     old.unpack_in(&cluster.mount(2));
@@ -195,7 +195,7 @@ fn a_store_that_is_away_for_longer_than_any_timeout_fails_nobody() {
 
 #[test]
 fn what_is_saved_can_be_used_while_the_store_is_away_and_a_write_is_pending() {
-    let cluster = TestCluster::up("--mounts 3");
+    let cluster = TestCluster::up_uploading_all("--mounts 3");
     bash(&cluster.mount(0), "mkdir -p d/sub; echo old > d/old; touch d/doomed; ln -s old d/link; sync -f .");
     let cover = Cover::new(store(&cluster), "ro");
     bash(&cluster.mount(0), "echo pending > d/new");
@@ -216,7 +216,7 @@ fn what_is_saved_can_be_used_while_the_store_is_away_and_a_write_is_pending() {
 
 #[test]
 fn a_write_that_is_refused_does_not_stay_in_the_kernels_pages() {
-    let cluster = TestCluster::up("--mounts 2 --recall-timeout 40s");
+    let cluster = TestCluster::up_uploading_all("--mounts 2 --recall-timeout 40s");
     let [ours, theirs] = [0, 1].map(|k| cluster.mount(k).join("file"));
     fs::write(&theirs, "old bytes").unwrap();
 
@@ -264,7 +264,7 @@ fn a_full_store_makes_writers_wait_until_another_mount_makes_room() {
 
 #[test]
 fn a_tree_of_small_files_is_read_a_megabyte_at_a_time() {
-    let cluster = TestCluster::up("--mounts 2");
+    let cluster = TestCluster::up_uploading_all("--mounts 2");
     let tree = Tree::new("tree", 10_000);
     tree.unpack_in(&cluster.mount(0));
     syncfs(&cluster.mount(0)).unwrap();
@@ -279,7 +279,7 @@ fn a_tree_of_small_files_is_read_a_megabyte_at_a_time() {
 #[test]
 fn a_store_that_is_mounted_over_again_and_again_loses_nothing() {
     const FILES: u64 = 100;
-    let cluster = TestCluster::up("--mounts 2");
+    let cluster = TestCluster::up_uploading_all("--mounts 2");
     let flicker = |_| {
         rustix::mount::mount("none", store(&cluster), "tmpfs", MountFlags::empty(), None).unwrap();
         thread::sleep(Duration::from_micros(20));
@@ -318,7 +318,7 @@ int fsync(int fd) {
 
 #[test]
 fn an_upload_that_hangs_is_sent_again_and_may_land_after_its_pack_is_compacted() {
-    let cluster = TestCluster::up("--mounts 2 --shards 1 --no-start");
+    let cluster = TestCluster::up_uploading_all("--mounts 2 --shards 1 --no-start");
     let (scratch, environment) = (cluster.scratch(), cluster.layout.environment_file(Node::Mount(0)));
     fs::write(scratch.join("late.c"), ONE_LATE_SYNC).unwrap();
     bash(&scratch, "cc -shared -fPIC -o late.so late.c");

@@ -34,7 +34,12 @@ impl TestCluster {
         cluster
     }
 
-    /// The same, with servers that checkpoint and trim their logs after every few hundred files.
+    /// The same, for a test of the object store, in which a few bytes stand for a large file.
+    pub(crate) fn up_uploading_all(options: &str) -> TestCluster {
+        TestCluster::up(&format!("{options} --small-write-bytes 0"))
+    }
+
+    /// `up`, with servers that checkpoint and trim their logs after every few hundred files.
     pub(crate) fn up_with_short_logs(options: &str) -> TestCluster {
         TestCluster::up_with_short_logs_and(options, "")
     }

@@ -55,7 +55,7 @@ fn trap_36_syncfs_reaches_the_mount() {
 
 #[test]
 fn trap_37_every_descriptor_reports_a_loss_however_often_it_succeeded_before() {
-    let cluster = TestCluster::up("--mounts 2");
+    let cluster = TestCluster::up_uploading_all("--mounts 2");
     let [here, there] = shared_directory(&cluster);
     let file = File::create_new(here.join("f")).unwrap();
     file.write_all_at(&[1; 8192], 0).unwrap();

@@ -20,6 +20,7 @@ use crate::open_files::{Mapping, open_both_ways};
 
 /// Nothing with contents can be saved meanwhile.
 pub(crate) fn without_store<T>(cluster: &TestCluster, body: impl FnOnce() -> T) -> T {
+    assert_eq!(cluster.description().small_write_bytes, 0, "small writes need no store");
     let (store, away) = (cluster.layout.root().join("store"), cluster.layout.root().join("store.away"));
     fs::rename(&store, &away).unwrap();
     let result = body();
@@ -39,7 +40,7 @@ pub(crate) fn lose(cluster: &TestCluster, k: u32, script: &str) {
 }
 
 pub(crate) fn cluster_with(script: &str) -> TestCluster {
-    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    let cluster = TestCluster::up_uploading_all("--mounts 2 --shards 1");
     bash(&cluster.mount(0), &format!("{script}; sync -f ."));
     cluster
 }

@@ -31,6 +31,7 @@ mod servers;
 mod shards;
 mod shared_packs;
 mod sizes;
+mod small_writes;
 mod space;
 mod stress;
 mod subdir;

@@ -130,7 +130,7 @@ fn three_writers_that_are_far_away_are_not_evicted_for_a_reader() {
 
 #[test]
 fn a_store_with_a_long_tail_gets_no_writer_evicted() {
-    let cluster = TestCluster::up("--mounts 4 --shards 1 --no-start");
+    let cluster = TestCluster::up_uploading_all("--mounts 4 --shards 1 --no-start");
     let scratch = cluster.scratch();
     fs::write(scratch.join("slow.c"), include_str!("../../../../scripts/slow-store.c")).unwrap();
     bash(&scratch, "cc -shared -fPIC -o slow.so slow.c");

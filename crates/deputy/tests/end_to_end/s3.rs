@@ -15,6 +15,7 @@ fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody(
     let cluster = TestCluster::empty();
     let mut up = cluster.up_command();
     up.args(["--mounts", "2", "--shards", "2", "--recall-timeout", "3s", "--reconnect-window", "3s"]);
+    up.args(["--small-write-bytes", "0"]);
     up.args([
         "--store",
         &format!("s3://{BUCKET}"),

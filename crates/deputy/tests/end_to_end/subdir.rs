@@ -26,7 +26,7 @@ fn mount(cluster: &TestCluster, k: u32, subdir: &str) -> PathBuf {
 
 #[test]
 fn jobs_with_mounts_of_their_own_have_fates_of_their_own() {
-    let cluster = TestCluster::up("--shards 1");
+    let cluster = TestCluster::up_uploading_all("--shards 1");
     bash(&cluster.mount(0), "mkdir -p jobs/a jobs/b; sync -f .");
     let (a, b) = (mount(&cluster, 1, "/jobs/a"), mount(&cluster, 2, "jobs/b"));
     lose(&cluster, 1, "echo 1 >part1");
@@ -45,7 +45,7 @@ fn jobs_with_mounts_of_their_own_have_fates_of_their_own() {
 
 #[test]
 fn renaming_the_directory_of_a_mount_does_not_end_its_loss() {
-    let cluster = TestCluster::up("--shards 1");
+    let cluster = TestCluster::up_uploading_all("--shards 1");
     bash(&cluster.mount(0), "mkdir job; sync -f .");
     let job = mount(&cluster, 1, "job");
     lose(&cluster, 1, "echo 1 >part1");
@@ -60,7 +60,7 @@ fn renaming_the_directory_of_a_mount_does_not_end_its_loss() {
 
 #[test]
 fn a_mount_follows_its_directory_and_lets_nobody_out() {
-    let cluster = TestCluster::up("--shards 2");
+    let cluster = TestCluster::up_uploading_all("--shards 2");
     let whole = cluster.mount(0);
     bash(&whole, "mkdir -p jobs/a/inner elsewhere; touch jobs/secret elsewhere/secret jobs/a/f");
     let part = mount(&cluster, 1, "jobs/a");
@@ -81,7 +81,7 @@ fn a_mount_follows_its_directory_and_lets_nobody_out() {
 
 #[test]
 fn only_an_existing_directory_is_mounted() {
-    let cluster = TestCluster::up("");
+    let cluster = TestCluster::up_uploading_all("");
     bash(&cluster.mount(0), "mkdir dir; touch file; ln -s /etc link");
     for (subdir, why) in
         [("absent", "No such file"), ("file", "Not a directory"), ("link", "symlinks"), ("dir/..", "`..`")]
@@ -100,7 +100,7 @@ fn only_an_existing_directory_is_mounted() {
 
 #[test]
 fn the_helper_of_fstab_takes_a_subdirectory() {
-    let cluster = TestCluster::up("--mounts 1");
+    let cluster = TestCluster::up_uploading_all("--mounts 1");
     bash(&cluster.mount(0), "mkdir dir; touch dir/f");
     let (helper, part) = (cluster.scratch().join("mount.deputy"), cluster.mount(1));
     std::os::unix::fs::symlink(DEPUTY, &helper).unwrap();

@@ -46,14 +46,21 @@ impl Index {
     }
 
     pub(super) fn find(&mut self, now: Instant, asker: PackId, hashes: &[ChunkHash]) -> Vec<Whereabouts> {
-        let find =
-            |hash| self.catalogue.find(now, hash).unwrap_or_else(|| self.sightings.ask(now, asker, hash));
+        let find = |hash| {
+            self.catalogue.find(now, hash).unwrap_or_else(|| match self.sightings.ask(now, asker, hash) {
+                Whereabouts::Unknown if self.repairs.need(hash) => Whereabouts::Wanted,
+                answer => answer,
+            })
+        };
         hashes.iter().map(find).collect()
     }
 
     pub(super) fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {
         chunks.retain(|chunk| !self.catalogue.has(&chunk.hash));
-        let is_needed = self.repairs.need_any(&chunks);
+        if pack.is_resident() {
+            return self.sightings.disclaim(pack, &chunks);
+        }
+        let is_needed = chunks.iter().any(|chunk| self.repairs.need(&chunk.hash));
         self.sightings.offer(pack, chunks);
         if is_needed {
             self.sightings.want(pack);

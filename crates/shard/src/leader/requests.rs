@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use deputy_proto::{
     Answer, Distance, Instant, Intent, MAX_CHUNKS, MAX_EARLY_GRANTS, MAX_LABEL_BYTES, MAX_NAME_BYTES,
-    MAX_PREFETCH, Principal, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request, SessionId, Whereabouts,
+    MAX_PREFETCH, MAX_RESIDENT_READ, Principal, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request,
+    SessionId, Whereabouts,
 };
 
 use super::birth::Birth;
@@ -143,6 +144,10 @@ impl Leader {
                 self.on_lock_query(session, id, wants, state, out);
                 return None;
             }
+            Query::Resident(ranges) => {
+                let found = ranges.into_iter().map(|range| (range, state.residents().read(range)));
+                return Some(answer(id, saved, Answer::Resident(found.collect())));
+            }
             Query::Space => Command::Usage { session, query: id },
         };
         self.intake.push(command);
@@ -162,6 +167,12 @@ fn exceeded_limit(request: &Request, state: &State) -> Option<&'static str> {
             Some("the query reads too far ahead")
         }
         Request::Restate(grants) if grants.len() > MAX_EARLY_GRANTS => Some("too many early grants"),
+        Request::Query { query: Query::Resident(ranges), .. }
+            if ranges.len() > MAX_RESIDENT_READ.1
+                || ranges.iter().map(|it| u64::from(it.len)).sum::<u64>() > MAX_RESIDENT_READ.0 =>
+        {
+            Some("the query reads too much")
+        }
         Request::Find { hashes, .. } if hashes.len() > MAX_CHUNKS => Some("too many hashes"),
         Request::Offer { chunks, .. } if chunks.len() > MAX_CHUNKS => Some("too many hashes"),
         // A bound may be longer than a name, but the bound that follows it could never be decoded.

@@ -83,7 +83,7 @@ impl Allowance {
         if batch.seq <= self.charged {
             return true;
         }
-        let bytes = if headroom.is_exhausted() { growing_bytes(batch) } else { batch.records.len() };
+        let bytes = if headroom.is_exhausted() { growing_bytes(batch) } else { batch.tree_bytes() };
         if headroom.is_exhausted() && bytes > self.bytes {
             return false;
         }

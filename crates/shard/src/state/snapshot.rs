@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use deputy_namespace::{Inode, Namespace};
 use deputy_proto::{
-    DecodeError, Edit, Extent, Ino, PackId, Retired, ShardId, Xattrs, decode_next, encode_into, stable_hash,
+    DecodeError, Edit, Extent, Ino, PackId, PackRange, Residence, Retired, ShardId, Xattrs, decode_next,
+    encode_into, stable_hash,
 };
 use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::readers::Page;
+use super::residents::Pack;
 use super::split::Split;
 
 /// A chunk ends at the first item past this, so that it is still in the processor's cache when it is written.
@@ -38,6 +40,7 @@ enum Item<'a> {
     Forward(Ino, ShardId),
     Readers(u64, Cow<'a, Page>),
     Split(Ino, Arc<Split>),
+    Resident(PackId, Arc<Pack>),
     End { inodes: u64 },
 }
 
@@ -84,12 +87,18 @@ impl Snapshot {
         self.0.retired()
     }
 
-    /// Whether the batch that goes with a private `pack` could still be applied after this snapshot.
+    /// Whether a batch could still point a file into the private `pack`, after this snapshot.
     pub fn may_yet_claim(&self, pack: PackId) -> bool {
-        let (sessions, prepared) = (&self.0.sessions, self.0.txns.prepared().of_session(pack.session));
-        prepared.is_some_and(|(_, it)| it.batch.seq == pack.whole().batch)
-            || !sessions.has_ended(pack.session)
-                && sessions.get(pack.session).is_none_or(|of| of.saved() < pack.whole().batch)
+        self.0.may_yet_apply(pack.whole()) || self.keeps(pack)
+    }
+
+    /// Whether `pack` is resident, and has not been shelved.
+    pub fn keeps(&self, pack: PackId) -> bool {
+        self.0.residents.has(pack)
+    }
+
+    pub fn read_resident(&self, range: PackRange) -> Residence {
+        self.0.residents.read(range)
     }
 
     /// The state in pieces. The caller frames and checksums them.
@@ -123,6 +132,7 @@ impl Snapshot {
                     (Item::Split(dir, split), Some(state)) => {
                         state.rights.restore_split(dir, split, &state.sessions)
                     }
+                    (Item::Resident(id, pack), Some(state)) => state.residents.insert(id, pack),
                     (Item::End { inodes }, Some(state)) if inodes == state.tree.usage().inodes => {
                         return Ok(Snapshot(state.clone()));
                     }
@@ -144,13 +154,14 @@ impl Snapshot {
     }
 
     fn items(&self) -> impl Iterator<Item = Item<'_>> {
-        let State { tree, rights, .. } = &self.0;
+        let State { tree, rights, residents, .. } = &self.0;
         std::iter::once(Item::Head(Cow::Borrowed(&self.0)))
             .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))
             .chain(tree.all_xattrs().map(|(ino, xattrs)| Item::Xattrs(ino, xattrs.clone())))
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))
             .chain(rights.all_readers().map(|(number, page)| Item::Readers(number, Cow::Borrowed(page))))
             .chain(rights.all_splits().map(|(dir, split)| Item::Split(dir, Arc::clone(split))))
+            .chain(residents.iter().map(|(id, pack)| Item::Resident(id, Arc::clone(pack))))
             .chain([Item::End { inodes: tree.usage().inodes }])
     }
 }

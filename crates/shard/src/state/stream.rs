@@ -50,9 +50,14 @@ impl State {
             Ok(records) => records,
             Err(refusal) => return self.refuse(id, refusal, events),
         };
-        if records.iter().flat_map(Record::packs_pointed_into).any(|pack| self.retired.contains(pack))
-            && !probe::planted(Bug::PointIntoRetiredPack)
-        {
+        let pack = PackId { shard: self.id, session: id, batch: batch.seq };
+        let is_late = records.iter().flat_map(Record::packs_pointed_into).any(|it| self.retired.contains(it))
+            && !probe::planted(Bug::PointIntoRetiredPack);
+        let is_taken = match if is_late { Ok(false) } else { self.take_resident_bytes(pack, &records) } {
+            Ok(is_taken) => is_taken,
+            Err(overstep) => return self.on_overstep(id, &overstep, events),
+        };
+        if !is_taken {
             probe::reached("bounced a batch");
             self.sessions.get_mut(id).expect("just seen").bounce_batch();
             return events.push(|| Event::Reply(id, Reply::Bounced { batch: batch.seq }));
@@ -64,7 +69,7 @@ impl State {
 
         let verdict = match records.last() {
             Some(&Record::Prepare { txn }) => self.prepare((id, txn), batch, &records, events),
-            _ => self.apply_batch(PackId { shard: self.id, session: id, batch: batch.seq }, &records, events),
+            _ => self.apply_batch(pack, &records, events),
         };
         if let Err(overstep) = verdict {
             self.on_overstep(id, &overstep, events);
@@ -198,6 +203,7 @@ impl State {
                 self.authorise(id, change, scope, last)?;
                 self.perform(id, change, scope, events);
             }
+            Record::Resident(_) => {}
             Record::Downgrade { ino } => {
                 self.rights.enforce(&mut self.tree, id, ino, &Span::Whole, RecallKind::Downgrade);
                 events.free(ino);
@@ -395,6 +401,8 @@ fn renamed_by(change: &Change) -> impl Iterator<Item = Ino> {
 /// A record of the batch that goes with `pack` may point only into shared packs, and into that batch's remainder.
 #[inline]
 pub(super) fn check_pointers(record: &Record, pack: PackId) -> Result<(), Overstep> {
-    let other = record.packs_pointed_into().find(|&it| !it.is_shared() && it != pack.remainder());
+    let other = record
+        .packs_pointed_into()
+        .find(|&it| !it.is_shared() && !it.is_resident() && it != pack.remainder());
     other.map_or(Ok(()), |other| Err(Overstep::NotItsPack(other)))
 }

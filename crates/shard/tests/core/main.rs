@@ -12,4 +12,5 @@ mod rights;
 mod settings;
 mod sharing;
 mod slow_routes;
+mod small_writes;
 mod space;

@@ -85,7 +85,7 @@ fn others_wait_for_an_uploader_but_not_for_ever() {
     find(&mut rig, private(1), 0);
     assert_eq!(find(&mut rig, private(2), 0), Whereabouts::Coming);
     rig.wait(4 * SECOND, &[]);
-    assert_eq!(find(&mut rig, private(2), 0), Whereabouts::Unknown);
+    assert_eq!(find(&mut rig, private(2), 0), Whereabouts::Wanted);
     assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Coming);
 }
 
@@ -95,7 +95,7 @@ fn if_the_first_pack_is_gone_the_second_is_copied_at_once_under_another_name() {
     offer(&mut rig, private(1), &[0]);
     find(&mut rig, private(2), 0);
     let failed = copy(&mut rig, private(1), false);
-    assert_eq!(find(&mut rig, private(2), 0), Whereabouts::Unknown);
+    assert_eq!(find(&mut rig, private(2), 0), Whereabouts::Wanted);
     offer(&mut rig, private(2), &[0]);
     assert_ne!(copy(&mut rig, private(2), true), failed);
 }
@@ -106,7 +106,7 @@ fn a_hash_that_only_begins_like_a_known_one_is_not_found() {
     let mut hash = chunk(1).hash;
     hash.0[31] ^= 1;
     let found = rig.send(0, Request::Find { pack: private(3), hashes: vec![hash] });
-    assert_eq!(found, Some(Reply::Found { pack: private(3), whereabouts: vec![Whereabouts::Unknown] }));
+    assert_eq!(found, Some(Reply::Found { pack: private(3), whereabouts: vec![Whereabouts::Wanted] }));
 }
 
 #[test]
@@ -146,7 +146,7 @@ fn nobody_is_sent_to_a_pack_that_the_store_has_lost() {
     let (mut rig, pack) = rig_with_shared_pack();
     take_stock(&mut rig, pack, false);
     rig.shard.take_stock(&[]);
-    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Unknown);
+    assert_eq!(find(&mut rig, private(3), 0), Whereabouts::Wanted);
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn a_damaged_pack_is_retired_at_once_and_checked_again_when_its_bytes_have_been_
     let list = rig.checkups.pop().unwrap().list;
     assert_eq!(list, [0, 1, 2, 3].map(chunk));
     rig.shard.on_checked(pack, Health::Damaged(list.clone()));
-    assert_eq!(find(&mut rig, private(3), 1), Whereabouts::Unknown);
+    assert_eq!(find(&mut rig, private(3), 1), Whereabouts::Wanted);
     take_stock(&mut rig, pack, false);
     assert!(is_retired(&rig, pack));
 

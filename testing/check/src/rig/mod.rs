@@ -125,9 +125,13 @@ impl Rig {
         }
         cluster.reconnect_window = reconnect_window.unwrap_or(cluster.reconnect_window);
         cluster.shared_pack_grace = SHARED_PACK_GRACE;
+        let small_write_bytes = cluster.small_write_bytes;
         let store_users = || (0..size.mounts).map(Some).chain([None]);
         for mount in store_users() {
             cluster.store = deputy_cluster::Store::Directory { path: Store::path(dir, mount) };
+            // Nearly all of the workload's writes are small, so every other mount uploads those too.
+            cluster.small_write_bytes =
+                if mount.is_some_and(|it| it % 2 == 0) { 0 } else { small_write_bytes };
             cluster.save(&description_for(dir, mount))?;
         }
         fs::create_dir_all(dir.join("log"))?;

@@ -189,6 +189,7 @@ impl Arena {
                         Output::Index(IndexJob::Copy { to, chunks, .. }) => {
                             self.leaders[shard].on_listed(to, Some(chunks))
                         }
+                        Output::Shelve { pack, .. } => self.leaders[shard].on_shelved(pack, true),
                         Output::Check(checkup) => {
                             self.leaders[shard].on_checked(checkup.pack, Health::Damaged(checkup.list))
                         }

@@ -69,6 +69,7 @@ impl World {
         let id = ClientId(self.clients.len());
         let mut config =
             Config::new(self.settings.shards, self.settings.server_ids(), format!("client-{}", id.0));
+        config.max_resident_bytes = self.settings.max_resident_bytes;
         adjust(&mut config);
         trace!(self, "{config:?}");
         let clock = Clock::new(&mut self.rng, self.settings.clocks_drift);

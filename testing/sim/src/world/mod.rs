@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
+use bytes::Bytes;
 use deputy_client::{CallId, Hashed, PurgeId};
 use deputy_proto::{Checkup, PackId, ServerId, ShardId};
 use deputy_shard::{IndexJob, StoreTest};
@@ -76,6 +77,7 @@ enum ReplicaEvent {
     StoreTested(StoreTest),
     Index(IndexJob),
     Check(Checkup),
+    Shelve(PackId, Bytes),
 }
 
 macro_rules! trace {

@@ -129,7 +129,8 @@ impl World {
             let (servers, seed, limits) = (self.servers(), self.rng.u64(..), self.settings.limits);
             let policy =
                 if self.settings.varies_policy { draw_policy(&mut self.rng) } else { Policy::default() };
-            let policy = Policy { shared_pack_grace: self.settings.shared_pack_grace, ..policy };
+            let Settings { shared_pack_grace, shelve_after, .. } = self.settings;
+            let policy = Policy { shared_pack_grace, shelve_after, ..policy };
             self.oracle.dir_times.note_policy(&policy);
             let replica = Replica::start(
                 clock.instant(self.now()),
@@ -349,6 +350,10 @@ impl World {
                 let (pack, list) = self.do_index_job(job);
                 return self.with_shard(id, shard, |shard, _| shard.on_listed(pack, list));
             }
+            ReplicaEvent::Shelve(pack, contents) => {
+                let is_durable = self.shelve(pack, contents);
+                return self.with_shard(id, shard, |shard, _| shard.on_shelved(pack, is_durable));
+            }
             ReplicaEvent::Check(checkup) => {
                 let (pack, health) = (checkup.pack, self.store.check(checkup));
                 return self.with_shard(id, shard, |shard, _| shard.on_checked(pack, health));
@@ -459,6 +464,10 @@ impl World {
             Output::Index(job) => {
                 let due = self.now() + self.about(self.settings.upload);
                 self.plan(server, shard, due, ReplicaEvent::Index(job));
+            }
+            Output::Shelve { pack, contents } => {
+                let due = self.now() + self.store_delay();
+                self.plan(server, shard, due, ReplicaEvent::Shelve(pack, contents));
             }
             Output::Check(checkup) => {
                 let due = self.now() + self.about(self.settings.upload);

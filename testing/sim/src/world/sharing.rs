@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use deputy_packs::{BlockSet, Census};
 use deputy_proto::{Chunk, ChunkHash, INDEX_SHARD, PackId, Principal, Request, ServerId, ShardId, probe};
 use deputy_shard::{ConnId, IndexJob};
@@ -18,6 +19,7 @@ pub(super) enum Step {
     /// A round of some collector.
     Round,
     Write(SharedCopy),
+    Shelve(PackId, Bytes),
     Publish(ShardId, Option<Census>),
     Reclaim(PackId, BlockSet),
 }
@@ -55,6 +57,12 @@ impl World {
         }
     }
 
+    /// Returns whether the pack is durable. If not, the write may land all the same.
+    pub(super) fn shelve(&mut self, pack: PackId, contents: Bytes) -> bool {
+        self.take_step(Step::Shelve(pack, contents), self.store.is_stalled);
+        !self.store.is_stalled
+    }
+
     /// Just before `server` is asked for `hashes`, a liar tells it that some other bytes have them.
     pub(super) fn lie_about(&mut self, server: ServerId, hashes: &[ChunkHash]) {
         let (pack, len) = self.store.write_forgery();
@@ -77,6 +85,7 @@ impl World {
                 self.agenda.after(millis(20) + pause, Event::Sharing(Step::Round));
             }
             Step::Write(copy) => self.store.write_shared(copy),
+            Step::Shelve(pack, contents) => self.store.write(pack, contents),
             Step::Publish(shard, census) => drop(self.store.censuses.insert(shard, census)),
             Step::Reclaim(pack, live) => {
                 trace!(self, "collector leaves {} blocks of {pack}", live.count());

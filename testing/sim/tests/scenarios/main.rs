@@ -28,6 +28,7 @@ mod searches;
 mod shared_packs;
 mod silent_readers;
 mod slow_store;
+mod small_writes;
 mod space;
 mod spreading;
 mod transactions;

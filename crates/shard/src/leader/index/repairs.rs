@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_proto::{Chunk, Health, PackId, probe};
+use deputy_proto::{Chunk, ChunkHash, Health, PackId, probe};
 
 /// Beyond these, more reports are ignored, and the oldest damaged pack is left as it is.
 const MAX_SUSPECTS: usize = 1024;
@@ -79,8 +79,8 @@ impl Repairs {
         self.damaged.keys().copied()
     }
 
-    pub(super) fn need_any(&self, chunks: &[Chunk]) -> bool {
-        self.damaged.values().any(|it| it.has_any(chunks))
+    pub(super) fn need(&self, hash: &ChunkHash) -> bool {
+        self.damaged.values().any(|it| it.prefixes.contains(&hash.prefix()))
     }
 
     /// These `chunks` have entered the catalogue.

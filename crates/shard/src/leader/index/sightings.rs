@@ -38,6 +38,13 @@ struct Sighting {
     is_repeated: bool,
 }
 
+impl Sighting {
+    /// For the batch that has claimed the chunk.
+    fn answer(self) -> Whereabouts {
+        if self.is_repeated { Whereabouts::Wanted } else { Whereabouts::Unknown }
+    }
+}
+
 struct Offer {
     /// Taken when the copy begins.
     chunks: Vec<Chunk>,
@@ -49,7 +56,7 @@ impl Sightings {
         let mut claim = Sighting { pack: asker, claimed_until: now + CLAIM_LIFETIME, is_repeated: false };
         match self.latest(hash) {
             None => {}
-            Some(own) if own.pack.whole() == asker => return Whereabouts::Unknown,
+            Some(own) if own.pack.whole() == asker && !own.pack.is_resident() => return own.answer(),
             Some(other) if self.want(other.pack) => return Whereabouts::Coming,
             Some(other) if now < other.claimed_until => {
                 self.note(hash, Sighting { is_repeated: true, ..other });
@@ -58,7 +65,21 @@ impl Sightings {
             Some(_) => claim.is_repeated = true,
         }
         self.note(hash, claim);
-        Whereabouts::Unknown
+        claim.answer()
+    }
+
+    /// The chunks are in a resident pack, which can't be copied. So they are not coming, and whoever has them next uploads them.
+    pub(super) fn disclaim(&mut self, pack: PackId, chunks: &[Chunk]) {
+        for chunk in chunks {
+            if self.latest(&chunk.hash).is_none_or(|it| {
+                (it.pack.shard, it.pack.session) == (pack.shard, pack.session) && !self.is_on_offer(it.pack)
+            }) {
+                self.note(
+                    &chunk.hash,
+                    Sighting { pack, claimed_until: Instant::default(), is_repeated: false },
+                );
+            }
+        }
     }
 
     /// A pack with a chunk that has been seen before is wanted at once: its files may be gone before anybody asks again.

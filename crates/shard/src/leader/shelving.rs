@@ -1,0 +1,67 @@
+//! Moving resident packs to the object store, the oldest first, when they have stayed long or take much memory.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{Instant, PackId};
+
+use super::intake::Intake;
+use crate::config::Policy;
+use crate::entry::Command;
+use crate::output::Output;
+use crate::state::State;
+
+const MAX_AT_ONCE: usize = 32;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Shelving {
+    /// Being written, or written and on their way through the log.
+    under_way: BTreeSet<PackId>,
+    paused_until: Instant,
+}
+
+impl Shelving {
+    /// Returns whether it waits for a pack to close, which takes the log's time.
+    pub(super) fn tick(
+        &mut self,
+        now: Instant,
+        (state, policy): (&State, &Policy),
+        intake: &mut Intake,
+        out: &mut VecDeque<Output>,
+    ) -> bool {
+        let residents = state.residents();
+        self.under_way.retain(|&pack| residents.has(pack));
+        let mut staying_bytes = residents.memory_bytes();
+        for (pack, closes_at, bytes) in residents.by_closing() {
+            let closes_at = if probe::planted(Bug::ShelveOpenPack) { Instant::default() } else { closes_at };
+            let is_due = closes_at + policy.shelve_after <= now || staying_bytes > policy.shelve_above_bytes;
+            if !is_due || self.under_way.len() >= MAX_AT_ONCE || now < self.paused_until {
+                break;
+            }
+            if state.time() < closes_at {
+                return closes_at <= now;
+            }
+            staying_bytes -= bytes;
+            if self.under_way.insert(pack) {
+                match state.resident_contents(pack) {
+                    contents if contents.is_empty() => intake.push(Command::Shelved(pack)),
+                    contents => out.push_back(Output::Shelve { pack, contents }),
+                }
+            }
+        }
+        false
+    }
+
+    /// The write may have been an earlier leader's, which is as good.
+    pub(super) fn on_written(&mut self, now: Instant, pack: PackId, is_durable: bool, intake: &mut Intake) {
+        if is_durable {
+            probe::reached("shelved a resident pack");
+            intake.push(Command::Shelved(pack));
+        } else {
+            self.under_way.remove(&pack);
+            self.paused_until = now + PAUSE_AFTER_FAILURE;
+        }
+    }
+}

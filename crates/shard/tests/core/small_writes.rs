@@ -1,0 +1,59 @@
+//! What a shard accepts as resident bytes.
+
+use deputy_proto::{
+    Edit, Extent, Ino, MAX_RESIDENT_BYTES, PackId, Record, Refusal, Reply, Resident, Seq, SessionId,
+    Settings, ShardId, Timestamp,
+};
+
+use crate::rig::{Rig, SECOND, config};
+
+fn pack(session: u32, batch: u64) -> PackId {
+    PackId { shard: ShardId(0), session: SessionId(session), batch: Seq(batch) }.resident()
+}
+
+/// Puts `len` bytes at `offset` in `pack`, and the same place in the file.
+fn write(ino: Ino, pack: PackId, offset: u32, len: u32) -> Vec<Record> {
+    let (time, size) = (Timestamp::default(), (offset + len).into());
+    let settings = Settings { perm: 0, uid: 0, gid: 0, size, atime: time, mtime: time, ctime: time };
+    let edits = [Edit::Point(Extent { offset: offset.into(), len, pack, pack_offset: offset })].into();
+    let bytes = vec![1; len as usize].into();
+    vec![Record::Resident(Resident { pack, offset, bytes }), Record::Update { ino, settings, edits }]
+}
+
+/// The file has ten bytes, in the pack of batch 2.
+fn rig(resident_bytes: usize) -> (Rig, Ino) {
+    let (mut rig, mut config) = (Rig::new(), config(5 * SECOND));
+    config.policy.limits.resident_bytes = resident_bytes;
+    rig.restart(config);
+    rig.join();
+    rig.take_root(0);
+    let ino = rig.create(0, "file");
+    assert!(matches!(rig.stream(0, write(ino, pack(1, 2), 0, 10)), Some(Reply::Saved { .. })));
+    (rig, ino)
+}
+
+#[test]
+fn a_batch_may_point_only_at_the_bytes_that_it_brings_to_a_pack_of_its_session() {
+    let cases: [fn(Ino) -> Vec<Record>; 4] = [
+        |ino| write(ino, pack(1, 2), 0, 10).split_off(1),
+        |ino| vec![write(ino, pack(1, 2), 10, 10).remove(0), write(ino, pack(1, 2), 5, 10).remove(1)],
+        |ino| write(ino, pack(2, 3), 0, 10),
+        |ino| write(ino, pack(1, 3), 0, MAX_RESIDENT_BYTES + 1),
+    ];
+    for records in cases {
+        let (mut rig, ino) = rig(usize::MAX);
+        assert!(matches!(rig.stream(0, records(ino)), Some(Reply::Refused(Refusal::Overstepped(_)))));
+    }
+}
+
+#[test]
+fn bytes_that_would_not_end_an_open_pack_or_would_not_fit_bounce_for_good() {
+    for (pack_of_batch, offset, len) in [(2, 0, 10), (2, 11, 10), (1, 0, 10), (9, 0, 10), (2, 10, 2000)] {
+        let (mut rig, ino) = rig(2000);
+        let bounced = Some(Reply::Bounced { batch: Seq(3) });
+        assert_eq!(rig.stream(0, write(ino, pack(1, pack_of_batch), offset, len)), bounced);
+        assert_eq!(rig.stream(0, write(ino, pack(1, 2), 10, 10)), bounced);
+        assert!(matches!(rig.stream(0, Vec::new()), Some(Reply::Saved { .. })));
+        assert!(matches!(rig.stream(0, write(ino, pack(1, 2), 10, 10)), Some(Reply::Saved { .. })));
+    }
+}

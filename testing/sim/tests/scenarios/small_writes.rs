@@ -1,0 +1,140 @@
+//! Small writes are kept by their shard, and reach the object store later or never.
+
+use std::panic::catch_unwind;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_sim::millis;
+
+use super::*;
+
+fn small_writes() -> Settings {
+    Settings { max_resident_bytes: 32 << 10, upload: millis(20), ..Settings::default() }
+}
+
+fn line(number: usize) -> String {
+    format!("{number:99}\n")
+}
+
+async fn append_lines(fs: &Fs, lines: usize, pause: Duration) -> FsResult<()> {
+    let log = open_old(fs).await?;
+    for number in 0..lines {
+        fs.append(log, line(number)).await.and(fs.fsync(log).await)?;
+        fs.sleep(pause).await;
+    }
+    fs.close(log).await
+}
+
+fn check_lines(world: &mut World, client: ClientId, lines: usize) {
+    let expected = String::from_iter(["old".into()].into_iter().chain((0..lines).map(line)));
+    assert!(must(world, client, async |fs| fs.cat("d/old").await) == expected);
+}
+
+fn times_reached(path: &str) -> u64 {
+    probe::take_reached().get(path).copied().unwrap_or(0)
+}
+
+#[test]
+fn a_small_sync_waits_for_no_upload_and_many_make_one_extent_and_one_object() {
+    let (mut world, a, b) = cluster_with(small_writes(), |_| ());
+    let began = world.now();
+    must(&mut world, a, async |fs| append_lines(&fs, 100, Duration::ZERO).await);
+    assert!(world.now() < began + 100 * millis(5), "the store is 20 ms away");
+    check_lines(&mut world, b, 100);
+    assert_eq!((world.packs(), world.shard(ShardId(0)).snapshot().extents().count()), (0, 1));
+    world.run_for(secs(30));
+    assert_eq!(world.packs(), 1);
+    [a, b].into_iter().for_each(|client| check_lines(&mut world, client, 100));
+    world.audit();
+}
+
+#[test]
+fn bytes_that_are_removed_in_time_never_reach_the_store() {
+    let (mut world, a, _) = cluster_with(small_writes(), |_| ());
+    must(&mut world, a, async |fs| fs.unlink("d/old").await.and(fs.syncfs().await));
+    world.run_for(secs(30));
+    assert_eq!(
+        (world.shard(ShardId(0)).leftovers().resident_packs, times_reached("shelved a resident pack")),
+        (0, 0)
+    );
+    world.audit();
+}
+
+#[test]
+fn a_follower_is_not_starved_by_a_busy_writer() {
+    let (mut world, a, b) = cluster_with(small_writes(), |_| ());
+    let writer = world.spawn(a, async |fs| append_lines(&fs, 300, Duration::ZERO).await);
+    let mut reads = 0;
+    while !writer.is_done() {
+        must(&mut world, b, async |fs| fs.cat("d/old").await);
+        reads += 1;
+    }
+    assert!(reads > 50, "{reads}");
+    world.audit();
+}
+
+#[test]
+fn the_second_job_uploads_small_files_so_that_the_third_finds_them() {
+    let (mut world, a, b) = cluster_with(small_writes(), |_| ());
+    for (job, client) in [a, b, a].into_iter().enumerate() {
+        assert_eq!(world.counters(client).found_bytes, 0);
+        must(&mut world, client, async move |fs| {
+            fs.put(&format!("d/{job}"), vec![7; 5000]).await.and(fs.syncfs().await)
+        });
+        world.run_for(millis(200));
+    }
+    assert_eq!(world.counters(a).found_bytes, 5000);
+    world.audit();
+}
+
+#[test]
+fn a_batch_that_finds_its_pack_closed_or_shelved_is_uploaded() {
+    for pause in [16, 30] {
+        let (mut world, a, b) = cluster_with(small_writes(), |config| config.batch_records = 1);
+        let log = must(&mut world, a, async |fs| open_old(&fs).await);
+        world.isolate(a);
+        must(&mut world, a, async move |fs| fs.append(log, line(0)).await.and(fs.append(log, line(1)).await));
+        world.run_for(secs(pause));
+        readmit(&mut world, a);
+        assert_eq!(syncfs(&mut world, a), Ok(()));
+        assert!(times_reached("bounced a batch") > 0);
+        [a, b].into_iter().for_each(|client| check_lines(&mut world, client, 2));
+        world.audit();
+    }
+}
+
+/// A log grows for 40 s, through the closing and shelving of several packs.
+fn lose_a_server_while_logging(seed: u64) {
+    let settings = Settings { shelve_after: Duration::ZERO, upload: millis(100), ..small_writes() };
+    let (mut world, a, b) = cluster_with(settings.checkpointing_constantly(), |_| ());
+    let writer = world.spawn(a, async |fs| append_lines(&fs, 200, millis(200)).await);
+    world.run_for(millis(14_900 + 10 * seed));
+    let server = world.leader(ShardId(0)).unwrap();
+    world.set_store_stalled(seed.is_multiple_of(4));
+    if seed.is_multiple_of(2) {
+        world.crash(server)
+    } else {
+        world.pause(server)
+    }
+    world.run_for(secs(8));
+    world.heal();
+    assert_eq!(world.join(writer), Ok(()));
+    check_lines(&mut world, b, 200);
+    world.audit();
+}
+
+#[test]
+fn a_leader_may_die_or_pause_at_any_step_of_shelving() {
+    (0..40).for_each(lose_a_server_while_logging);
+}
+
+#[test]
+fn shelving_a_pack_that_can_still_grow_is_caught() {
+    probe::plant(Some(Bug::ShelveOpenPack));
+    let story = catch_unwind(|| {
+        let settings = Settings { shelve_after: Duration::ZERO, ..small_writes() };
+        let (mut world, a, b) = cluster_with(settings, |_| ());
+        must(&mut world, a, async |fs| append_lines(&fs, 100, Duration::ZERO).await);
+        check_lines(&mut world, b, 100);
+    });
+    assert!(story.unwrap_err().downcast::<String>().unwrap().starts_with("Saved:"));
+}
