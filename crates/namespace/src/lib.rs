@@ -8,6 +8,7 @@ mod cow_map;
 mod effect;
 mod inode;
 mod table;
+mod trail;
 mod tree;
 mod undo;
 

@@ -4,11 +4,12 @@ use bytes::Bytes;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
     Attr, Change, Edit, Extent, Ino, Kind, MAX_FILE_BYTES, MAX_LINK_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES,
-    PackId, Place, SessionId, Settings, ShardId, Target, Timestamp, Usage, Xattrs,
+    PackId, Place, Reference, SessionId, Settings, ShardId, Target, Timestamp, Usage, Xattrs,
 };
 
 use crate::inode::{entry_bytes, xattr_bytes};
 use crate::table::Table;
+use crate::trail::Trail;
 use crate::undo::{Undo, UndoLog};
 use crate::{Access, CowMap, Effect, Inode, Scope};
 
@@ -47,6 +48,7 @@ pub struct Namespace {
     usage: Usage,
     undo: UndoLog,
     usage_at_savepoint: Usage,
+    trail: Trail,
 }
 
 impl Namespace {
@@ -60,6 +62,7 @@ impl Namespace {
             usage: Usage::default(),
             undo: UndoLog::default(),
             usage_at_savepoint: Usage::default(),
+            trail: Trail::default(),
         }
     }
 
@@ -103,6 +106,7 @@ impl Namespace {
     /// From here to [`commit`](Namespace::commit), every change can be [rolled back](Namespace::roll_back).
     pub fn savepoint(&mut self) {
         self.undo.open();
+        self.trail.savepoint();
         self.usage_at_savepoint = self.usage;
     }
 
@@ -113,6 +117,17 @@ impl Namespace {
     pub fn roll_back(&mut self) {
         self.undo.unwind().for_each(|step| self.restore(step).expect("later steps have been undone"));
         self.usage = self.usage_at_savepoint;
+        self.trail.roll_back();
+    }
+
+    /// How the extents have changed since the last call. `None` the first time, or if that is too much to keep.
+    pub fn take_trail(&mut self) -> Option<Vec<Reference>> {
+        self.trail.take()
+    }
+
+    /// Keeps no trail until it is next taken.
+    pub fn drop_trail(&mut self) {
+        self.trail = Trail::default();
     }
 
     fn restore(&mut self, step: Undo) -> Option<()> {
@@ -166,6 +181,7 @@ impl Namespace {
         self.usage.inodes += 1;
         self.usage.tree_bytes += inode.tree_bytes();
         self.usage.bytes = self.usage.bytes.wrapping_add(file_bytes(&inode.attr));
+        self.trail.gain(inode.extents());
         let old = self.inodes.insert(ino, inode);
         old.iter().for_each(|old| self.uncount(old));
         self.undo.push(|| Undo::Inode(ino, old));
@@ -181,6 +197,7 @@ impl Namespace {
     }
 
     fn uncount(&mut self, inode: &Inode) {
+        self.trail.lose(inode.extents());
         self.usage.inodes -= 1;
         self.usage.tree_bytes -= inode.tree_bytes();
         self.usage.bytes = self.usage.bytes.wrapping_sub(file_bytes(&inode.attr));
@@ -278,7 +295,10 @@ impl Namespace {
         inode.attr.set(settings);
         if old.kind == Kind::File {
             self.usage.tree_bytes -= inode.tree_bytes();
+            let gained = edits.iter().filter_map(|edit| edit.extent(pack));
+            self.trail.gain(gained.filter(|_| !probe::planted(Bug::HideGainedExtents)));
             inode.edit(edits, pack, |extents, range| {
+                self.trail.lose(extents.within(range.clone()));
                 self.undo.push(|| Undo::Extents(ino, range.clone(), extents.overlapping(range).collect()));
             });
             self.usage.tree_bytes += inode.tree_bytes();

@@ -61,6 +61,15 @@ impl BlockSet {
     }
 }
 
+/// The blocks that hold any of those ranges of bytes.
+impl FromIterator<Range<u32>> for BlockSet {
+    fn from_iter<I: IntoIterator<Item = Range<u32>>>(ranges: I) -> BlockSet {
+        let mut set = BlockSet::default();
+        ranges.into_iter().for_each(|range| set.insert_bytes(range.start, range.end - range.start));
+        set
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

@@ -4,12 +4,13 @@
 //! ever need. So *any* census of each shard will do, however old, and whoever took it. They need not be of one moment.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Extent, PackId, Retired};
+use deputy_proto::{PackId, Retired};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockSet, shared};
+use crate::{BlockSet, Tally, shared};
 
 /// What one snapshot of a shard says of some shared packs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,16 +28,13 @@ pub struct Usage {
 }
 
 impl Census {
-    /// It is not complete until it has [counted](Census::count) every extent of the snapshot that `retired` comes from.
-    pub fn begin(retired: Retired, packs: impl IntoIterator<Item = PackId>) -> Census {
-        Census { retired, used: packs.into_iter().map(|pack| (pack, BlockSet::default())).collect() }
-    }
-
-    pub fn count(&mut self, extent: &Extent) {
-        if let Some(used) = self.used.get_mut(&extent.pack) {
-            // A client may point anywhere, but can't make the set large.
-            let len = extent.len.min(shared::MAX_BYTES.saturating_sub(extent.pack_offset));
-            used.insert_bytes(extent.pack_offset, len);
+    /// `tally` must be of the snapshot that `retired` comes from.
+    pub(crate) fn new(retired: Retired, packs: Vec<PackId>, tally: &Tally) -> Census {
+        // A client may point anywhere, but can't make a set large.
+        let within = |range: Range<u32>| range.start.min(shared::MAX_BYTES)..range.end.min(shared::MAX_BYTES);
+        Census {
+            retired,
+            used: packs.into_iter().map(|pack| (pack, tally.live(pack).map(within).collect())).collect(),
         }
     }
 

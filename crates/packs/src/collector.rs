@@ -1,15 +1,15 @@
 //! The thread that sweeps one shard's packs, round after round.
 //!
-//! Marking visits every file, so rounds are spaced by what they cost: a small shard is swept every few
-//! seconds and a huge one every minute or so, for the same share of one core.
+//! A round comes every few seconds, and its cost follows what has been removed since the last. Listing the store costs more
+//! the more there is, so the rounds that do that are spaced by what it took, for a fixed share of one core.
 
 use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crate::{Source, Sweeper};
+use crate::{Reach, Source, Sweeper};
 
-/// The pause after a round is at least this many times what its marking took.
+/// The pause before any work on all packs is done again is at least this many times what it took.
 const REST_FACTOR: u32 = 20;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 /// Rounds that find nothing slow down to this: an S3 service charges for listings.
@@ -25,20 +25,22 @@ impl Collector {
         let (alive, dropped) = mpsc::channel();
         let shard = sweeper.shard();
         std::thread::Builder::new().name(format!("collector-{shard}")).spawn(move || {
-            let mut pause = SHORTEST_PAUSE;
+            let (mut pause, mut list_at) = (SHORTEST_PAUSE, Instant::now());
             while dropped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
                 if !source.is_leading() {
-                    pause = SHORTEST_PAUSE;
+                    (pause, list_at) = (SHORTEST_PAUSE, Instant::now());
                     continue;
                 }
                 let slower = (2 * pause).min(IDLE_PAUSE);
-                pause = match sweeper.sweep(&mut source) {
+                let reach = if list_at <= Instant::now() { Reach::All } else { Reach::Shrunk };
+                pause = match sweeper.sweep_within(reach, &mut source) {
                     Ok(round) => {
+                        list_at = list_at.max(Instant::now() + REST_FACTOR * round.listing_time);
                         let is_idle = round.deleted + round.compacted + round.deferred == 0;
                         if !is_idle {
                             tracing::debug!(%shard, ?round, "collected packs");
                         }
-                        (REST_FACTOR * round.marking_time).max(if is_idle { slower } else { SHORTEST_PAUSE })
+                        (REST_FACTOR * round.census_time).max(if is_idle { slower } else { SHORTEST_PAUSE })
                     }
                     Err(error) => {
                         tracing::warn!(%shard, %error, "cannot collect packs");

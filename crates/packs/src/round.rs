@@ -1,4 +1,7 @@
-//! One round of collection for one shard: list the store, mark from a snapshot, delete, and say what could be compacted.
+//! One round of collection for one shard: bring the [`Tally`] up to date, delete, and say what could be compacted.
+//!
+//! The tree is walked once, and after that a snapshot has only the extents that have come and gone. Most rounds look only at
+//! the packs that have lost some. Now and then one lists the store, which finds those that no file ever had.
 //!
 //! A pack is touched only if the snapshot shows that its batch is applied or never will be. From then on the
 //! part of it that files use can only shrink. So *any* snapshot of committed state will do, however old, and
@@ -12,11 +15,11 @@
 
 use std::time::{Duration, Instant};
 
-use deputy_proto::{Extent, INDEX_SHARD, PackId, Retired, ShardId, Stock};
+use deputy_proto::{INDEX_SHARD, PackId, Reference, Retired, ShardId, Stock};
 use rustc_hash::FxHashMap;
 
 use crate::backend::{Listing, TempFile};
-use crate::{BlockSet, Census, Usage};
+use crate::{BlockSet, Census, Tally, Usage};
 
 /// What a round needs of the object store. The simulator has one of its own.
 pub trait Shelves {
@@ -39,8 +42,10 @@ pub trait ShardSnapshot {
     /// Whether the batch that `pack` is named for could still be applied.
     fn may_yet_claim(&self, pack: PackId) -> bool;
     fn retired(&self) -> &Retired;
-    /// The extents of every file, those that are removed but open included.
-    fn extents(&self) -> impl Iterator<Item = Extent>;
+    /// Whether `references` has the extents of every file, those that are removed but open included. If not, it has all
+    /// that has changed since the source's last snapshot.
+    fn is_whole(&self) -> bool;
+    fn references(&self) -> impl Iterator<Item = Reference>;
 }
 
 /// What the collector needs of a replica.
@@ -54,10 +59,17 @@ pub trait Source {
     fn take_stock(&mut self, stock: Vec<Stock>);
 }
 
+/// Which private packs a round looks at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    All,
+    Shrunk,
+}
+
 /// What a round did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Round {
-    /// Packs in the store when the round began, and their size.
+    /// Packs that it listed, and their size.
     pub packs: u64,
     pub stored_bytes: u64,
     pub deleted: u64,
@@ -65,8 +77,9 @@ pub struct Round {
     pub freed_bytes: u64,
     /// Packs that are mostly dead, and wait for a later round.
     pub deferred: u64,
-    /// The part that costs the same whether or not there is garbage.
-    pub marking_time: Duration,
+    /// What costs the same whether or not there is garbage: looking at all private packs, and at all shared ones.
+    pub listing_time: Duration,
+    pub census_time: Duration,
 }
 
 /// A pack that no batch can point a file into any more, and the blocks that files use.
@@ -79,17 +92,20 @@ pub type SettledPacks = FxHashMap<PackId, Settled>;
 
 /// Deletes what is dead in `shard`, which is one of `shards`, and returns the settled packs that are left.
 ///
-/// The snapshot is dropped before anything is changed, since the shard has to copy whatever it changes meanwhile.
-/// Without one, nothing is done, and the result is `None`.
+/// `tally` must have been in every round with this `source`. The snapshot is dropped before anything is changed, since the
+/// shard may have to copy whatever it changes meanwhile. Without one, nothing is done, and the result is `None`.
 pub fn delete_dead_packs<S: Shelves>(
     (shard, shards): (ShardId, u16),
     store: &mut S,
-    source: &mut impl Source,
+    (source, tally): (&mut impl Source, &mut Tally),
+    reach: Reach,
     round: &mut Round,
 ) -> Result<Option<SettledPacks>, S::Error> {
-    let started = Instant::now();
-    let private = store.list(shard)?;
-    let shared = if shard == INDEX_SHARD { store.list(PackId::SHARED)? } else { Listing::default() };
+    let list_private = || if reach == Reach::All { store.list(shard) } else { Ok(Listing::default()) };
+    let private = timed(&mut round.listing_time, list_private)?;
+    let list_shared =
+        || if shard == INDEX_SHARD { store.list(PackId::SHARED) } else { Ok(Listing::default()) };
+    let shared = timed(&mut round.census_time, list_shared)?;
     round.stored_bytes = private.packs.iter().chain(&shared.packs).map(|(_, bytes)| bytes).sum();
     round.packs = (private.packs.len() + shared.packs.len()) as u64;
 
@@ -99,12 +115,22 @@ pub fn delete_dead_packs<S: Shelves>(
         source.retire(first.retired());
     }
     let (mut settled, mut census) = (FxHashMap::default(), None);
-    if !private.is_empty() || !to_count.is_empty() {
+    if reach == Reach::Shrunk || !private.is_empty() || !to_count.is_empty() {
         let Some(snapshot) = source.snapshot() else { return Ok(None) };
-        census = (!to_count.is_empty()).then(|| Census::begin(snapshot.retired().clone(), to_count));
-        settled = mark(snapshot, private.sizes(), census.as_mut());
-        round.marking_time = started.elapsed();
+        if snapshot.is_whole() {
+            tally.restart();
+        }
+        tally.add(snapshot.references(), !snapshot.is_whole());
+        settled = match reach {
+            Reach::All => {
+                timed(&mut round.listing_time, || mark(&snapshot, tally.on_listed(private.sizes()), tally))
+            }
+            Reach::Shrunk => mark(&snapshot, tally.take_shrunk(), tally),
+        };
+        let count = || Census::new(snapshot.retired().clone(), to_count.clone(), tally);
+        census = (!to_count.is_empty()).then(|| timed(&mut round.census_time, count));
     }
+    settled.iter().filter(|(_, it)| it.live.is_empty()).for_each(|(&pack, _)| tally.forget_size(pack));
     delete_unused(store, (shard, private), &mut settled, round)?;
 
     store.replace_census(shard, census.as_ref())?;
@@ -117,26 +143,16 @@ pub fn delete_dead_packs<S: Shelves>(
     Ok(Some(settled))
 }
 
-/// Those of `packs` that no batch can point a file into any more, with the blocks that files use. The same walk
-/// completes `census`.
-fn mark(
-    snapshot: impl ShardSnapshot,
-    packs: FxHashMap<PackId, u64>,
-    mut census: Option<&mut Census>,
-) -> SettledPacks {
-    let mut settled: FxHashMap<_, _> = packs
-        .into_iter()
-        .filter(|(id, _)| !snapshot.may_yet_claim(*id))
-        .map(|(id, stored_bytes)| (id, Settled { stored_bytes, live: BlockSet::default() }))
-        .collect();
-    snapshot.extents().for_each(|extent| {
-        if extent.pack.is_shared() {
-            census.iter_mut().for_each(|census| census.count(&extent));
-        } else if let Some(pack) = settled.get_mut(&extent.pack) {
-            pack.live.insert_bytes(extent.pack_offset, extent.len);
-        }
-    });
-    settled
+fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let (started, result) = (Instant::now(), work());
+    *total += started.elapsed();
+    result
+}
+
+/// Those of `packs` that no batch can point a file into any more, with the blocks that files use.
+fn mark(snapshot: &impl ShardSnapshot, packs: Vec<(PackId, u64)>, tally: &Tally) -> SettledPacks {
+    let settled = packs.into_iter().filter(|(id, _)| !snapshot.may_yet_claim(*id));
+    settled.map(|(id, stored_bytes)| (id, Settled { stored_bytes, live: tally.live(id).collect() })).collect()
 }
 
 /// Adds to `settled` the shared packs that every shard has retired. Returns how all are used, for the index.

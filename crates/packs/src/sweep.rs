@@ -7,8 +7,8 @@ use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashSet;
 
 use crate::backend::{Listing, TempFile, pack_name};
-use crate::round::{Round, Settled, SettledPacks, Shelves, Source, delete_dead_packs};
-use crate::{Census, Store, StoreError, format};
+use crate::round::{Reach, Round, Settled, SettledPacks, Shelves, Source, delete_dead_packs};
+use crate::{Census, Store, StoreError, Tally, format};
 
 /// A rewrite holds the object in memory. No well-behaved client makes one this large.
 const MAX_REWRITE_BYTES: u64 = 128 << 20;
@@ -20,6 +20,7 @@ pub struct Sweeper {
     store: Store,
     shard: ShardId,
     shards: u16,
+    tally: Tally,
     /// Packs that were mostly dead last round. Only these are compacted: the rest of a tree that is being
     /// removed will be gone by the next round, and rewriting it would be wasted.
     sparse: FxHashSet<PackId>,
@@ -30,19 +31,27 @@ pub struct Sweeper {
 impl Sweeper {
     /// For `shard`, which is one of `shards`.
     pub fn new(store: Store, shard: ShardId, shards: u16) -> Sweeper {
-        Sweeper { store, shard, shards, sparse: FxHashSet::default(), damaged: FxHashSet::default() }
+        let (tally, sparse, damaged) = Default::default();
+        Sweeper { store, shard, shards, tally, sparse, damaged }
     }
 
     pub(crate) fn shard(&self) -> ShardId {
         self.shard
     }
 
-    /// Blocks for one round.
+    /// Blocks for one round, which looks at every pack.
     pub fn sweep(&mut self, source: &mut impl Source) -> Result<Round, StoreError> {
-        let mut round = Round::default();
-        let settled = delete_dead_packs((self.shard, self.shards), &mut self.store, source, &mut round)?;
+        self.sweep_within(Reach::All, source)
+    }
+
+    /// Every round must have the same `source`, unless its snapshots are all whole.
+    pub fn sweep_within(&mut self, reach: Reach, source: &mut impl Source) -> Result<Round, StoreError> {
+        let (mut round, shard) = (Round::default(), (self.shard, self.shards));
+        self.tally.revisit(self.sparse.iter().copied());
+        let settled =
+            delete_dead_packs(shard, &mut self.store, (source, &mut self.tally), reach, &mut round)?;
         if let Some(mut settled) = settled {
-            self.damaged.retain(|id| settled.contains_key(id));
+            self.damaged.retain(|id| settled.contains_key(id) || reach == Reach::Shrunk);
             settled.retain(|id, pack| is_worth_rewriting(pack) && !self.damaged.contains(id));
             self.compact(&settled, &mut round)?;
         }
@@ -67,7 +76,8 @@ impl Sweeper {
         let rewrites = stream::iter(in_time).map(rewrite).buffer_unordered(CONCURRENT_REWRITES);
         for result in self.store.runtime().block_on(rewrites.collect::<Vec<Result<_, StoreError>>>()) {
             match result? {
-                (_, Ok(saved_bytes)) => {
+                (id, Ok(saved_bytes)) => {
+                    self.tally.forget_size(id);
                     round.compacted += 1;
                     round.freed_bytes += saved_bytes;
                 }

@@ -43,6 +43,13 @@ impl Extent {
     }
 }
 
+/// One more extent has these bytes, or one fewer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reference {
+    Gained(PackRange),
+    Lost(PackRange),
+}
+
 /// A file's extents: sorted, disjoint and none empty. What they leave out reads as zeros.
 ///
 /// A disk image that is written at random has millions, so they lie in leaves, and an edit moves only one.

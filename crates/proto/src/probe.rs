@@ -82,6 +82,8 @@ pub enum Bug {
     TrustOfferedHash,
     /// A leader shelves a resident pack that can still grow.
     ShelveOpenPack,
+    /// The extents that a batch adds to an existing file are left out of what the collector is told.
+    HideGainedExtents,
     /// Saved: a shard applies a batch that points into a retired pack.
     PointIntoRetiredPack,
     /// Saved: a shared pack is collected once the index's shard has retired it, whether or not the others have.
@@ -194,6 +196,7 @@ impl Bug {
         Bug::RefuseRemovals,
         Bug::TrustOfferedHash,
         Bug::ShelveOpenPack,
+        Bug::HideGainedExtents,
         Bug::PointIntoRetiredPack,
         Bug::CollectBeforeAllRetire,
     ];

@@ -3,10 +3,10 @@
 use std::sync::mpsc;
 
 use deputy_packs::{ShardSnapshot, Source};
-use deputy_proto::{Extent, PackId, Retired, Stock};
+use deputy_proto::{PackId, Reference, Retired, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
-use deputy_shard::{Shard, Snapshot};
+use deputy_shard::{Shard, Survey};
 
 pub(crate) struct ReplicaSource(pub(crate) Handle<Shard>);
 
@@ -19,7 +19,7 @@ impl Source for ReplicaSource {
         let (answer, answered) = mpsc::channel();
         self.0.with(move |replica| {
             if replica.is_leading() {
-                drop(answer.send(Applied(replica.machine().snapshot())));
+                drop(answer.send(Applied(replica.machine_mut().survey())));
             }
         });
         answered.recv().ok()
@@ -36,7 +36,7 @@ impl Source for ReplicaSource {
 }
 
 /// Only committed entries are applied, so this is never ahead of the truth.
-struct Applied(Snapshot);
+struct Applied(Survey);
 
 impl ShardSnapshot for Applied {
     fn may_yet_claim(&self, pack: PackId) -> bool {
@@ -47,7 +47,11 @@ impl ShardSnapshot for Applied {
         self.0.retired()
     }
 
-    fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.0.extents()
+    fn is_whole(&self) -> bool {
+        self.0.is_whole()
+    }
+
+    fn references(&self) -> impl Iterator<Item = Reference> {
+        self.0.references()
     }
 }

@@ -27,5 +27,5 @@ pub use leader::{Headroom, Reachability};
 pub use limits::Limits;
 pub use output::{ConnId, EvictionReason, IndexJob, Output, StoreTest};
 pub use shard::Shard;
-pub use state::{ApplyError, RestoreError, Snapshot};
+pub use state::{ApplyError, RestoreError, Snapshot, Survey};
 pub use status::{Leftovers, SessionStatus, Status};

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
-    Chunk, Health, Ino, Instant, Mode, Note, PackId, Principal, Reply, Request, Retired, ServerId, SessionId,
-    ShardId, Span, Stock, decode, encode,
+    Chunk, Extent, Health, Ino, Instant, Mode, Note, PackId, Principal, Reply, Request, Retired, ServerId,
+    SessionId, ShardId, Span, Stock, decode, encode,
 };
 
 use crate::audit::{Audits, Capture, marks_in};
@@ -15,7 +15,7 @@ use crate::doubt::{Claims, Doubt};
 use crate::entry::{AuditId, Entry, Mark};
 use crate::leader::{Headroom, Leader, Reachability, Stranded};
 use crate::output::{ConnId, Output, StoreTest};
-use crate::state::{ApplyError, Events, Snapshot, State};
+use crate::state::{ApplyError, Events, Snapshot, State, Survey};
 use crate::status::{self, Leftovers, SessionStatus, Status};
 
 /// Feed it requests, notes, ticks and committed entries. After each round of input, call
@@ -31,6 +31,7 @@ pub struct Shard {
     outputs: VecDeque<Output>,
     audits: Audits,
     doubt: Doubt,
+    prepared_at_survey: Vec<Extent>,
 }
 
 impl Shard {
@@ -49,12 +50,18 @@ impl Shard {
             outputs: VecDeque::new(),
             audits: Audits::default(),
             doubt: Doubt::default(),
+            prepared_at_survey: Vec::new(),
         }
     }
 
     /// The state as of the last entry applied. It shares memory with the shard, and takes no time to speak of.
     pub fn snapshot(&self) -> Snapshot {
         Snapshot::of(&self.state)
+    }
+
+    /// For one collector, which must take in every survey that it is given.
+    pub fn survey(&mut self) -> Survey {
+        self.state.survey(&mut self.prepared_at_survey)
     }
 
     pub fn namespace(&self) -> &Namespace {
@@ -74,6 +81,7 @@ impl Shard {
         (self.hint, self.stranded) = (leader, Stranded::default());
         if let Some(former) = self.leader.take() {
             former.resign(leader, &mut self.outputs);
+            self.state.end_surveys();
         }
     }
 

@@ -201,6 +201,11 @@ fn shelving_a_pack_too_soon_is_caught() {
     assert_caught(Bug::ShelveOpenPack, Promise::Saved);
 }
 
+#[test]
+fn a_collector_that_misses_an_extent_is_caught() {
+    assert_caught(Bug::HideGainedExtents, Promise::Saved);
+}
+
 /// Some seed with mounts must fail without `defence`, and pass with it.
 fn assert_needed(defence: Defence) {
     let fails_with = |bug, seed| {

@@ -4,8 +4,10 @@ use std::fs;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use deputy_cluster::{Cluster, ClusterId};
-use deputy_packs::{Collector, Depth, Fault, Packs, ReadError, Round, ShardSnapshot, Source, Store, Sweeper};
-use deputy_proto::{PackId, Retired, ShardId, Stock};
+use deputy_packs::{
+    Collector, Depth, Fault, Packs, Reach, ReadError, Round, ShardSnapshot, Source, Store, Sweeper,
+};
+use deputy_proto::{PackId, PackRange, Reference, Retired, ShardId, Stock};
 
 use crate::site::{MIB, SHARD, SHARDS, Shard, Site, eventually, pack, read};
 
@@ -14,6 +16,7 @@ crate::on_both_stores!(
     a_mostly_dead_pack_shrinks_under_its_readers,
     readers_and_rival_collectors_never_lose_a_live_byte,
     a_damaged_pack_is_not_rewritten,
+    packs_are_deleted_and_compacted_with_no_walk_and_no_listing,
     another_cluster_in_the_same_store_is_left_alone,
 );
 
@@ -117,6 +120,24 @@ fn readers_and_rival_collectors_never_lose_a_live_byte(site: Site) {
     assert_eq!(read(&site.client(), pack(1), files[127].1, files[127].2), Ok(()));
 }
 
+fn packs_are_deleted_and_compacted_with_no_walk_and_no_listing(site: Site) {
+    let (mut sweeper, mut shard) = (Sweeper::new(site.store(), SHARD, SHARDS), Shard::new(9, &[(1, 0, MIB)]));
+    site.write(pack(1), MIB);
+    sweep(&mut sweeper, &shard);
+    (2..=4).for_each(|batch| site.write(pack(batch), MIB));
+    let range = |batch, len| PackRange { pack: pack(batch), offset: 0, len };
+    let gained = [2, 3].map(|batch| Reference::Gained(range(batch, MIB)));
+    let lost = [range(1, MIB), range(2, MIB - 10), range(3, 10)].map(Reference::Lost);
+    let rounds = [gained.to_vec(), lost.to_vec(), Vec::new(), Vec::new()].map(|trail| {
+        shard.trail = Some(trail);
+        let round = sweeper.sweep_within(Reach::Shrunk, &mut shard).unwrap();
+        (round.packs, round.deleted, round.compacted)
+    });
+    assert_eq!(rounds, [(0, 0, 0), (0, 1, 0), (0, 0, 1), (0, 0, 0)]);
+    assert_eq!(sweep(&mut sweeper, &shard).deleted, 1, "no file ever had the last");
+    assert_eq!([2, 3].map(|batch| read(&site.client(), pack(batch), MIB - 10, 10)), [Ok(()); 2]);
+}
+
 fn a_damaged_pack_is_not_rewritten(site: Site) {
     let flip = |object: &mut Vec<u8>| object[100] ^= 1;
     site.write(pack(1), MIB);
@@ -132,7 +153,9 @@ fn another_cluster_in_the_same_store_is_left_alone(site: Site) {
     site.write(pack(1), 100);
     let other = Store::open(&Cluster { id: ClusterId::new_v4(), ..site.cluster.clone() }).unwrap();
     other.create().unwrap();
-    assert_eq!(sweep(&mut Sweeper::new(other, SHARD, SHARDS), &Shard::new(9, &[])), Round::default());
+    let round @ Round { listing_time, census_time, .. } =
+        sweep(&mut Sweeper::new(other, SHARD, SHARDS), &Shard::new(9, &[]));
+    assert_eq!(round, Round { listing_time, census_time, ..Round::default() });
     assert_eq!(read(&site.client(), pack(1), 0, 100), Ok(()));
 }
 

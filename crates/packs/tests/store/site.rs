@@ -10,7 +10,7 @@ use bytes::Bytes;
 use deputy_cluster::Cluster;
 use deputy_garage::Garage;
 use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Source, Store};
-use deputy_proto::{Extent, PackId, Retired, Seq, SessionId, ShardId, Stock};
+use deputy_proto::{Extent, PackId, Reference, Retired, Seq, SessionId, ShardId, Stock};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -118,6 +118,8 @@ impl Site {
 pub(crate) struct Shard {
     saved: Seq,
     pub(crate) extents: Vec<Extent>,
+    /// What it reports in their place.
+    pub(crate) trail: Option<Vec<Reference>>,
     pub(crate) retired: Retired,
     /// What it was last told.
     pub(crate) stock: Vec<Stock>,
@@ -130,6 +132,7 @@ impl Shard {
         Shard {
             saved: Seq(saved),
             extents: files.iter().map(extent).collect(),
+            trail: None,
             retired: Retired::default(),
             stock: Vec::new(),
         }
@@ -163,8 +166,13 @@ impl ShardSnapshot for Shard {
         pack.batch > self.saved
     }
 
-    fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.extents.iter().copied()
+    fn is_whole(&self) -> bool {
+        self.trail.is_none()
+    }
+
+    fn references(&self) -> impl Iterator<Item = Reference> {
+        let all = self.extents.iter().map(|extent| Reference::Gained(extent.source()));
+        self.trail.clone().unwrap_or_else(|| all.collect()).into_iter()
     }
 }
 

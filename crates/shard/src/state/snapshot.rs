@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use deputy_namespace::{Inode, Namespace};
 use deputy_proto::{
-    DecodeError, Edit, Extent, Ino, PackId, PackRange, Residence, Retired, ShardId, Xattrs, decode_next,
+    DecodeError, Extent, Ino, PackId, PackRange, Residence, Retired, ShardId, Xattrs, decode_next,
     encode_into, stable_hash,
 };
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use super::split::Split;
 const CHUNK_BYTES: usize = 128 << 10;
 
 #[derive(Clone)]
-pub struct Snapshot(State);
+pub struct Snapshot(pub(super) State);
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
@@ -75,12 +75,7 @@ impl Snapshot {
     /// The extents of every file, those that are removed but still open included. A prepared batch can't bounce
     /// any more, so its pointers into shared packs count too.
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        let prepared = self.0.txns.prepared().iter().flat_map(|it| it.records());
-        let pointers = prepared.flat_map(|record| record.edits().to_vec()).filter_map(|edit| match edit {
-            Edit::Point(extent) if extent.pack.is_shared() => Some(extent),
-            _ => None,
-        });
-        self.0.tree.iter().flat_map(|(_, inode)| inode.extents()).chain(pointers)
+        self.0.tree.iter().flat_map(|(_, inode)| inode.extents()).chain(self.0.prepared_extents())
     }
 
     pub fn retired(&self) -> &Retired {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use deputy_packs::Tally;
 use deputy_proto::{
     Handback, Instant, Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe,
 };
@@ -47,6 +48,8 @@ pub(super) struct Server {
 
 struct Hosted {
     replica: Replica<Shard>,
+    /// Its collector's.
+    tally: Tally,
     /// The first of each is under way.
     writes: VecDeque<LogWrite>,
     jobs: VecDeque<Job<Shard>>,
@@ -139,7 +142,7 @@ impl World {
                 self.server(id).disks[usize::from(shard.0)].load(),
             );
             let (writes, jobs, alarm) = Default::default();
-            self.server(id).hosted.push(Hosted { replica, writes, jobs, alarm });
+            self.server(id).hosted.push(Hosted { replica, tally: Tally::default(), writes, jobs, alarm });
             self.wake(id, shard);
         }
     }
@@ -276,6 +279,10 @@ impl World {
         let now = self.server(server).clock.instant(time);
         self.wake(server, shard);
         input(self.hosted(server, shard).replica.machine_mut(), now)
+    }
+
+    pub(super) fn tally(&mut self, server: ServerId, shard: ShardId) -> &mut Tally {
+        &mut self.hosted(server, shard).tally
     }
 
     fn hosted(&mut self, server: ServerId, shard: ShardId) -> &mut Hosted {

@@ -3,9 +3,11 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 
-use deputy_packs::{Census, Listing, Round, ShardSnapshot, Shelves, Source, TempFile, delete_dead_packs};
-use deputy_proto::{Extent, PackId, Retired, ServerId, ShardId, Stock};
-use deputy_shard::Snapshot;
+use deputy_packs::{
+    Census, Listing, Reach, Round, ShardSnapshot, Shelves, Source, TempFile, delete_dead_packs,
+};
+use deputy_proto::{PackId, Reference, Retired, ServerId, ShardId, Stock};
+use deputy_shard::Survey;
 
 use super::World;
 use super::sharing::Step;
@@ -19,19 +21,27 @@ struct Collector<'a, 'w> {
 }
 
 impl World {
-    /// It compacts every settled shared pack, however little that saves. Private ones are cut to the byte elsewhere.
+    /// It compacts every settled pack, however little that saves.
     pub(super) fn sweep(&mut self, server: ServerId, shard: ShardId, may_pause: bool) {
         if self.replica(server, shard).is_none() || self.paused.contains_key(&server.into()) {
             return;
         }
+        let reach =
+            if may_pause && self.now().as_millis().is_multiple_of(2) { Reach::Shrunk } else { Reach::All };
+        let mut tally = std::mem::take(self.tally(server, shard));
         let (shards, world) = (self.settings.shards, RefCell::new(self));
         let collector = Collector { world: &world, server, shard, may_pause };
         let (mut store, mut source) = (collector, collector);
-        let Ok(settled) = delete_dead_packs((shard, shards), &mut store, &mut source, &mut Round::default());
+        let Ok(settled) = delete_dead_packs(
+            (shard, shards),
+            &mut store,
+            (&mut source, &mut tally),
+            reach,
+            &mut Round::default(),
+        );
+        *world.borrow_mut().tally(server, shard) = tally;
         for (pack, settled) in settled.into_iter().flatten() {
-            if pack.is_shared() {
-                collector.take_step(Step::Reclaim(pack, settled.live));
-            }
+            world.borrow_mut().take_step(Step::Reclaim(pack, settled.live), may_pause && pack.is_shared());
         }
     }
 }
@@ -72,7 +82,7 @@ impl Source for Collector<'_, '_> {
     }
 
     fn snapshot(&mut self) -> Option<impl ShardSnapshot> {
-        Some(View(self.world.borrow_mut().with_shard(self.server, self.shard, |shard, _| shard.snapshot())))
+        Some(View(self.world.borrow_mut().with_shard(self.server, self.shard, |shard, _| shard.survey())))
     }
 
     fn retire(&mut self, packs: &Retired) {
@@ -84,7 +94,7 @@ impl Source for Collector<'_, '_> {
     }
 }
 
-struct View(Snapshot);
+struct View(Survey);
 
 impl ShardSnapshot for View {
     fn may_yet_claim(&self, pack: PackId) -> bool {
@@ -95,7 +105,11 @@ impl ShardSnapshot for View {
         self.0.retired()
     }
 
-    fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.0.extents()
+    fn is_whole(&self) -> bool {
+        self.0.is_whole()
+    }
+
+    fn references(&self) -> impl Iterator<Item = Reference> {
+        self.0.references()
     }
 }

@@ -1,0 +1,70 @@
+//! What a collector needs to know of a shard, at a cost that does not grow with the tree.
+
+use deputy_proto::{Edit, Extent, PackId, Reference, Retired};
+use either::Either;
+
+use super::{Snapshot, State};
+
+pub struct Survey {
+    /// It has the tree only if there is no `trail`.
+    snapshot: Snapshot,
+    trail: Option<Vec<Reference>>,
+}
+
+impl State {
+    /// Sharing the tree with a snapshot makes the shard copy whatever it changes, so that is done only when it must be.
+    ///
+    /// `prepared` is what [`State::prepared_extents`] gave at the last survey.
+    pub(crate) fn survey(&mut self, prepared: &mut Vec<Extent>) -> Survey {
+        let before = std::mem::replace(prepared, self.prepared_extents().collect());
+        let Some(mut trail) = self.tree.take_trail() else {
+            return Survey { snapshot: Snapshot::of(self), trail: None };
+        };
+        trail.extend(before.iter().map(|extent| Reference::Lost(extent.source())));
+        trail.extend(prepared.iter().map(|extent| Reference::Gained(extent.source())));
+        let claims = State {
+            sessions: self.sessions.clone(),
+            txns: self.txns.clone(),
+            retired: self.retired.clone(),
+            residents: self.residents.clone(),
+            ..State::new(self.id, self.shards)
+        };
+        Survey { snapshot: Snapshot(claims), trail: Some(trail) }
+    }
+
+    /// Where prepared batches point into shared packs. They may be applied after those are retired.
+    pub(super) fn prepared_extents(&self) -> impl Iterator<Item = Extent> {
+        let records = self.txns.prepared().iter().flat_map(|it| it.records());
+        records.flat_map(|record| record.edits().to_vec()).filter_map(|edit| match edit {
+            Edit::Point(extent) if extent.pack.is_shared() => Some(extent),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn end_surveys(&mut self) {
+        self.tree.drop_trail();
+    }
+}
+
+impl Survey {
+    /// Whether its references are those of every file. If not, they are the changes since the last survey.
+    pub fn is_whole(&self) -> bool {
+        self.trail.is_none()
+    }
+
+    pub fn references(&self) -> impl Iterator<Item = Reference> {
+        match &self.trail {
+            Some(trail) => Either::Left(trail.iter().copied()),
+            None => Either::Right(self.snapshot.extents().map(|extent| Reference::Gained(extent.source()))),
+        }
+    }
+
+    pub fn retired(&self) -> &Retired {
+        self.snapshot.retired()
+    }
+
+    /// See [`Snapshot::may_yet_claim`].
+    pub fn may_yet_claim(&self, pack: PackId) -> bool {
+        self.snapshot.may_yet_claim(pack)
+    }
+}
