@@ -12,6 +12,7 @@ use deputy_shard::Snapshot;
 
 use crate::network::ClientId;
 use crate::oracle::broken;
+use crate::time::Time;
 
 struct Pack {
     bytes: Bytes,
@@ -40,6 +41,8 @@ pub(crate) struct Store {
     forgeries: Seq,
     /// How long the next writes take, whoever makes them.
     pub script: VecDeque<Duration>,
+    /// The bytes a second that it takes from clients, one upload after another, and when it will be done with those.
+    pub throttle: Option<(u32, Time)>,
     pub repeats: usize,
     pub is_stalled: bool,
     pub has_long_tail: bool,
@@ -55,6 +58,13 @@ impl Store {
         if self.packs.insert(id, pack).is_some() {
             broken!(Unique, "{id:?} was written twice");
         }
+    }
+
+    /// How much longer than usual the upload that has just begun takes.
+    pub(crate) fn queueing(&mut self, now: Time, id: PackId) -> Duration {
+        let Some((rate, free_at)) = &mut self.throttle else { return Duration::ZERO };
+        *free_at = now.max(*free_at) + Duration::from_secs(self.writes[&id].0.len() as u64) / *rate;
+        *free_at - now
     }
 
     pub(crate) fn repeat_upload(&mut self, id: PackId) {

@@ -9,7 +9,8 @@ use deputy_proto::{INDEX_SHARD, Instant, PackId, Request, Seq, ShardId, Whereabo
 use super::Sessions;
 use super::link::LinkState;
 use crate::api::{Event, Hashed, Piece};
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, Wait};
+use crate::stream::Upload;
 
 /// How long another client's recall may be kept waiting for hashes and for the index.
 const MAX_SEARCH_FOR_RECALL: Duration = Duration::from_millis(250);
@@ -36,9 +37,18 @@ impl Sessions {
     }
 
     pub(crate) fn on_uploaded(&mut self, rt: &mut Runtime, pack: PackId) {
+        let upload = self[pack.shard].stream().uploads().find(|upload| upload.pack == Some(pack));
+        if let Some(Upload { since, bytes, .. }) = upload {
+            self.pace.on_uploaded(rt.now(), since, bytes);
+            self.resize_batches();
+        }
         if let Some(offer) = self[pack.shard].on_uploaded(rt, pack) {
             self.tell_index(rt, offer);
         }
+    }
+
+    fn resize_batches(&mut self) {
+        self.sessions.iter_mut().for_each(|session| session.set_batch_bytes(self.pace.batch_bytes()));
     }
 
     pub(super) fn repeat_an_offer(&mut self, rt: &mut Runtime) {
@@ -60,8 +70,14 @@ impl Sessions {
 
     pub(super) fn advance_searches(&mut self, rt: &mut Runtime, shard: ShardId) {
         let can_ask = self[INDEX_SHARD].link.is_answering();
+        let found_before = rt.counters().found_bytes;
         for request in self[shard].advance_searches(rt, can_ask) {
             self.tell_index(rt, request);
+        }
+        if let found @ 1.. = rt.counters().found_bytes - found_before {
+            self.pace.on_spared(found as usize);
+            self.resize_batches();
+            rt.waiters_mut().wake(Wait::Ready);
         }
     }
 

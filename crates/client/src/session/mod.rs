@@ -12,6 +12,7 @@ mod link;
 mod numbers;
 mod offers;
 mod order;
+mod pace;
 mod queries;
 mod shard_session;
 mod shelved;
@@ -29,6 +30,7 @@ use deputy_proto::{
 use self::greeting::Greeting;
 use self::link::LinkState;
 use self::offers::Offers;
+use self::pace::Pace;
 pub(crate) use self::queries::{OpenQuery, Queries, Subject};
 pub(crate) use self::shard_session::Session;
 use self::shelved::Shelved;
@@ -41,6 +43,7 @@ pub(crate) struct Sessions {
     sessions: Vec<Session>,
     queries: Queries,
     offers: Offers,
+    pace: Pace,
     shelved: Shelved,
     servers: Vec<ServerId>,
     greeting: Greeting,
@@ -98,6 +101,7 @@ impl Sessions {
             sessions: (0..config.shards).map(|shard| Session::new(ShardId(shard), config)).collect(),
             queries: Queries::default(),
             offers: Offers::default(),
+            pace: Pace::new(config),
             shelved: Shelved::default(),
             servers: config.servers.clone(),
             greeting: Greeting::new(&config.label),
@@ -171,6 +175,11 @@ impl Sessions {
         let is_slow =
             || self.streams().filter_map(Stream::oldest_upload).any(|it| now.since(it.began) > SLOW_UPLOAD);
         dirty >= self.max_dirty_bytes || dirty > self.max_dirty_bytes_when_slow && is_slow()
+    }
+
+    /// Whether the sealed batches are all that the object store would take in a second.
+    pub(crate) fn is_ahead_of_store(&self, now: Instant) -> bool {
+        self.streams().map(Stream::sealed_bytes).sum::<usize>() >= self.pace.window(now)
     }
 
     fn streams(&self) -> impl Iterator<Item = &Stream> {

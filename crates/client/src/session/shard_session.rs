@@ -137,6 +137,10 @@ impl Session {
         (self.id == Some(pack.session)).then_some(&mut self.stream)
     }
 
+    pub(super) fn set_batch_bytes(&mut self, bytes: usize) {
+        self.stream.set_batch_bytes(bytes);
+    }
+
     pub(super) fn hurry(&mut self, rt: &mut Runtime, through: Seq, deadline: Option<Instant>) {
         self.stream.hurry(rt, through, deadline);
     }

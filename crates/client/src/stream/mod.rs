@@ -372,6 +372,10 @@ impl Stream {
         (self.credit, self.window) = (credit, Some(window));
     }
 
+    pub(crate) fn set_batch_bytes(&mut self, bytes: usize) {
+        self.limits.batch_bytes = bytes;
+    }
+
     fn max_unsaved_records(&self) -> usize {
         self.credit.max(self.limits.min_credit) as usize
     }
@@ -426,8 +430,8 @@ impl Stream {
         self.sealed_records + self.open.len()
     }
 
-    pub(crate) fn has_sealed_bytes(&self) -> bool {
-        self.kept_bytes > 0
+    pub(crate) fn sealed_bytes(&self) -> usize {
+        self.kept_bytes
     }
 
     /// Bytes of file contents that must be kept in memory.

@@ -122,7 +122,7 @@ impl Writeback<'_> {
     pub(crate) fn ensure_buffer_space(&mut self) -> OpResult<()> {
         if self.sessions.has_too_many_dirty_bytes(self.rt.now()) {
             // This may be enough, since overwritten bytes count until their batch is sealed.
-            let can_wait = self.sessions.shards().any(|shard| self.stream(shard).has_sealed_bytes());
+            let can_wait = self.sessions.shards().any(|shard| self.stream(shard).sealed_bytes() > 0);
             for shard in self.sessions.shards() {
                 if !can_wait || self.stream(shard).unfinished_chunk().is_none() {
                     self.flush(shard);
@@ -132,7 +132,7 @@ impl Writeback<'_> {
                 return Err(Wait::Ready.into());
             }
         }
-        Ok(())
+        if self.sessions.is_ahead_of_store(self.rt.now()) { Err(Wait::Ready.into()) } else { Ok(()) }
     }
 
     /// Blocks until the shard's window allows adding to its tree. Fails if the servers are full.

@@ -390,7 +390,7 @@ impl World {
             Upload { pack, .. } | UploadAgain { pack } => {
                 trace!(self, "{client:?} uploads {pack}");
                 self.give_cue(client, Cue::Upload);
-                let delay = self.store_delay();
+                let delay = self.store_delay() + self.store.queueing(self.now(), pack);
                 self.agenda.after(delay, Event::Client(client, ClientEvent::Uploaded(pack)));
             }
             Purge { id, ino } => {

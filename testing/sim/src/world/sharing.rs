@@ -34,6 +34,11 @@ impl World {
         self.store.durable().map(|pack| self.store.stored_bytes(pack)).sum()
     }
 
+    /// From now on the store takes only so many bytes a second, from all clients together.
+    pub fn throttle_store(&mut self, bytes_per_second: u32) {
+        self.store.throttle = Some((bytes_per_second, self.now()));
+    }
+
     /// Nobody may read it until it has been mended: this store has no checksums.
     pub fn damage(&mut self, pack: PackId) {
         self.store.damage(pack);

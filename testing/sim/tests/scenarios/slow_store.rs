@@ -244,3 +244,37 @@ fn a_directory_that_has_moved_to_another_shard_is_found_while_the_store_is_away(
         assert!(world.run_until(secs(3), |_| lookups.iter().all(|it| it.is_done())), "{moment:?}");
     }
 }
+
+/// Everything is a thousandth of its usual size. Each writer would have a batch taken every four seconds.
+#[test]
+fn a_store_that_is_too_slow_paces_its_writers_and_syncs_and_readers_wait_a_second_or_two() {
+    let (mut world, a, b) = cluster_with(Settings::default(), |config| {
+        (config.batch_bytes, config.max_backlog_bytes, config.min_shared_bytes) =
+            (8 << 10, 128 << 10, usize::MAX);
+    });
+    let reader = world.add_client();
+    world.throttle_store(4 << 10);
+    for (client, dir) in [(a, "a"), (b, "b")] {
+        must(&mut world, client, async move |fs| fs.mkdir(dir).await.and(fs.syncfs().await));
+        world.spawn(client, async move |fs| {
+            for number in 0..1000 {
+                fs.put(&format!("{dir}/{number}"), vec![number as u8; 200]).await.unwrap();
+            }
+        });
+    }
+    world.run_for(secs(20));
+    let began = (world.now(), world.counters(a).changes);
+    for _ in 0..8 {
+        let changes = world.counters(a).changes;
+        world.run_for(secs(1));
+        assert!(world.counters(a).changes > changes, "a writer stood still for a second");
+        let sync = world.spawn(a, async |fs| fs.syncfs().await.unwrap());
+        assert!(world.run_until(secs(2), |_| sync.is_done()));
+        let listing = world.spawn(reader, async |fs| fs.ls("b").await.unwrap());
+        assert!(world.run_until(secs(2), |_| listing.is_done()));
+    }
+    let rate = (200 * (world.counters(a).changes - began.1)) as f64 / (world.now() - began.0).as_secs_f64();
+    assert!(rate > 1000.0, "its share is 2,048 bytes a second, and it got {rate}");
+    assert_eq!(evictions(&mut world), 0);
+    world.audit();
+}
