@@ -5,7 +5,7 @@
 //! frame = length:u32  checksum:u32  payload          end = 0xffffffff:u32  checksum:u32
 //! ```
 //!
-//! Numbers are little-endian. Each checksum is the CRC-32 of every length and payload so far, so frames
+//! Each payload is an LZ4 block, after its length when expanded. Numbers are little-endian. Each checksum is the CRC-32 of every length and payload so far, so frames
 //! cannot be dropped, swapped or cut off unnoticed. No payload is decoded before it has been checked.
 
 use std::io::{self, Read, Write};
@@ -22,6 +22,8 @@ const MAGIC: [u8; 8] = *b"DEPUTYCP";
 const END: u32 = u32::MAX;
 /// A length is not trusted with more memory than this before its bytes have arrived.
 const MAX_RESERVED_BYTES: u32 = 4 << 20;
+/// No LZ4 block expands by more.
+const MAX_EXPANSION: usize = 255;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
@@ -52,6 +54,7 @@ pub fn write<M: Machine>(mut out: impl Write, header: &Header, snapshot: &M::Sna
         out.write_all(payload)
     };
     for payload in std::iter::once(encode(header)).chain(M::to_chunks(snapshot)) {
+        let payload = lz4::block::compress(&payload, None, true)?;
         let length = u32::try_from(payload.len()).ok().filter(|length| *length != END);
         frame(length.ok_or_else(|| invalid("a chunk is larger than 4 GiB"))?, &payload)?;
     }
@@ -117,8 +120,16 @@ impl<R: Read> Frames<R> {
         if self.hasher.clone().finalize() != checksum {
             return Err(invalid(format!("the frame at byte {start} fails its checksum")));
         }
-        Ok((!self.has_ended).then_some(payload))
+        (!self.has_ended).then(|| expand(&payload)).transpose()
     }
+}
+
+fn expand(payload: &[u8]) -> io::Result<Vec<u8>> {
+    let claimed = payload.first_chunk().map(|length| u32::from_le_bytes(*length) as usize);
+    if claimed.is_none_or(|length| length > MAX_EXPANSION * payload.len()) {
+        return Err(invalid("a frame claims an impossible length"));
+    }
+    lz4::block::decompress(payload, None).map_err(invalid)
 }
 
 fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {

@@ -86,7 +86,8 @@ impl Checkpoints {
     }
 
     fn usual_log_bytes(&self) -> u64 {
-        let bytes = self.live_bytes().max(self.min_log_bytes);
+        // The log is counted before it is compressed, and so is the checkpoint: about two thirds of the state.
+        let bytes = self.live_bytes().max(self.size.min(self.saved_size) / 3 * 2).max(self.min_log_bytes);
         bytes.saturating_add(bytes / 100 * self.delay_percent)
     }
 
