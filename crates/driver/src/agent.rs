@@ -14,6 +14,9 @@ use rustc_hash::FxHashMap;
 use crate::mailbox::{Address, Stored};
 use crate::read::{Attempt, Progress, Read};
 
+/// Hashing this much takes less time than waking another thread does.
+const HASHED_AT_ONCE: usize = 32 << 10;
+
 /// How a call ends.
 pub type CallResult = Result<Done, FsError>;
 
@@ -121,6 +124,10 @@ impl Agent {
                     }
                     None => Output::Done { id, outcome: result },
                 },
+                Event::Hash(job) if job.bytes() <= HASHED_AT_ONCE => {
+                    self.address.post(Stored::Hashed(job.run()));
+                    continue;
+                }
                 Event::Hash(job) => {
                     let address = self.address.clone();
                     self.packs.compute(move || address.post(Stored::Hashed(job.run())));

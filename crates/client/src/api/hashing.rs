@@ -23,6 +23,10 @@ pub struct Hashed {
 }
 
 impl HashJob {
+    pub fn bytes(&self) -> usize {
+        self.chunks.iter().map(Range::len).sum()
+    }
+
     pub fn run(self) -> Hashed {
         let mut joined = Vec::new();
         let hash = |range: Range<u32>| {
