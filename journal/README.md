@@ -55,6 +55,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Collecting packs](collection.md)
 - [Contents for the farm's load generator](farm-contents.md)
 - [Storing equal bytes once](stored-once.md): the index, shared packs and their collection
+- [A store that is too slow](pacing.md): how writers are slowed, and syncs are not
 - [Small writes](small-writes.md): kept by the shard, so that they make no object and wait for no store
 - [Looking for bytes before uploading them](searching.md): the client's side, and where and when a batch ends
 
