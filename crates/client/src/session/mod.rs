@@ -14,8 +14,8 @@ mod offers;
 mod order;
 mod pace;
 mod queries;
+mod residences;
 mod shard_session;
-mod shelved;
 mod txns;
 
 use std::ops::{Index, IndexMut};
@@ -32,8 +32,8 @@ use self::link::LinkState;
 use self::offers::Offers;
 use self::pace::Pace;
 pub(crate) use self::queries::{OpenQuery, Queries, Subject};
+use self::residences::Residences;
 pub(crate) use self::shard_session::Session;
-use self::shelved::Shelved;
 use crate::api::{Config, Event};
 use crate::runtime::{OpResult, Runtime, Ticket, Wait};
 use crate::stream::{SLOW_UPLOAD, Stream, Upload};
@@ -44,7 +44,7 @@ pub(crate) struct Sessions {
     queries: Queries,
     offers: Offers,
     pace: Pace,
-    shelved: Shelved,
+    residences: Residences,
     servers: Vec<ServerId>,
     greeting: Greeting,
     /// How many dirty bytes all streams together may have, and how many while the object store is slow.
@@ -102,7 +102,7 @@ impl Sessions {
             queries: Queries::default(),
             offers: Offers::default(),
             pace: Pace::new(config),
-            shelved: Shelved::default(),
+            residences: Residences::default(),
             servers: config.servers.clone(),
             greeting: Greeting::new(&config.label),
             max_dirty_bytes: config.max_backlog_bytes.max(1),
@@ -127,8 +127,8 @@ impl Sessions {
         &self.queries
     }
 
-    pub(crate) fn shelved(&mut self) -> &mut Shelved {
-        &mut self.shelved
+    pub(crate) fn residences(&mut self) -> &mut Residences {
+        &mut self.residences
     }
 
     pub(crate) fn set_servers(&mut self, servers: Vec<ServerId>) {

@@ -35,7 +35,7 @@ fn small_syncs_need_no_store_and_outlive_every_server() {
 
 #[test]
 fn a_log_makes_few_objects_and_its_follower_receives_about_what_was_appended() {
-    let (cluster, text) = (TestCluster::up("--mounts 2"), contents(4000 * 100, 1));
+    let (cluster, text) = (TestCluster::up("--mounts 2"), contents(500 * 100, 1));
     append(&cluster, &[], 1);
     let (mut follower, mut followed) = (File::open(cluster.mount(1).join("log")).unwrap(), Vec::new());
     let sent = || -> f64 {
@@ -44,7 +44,7 @@ fn a_log_makes_few_objects_and_its_follower_receives_about_what_was_appended() {
     };
     let fetched = || cluster.metric(Node::Mount(1), "deputy_mount_fetched_bytes_total");
     let mut received = 0.0;
-    for lines in text.chunks(200 * 100) {
+    for lines in text.chunks(10 * 100) {
         append(&cluster, lines, 100);
         let before = sent() + fetched();
         follower.read_to_end(&mut followed).unwrap();

@@ -1,0 +1,54 @@
+//! What this client has learnt of resident packs, so that it need not ask again. None of it can go stale.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use deputy_proto::{PackId, PackRange};
+use rustc_hash::FxHashSet;
+
+/// Then all are forgotten, which costs a query each.
+const MAX_SHELVED: usize = 4096;
+/// A kernel reads the last page of a log again each time that the log has grown.
+const TAIL_BYTES: usize = 4096;
+const MAX_TAILS: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Residences {
+    shelved: FxHashSet<PackId>,
+    /// The end of the latest read of each of a few packs, with its offset. The newest comes first.
+    tails: VecDeque<(PackId, u32, Bytes)>,
+}
+
+impl Residences {
+    pub(crate) fn is_shelved(&self, pack: PackId) -> bool {
+        self.shelved.contains(&pack)
+    }
+
+    pub(crate) fn note_shelved(&mut self, pack: PackId) {
+        if self.shelved.len() == MAX_SHELVED {
+            self.shelved.clear();
+        }
+        self.shelved.insert(pack);
+    }
+
+    /// As much of the start of `range` as is known.
+    pub(crate) fn start_of(&self, range: PackRange) -> Bytes {
+        let known =
+            self.tails.iter().find(|(pack, ..)| *pack == range.pack).and_then(|(_, offset, bytes)| {
+                let skipped = (range.offset.checked_sub(*offset)? as usize).min(bytes.len());
+                Some(bytes.slice(skipped..bytes.len().min(skipped + range.len as usize)))
+            });
+        known.unwrap_or_default()
+    }
+
+    pub(crate) fn note_read(&mut self, range: PackRange, bytes: &[u8]) {
+        let skipped = bytes.len().saturating_sub(TAIL_BYTES);
+        self.tails.retain(|(pack, ..)| *pack != range.pack);
+        self.tails.truncate(MAX_TAILS - 1);
+        self.tails.push_front((
+            range.pack,
+            range.offset + skipped as u32,
+            Bytes::copy_from_slice(&bytes[skipped..]),
+        ));
+    }
+}
