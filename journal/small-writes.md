@@ -24,6 +24,7 @@ Nearly all of it was there already. Pointing elsewhere than the batch's own pack
 Once the pack is closed its live part only shrinks, so any leader may write it to the store at any time, and the collector treats it like any private pack.
 
 - **A bounce must be final.** Lack of room is not: a replayed copy of the batch could be taken after the client had forgotten that form of it. So a session that has bounced gets no resident bytes in until its next batch is saved.
+- **A prepared batch counts as a user.** It may be applied after its pack has been shelved. We missed that when changes across shards began to keep whole batches prepared, and two of 2,000 seeds lost bytes to the collector.
 - **A reader keeps its right while it asks for the bytes.** Otherwise a busy writer takes the file back each time, and the reader's next plan is longer than its answer.
 - **Resident bytes can't be shared,** since the copy is made from the store. A job that syncs after every small file would never have been stored once. So the index now tells a first sighting (`Unknown`) from a
   second (`Wanted`), and the second is uploaded however small it is.

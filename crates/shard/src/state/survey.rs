@@ -32,11 +32,11 @@ impl State {
         Survey { snapshot: Snapshot(claims), trail: Some(trail) }
     }
 
-    /// Where prepared batches point into shared packs. They may be applied after those are retired.
+    /// Where prepared batches point into shared and resident packs. They may be applied after those are retired or shelved.
     pub(super) fn prepared_extents(&self) -> impl Iterator<Item = Extent> {
         let records = self.txns.prepared().iter().flat_map(|it| it.records());
         records.flat_map(|record| record.edits().to_vec()).filter_map(|edit| match edit {
-            Edit::Point(extent) if extent.pack.is_shared() => Some(extent),
+            Edit::Point(extent) if extent.pack.is_shared() || extent.pack.is_resident() => Some(extent),
             _ => None,
         })
     }
