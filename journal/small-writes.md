@@ -24,6 +24,8 @@ Nearly all of it was there already. Pointing elsewhere than the batch's own pack
 Once the pack is closed its live part only shrinks, so any leader may write it to the store at any time, and the collector treats it like any private pack.
 
 - **A bounce must be final.** Lack of room is not: a replayed copy of the batch could be taken after the client had forgotten that form of it. So a session that has bounced gets no resident bytes in until its next batch is saved.
+- **A bounce should be rare.** Handbacks that were sealed behind the batch then wait for its upload, and so for a store that may be away. With room for only 2,000 bytes, a seed showed a lookup waiting out an outage in that way.
+  So a shard that is filling says `Crowded` well before it has to bounce anything, and the seeds now lower that mark instead of the limit.
 - **A prepared batch counts as a user.** It may be applied after its pack has been shelved. We missed that when changes across shards began to keep whole batches prepared, and two of 2,000 seeds lost bytes to the collector.
 - **A reader keeps its right while it asks for the bytes.** Otherwise a busy writer takes the file back each time, and the reader's next plan is longer than its answer.
 - **Resident bytes can't be shared,** since the copy is made from the store. A job that syncs after every small file would never have been stored once. So the index now tells a first sighting (`Unknown`) from a
@@ -48,3 +50,5 @@ With shelving from 32 MiB a shard, the leaders wrote tens of thousands of object
 - Two logs that one mount appends to in turn on one shard interleave, and get an extent for each append, as a database's scattered pages do. They make few objects, but a follower is sent all the extents with each grant.
 - A log that grows by a line every ten seconds or more gets an object for each line, after five minutes.
 - A leader that has shelved a pack tells nobody, so the first read of it asks in vain.
+- A batch still bounces if it is over 5 s late for its pack, or the shard has 160 MiB. If the store is away then too, recalls that were answered just before wait for it, though they may have nothing to do with that batch.
+  A late batch could be sent again with a pack of its own, if a bounce said which form of the batch it meant.

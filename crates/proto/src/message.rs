@@ -249,6 +249,8 @@ pub enum Reply {
     Bounced {
         batch: Seq,
     },
+    /// Follows each `Saved` while the shard keeps many resident bytes. The client brings no more until one comes without it.
+    Crowded,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -67,6 +67,8 @@ pub struct Policy {
     /// A resident pack is shelved this long after it closed, or sooner while they all take more memory than that.
     pub shelve_after: Duration,
     pub shelve_above_bytes: usize,
+    /// While they take more than this, clients are told to upload their small writes, so that none need bounce.
+    pub crowded_above_bytes: usize,
     /// What it writes to the log when it takes over.
     pub limits: Limits,
 }
@@ -85,6 +87,7 @@ impl Default for Policy {
             root_time: Timestamp::default(),
             shelve_after: Duration::from_secs(300),
             shelve_above_bytes: 64 << 20,
+            crowded_above_bytes: 96 << 20,
             limits: Limits::default(),
         }
     }

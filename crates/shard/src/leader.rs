@@ -92,6 +92,8 @@ pub(crate) struct Leader {
     /// From when its first entry is applied, which gives it a number to name packs by.
     index: Option<Index>,
     shelving: Shelving,
+    /// Whether clients should bring no more resident bytes.
+    is_crowded: bool,
     /// Whether to propose an entry even with nothing in it, to move the log's time on.
     is_clock_due: bool,
     notes_sent_at: Instant,
@@ -130,6 +132,7 @@ impl Leader {
             pipeline: Pipeline::default(),
             index: None,
             shelving: Shelving::default(),
+            is_crowded: false,
             is_clock_due: false,
             notes_sent_at: start,
             queries: 0,

@@ -131,8 +131,6 @@ pub(crate) fn draw_policy(rng: &mut Rng) -> Policy {
         returned_number_ranges: pick(rng, &[0, 1, usual.limits.returned_number_ranges]),
         orphan_lifetime: secs(pick(rng, &[10, 11, 13])),
         orphans_per_entry: pick(rng, &[64, usual.limits.orphans_per_entry]),
-        resident_bytes: pick(rng, &[2000, usual.limits.resident_bytes, usual.limits.resident_bytes]),
-        resident_pack_open_for: pick(rng, &[millis(300), secs(3), usual.limits.resident_pack_open_for]),
         ..usual.limits
     };
     Policy {
@@ -143,6 +141,7 @@ pub(crate) fn draw_policy(rng: &mut Rng) -> Policy {
         spare_entries: pick(rng, &[0, 5, usual.spare_entries]),
         max_call_age: pick(rng, &[secs(1), usual.max_call_age, secs(60)]),
         max_number_ranges: pick(rng, &[1, 3, usual.max_number_ranges]),
+        crowded_above_bytes: pick(rng, &[2000, usual.crowded_above_bytes, usual.crowded_above_bytes]),
         shelve_above_bytes: pick(rng, &[0, usual.shelve_above_bytes]),
         limits,
         ..usual

@@ -203,6 +203,7 @@ impl Paths {
             Reply::Saved { through, .. } => format!("saved batch {through}"),
             Reply::Answer { answer, .. } => self.answer(answer),
             Reply::Prepared { batch } => format!("prepared batch {batch}"),
+            Reply::Crowded => "bring no more resident bytes".to_owned(),
             Reply::Hail => "can you hear me?".to_owned(),
             Reply::Recall(recall) => self.recall(recall),
             Reply::Inquiry(inquiry) => match (inquiry.txn, inquiry.custody) {

@@ -344,9 +344,11 @@ impl Sessions {
                 return Some(Inbound::TimersChanged);
             }
             Reply::Saved { through, credit, window } => {
+                session.set_crowded(false);
                 session.on_limits(rt, credit, window);
                 session.on_saved(rt, through);
             }
+            Reply::Crowded => session.set_crowded(true),
             Reply::Bounced { batch } => {
                 session.on_bounced(rt, batch);
                 return Some(Inbound::TimersChanged);

@@ -137,6 +137,10 @@ impl Session {
         (self.id == Some(pack.session)).then_some(&mut self.stream)
     }
 
+    pub(super) fn set_crowded(&mut self, is_crowded: bool) {
+        self.stream.set_crowded(is_crowded);
+    }
+
     pub(super) fn set_batch_bytes(&mut self, bytes: usize) {
         self.stream.set_batch_bytes(bytes);
     }

@@ -12,6 +12,7 @@ pub(super) struct Lodging {
     max_bytes: u32,
     open: Option<OpenPack>,
     paused_until: Instant,
+    is_crowded: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -29,7 +30,7 @@ impl Lodging {
 
     /// The pack and offset for `len` bytes of the batch whose own pack is `own`, unless they should be uploaded.
     pub(super) fn place(&mut self, now: Instant, own: PackId, len: u32) -> Option<(PackId, u32)> {
-        if !(1..=self.max_bytes).contains(&len) || now < self.paused_until {
+        if !(1..=self.max_bytes).contains(&len) || self.is_crowded || now < self.paused_until {
             return None;
         }
         let fresh = OpenPack {
@@ -44,6 +45,10 @@ impl Lodging {
         let open = self.open.filter(can_grow).unwrap_or(fresh);
         self.open = Some(OpenPack { len: open.len + len, last_batch: own.batch, ..open });
         Some((open.id, open.len))
+    }
+
+    pub(super) fn set_crowded(&mut self, is_crowded: bool) {
+        self.is_crowded = is_crowded;
     }
 
     pub(super) fn on_bounced(&mut self, now: Instant) {

@@ -372,6 +372,10 @@ impl Stream {
         (self.credit, self.window) = (credit, Some(window));
     }
 
+    pub(crate) fn set_crowded(&mut self, is_crowded: bool) {
+        self.lodging.set_crowded(is_crowded);
+    }
+
     pub(crate) fn set_batch_bytes(&mut self, bytes: usize) {
         self.limits.batch_bytes = bytes;
     }

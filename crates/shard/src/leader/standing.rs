@@ -101,6 +101,9 @@ impl Leader {
 
     pub(super) fn send_saved(&mut self, session: SessionId, through: Seq, out: &mut VecDeque<Output>) {
         self.clients.send_saved(session, through, self.intake.credit(session, self.clients.len()), out);
+        if self.is_crowded {
+            self.clients.send(session, Reply::Crowded, out);
+        }
     }
 }
 

@@ -47,6 +47,19 @@ fn a_batch_may_point_only_at_the_bytes_that_it_brings_to_a_pack_of_its_session()
 }
 
 #[test]
+fn a_shard_that_is_filling_says_so_before_it_bounces_anything() {
+    let (mut rig, ino) = rig(usize::MAX);
+    let mut config = config(5 * SECOND);
+    config.policy.crowded_above_bytes = 2000;
+    rig.restart(config);
+    rig.greet(0);
+    rig.stream(0, write(ino, pack(1, 2), 10, 10));
+    assert!(matches!(rig.replies(0), [Reply::Saved { .. }]));
+    rig.stream(0, write(ino, pack(1, 2), 20, 2000));
+    assert!(matches!(rig.replies(0), [Reply::Saved { .. }, Reply::Crowded]));
+}
+
+#[test]
 fn bytes_that_would_not_end_an_open_pack_or_would_not_fit_bounce_for_good() {
     for (pack_of_batch, offset, len) in [(2, 0, 10), (2, 11, 10), (1, 0, 10), (9, 0, 10), (2, 10, 2000)] {
         let (mut rig, ino) = rig(2000);

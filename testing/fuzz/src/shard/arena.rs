@@ -226,6 +226,7 @@ impl Arena {
             | Reply::Found { .. }
             | Reply::Prepared { .. }
             | Reply::Pong
+            | Reply::Crowded
             | Reply::Hail
             | Reply::Delayed
             | Reply::Urge { .. }
