@@ -21,6 +21,8 @@ use crate::clock::now;
 use crate::mailbox::Mailbox;
 
 const CLIENT: ClientKey = ClientKey(0);
+/// Most calls hold the lock for less than a microsecond, and sleeping for it costs about as much as this many tries.
+const MAX_TRIES: u32 = 500;
 const UNPOISONED: &str = "the client core does not panic";
 
 type Callback = Box<dyn FnOnce(CallResult) + Send>;
@@ -158,6 +160,11 @@ impl Driver {
         self.with_state(|state, _| state.agent.tell(|core| core.inherit_loss()));
     }
 
+    /// See [`Client::holds`](deputy_client::Client::holds).
+    pub fn holds(&self, ino: Ino) -> bool {
+        self.0.shared.lock().agent.core().holds(ino)
+    }
+
     pub fn counters(&self) -> Counters {
         self.0.shared.lock().agent.core().counters()
     }
@@ -202,6 +209,12 @@ impl Drop for Owner {
 
 impl Shared {
     fn lock(&self) -> MutexGuard<'_, State> {
+        for _ in 0..MAX_TRIES {
+            if let Ok(state) = self.state.try_lock() {
+                return state;
+            }
+            (0..4).for_each(|_| std::hint::spin_loop());
+        }
         self.state.lock().expect(UNPOISONED)
     }
 

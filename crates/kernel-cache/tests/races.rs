@@ -662,3 +662,13 @@ fn a_rename_moves_a_directory_that_an_unfiled_lookup_has_found_under_a_new_name(
         assert_eq!(mount.cache.has_elsewhere(Ino(3), &dentry(ROOT, "d")), !is_filed);
     }
 }
+
+#[test]
+fn a_lookup_that_a_later_getattr_has_overtaken_is_discarded() {
+    let mut mount = Mount::default();
+    mount.lookup(ROOT, "f", file(0));
+    mount.getattr(file(2)).unwrap();
+    mount.thread = OTHER;
+    mount.lookup(ROOT, "f", sized(1, 5));
+    assert_eq!(mount.cache.poll_stale_attributes(), Some(NODE));
+}

@@ -113,7 +113,7 @@ pub fn run(args: Args) -> Result<()> {
     mount.host().connect(&session, OwnCalls::new(path.to_owned(), superblock))?;
     control::serve(connection.device(), mount.host().driver.clone(), ledger)?;
     if !args.no_follow
-        && let Err(error) = mount.host().placement.start(session.as_fd().try_clone_to_owned()?)
+        && let Err(error) = mount.host().placement.start(mount.host().device().as_fd())
     {
         warn!(%error, "cannot follow programs to their cores, so each request will be slower");
     }

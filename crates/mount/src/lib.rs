@@ -11,6 +11,7 @@
 mod command;
 mod control;
 mod kernel;
+mod load;
 mod loss;
 mod metrics;
 mod placement;

@@ -1,95 +1,94 @@
-//! Runs the serving thread on the core of the program that it serves.
+//! Runs the reader on the core of the program that it serves.
 //!
-//! A program and the serving thread take turns, so they need only one core. Left alone, the scheduler
+//! A program and the reader take turns, so they need only one core. Left alone, the scheduler
 //! wakes each on an idle core of its own, which costs several times what the request does. It leaves
 //! a program where it is only if that core counts as idle, so we follow it there as `SCHED_IDLE`.
+//! The program may still be taken away by any core that falls idle. The reader notices that by itself, and moves again.
 //!
-//! Any other work on that core then starves the serving thread, perhaps while it holds a lock. So a
-//! guard, at ordinary priority, ends the following at the first tick without good progress, and waits
-//! longer and longer before the next try if it didn't pay. See journal/core-placement.md.
+//! Any other work on that core starves the reader, perhaps while it holds a lock. So a guard, at ordinary
+//! priority and with no lock, ends the following when an alarm goes off that the reader keeps putting back. It waits
+//! longer and longer before the next try if it didn't pay. It must not wake to look, since its core would then fall idle again.
+//! See journal/core-placement.md.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::thread::{self, Thread};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::thread;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
-use procfs::{Current, LoadAverage};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use nix::sys::resource::{UsageWho, getrusage};
+use parking_lot::Mutex;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+};
 
+use crate::load::{has_idle_cores, has_requests};
 use crate::task::Task;
 
-const TICK: Duration = Duration::from_millis(2);
-/// A thread is worth following once it has made this many requests with nobody else's between them.
-const STREAK: u32 = 16;
-/// An ordinary serving thread does better than this many requests in a tick.
-const MIN_PROGRESS: u64 = 16;
+const TICK: Duration = Duration::from_millis(4);
+/// An ordinary reader does better than this many requests in a tick.
+const MIN_PROGRESS: u64 = 32;
 /// Following for fewer requests than this is not worth the move.
 const MIN_GAIN: u64 = 64;
 const MAX_BACKOFF: Duration = Duration::from_millis(256);
+/// How many requests pass between two looks at whether the program is still on the reader's core.
+const LOOK_INTERVAL: u64 = 8;
+const NOWHERE: usize = usize::MAX;
 
-#[derive(Default)]
 pub(crate) struct Placement {
     requests: AtomicU64,
-    /// Who made the latest request, and how many in a row.
-    caller: AtomicU32,
-    streak: AtomicU32,
-    server: OnceLock<Server>,
-    scout: OnceLock<Thread>,
-    state: Mutex<State>,
-    began_following: Condvar,
-}
-
-#[derive(Default)]
-struct State {
-    /// The core that the serving thread is bound to.
-    core: Option<usize>,
-    backoff: Duration,
-    next_try: Option<Instant>,
-}
-
-/// The serving thread.
-struct Server {
-    id: Pid,
-    /// The cores that the operator lets it use.
+    /// The core that the reader is bound to, or [`NOWHERE`].
+    core: AtomicUsize,
+    /// The reader may be about to lower its priority.
+    is_moving: AtomicBool,
+    /// The guard is not watching.
+    is_backing_off: AtomicBool,
+    /// The cores that the operator lets the mount use.
     allowed: CpuSet,
+    reader: OnceLock<Pid>,
+    /// Wakes the guard.
+    alarm: OnceLock<OwnedFd>,
+    /// The count of requests when the following began.
+    first: AtomicU64,
+    last_look: Mutex<Option<Look>>,
+}
+
+/// The reader's counts at one moment.
+#[derive(Clone, Copy)]
+struct Look {
+    at: Instant,
+    requests: u64,
+    sleeps: u64,
 }
 
 impl Placement {
+    pub(crate) fn new() -> io::Result<Placement> {
+        let (requests, is_moving, is_backing_off, reader, alarm, first, last_look) = Default::default();
+        let (core, allowed) = (NOWHERE.into(), sched_getaffinity(None)?);
+        Ok(Placement { requests, core, is_moving, is_backing_off, allowed, reader, alarm, first, last_look })
+    }
+
     /// `device` is the connection, only ever polled.
-    pub(crate) fn start(&'static self, device: OwnedFd) -> io::Result<()> {
+    pub(crate) fn start(&'static self, device: BorrowedFd<'static>) -> io::Result<()> {
         let trial = thread::spawn(|| {
             set_policy(gettid(), libc::SCHED_IDLE).and(set_policy(gettid(), libc::SCHED_OTHER))
         });
         trial.join().expect("system calls don't panic")?;
-        thread::Builder::new().name("guard".into()).spawn(move || self.guard(&device))?;
-        let scout = thread::Builder::new().name("scout".into()).spawn(move || self.scout())?;
-        self.scout.get_or_init(|| scout.thread().clone());
+        let alarm = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        let guards = alarm.try_clone()?;
+        thread::Builder::new().name("guard".into()).spawn(move || self.guard(device, &guards))?;
+        self.alarm.get_or_init(|| alarm);
         Ok(())
     }
 
-    /// For the serving thread alone, at each request.
-    pub(crate) fn note(&self, task: Task) {
+    /// For the reader alone, at each request.
+    pub(crate) fn count_request(&self) {
         self.requests.store(self.requests() + 1, Relaxed);
-        if !task.is_visible() {
-            return;
-        }
-        let streak =
-            if self.caller.load(Relaxed) == task.0 { self.streak.load(Relaxed).wrapping_add(1) } else { 1 };
-        self.caller.store(task.0, Relaxed);
-        self.streak.store(streak, Relaxed);
-        if streak % STREAK == 0
-            && let Some(scout) = self.scout.get()
-        {
-            self.server.get_or_init(|| Server {
-                id: gettid(),
-                allowed: sched_getaffinity(None).unwrap_or_default(),
-            });
-            scout.unpark();
+        if self.requests().is_multiple_of(MIN_PROGRESS) && self.is_following() {
+            self.set_alarm();
         }
     }
 
@@ -97,95 +96,104 @@ impl Placement {
         self.requests.load(Relaxed)
     }
 
-    /// For the serving thread before it starts another, which would inherit its core and its priority.
+    pub(crate) fn is_following(&self) -> bool {
+        self.core.load(SeqCst) != NOWHERE
+    }
+
+    /// For the reader, when `task` has been its only caller for a while, waits for an answer, and is not in `exec`.
+    pub(crate) fn keep_up_with(&self, task: Task) {
+        let Some((last, look)) = self.look() else { return };
+        let (requests, from) = (look.requests - last.requests, self.core.load(SeqCst));
+        let should_move = if from == NOWHERE {
+            let is_busy = (look.at - last.at).as_micros() * u128::from(MIN_PROGRESS)
+                <= TICK.as_micros() * u128::from(requests);
+            is_busy && self.alarm.get().is_some() && !self.is_backing_off.load(SeqCst) && has_idle_cores()
+        } else {
+            // On one core each reply preempts the reader, which then finds the next request waiting, and never sleeps.
+            2 * (look.sleeps - last.sleeps) > requests
+        };
+        match should_move.then(|| task.core()).flatten().filter(|&to| to != from) {
+            Some(to) if to < CpuSet::MAX_CPU && self.allowed.is_set(to) => self.follow(from, to),
+            Some(_) => self.stop_following(),
+            None => {}
+        }
+    }
+
+    /// For the reader when others want it too, and before it starts a thread, which would inherit its core and its priority.
     pub(crate) fn stop_following(&self) {
-        self.release(&mut self.state.lock());
+        if self.core.swap(NOWHERE, SeqCst) != NOWHERE {
+            self.restore();
+        }
     }
 
-    /// Keeps finding the caller's core. That can block, so the guard has a thread of its own.
-    fn scout(&self) {
-        loop {
-            thread::park();
-            let seen = self.requests();
-            thread::sleep(TICK);
-            let is_busy = self.requests() - seen >= MIN_PROGRESS && self.streak.load(Relaxed) >= STREAK;
-            let next_try = self.state.lock().next_try;
-            if let Some(rest) = next_try.and_then(|time| time.checked_duration_since(Instant::now())) {
-                thread::sleep(rest);
-            } else if is_busy && is_overloaded() {
-                self.stop_following();
-                thread::sleep(MAX_BACKOFF / 8);
-            } else if is_busy && let Some(core) = Task(self.caller.load(Relaxed)).core() {
-                self.follow(core);
+    /// Returns the last and this one, if it is time for one.
+    fn look(&self) -> Option<(Look, Look)> {
+        let mut last = self.last_look.lock();
+        if last.is_some_and(|last| self.requests() < last.requests + LOOK_INTERVAL) {
+            return None;
+        }
+        let sleeps = getrusage(UsageWho::RUSAGE_THREAD).ok()?.voluntary_context_switches().cast_unsigned();
+        let look = Look { at: Instant::now(), requests: self.requests(), sleeps };
+        Some((last.replace(look)?, look))
+    }
+
+    /// Returns whether it is set.
+    fn set_alarm(&self) -> bool {
+        let it_value = Timespec { tv_sec: 0, tv_nsec: TICK.subsec_nanos().into() };
+        let once = Itimerspec { it_interval: Timespec::default(), it_value };
+        timerfd_settime(self.alarm.wait(), TimerfdTimerFlags::empty(), &once).is_ok()
+    }
+
+    fn follow(&self, from: usize, to: usize) {
+        let (reader, mut only) = (*self.reader.get_or_init(gettid), CpuSet::new());
+        only.set(to);
+        if from == NOWHERE {
+            self.first.store(self.requests(), Relaxed);
+        }
+        self.is_moving.store(true, SeqCst);
+        if self.core.compare_exchange(from, to, SeqCst, SeqCst).is_ok() {
+            let is_moved = self.set_alarm()
+                && !self.is_backing_off.load(SeqCst)
+                && sched_setaffinity(None, &only).is_ok()
+                && set_policy(reader, libc::SCHED_IDLE).is_ok();
+            if !is_moved || !self.is_following() {
+                self.core.store(NOWHERE, SeqCst);
+                self.restore();
             }
         }
+        self.is_moving.store(false, SeqCst);
     }
 
-    fn follow(&self, core: usize) {
-        let (server, mut state) = (self.server.wait(), self.state.lock());
-        if state.core == Some(core) {
-            return;
-        }
-        if core >= CpuSet::MAX_CPU || !server.allowed.is_set(core) {
-            return self.release(&mut state);
-        }
-        let mut only = CpuSet::new();
-        only.set(core);
-        state.core = Some(core);
-        self.began_following.notify_one();
-        let moved = sched_setaffinity(Some(server.id), &only).map_err(io::Error::from);
-        if moved.and_then(|()| set_policy(server.id, libc::SCHED_IDLE)).is_err() {
-            self.release(&mut state);
-        }
-    }
-
-    fn guard(&self, device: &OwnedFd) {
+    fn guard(&self, device: BorrowedFd<'_>, alarm: &OwnedFd) {
+        let mut backoff = Duration::ZERO;
         loop {
-            self.began_following.wait_while(&mut self.state.lock(), |state| state.core.is_none());
-            let first = self.requests();
-            let mut seen = first;
-            loop {
-                thread::sleep(TICK);
-                let before = std::mem::replace(&mut seen, self.requests());
-                if seen - before < MIN_PROGRESS {
-                    break;
-                }
-            }
+            // If a signal ends the wait, the following only ends early.
+            let _ = rustix::io::read(alarm, &mut [0; 8]);
+            let gain = self.requests().saturating_sub(self.first.load(Relaxed));
             // With nobody waiting, the program has only stopped making requests.
-            let failed = has_requests(device) || seen - first < MIN_GAIN;
-            let mut state = self.state.lock();
-            self.release(&mut state);
+            let failed = has_requests(device) || gain < MIN_GAIN;
+            self.is_backing_off.store(true, SeqCst);
+            self.core.store(NOWHERE, SeqCst);
+            self.restore();
+            while self.is_moving.load(SeqCst) {
+                thread::sleep(TICK);
+                self.restore();
+            }
             // Each tick that a long run has gained pays for a failure.
-            let earned = seen - first > 100 * MIN_GAIN;
-            state.backoff =
-                if failed && !earned { (state.backoff * 2).clamp(TICK, MAX_BACKOFF) } else { Duration::ZERO };
-            state.next_try = Some(Instant::now() + state.backoff);
+            let earned = gain > 100 * MIN_GAIN;
+            backoff = if failed && !earned { (backoff * 2).clamp(TICK, MAX_BACKOFF) } else { Duration::ZERO };
+            thread::sleep(backoff);
+            self.is_backing_off.store(false, SeqCst);
         }
     }
 
-    fn release(&self, state: &mut State) {
-        if state.core.take().is_some() {
-            let Server { id, allowed } = self.server.wait();
-            let restored = set_policy(*id, libc::SCHED_OTHER)
-                .and(sched_setaffinity(Some(*id), allowed).map_err(Into::into));
-            // The thread has ended, and the mount with it.
-            restored.unwrap_or_else(|error| tracing::debug!(%error, "cannot release the serving thread"));
-        }
+    fn restore(&self) {
+        let Some(&reader) = self.reader.get() else { return };
+        let restored = set_policy(reader, libc::SCHED_OTHER)
+            .and(sched_setaffinity(Some(reader), &self.allowed).map_err(Into::into));
+        // The thread has ended, and the mount with it.
+        restored.unwrap_or_else(|error| tracing::debug!(%error, "cannot release the reader"));
     }
-}
-
-/// With no core idle there is no slow wake-up to avoid, and following only risks starving.
-#[allow(unsafe_code)]
-fn is_overloaded() -> bool {
-    // The scout, the serving thread and the program.
-    const OURS: i64 = 3;
-    // SAFETY: no memory is passed.
-    let cores = unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) };
-    LoadAverage::current().is_ok_and(|load| i64::from(load.cur) > cores + OURS)
-}
-
-fn has_requests(device: &OwnedFd) -> bool {
-    poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
 }
 
 #[allow(unsafe_code)]

@@ -131,7 +131,7 @@ impl Task {
 
     /// The core that it last ran on.
     ///
-    /// Not for the serving thread: this waits for a task in `exec`, which may be waiting for the mount.
+    /// This waits for a task in `exec`, which may be waiting for the mount.
     pub(crate) fn core(self) -> Option<usize> {
         self.process()?.stat().ok()?.processor?.try_into().ok()
     }

@@ -6,6 +6,7 @@
 //! A request that the client core can answer by itself ends in its first poll. Any number of threads may poll requests at
 //! once, and no lock is held across an `await`, so none is while a reply or a notification is sent.
 
+mod busy_mutex;
 mod errno;
 mod host;
 mod reply;
@@ -13,7 +14,7 @@ mod server;
 
 pub use errno::{Errno, Result};
 pub use host::{Cached, Callers, ClientCore, Host, Job, Kernel, Runtime};
-pub use reply::{AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Receipt};
+pub use reply::{AttrReply, Cacheable, EntryReply, ListedEntry, LookupReply, OpenReply, Receipt};
 pub use server::{
     DirEntry, LAST_BYTE, LockRequest, Opening, Origin, Server, SetAttrRequest, StatFs, WriteRequest,
 };

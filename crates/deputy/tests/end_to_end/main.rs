@@ -26,6 +26,7 @@ mod promises;
 mod recovery;
 mod relay;
 mod remount;
+mod requests;
 mod s3;
 mod servers;
 mod shards;

@@ -8,7 +8,7 @@ use deputy_serve::AttrReply;
 use fuser::{FileAttr, FileType, INodeNo, TimeOrNow};
 
 /// The size of write that programs are advised to make. Each costs a request.
-pub(super) const BLOCK_BYTES: u32 = 64 << 10;
+const BLOCK_BYTES: u32 = 64 << 10;
 /// Marks the replies to the daemon's own requests. They have no timeout, so programs hardly ever see it, and it is as good advice.
 pub(super) const OWN_BLOCK_BYTES: u32 = 2 * BLOCK_BYTES;
 

@@ -1,8 +1,8 @@
 //! Getting a FUSE connection that keeps the promises, and getting rid of it.
 
-mod alias_entry;
 mod attr;
 mod connection;
+mod device;
 mod disk;
 mod guardian;
 pub mod keeper;
@@ -13,9 +13,9 @@ mod own_calls;
 mod syncfs;
 mod version;
 
-pub(crate) use alias_entry::Device;
 pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
 pub(crate) use connection::{Connection, DeviceNumber, Restrictions, Transport};
+pub(crate) use device::{Device, listed_bytes};
 pub(crate) use disk::{Audience, Saver};
 pub(crate) use own_calls::{Errand, OwnCalls};
 pub(crate) use syncfs::choose_transport;

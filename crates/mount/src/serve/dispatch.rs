@@ -20,8 +20,9 @@ use deputy_serve::{
 use fuser::{
     Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
     KernelConfig, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
-    ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
+    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
+    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
+    XattrFlags,
 };
 use futures_util::FutureExt;
 
@@ -31,8 +32,8 @@ use super::replies::{
     Refuse, add_entry, send_absent, send_attr, send_conflict, send_created, send_entry, send_opened,
     send_pieces, send_statfs, send_xattr,
 };
-use super::tasks::run;
-use crate::kernel::{Errand, NO_INODE, Transport, set_time};
+use super::tasks::{prepare, run};
+use crate::kernel::{Errand, NO_INODE, Transport, listed_bytes, set_time};
 use crate::task::Task;
 
 /// The value of a result, or else fails the request and returns.
@@ -53,8 +54,11 @@ const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 /// Not `FUSE_DIRECT_IO_ALLOW_MMAP`: bypassing the page cache is our only way to refuse a shared mapping.
 /// Nor `FUSE_NO_EXPORT_SUPPORT`, which would keep us from opening inodes by their ids.
-const WELCOME: InitFlags =
-    InitFlags::FUSE_HAS_SYNCFS.union(InitFlags::FUSE_PARALLEL_DIROPS).union(InitFlags::FUSE_CACHE_SYMLINKS);
+const WELCOME: InitFlags = InitFlags::FUSE_HAS_SYNCFS
+    .union(InitFlags::FUSE_PARALLEL_DIROPS)
+    .union(InitFlags::FUSE_CACHE_SYMLINKS)
+    .union(InitFlags::FUSE_DO_READDIRPLUS)
+    .union(InitFlags::FUSE_READDIRPLUS_AUTO);
 
 /// A default ACL overrides the umask, so the kernel must leave that to us.
 const FOR_ACLS: InitFlags =
@@ -72,21 +76,6 @@ pub(crate) struct Adapter {
     pub(crate) departure: &'static Departure,
     pub(crate) transport: Transport,
     pub(crate) has_xattrs: bool,
-}
-
-fn answer<R: Refuse, T>(
-    reply: R,
-    work: impl Future<Output = Result<T>> + Send + 'static,
-    send: impl FnOnce(R, T) + Send + 'static,
-) {
-    run(work.map(|outcome| match outcome {
-        Ok(value) => send(reply, value),
-        Err(errno) => reply.refuse(errno),
-    }));
-}
-
-fn acknowledge(reply: ReplyEmpty, work: impl Future<Output = Result<()>> + Send + 'static) {
-    answer(reply, work, |reply, ()| reply.ok());
 }
 
 fn dentry(dir: INodeNo, name: &OsStr) -> Result<Dentry, Errno> {
@@ -107,7 +96,7 @@ fn lock_mode(kind: LockType) -> Option<deputy_proto::Mode> {
 
 impl Adapter {
     fn begin(&self, request: &Request) -> (&'static Mount, Origin) {
-        self.server.host().placement.note(Task(request.pid()));
+        self.server.host().reader().note(Task(request.pid()));
         // Missing only on idmapped mounts, which we don't allow.
         let caller = Caller {
             uid: request.uid().unwrap_or(u32::MAX),
@@ -115,6 +104,33 @@ impl Adapter {
             umask: 0,
         };
         (self.server, self.server.origin(CallId(request.request_id().0), caller, Tid(request.pid())))
+    }
+
+    /// For the requests whose caller can be looked at without waiting.
+    fn begin_outside_exec(&self, request: &Request) -> (&'static Mount, Origin) {
+        let begun = self.begin(request);
+        self.server.host().reader().keep_up_with(Task(request.pid()));
+        begun
+    }
+
+    fn serve(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.server.host().reader().serve(prepare(task));
+    }
+
+    fn answer<R: Refuse, T>(
+        &self,
+        reply: R,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+        send: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        self.serve(work.map(|outcome| match outcome {
+            Ok(value) => send(reply, value),
+            Err(errno) => reply.refuse(errno),
+        }));
+    }
+
+    fn acknowledge(&self, reply: ReplyEmpty, work: impl Future<Output = Result<()>> + Send + 'static) {
+        self.answer(reply, work, |reply, ()| reply.ok());
     }
 
     /// What the daemon is opening, if the request is its own and none of the client core's business.
@@ -133,7 +149,7 @@ impl Adapter {
         send: impl FnOnce(R, T) + Send + 'static,
     ) {
         let server = self.server;
-        run(async move {
+        self.serve(async move {
             let Cacheable { reply: outcome, receipt } = work.await.into();
             match outcome {
                 Ok(value) => send(reply, value),
@@ -158,7 +174,7 @@ impl Adapter {
             return reply.error(Errno::ENOSYS);
         }
         let (server, origin) = self.begin(request);
-        acknowledge(reply, server.change_xattr(origin, NodeId(ino.0), change));
+        self.acknowledge(reply, server.change_xattr(origin, NodeId(ino.0), change));
     }
 
     fn make(
@@ -171,7 +187,7 @@ impl Adapter {
         reply: ReplyEntry,
     ) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        let (server, origin) = self.begin(request);
+        let (server, origin) = self.begin_outside_exec(request);
         self.answer_entry(
             request,
             reply,
@@ -209,7 +225,7 @@ impl Filesystem for Adapter {
 
     fn lookup(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        let ((server, origin), id) = (self.begin(request), request.request_id());
+        let ((server, origin), id) = (self.begin_outside_exec(request), request.request_id());
         self.answer_cacheable(reply, server.lookup(origin, dentry), move |reply, found| match found {
             LookupReply::Found(entry) => send_entry(server.host().device(), id, reply, entry),
             LookupReply::Absent { timeout } => send_absent(reply, timeout),
@@ -252,7 +268,7 @@ impl Filesystem for Adapter {
         // An empty change is how `chown(-1, -1)` arrives, and the kernel's own wish to drop privileges.
         let drops_privileges = drop_privileges || changes == SetAttr::default();
         let change = SetAttrRequest { node: NodeId(ino.0), handle: file.map(handle), set, drops_privileges };
-        let (server, origin) = self.begin(request);
+        let (server, origin) = self.begin_outside_exec(request);
         self.answer_cacheable(reply, server.setattr(origin, change), send_attr);
     }
 
@@ -268,7 +284,7 @@ impl Filesystem for Adapter {
         }
         let (server, origin) = self.begin(request);
         let value = server.getxattr(origin, NodeId(ino.0), Bytes::copy_from_slice(name.as_bytes()));
-        answer(reply, value, move |reply, value| send_xattr(reply, room, &value));
+        self.answer(reply, value, move |reply, value| send_xattr(reply, room, &value));
     }
 
     fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
@@ -276,7 +292,7 @@ impl Filesystem for Adapter {
             return send_xattr(reply, room, &[]);
         }
         let (server, origin) = self.begin(request);
-        answer(reply, server.listxattr(origin, NodeId(ino.0)), move |reply, names| {
+        self.answer(reply, server.listxattr(origin, NodeId(ino.0)), move |reply, names| {
             send_xattr(reply, room, &names)
         });
     }
@@ -316,7 +332,7 @@ impl Filesystem for Adapter {
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
         let (server, origin) = self.begin(request);
-        answer(reply, server.readlink(origin, Ino(ino.0)), |reply, target| reply.data(&target));
+        self.answer(reply, server.readlink(origin, Ino(ino.0)), |reply, target| reply.data(&target));
     }
 
     fn mknod(
@@ -379,14 +395,14 @@ impl Filesystem for Adapter {
 
     fn unlink(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        let (server, origin) = self.begin(request);
+        let (server, origin) = self.begin_outside_exec(request);
         self.answer_cacheable(reply, server.unlink(origin, dentry), |reply, ()| reply.ok());
     }
 
     fn rmdir(&self, request: &Request, dir: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let dentry = or_refuse!(dentry(dir, name), reply);
         let (server, origin) = self.begin(request);
-        acknowledge(reply, server.rmdir(origin, dentry));
+        self.acknowledge(reply, server.rmdir(origin, dentry));
     }
 
     fn rename(
@@ -425,7 +441,7 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let dentry = or_refuse!(dentry(dir, name), reply);
-        let (server, origin) = self.begin(request);
+        let (server, origin) = self.begin_outside_exec(request);
         self.answer_cacheable(
             reply,
             server.create(origin.with_umask(umask.bits()), dentry, mode.bits(), Opening(flags.0)),
@@ -472,7 +488,7 @@ impl Filesystem for Adapter {
         // Only a read that bypasses the page cache is any one process's.
         let call = op::Read { handle: handle(file), offset, len, fills_pages: owner.is_none() };
         let (server, origin) = self.begin(request);
-        answer(reply, server.read(origin, Ino(ino.0), call), send_pieces);
+        self.answer(reply, server.read(origin, Ino(ino.0), call), send_pieces);
     }
 
     fn write(
@@ -515,7 +531,7 @@ impl Filesystem for Adapter {
         };
         let ((server, origin), call) =
             (self.begin(request), op::Seek { handle: handle(file), offset, sought });
-        answer(reply, server.seek(origin, Ino(ino.0), call), ReplyLseek::offset);
+        self.answer(reply, server.seek(origin, Ino(ino.0), call), ReplyLseek::offset);
     }
 
     fn fallocate(
@@ -553,7 +569,7 @@ impl Filesystem for Adapter {
             return reply.ok();
         }
         let (server, origin) = self.begin(request);
-        acknowledge(reply, server.flush(origin, handle(file), owner.0));
+        self.acknowledge(reply, server.flush(origin, handle(file), owner.0));
     }
 
     fn release(
@@ -571,7 +587,9 @@ impl Filesystem for Adapter {
         }
         let (server, origin) = self.begin(request);
         server.host().mappable_files.released(handle(file));
-        acknowledge(reply, server.release(origin, Ino(ino.0), handle(file), Opening(flags.0)).map(Ok));
+        // `close` has returned already, and the next request may be for a lock that this one frees.
+        let released = server.release(origin, Ino(ino.0), handle(file), Opening(flags.0));
+        server.host().reader().serve_in_order(prepare(released.map(|()| reply.ok())));
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, file: FileHandle, _data_only: bool, reply: ReplyEmpty) {
@@ -579,7 +597,7 @@ impl Filesystem for Adapter {
             return reply.ok();
         }
         let (server, origin) = self.begin(request);
-        acknowledge(reply, server.fsync(origin, handle(file)));
+        self.acknowledge(reply, server.fsync(origin, handle(file)));
     }
 
     fn fsyncdir(
@@ -598,15 +616,15 @@ impl Filesystem for Adapter {
             return reply.error(Errno::ENOSYS);
         }
         let (server, origin) = self.begin(request);
-        acknowledge(reply, server.syncfs(origin));
+        self.acknowledge(reply, server.syncfs(origin));
     }
 
     fn opendir(&self, request: &Request, dir: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         if self.own_opening(request).is_some() {
             return reply.opened(OWN_HANDLE, FopenFlags::empty());
         }
-        let (server, origin) = self.begin(request);
-        answer(reply, server.opendir(origin, NodeId(dir.0)), |reply, handle| {
+        let (server, origin) = self.begin_outside_exec(request);
+        self.answer(reply, server.opendir(origin, NodeId(dir.0)), |reply, handle| {
             reply.opened(FileHandle(handle.0), FopenFlags::empty())
         });
     }
@@ -619,13 +637,30 @@ impl Filesystem for Adapter {
         offset: u64,
         mut reply: ReplyDirectory,
     ) {
-        let (server, origin) = self.begin(request);
-        run(async move {
+        let (server, origin) = self.begin_outside_exec(request);
+        self.serve(async move {
             let add = |entry: DirEntry<'_>| add_entry(&mut reply, entry);
             match server.readdir(origin, NodeId(dir.0), handle(file), offset, add).await {
                 Ok(()) => reply.ok(),
                 Err(errno) => reply.refuse(errno),
             }
+        });
+    }
+
+    fn readdirplus(
+        &self,
+        request: &Request,
+        dir: INodeNo,
+        file: FileHandle,
+        offset: u64,
+        reply: ReplyDirectoryPlus,
+    ) {
+        let ((server, origin), id) = (self.begin_outside_exec(request), request.request_id());
+        let mut room = reply.remaining_capacity();
+        let fits = move |name: &[u8]| room.checked_sub(listed_bytes(name)).map(|left| room = left).is_some();
+        let listed = server.readdirplus(origin, NodeId(dir.0), handle(file), offset, fits);
+        self.answer_cacheable(reply, listed, move |reply, entries| {
+            server.host().device().send_listing(id, &entries, |errno| reply.error(errno));
         });
     }
 
@@ -638,7 +673,7 @@ impl Filesystem for Adapter {
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
         let (server, origin) = self.begin(request);
-        answer(reply, server.statfs(origin), send_statfs);
+        self.answer(reply, server.statfs(origin), send_statfs);
     }
 
     fn getlk(
@@ -655,7 +690,7 @@ impl Filesystem for Adapter {
         let owner = LockOwner { family: LockFamily::Fcntl, token: owner.0 };
         let lock = LockRequest { handle: handle(file), owner, mode: lock_mode(kind), first, last, pid: 0 };
         let (server, origin) = self.begin(request);
-        answer(reply, server.test_lock(origin, lock), send_conflict);
+        self.answer(reply, server.test_lock(origin, lock), send_conflict);
     }
 
     fn setlk(
@@ -674,7 +709,7 @@ impl Filesystem for Adapter {
         let owner = LockOwner { family: LockFamily::Fcntl, token: owner.0 };
         let lock = LockRequest { handle: handle(file), owner, mode: lock_mode(kind), first, last, pid };
         let (server, origin) = self.begin(request);
-        acknowledge(reply, server.set_lock(origin, lock, wait));
+        self.acknowledge(reply, server.set_lock(origin, lock, wait));
     }
 
     fn flock(
@@ -698,6 +733,6 @@ impl Filesystem for Adapter {
             pid,
         };
         let (server, origin) = self.begin(request);
-        acknowledge(reply, server.set_lock(origin, lock, wait));
+        self.acknowledge(reply, server.set_lock(origin, lock, wait));
     }
 }

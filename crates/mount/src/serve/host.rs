@@ -17,6 +17,7 @@ use futures_channel::oneshot;
 use futures_timer::Delay;
 
 use super::mappable::MappableFiles;
+use super::reader::Reader;
 use super::tasks::{Pool, run};
 use crate::kernel::{Device, Errand, OwnCalls};
 use crate::placement::Placement;
@@ -28,6 +29,7 @@ pub(crate) type Mount = Server<Linux>;
 pub(crate) struct Linux {
     pub(crate) driver: Driver,
     pub(crate) placement: Placement,
+    reader: OnceLock<Reader>,
     pub(super) mappable_files: MappableFiles,
     mount: &'static OnceLock<Mount>,
     pool: Arc<Pool>,
@@ -48,21 +50,32 @@ impl Linux {
         drop(Delay::new(Duration::ZERO));
         Ok(Linux {
             driver,
-            placement: Placement::default(),
+            placement: Placement::new()?,
             mappable_files: MappableFiles::default(),
+            reader: OnceLock::new(),
             mount,
             pool: Pool::start()?,
             channel: OnceLock::new(),
         })
     }
 
-    pub(crate) fn connect(&self, session: &Session<impl Filesystem>, own_calls: OwnCalls) -> io::Result<()> {
+    pub(crate) fn connect(
+        &'static self,
+        session: &Session<impl Filesystem>,
+        own_calls: OwnCalls,
+    ) -> io::Result<()> {
         let device = Device::new(session.as_fd().try_clone_to_owned()?);
         self.channel.get_or_init(|| Arc::new(Channel { device, own_calls, notifier: session.notifier() }));
+        let reader = Reader::new(self.device().as_fd(), &self.placement)?;
+        self.reader.get_or_init(|| reader);
         Ok(())
     }
 
-    pub(super) fn device(&self) -> &Device {
+    pub(super) fn reader(&self) -> &Reader {
+        self.reader.wait()
+    }
+
+    pub(crate) fn device(&self) -> &Device {
         &self.channel.wait().device
     }
 
@@ -115,6 +128,10 @@ impl ClientCore for Linux {
             return outcome;
         }
         answer.expect("the call waits").await.expect("every call is answered")
+    }
+
+    fn holds(&self, ino: Ino) -> bool {
+        self.driver.holds(ino)
     }
 
     fn interrupt(&self, id: CallId) {

@@ -5,8 +5,10 @@ mod flushes;
 mod host;
 mod leaving;
 mod mappable;
+mod reader;
 mod replies;
 mod tasks;
+mod workers;
 
 pub(crate) use dispatch::Adapter;
 pub(crate) use flushes::Flushes;

@@ -10,7 +10,8 @@ use deputy_proto::{Lock, MAX_NAME_BYTES, Mode};
 use deputy_serve::{AttrReply, DirEntry, EntryReply, Errno, OpenReply, StatFs};
 use fuser::{
     FileHandle, FopenFlags, Generation, INodeNo, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, RequestId,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
+    ReplyXattr, RequestId,
 };
 
 use crate::kernel::{Device, NO_INODE, file_attr, file_type};
@@ -33,7 +34,7 @@ macro_rules! impl_refuse {
     )*};
 }
 
-impl_refuse!(ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyEmpty ReplyEntry ReplyLock ReplyLseek ReplyOpen ReplyStatfs ReplyWrite ReplyXattr);
+impl_refuse!(ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyDirectoryPlus ReplyEmpty ReplyEntry ReplyLock ReplyLseek ReplyOpen ReplyStatfs ReplyWrite ReplyXattr);
 
 pub(super) fn send_attr(reply: ReplyAttr, attributes: AttrReply) {
     reply.attr(&attributes.timeout, &file_attr(&attributes));
@@ -41,7 +42,7 @@ pub(super) fn send_attr(reply: ReplyAttr, attributes: AttrReply) {
 
 pub(super) fn send_entry(device: &Device, id: RequestId, reply: ReplyEntry, entry: EntryReply) {
     if entry.node.is_alias() {
-        return device.reply(id, entry, reply);
+        return device.send_entry(id, &entry, |errno| reply.error(errno));
     }
     reply.entry_with_ttls(
         &entry.attributes.timeout,

@@ -14,9 +14,14 @@ const KEEP_ALIVE: Duration = Duration::from_secs(10);
 
 /// Polls `task` here until it has to wait. After that it goes on in whichever thread wakes it.
 pub(super) fn run(task: impl Future<Output = ()> + Send + 'static) {
+    prepare(task).run();
+}
+
+/// The same, but for the first poll.
+pub(super) fn prepare(task: impl Future<Output = ()> + Send + 'static) -> Runnable {
     let (runnable, task) = async_task::spawn(task, |runnable: Runnable| _ = runnable.run());
     task.detach();
-    runnable.run();
+    runnable
 }
 
 /// Threads for work that may block in the kernel until other work is done, so none may queue behind another.

@@ -18,7 +18,6 @@ use deputy_client::{Call, CallId, Caller, Operation};
 use deputy_kernel_cache::{CallKind, Dentry, KernelCache, NodeId, Reclaim, Request, Tid};
 use deputy_proto::{Ino, Place};
 use futures_util::FutureExt;
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 pub use self::attributes::{SetAttrRequest, StatFs};
@@ -28,14 +27,15 @@ pub use self::listings::DirEntry;
 use self::listings::Listings;
 use self::locks::Lockers;
 pub use self::locks::{LAST_BYTE, LockRequest};
+use crate::busy_mutex::BusyMutex;
 use crate::errno::{Errno, Result, errno};
 use crate::host::Host;
 
 pub struct Server<H> {
     host: H,
-    cache: Mutex<KernelCache>,
+    cache: BusyMutex<KernelCache>,
     /// Each has a thread waiting in the kernel, which bounds their number.
-    calls: Mutex<FxHashMap<CallId, Pending>>,
+    calls: BusyMutex<FxHashMap<CallId, Pending>>,
     is_leaving: AtomicBool,
     invalidators: AtomicUsize,
     holds: Holds,
@@ -74,7 +74,7 @@ struct Pending {
 
 impl<H: Host> Server<H> {
     pub fn new(host: H, reclaim: Reclaim) -> Server<H> {
-        let cache = Mutex::new(KernelCache::new(reclaim));
+        let cache = BusyMutex::new(KernelCache::new(reclaim));
         let (calls, is_leaving, invalidators, holds, listings, lockers) = Default::default();
         Server { host, cache, calls, is_leaving, invalidators, holds, listings, lockers }
     }

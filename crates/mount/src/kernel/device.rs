@@ -1,0 +1,116 @@
+//! The replies that fuser can't make, since it takes an entry's node id to be its inode's number. An alias has another, and in a
+//! listing an entry with no attributes has none.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use deputy_proto::Kind;
+use deputy_serve::{AttrReply, EntryReply, ListedEntry};
+use fuser::{Errno, RequestId};
+use tracing::subscriber::{NoSubscriber, with_default};
+
+use super::attr::file_attr;
+
+const NANOS_PER_SECOND: i64 = 1_000_000_000;
+/// `struct fuse_out_header`
+const HEADER_BYTES: usize = 16;
+/// `struct fuse_entry_out`
+const ENTRY_BYTES: usize = 128;
+/// `struct fuse_dirent`, before its name.
+const DIRENT_BYTES: usize = 24;
+
+/// The connection's device, for writing.
+pub(crate) struct Device(File);
+
+impl AsFd for Device {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl Device {
+    pub(crate) fn new(device: OwnedFd) -> Device {
+        Device(device.into())
+    }
+
+    /// `refuse` fails the request through fuser.
+    pub(crate) fn send_entry(&self, id: RequestId, entry: &EntryReply, refuse: impl FnOnce(Errno)) {
+        let mut message = Message::new(id, ENTRY_BYTES);
+        message.put_entry(entry);
+        self.send(&message, refuse);
+    }
+
+    pub(crate) fn send_listing(&self, id: RequestId, entries: &[ListedEntry], refuse: impl FnOnce(Errno)) {
+        let mut message = Message::new(id, entries.iter().map(|it| listed_bytes(&it.name)).sum());
+        for ListedEntry { name, target, next, entry } in entries {
+            let end = message.0.len() + listed_bytes(name);
+            match entry {
+                Some(entry) => message.put_entry(entry),
+                None => message.0.extend([0; ENTRY_BYTES]),
+            }
+            message.put(&[target.ino.0, *next], &[name.len() as u32, format(target.kind) >> 12]);
+            message.0.extend_from_slice(name);
+            message.0.resize(end, 0);
+        }
+        self.send(&message, refuse);
+    }
+
+    fn send(&self, message: &Message, refuse: impl FnOnce(Errno)) {
+        if let Err(error) = (&self.0).write(&message.0) {
+            tracing::debug!(%error, "cannot answer a request");
+        }
+        // fuser tracks a request until it has answered it. The kernel refuses a second answer, which is no news.
+        with_default(NoSubscriber::new(), || refuse(Errno::EIO));
+    }
+}
+
+/// The room that an entry with this name takes in a listing.
+pub(crate) fn listed_bytes(name: &[u8]) -> usize {
+    (ENTRY_BYTES + DIRENT_BYTES + name.len()).next_multiple_of(8)
+}
+
+struct Message(Vec<u8>);
+
+impl Message {
+    fn new(id: RequestId, body_bytes: usize) -> Message {
+        let (bytes, errno) = (HEADER_BYTES + body_bytes, 0);
+        let mut message = Message(Vec::with_capacity(bytes));
+        message.put(&[], &[bytes as u32, errno]);
+        message.put(&[id.0], &[]);
+        message
+    }
+
+    fn put(&mut self, wide: &[u64], narrow: &[u32]) {
+        wide.iter().for_each(|field| self.0.extend_from_slice(&field.to_ne_bytes()));
+        narrow.iter().for_each(|field| self.0.extend_from_slice(&field.to_ne_bytes()));
+    }
+
+    fn put_entry(&mut self, EntryReply { node, timeout: name_ttl, attributes }: &EntryReply) {
+        let (AttrReply { ino, attr, timeout: attr_ttl, .. }, shown) = (attributes, file_attr(attributes));
+        let (times, generation) = ([attr.atime.0, attr.mtime.0, attr.ctime.0], 0);
+        self.put(
+            &[node.0, generation, name_ttl.as_secs(), attr_ttl.as_secs()],
+            &[name_ttl.subsec_nanos(), attr_ttl.subsec_nanos()],
+        );
+        self.put(&[ino.0, shown.size, shown.blocks], &[]);
+        self.put(
+            &times.map(|time| time.div_euclid(NANOS_PER_SECOND).cast_unsigned()),
+            &times.map(|time| time.rem_euclid(NANOS_PER_SECOND) as u32),
+        );
+        let mode = format(attr.kind) | u32::from(attr.perm);
+        self.put(&[], &[mode, attr.nlink, attr.uid, attr.gid, shown.rdev, shown.blksize, shown.flags]);
+    }
+}
+
+fn format(kind: Kind) -> u32 {
+    match kind {
+        Kind::File => libc::S_IFREG,
+        Kind::Dir => libc::S_IFDIR,
+        Kind::Symlink => libc::S_IFLNK,
+        Kind::Fifo => libc::S_IFIFO,
+        Kind::Socket => libc::S_IFSOCK,
+        Kind::CharDevice => libc::S_IFCHR,
+        Kind::BlockDevice => libc::S_IFBLK,
+    }
+}
