@@ -70,6 +70,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Shared mappings and running programs](open-modes.md)
 - [Directories that another mount has moved](moved-directories.md)
 - [Where the serving thread runs](core-placement.md)
+- [Serving many programs, and asking less](serving-in-parallel.md)
 
 **Operating**
 - [fsck on a cluster that keeps moving](fsck.md)

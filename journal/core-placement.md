@@ -70,4 +70,4 @@ limit is not promised beyond that.
 
 On quiet 32-core machines at 7dfabc2, the job took 1.1 times the floor on 7.3, and 2.9 times on 6.18. Sampling both threads every 3 ms on 6.18 showed why.
 The serving thread was at idle priority nearly throughout, but the scheduler moved the caller off its core all the same, and they were together in about a
-quarter of the samples. We have not found which rule differs. Binding the caller too would work, but its children would inherit that, so we don't.
+quarter of the samples. [A later look](serving-in-parallel.md#why-following-works-only-half-on-618) points to the load balancer. Binding the caller too would work, but its children would inherit that, so we don't.

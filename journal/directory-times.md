@@ -33,5 +33,9 @@ read back exactly until the next writer comes.
 - A `chmod` or a rename by a slower clock put the ctime back, and the next change was stamped with the old mtime. That took two seeds in 40,000. A directory's ctime now only rises.
 - An aborted transaction counted as an unsaved change, and moved an mtime that a program had set. That took one seed in 24,000.
 
+**The rule behind these.** A directory's ctime is a Lamport clock, and its mtime a reading of that clock. It never goes back (`Attr::changed`), and wherever two histories of the directory meet,
+the result is later than any reading that either has shown. They meet in two places: at a client that is granted the directory while it has unsaved changes in it (`with_unsaved_changes`),
+and at the shard when a lapsed client's changes arrive (`postdate_if_lapsed`). Ticking at the shard for every change under a right on names would make those one, but the mtime would then move when nothing has changed.
+
 **Cost that remains.** A quiet directory of over 65,536 entries is not granted whole for a `stat`, so each `stat` of it is a round trip until the
 mount lists it.

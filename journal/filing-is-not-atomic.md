@@ -38,7 +38,7 @@ whose gap was listed among the things that the kernel forbids.
 ## What it costs
 
 A withdrawal takes three requests and two threads. So a directory that this mount has just changed gets no timeout for its next 16 getattrs, which cost about as much. A `create` or an `unlink` checks its directory's
-permissions twice, and both checks are now requests. Up to 6.18 one of them already was.
+permissions twice, and both checks are now requests. Up to 6.18 one of them already was. On 7.3, `tar x` makes a third more requests, and `rm -r` half as many again.
 
 ## Tests
 

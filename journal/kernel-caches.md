@@ -115,5 +115,5 @@ A `stat` is held up only if the kernel has no dentry for its name, so the miss i
 
 [SEMANTICS.md](../docs/SEMANTICS.md#what-the-kernel-forbids) lists what the kernel forbids. For the work that follows:
 
-- Timeouts are still a second at most. Waiting a name out does not scale to timeouts of minutes. Those need unhashing after all, or only directories whose lock is idle.
+- Timeouts are still a second at most. Waiting a name out does not scale to timeouts of minutes. Those need unhashing after all, or only directories whose lock is idle. And they would [save little](serving-in-parallel.md#requests).
 - Each handover of an inode whose attributes are cached costs up to six requests of the mount's own.

@@ -4,7 +4,7 @@
 //!
 //! - [`kernel`] gets a connection over which `syncfs` arrives, and cleans it up however we die.
 //! - [`serve`] hosts `deputy-serve`: it reads requests, sends replies and notifications, and runs tasks.
-//! - [`placement`] keeps the serving thread on its caller's core, which makes a job several times faster.
+//! - [`placement`] keeps the thread that reads requests on its caller's core, which makes a job several times faster.
 //!
 //! Commands such as `deputy loss` reach a running mount through [`control`]. [`loss`] passes its losses on to the next.
 
