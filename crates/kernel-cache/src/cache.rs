@@ -216,6 +216,12 @@ impl KernelCache {
         Ok(Rename { from, to, source, victim, target, request })
     }
 
+    /// Whether its answer must wait. The old name may have been another inode's when the kernel cached it, and the kernel
+    /// would move that dentry with its timeout. A thread that is past the gate would then see what has never been so.
+    pub fn would_move_stale_name(&self, now: Instant, rename: &Rename) -> bool {
+        self.names.is_stale(now, self.ino(rename.from.parent), &rename.from.name)
+    }
+
     /// It is about to get `ESTALE`.
     pub fn rename_starts_over(&mut self, rename: &Rename) {
         self.moves.want_decoy(rename.request, rename.to.name.clone());

@@ -132,6 +132,12 @@ impl Names {
         self.late.iter().any(|late| late.is_stale && late.name.dir == dir && late.may_be_live(now))
     }
 
+    pub(crate) fn is_stale(&self, now: Instant, dir: Ino, name: &Name) -> bool {
+        self.late.iter().any(|late| {
+            late.is_stale && (late.name.dir, &late.name.name) == (dir, name) && late.may_be_live(now)
+        })
+    }
+
     /// An invalidation of `dir` has ended, which began at `serial`.
     pub(crate) fn expired(&mut self, dir: Ino, serial: Serial) {
         self.late.retain(|late| late.name.dir != dir || late.serial > serial);

@@ -672,3 +672,16 @@ fn a_lookup_that_a_later_getattr_has_overtaken_is_discarded() {
     mount.lookup(ROOT, "f", sized(1, 5));
     assert_eq!(mount.cache.poll_stale_attributes(), Some(NODE));
 }
+
+#[test]
+fn a_rename_waits_until_a_stale_old_name_has_timed_out() {
+    let mut mount = Mount::default();
+    mount.starve();
+    mount.watch(None);
+    let request = mount.request();
+    let rename = mount.cache.begin_rename(mount.now, request, dentry(ROOT, "f"), dentry(ROOT, "g")).unwrap();
+    assert!(!mount.cache.would_move_stale_name(mount.now, &rename));
+    mount.cache.released(mount.now, Ino::ROOT);
+    assert!(mount.cache.would_move_stale_name(mount.now, &rename));
+    assert!(!mount.cache.would_move_stale_name(mount.now + KERNEL_TTL, &rename));
+}

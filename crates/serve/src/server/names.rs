@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{Found, LookupResult, NewInode, Operation, Unnamed, Victim, op};
-use deputy_kernel_cache::{Dentry, Entry, EntryFor, NodeId, Reply};
+use deputy_kernel_cache::{CHECK_INTERVAL, Dentry, Entry, EntryFor, NodeId, Reply};
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Kind};
 
@@ -154,6 +154,11 @@ impl<H: Host> Server<H> {
         }
         if let Ok(Unnamed { ino, .. }) = outcome {
             self.changed(origin, ino).await;
+        }
+        while outcome.is_ok()
+            && self.inspect_cache(|cache| cache.would_move_stale_name(self.host.now(), &rename))
+        {
+            Box::pin(self.host.sleep(CHECK_INTERVAL)).await;
         }
         if outcome == Err(Errno::STALE) {
             self.with(|cache| cache.rename_starts_over(&rename)).await;
