@@ -50,9 +50,9 @@ To count them: `DEPUTY_PLANTED_BUG='Without(SettlePages)' deputy-sim --mounts --
 |---|---|
 | Over 1 in 10 | `InvalidateInodes`, `InvalidateNames`, `SettleEssentials`, `SettlePages`, `RepeatBeforeTimeout` |
 | 1 to 9 in 100 | `DistrustWrittenPages`, `ShortenTimeouts`, `AskAfterEviction`, `NoteLateNames`, `OneMovePerSystemCall`, `NoTimeoutAfterPurge`, `HoldGetattrOverStaleNames`, `SpareMovedVictims`, `AwaitRecipients`, `RetractLateReplies`, `ListRenamedNames` |
-| 1 to 6 in 1,000 | `AwaitOverwriters`, `DecoyTargets`, `InvalidateUnnamed`, `InvalidateAliases`, `NoMoveWhileNaming`, `UpdateOvertakenAnswers`, `SettleAtOpen`, `DistrustFailedWrites`, `NoMoveIntoItself` |
+| 1 to 6 in 1,000 | `AwaitOverwriters`, `DecoyTargets`, `InvalidateUnnamed`, `InvalidateAliases`, `NoMoveWhileNaming`, `UpdateOvertakenAnswers`, `DistrustFailedWrites`, `NoMoveIntoItself` |
 | Fewer | `RecountLinks` |
-| Too few for that test | `NoTimeoutUntilAsked`, `NoMoveBeforeFiling`, `ListRenamesInProgress`, `NoMoveDuringRename`, `LookAgainAfterRename`, `ExposeToOvertakenAnswers`. Each has a test in `kernel-cache/tests/races.rs`, which is run once more without it and must then fail |
+| Too few for that test | `SettleAtOpen`, `NoTimeoutUntilAsked`, `NoMoveBeforeFiling`, `ListRenamesInProgress`, `NoMoveDuringRename`, `LookAgainAfterRename`, `ExposeToOvertakenAnswers`. Each has a test in `kernel-cache/tests/races.rs`, which is run once more without it and must then fail |
 
 ## What it found
 

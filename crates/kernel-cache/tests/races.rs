@@ -628,6 +628,7 @@ fn a_lookup_that_a_rename_of_its_directory_has_overtaken_is_made_again() {
 fn each_defence_against_a_rare_race_has_a_test_that_fails_without_it() {
     use Defence::*;
     let tests: [(Defence, fn()); _] = [
+        (SettleAtOpen, an_open_for_reading_is_held_while_the_kernels_size_may_be_wrong),
         (NoTimeoutUntilAsked, attributes_get_no_timeout_from_a_reply_that_an_invalidation_would_miss),
         (NoMoveBeforeFiling, no_directory_is_moved_that_a_starved_thread_would_move_back),
         (ListRenamesInProgress, a_purge_meets_the_new_name_of_a_rename_however_long_that_has_waited),
@@ -684,4 +685,18 @@ fn a_rename_waits_until_a_stale_old_name_has_timed_out() {
     mount.cache.released(mount.now, Ino::ROOT);
     assert!(mount.cache.would_move_stale_name(mount.now, &rename));
     assert!(!mount.cache.would_move_stale_name(mount.now + KERNEL_TTL, &rename));
+}
+
+/// A mapping goes by the kernel's size, and asks for no attributes.
+#[test]
+fn an_open_for_reading_is_held_while_the_kernels_size_may_be_wrong() {
+    let mut mount = Mount::default();
+    mount.lookup(ROOT, "f", file(0));
+    let [same, grown] = [file(1), sized(2, 5)].map(|stat| {
+        mount.reply(|reply| {
+            reply.open(&stat, Access { reads: true, writes: false });
+            reply.hold_open(FILE)
+        })
+    });
+    assert!(same.is_none() && mount.round(grown.unwrap()).sets_essentials);
 }

@@ -150,7 +150,7 @@ impl Defence {
     pub const RARELY_NEEDED: &[Defence] = {
         use Defence::*;
         &[
-            NoTimeoutUntilAsked, NoMoveBeforeFiling, ListRenamesInProgress, NoMoveDuringRename,
+            SettleAtOpen, NoTimeoutUntilAsked, NoMoveBeforeFiling, ListRenamesInProgress, NoMoveDuringRename,
             LookAgainAfterRename, ExposeToOvertakenAnswers,
         ]
     };
