@@ -41,8 +41,10 @@ fn try_to_relocate(at: &mut Attempt<'_>, dir: Ino, home: ShardId) -> OpResult<bo
     let (now, shards) = (at.now(), [dir.origin(), home]);
     let decided = at.call.retries().relocates_until;
     let deadline = match decided {
+        // Its top, and so its home, may have changed since the call decided.
+        _ if dir == Ino::ROOT || home == dir.origin() => return Ok(false),
         Some(deadline) => deadline,
-        None if dir == Ino::ROOT || home == dir.origin() || !can_leave_entries_behind(at, dir) => {
+        None if !can_leave_entries_behind(at, dir) => {
             return Ok(false);
         }
         None => slow_from(at, shards).unwrap_or(now + SLOW_UPLOAD),

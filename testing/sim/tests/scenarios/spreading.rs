@@ -91,3 +91,31 @@ fn a_directory_that_was_slow_to_move_is_found_while_the_store_is_away() {
     assert!(moves > 0);
     world.audit();
 }
+
+#[test]
+fn a_directory_that_becomes_a_top_while_it_waits_to_move_is_not_moved_to_its_own_shard() {
+    // Some policies give the directory back whole at once.
+    for seed in 0..20 {
+        let mut world = World::new(seed, Settings { varies_policy: true, ..sharded(2) });
+        let (a, b) = (world.add_client_with(|config| config.busy_entries = 1), world.add_client());
+        world.run_for(secs(5));
+        world.cut(a, world.leader(ShardId(1)).unwrap());
+        let dir = must(&mut world, a, async |fs| {
+            let dir = fs.mkdir("first").await.and(fs.mkdir("second").await)?;
+            fs.syncfs().await.map(|()| dir)
+        });
+        let place = deputy_sim::place(dir, "below");
+        let mkdir = world.spawn(a, async |fs| fs.make(place, deputy_client::NewInode::Dir).await);
+        world.run_for(deputy_sim::millis(20));
+        let recalls = world.counters(a).recalls;
+        let set = deputy_client::SetAttr { perm: Some(0o777), ..Default::default() };
+        world.spawn(b, async move |fs| fs.call(Call::SetAttr { ino: dir, handle: None, set }).await);
+        world.await_that("it had lost the directory", |world| world.counters(a).recalls > recalls);
+        world.pause(a);
+        world.run_for(deputy_sim::millis(300));
+        world.resume(a);
+        world.join(mkdir).unwrap();
+        world.heal();
+        assert_eq!((syncfs(&mut world, a), world.counters(a).evictions), (Ok(()), 0));
+    }
+}
