@@ -172,6 +172,25 @@ Two were never reached, and have scripts instead: `a_client_that_cannot_learn_a_
 That is weaker evidence than it sounds. The seeds found nothing in the first two commits. In those, `deputy check` found readers that waited
 too long or got `EBUSY`, and reading found a shard that never went back to its preferred leader (bugs.md).
 
+## What later runs of 35,000 to 60,000 seeds found
+
+Each of these was one or two seeds in such a run, and now has a script that failed before.
+
+| Seen | Cause |
+|---|---|
+| A healthy client was evicted, with no fault | A call had decided to move a directory, and meanwhile that became a top of its own, whose home was the shard that it was on |
+| A lookup showed a directory's old link count | A flush was acknowledged as complete while the directory was leaving the shard, and had been changed at its new home |
+| `EIO` from accepting a loss, when there was none | An eviction had ended only a relocation |
+| A page was refused needlessly | A synchronous `O_CREAT` of an existing file waited for other calls' changes, with the file open. It now waits for nothing |
+| The oracle took a directory for removed | It replayed a later `rmdir` on another directory of the same name. A change's footprint now names what it unlinked |
+| A shard was slow to serve after a disk was wiped | The log was read 8 appends at a time, whatever their size. Only the seeds' appends of 256 bytes made that small |
+
+**Left.** The first is the commonest; the others were seen once each.
+
+- An open or a read of one hot file, among up to twelve clients, that meets two failed or distant holders and an election or a long queue. The judge counts only three plain turns as the known miss.
+- A listing of a shared directory waits for its own mount's changes there. If that upload is in the store's long tail, nobody has it sent again, since only a recall does that.
+- The audit's one walk of a large tree, at 15 ms each way and with no read-ahead, took longer than any program may. No call was slow.
+
 ## Two things that it had stopped testing
 
 **A stale page.** That takes one client's mapping, another's write to the same bytes, and then a store. The scramble met that so seldom that a reshuffle left none of 2,000 seeds with it.
