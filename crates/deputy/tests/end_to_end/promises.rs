@@ -42,7 +42,15 @@ fn sudden_distance_costs_nothing_but_slow_reads() {
         report.lines().filter(|it| it.contains(" violations of ") || it.starts_with("FAILED")),
     );
     let is_slow_read = |line: &&str| line.ends_with("violations of Readers wait at most the recall timeout");
-    let was_only_slow = !faults.is_empty() && faults.iter().all(is_slow_read);
+    // The report also has interim verdicts, and the run may have broken off after one.
+    let was_judged = report.lines().last().is_some_and(|line| line.starts_with("the check failed with seed"));
+    // No other call may take that long either.
+    let has_hung = |line: &str| {
+        let longest = line.split_once(" s the longest that a reader waited");
+        longest.is_some_and(|(seconds, _)| seconds.trim().parse::<f64>().unwrap() > 30.0)
+    };
+    let was_only_slow =
+        was_judged && !faults.is_empty() && faults.iter().all(is_slow_read) && !report.lines().any(has_hung);
     let evictions: usize =
         (0..8).map(|mount| read(&format!("log/mount-{mount}.log")).matches("evicted;").count()).sum();
     if !(has_passed || was_only_slow) || evictions > 0 {

@@ -452,12 +452,13 @@ impl Oracle {
         let lost = self.lose(|txns, batch| stream_of(batch) == (shard, session) && !txns.is_prepared(batch));
         let stamp = self.next_stamp();
         let Some(client) = self.owner(shard, session) else { return };
-        let follows_loss = self.order.follows_loss(&lost) || shares_loss;
+        let follows_loss = self.order.follows_loss(&lost);
+        // A client that shares another session's loss says goodbye. That is no cause to evict it.
         if evicted && !follows_loss {
             self.check_cause(client, shard, session);
         }
         let account = self.accounts.get_mut(&client).expect("just seen");
-        if evicted || follows_loss {
+        if evicted || follows_loss || shares_loss {
             probe::reached(if lost.is_empty() {
                 "sim: eviction, nothing lost"
             } else {
@@ -493,6 +494,9 @@ impl Oracle {
             broken!(Saved, "{batch:?} was dropped, though its transaction had committed");
         }
         if self.txns.abort(batch) {
+            if !self.history.has_ended(batch.shard, batch.session) && !self.cuts().drop_batch(batch) {
+                broken!(Fair, "{batch:?} was given up, though no session of its transaction had ended");
+            }
             let lost = self.lose(|_, it| it == batch);
             self.next_stamp();
             self.account_for(now, batch.shard, &lost);

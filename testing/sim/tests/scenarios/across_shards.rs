@@ -2,7 +2,7 @@
 
 use deputy_client::SetAttr;
 use deputy_proto::ServerId;
-use deputy_sim::millis;
+use deputy_sim::{Task, millis};
 
 use super::*;
 
@@ -170,8 +170,8 @@ fn waiting_for_a_shard_with_slow_disks_evicts_nobody() {
     world.audit();
 }
 
-#[test]
-fn a_rename_across_shards_follows_the_changes_below_it_on_a_third() {
+/// The first client renames a directory while a change below it waits for the store. Returns the other's listing, which waits too.
+fn rename_above_a_stuck_change_on_a_third_shard() -> (World, ClientId, Task<FsResult<Vec<String>>>) {
     let (mut world, a, b) = cluster_with(sharded(3), |_| ());
     let mut homes = [None, None, None];
     for dir in (0..40).map(|number| format!("dir{number}")) {
@@ -191,6 +191,21 @@ fn a_rename_across_shards_follows_the_changes_below_it_on_a_third() {
     let listing = world.spawn(b, async |fs| fs.ls("d").await);
     assert!(!world.run_until(secs(10), |_| listing.is_done()));
     assert_eq!(evictions(&mut world), 0);
+    (world, a, listing)
+}
+
+#[test]
+fn a_rename_across_shards_follows_the_changes_below_it_on_a_third() {
+    let (mut world, a, listing) = rename_above_a_stuck_change_on_a_third_shard();
+    world.heal();
+    assert_eq!(world.join(listing).unwrap(), ["final", "old"]);
+    assert_eq!((syncfs(&mut world, a), evictions(&mut world)), (Ok(()), 0));
+    world.audit();
+}
+
+#[test]
+fn a_rename_across_shards_is_lost_with_the_changes_below_it_on_a_third() {
+    let (mut world, a, listing) = rename_above_a_stuck_change_on_a_third_shard();
     world.crash_client(a);
     assert_eq!(world.join(listing).unwrap(), ["old", "p"]);
     world.heal();

@@ -205,10 +205,15 @@ fn a_step_that_is_stuck_behind_a_later_upload_keeps_nobody_from_what_is_saved() 
 fn a_mount_that_always_has_a_slow_upload_gets_a_rename_across_shards_through() {
     let (mut world, a, b) = cluster_with(sharded(2), |_| ());
     let remote = two_logs(&mut world, (a, b));
+    let dir = must(&mut world, a, async |fs| fs.stat("d").await).ino;
     world.script_store([millis(1500); 200]);
     let rename = rename_beside_a_writer(&mut world, a, (&remote, &remote), (millis(1), millis(300)));
-    assert!(world.run_until(secs(15), |_| rename.is_done()));
     assert_eq!(world.join(rename), Ok(()));
+    let is_saved = |world: &World| {
+        let entries = world.shard(dir.origin()).namespace().get(dir).and_then(|it| it.dir());
+        entries.is_some_and(|it| it.entries.get(b"moved").is_some())
+    };
+    assert!(!is_saved(&world) && world.run_until(secs(15), is_saved));
 }
 
 #[test]

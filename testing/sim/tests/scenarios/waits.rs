@@ -182,6 +182,7 @@ fn the_second_holder_to_fail_holds_nobody_up_once_it_is_back() {
 
 #[test]
 fn a_rename_across_shards_hides_nothing_while_the_store_is_away() {
+    let mut earlier_renames = 0;
     for (moment, is_leaving) in every_moment().flat_map(|moment| [(moment, false), (moment, true)]) {
         let (mut world, a, b) = cluster_with(sharded(2), |_| ());
         let mut ends = [format!("{}/moving", remote_dir(&mut world, (a, b))), "d/moving".into()];
@@ -200,12 +201,15 @@ fn a_rename_across_shards_hides_nothing_while_the_store_is_away() {
         world.run_for(secs(2));
         assert!(time(&mut world, b, async move |fs| fs.lookup(place(dir, "old")).await) < millis(200));
         if comes_first {
+            earlier_renames += 1;
             assert!(time(&mut world, b, async move |fs| fs.stat(&target).await) < millis(200));
         }
         world.heal();
         assert_eq!((world.join(rename), evictions(&mut world)), (Ok(()), 0));
+        assert_eq!(syncfs(&mut world, a), Ok(()));
         world.audit();
     }
+    assert!(earlier_renames >= every_moment().count(), "{earlier_renames}");
 }
 
 #[test]
