@@ -150,6 +150,19 @@ Each change was read by someone who had not made it.
   of them. A lost write may fail the `fsync` of a directory that is newer than the loss. Reading a growing log to its end was timed as one call.
 - **Tightened.** Times and the targets of symbolic links are now judged, and `EINVAL` needs a reason.
 
+These changes to the tests on real mounts were checked by a second reader as well:
+
+| Change | Verdict |
+|---|---|
+| `sudden_distance_costs_nothing_but_slow_reads` | It adds to `make test`, but **excuses a miss of promise 3**, which the README states. It passed a read of any length, and a run that broke off after an interim verdict. Now a read has the 30 s of any other call, and the run must reach its verdict |
+| `DEPUTY_TEST_SLOWDOWN` stretches timeouts fourfold in emulated guests | The same assertions. Sleeps that must outlast a timeout are derived from it. But old kernels are not tested at the default timeout by `make test` |
+| Five tests have a longer recall timeout, and one repeats its set-up until a purge has blocked | None is about that timeout. A hang or a wrong error in any attempt still fails |
+| `trap_36` accepts a wait in `folio_wait` | That only says when to go on. `syncfs` must still not return, and the file must survive the mount |
+| The farm's worker unpacks 100,000 files when its store goes (5aad72f) | It makes sure that there is work to lose. The same assertions |
+| fsck accepts an extent into a shared pack | No shard claims such a pack. The extent must still end within its file, and be readable |
+| Churn has a grace of 1 s for shared packs | Needed for a test of minutes. No test on real mounts waits out the default of 180 s |
+| Churn overlooked the censuses in the store | Needless, since they go with the last shared pack. Taken back |
+
 ## Runs
 
     deputy check DIR --seconds 3600 --seed N --keep-going

@@ -75,6 +75,26 @@ One passes if a client's greeting forgives a gap of 2.5 s. In the one of the oth
 Left as they are, and wider than they could be: any loss may be declared while a write-back is in progress; a forfeit suspends a mode until its descriptor is next read, not only until the client is back;
 and the seeds' test passes with any number of open misses.
 
+### Since b3257ba
+
+Every later change to the oracle, the kernel's model and existing scenarios was checked by a second reader too. These were looser:
+
+| Change | Verdict |
+|---|---|
+| A change may rest on another stream's behind a transaction, and be lost with it. A client that can't learn a coordinator's last saved batch may declare a loss on the participants | Needed once such calls are answered at once. The loss must still be whole, loud and unseen, and three planted bugs are caught |
+| A session may end if a transaction of its has a batch in an ended session | Too wide in three ways. It excused an *eviction*, where the client only has to say goodbye. A batch could be given up with no session ended. And a needless goodbye that left a prepared batch behind excused the other sessions. None is allowed now |
+| The bystander's `stat` gets the assumption about a paused daemon | The limit that SEMANTICS.md states, and that every other `stat` already had |
+| A directory whose removal was lost may stay dead by node, not by inode | Right: a call that comes to the dead node by name still fails the seed |
+| A rename across shards may be lost after an eviction, and one that follows a stuck write may wait for it | As for any other change. It must be whole, and the scenario now counts the cases in which the rename came first |
+| The origin of a moved directory is no longer left in doubt in `the_old_parent_of_a_directory_that_has_left_makes_no_cycle` | That state is gone, since the origin coordinates the move |
+
+A client that aborts about one transaction in seven for no reason failed 108 of 300 seeds under the wide rule, and fails 118.
+
+Two scenarios had stopped testing when the call began to return at once. `a_mount_that_always_has_a_slow_upload_gets_a_rename_across_shards_through` could no longer fail, and now waits for the shard to have the name.
+`a_rename_across_shards_follows_the_changes_below_it_on_a_third` no longer saw the rename arrive, and now has both endings.
+
+Left as it is: the oracle compares only the presence of an access ACL, not its value.
+
 ## Holding one right while waiting for another
 
 A rename needs up to four rights and some anchors. We tried four rules for how long a waiting call holds up a recall, on the same

@@ -458,6 +458,9 @@ impl Oracle {
             self.check_cause(client, shard, session);
         }
         let account = self.accounts.get_mut(&client).expect("just seen");
+        // A needless goodbye with a prepared batch would become the excuse for the other sessions of its transaction.
+        let is_prepared_here = |it: &&Change| it.batches().any(|batch| stream_of(batch) == (shard, session));
+        let prepared = self.history.unsaved.iter().find(is_prepared_here);
         if evicted || follows_loss || shares_loss {
             probe::reached(if lost.is_empty() {
                 "sim: eviction, nothing lost"
@@ -465,7 +468,7 @@ impl Oracle {
                 "sim: eviction with loss"
             });
             account.evicted.insert(shard, stamp);
-        } else if let Some(change) = lost.first() {
+        } else if let Some(change) = lost.first().or(prepared) {
             broken!(Saved, "a goodbye dropped {change:?}");
         }
         self.open_modes.end_session(stamp, client, shard, &lost);
