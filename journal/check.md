@@ -161,6 +161,7 @@ These changes to the tests on real mounts were checked by a second reader as wel
 | The farm's worker unpacks 100,000 files when its store goes (5aad72f) | It makes sure that there is work to lose. The same assertions |
 | fsck accepts an extent into a shared pack | No shard claims such a pack. The extent must still end within its file, and be readable |
 | Churn has a grace of 1 s for shared packs | Needed for a test of minutes. No test on real mounts waits out the default of 180 s |
+| Tests that take the store away, and half of the checker's mounts, upload even small writes | Otherwise they would have nothing to lose or to wait for. So the tests of loss, order and `syncfs` do not run at that default, and the checker still excuses a small `fsync` that waits for the store |
 | Churn overlooked the censuses in the store | Needless, since they go with the last shared pack. Taken back |
 
 ## Runs

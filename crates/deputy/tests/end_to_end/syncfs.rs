@@ -55,7 +55,7 @@ fn assert_all_fail_again_and_again(files: &[File]) {
 /// A cluster whose mounts take `syncfs` as a flush, on any kernel.
 fn flushing_cluster() -> TestCluster {
     let cluster = TestCluster::empty();
-    let options = with_slowed_timeouts("--mounts 2 --shards 1");
+    let options = with_slowed_timeouts("--mounts 2 --shards 1 --small-write-bytes 0");
     succeed(cluster.up_command().args(options).env("DEPUTY_FORCE_FLUSHES", "true"));
     assert!(cluster.log(MOUNT).contains("transport=Flush"));
     bash(&cluster.mount(0), "mkdir p; sync -f .");
