@@ -44,7 +44,7 @@ Milliseconds a step at a round trip of 10 ms, through three mounts and eight sha
 | read_at_random | 44.4 | 0.19 | 1.5 |
 | remove_own_later | 8.0 | 0.43 | 0.9 |
 | link_tree, with changes across shards answered at once | 104 | 3.7 to 5.5 | 6.3 |
-| job_directory, while a small write still asked the index first | 373 | 82 to 102 | 72.3 |
+| job_directory | 373 | 80 to 102 | 72.3 |
 
 Reading at random, rewriting, renaming, compiling into and removing such a tree took 0.3 to 0.5, also with its directories on eight shards, and a `stat` in a directory of 70,000 files 0.04.
 Two mounts that each touch every other file of one tree take 9 ms a file the first time, and ask nothing after that. The empty farm with 200 sessions sent 1.02 records for each change, and 1.03 before.
@@ -54,6 +54,7 @@ Two mounts that compile the same 300 files from one ccache at the same moment as
 
 ## What is left
 
+- job_directory takes a sixth round trip, to read the result's bytes from the shard. They could come with the grant.
 - ccache. A file that is read and then touched costs two recalls. The habit that takes a directory for writing could be learnt for files too, but needs a guard against taking a toolchain from its readers.
 - A small tree costs more than it did if it was listed first: six files in two directories take 10 round trips, and took 4.
 - Removing a tree still costs each of its readers one release for each file.
@@ -73,4 +74,5 @@ Two mounts that compile the same 300 files from one ccache at the same moment as
 - That a look into each of many jobs is a walk over their parent. The farm's inspectors took whole trees from running jobs, which cost 13% more records. A shared directory now ends the search.
 - That a recall to many holders should suggest nothing, as before. Removing 50,000 files that 200 sessions had read took 6 million recalls in nine minutes, and was not done.
 - That taking a free name is harmless. It split the directory of a client that was alone, which then showed one link and the present as its mtime. Four seeds in 34,000 caught that.
+- That contents need no thought, since the store is read a megabyte at a time. Once shards kept small writes, each tiny file cost a query: 11.7 ms in read_at_random. A shard now sends what lies around a read.
 - That the asker may as well wait for all purges. In the simulator one that was blocked held up the right that was really wanted for a second.

@@ -34,6 +34,10 @@ pub(super) fn fill(at: &mut Attempt<'_>, ino: Ino, shard: ShardId, pieces: &mut 
         last = answer.unwrap_or(last);
         match answer.map(|index| known[index]) {
             Some((asked, Residence::Here(bytes))) => {
+                if *asked != rest {
+                    residences.note_window(*asked, bytes);
+                    at.wb.rt.waiters_mut().wake(Wait::Residences);
+                }
                 let bytes = Bytes::from([&start, &bytes[asked.locate(rest).expect("just seen")]].concat());
                 last_read = Some((PackRange { pack, offset, len }, bytes.clone()));
                 *piece = Piece::Bytes(bytes);

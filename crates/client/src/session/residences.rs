@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use deputy_proto::{PackId, PackRange};
+use deputy_proto::{MAX_RESIDENT_BYTES, PackId, PackRange};
 use rustc_hash::FxHashSet;
 
 /// Then all are forgotten, which costs a query each.
@@ -11,12 +11,16 @@ const MAX_SHELVED: usize = 4096;
 /// A kernel reads the last page of a log again each time that the log has grown.
 const TAIL_BYTES: usize = 4096;
 const MAX_TAILS: usize = 16;
+/// Each has what a shard sent around a short read: at most about 200 KB, and usually far less.
+const MAX_WINDOWS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Residences {
     shelved: FxHashSet<PackId>,
     /// The end of the latest read of each of a few packs, with its offset. The newest comes first.
     tails: VecDeque<(PackId, u32, Bytes)>,
+    /// The newest comes first.
+    windows: VecDeque<(PackRange, Bytes)>,
 }
 
 impl Residences {
@@ -33,12 +37,25 @@ impl Residences {
 
     /// As much of the start of `range` as is known.
     pub(crate) fn start_of(&self, range: PackRange) -> Bytes {
+        if let Some(whole) =
+            self.windows.iter().find_map(|(window, bytes)| Some(bytes.slice(window.locate(range)?)))
+        {
+            return whole;
+        }
         let known =
             self.tails.iter().find(|(pack, ..)| *pack == range.pack).and_then(|(_, offset, bytes)| {
                 let skipped = (range.offset.checked_sub(*offset)? as usize).min(bytes.len());
                 Some(bytes.slice(skipped..bytes.len().min(skipped + range.len as usize)))
             });
         known.unwrap_or_default()
+    }
+
+    /// The shard has sent more than was asked for. Small files that were written together lie side by side.
+    pub(crate) fn note_window(&mut self, window: PackRange, bytes: &Bytes) {
+        if window.len <= 3 * MAX_RESIDENT_BYTES {
+            self.windows.truncate(MAX_WINDOWS - 1);
+            self.windows.push_front((window, Bytes::copy_from_slice(bytes)));
+        }
     }
 
     pub(crate) fn note_read(&mut self, range: PackRange, bytes: &[u8]) {

@@ -144,6 +144,13 @@ impl Leader {
                 self.on_lock_query(session, id, wants, state, out);
                 return None;
             }
+            Query::Resident(ranges) if ranges.len() == 1 => {
+                return Some(answer(
+                    id,
+                    saved,
+                    Answer::Resident(vec![state.residents().read_around(ranges[0])]),
+                ));
+            }
             Query::Resident(ranges) => {
                 let found = ranges.into_iter().map(|range| (range, state.residents().read(range)));
                 return Some(answer(id, saved, Answer::Resident(found.collect())));

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_proto::probe;
-use deputy_proto::{Extent, FULL_RESIDENT_PACK, Ino, Instant, PackId, PackRange, Residence, Resident, Seq};
+use deputy_proto::{
+    Extent, FULL_RESIDENT_PACK, Ino, Instant, MAX_RESIDENT_BYTES, PackId, PackRange, Residence, Resident, Seq,
+};
 use serde::{Deserialize, Serialize};
 
 /// About the memory that each takes, beyond its bytes.
@@ -99,6 +101,22 @@ impl Residents {
             }
         }
         Residence::Dropped
+    }
+
+    /// The same, for a reader that may go on to other files: from the start of the first part, and as far beyond the end as
+    /// one batch may bring. Returns the range that was read.
+    pub(crate) fn read_around(&self, range: PackRange) -> (PackRange, Residence) {
+        let parts = self.packs.get(&range.pack).map_or(&[][..], |pack| &pack.parts);
+        let parts = &parts[parts.partition_point(|it| it.end() <= range.offset)..];
+        let limit = range.offset.saturating_add(range.len).saturating_add(MAX_RESIDENT_BYTES);
+        let run = parts.chunk_by(|part, next| part.end() == next.offset).next().unwrap_or_default();
+        let wider = run.first().zip(run.last()).map(|(first, last)| PackRange {
+            offset: first.offset,
+            len: last.end().min(limit).saturating_sub(first.offset),
+            ..range
+        });
+        let range = wider.filter(|it| it.locate(range).is_some()).unwrap_or(range);
+        (range, self.read(range))
     }
 
     /// A pack's contents up to its last live part, with zeros in place of the dead ones.

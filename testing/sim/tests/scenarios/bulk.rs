@@ -105,6 +105,18 @@ fn a_tree_that_many_have_read_is_removed_with_few_recalls_to_each() {
     assert!(recalls.iter().all(|&it| it <= 2 * FEW), "{recalls:?}");
 }
 
+/// So few bytes stay with the shard, and never reach the store.
+#[test]
+fn tiny_files_are_read_in_bulk() {
+    let (mut world, a, b) = cluster();
+    make_tree(&mut world, (a, a), Vec::new());
+    pass(&mut world, a, paths(), async |fs, path| fs.put(path, path.to_owned()).await);
+    syncfs(&mut world, a).unwrap();
+    world.run_for(secs(1));
+    let asked = pass(&mut world, b, shuffled(1), async |fs, path| fs.cat(path).await.map(drop));
+    assert!(asked <= FEW, "{asked}");
+}
+
 #[test]
 fn a_look_at_one_file_takes_nothing_else_from_its_maker() {
     let (mut world, a, b) = cluster();
