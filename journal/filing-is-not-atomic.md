@@ -49,13 +49,14 @@ The model kernel never drew those nanoseconds. Now a bystander hits both windows
 | Seeds with mounts | 47 of 60 | 0 of 2,500 |
 | `a_stat_sees_a_directorys_new_mtime…` and `…a_files_new_mtime…`, 10 s each on a busy 7.3 | 21 in 146,382 | 0 in 33,368 |
 
-The model found five holes in the first version of the cure, none of which a real mount would have shown in a day.
+The model found six holes in the first version of the cure, none of which a real mount would have shown in a day.
 
 - A starved `truncate` has every `stat` discarded, and its own reply can't be. A handover now waits for that reply, but only until the deadline.
 - A `truncate` or `write` that *fails* has had replies discarded too.
 - A reply that was filed just before the attributes changed had discarded the first reply with the new ones.
 - An answer that was overtaken inside the daemon passed for the latest.
 - A getattr that seemed sure to be stored was taken to have ended the deadline, but a `truncate` that had yet to arrive had it discarded (5 of 19,000 seeds). Only the mark, or a reply that can't be discarded, counts now.
+- The reply to a create can put old times back too, if it is so late that another mount has linked the file and this one has looked it up.
 
 ## What is left
 

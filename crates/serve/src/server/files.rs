@@ -100,10 +100,10 @@ impl<H: Host> Server<H> {
         let call = op::Create { place: self.place(&dentry), perm, exclusive, truncate, mode: opening.mode() };
         let Created { found, handle, mode } = self.call(origin.about(dentry.parent), call).await?;
         let say = |cache: &mut Reply<'_>| {
-            let entry = entry_reply(cache, EntryFor::Change, dentry, &found);
+            let entry = entry_reply(cache, EntryFor::Change, dentry.clone(), &found);
             (opening.admit(cache, &found.stat, handle, mode), entry)
         };
-        Ok(self.reply(origin, say).await)
+        Ok(self.reply_firmly(origin, NodeId::of(found.stat.ino), &found.stat, say).await)
     }
 
     /// The last descriptor of an open file has been closed.

@@ -93,7 +93,8 @@ impl<H: Host> Server<H> {
     ) -> Result<Cacheable<EntryReply>> {
         let call = op::Make { place: self.place(&dentry), perm, inode };
         let found = self.call(origin.about(dentry.parent), call).await?;
-        Ok(self.reply(origin, |cache| entry_reply(cache, EntryFor::Change, dentry, &found)).await)
+        let say = |cache: &mut Reply<'_>| entry_reply(cache, EntryFor::Change, dentry.clone(), &found);
+        Ok(self.reply_firmly(origin, NodeId::of(found.stat.ino), &found.stat, say).await)
     }
 
     pub async fn link(&self, origin: Origin, ino: Ino, dentry: Dentry) -> Result<Cacheable<EntryReply>> {
