@@ -55,9 +55,21 @@ A new edition each second and a grace of 2 s keep packs coming and going: a run 
 Two bugs were planted by hand, for one run each. A collector that ignored one shard's census gave 18 violations in 40 s, and failed `fsck`. Shards that accepted
 pointers into retired packs lost no bytes in 120 s: a batch must be late, and its pack collected meanwhile. That race is left to the simulator.
 
+## At full size
+
+[The figures](../docs/PERFORMANCE.md#the-farm) are from one run each, on hosts that withheld between none and two fifths of the processors. So no two compare well.
+
+- **Objects came first.** The store's threads took 30% of the machine, mostly in the file system and in waking each other. [Small writes](small-writes.md) took that to 11%, and uploads from 7.7 to 1.8 for 1,000 changes.
+- **Then the disk.** The rate was 700,000 a second for half a minute with the processors nine tenths busy. After that it mostly stayed near 350,000 with a third to a half of them idle, while the disk took 350 to 550 MB/s. It had taken 900 before, so we suspect the host.
+  The disk wrote about 1,250 bytes for a change, of which 600 were uploads. The job's outputs alone need 640 MB/s at the goal. Checkpoints are now compressed, for an estimated sixth of those bytes; that was not measured by itself.
+- **Overload feeds itself.** In the run of five minutes a change uploaded 1,100 bytes, and the store grew until the servers had no room. We suspect that the index missed its second, so that known files were uploaded. That is not traced, and nor are its ten evictions.
+- **A full disk does not clear.** Jobs that fail give up and leave their trees, so that run stood still for its last two minutes.
+- **Garage** left three quarters of the machine idle, and a call waited two minutes. Not traced. It also keeps deleted blocks for a while, which that disk may not have room for.
+
 ## What is left
 
-- From the small run we expected 900,000 a second. At full size it was [390,000 to 449,000](../docs/PERFORMANCE.md#the-farm), since the clients took twice the processor time for a change. That has not been profiled.
-- The goal's own run of five minutes, the same with Garage, `--no-repeats` against c8da5ff, and the memory for a file with shared extents.
-- A few kilobytes could ride in the record and need no object. That would remove most of the small ones.
+- A run of five minutes on a host that withholds nothing, with a disk of its own for the store.
+- A client should wait longer for a slow index, since uploading adds to the overload. Hashing has no time limit for that very reason.
+- The tenth for a job in which nothing repeats. [Pacing](pacing.md) makes smaller objects, and hashing is never skipped; which of them costs more is unknown.
+- The memory for a file with shared extents, at rest.
 - A storm that pauses a mount between the index's answer and its batch.

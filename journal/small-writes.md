@@ -34,7 +34,8 @@ Once the pack is closed its live part only shrinks, so any leader may write it t
 
 ## Measured
 
-In the simulator, with a store 20 ms away, a hundred appends with `fsync` take under 5 ms each, and leave one extent and, later, one object. Through real mounts, a follower of 4,000 appends received under twice their size.
+In the simulator, with a store 20 ms away, a hundred appends with `fsync` take under 5 ms each, and leave one extent and, later, one object. Through real mounts, 20,000 appends left no object, and `tail -f` received 11 MB for their 2 MB, since the kernel reads the last page again each time.
+The client now remembers that page, and a follower in the test receives under twice what was appended.
 
 The farm with 4,000 sessions made 7.7 uploads for 1,000 changes before, and 1.8 after, though outputs were then a larger share.
 With shelving from 32 MiB a shard, the leaders wrote tens of thousands of objects for files that jobs had moved in from scratch directories, about 26 MiB a shard. So it now starts at 64 MiB.
