@@ -42,6 +42,11 @@ impl Handbacks {
         debug_assert!(record.only_gives_back());
         match record {
             Record::RecallAck { .. } => self.last_recall_ack = self.open_seq(),
+            // It answers every open recall of its directory.
+            Record::Narrow { .. } => {
+                self.last_recall_ack = self.open_seq();
+                self.open_releases.add_record(&record);
+            }
             Record::Unlock { .. } | Record::EndCustody { .. } => self.last_unlock = self.open_seq(),
             _ => self.open_releases.add_record(&record),
         }

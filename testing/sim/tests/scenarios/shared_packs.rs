@@ -209,6 +209,36 @@ fn the_late_upload_of_a_batch_that_has_bounced_is_repeated_for_a_reader() {
     finish(world, [b, a], dir);
 }
 
+/// It answers the recall by narrowing its right, and that can't pass an earlier handback, which follows the batch.
+#[test]
+fn a_holder_whose_batch_has_bounced_is_not_evicted_while_the_store_is_away() {
+    let (mut world, a, b, dir) = about_to_retire(0, 0);
+    let (path, name) = (format!("{dir}/f"), dir.clone());
+    let listed = must(&mut world, b, async move |fs| fs.stat(&name).await).ino;
+    let (ino, pinned) = must(&mut world, b, async move |fs| {
+        let ino = fs.stat(&path).await?.ino;
+        Ok((ino, fs.open(ino).await?))
+    });
+    must(&mut world, a, async move |fs| {
+        fs.close(fs.open_in(deputy_proto::OpenMode::WRITE, ino).await?.0).await
+    });
+    start_unpacking(&mut world, b, &dir);
+    world.cut(b, world.leader(ShardId(1)).unwrap());
+    world.await_that("the bytes were found", |world| world.counters(b).found_bytes > 0);
+    world.isolate(b);
+    must(&mut world, b, async move |fs| fs.close(pinned).await);
+    world.run_for(millis(3800));
+    world.set_store_stalled(true);
+    readmit(&mut world, b);
+    world.run_for(secs(3));
+    assert!(times_reached("bounced a batch") > 0);
+    let reader = world.spawn(a, async move |fs| fs.list(listed).await.map(drop));
+    world.run_for(secs(10));
+    world.set_store_stalled(false);
+    assert_eq!(world.join(reader), Ok(()));
+    finish(world, [b, a], dir);
+}
+
 #[test]
 fn any_server_may_die_at_any_step_of_sharing_and_retirement() {
     for seed in 0..120 {
