@@ -24,6 +24,18 @@ The mount's own empty `chown`, by which it settles a busy file, would have had t
 
 Both hazards are from the source of 6.12. We could provoke neither on 7.3: the end-to-end tests pass without these two rules, and only the first has a unit test.
 
+### So it is not allowed to keep one
+
+Those rules cover permission checks, which ask for the attributes first. `getxattr` of an ACL does not: it reads the kernel's copy. With no fault, a mount returned the old ACL after another's `setxattr` had returned.
+A handover did not help, since it invalidates only an inode whose attributes still have a timeout.
+
+- *Invalidate at each handover, if the kernel was told an ACL.* Cheap, but a right can also go with no purge, and a paused daemon invalidates nothing. Only a timeout covers those, and an ACL has none. Not built.
+- *Invalidate before each reply with an ACL, or with the lack of one.* Chosen. `__get_acl` puts a mark in the cache before it asks, and stores the reply only if the mark is still there. An invalidation removes the mark.
+  The caller uses the reply all the same, so nothing loops. It goes the way of every other invalidation, so the mount knows [which replies it may have discarded](filing-is-not-atomic.md).
+
+The price is paid only with `--xattrs`, and has not been measured. Each permission check by someone other than the owner now asks for the ACL, and so the next asks for the attributes too: two requests for each such directory in a path.
+The digest should now be redundant, and has yet to be removed.
+
 ## Tests
 
 The simulator's reference tree has attributes, the loss of capabilities, and the inheritance of default ACLs. Its model of the kernel has no ACLs. End to end, the same commands run on a mount and on a local disk, and the trees are compared.

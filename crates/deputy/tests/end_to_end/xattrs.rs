@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use deputy_local::Node;
-use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
+use rustix::fs::{XattrFlags, fgetxattr, getxattr, removexattr, setxattr};
 use rustix::io::Errno;
 
 use crate::harness::{TestCluster, bash, eventually, succeed, with_slowed_timeouts};
@@ -138,6 +138,31 @@ fn a_change_of_an_acl_binds_users_of_another_mount_at_once() {
         ours.display()
     );
     bash(&cluster.mount(1), &script);
+}
+
+/// Reading an ACL checks no permission, so through a descriptor the kernel has no reason to ask for the attributes first.
+#[test]
+fn an_acl_that_was_read_before_another_mount_changed_it_is_read_anew() {
+    let cluster = cluster();
+    bash(&cluster.mount(0), "mkdir dir; touch f");
+    for (path, option, name) in [
+        ("f", "", "system.posix_acl_access"),
+        ("dir", "", "system.posix_acl_access"),
+        ("dir", "-d", "system.posix_acl_default"),
+    ] {
+        let there = fs::File::open(cluster.mount(1).join(path)).unwrap();
+        let read = || {
+            let mut value = [0; 4096];
+            fgetxattr(&there, name, &mut value).map(|len| value[..len].to_vec())
+        };
+        for change in ["-m u:1:r", "-m u:2:r", "-b", "-m u:3:r", "-b"] {
+            let before = read();
+            bash(&cluster.mount(0), &format!("setfacl {option} {change} {path}"));
+            let after = read();
+            assert_eq!(after, get(&cluster.mount(0).join(path), name), "{name} of {path} after {change}");
+            assert_ne!(after, before);
+        }
+    }
 }
 
 #[test]

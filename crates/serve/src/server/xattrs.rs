@@ -1,4 +1,4 @@
-//! Extended attributes. The kernel checks who may use which, and caches none but ACLs.
+//! Extended attributes. The kernel checks who may use which, and would cache none but ACLs.
 
 use bytes::Bytes;
 use deputy_client::{XattrChange, op};
@@ -14,6 +14,11 @@ impl<H: Host> Server<H> {
         let xattrs = self.xattrs(origin, node).await?;
         if name == Xattrs::ACCESS_ACL {
             self.with(|cache| cache.acl_told(node, xattrs.acl_digest())).await;
+        }
+        if name == Xattrs::ACCESS_ACL || name == Xattrs::DEFAULT_ACL {
+            // The kernel would keep an ACL, or the lack of one, with no timeout. After an invalidation that comes between its
+            // request and our reply, it uses the reply once and keeps nothing.
+            self.invalidate_attributes(node).await;
         }
         xattrs.get(&name).cloned().ok_or(Errno::NODATA)
     }
