@@ -197,7 +197,7 @@ too long or got `EBUSY`, and reading found a shard that never went back to its p
 
 ## What later runs of 35,000 to 60,000 seeds found
 
-Each of these was one or two seeds in such a run, and now has a script that failed before.
+Most of these were one or two seeds in such a run. Each now has a script that failed before.
 
 | Seen | Cause |
 |---|---|
@@ -207,6 +207,7 @@ Each of these was one or two seeds in such a run, and now has a script that fail
 | A page was refused needlessly | A synchronous `O_CREAT` of an existing file waited for other calls' changes, with the file open. It now waits for nothing |
 | The oracle took a directory for removed | It replayed a later `rmdir` on another directory of the same name. A change's footprint now names what it unlinked |
 | A healthy client was evicted while the store was away (on real mounts; no seed showed it) | It had answered a recall by narrowing its right, behind a batch that had bounced, and reported that it had nothing to answer |
+| Two waiters for a free lock never got it (on real mounts; no seed showed it) | After a long outage both were older than the lease clock, so they tied, and each went behind the other when it asked again |
 | A shard was slow to serve after a disk was wiped | The log was read 8 appends at a time, whatever their size. Only the seeds' appends of 256 bytes made that small |
 
 **Left.** The first is the commonest; the others were seen once each.

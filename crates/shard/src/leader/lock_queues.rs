@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use deputy_proto::{Ino, Instant, Lock, LockOwner, LockPurpose, LockQuery, MAX_QUERIES, QueryId, SessionId};
 
+use super::birth::Birth;
 use crate::state::State;
 
 /// A query is held for this long at most. So a call that has been given up soon leaves its queue.
@@ -33,7 +34,7 @@ pub(super) struct LockQueues {
 struct Waiter {
     session: SessionId,
     wants: LockQuery,
-    since: Instant,
+    since: Birth,
     /// `None` once it has been told to ask again.
     query: Option<QueryId>,
     /// When the hold or the turn ends.
@@ -76,16 +77,13 @@ impl LockQueues {
         wants: LockQuery,
     ) -> bool {
         let ino = wants.ino;
-        self.remove(ino, |it| it.query.is_none() && (it.session, it.wants.lock) == (session, wants.lock));
-        let waiter = Waiter {
-            session,
-            wants,
-            since: now.before(wants.waited),
-            query: Some(query),
-            until: now + MAX_HOLD,
-        };
+        let had_turn =
+            self.remove(ino, |it| it.query.is_none() && (it.session, it.wants.lock) == (session, wants.lock));
+        // One that comes back for its turn keeps its place, or two of one age could yield to each other for ever.
+        let since = had_turn.iter().map(|it| it.since).fold(Birth::of(wants.waited, now), Birth::min);
+        let waiter = Waiter { session, wants, since, query: Some(query), until: now + MAX_HOLD };
         let queue = self.queues.get(&ino).map_or(&[][..], Vec::as_slice);
-        let place = queue.partition_point(|it| it.since <= waiter.since);
+        let place = queue.partition_point(|it| it.since < since || it.since == since && had_turn.is_empty());
         let may_go = waiter.can_end(state)
             && !queue[..place].iter().any(|it| waiter.yields_to(it) && it.can_end(state));
         if may_go || self.counts.get(&session).is_some_and(|&count| count >= MAX_QUERIES) {

@@ -106,3 +106,20 @@ fn an_interrupted_call_for_more_takes_nothing_away_from_a_lock() {
     assert_eq!(outcome.err(), Some(FsError::Interrupted));
     world.audit();
 }
+
+#[test]
+fn waiters_that_are_older_than_the_lease_clock_get_the_lock() {
+    let (mut world, holder, first) = cluster();
+    let second = world.add_client();
+    let held = must(&mut world, holder, async |fs| lock_old(&fs, Mode::Write).await);
+    let waiters = [first, second]
+        .map(|client| world.spawn(client, async |fs| fs.close(lock_old(&fs, Mode::Write).await?).await));
+    world.run_for(secs(1));
+    world.servers().into_iter().for_each(|server| world.crash(server));
+    world.run_for(secs(20));
+    world.servers().into_iter().for_each(|server| world.restart(server));
+    world.run_for(secs(5));
+    must(&mut world, holder, async move |fs| fs.close(held).await);
+    assert!(world.run_until(secs(3), |_| waiters.iter().all(|it| it.is_done())));
+    world.audit();
+}
