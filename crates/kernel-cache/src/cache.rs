@@ -245,7 +245,7 @@ impl KernelCache {
         self.names.end_rename(self.ino(to.parent), &to.name);
     }
 
-    /// A rename may move the dentry at `from` to `to`. A reply about the old name that is filed after that lands on the new.
+    /// A rename or a lookup may move the dentry at `from` to `to`. A reply about the old name that is filed after that lands on the new.
     pub(crate) fn carry(&mut self, now: Instant, from: &Dentry, to: &Dentry) {
         let (source, dir, serial) = (self.ino(from.parent), self.ino(to.parent), self.serial.advance());
         self.names.carry_late((source, &from.name), (dir, &to.name), serial);

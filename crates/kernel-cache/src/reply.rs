@@ -123,6 +123,7 @@ impl Reply<'_> {
         // A later answer has gone out, and was not held. This one would have it discarded, and leave an older mode in its place.
         let is_overtaken = inodes.has_later_version(node, stat);
         self.cache.stale_attributes.extend(is_overtaken.then_some(node));
+        dir.into_iter().for_each(|dir| self.follow_move(dir, &dentry));
         self.observe(node, stat);
         if is_new || purpose == EntryFor::Change {
             self.cache.links.set_floor(node, &stat.attr);
@@ -271,6 +272,17 @@ impl Reply<'_> {
         }
         cache.recipients.add(now, recipient, listed);
         Sending(Some(recipient))
+    }
+
+    /// The kernel moves a directory's dentry to the name under which it is found, and a revalidation that is filed after that
+    /// gives its timeout to the new name. Either of two unfiled replies may be that revalidation.
+    fn follow_move(&mut self, dir: NodeId, to: &Dentry) {
+        let location = self.cache.nodes.location(dir);
+        let from = location.and_then(|it| it.dentries().find(|&at| at != to).cloned());
+        if let Some(from) = from.filter(|_| self.cache.recipients.is_placing(dir)) {
+            self.cache.carry(self.now, &from, to);
+            self.may_be_cached = false;
+        }
     }
 
     fn observe(&mut self, node: NodeId, stat: &Stat) {

@@ -700,3 +700,30 @@ fn an_open_for_reading_is_held_while_the_kernels_size_may_be_wrong() {
     });
     assert!(same.is_none() && mount.round(grown.unwrap()).sets_essentials);
 }
+
+/// A revalidation gives its timeout to the dentry, whatever that is called by then.
+#[test]
+fn a_lookup_that_moves_a_directory_carries_a_late_name_along() {
+    let mut mount = Mount::default();
+    let dir = mount.lookup_dir(ROOT, "d", 2);
+    mount.now += 10 * KERNEL_TTL;
+    mount.cache.released(mount.now, Ino::ROOT);
+    let blocked = mount.cache.next_invalidation(mount.now).unwrap();
+    mount.thread = OTHER;
+    let found = Found { stat: stat(Ino(2), Kind::Dir, 0), ttl: Duration::ZERO };
+    assert_eq!(mount.reply(|reply| reply.entry(EntryFor::Lookup, dentry(ROOT, "e"), &found)).node, dir);
+    mount.cache.checked(mount.now, blocked.recipients[0], None);
+    mount.cache.invalidated(blocked);
+    assert!(mount.cache.has_stale_names(mount.now, ROOT));
+    assert!(mount.invalidate().1.contains(&r#"ExpireEntry(NodeId(1), "e")"#.into()));
+    assert!(!mount.cache.has_stale_names(mount.now, ROOT));
+}
+
+#[test]
+fn a_name_gets_no_timeout_that_an_unfiled_lookup_would_carry_off() {
+    let mut mount = Mount::default();
+    mount.lookup_dir(ROOT, "d", 2);
+    mount.lookup_dir(ROOT, "e", 2);
+    mount.thread = OTHER;
+    assert_eq!(mount.lookup(ROOT, "d", stat(Ino(2), Kind::Dir, 0)).entry_timeout, Duration::ZERO);
+}
