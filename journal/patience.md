@@ -89,6 +89,9 @@ retransmitted gets its patience from when they arrive. A distant one that talks 
 
 The redial was a suspect, and never fired in these runs. It could have: a try that took a whole round trip overtook a connection that had meanwhile recovered. Now only a quick try does.
 
+**The watch ended too soon.** On eight-core machines, one onset in 120 still evicted a mount. Its trace shows a recall that reached it 0.7 s after the server's retransmissions had ended, and an answer that then waited in its own socket.
+The route had been reported slow at the end of the retransmissions, and the eviction came a patience later, though bytes had passed meanwhile. We infer that the watch, which ran from the sending of the recall, was over by then. Now it begins again there.
+
 ## Coming back
 
 TCP backs off, by up to a second even on new kernels. [Dialling again after any silence](connections.md#coming-back-from-a-cut) would put every client of a slow server through a handshake.

@@ -49,6 +49,10 @@ impl RouteWatch {
         let is_retransmitting = tcp.delivery == Delivery::Retransmitting;
         let has_resumed =
             std::mem::replace(&mut self.is_retransmitting, is_retransmitting) && !is_retransmitting;
+        if has_resumed {
+            // The message may have been behind the late packet, and be leaving only now.
+            self.prolong(now);
+        }
         // The kernel of a paused process acknowledges but sends no bytes, and a deaf one sends but acknowledges none.
         let counts = (tcp.bytes_acked, tcp.bytes_received);
         let (acked, received) = *self.counts.get_or_insert(counts);
@@ -86,8 +90,15 @@ mod tests {
 
     #[test]
     fn only_the_end_of_retransmissions_is_reported_however_long_they_last() {
-        let looks = [Working, Retransmitting, Retransmitting, Working, Working].map(|it| (it, 0, 0));
-        assert_eq!(seen(200, looks), [Nothing, Nothing, Nothing, SlowButWorking, Clear]);
+        let looks = [Working, Retransmitting, Retransmitting, Working, Working, Working].map(|it| (it, 0, 0));
+        assert_eq!(seen(200, looks), [Nothing, Nothing, Nothing, SlowButWorking, Nothing, Clear]);
+    }
+
+    #[test]
+    fn the_watch_begins_again_when_retransmissions_end() {
+        let looks =
+            [(Working, 0, 0), (Retransmitting, 0, 0), (Working, 1, 0), (Working, 1, 0), (Working, 2, 1)];
+        assert_eq!(seen(1700, looks)[2..], [SlowButWorking, Nothing, SlowButWorking]);
     }
 
     #[test]
