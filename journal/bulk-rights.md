@@ -75,4 +75,5 @@ Two mounts that compile the same 300 files from one ccache at the same moment as
 - That a recall to many holders should suggest nothing, as before. Removing 50,000 files that 200 sessions had read took 6 million recalls in nine minutes, and was not done.
 - That taking a free name is harmless. It split the directory of a client that was alone, which then showed one link and the present as its mtime. Four seeds in 34,000 caught that.
 - That contents need no thought, since the store is read a megabyte at a time. Once shards kept small writes, each tiny file cost a query: 11.7 ms in read_at_random. A shard now sends what lies around a read.
+- That a listing which waits for a grant to write has stopped somebody. The grant may be its own client's. That marked the directory as shared, with the same result (seed 49310375).
 - That the asker may as well wait for all purges. In the simulator one that was blocked held up the right that was really wanted for a second.

@@ -24,6 +24,7 @@ handback, with the forfeit's count so that a repeat can't end a later one. That 
 
 - **Grants must stop too.** One given between the news and the acknowledgement could be taken again without a second notice.
 - **A lapsed session's queries are answered, with an empty grant.** Holding them looked simpler. But a dead mount's waiting listing would have kept writers out of that directory for an hour.
+  The answer waits for one entry, though. Given at once, it had the client ask again at the speed of the network until its acknowledgement was committed: 536 times with disks that took 200 ms (seed 49010826).
 - **Rights that the client never knew of** come back to life with the acknowledgement, if no writer took them. The shard may always believe in more than the client has.
 
 ## Unsaved work

@@ -476,7 +476,10 @@ impl Arbiter {
                     return None;
                 }
                 probe::reached("stopped several writers for a listing");
-                waiter.stopped_writers_at = Some(round.now);
+                // Stopping only itself is no sign that the directory is shared.
+                let stops_others = neighbours.has_several_sessions()
+                    || state.holders().of_names(ino, Mode::Write).any(|writer| writer != asker);
+                waiter.stopped_writers_at = stops_others.then_some(round.now);
                 waiter.stage = Stage::Acquiring { has_displaced: false };
                 self.advance(round, ino, waiter, neighbours)
             }
@@ -592,8 +595,8 @@ impl Arbiter {
     ) -> Option<Answer> {
         let (state, session, ino) = (round.state, waiter.session, right.ino);
         if state.sessions().is_lapsed(session) {
-            // It asks again, behind its acknowledgement.
-            return Some(Answer::Granted(Vec::new()));
+            // It asks again at once. Only an entry can end the lapse, so it is not told before there has been one.
+            return self.is_confirmed(round, ino, waiter).then(|| Answer::Granted(Vec::new()));
         }
         if waiter.may_have_died && (right.mode == Mode::Write || neighbours.oldest_writer().is_some()) {
             // Those behind it would have to wait out its patience too. If it lives it asks again, and keeps its place.

@@ -40,6 +40,7 @@ pub(super) struct Neighbours {
     granting_reads: Spans,
     granting_writes: Spans,
     has_writers: bool,
+    has_several_sessions: bool,
     /// When the oldest call began that waits to write.
     oldest_writer: Option<Birth>,
     /// Several sessions are waiting to change names.
@@ -56,6 +57,7 @@ impl Neighbours {
         let first = writers.next();
         let mut neighbours = Neighbours {
             has_writers: first.is_some(),
+            has_several_sessions: queue.iter().any(|it| it.session != queue[0].session),
             oldest_writer: queue.iter().filter(|it| !is_for_reader(&it.intent)).map(|it| it.began).min(),
             is_crowded: writers.any(|other| Some(other) != first),
             ..Neighbours::default()
@@ -94,6 +96,10 @@ impl Neighbours {
 
     pub(super) fn has_writers(&self) -> bool {
         self.has_writers
+    }
+
+    pub(super) fn has_several_sessions(&self) -> bool {
+        self.has_several_sessions
     }
 
     pub(super) fn oldest_writer(&self) -> Option<Birth> {

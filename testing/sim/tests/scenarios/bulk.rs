@@ -108,7 +108,8 @@ fn a_tree_that_many_have_read_is_removed_with_few_recalls_to_each() {
 /// So few bytes stay with the shard, and never reach the store.
 #[test]
 fn tiny_files_are_read_in_bulk() {
-    let (mut world, a, b) = cluster();
+    let settings = Settings { max_resident_bytes: 32 << 10, ..Settings::default() };
+    let (mut world, a, b) = cluster_with(settings, |_| ());
     make_tree(&mut world, (a, a), Vec::new());
     pass(&mut world, a, paths(), async |fs, path| fs.put(path, path.to_owned()).await);
     syncfs(&mut world, a).unwrap();
@@ -257,6 +258,38 @@ fn a_client_that_takes_entries_from_nobody_leaves_their_directory_whole() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn a_listing_that_waits_only_for_its_own_client_leaves_the_directory_whole() {
+    let mut world = World::new(0, Settings::default());
+    let alone = world.add_client_with(|config| config.cache_items = 1);
+    let dir = must(&mut world, alone, async |fs| {
+        let dir = fs.mkdir("d").await?;
+        fs.touch("d/old").await?;
+        fs.syncfs().await?;
+        Ok(dir)
+    });
+    world.run_for(secs(3));
+    let create = move |name: &'static str| {
+        async move |fs: Fs| fs.close(fs.create(deputy_sim::place(dir, name), true).await?).await
+    };
+    // The leader reads both queries before it proposes the grant.
+    let leader = world.leader(ShardId(0)).unwrap();
+    world.pause(leader);
+    let creating = world.spawn(alone, create("first"));
+    let listing = world.spawn(alone, async move |fs| fs.list(dir).await);
+    world.run_for(millis(5));
+    world.resume(leader);
+    world.join(creating).unwrap();
+    world.join(listing).unwrap();
+    syncfs(&mut world, alone).unwrap();
+    // Long enough for the cache to drop the directory.
+    world.run_for(millis(600));
+    must(&mut world, alone, create("second"));
+    let stat =
+        must(&mut world, alone, async move |fs| fs.call(deputy_client::op::GetAttr { ino: dir }).await);
+    assert_eq!(stat.attr.nlink, 2);
 }
 
 #[test]

@@ -74,6 +74,22 @@ fn it_gets_no_lease_until_it_has_heard() {
 }
 
 #[test]
+fn it_does_not_keep_asking_while_its_acknowledgement_waits_for_slow_disks() {
+    let (mut world, writer, reader, _) = with_a_reader(|_| ());
+    world.pause(reader);
+    let ino = must(&mut world, writer, async |fs| fs.touch("d/new").await);
+    world.unmount(writer);
+    world.run_for(secs(1));
+    let stat = world.spawn(reader, async move |fs| fs.call(deputy_client::op::GetAttr { ino }).await);
+    world.servers().into_iter().for_each(|server| world.set_disk_lag(server, millis(200)));
+    let before = world.counters(reader).queries;
+    world.resume(reader);
+    assert_eq!((world.join(stat).unwrap().ino, forfeits(&world)), (ino, 1));
+    let asked = world.counters(reader).queries - before;
+    assert!(asked <= 3, "{asked}");
+}
+
+#[test]
 #[should_panic(expected = "Fresh:")]
 fn a_lease_before_the_news_is_caught() {
     probe::plant(Some(Bug::LeaseWhileLapsed));
