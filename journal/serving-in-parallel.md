@@ -61,8 +61,11 @@ For 10,006 files in 672 directories, on Linux 7.3.
 | `tar x` | 101,272 | 134,822 |
 | `rm -r` | 25,406 | 38,773 |
 
-The first three gain by `READDIRPLUS`. A listing answers the lookup of each file that the mount holds, by the same rules as a lookup, and never asks a shard for that. Directories are left out,
-since the kernel may have to move one and can't report failing to. The last two pay for [attributes that stand still](filing-is-not-atomic.md).
+The first three were measured with `READDIRPLUS`, **which has since been taken out, so its gain is gone**; so were this file's timings. The last two pay for [attributes that stand still](filing-is-not-atomic.md).
+
+A listing answered the lookup of each file that the mount held (4386e43a). That gave stale names in seeds 50417847, 50726503 and 50727463. We take a sleeping thread to have filed its reply, but one that files a listing
+sleeps behind any lookup of the same name, and goes on when that ends, long after the right has gone. Leaving out the names that are being looked up is not enough, since a lookup may begin after the reply.
+Counting that sleep as filing would make a purge wait for a call that may be waiting for it. A listing would have to count as unfiled until its thread's next request.
 
 Two more savings would give wrong answers, and were not built.
 

@@ -160,11 +160,6 @@ impl Driver {
         self.with_state(|state, _| state.agent.tell(|core| core.inherit_loss()));
     }
 
-    /// See [`Client::holds`](deputy_client::Client::holds).
-    pub fn holds(&self, ino: Ino) -> bool {
-        self.0.shared.lock().agent.core().holds(ino)
-    }
-
     pub fn counters(&self) -> Counters {
         self.0.shared.lock().agent.core().counters()
     }

@@ -390,20 +390,15 @@ impl KernelCache {
     }
 
     pub(crate) fn filed(&mut self, then: Instant, thread: Tid) {
-        let Some(Filed { recipient, effects, is_late, is_newly_late }) = self.recipients.filed(then, thread)
+        let Some(Filed { recipient, newly_late, trusted_late, touch }) = self.recipients.filed(then, thread)
         else {
             return;
         };
-        for effects in effects {
-            effects.touch.into_iter().for_each(|touch| self.touched(touch));
-            if is_newly_late {
-                self.retract(then, recipient, effects);
-            } else if is_late {
-                // The first invalidation missed the inode, if this reply has made it.
-                self.retract_attributes(then, effects.trusts);
-            }
-        }
+        newly_late.into_iter().for_each(|effects| self.retract(then, recipient, effects));
+        touch.into_iter().for_each(|touch| self.touched(touch));
         self.names.filed(then, recipient);
+        // The first invalidation missed the inode, if this reply has made it.
+        self.retract_attributes(then, trusted_late);
     }
 
     /// See `stored.rs`.

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use deputy_proto::{Ino, Instant, Name};
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use crate::request::{KERNEL_TTL, NodeId, SLACK, Tid};
 
@@ -45,7 +44,7 @@ pub struct Recipient {
     pub(crate) reply: Serial,
 }
 
-/// What filing a reply does to the kernel's caches. A listing has one of these for each entry.
+/// What filing a reply does to the kernel's caches.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Effects {
     pub(crate) name: Option<TimedName>,
@@ -83,7 +82,7 @@ pub(crate) struct TimedName {
 struct Unfiled {
     reply: Serial,
     made: Instant,
-    effects: SmallVec<[Effects; 1]>,
+    effects: Effects,
     /// Until it is, its thread sleeps, and that says nothing.
     is_sent: bool,
     is_late: bool,
@@ -93,20 +92,21 @@ struct Unfiled {
 
 impl Unfiled {
     /// Returns its effects the first time that it is found late.
-    fn turn_late(&mut self, now: Instant) -> Vec<Effects> {
+    fn turn_late(&mut self, now: Instant) -> Option<Effects> {
         let is_newly_late = !self.is_late && now.since(self.made) > SLACK;
         self.is_late |= is_newly_late;
-        if is_newly_late { self.effects.to_vec() } else { Vec::new() }
+        is_newly_late.then(|| self.effects.clone())
     }
 }
 
 /// A reply that has just been found to be filed.
 pub(crate) struct Filed {
     pub(crate) recipient: Recipient,
-    pub(crate) effects: SmallVec<[Effects; 1]>,
-    pub(crate) is_late: bool,
-    /// It is late, and that is news.
-    pub(crate) is_newly_late: bool,
+    /// Its effects, if it was late and that is news.
+    pub(crate) newly_late: Option<Effects>,
+    /// What it gave a timeout, if it was late.
+    pub(crate) trusted_late: Option<NodeId>,
+    pub(crate) touch: Option<Touch>,
 }
 
 /// When each thread was last answered. Its next request is made after that.
@@ -135,12 +135,7 @@ impl Recipients {
         self.0.is_empty()
     }
 
-    pub(crate) fn add(
-        &mut self,
-        now: Instant,
-        Recipient { thread, reply }: Recipient,
-        effects: SmallVec<[Effects; 1]>,
-    ) {
+    pub(crate) fn add(&mut self, now: Instant, Recipient { thread, reply }: Recipient, effects: Effects) {
         let unfiled = Unfiled { reply, made: now, effects, is_sent: false, is_late: false, run_time: None };
         self.0.insert(thread, unfiled);
     }
@@ -150,8 +145,8 @@ impl Recipients {
     }
 
     /// Returns its effects if it is late already.
-    pub(crate) fn sent(&mut self, now: Instant, recipient: Recipient) -> Vec<Effects> {
-        let Some(unfiled) = self.get_mut(recipient) else { return Vec::new() };
+    pub(crate) fn sent(&mut self, now: Instant, recipient: Recipient) -> Option<Effects> {
+        let unfiled = self.get_mut(recipient)?;
         unfiled.is_sent = true;
         unfiled.turn_late(now)
     }
@@ -171,55 +166,54 @@ impl Recipients {
     /// The thread had filed its latest reply by `then`.
     pub(crate) fn filed(&mut self, then: Instant, thread: Tid) -> Option<Filed> {
         let mut unfiled = self.0.remove(&thread)?;
-        let is_newly_late = !unfiled.turn_late(then).is_empty();
-        let Unfiled { reply, effects, is_late, .. } = unfiled;
-        Some(Filed { recipient: Recipient { thread, reply }, effects, is_late, is_newly_late })
+        let newly_late = unfiled.turn_late(then);
+        let trusted_late = unfiled.effects.trusts.filter(|_| unfiled.is_late);
+        let recipient = Recipient { thread, reply: unfiled.reply };
+        Some(Filed { recipient, newly_late, trusted_late, touch: unfiled.effects.touch })
     }
 
     pub(crate) fn take_newly_late(&mut self, now: Instant) -> Vec<(Recipient, Effects)> {
         let late = |(&thread, unfiled): (&Tid, &mut Unfiled)| {
-            let recipient = Recipient { thread, reply: unfiled.reply };
-            unfiled.turn_late(now).into_iter().map(move |effects| (recipient, effects))
+            Some((Recipient { thread, reply: unfiled.reply }, unfiled.turn_late(now)?))
         };
-        self.0.iter_mut().flat_map(late).collect()
+        self.0.iter_mut().filter_map(late).collect()
     }
 
     /// Those that have been silent for a [`CHECK_INTERVAL`].
     pub(crate) fn silent(&self, now: Instant) -> Vec<Recipient> {
-        let silent = self.0.iter().filter(|(_, unfiled)| now.since(unfiled.made) >= CHECK_INTERVAL);
-        silent.map(|(&thread, unfiled)| Recipient { thread, reply: unfiled.reply }).collect()
+        self.select(|unfiled| now.since(unfiled.made) >= CHECK_INTERVAL).map(|(it, _)| it).collect()
     }
 
     pub(crate) fn overwriting(&self, node: NodeId) -> Vec<Recipient> {
-        self.effects().filter(|(_, effects)| effects.overwrites == Some(node)).map(|(it, _)| it).collect()
+        self.select(|unfiled| unfiled.effects.overwrites == Some(node)).map(|(it, _)| it).collect()
     }
 
     pub(crate) fn making(&self, node: NodeId) -> impl Iterator<Item = Recipient> {
-        self.effects().filter(move |(_, effects)| effects.may_make == Some(node)).map(|(it, _)| it)
+        self.select(move |unfiled| unfiled.effects.may_make == Some(node)).map(|(it, _)| it)
     }
 
     pub(crate) fn is_placing(&self, node: NodeId) -> bool {
-        self.effects().any(|(_, effects)| effects.places == Some(node))
+        self.0.values().any(|unfiled| unfiled.effects.places == Some(node))
     }
 
     pub(crate) fn is_unlinking(&self, node: NodeId) -> bool {
-        self.effects().any(|(_, effects)| effects.unlinks == Some(node))
+        self.0.values().any(|unfiled| unfiled.effects.unlinks == Some(node))
     }
 
     /// Whether any reply would touch `node` with another edition.
     pub(crate) fn would_disturb(&self, node: NodeId, edition: Edition) -> bool {
-        self.effects()
-            .filter_map(|(_, effects)| effects.touch)
+        self.0
+            .values()
+            .filter_map(|unfiled| unfiled.effects.touch)
             .any(|it| it.node == node && it.edition != edition)
     }
 
     pub(crate) fn names(&self) -> impl Iterator<Item = (Recipient, &TimedName)> {
-        self.effects().filter_map(|(recipient, effects)| Some((recipient, effects.name.as_ref()?)))
+        self.select(|_| true).filter_map(|(recipient, effects)| Some((recipient, effects.name.as_ref()?)))
     }
 
-    fn effects(&self) -> impl Iterator<Item = (Recipient, &Effects)> {
-        self.0.iter().flat_map(|(&thread, unfiled)| {
-            unfiled.effects.iter().map(move |effects| (Recipient { thread, reply: unfiled.reply }, effects))
-        })
+    fn select(&self, is_chosen: impl Fn(&Unfiled) -> bool) -> impl Iterator<Item = (Recipient, &Effects)> {
+        let chosen = self.0.iter().filter(move |(_, unfiled)| is_chosen(unfiled));
+        chosen.map(|(&thread, unfiled)| (Recipient { thread, reply: unfiled.reply }, &unfiled.effects))
     }
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 use deputy_client::{Found, Stat, Unnamed};
 use deputy_proto::probe::Defence;
 use deputy_proto::{Ino, Instant, Kind};
-use smallvec::SmallVec;
 
 use crate::cache::{KernelCache, Reclaim, Rename};
 use crate::inodes::{Access, Write};
@@ -27,8 +26,6 @@ pub struct Reply<'a> {
     may_be_cached: bool,
     may_move: bool,
     effects: Effects,
-    /// Those of the entries before this one, in a listing.
-    listed: SmallVec<[Effects; 1]>,
 }
 
 /// A reply on its way to the kernel, for [`KernelCache::sent`].
@@ -59,14 +56,14 @@ impl KernelCache {
         let is_overtaken = self.last_purge >= Some(request.began) && Defence::NoTimeoutAfterPurge.is_on();
         // We could never tell when a thread that we can't see has filed it.
         let may_be_cached = !is_overtaken && request.thread.is_visible();
-        let (effects, listed) = Default::default();
-        Reply { cache: self, request, now, may_be_cached, may_move: true, effects, listed }
+        Reply { cache: self, request, now, may_be_cached, may_move: true, effects: Effects::default() }
     }
 
     /// `now` must be read after the kernel has taken the reply.
     pub fn sent(&mut self, now: Instant, Sending(recipient): Sending) {
-        let Some(recipient) = recipient else { return };
-        for effects in self.recipients.sent(now, recipient) {
+        if let Some(recipient) = recipient
+            && let Some(effects) = self.recipients.sent(now, recipient)
+        {
             self.retract(now, recipient, effects);
         }
     }
@@ -145,17 +142,6 @@ impl Reply<'_> {
         let attr_timeout = self.attributes(node, stat, is_discardable);
         self.effects.may_make = self.effects.trusts;
         Entry { node, attr_timeout, entry_timeout: self.dentry(dentry, found.ttl) }
-    }
-
-    /// One entry of a listing, which the kernel files as it would a lookup. `None` if it is better left out: a name with no
-    /// timeout would be looked up anyway, and a directory may have to be moved, which a listing can't report the failure of.
-    pub fn listed(&mut self, dentry: Dentry, found: &Found) -> Option<Entry> {
-        if found.stat.attr.kind == Kind::Dir || self.timeout(found.ttl).is_zero() {
-            return None;
-        }
-        let entry = self.entry(EntryFor::Lookup, dentry, found);
-        self.listed.push(std::mem::take(&mut self.effects));
-        Some(entry)
     }
 
     /// `ttl` is the client core's.
@@ -260,17 +246,16 @@ impl Reply<'_> {
     }
 
     pub fn finish(self) -> Sending {
-        let Reply { cache, request: Request { thread, .. }, now, effects, mut listed, .. } = self;
+        let Reply { cache, request: Request { thread, .. }, now, effects, .. } = self;
         if !thread.is_visible() {
             return Sending(None);
         }
         let recipient = Recipient { thread, reply: cache.serial.advance() };
         cache.last_replies.add(now, recipient);
-        listed.extend((effects != Effects::default()).then_some(effects));
-        if listed.is_empty() {
+        if effects == Effects::default() {
             return Sending(None);
         }
-        cache.recipients.add(now, recipient, listed);
+        cache.recipients.add(now, recipient, effects);
         Sending(Some(recipient))
     }
 

@@ -38,7 +38,6 @@ pub enum Job {
 /// The methods of [`deputy_client::Client`] with the same names. Reads come back with their contents fetched.
 pub trait ClientCore {
     async fn call(&self, id: CallId, caller: Caller, call: Call) -> Result<Done, FsError>;
-    fn holds(&self, ino: Ino) -> bool;
     fn interrupt(&self, id: CallId);
     fn abandon(&self, id: CallId);
     fn close(&self, handle: Handle);

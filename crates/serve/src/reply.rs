@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use deputy_client::Handle;
 use deputy_kernel_cache::{NodeId, Sending};
-use deputy_proto::{Attr, Ino, Name, Target};
+use deputy_proto::{Attr, Ino};
 
 use crate::errno::Result;
 
@@ -59,17 +59,6 @@ pub struct EntryReply {
 pub enum LookupReply {
     Found(EntryReply),
     Absent { timeout: Duration },
-}
-
-/// `struct fuse_direntplus`
-#[derive(Clone, Debug)]
-pub struct ListedEntry {
-    pub name: Name,
-    pub target: Target,
-    /// The offset of the entry after it.
-    pub next: u64,
-    /// What a lookup would be answered.
-    pub entry: Option<EntryReply>,
 }
 
 /// `struct fuse_open_out`

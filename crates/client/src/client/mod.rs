@@ -244,11 +244,6 @@ impl Client {
         }
     }
 
-    /// Whether it has a right on the whole inode, so that looking at that is likely to cost no question.
-    pub fn holds(&self, ino: Ino) -> bool {
-        self.base.cache.get(ino).is_some_and(|node| node.holds(deputy_proto::Mode::Read))
-    }
-
     pub fn counters(&self) -> Counters {
         Counters {
             unsaved_records: self.base.sessions.unsaved_records() as u64,

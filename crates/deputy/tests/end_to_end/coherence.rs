@@ -410,3 +410,17 @@ fn a_slow_stat_of_a_directory_does_not_hide_another_threads_change() {
         }
     });
 }
+
+#[test]
+fn the_stats_that_follow_a_listing_show_another_mounts_changes() {
+    const FILES: u64 = 20;
+    let cluster = crate::posix::open_cluster("--mounts 2");
+    let [ours, theirs] = shared_directory(&cluster);
+    (0..FILES).for_each(|name| fs::write(ours.join(name.to_string()), "x").unwrap());
+    let bytes = || fs::read_dir(&ours).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).sum::<u64>();
+    assert_eq!(bytes(), FILES);
+    fs::write(theirs.join("0"), "xyz").unwrap();
+    fs::rename(theirs.join("1"), theirs.join("2")).unwrap();
+    assert!(!ours.join("1").exists());
+    assert_eq!(bytes(), FILES + 1);
+}

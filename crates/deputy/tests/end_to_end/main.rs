@@ -26,7 +26,6 @@ mod promises;
 mod recovery;
 mod relay;
 mod remount;
-mod requests;
 mod s3;
 mod servers;
 mod shards;

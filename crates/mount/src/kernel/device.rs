@@ -1,12 +1,11 @@
-//! The replies that fuser can't make, since it takes an entry's node id to be its inode's number. An alias has another, and in a
-//! listing an entry with no attributes has none.
+//! The replies that fuser can't make, since it takes an entry's node id to be its inode's number. An alias has another.
 
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use deputy_proto::Kind;
-use deputy_serve::{AttrReply, EntryReply, ListedEntry};
+use deputy_serve::{AttrReply, EntryReply};
 use fuser::{Errno, RequestId};
 use tracing::subscriber::{NoSubscriber, with_default};
 
@@ -17,8 +16,6 @@ const NANOS_PER_SECOND: i64 = 1_000_000_000;
 const HEADER_BYTES: usize = 16;
 /// `struct fuse_entry_out`
 const ENTRY_BYTES: usize = 128;
-/// `struct fuse_dirent`, before its name.
-const DIRENT_BYTES: usize = 24;
 
 /// The connection's device, for writing.
 pub(crate) struct Device(File);
@@ -38,36 +35,12 @@ impl Device {
     pub(crate) fn send_entry(&self, id: RequestId, entry: &EntryReply, refuse: impl FnOnce(Errno)) {
         let mut message = Message::new(id, ENTRY_BYTES);
         message.put_entry(entry);
-        self.send(&message, refuse);
-    }
-
-    pub(crate) fn send_listing(&self, id: RequestId, entries: &[ListedEntry], refuse: impl FnOnce(Errno)) {
-        let mut message = Message::new(id, entries.iter().map(|it| listed_bytes(&it.name)).sum());
-        for ListedEntry { name, target, next, entry } in entries {
-            let end = message.0.len() + listed_bytes(name);
-            match entry {
-                Some(entry) => message.put_entry(entry),
-                None => message.0.extend([0; ENTRY_BYTES]),
-            }
-            message.put(&[target.ino.0, *next], &[name.len() as u32, format(target.kind) >> 12]);
-            message.0.extend_from_slice(name);
-            message.0.resize(end, 0);
-        }
-        self.send(&message, refuse);
-    }
-
-    fn send(&self, message: &Message, refuse: impl FnOnce(Errno)) {
         if let Err(error) = (&self.0).write(&message.0) {
             tracing::debug!(%error, "cannot answer a request");
         }
         // fuser tracks a request until it has answered it. The kernel refuses a second answer, which is no news.
         with_default(NoSubscriber::new(), || refuse(Errno::EIO));
     }
-}
-
-/// The room that an entry with this name takes in a listing.
-pub(crate) fn listed_bytes(name: &[u8]) -> usize {
-    (ENTRY_BYTES + DIRENT_BYTES + name.len()).next_multiple_of(8)
 }
 
 struct Message(Vec<u8>);

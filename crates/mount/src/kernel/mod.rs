@@ -15,7 +15,7 @@ mod version;
 
 pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
 pub(crate) use connection::{Connection, DeviceNumber, Restrictions, Transport};
-pub(crate) use device::{Device, listed_bytes};
+pub(crate) use device::Device;
 pub(crate) use disk::{Audience, Saver};
 pub(crate) use own_calls::{Errand, OwnCalls};
 pub(crate) use syncfs::choose_transport;

@@ -20,9 +20,8 @@ use deputy_serve::{
 use fuser::{
     Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, InitFlags,
     KernelConfig, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
-    XattrFlags,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
+    ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use futures_util::FutureExt;
 
@@ -33,7 +32,7 @@ use super::replies::{
     send_pieces, send_statfs, send_xattr,
 };
 use super::tasks::{prepare, run};
-use crate::kernel::{Errand, NO_INODE, Transport, listed_bytes, set_time};
+use crate::kernel::{Errand, NO_INODE, Transport, set_time};
 use crate::task::Task;
 
 /// The value of a result, or else fails the request and returns.
@@ -54,11 +53,9 @@ const REQUIRED: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 /// Not `FUSE_DIRECT_IO_ALLOW_MMAP`: bypassing the page cache is our only way to refuse a shared mapping.
 /// Nor `FUSE_NO_EXPORT_SUPPORT`, which would keep us from opening inodes by their ids.
-const WELCOME: InitFlags = InitFlags::FUSE_HAS_SYNCFS
-    .union(InitFlags::FUSE_PARALLEL_DIROPS)
-    .union(InitFlags::FUSE_CACHE_SYMLINKS)
-    .union(InitFlags::FUSE_DO_READDIRPLUS)
-    .union(InitFlags::FUSE_READDIRPLUS_AUTO);
+/// Nor `FUSE_DO_READDIRPLUS`: a thread can sleep while it files a listing, and we would take it to have finished.
+const WELCOME: InitFlags =
+    InitFlags::FUSE_HAS_SYNCFS.union(InitFlags::FUSE_PARALLEL_DIROPS).union(InitFlags::FUSE_CACHE_SYMLINKS);
 
 /// A default ACL overrides the umask, so the kernel must leave that to us.
 const FOR_ACLS: InitFlags =
@@ -644,23 +641,6 @@ impl Filesystem for Adapter {
                 Ok(()) => reply.ok(),
                 Err(errno) => reply.refuse(errno),
             }
-        });
-    }
-
-    fn readdirplus(
-        &self,
-        request: &Request,
-        dir: INodeNo,
-        file: FileHandle,
-        offset: u64,
-        reply: ReplyDirectoryPlus,
-    ) {
-        let ((server, origin), id) = (self.begin_outside_exec(request), request.request_id());
-        let mut room = reply.remaining_capacity();
-        let fits = move |name: &[u8]| room.checked_sub(listed_bytes(name)).map(|left| room = left).is_some();
-        let listed = server.readdirplus(origin, NodeId(dir.0), handle(file), offset, fits);
-        self.answer_cacheable(reply, listed, move |reply, entries| {
-            server.host().device().send_listing(id, &entries, |errno| reply.error(errno));
         });
     }
 

@@ -130,10 +130,6 @@ impl ClientCore for Linux {
         answer.expect("the call waits").await.expect("every call is answered")
     }
 
-    fn holds(&self, ino: Ino) -> bool {
-        self.driver.holds(ino)
-    }
-
     fn interrupt(&self, id: CallId) {
         self.driver.interrupt(id);
     }

@@ -2,17 +2,15 @@
 //!
 //! An offset is a position in that snapshot, so no name is skipped or repeated, whatever changes meanwhile.
 
-use deputy_client::{Found, Handle, LookupResult, op};
-use deputy_kernel_cache::{Dentry, NodeId, Reply};
-use deputy_proto::{Entries, Ino, Kind, Name, Place, Target};
+use deputy_client::{Handle, op};
+use deputy_kernel_cache::NodeId;
+use deputy_proto::{Entries, Ino, Kind, Name, Target};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::names::describe;
 use super::{Origin, Server};
 use crate::errno::Result;
 use crate::host::Host;
-use crate::reply::{Cacheable, ListedEntry};
 
 /// `.` and `..` come first.
 const DOTS: u64 = 2;
@@ -81,49 +79,6 @@ impl<H: Host> Server<H> {
         listing.fill(offset, add);
         self.listings.0.lock().insert(handle, listing);
         Ok(())
-    }
-
-    /// The same, with the answers to the lookups that are likely to follow, where those cost no question.
-    /// `fits` says whether the reply has room for one more entry with that name.
-    pub async fn readdirplus(
-        &self,
-        origin: Origin,
-        dir: NodeId,
-        handle: Handle,
-        offset: u64,
-        mut fits: impl FnMut(&[u8]) -> bool,
-    ) -> Result<Cacheable<Vec<ListedEntry>>> {
-        let mut entries = Vec::new();
-        let add = |DirEntry { name, target, next }: DirEntry<'_>| {
-            let name = Name::new(name).filter(|name| fits(name));
-            name.map(|name| entries.push(ListedEntry { name, target, next, entry: None })).is_some()
-        };
-        self.readdir(origin, dir, handle, offset, add).await?;
-        let mut answers = Vec::with_capacity(entries.len());
-        if self.host.holds(self.ino(dir)) {
-            for entry in &entries {
-                answers.push(self.look_up_if_held(origin, self.ino(dir), entry).await);
-            }
-        }
-        let say = |cache: &mut Reply<'_>| {
-            for (listed, found) in entries.iter_mut().zip(answers) {
-                let dentry = Dentry { parent: dir, name: listed.name.clone() };
-                listed.entry = found.and_then(|found| Some(describe(cache.listed(dentry, &found)?, &found)));
-            }
-            entries
-        };
-        Ok(self.reply(origin, say).await)
-    }
-
-    /// The snapshot may be old, so the name is looked up anew.
-    async fn look_up_if_held(&self, origin: Origin, dir: Ino, entry: &ListedEntry) -> Option<Found> {
-        if entry.target.kind == Kind::Dir || !self.host.holds(entry.target.ino) {
-            return None;
-        }
-        match self.call(origin, op::Lookup { place: Place { dir, name: entry.name.clone() } }).await {
-            Ok(LookupResult::Found(found)) if found.stat.ino == entry.target.ino => Some(found),
-            _ => None,
-        }
     }
 
     pub fn releasedir(&self, handle: Handle) {

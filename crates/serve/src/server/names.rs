@@ -24,10 +24,7 @@ pub(super) fn entry_reply(
     if purpose == EntryFor::Change {
         found.stat = cache.up_to_date(NodeId::of(found.stat.ino), found.stat);
     }
-    describe(cache.entry(purpose, dentry, &found), &found)
-}
-
-pub(super) fn describe(Entry { node, entry_timeout, attr_timeout }: Entry, found: &Found) -> EntryReply {
+    let Entry { node, entry_timeout, attr_timeout } = cache.entry(purpose, dentry, &found);
     EntryReply { node, timeout: entry_timeout, attributes: attr_reply(&found.stat, attr_timeout) }
 }
 

@@ -53,11 +53,6 @@ impl ClientCore for Daemon {
         result
     }
 
-    /// It is only a hint, and may be out of date at once. So any answer must be safe.
-    fn holds(&self, _: Ino) -> bool {
-        self.machine().rng.borrow_mut().u8(..4) != 0
-    }
-
     fn interrupt(&self, id: CallId) {
         self.machine().output(Output::Signal(id, Signal::Interrupt));
     }

@@ -13,18 +13,14 @@ use crate::oracle::Sighting;
 
 impl Thread {
     /// From `opendir` to `closedir`.
-    pub(super) async fn list(&mut self, dentry: &Rc<Dentry>) -> Result<()> {
-        let dir = dentry.inode();
+    pub(super) async fn list(&mut self, dir: &Inode) -> Result<()> {
         self.check_permission(dir).await?;
         let (handle, mut entries) = (self.fuse_opendir(dir.node).await?, Vec::new());
         let result: Result<()> = async {
             loop {
                 let _lock = self.lock_shared(&dir.lock).await;
                 self.check_alive(dir)?;
-                let more = match self.rng.bool() {
-                    true => self.read_entries(dentry, handle, entries.len() as u64).await?,
-                    false => self.fuse_readdir(dir.node, handle, entries.len() as u64).await?,
-                };
+                let more = self.fuse_readdir(dir.node, handle, entries.len() as u64).await?;
                 if more.is_empty() {
                     return Ok(());
                 }

@@ -273,7 +273,7 @@ impl Program {
             }
             List => {
                 let dir = thread.walk(path).await?;
-                thread.list(&dir).await?;
+                thread.list(dir.inode()).await?;
             }
             Chdir => {
                 let dentry = thread.resolve(path).await?;

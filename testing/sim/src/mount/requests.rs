@@ -11,8 +11,8 @@ use deputy_client::{CallId, Caller, Handle, NewInode, Piece, SetAttr, op};
 use deputy_kernel_cache::{Dentry, NodeId, SLACK};
 use deputy_proto::{Ino, Name, Target, probe};
 use deputy_serve::{
-    AttrReply, Cacheable, DirEntry, EntryReply, Errno, ListedEntry, LookupReply, OpenReply, Opening, Origin,
-    Receipt, Result, Server, SetAttrRequest, WriteRequest,
+    AttrReply, Cacheable, DirEntry, EntryReply, Errno, LookupReply, OpenReply, Opening, Origin, Receipt,
+    Result, Server, SetAttrRequest, WriteRequest,
 };
 use futures_channel::oneshot;
 
@@ -136,20 +136,6 @@ impl Thread {
             };
             let outcome = server.readdir(origin, dir, handle, offset, add).await;
             plain(outcome.map(|()| entries))
-        })
-        .await
-    }
-
-    pub(super) async fn fuse_readdirplus(
-        &mut self,
-        dir: NodeId,
-        handle: Handle,
-        offset: u64,
-    ) -> Result<Vec<ListedEntry>> {
-        let mut room = 0..ENTRIES_PER_READDIR;
-        let fits = move |_: &[u8]| room.next().is_some();
-        self.request(async move |server, origin| {
-            cacheable(server.readdirplus(origin, dir, handle, offset, fits).await)
         })
         .await
     }

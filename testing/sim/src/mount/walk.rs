@@ -3,9 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use deputy_client::Handle;
-use deputy_proto::{Name, Place, Target, probe};
-use deputy_serve::{EntryReply, Errno, ListedEntry, LookupReply, Result};
+use deputy_proto::{Name, Place, probe};
+use deputy_serve::{EntryReply, Errno, LookupReply, Result};
 
 use super::inode::{Fields, Inode};
 use super::lock::Lock;
@@ -152,46 +151,6 @@ impl Thread {
         self.file_attributes(&vfs.get_inode(&found), &found.attributes, Some(sent)).await;
         dentry.until.set(self.now() + found.timeout);
         Ok(true)
-    }
-
-    /// One `READDIRPLUS`, under the directory's shared lock.
-    pub(super) async fn read_entries(
-        &mut self,
-        dir: &Rc<Dentry>,
-        handle: Handle,
-        offset: u64,
-    ) -> Result<Vec<(Name, Target)>> {
-        let vfs = &Rc::clone(&self.machine).vfs;
-        let sent = Sent { version: vfs.attr_version(), evictions: vfs.evictions() };
-        let listed = self.fuse_readdirplus(dir.inode().node, handle, offset).await?;
-        for ListedEntry { name, entry, .. } in &listed {
-            if let Some(entry) = entry {
-                probe::reached("mount: filed an entry of a listing");
-                self.file_listed(dir, name, entry, sent).await;
-                self.may_preempt().await;
-            }
-        }
-        Ok(listed.into_iter().map(|it| (it.name, it.target)).collect())
-    }
-
-    /// `fuse_direntplus_link`. It replaces whatever else the kernel has under the name.
-    async fn file_listed(&mut self, dir: &Rc<Dentry>, name: &Name, entry: &EntryReply, sent: Sent) {
-        let (vfs, key) = (&Rc::clone(&self.machine).vfs, dir.child_key(name));
-        while let Some(lookup) = { vfs.in_lookup.borrow().get(&key).cloned() } {
-            self.lock_shared(&lookup).await;
-        }
-        if let Some(dentry) = vfs.dentry(&key) {
-            if dentry.inode.as_ref().is_some_and(|inode| inode.node == entry.node) {
-                self.file_attributes(&vfs.get_inode(entry), &entry.attributes, Some(sent.version)).await;
-                return dentry.until.set(self.now() + entry.timeout);
-            }
-            vfs.invalidate(&dentry);
-        }
-        let lookup = Rc::<Lock>::default();
-        vfs.in_lookup.borrow_mut().insert(key.clone(), Rc::clone(&lookup));
-        let _lookup = lookup.exclusive().await;
-        self.file_entry(dir, name, entry, Some(sent)).await.expect("only a directory can fail to be filed");
-        vfs.in_lookup.borrow_mut().remove(&key);
     }
 
     /// `fuse_iget` and `d_splice_alias`. A directory that the kernel has elsewhere is moved here, if it can be.
