@@ -77,6 +77,7 @@ All of these were in the design that had just passed the stress test on real mou
 | A lookup's answer was overtaken inside the daemon. It put an older mode back, and had the newer getattr discarded | Seed 47510135 |
 | A rename moved a cached name that another mount had given to another file meanwhile, and a thread that was past the gate found the old file under the new name | Seeds 52008723, 49532723, 49626563 and 49727551 |
 | A lookup found a directory under a new name in the same parent, and the kernel moved its dentry. A starved thread then filed a revalidation of the old name, which gave the new one a timeout, and we expired only the old. Barring was suspected, and had no part in it | Seed 49525591 |
+| While a rename's answer waited, another mount moved the directory back, and a revalidation gave the old name a timeout. The kernel took that to the new name, whose right had gone | Seed 1843 |
 | A lookup through one node of a directory was filed after an `unlink` through another. The kernel had dropped the inode, but counts only those with links, so it made a new one with the old count and a timeout | Seed 40102699 |
 | A rename took a name's timeout to another shard, whose lease ended sooner, and the mount was then evicted there. Such a rename now has that lease renewed first | Seed 44618827 |
 

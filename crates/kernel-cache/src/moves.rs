@@ -47,6 +47,8 @@ pub(crate) struct Moves {
     decoys: FxHashMap<Tid, (Name, Instant)>,
     /// Renames between directories that are under way. One holds the lock, and may move any ancestor.
     renames: u32,
+    /// The old name of each rename that is under way.
+    sources: Vec<Dentry>,
 }
 
 #[derive(Clone, Copy)]
@@ -185,10 +187,18 @@ impl Moves {
 
     pub(crate) fn begin_rename(&mut self, from: &Dentry, to: &Dentry) {
         self.renames += u32::from(from.parent != to.parent);
+        self.sources.push(from.clone());
     }
 
     pub(crate) fn end_rename(&mut self, from: &Dentry, to: &Dentry) {
         self.renames -= u32::from(from.parent != to.parent);
+        if let Some(index) = self.sources.iter().position(|source| source == from) {
+            self.sources.swap_remove(index);
+        }
+    }
+
+    pub(crate) fn is_renaming(&self, dentry: &Dentry) -> bool {
+        self.sources.contains(dentry)
     }
 
     /// A call about `about` has ended, and is yet to be answered.

@@ -56,7 +56,7 @@ impl Names {
 
     /// The kernel will move the old name's timeout to the new one, perhaps after the right has gone back. An
     /// invalidation of the new name waits for the directory's lock, and so for the rename. The name stays listed
-    /// however long that takes, since another thread may renew the old name's timeout meanwhile.
+    /// however long that takes, since a late reply may renew the old name's timeout meanwhile.
     pub(crate) fn begin_rename(&mut self, dir: Ino, name: Name) {
         if Defence::ListRenamesInProgress.is_on() {
             self.rename_targets.push((dir, name));

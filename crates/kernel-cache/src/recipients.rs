@@ -9,7 +9,7 @@ use std::time::Duration;
 use deputy_proto::{Ino, Instant, Name};
 use rustc_hash::FxHashMap;
 
-use crate::request::{KERNEL_TTL, NodeId, SLACK, Tid};
+use crate::request::{Dentry, KERNEL_TTL, NodeId, SLACK, Tid};
 
 /// How often to look at the threads that have not been heard from. A busy one takes two looks, which must fit into [`SLACK`].
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -54,6 +54,8 @@ pub(crate) struct Effects {
     pub(crate) may_make: Option<NodeId>,
     /// The kernel moves this directory to the reply's name, from wherever it has it by then.
     pub(crate) places: Option<NodeId>,
+    /// The kernel moves this dentry to a rename's new name.
+    pub(crate) renames: Option<Dentry>,
     /// Its attributes or pages are changed, in a way that no invalidation prevents.
     pub(crate) overwrites: Option<NodeId>,
     /// The kernel takes one off its link count, and some may be left.
@@ -194,6 +196,10 @@ impl Recipients {
 
     pub(crate) fn is_placing(&self, node: NodeId) -> bool {
         self.0.values().any(|unfiled| unfiled.effects.places == Some(node))
+    }
+
+    pub(crate) fn is_renaming(&self, dentry: &Dentry) -> bool {
+        self.0.values().any(|unfiled| unfiled.effects.renames.as_ref() == Some(dentry))
     }
 
     pub(crate) fn is_unlinking(&self, node: NodeId) -> bool {

@@ -173,6 +173,7 @@ impl Reply<'_> {
         if Defence::ListRenamedNames.is_on() {
             self.list(&rename.to);
         }
+        self.effects.renames = Some(rename.from);
     }
 
     /// Returns the timeout, or else a ticket with which the reply must be held.
@@ -347,7 +348,10 @@ impl Reply<'_> {
     }
 
     fn dentry(&mut self, dentry: Dentry, ttl: Duration) -> Duration {
-        let may_cache = self.cache.nodes.may_cache(dentry.parent, self.now);
+        let KernelCache { nodes, moves, recipients, .. } = &*self.cache;
+        // A rename would take the timeout to its new name, whose right may have gone already.
+        let is_leaving = moves.is_renaming(&dentry) || recipients.is_renaming(&dentry);
+        let may_cache = nodes.may_cache(dentry.parent, self.now) && !is_leaving;
         let timeout = if may_cache { self.timeout(ttl) } else { Duration::ZERO };
         if !timeout.is_zero() {
             let dir = self.list(&dentry);

@@ -727,3 +727,18 @@ fn a_name_gets_no_timeout_that_an_unfiled_lookup_would_carry_off() {
     mount.thread = OTHER;
     assert_eq!(mount.lookup(ROOT, "d", stat(Ino(2), Kind::Dir, 0)).entry_timeout, Duration::ZERO);
 }
+
+/// Another mount may have taken the new name by then, and put the file back under the old one.
+#[test]
+fn the_old_name_of_a_rename_gets_no_timeout_until_the_kernel_has_moved_it() {
+    let mut mount = Mount::default();
+    let request = mount.request();
+    let rename = mount.cache.begin_rename(mount.now, request, dentry(ROOT, "f"), dentry(ROOT, "g")).unwrap();
+    mount.thread = OTHER;
+    assert_eq!(mount.lookup(ROOT, "f", file(0)).entry_timeout, Duration::ZERO);
+    let rename = mount.cache.end_rename(mount.now, rename, true).unwrap();
+    mount.reply_to(request, |reply| reply.renamed(rename));
+    assert_eq!(mount.lookup(ROOT, "f", file(0)).entry_timeout, Duration::ZERO);
+    mount.thread = THREAD;
+    assert!(mount.lookup(ROOT, "f", file(0)).entry_timeout > Duration::ZERO);
+}
