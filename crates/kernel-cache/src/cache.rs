@@ -147,6 +147,11 @@ impl KernelCache {
         // To the other nodes, it is as if another mount had made the change.
         self.purges += 1;
         self.released(now, ino);
+        // Unlike that, it has raised no version. So an answer from before it must not pass for their latest.
+        for other in self.nodes_of(ino).into_iter().filter(|&other| other != node) {
+            self.inodes.changed(now, other);
+            self.unsettled.set_latest(other, None);
+        }
         if !stale.is_empty() {
             self.stale_attributes.extend(stale);
             self.queue.push(ino, None);
