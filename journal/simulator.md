@@ -216,6 +216,21 @@ Most of these were one or two seeds in such a run. Each now has a script that fa
 - A listing of a shared directory waits for its own mount's changes there. If that upload is in the store's long tail, nobody has it sent again, since only a recall does that.
 - The audit's one walk of a large tree, at 15 ms each way and with no read-ahead, took longer than any program may. No call was slow.
 
+### Open at 7e2aa741
+
+Of 63,000 seeds at cd421249, 16 failed, and of 22,000 with mounts at 7e2aa741, 5. Fourteen were slow calls. Run each of the others with `DEPUTY_SIM_TRACE=1 deputy-sim --first SEED`, at that commit.
+
+| Seed | |
+|---|---|
+| 53410883 | **A wrong size.** A write's late reply raised the kernel's size after another mount's truncation. This mount's own truncation then hid that from `Inodes::set`, so no getattr was held, and a read went by a size that the file no longer had. Read from the trace; not mended |
+| 54122431, 54310919 | **A stale name** on a mount. Not traced |
+| 54318623 | **A needless `ESTALE`.** Not traced |
+| 53925655 | A `chmod` through one node of a directory was undone in its other node by an older answer. The seed passes since 7e2aa741, which has no test of its own |
+| 53707031, and 48000247 at eb342613 | A cut of 1.9 s and the retransmission after it outlasted the patience, so the mount forfeited. The judge counts only the cut |
+| 53320880 | Probably the judge's error: it takes a late welcome with a lease of zero for a lease, and so a late unlock for a timely one |
+
+Seed 50310137 at d3758d8b, a stale page, is probably the judge's error too: it takes a step's writes before that step's earlier read. No judge has been changed for these.
+
 ## Two things that it had stopped testing
 
 **A stale page.** That takes one client's mapping, another's write to the same bytes, and then a store. The scramble met that so seldom that a reshuffle left none of 2,000 seeds with it.
