@@ -245,3 +245,8 @@ D51 did not come again, but the load was about half of that at which it was seen
 Earlier builds made them all in 47 to 112 s. This one had made 283,871 when the time was up. Run again side by side, at a load of about 45, 5767cf2 made all in 124 s (4,000 a second), and this build 371,944 in 300 s (1,240 a second).
 It was traced for 4 s of those. The daemon reads the caller's system call from `/proc`, and then its path from its memory on another thread, as [the look-ahead](bug-stat-waits-behind-another-call.md) does.
 That is most likely the cause; no build without it was tried.
+
+## Again at 3cdf2df
+
+Seeds 3401 to 3410, 200 s each with all storms, all at once, at a load of about 220. Nothing synced was lost and no answer was wrong.
+3403, 3405 and 3410 broke B4 (6.0, 7.6 and 6.5 s), beside a killed mount and faults of servers. They were not traced, and their counts of calls were not kept.
