@@ -19,6 +19,8 @@ pub(crate) struct Args {
     /// A server's address. Give one for each; they get the ids 0, 1, 2...
     #[arg(long = "server", value_name = "HOST:PORT", required = true, value_delimiter = ',')]
     servers: Vec<Address>,
+    // Gains monitoring, and the alerts in deploy/; its price was not measured. Off since it opens a port with no TLS.
+    // Turn it on if Prometheus scrapes over a trusted network. No journal entry.
     /// The port on which each server offers Prometheus metrics
     #[arg(long, value_name = "PORT")]
     metrics_port: Option<u16>,

@@ -12,6 +12,8 @@ pub(crate) struct Args {
     cluster: ClusterOption,
     /// The file to write. On the client, it goes to credentials/client.pem beside cluster.toml
     file: PathBuf,
+    // Gains the operator's commands; nothing to measure. Off since those can evict any mount and give up saved data.
+    // Turn it on only for an operator's machine. No journal entry.
     /// Credentials for an operator's tools, such as `status` and `evict`, instead of a mount
     #[arg(long)]
     admin: bool,

@@ -15,6 +15,8 @@ pub(crate) struct Args {
     /// What to log: a level, or a list of module=level
     #[arg(long, global = true, env = "DEPUTY_LOG", value_name = "FILTER", default_value = DEFAULT_FILTER)]
     log: String,
+    // Gains logs that a program can parse; nothing to measure. Off since people read the default. Turn it on where logs
+    // are collected. No journal entry.
     /// Log one JSON object a line
     #[arg(long, global = true, env = "DEPUTY_LOG_JSON")]
     log_json: bool,

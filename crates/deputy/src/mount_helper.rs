@@ -48,6 +48,8 @@ pub(crate) struct Cli {
     /// Any option of `deputy mount` without its dashes, such as sync or subdir=PATH, and logfile=FILE
     #[arg(short, value_name = "OPTIONS", value_delimiter = ',')]
     options: Vec<String>,
+    // This and the three below are mount(8)'s own switches, off unless it passes them on. They are for trying out a
+    // line of fstab, and gain nothing to measure. No journal entry.
     /// Do everything but mount
     #[arg(short)]
     fake: bool,

@@ -17,12 +17,16 @@ use crate::health::{Health, ReplicaHealth};
 pub(crate) struct Args {
     #[command(flatten)]
     cluster: ClusterOption,
+    // Gains output for scripts; nothing to measure. Off since people read the default. Turn it on in a script. No
+    // journal entry.
     /// Print one JSON object
     #[arg(long)]
     json: bool,
     /// How long to wait for each server, and for the object store
     #[arg(long, value_name = "TIME", default_value = "3s", value_parser = crate::parse_timeout)]
     timeout: Duration,
+    // Gains a verdict on the servers alone; nothing to measure. Off since a cluster without its store is not healthy.
+    // Turn it on where the store is out of reach by design. No journal entry.
     /// Don't try the object store, which this machine cannot reach
     #[arg(long)]
     no_store: bool,

@@ -27,6 +27,8 @@ pub(crate) struct Args {
     /// The time over which rates are taken
     #[arg(long, value_name = "TIME", default_value = "1s", value_parser = crate::parse_timeout)]
     interval: Duration,
+    // Gains a screen to copy; nothing to measure. Off since `top` is for watching. Turn it on for a report. No journal
+    // entry.
     /// Print one screen and exit. That is also what happens if the output is not a terminal
     #[arg(long)]
     once: bool,

@@ -28,6 +28,8 @@ pub struct Args {
     /// Where it keeps its log and checkpoints. If empty, it catches up from the other servers
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    // Gains a cluster from blank disks; nothing to measure. Off since a blank disk may be a lost one, and must then
+    // wait for the others. Turn it on for the very first start alone. See journal/bug-formed-twice.md.
     /// Form a new cluster. Give this to each of the first servers on its first start, and never again
     #[arg(long)]
     form: bool,

@@ -38,6 +38,8 @@ pub(crate) struct Args {
     /// When this time is up, every writer syncs
     #[arg(long, value_name = "S", default_value = "10", value_parser = parse_seconds)]
     seconds: Duration,
+    // Gains the figure for names that no prefix covers: 128,000 changes a second. Off since it leaves rights to
+    // prefixes untried. Turn it on to measure early grants. See journal/early-grants.md.
     /// Give all writers random names
     #[arg(long)]
     random: bool,

@@ -46,6 +46,8 @@ pub(crate) struct RunArgs {
     /// Only these kinds of storm, in place of all
     #[arg(long, value_delimiter = ',', value_name = "KINDS")]
     storms: Vec<StormKind>,
+    // Gains every violation of a run; nothing to measure. Off since the first is easiest to trace while the logs end
+    // there. Turn it on for long soaks. See journal/check.md.
     /// Run to the end after a violation
     #[arg(long)]
     keep_going: bool,

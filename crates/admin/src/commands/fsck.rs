@@ -14,12 +14,16 @@ use crate::Admin;
 pub struct Args {
     #[command(flatten)]
     pub cluster: ClusterOption,
+    // Gains time on a large store; how much was not measured. Off since a check that passes over a corrupt pack
+    // surprises more than a slow one. Turn it on for frequent checks between full ones. See journal/fsck.md.
     /// Read only the header of each pack. That finds missing and truncated packs, but not corrupt bytes
     #[arg(long)]
     pub quick: bool,
     /// How long to keep trying while a shard has no leader or a replica is catching up
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     pub timeout: Duration,
+    // Gains output for scripts; nothing to measure. Off since people read the default. Turn it on in a script. No
+    // journal entry.
     /// Print one JSON object instead
     #[arg(long)]
     pub json: bool,

@@ -23,6 +23,9 @@ pub struct Args {
     /// Only this shard [default: every shard that waits]
     #[arg(long)]
     pub shard: Option<u16>,
+    // Gains a shard that serves again though later work may exist; nothing to measure. Off since that work is then lost
+    // for good. Turn it on only when the disks that `status` waits for will never return. See
+    // journal/bug-restored-disks-go-back-in-time.md.
     /// Go ahead. If a disk of the servers that answer is empty or an old copy, saved changes may be lost
     #[arg(long)]
     pub accept_data_loss: bool,

@@ -40,6 +40,8 @@ pub struct Newcomer {
     /// What it binds, if that is not its address
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: Option<Address>,
+    // Gains monitoring; its price was not measured. Off since it opens a port with no TLS. Turn it on if the other
+    // servers have it. No journal entry.
     /// Where it serves Prometheus metrics
     #[arg(long, value_name = "HOST:PORT")]
     pub metrics: Option<Address>,

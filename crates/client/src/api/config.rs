@@ -17,8 +17,13 @@ pub struct Config {
     pub servers: Vec<ServerId>,
     /// What operators see this client as.
     pub label: String,
+    // Gains that an eviction loses no answered change. Off for its price: one job took 132 to 154 s against 4.3 to 4.8
+    // (docs/PERFORMANCE.md). A mount turns it on for `--sync`, and where it can't be sure to fail a syncfs. See
+    // journal/bug-syncfs-succeeds-after-a-kill.md.
     /// Answer no change until it is saved.
     pub synchronous: bool,
+    // Gains right answers through a kernel's caches, and no speed. Off since a core with no kernel would wait for
+    // purges in vain. Every mount turns it on. See journal/kernel-caches.md.
     /// Whether a kernel is in front of the core. If so, a removed inode is kept until it is forgotten, and open files are purged.
     pub has_kernel: bool,
     /// How long a batch stays open for more records when nobody is waiting for it. In a steady trickle,

@@ -18,9 +18,13 @@ const SYNC_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Args {
     /// Where the file system is mounted
     mountpoint: PathBuf,
+    // Gains a writable mount again; nothing to measure. Off since a job that still runs would then sync with success
+    // over its lost work. Turn it on once those jobs have ended. See journal/loss.md.
     /// Let changes and syncs succeed again, without what is shown as lost; for root and the mount's owner
     #[arg(long)]
     accept: bool,
+    // Gains output for scripts; nothing to measure. Off since people read the default. Turn it on in a script. No
+    // journal entry.
     /// Print one JSON object
     #[arg(long)]
     json: bool,

@@ -151,6 +151,8 @@ pub(crate) struct MergeArgs {
     /// What each `deputy bench farm --start-at TIME --json` printed
     #[arg(value_name = "FILE", required = true)]
     reports: Vec<PathBuf>,
+    // Gains output for scripts; nothing to measure. Off since people read the default. Turn it on in a script. No
+    // journal entry.
     /// Print the report as one JSON object
     #[arg(long)]
     json: bool,

@@ -34,6 +34,8 @@ pub(crate) struct Args {
     rounds: u32,
     #[command(flatten)]
     cluster: ClusterOption,
+    // Gains output for scripts; nothing to measure. Off since people read the default. Turn it on in a script. No
+    // journal entry.
     /// Print one JSON object
     #[arg(long)]
     json: bool,

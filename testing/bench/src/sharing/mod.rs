@@ -43,6 +43,8 @@ pub(crate) struct Args {
     #[arg(long, value_name = "PATTERN,...", value_delimiter = ',')]
     #[arg(value_parser = PossibleValuesParser::new(PATTERNS.iter().map(|pattern| pattern.name)))]
     only: Vec<String>,
+    // Gains output for scripts; nothing to measure. Off since people read the default. Turn it on in a script. No
+    // journal entry.
     /// Print one JSON object
     #[arg(long)]
     json: bool,

@@ -43,6 +43,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Args {
     /// The daemon's process id
     daemon: u32,
+    // Gains a search for callers among the daemon's threads, not the machine's; that was not measured. Off since it
+    // would miss any other caller. The daemon turns it on for a mount that nobody else can reach. See journal/syncfs.md.
     /// Only the daemon can reach the mount
     #[arg(long)]
     private: bool,
