@@ -131,7 +131,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [The keeper can miss a caller of syncfs](bug-keeper-misses-a-running-caller.md)
 - [A killed mount waits for its own answer](bug-killed-mount-waits-for-itself.md)
 - [A founder deposed a new shard's healthy leader](bug-late-founder-deposes-the-leader.md)
-- [A lookup that is filed late can give `ELOOP` (open)](bug-late-lookup-finds-a-loop.md)
+- [A lookup or a rename that was filed late gave `ELOOP`](bug-late-lookup-finds-a-loop.md)
 - [W2: a late release dropped the next descriptor's lock](bug-late-release-drops-a-lock.md)
 - [W5: a deposed leader's late welcome took a mount back](bug-late-welcome-of-a-deposed-leader.md)
 - [A late write put the marks back for good](bug-late-write-puts-the-marks-back.md)

@@ -76,6 +76,5 @@ These follow from the kernel's source, and have not been seen:
 - A caller whose system call can't be read, as with `io_uring`, is not spared as above.
 - A system call starts over only once. If a failed move has used that up, a create that then loses a race gives `ESTALE`. A removed directory
   [no longer uses it up](bug-rename-spends-its-second-pass.md) for a rename.
-- A second walk that leads through the directory itself is not recognised if it takes over 250 ms, or the first took over 1.25 s. Nor do we
-  foresee a loop made by a whole rename between our answer and the kernel's filing it.
+- A second walk that leads through the directory itself is not recognised if it takes over 250 ms, or the first took over 1.25 s.
 - A second node that is made just as this mount ends a change to the directory could keep the attributes from before it, for a second.

@@ -78,7 +78,7 @@ impl Moves {
         request: Request,
         ino: Ino,
         dentry: &Dentry,
-        may_move: impl Fn(NodeId) -> bool,
+        may_move: impl Fn(&Nodes, NodeId) -> bool,
     ) -> Chosen {
         if self.gets_decoy(request.thread, dentry) {
             return Chosen { node: nodes.add_decoy(ino, dentry), is_decoy: true };
@@ -97,7 +97,7 @@ impl Moves {
         request: Request,
         ino: Ino,
         dentry: &Dentry,
-        may_move: impl Fn(NodeId) -> bool,
+        may_move: impl Fn(&Nodes, NodeId) -> bool,
     ) -> NodeId {
         self.reconsider(nodes, request, dentry);
         // Within one parent the kernel moves a node without locks.
@@ -115,7 +115,7 @@ impl Moves {
             nodes.place(node, at, moving_to);
             return node;
         }
-        let primary = nodes.of(ino).last().filter(|&node| may_move(node));
+        let primary = nodes.of(ino).last().filter(|&node| may_move(nodes, node));
         primary
             .and_then(|node| self.try_move(nodes, request, node, dentry))
             .unwrap_or_else(|| nodes.add(ino, dentry))

@@ -219,12 +219,3 @@ fn a_mount_without_any_one_of_its_defences_is_caught() {
         .filter(|defence| !Defence::RARELY_NEEDED.contains(defence))
         .for_each(assert_needed);
 }
-
-/// Any change to what the seeds draw ends this failure without mending it. Then the test needs a script.
-#[test]
-#[should_panic(expected = "known issue: a lookup that is filed late finds a loop")]
-fn a_lookup_that_is_filed_seconds_late_finds_no_loop() {
-    let Err(story) = try_seed(131231355) else { return };
-    assert!(story.starts_with("Fresh: a system call") && story.contains("FilesystemLoop"), "{story}");
-    panic!("known issue: a lookup that is filed late finds a loop");
-}

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use deputy_kernel_cache::Tid;
@@ -17,6 +18,7 @@ use super::vfs::Dentry;
 use super::walk::Path;
 use crate::network::ClientId;
 use crate::process::{Fs, FsResult};
+use crate::time::Time;
 use crate::{Settings, World, millis, secs};
 
 fn name(name: &str) -> Name {
@@ -237,6 +239,96 @@ fn a_mkdir_whose_system_call_cannot_be_read_finds_a_moved_directory() {
     let (made, _) = race(set_up, program, "b", async |fs| fs.rename("b", "a/b").await);
     assert_ne!(made, Err(Errno::STALE), "known issue: no second pass");
     assert_eq!(made, Err(Errno::EXIST));
+}
+
+/// Runs `call` until it has sent the request that `is_cue` marks. Its thread then gets no processor for five seconds.
+async fn starved<T>(machine: &Machine, call: impl Future<Output = T>, is_cue: impl Fn() -> bool) -> T {
+    let mut call = pin!(call);
+    poll_fn(|context| {
+        assert!(call.as_mut().poll(context).is_pending(), "it ended before its cue");
+        if is_cue() { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    machine.scheduler.sleep(secs(5)).await;
+    call.await
+}
+
+/// A second thread makes a rename at that time, and is starved once it has locked `starve_at`. Returns its result.
+fn rename_beside(
+    machine: &Rc<Machine>,
+    at: Time,
+    [from, to]: [Path; 2],
+    starve_at: Option<Rc<Dentry>>,
+) -> impl Future<Output = Result<()>> + use<> {
+    let (sender, receiver) = futures_channel::oneshot::channel();
+    let (mut thread, machine) = (Thread::new(Rc::clone(machine), Odds::default()), Rc::clone(machine));
+    Rc::clone(&machine).scheduler.spawn(Side::Kernel, async move {
+        machine.scheduler.sleep(at - machine.scheduler.now()).await;
+        next_call(&mut thread);
+        let rename = thread.rename(&from, &to);
+        let renamed = match starve_at {
+            Some(source) => starved(&machine, rename, || !source.inode().lock.is_free()).await,
+            None => rename.await,
+        };
+        machine.output(Output::Leave(thread.id));
+        _ = sender.send(renamed);
+    });
+    async { receiver.await.unwrap() }
+}
+
+/// A lookup would have the kernel move `x` into `p/q`. Before it is filed, another client moves `q` away, and this mount moves `p` into `x`.
+#[test]
+fn a_lookup_that_is_filed_seconds_late_finds_no_loop() {
+    let set_up =
+        async |fs: Fs| fs.mkdir("p").await.and(fs.mkdir("p/q").await).and(fs.mkdir("x").await).map(drop);
+    let mut race = Race::new(set_up, async |thread, root| {
+        let machine = Rc::clone(&thread.machine);
+        thread.set(|status| status.is_making_name = false);
+        let q = thread.resolve(&Path { dirs: vec![name("p")], ..path(&root, "q") }).await?;
+        let x = thread.resolve(&path(&root, "x")).await?;
+        machine.scheduler.sleep(secs(2)).await;
+        let at = machine.scheduler.now() + secs(3);
+        let renamed = rename_beside(&machine, at, [path(&root, "p"), path(&x, "p")], None);
+        let is_sent = || machine.vfs.in_lookup.borrow().contains_key(&q.child_key(&name("x")));
+        let found = match starved(&machine, thread.resolve(&path(&q, "x")), is_sent).await {
+            Err(Errno::STALE) => thread.resolve(&path(&q, "x")).await,
+            found => found,
+        };
+        assert_eq!(found.map(|it| it.inode().ino), Ok(x.inode().ino));
+        renamed.await
+    });
+    race.world.run_for(secs(1));
+    race.world.run(race.other, async |fs| fs.rename("x", "p/q/x").await).unwrap();
+    race.world.run_for(secs(2));
+    race.world.run(race.other, async |fs| fs.rename("p/q", "q").await).unwrap();
+    assert_eq!(race.end(), (Ok(()), vec!["q".into()]));
+}
+
+/// This mount moves `x/p` out of `x`. Before that is filed, another client moves `x` into `p/q`, and a lookup finds it there.
+#[test]
+fn nor_does_one_beside_a_rename_that_is_filed_seconds_late() {
+    let set_up =
+        async |fs: Fs| fs.mkdir("x").await.and(fs.mkdir("x/p").await).and(fs.mkdir("x/p/q").await).map(drop);
+    let mut race = Race::new(set_up, async |thread, root| {
+        let machine = Rc::clone(&thread.machine);
+        thread.set(|status| status.is_making_name = false);
+        let x = thread.resolve(&path(&root, "x")).await?;
+        let p = thread.resolve(&path(&x, "p")).await?;
+        let q = thread.resolve(&path(&p, "q")).await?;
+        let renamed = rename_beside(
+            &machine,
+            machine.scheduler.now() + millis(1),
+            [path(&x, "p"), path(&root, "p")],
+            Some(p),
+        );
+        machine.scheduler.sleep(secs(4)).await;
+        let found = thread.resolve(&path(&q, "x")).await;
+        assert_eq!(found.map(|it| it.inode().ino), Ok(x.inode().ino));
+        renamed.await
+    });
+    race.world.run_for(secs(2));
+    race.world.run(race.other, async |fs| fs.rename("x", "p/q/x").await).unwrap();
+    assert_eq!(race.end(), (Ok(()), vec!["p".into()]));
 }
 
 /// Its lookups could not be paired, so it might win a rename that another client has won.
