@@ -180,6 +180,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [S6: silent connections block `deputy loss`](bug-silent-connections-block-loss.md)
 - [A read went by a size that the file no longer had](bug-size-raised-by-a-late-write.md)
 - [A second's stall had known bytes stored again](bug-slow-answer-stores-known-bytes-again.md)
+- [A slow disk passed for a quick one every ten seconds](bug-slow-disk-passes-for-quick.md)
 - [A checkpoint's chunks were asked for again each second](bug-slow-link-gets-each-chunk-again.md)
 - [A slow S3 store was sent the same bytes for ever (H10)](bug-slow-store-gets-the-same-bytes-for-ever.md)
 - [A small sync waited out an outage of the store (P6)](bug-small-sync-waits-for-the-store.md)

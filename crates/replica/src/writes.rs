@@ -43,8 +43,8 @@ pub(crate) struct Writes {
     tick: u64,
     /// The tick at which the disk began the oldest of those.
     began_at: u64,
-    /// The longest that a recent write took once the disk had begun it, and the tick at which it ended.
-    slowest: (u64, u64),
+    /// How long recent writes took once the disk had begun them, and the tick at which each ended. Each is slower than all after it.
+    slowest: VecDeque<(u64, u64)>,
     /// How long each of the last few took.
     latest: [u64; LATEST_WRITES],
     /// When its last two stalls ended, the later first. A write may have met only half of one.
@@ -72,7 +72,7 @@ impl Writes {
             unsynced: VecDeque::new(),
             tick: 0,
             began_at: 0,
-            slowest: (0, 0),
+            slowest: VecDeque::new(),
             latest: [0; LATEST_WRITES],
             stalls: [None; 2],
         }
@@ -80,6 +80,7 @@ impl Writes {
 
     pub(crate) fn set_tick(&mut self, tick: u64) {
         self.tick = tick;
+        self.slowest.retain(|&(_, ended_at)| tick - ended_at < SLOW_SYNC_MEMORY_TICKS);
     }
 
     pub(crate) fn poll_write(&mut self) -> Option<LogWrite> {
@@ -100,8 +101,7 @@ impl Writes {
 
     /// The longest that the disk has lately taken over a write.
     pub(crate) fn sync_ticks(&self) -> u64 {
-        let (slowest, ended_at) = self.slowest;
-        let recent = if self.tick - ended_at < SLOW_SYNC_MEMORY_TICKS { slowest } else { 0 };
+        let recent = self.slowest.front().map_or(0, |&(took, _)| took);
         recent.max(if self.is_idle() { 0 } else { self.tick - self.began_at })
     }
 
@@ -233,9 +233,8 @@ impl Writes {
         if took > STALL_TICKS / 2 {
             self.stalls = [Some(self.tick), self.stalls[0]];
         }
-        if took >= self.sync_ticks() {
-            self.slowest = (took, self.tick);
-        }
+        while self.slowest.pop_back_if(|(earlier, _)| *earlier <= took).is_some() {}
+        self.slowest.push_back((took, self.tick));
         while let Some(write) = self.unsynced.pop_front_if(|write| write.id <= id) {
             write.ready.into_iter().for_each(|ready| raft.on_persisted(ready));
             write.held.into_iter().for_each(|(to, message)| peers.post(to, message));

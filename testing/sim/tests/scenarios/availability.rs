@@ -222,6 +222,24 @@ fn disks_that_take_two_seconds_to_sync_elect_a_leader_that_serves() {
     }
 }
 
+/// No disk is better than another, and each handover costs many seconds.
+#[test]
+fn a_leader_among_disks_that_all_take_two_seconds_to_sync_keeps_the_lead() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, Settings::default());
+        let client = world.add_client();
+        world.servers().into_iter().for_each(|server| world.set_disk_lag(server, secs(2)));
+        restart_servers(&mut world);
+        world.spawn(client, async |fs| {
+            for number in 0..100 {
+                fs.touch(&format!("f{number}")).await.and(fs.syncfs().await).unwrap();
+            }
+        });
+        world.await_that("it had a leader", |world| world.leader(SHARD).is_some());
+        assert_keeps_its_leader(&mut world, secs(120));
+    }
+}
+
 /// Each of those removals is a transaction, since the file has stayed on its scratch directory's shard.
 #[test]
 fn a_worker_removes_the_files_that_it_has_moved_in_as_fast_after_a_failover() {
