@@ -111,6 +111,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A paused mount was evicted for lookups of names that it did not hold (P1)](bug-evicted-for-a-prompt.md)
 - [A direct write that fails cuts off what another mount has saved](bug-failed-direct-write-cuts-the-file.md)
 - [A write that fails spoils a mapped page](bug-failed-write-spoils-a-mapped-page.md)
+- [A far holder was slow to greet a new leader again, and was evicted](bug-far-holder-passes-its-new-leader-by.md)
 - [A far holder voided its own welcome, and was evicted](bug-far-holder-voids-its-welcome.md)
 - [W3: a file that its directory left behind lost its order](bug-file-left-behind-loses-its-order.md)
 - [H2: two upgrades of a shared `flock` hung](bug-flock-upgrades-hang.md)

@@ -77,5 +77,5 @@ So most of it seems to be older than the deletion at 093f832, but those numbers 
 **100,000 fresh mount seeds at 9743d48,** from 121000000, gave no wrong answer. Eighteen failed: one [eviction](bug-far-holder-voids-its-welcome.md), three [late changes of leader](bug-deaf-leader-is-replaced-late.md), both since mended, and 14 slow calls, which are not traced:
 121083967, 121109151, 121138263, 121201583, 121244391, 121253407, 121284971, 121306103, 121346239, 121357875, 121367599, 121375715, 121390447 and 121398535.
 
-**100,000 fresh mount seeds at 8729fed,** ten thousand from each of 131000000, 131100000 and so on. Twenty-three failed. One is [a needless `ELOOP`](bug-late-lookup-finds-a-loop.md). None of the others is traced:
-a healthy client's eviction in 131427675, a shard on slow disks that did not serve for 90 s in 131437775, and 20 slow calls, most of them an `open` for writing, such as 131001099, 131208223 and 131319363.
+**100,000 fresh mount seeds at 8729fed,** ten thousand from each of 131000000, 131100000 and so on. Twenty-three failed. Three have since been mended: [a needless `ELOOP`](bug-late-lookup-finds-a-loop.md),
+[a healthy client's eviction](bug-far-holder-passes-its-new-leader-by.md), and [a shard on slow disks that did not serve for 90 s](bug-slow-disk-passes-for-quick.md). The other 20 are slow calls that are not traced, most of them an `open` for writing, such as 131001099, 131208223 and 131319363.

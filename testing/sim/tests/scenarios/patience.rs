@@ -36,7 +36,11 @@ struct Walk {
 impl Farm {
     /// Each directory is on another shard, as far as there are enough. Time has passed, and `beat` more.
     fn new(shards: u16, holders: usize, beat: Duration) -> Farm {
-        let mut world = World::new(0, sharded(shards));
+        Farm::with(sharded(shards), holders, beat)
+    }
+
+    fn with(settings: Settings, holders: usize, beat: Duration) -> Farm {
+        let (shards, mut world) = (settings.shards, World::new(0, settings));
         let (maker, reader) = (world.add_client(), world.add_client());
         let holders = Vec::from_iter((0..holders).map(|_| world.add_client()));
         let (mut dirs, mut homes) = (Vec::new(), BTreeSet::new());

@@ -208,6 +208,30 @@ fn a_distant_holder_that_has_reached_one_leader_has_time_to_chase_the_next_ones(
     }
 }
 
+/// Each break takes a greeting with it. By the time that the holder hears of that, it is trying other servers.
+#[test]
+fn a_distant_holder_greets_a_new_leader_again_as_soon_as_their_connection_breaks() {
+    for (servers, moment) in
+        [3, 4].into_iter().flat_map(|it| (0..15).map(move |step| (it, millis(100) * step)))
+    {
+        let mut farm = Farm::with(Settings { servers, ..sharded(1) }, 2, Duration::ZERO);
+        let (ino, shard) = (append(&mut farm), ShardId(0));
+        farm.world.set_distance(farm.holders[0], FAR);
+        let old = farm.world.leader(shard);
+        farm.world.rotate_leader(shard);
+        farm.world
+            .await_that("another server led", |it| it.leader(shard).is_some_and(|new| Some(new) != old));
+        let new = farm.world.leader(shard).unwrap();
+        let open = farm.world.spawn(farm.reader, async move |fs| fs.open_in(OpenMode::WRITE, ino).await);
+        for pause in [moment, millis(1520)] {
+            farm.world.run_for(pause);
+            farm.world.reset_connections(new);
+        }
+        farm.world.join(open).unwrap();
+        farm.assert_unharmed(0);
+    }
+}
+
 /// The patience outlasts the cut, but not the pause that TCP makes after it. So the holder must dial afresh in time.
 #[test]
 fn a_holder_that_is_cut_off_for_under_two_seconds_as_it_is_asked_keeps_its_work() {
