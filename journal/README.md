@@ -168,6 +168,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A running majority that an override had passed over went on confirming changes](bug-passed-over-majority-goes-on.md)
 - [Servers that an override had passed over did harm on their return (L6)](bug-passed-over-servers-return.md)
 - [Anybody could read private files from a server's disk or a directory store (S2)](bug-private-bytes-readable-on-disk.md)
+- [Past a million random names, creates in a directory slowed to 130 a second](bug-random-names-slow-a-huge-directory.md)
 - [A holder that waited for another shard was evicted for a short cut](bug-rare-reports-shorten-the-patience.md)
 - [A read got a zero that was never in the file](bug-read-gets-a-zero-at-the-end.md)
 - [After `mount -o remount,ro`](bug-read-only-remount.md)

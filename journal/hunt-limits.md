@@ -18,7 +18,7 @@ on 32 cores that other work kept at a load of 150 to 280. So the times are long,
 | The leader's disk hung 2 s after the others had had one slow sync. A read waited 8.2 s, against 3.0 s otherwise. | A slow sync counts against a successor for 10 s (`Writes::sync_ticks`). | [Mended](bug-hung-leader-stays-after-a-slow-sync.md). |
 | Four mounts filled one directory to 4 million names. Its shard had 95 elections in 15 minutes, and was not healthy two minutes after a restart of all servers. | `Entries` keeps its leaves in one vector, and each split moves the rest. That took 95% of each replica's time. | [Mended](bug-huge-directory-changes-leaders.md). |
 | After an outage of the store, with 65,535 unsaved random names in shared directories, a create gave `ENOSPC`. | The shard refuses a right past 65,536, and the client does not wait for its own to go back. | [Mended](bug-name-rights-give-enospc.md). |
-| Past a million random names in a split directory, creates fell from 10,000 a second to 130. | For each query the leader counts 65,536 entries of the predicted range. | Count by leaves. |
+| Past a million random names in a split directory, creates fell from 10,000 a second to 130. | For each query the leader counts 65,536 entries of the predicted range. | [Mended](bug-random-names-slow-a-huge-directory.md). |
 
 By reading only: a directory is one chunk of a checkpoint, which LZ4 limited to 2 GiB. [Mended](bug-huge-directory-gets-no-checkpoint.md).
 

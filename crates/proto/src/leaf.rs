@@ -89,6 +89,11 @@ impl Leaf {
         self.parts().1.len()
     }
 
+    pub(crate) fn name_bytes(&self) -> usize {
+        let (entries, starts) = self.parts();
+        entries.len() - starts.len() * OVERHEAD
+    }
+
     pub(crate) fn shares_memory_with(&self, other: &Leaf) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
     }

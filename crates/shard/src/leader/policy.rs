@@ -6,9 +6,7 @@
 use std::time::Duration;
 
 use deputy_namespace::Inode;
-use deputy_proto::{
-    Entries, Ino, Instant, Intent, Kind, Mode, Name, NameRange, PART_BYTES, SessionId, Span, Target,
-};
+use deputy_proto::{Ino, Instant, Intent, Kind, Mode, Name, NameRange, PART_BYTES, SessionId, Span, Target};
 use rustc_hash::FxHashMap;
 
 use super::queues::Waiter;
@@ -239,10 +237,9 @@ impl Chooser {
 
 /// Or more than one reply should carry.
 fn has_more_entries(state: &State, dir: Ino, range: &NameRange, than: usize) -> bool {
-    let entries = state.tree().get(dir).and_then(Inode::dir).map(|dir| &dir.entries);
-    let mut bytes = 0;
-    entries.into_iter().flat_map(|entries| entries.within(range)).enumerate().any(|(before, (name, _))| {
-        bytes += Entries::wire_bytes_of(name);
-        before >= than || bytes > PART_BYTES
-    })
+    state
+        .tree()
+        .get(dir)
+        .and_then(Inode::dir)
+        .is_some_and(|it| it.entries.exceed_within(range, than, PART_BYTES))
 }
