@@ -10,10 +10,13 @@ The kernel keeps no record of its own of these locks, so nothing there disagrees
 
 **Tests.** `locks::a_lock_at_the_end_goes_by_…`, and one of the arithmetic in `serve/src/server/locks.rs`.
 
+**A 32-bit program** still got the old size, which the fix's author had noted. Its `fcntl` and `fcntl64` are now read too, on x86-64, each with its own layout. `a_lock_from_the_end_is_read_in_each_of_its_layouts` has those.
+
 **Cost.** A lock or unlock that the mount decides alone took 49 µs in a debug build, on a busy machine; a release build without the fix took 10. A call from the end also waits for the file's writer, as a `stat` does.
 
 **Still open.** The kernel refuses a range that starts before byte 0 by its own size, with `EINVAL` and no request. `a_lock_may_reach_back_…` is expected to fail.
-The old size is also used if the caller is a 32-bit program, or its memory can't be read within two seconds. A mount without `CAP_SYS_PTRACE` may not read it at all.
+The old size is also used if the caller's memory can't be read within two seconds, or it is a 32-bit program on another processor than x86-64. A mount without `CAP_SYS_PTRACE` may not read it at all.
+The request is then the same as for a range from the start, and to refuse all of those would end locking there. `a_lock_at_the_end_goes_by_the_new_size_though_its_call_is_hidden` is expected to fail.
 
 ## Others that the kernel decides alone
 

@@ -39,6 +39,16 @@ impl TestCluster {
         TestCluster::up(&format!("{options} --small-write-bytes 0"))
     }
 
+    /// `up`, as in a container without `CAP_SYS_PTRACE`. Its mounts can read neither the test's system calls nor its memory.
+    pub(crate) fn up_with_hidden_calls(options: &str) -> TestCluster {
+        let cluster = TestCluster::up(&format!("{options} --no-start"));
+        let mut setpriv = Command::new("setpriv");
+        succeed(
+            setpriv.args(["--bounding-set", "-sys_ptrace", DEPUTY]).args(cluster.up_command().get_args()),
+        );
+        cluster
+    }
+
     /// `up`, with servers that checkpoint and trim their logs after every few hundred files.
     pub(crate) fn up_with_short_logs(options: &str) -> TestCluster {
         TestCluster::up_with_short_logs_and(options, "")

@@ -71,6 +71,16 @@ fn a_lock_may_reach_back_over_what_another_mount_has_added() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a hidden lock from the old end")]
+fn a_lock_at_the_end_goes_by_the_new_size_though_its_call_is_hidden() {
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let [here, there] = grown_elsewhere(&cluster);
+    let set = |file| fcntl(file, FcntlArg::F_OFD_SETLK(&at_end(libc::F_WRLCK, 0)));
+    set(&here).unwrap();
+    assert!(set(&there).is_err(), "known issue: a hidden lock from the old end");
+}
+
+#[test]
 #[should_panic(expected = "known issue: read-only superblock")]
 fn syncfs_reports_a_loss_after_root_has_made_the_mount_read_only() {
     let cluster = cluster_with("mkdir p");

@@ -26,7 +26,7 @@ use super::peeks::Peeks;
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
 use super::readers::Readers;
-use super::system_call::{Batch, append_flag, is_ftruncate, lock_address, lock_from_end, paths_to_change};
+use super::system_call::{Batch, Flock, append_flag, is_ftruncate, paths_to_change};
 use super::tasks::{Pool, run};
 use crate::kernel::{Device, Errand, OwnCalls};
 use crate::placement::Placement;
@@ -321,10 +321,10 @@ impl Callers for Linux {
     }
 
     async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd> {
-        let address = lock_address(&self.system_call(thread).await)?;
-        let read = self.pool.unblock(move || Task::from(thread).bytes_at(address));
+        let lock = Flock::of(&self.system_call(thread).await)?;
+        let read = self.pool.unblock(move || lock.range(&Task::from(thread).memory()?));
         match select(pin!(read), Delay::new(PATIENCE_WITH_MEMORY)).await {
-            Either::Left((lock, _)) => lock_from_end(&lock?),
+            Either::Left((range, _)) => range,
             Either::Right(_) => None,
         }
     }

@@ -92,17 +92,43 @@ pub(super) fn is_ftruncate(call: &str) -> bool {
     number(call).is_some_and(|number| FTRUNCATE.contains(&number))
 }
 
-/// Where the `struct flock` is, for a call that has made a request about a lock.
-pub(super) fn lock_address(call: &str) -> Option<u64> {
-    argument(call, 2).filter(|_| number(call) == Some(libc::SYS_fcntl))
+/// The `struct flock` of a call that has made a request about a lock.
+pub(super) struct Flock {
+    address: u64,
+    /// Where `l_start` is in it. `l_len` follows.
+    start_at: u64,
+    has_short_offsets: bool,
 }
 
-/// `lock` is a `struct flock`, as far as its range goes.
-pub(super) fn lock_from_end(lock: &[u8; offset_of!(libc::flock, l_pid)]) -> Option<FromEnd> {
-    let whence = i16::from_ne_bytes(*lock[offset_of!(libc::flock, l_whence)..].first_chunk()?);
-    let [start, len] = [offset_of!(libc::flock, l_start), offset_of!(libc::flock, l_len)]
-        .map(|at| lock[at..].first_chunk().copied().map(i64::from_ne_bytes));
-    (i32::from(whence) == libc::SEEK_END).then_some(FromEnd { start: start?, len: len? })
+impl Flock {
+    /// `fcntl` and `fcntl64`, for 32-bit programs.
+    const CALLS_32: &[libc::c_long] = if cfg!(target_arch = "x86_64") { &[55, 221] } else { &[] };
+    /// There these take offsets of 32 bits, and the other commands a `struct flock64`.
+    const SHORT_COMMANDS: [i32; 3] = [libc::F_GETLK, libc::F_SETLK, libc::F_SETLKW];
+
+    pub(super) fn of(call: &str) -> Option<Flock> {
+        let (number, command, address) = (number(call)?, argument(call, 1)? as i32, argument(call, 2)?);
+        if number == libc::SYS_fcntl {
+            let start_at = offset_of!(libc::flock, l_start) as u64;
+            return Some(Flock { address, start_at, has_short_offsets: false });
+        }
+        let has_short_offsets = Flock::SHORT_COMMANDS.contains(&command);
+        let address = u64::from(address as u32);
+        Flock::CALLS_32.contains(&number).then_some(Flock { address, start_at: 4, has_short_offsets })
+    }
+
+    /// Nothing unless it counts from the end.
+    pub(super) fn range(&self, memory: &File) -> Option<FromEnd> {
+        let whence = read(memory, self.address, offset_of!(libc::flock, l_whence) as u64)?;
+        (i32::from(i16::from_ne_bytes(whence)) == libc::SEEK_END).then_some(())?;
+        let offset = |index: u64| match self.has_short_offsets {
+            true => {
+                read(memory, self.address, self.start_at + 4 * index).map(|it| i32::from_ne_bytes(it).into())
+            }
+            false => read(memory, self.address, self.start_at + 8 * index).map(i64::from_ne_bytes),
+        };
+        Some(FromEnd { start: offset(0)?, len: offset(1)? })
+    }
 }
 
 pub(super) fn append_flag(call: &str) -> AppendFlag {
@@ -179,5 +205,27 @@ mod tests {
         );
         let hidden = [flag(libc::SYS_pwritev2, "0x0"), flag(libc::SYS_io_submit, "0x7f"), append_flag("")];
         assert_eq!(hidden, [AppendFlag::Hidden; 3]);
+    }
+
+    #[test]
+    #[cfg(target_arch = "x86_64")]
+    fn a_lock_from_the_end_is_read_in_each_of_its_layouts() {
+        let (start, len) = ((-3i64).to_le_bytes(), 8i64.to_le_bytes());
+        let [short, long] = [4, 8].map(|width| [&start[..width], &len[..width]].concat());
+        let layouts = [
+            (72, 6, 4, &long),
+            (55, 6, 0, &short),
+            (221, 7, 0, &short),
+            (221, 13, 0, &long),
+            (221, 37, 0, &long),
+        ];
+        for (number, command, padding, range) in layouts {
+            let memory = tempfile::tempfile().unwrap();
+            memory.write_all_at(range, 0x14 + padding).unwrap();
+            let lock = Flock::of(&format!("{number} 0x3 {command:#x} 0x10 0x0 0x0 0x0 0x7f 0x7f\n")).unwrap();
+            assert_eq!(lock.range(&memory), None);
+            memory.write_all_at(&[libc::SEEK_END as u8], 0x12).unwrap();
+            assert_eq!(lock.range(&memory), Some(FromEnd { start: -3, len: 8 }), "{number} {command}");
+        }
     }
 }
