@@ -89,6 +89,14 @@ impl Unsettled {
         self.doubts_essentials(node) && self.0[&node].running.is_none()
     }
 
+    /// A round has yet to drop the pages and then give the kernel new essentials.
+    pub(crate) fn withholds_essentials(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|state| match state.running {
+            Some(_) => state.told.is_none(),
+            None => state.pending.is_some_and(|(doubts, _)| doubts.essentials && doubts.pages),
+        })
+    }
+
     pub(crate) fn add(&mut self, node: NodeId, mut doubts: Doubts, serial: Serial) {
         doubts.essentials &= Defence::SettleEssentials.is_on();
         doubts.pages &= Defence::SettlePages.is_on();

@@ -106,4 +106,28 @@ mod tests {
             passed.as_mut().now_or_never().is_some()
         }));
     }
+
+    /// It would then copy zeros. The test before this one says why the size does not wait.
+    #[test]
+    #[should_panic(expected = "known issue: a size passes a starved reader")]
+    fn a_size_waits_for_a_reader_that_is_starved_for_seconds() {
+        let readers = Readers::default();
+        readers.note(Reading { thread: Tid(1), node: NodeId(7), request: 1 });
+        let mut passed = pin!(readers.let_pass(NodeId(7), |_| Some(Duration::ZERO)));
+        let has_passed = (0..1000).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            passed.as_mut().now_or_never().is_some()
+        });
+        assert!(!has_passed, "known issue: a size passes a starved reader");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a reader is forgotten among hundreds")]
+    fn a_size_waits_for_a_reader_among_hundreds() {
+        let readers = Readers::default();
+        readers.note(Reading { thread: Tid(1), node: NodeId(7), request: 1 });
+        (2..500).for_each(|it| readers.note(Reading { thread: Tid(it), node: NodeId(8), request: 1 }));
+        let passed = readers.let_pass_within(Duration::MAX, NodeId(7), |_| Some(Duration::ZERO));
+        assert!(passed.now_or_never().is_none(), "known issue: a reader is forgotten among hundreds");
+    }
 }
