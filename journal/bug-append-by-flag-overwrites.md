@@ -38,10 +38,13 @@ Appends of 3 MB, entries in a mapping of the file itself, and four appenders on 
 A plain write with hidden flags at the old end is refused until a `stat`, `open` or `read` on its mount has brought the new size. After more than 1,024 sizes between two writes, so may be one anywhere beyond those.
 `it_does_so_too_before_anybody_on_its_mount_has_asked_for_the_size` is expected to fail.
 
+**A hidden `RWF_NOAPPEND`** appended. But an append begins at the kernel's size. So while that is not in doubt, and no older one counts, a write that begins elsewhere on a descriptor with `O_APPEND` is now made where it says.
+`an_asynchronous_write_that_waives_o_append…` failed without that. A wrong guess would overwrite, so the simulator checks at each of its appends that this rule would not have taken it for one. `appends_whose_calls_are_hidden_all_stand` does so on real mounts. It costs nothing.
+
 ## Still open
 
 For io_uring, a batch that mixes flags, and a mount without `CAP_SYS_PTRACE`. Where the old end is a hole, or the file has been cut, such an append lands there. It covers nothing, but a later write to that hole covers it.
-`an_asynchronous_append_by_flag_lands_at_the_end_after_another_mounts_truncation` is expected to fail. A hidden `RWF_NOAPPEND` appends, and has such a test too.
+`an_asynchronous_append_by_flag_lands_at_the_end_after_another_mounts_truncation` is expected to fail. A hidden `RWF_NOAPPEND` appends if it begins at the old end, or while the kernel is being given a new size: `so_it_does_at_the_old_end`.
 
 Through FUSE no daemon can do better than refuse. In Linux 6.1 and 6.12, `generic_write_checks` takes the offset from the cached size with no request before it, and `fuse_write_flags` passes on only the flags for syncing.
 So an append and a plain write at that size make the same request. No reply has the kernel make the call again, since `fuse_dev_do_write` takes none of the errors that restart one. Linux 7.3 behaves alike.

@@ -246,6 +246,11 @@ impl Inodes {
         (inode.essentials.size == offset || inode.ends.contains(thread, offset)).then_some(inode.ends.version)
     }
 
+    /// The size, unless an append may have begun at another.
+    pub(crate) fn only_end(&self, node: NodeId) -> Option<u64> {
+        self.0.get(&node).filter(|inode| !inode.ends.awaits_fence()).map(|inode| inode.essentials.size)
+    }
+
     pub(crate) fn has_writers(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|inode| inode.writers > 0)
     }

@@ -8,10 +8,10 @@ use std::process::Command;
 use std::thread;
 
 use nix::libc;
-use rustix::fs::ftruncate;
+use rustix::fs::{OFlags, fcntl_setfl, ftruncate};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
-use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, succeed};
+use crate::harness::{NO_TIMEOUTS, TestCluster, succeed};
 
 fn shared_log() -> (TestCluster, [PathBuf; 2]) {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
@@ -178,9 +178,7 @@ print(*(write(here, b'A;', offset, 0) for offset in (2, 4, 0, 8, 2)))";
 /// As in a container without `CAP_SYS_PTRACE`. There every write has hidden flags, and no `ftruncate` is seen.
 #[test]
 fn a_thread_that_has_seen_the_new_size_may_write_or_cut_at_the_old_though_its_calls_are_hidden() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS} --no-start"));
-    let mut setpriv = Command::new("setpriv");
-    succeed(setpriv.args(["--bounding-set", "-sys_ptrace", DEPUTY]).args(cluster.up_command().get_args()));
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|mount| File::create(cluster.mount(mount).join("log")).unwrap());
     let add = |offset| there.write_all_at(b"B;B;", offset).unwrap();
     let size = || here.metadata().unwrap().len();
@@ -278,10 +276,47 @@ print(write(here, b'..', 2, 0, reads=True))";
 }
 
 #[test]
-#[should_panic(expected = "known issue: an asynchronous write can't waive O_APPEND")]
 fn an_asynchronous_write_that_waives_o_append_goes_where_it_says() {
     let outputs = with_hidden_flags(WAIVE_O_APPEND);
-    let is_unheeded = outputs == ["1 0;1"] || outputs == ["ENOTSUP 0;"];
+    assert!(outputs == ["1 1;"] || outputs == ["ENOTSUP 0;"], "{outputs:?}");
+}
+
+/// It begins at the size that the kernel has, so an append would make the same request.
+#[test]
+#[should_panic(expected = "known issue: an asynchronous write can't waive O_APPEND")]
+fn so_it_does_at_the_old_end() {
+    let script = "
+here = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND)
+os.pwrite(there, b'B;', 2)
+print(write(here, b'1', 2, 0x20))";
+    let outputs = with_hidden_flags(script);
+    let is_unheeded = outputs == ["1 0;B;1"] || outputs == ["ENOTSUP 0;B;"];
     assert!(!is_unheeded, "known issue: an asynchronous write can't waive O_APPEND");
-    assert_eq!(outputs, ["1 1;"]);
+    assert_eq!(outputs, ["1 0;1;"]);
+}
+
+/// None may pass for a write that waives `O_APPEND`. The long ones come in several parts.
+#[test]
+fn appends_whose_calls_are_hidden_all_stand() {
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let paths = [0, 1].map(|mount| cluster.mount(mount).join("log"));
+    let length = |round| if round % 20 == 0 { 1_200_000 } else { 3001 };
+    File::create(&paths[0]).unwrap();
+    thread::scope(|scope| {
+        for (letter, path) in (b'a'..).zip(paths.iter().chain(&paths)) {
+            scope.spawn(move || {
+                let mut file = File::options().read(letter > b'b').write(true).open(path).unwrap();
+                fcntl_setfl(&file, OFlags::APPEND).unwrap();
+                for round in 0..60 {
+                    file.write_all(&vec![letter; length(round)]).unwrap();
+                    (round % 3 == 0).then(|| file.metadata().unwrap());
+                }
+            });
+        }
+    });
+    let (log, each) = (fs::read(&paths[0]).unwrap(), (0..60).map(length).sum::<usize>());
+    assert_eq!(
+        b"abcd\0".map(|it| log.iter().filter(|&&byte| byte == it).count()),
+        [each, each, each, each, 0]
+    );
 }

@@ -222,7 +222,9 @@ impl Thread {
             is_direct: file.open.is_direct,
             drops_privileges: false,
         };
+        self.set(|status| status.appends_at = (flags.0 & libc::O_APPEND != 0).then_some((ino, offset)));
         let result = self.fuse_write(write).await;
+        self.set(|status| status.appends_at = None);
         drop(page_lock);
         if drops_page && result.is_ok() {
             self.drop_page(inode).await;

@@ -169,6 +169,11 @@ impl Callers for Daemon {
     }
 
     async fn append_flag(&self, thread: Tid) -> AppendFlag {
+        let machine = self.machine();
+        if let Some((ino, offset)) = machine.threads.borrow().get(&thread).and_then(|it| it.appends_at) {
+            let overwrites = machine.server.inspect_cache(|cache| cache.is_no_end(ino, offset));
+            assert!(!overwrites, "with hidden flags, an append to {ino} would have been made at {offset}");
+        }
         let is_hidden = self.machine().threads.borrow().get(&thread).is_some_and(|it| it.hides_flags);
         if is_hidden { AppendFlag::Hidden } else { AppendFlag::Absent }
     }

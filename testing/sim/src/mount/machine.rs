@@ -52,6 +52,8 @@ pub(super) struct ThreadStatus {
     pub is_making_name: bool,
     /// Its writes come through io_uring, so their flags can't be read.
     pub hides_flags: bool,
+    /// The file and the offset, while it waits for an append.
+    pub appends_at: Option<(Ino, u64)>,
     /// It has been sent a fatal signal.
     pub is_dying: bool,
     /// It waits for a reply, a timer or an inode's lock. A wait for a page does not count.
