@@ -34,6 +34,7 @@ Dirty pages are now written back ahead of the other mount's write if this mount 
 - While the recall then waits for the store, so does a read of that file that needs a page.
 - An outage that outlasts the lease takes the pages of open files, and their mappings then wait for its end. Each file with stores keeps a thread waiting meanwhile.
 - If the mount is evicted and stays away until a removed file has been freed, a mapping of that file gets `SIGBUS` for a page that has gone. For a library that was removed while the mount was away, that is every page.
+  `a_mapped_library_outlives_its_name_while_its_mount_is_evicted_and_away` is expected to fail. Keeping the pages would show old bytes if the file was written, and [the file can't be kept](bug-open-file-ends-with-an-eviction.md).
 - When stores are lost to another mount's write, their page has gone too. So the next use of it is `SIGBUS`, where it used to work until `msync` gave `EIO`.
 
 **What the purge broke, and what it missed.**

@@ -22,7 +22,7 @@ A killed writer waits for the write-back of those pages, as its `close` would.
 That loss needs no fault. Another mount appends; this one reads the page again and stores into it; a second thread writes at the old end with hidden flags, and gets `ESTALE`. With two mounts a user could already bring
 about a loss, by storing into a stale page. On one mount none came of `RLIMIT_FSIZE`, the largest offsets, a bad buffer, set-id bits, signals, kills or `io_submit`; nor of another mount's `exec` or `unlink`.
 That write is [no longer refused](bug-append-by-flag-overwrites.md#flags-that-cant-be-read) after a `stat`, `open` or `read`. It still is if it takes the inode's lock before the fence can,
-or if the size came with the answer to a change such as `chmod`. It may then be an append that began at the old size, or a plain write that has covered a store. No test wins that race.
+or if the size came with the answer to a change such as `chmod`. It may then be an append that began at the old size, or a plain write that has covered a store. No test wins that race. For `chmod`, `sim: and_if_only_a_chmod_has_brought_it` is expected to fail. To count that answer as a fence would not be safe: a write sends one itself to clear set-id bits, after it has chosen its offset.
 
 **A lookup brought the new size too,** as for `O_PATH`, and no fence followed. Now the kernel is made to discard a lookup's attributes while a file that is open for writing waits for a round to give it a new size.
 The write is then refused all the same, but it lies beyond the kernel's end of the file, where no store counts and no write-back goes. That costs such a lookup one notification.
@@ -54,5 +54,6 @@ Only `/proc/locks` lists a file's leases, and reading that stops all locking on 
 - On 6.1 and 6.12 a mapping shows the killed write's bytes until the page is read again (`a_write_that_is_killed_before_the_mount_reads_it_stays_in_an_old_kernels_page`).
   To drop a file's pages when a killed process closes it would shorten that, and has not been tried. Nothing can end it, since the bytes are there before any request.
 - By the source, a write-back between the copy and the request saves the write's bytes, though the write may then fail. No store is lost by that.
+  The mount can't tell those bytes from stores. `sim: a_write_that_fails_has_no_effect_though_its_page_was_written_back_as_it_began` sends the two requests in that order, and is expected to fail.
 
 **Not built.** *Save the rest of the page, and leave out only the write's bytes.* A store under the copy would be lost in silence.

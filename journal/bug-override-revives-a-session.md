@@ -29,6 +29,7 @@ To end all sessions at each cold start would cost every mount its unsaved work a
 
 **Cost.** Uploaded bytes stay in memory until their batch is saved, and count toward the 128 MiB at which writes to that shard wait. After a cold start, each unsaved batch with such bytes is read back, or uploaded again if it is not whole.
 So it waits if that mount can't reach the store, and so does whatever the mount had given back since, with all that it gives back later. One that had shared bytes shares none, and waits for a store that is full. Greetings, welcomes and `Prepared` are a few bytes longer.
+`sim: a_sync_of_what_has_been_uploaded_needs_no_store_after_every_server_has_restarted` shows that wait, and is expected to fail. Without it a sync could rest on a pack that is gone.
 
 **A first attempt** wrote every such pack again. After a plain power cut with a full store, the sync then hung. So did other mounts' calls on saved files, if a handback had been sealed behind the batch.
 `a_pack_that_the_store_has_confirmed_…` in the client and `a_pack_that_is_still_whole_…` in the packs' `faults.rs` show the cure.

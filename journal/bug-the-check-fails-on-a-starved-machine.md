@@ -9,3 +9,9 @@
 | 1 | A mount 1.46 s away was evicted 2.6 s after it had become distant, and lost two changes, loudly | Not traced. No leader changed. It did not happen again in 70 runs that traced the routes |
 
 **Not mended.** `make test` now runs these two tests with no other beside them, so that only the checker's own faults strike. Their limits, seed and workload are the same. **Cost:** about two minutes.
+
+**The first eviction is now scripted:** `sim: a_holder_that_is_suddenly_far_away_keeps_its_work_while_two_leaders_stall_in_turn` is expected to fail. The holder's answer reaches a leader that has just stalled, and so does its next greeting.
+Each hint of a new leader is a round trip old, and its time ends one recall timeout after it was first asked. To give it more would keep the reader past promise 3, and the leader can't tell it from a dead one.
+
+**The second has no test of its own,** since its cause is not known, and only a machine at such a load has shown it, once. A daemon that got no processor for 0.8 s would explain it, since distance comes out of the patience.
+`a_distant_holder_that_pauses_for_under_two_seconds…` shows that much.

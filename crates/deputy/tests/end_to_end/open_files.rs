@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write, read_to_string};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread::{self, sleep};
@@ -359,4 +360,40 @@ fn an_open_fifo_outlives_its_name_whichever_mount_removes_that() {
     sleep(Duration::from_secs(25));
     let links = fifos.each_ref().map(|fifo| rustix::fs::fstat(fifo).map(|stat| stat.st_nlink));
     assert_eq!(links, [Ok(0); 2]);
+}
+
+/// Its pages go when the lease ends, and the shard can't tell the mount from a dead one, whose files must not be kept for ever.
+#[test]
+#[should_panic(expected = "known issue: a removed library gives SIGBUS")]
+fn a_mapped_library_outlives_its_name_while_its_mount_is_evicted_and_away() {
+    const SCRIPT: &str = "
+import mmap, os, resource, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+pages = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+print(pages[0], flush=True)
+sys.stdin.read()
+assert pages[0] == ord('c')";
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    bash(&cluster.mount(0), "echo code >library; sync -f .");
+    let mut python = Command::new("python3");
+    python.args(["-c", SCRIPT]).arg(cluster.mount(0).join("library"));
+    let mut program = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(program.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    let inodes = || rustix::fs::statvfs(cluster.mount(1)).map(|it| it.f_files - it.f_ffree).unwrap();
+    eventually("the library is counted", || inodes() == 2);
+    // It must be in the way as a writer, to be evicted.
+    bash(&cluster.mount(0), "chmod 755 library; sync -f .");
+    cluster.pause(&[Node::Mount(0)]);
+    bash(&cluster.mount(1), "rm library; sync -f .");
+    eventually("it has been freed", || inodes() == 1);
+    cluster.resume(&[Node::Mount(0)]);
+    eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
+    eventually("the page has been dropped", || {
+        let maps = fs::read_to_string(format!("/proc/{}/smaps", program.id())).unwrap();
+        let mut lines = maps.lines().skip_while(|line| !line.contains("/library"));
+        lines.find(|line| line.starts_with("Rss:")).unwrap().ends_with(" 0 kB")
+    });
+    let status = program.wait().unwrap();
+    assert_ne!(status.signal(), Some(nix::libc::SIGBUS), "known issue: a removed library gives SIGBUS");
+    assert!(status.success());
 }

@@ -146,3 +146,29 @@ fn a_client_that_cannot_learn_a_transactions_fate_says_so_and_then_sees_it() {
     }
     assert!(unknown_fates > 0);
 }
+
+/// Its upload has been confirmed, but a power cut looks just like disks that have gone back to before its pack was collected.
+#[test]
+#[should_panic(expected = "known issue: a new era has unsaved writes read back")]
+fn a_sync_of_what_has_been_uploaded_needs_no_store_after_every_server_has_restarted() {
+    let [after_a_pause, after_a_restart] = [false, true].map(|restarts| {
+        let (mut world, a, _) = cluster();
+        pause_servers(&mut world);
+        must(&mut world, a, async |fs| fs.put("d/f", "uploaded").await);
+        let sync = world.spawn(a, async |fs| fs.syncfs().await);
+        world.run_for(secs(2));
+        world.set_cut_from_store(a, true);
+        if restarts {
+            restart_servers(&mut world);
+        } else {
+            world.servers().into_iter().for_each(|server| world.resume(server));
+        }
+        let is_in_time = world.run_until(secs(30), |_| sync.is_done());
+        world.set_cut_from_store(a, false);
+        assert_eq!(world.join(sync), Ok(()));
+        world.audit();
+        is_in_time
+    });
+    assert!(after_a_pause);
+    assert!(after_a_restart, "known issue: a new era has unsaved writes read back");
+}

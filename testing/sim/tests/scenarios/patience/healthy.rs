@@ -271,6 +271,36 @@ fn a_distant_holder_that_pauses_for_under_two_seconds_as_it_is_asked_keeps_its_w
     assert!(synced.is_ok(), "known issue: distance comes out of the patience");
 }
 
+/// Its answer reaches each leader just as that stalls. However many come and go, a recall lasts one recall timeout.
+#[test]
+#[should_panic(expected = "known issue: a distant holder misses two leaders")]
+fn a_holder_that_is_suddenly_far_away_keeps_its_work_while_two_leaders_stall_in_turn() {
+    for (beat, stall) in beats().flat_map(|beat| [1400, 1500, 1600, 1700].map(|it| (beat, millis(it)))) {
+        let outcome = std::panic::catch_unwind(|| {
+            let mut farm = Farm::new(1, 2, beat);
+            work(&mut farm.world, farm.holders[0], farm.dirs[0], "unsaved");
+            farm.world.set_distance(farm.holders[0], FAR);
+            let walk = farm.walk();
+            farm.world.run_for(FAR);
+            for _ in 0..2 {
+                farm.world.await_that("it had a leader", |world| world.leader(ShardId(0)).is_some());
+                let leader = farm.world.leader(ShardId(0)).unwrap();
+                farm.world.pause(leader);
+                farm.world.run_for(stall);
+                farm.world.resume(leader);
+                farm.world.run_for(millis(50));
+            }
+            farm.world.join(walk.task);
+            farm.assert_unharmed(0);
+        });
+        if let Err(failure) = outcome {
+            let failure = failure.downcast::<String>().unwrap();
+            assert!(failure.contains("was healthy, and shard 0 evicted it"), "{failure}");
+            panic!("known issue: a distant holder misses two leaders");
+        }
+    }
+}
+
 /// The shard hears nothing for a whole patience, as it would of a dead holder.
 #[test]
 #[should_panic(expected = "known issue: a starved daemon is evicted")]
