@@ -9,6 +9,7 @@
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs
 //! <cluster>/marks/0-<server>              how far the shards have got, as one server knows it
 //! <cluster>/marks/1-<number>              a ticket, which a cold start deletes
+//! <cluster>/marks/<random>-<server>       a copy of that server's marks
 //! ```
 //!
 //! Cluster ids are random, so clusters that share a bucket never see each other's packs. The marker is

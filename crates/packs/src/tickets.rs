@@ -8,7 +8,7 @@ use deputy_proto::{PackId, Seq, SessionId};
 use crate::backend::{MARKS, pack_name};
 use crate::{Store, StoreError};
 
-const TICKETS: SessionId = SessionId(1);
+pub(crate) const TICKETS: SessionId = SessionId(1);
 
 fn name(number: u64) -> PackId {
     PackId { shard: MARKS, session: TICKETS, batch: Seq(number) }

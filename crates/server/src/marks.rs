@@ -12,7 +12,8 @@ use std::sync::{Mutex, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use deputy_packs::{Store, StoreError};
+use bytes::Bytes;
+use deputy_packs::{MarksCopy, Store, StoreError};
 use deputy_proto::{ServerId, ShardId, decode, encode};
 use deputy_replica::{Limits, Mark, Replica, Role, Waiting};
 use deputy_replica_host::Handle;
@@ -74,7 +75,7 @@ pub(crate) struct Reading {
     unreadable: Vec<(ServerId, StoreError)>,
     /// This server had spent its ticket before.
     has_spent: bool,
-    /// The store lacks some of what it had. A write that was given up may land after a later one.
+    /// The store lacks some of what it had.
     has_gone_back: bool,
 }
 
@@ -94,6 +95,10 @@ pub(crate) struct Marks {
     stored: Mutex<Record>,
     /// That includes all that this server's own object has.
     knows_own_object: AtomicBool,
+    /// Its own, unless none has been written or the last write failed.
+    copy: Mutex<Option<MarksCopy>>,
+    /// The copy lacks some of what this process has written.
+    is_copy_behind: AtomicBool,
     /// Those in the store, as far as is known.
     tickets: Mutex<Range<u64>>,
     /// This process has spent one, or found that it can't.
@@ -102,8 +107,8 @@ pub(crate) struct Marks {
 
 impl Marks {
     pub(crate) fn new(store: Store, server: ServerId) -> Marks {
-        let (stored, knows_own_object, tickets, has_spent) = Default::default();
-        Marks { store, server, stored, knows_own_object, tickets, has_spent }
+        let (stored, knows_own_object, copy, is_copy_behind, tickets, has_spent) = Default::default();
+        Marks { store, server, stored, knows_own_object, copy, is_copy_behind, tickets, has_spent }
     }
 
     fn read(&self) -> Result<Reading, StoreError> {
@@ -164,8 +169,14 @@ impl Marks {
         let mut stored = self.stored.lock().unwrap();
         let mut new = stored.clone();
         change(&mut new);
-        self.store.write_marks(self.server, encode(&new).into())?;
+        let bytes = Bytes::from(encode(&new));
+        self.store.write_marks(self.server, bytes.clone())?;
         *stored = new;
+        // A store that has room for only one must do.
+        let mut copy = self.copy.lock().unwrap();
+        let copied = self.store.copy_marks(self.server, bytes, copy.take());
+        *copy = copied.inspect_err(|error| debug!(%error, "cannot copy the marks")).ok();
+        self.is_copy_behind.store(copy.is_none(), Relaxed);
         Ok(())
     }
 
@@ -203,7 +214,9 @@ impl Marks {
         let stored = self.stored.lock().unwrap();
         reading.unreadable.iter().try_for_each(|&(server, _)| {
             warn!(server = server.0, "replacing a server's unreadable marks in the object store");
-            self.store.write_marks(server, encode(&*stored).into())
+            let bytes = Bytes::from(encode(&*stored));
+            self.store.write_marks(server, bytes.clone())?;
+            self.store.copy_marks(server, bytes, None).map(drop)
         })
     }
 
@@ -246,7 +259,7 @@ impl Marks {
             *read_at =
                 Instant::now() + if reading.unreadable.is_empty() { READ_INTERVAL } else { WRITE_INTERVAL };
             shards().for_each(|(shard, replica)| replica.with(reading.teller(shard)));
-            if reading.has_gone_back {
+            if reading.has_gone_back || self.is_copy_behind.load(Relaxed) {
                 self.write(|_| ()).inspect_err(|error| debug!(%error, "cannot write the marks"))?;
             }
         }
@@ -281,7 +294,9 @@ impl Marks {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::os::unix::fs::symlink;
+    use std::path::{Path, PathBuf};
 
     use deputy_cluster::Cluster;
     use deputy_replica::Position;
@@ -303,7 +318,7 @@ mod tests {
     }
 
     /// Server 0 has marked shard 0 at 9. Returns what it wrote when that was at 5.
-    fn with_a_write_under_way(store: &Store) -> (Marks, bytes::Bytes) {
+    fn with_a_write_under_way(store: &Store) -> (Marks, Bytes) {
         store.create().unwrap();
         let marks = Marks::new(store.clone(), ServerId(0));
         marks.write_shard(ShardId(0), at(5)).unwrap();
@@ -318,10 +333,11 @@ mod tests {
         let store = Store::open(&cluster).unwrap();
         let (marks, late) = with_a_write_under_way(&store);
         store.write_marks(server, late).unwrap();
+        // Or there would be nothing to put right.
+        fs::remove_file(copy_in(&dir_of_marks(&cluster))).unwrap();
         if is_another_unreadable {
-            let deputy_cluster::Store::Directory { path } = cluster.resolved_store() else { unreachable!() };
             // Not even root may read that.
-            symlink("/proc/sys/vm/drop_caches", path.join(format!("{}/marks/0-1", cluster.id))).unwrap();
+            symlink("/proc/sys/vm/drop_caches", dir_of_marks(&cluster).join("0-1")).unwrap();
         }
 
         marks.exchange(&[], &mut Instant::now(), &mut Instant::now(), &mut Instant::now()).unwrap();
@@ -339,16 +355,84 @@ mod tests {
         put_right_after_a_late_write(true);
     }
 
+    fn found_at_a_cold_start(store: &Store) -> Mark {
+        Marks::new(store.clone(), ServerId(0)).read().unwrap().stored.of(ShardId(0))
+    }
+
     #[test]
-    #[should_panic(expected = "known issue: a late write puts back the marks of servers that have stopped")]
     fn marks_outlast_a_write_that_lands_after_their_server_has_stopped() {
-        let (dir, server, shard) = (tempfile::tempdir().unwrap(), ServerId(0), ShardId(0));
+        let dir = tempfile::tempdir().unwrap();
         let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
         let (marks, late) = with_a_write_under_way(&store);
         drop(marks);
-        store.write_marks(server, late).unwrap();
-        let found = Marks::new(store, server).read().unwrap().stored.of(shard);
-        assert!([at(5), at(9)].contains(&found));
-        assert!(found == at(9), "known issue: a late write puts back the marks of servers that have stopped");
+        store.write_marks(ServerId(0), late).unwrap();
+        assert_eq!(found_at_a_cold_start(&store), at(9));
+    }
+
+    fn dir_of_marks(cluster: &Cluster) -> PathBuf {
+        let deputy_cluster::Store::Directory { path } = cluster.resolved_store() else { unreachable!() };
+        path.join(format!("{}/marks", cluster.id))
+    }
+
+    fn files_in(dir: &Path) -> Vec<PathBuf> {
+        fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_file()).collect()
+    }
+
+    fn copy_in(dir: &Path) -> PathBuf {
+        let copies = Vec::from_iter(files_in(dir).into_iter().filter(|it| !it.ends_with("0-0")));
+        assert_eq!(copies.len(), 1, "{copies:?}");
+        copies[0].clone()
+    }
+
+    /// Each process is killed with a write under way, to either of its objects. All of those land in the end.
+    #[test]
+    fn so_do_they_the_late_writes_of_any_number_of_earlier_processes() {
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = Cluster::new(dir.path().to_owned(), Vec::new());
+        let (store, dir, mut late) = (Store::open(&cluster).unwrap(), dir_of_marks(&cluster), Vec::new());
+        store.create().unwrap();
+        let serve = |index| Marks::new(store.clone(), ServerId(0)).write_shard(ShardId(0), at(index)).unwrap();
+        for index in 2..9 {
+            serve(index);
+            late.extend([copy_in(&dir), dir.join("0-0")].map(|path| (fs::read(&path).unwrap(), path)));
+        }
+        serve(9);
+        late.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        assert_eq!(found_at_a_cold_start(&store), at(9));
+        serve(10);
+        assert_eq!(files_in(&dir).len(), 2);
+    }
+
+    /// The cluster is idle from then on.
+    #[test]
+    fn a_copy_whose_write_has_failed_is_made_again_under_another_name() {
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = Cluster::new(dir.path().to_owned(), Vec::new());
+        let (store, dir) = (Store::open(&cluster).unwrap(), dir_of_marks(&cluster));
+        let (marks, late) = with_a_write_under_way(&store);
+        let copy = copy_in(&dir);
+        let late_copy = fs::read(&copy).unwrap();
+        fs::remove_file(&copy).and(fs::create_dir(&copy)).unwrap();
+        marks.write_shard(ShardId(0), at(10)).unwrap();
+        fs::remove_dir(&copy).unwrap();
+        marks.exchange(&[], &mut Instant::now(), &mut Instant::now(), &mut Instant::now()).unwrap();
+
+        assert_ne!(copy_in(&dir), copy);
+        fs::write(copy, late_copy).unwrap();
+        store.write_marks(ServerId(0), late).unwrap();
+        assert_eq!(found_at_a_cold_start(&store), at(10));
+    }
+
+    #[test]
+    fn an_override_gets_rid_of_a_copy_that_cannot_be_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = Cluster::new(dir.path().to_owned(), Vec::new());
+        let store = Store::open(&cluster).unwrap();
+        let (marks, _) = with_a_write_under_way(&store);
+        symlink("/proc/sys/vm/drop_caches", dir_of_marks(&cluster).join("77-1")).unwrap();
+        let reading = marks.read().unwrap();
+        assert_eq!(reading.unreadable.len(), 1);
+        marks.replace_unreadable(&reading).unwrap();
+        assert!(marks.read().unwrap().unreadable.is_empty());
     }
 }
