@@ -119,7 +119,6 @@ impl Rig {
             let reply = match request {
                 Request::Hello { sent, .. } => Reply::Welcome {
                     era: 0,
-                    is_prepared: false,
                     sent,
                     session: SessionId(1),
                     saved,

@@ -209,8 +209,6 @@ pub enum Reply {
         term: u64,
         /// If this has changed, a history that is gone may have collected what the unsaved batches point into.
         era: u64,
-        /// Whether the batch after `saved` is prepared, and so keeps the form in which it was sent.
-        is_prepared: bool,
     },
     /// Rights may be used until `sent + lease`.
     Renewed {

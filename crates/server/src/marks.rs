@@ -391,7 +391,8 @@ mod tests {
         let cluster = Cluster::new(dir.path().to_owned(), Vec::new());
         let (store, dir, mut late) = (Store::open(&cluster).unwrap(), dir_of_marks(&cluster), Vec::new());
         store.create().unwrap();
-        let serve = |index| Marks::new(store.clone(), ServerId(0)).write_shard(ShardId(0), at(index)).unwrap();
+        let serve =
+            |index| Marks::new(store.clone(), ServerId(0)).write_shard(ShardId(0), at(index)).unwrap();
         for index in 2..9 {
             serve(index);
             late.extend([copy_in(&dir), dir.join("0-0")].map(|path| (fs::read(&path).unwrap(), path)));

@@ -202,15 +202,7 @@ mod tests {
                 &mut client.base.rt,
                 server,
                 shard,
-                Reply::Welcome {
-                    sent,
-                    session,
-                    saved,
-                    lease,
-                    term: Default::default(),
-                    era: 0,
-                    is_prepared: false,
-                },
+                Reply::Welcome { sent, session, saved, lease, term: Default::default(), era: 0 },
             );
             while client.poll_event().is_some() {}
         }

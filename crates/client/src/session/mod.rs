@@ -283,7 +283,7 @@ impl Sessions {
                 probe::reached("ignored the welcome of a deposed leader");
                 session.link.forget_hello(server);
             }
-            Reply::Welcome { sent, session: id, saved, lease, term, era, is_prepared }
+            Reply::Welcome { sent, session: id, saved, lease, term, era }
                 if session.link.awaits_welcome(server, sent) && session.id().is_none_or(|own| own == id) =>
             {
                 self.queries.cancel(rt, shard);
@@ -294,7 +294,10 @@ impl Sessions {
                 if self.is_closing || session.has_left() {
                     session.send_goodbye(rt)
                 } else {
-                    session.replay(rt, era, is_prepared)
+                    if session.enter_era(rt, era) {
+                        self.prepare_again(rt, shard);
+                    }
+                    self[shard].replay(rt)
                 }
                 self.end_holds(rt, shard);
                 if shard == INDEX_SHARD {

@@ -14,7 +14,7 @@ use super::link::{Link, LinkState};
 use super::numbers::Numbers;
 use crate::api::{Config, Event};
 use crate::runtime::{OpResult, Runtime, Wait};
-use crate::stream::{Diversion, Reach, Stream, Window};
+use crate::stream::{Diversion, Hold, Reach, Stream, Window};
 
 /// A stream is steady for this long after the timer last sealed a batch, unless a sync comes first.
 const STEADY_FOR: Duration = Duration::from_secs(2);
@@ -360,11 +360,20 @@ impl Session {
         self.early_grants.push(grant);
     }
 
-    /// Takes what the welcome has said.
-    pub(super) fn replay(&mut self, rt: &mut Runtime, era: u64, is_prepared: bool) {
-        if std::mem::replace(&mut self.era, era) != era {
-            self.stream.on_new_era(rt, is_prepared);
+    /// Takes that of a welcome, and returns whether it is new.
+    pub(super) fn enter_era(&mut self, rt: &mut Runtime, era: u64) -> bool {
+        let is_new = std::mem::replace(&mut self.era, era) != era;
+        if is_new {
+            self.stream.on_new_era(rt);
         }
+        is_new
+    }
+
+    pub(super) fn hold_again(&mut self, hold: Hold) {
+        self.stream.hold_again(hold);
+    }
+
+    pub(super) fn replay(&mut self, rt: &mut Runtime) {
         if !self.early_grants.is_empty() {
             self.send(rt, Request::Restate(self.early_grants.clone()));
         }

@@ -82,6 +82,24 @@ impl Sessions {
         }
     }
 
+    /// The `coordinator` has begun an era, so a history that is gone may have aborted what it has yet to commit.
+    /// Each participant is greeted anew, and prepares again. In a new era of its own it first makes sure of its bytes.
+    pub(super) fn prepare_again(&mut self, rt: &mut Runtime, coordinator: ShardId) {
+        let saved = self[coordinator].stream().saved();
+        let is_undecided =
+            |it: &Hold| it.kind == HoldKind::Prepares && it.awaited.0 == coordinator && it.awaited.1 > saved;
+        for shard in self.shards() {
+            let Some(hold) = self[shard].stream().holds().of_txns().find(is_undecided) else { continue };
+            probe::reached("prepared a transaction again in a new era");
+            let (kind, batch, awaited) = (HoldKind::Commits, hold.awaited.1, (shard, hold.batch));
+            self[coordinator].hold_again(Hold { kind, batch, awaited, ..hold });
+            let server = self[shard].link.server();
+            if self[shard].link.is_attached() && self.leave_server(rt, server, shard, Some(server)) {
+                rt.set_timer(rt.now());
+            }
+        }
+    }
+
     pub(super) fn on_prepared(&mut self, rt: &mut Runtime, batch: (ShardId, Seq)) {
         self.sessions.iter_mut().for_each(|session| session.on_prepared_elsewhere(rt, batch));
     }

@@ -82,7 +82,9 @@ impl Delivery {
             sealed_at: rt.now(),
             diverted: None,
         };
-        let chunks = chunks_of(records);
+        // Once prepared it can't change its form, and only its own pack could be put back in a new era.
+        let may_share = !matches!(records.last(), Some(Record::Prepare { .. }));
+        let chunks = if may_share { chunks_of(records) } else { Vec::new() };
         let sought: usize = chunks.iter().map(Range::len).sum();
         if sought >= min_shared_bytes.max(1) {
             rt.counters_mut().hashed_bytes += sought as u64;
@@ -217,21 +219,11 @@ impl Delivery {
         self.diverted.as_ref().is_none_or(|(diversion, _)| diversion.has_shared_bytes())
     }
 
-    /// Trusts nothing that the store had. A batch that `is_prepared` must keep its form, and any other needs no shared pack afterwards.
-    pub(super) fn deliver_again(&mut self, rt: &mut Runtime, is_prepared: bool) {
+    /// Trusts nothing that the store had, and needs no shared pack afterwards.
+    pub(super) fn deliver_again(&mut self, rt: &mut Runtime) {
         match (&mut self.stage, &self.diverted) {
             (Stage::Uploading { is_stale, .. }, None) => *is_stale = true,
-            (_, Some(_)) if is_prepared => self.upload_remainder(rt),
             _ => self.upload_whole(rt, Vec::new()),
-        }
-    }
-
-    fn upload_remainder(&mut self, rt: &mut Runtime) {
-        let uploaded = self.diverted.iter().filter(|(diversion, _)| !diversion.has_resident_bytes());
-        let ranges = uploaded.flat_map(|(diversion, _)| diversion.remainder());
-        let parts = Vec::from_iter(ranges.flat_map(|range| self.bytes.slices(range)));
-        if !parts.is_empty() {
-            self.start_upload(rt, self.own.remainder(), parts, Vec::new());
         }
     }
 

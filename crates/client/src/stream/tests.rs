@@ -135,7 +135,7 @@ fn with_found_bytes() -> (Stream, Runtime) {
 
 /// It has taken so many `steps` towards its shard when that begins an era. Returns what it then uploads, and whether
 /// it still points into the shared pack.
-fn in_a_new_era(steps: usize, is_prepared: bool) -> (Vec<String>, bool) {
+fn in_a_new_era(steps: usize) -> (Vec<String>, bool) {
     let (stream, rt) = &mut with_found_bytes();
     if steps > 0 {
         stream.advance_searches(rt, Reach::Answering);
@@ -145,7 +145,7 @@ fn in_a_new_era(steps: usize, is_prepared: bool) -> (Vec<String>, bool) {
         stream.on_uploaded(rt, pack(Seq(1)).remainder());
         assert_eq!(send(stream), ["batch 1"]);
     }
-    stream.on_new_era(rt, is_prepared);
+    stream.on_new_era(rt);
     stream.rewind();
     stream.advance_searches(rt, Reach::Answering);
     let uploads = outgoing(rt);
@@ -160,17 +160,28 @@ fn in_a_new_era(steps: usize, is_prepared: bool) -> (Vec<String>, bool) {
 
 #[test]
 fn no_shared_pack_from_before_an_era_is_trusted() {
-    (0..3).for_each(|steps| assert_eq!(in_a_new_era(steps, false), (vec!["upload 6".into()], false)));
+    (0..3).for_each(|steps| assert_eq!(in_a_new_era(steps), (vec!["upload 6".into()], false)));
 }
 
+/// It could not change its form in a new era. So it looks for none, and its own pack is uploaded again.
 #[test]
-fn a_prepared_batch_keeps_its_form_and_has_its_remainder_uploaded_again() {
-    assert_eq!(in_a_new_era(2, true), (vec!["upload 2".into()], true));
-}
-
-/// Only a rollback within the marks' window can bring it back after it was aborted, and its packs collected.
-#[test]
-#[should_panic(expected = "known issue: a revived transaction trusts the store")]
 fn nor_is_one_trusted_for_a_prepared_batch() {
-    assert!(!in_a_new_era(2, true).1, "known issue: a revived transaction trusts the store");
+    let (stream, rt) =
+        (&mut Stream::new(&Config { min_shared_bytes: 1, ..config() }), &mut Runtime::default());
+    stream.push(update_with(FILE, [deputy_proto::Edit::Put { offset: 0, len: 4, pack_offset: 0 }].into()));
+    let txn = deputy_proto::TxnId { coordinator: ShardId(1), session: pack(Seq(1)).session, batch: Seq(1) };
+    stream.push(Record::Prepare { txn });
+    stream.open_batch().pack_mut().append("data".into());
+    stream.seal(rt, pack(Seq(1)));
+    let forms = [(); 2].map(|()| {
+        assert!(matches!(rt.poll_event(), Some(Event::Upload { pack: it, .. }) if it == pack(Seq(1))));
+        assert!(send(stream).is_empty());
+        stream.on_uploaded(rt, pack(Seq(1)));
+        let Some(Request::Batch(batch)) = stream.next_to_send() else { panic!() };
+        stream.on_new_era(rt);
+        stream.rewind();
+        batch.decode().unwrap()
+    });
+    assert_eq!(forms[0], forms[1]);
+    assert!(!forms[0].iter().flat_map(Record::packs_pointed_into).any(|pack| pack.is_shared()));
 }

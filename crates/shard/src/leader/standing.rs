@@ -31,12 +31,8 @@ impl Leader {
             self.clients.attach(conn, session, Lease::new(now, now + self.config.patience())).on_greeted(now);
         let lease = unless_lapsed(lease, session, state);
         let term = state.recalls().leader_number();
-        let (era, is_prepared) = (state.era(), state.is_prepared(session, saved.next()));
-        self.clients.send(
-            session,
-            Reply::Welcome { sent, session, saved, lease, term, era, is_prepared },
-            out,
-        );
+        let era = state.era();
+        self.clients.send(session, Reply::Welcome { sent, session, saved, lease, term, era }, out);
         self.send_forfeit(session, state, out);
         self.send_saved(session, saved, out);
         self.arbiter.on_reconnected(session);

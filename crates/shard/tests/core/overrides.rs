@@ -182,9 +182,6 @@ fn a_client_is_told_if_the_shard_has_lost_a_batch_that_it_had_prepared() {
         rig.send(client, Request::Hello { sent, resume: Some(txn.session), label, in_touch_for, seen });
         let replies = rig.replies(client);
         assert_eq!(replies.iter().any(|it| matches!(it, Reply::GivenUp { .. })), is_lost);
-        assert_eq!(
-            replies.iter().any(|it| matches!(it, Reply::Welcome { era: 1, is_prepared: true, .. })),
-            !is_lost
-        );
+        assert_eq!(replies.iter().any(|it| matches!(it, Reply::Welcome { era: 1, .. })), !is_lost);
     }
 }

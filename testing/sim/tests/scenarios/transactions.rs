@@ -363,3 +363,56 @@ fn nothing_that_follows_a_lost_transaction_shows_while_the_store_is_away() {
         world.audit();
     }
 }
+
+/// Shard 1 has prepared a batch with a pack, and the commit has been lost on its way to shard 0.
+fn with_a_lost_commit() -> (World, ClientId, ClientId) {
+    let (mut world, a, b) = two_trees(millis(5));
+    let changes = |world: &World| [0, 1].map(|it| world.shard(ShardId(it)).status().changes);
+    let before = changes(&world);
+    // The first move keeps the transaction of the second open. Shard 0 has more of that, and so coordinates it.
+    must(&mut world, a, async |fs| {
+        fs.rename("d/n0", "far/n0").await.and(fs.rename("d/n1", "far/n1").await)?;
+        touch_many(&fs, "d/more", 50).await.and(fs.put("far/large", vec![7; 100_000]).await)
+    });
+    world.await_that("the first move was saved", |world| changes(world) != before);
+    SERVERS[0].into_iter().for_each(|server| world.cut(a, server));
+    world.run_for(millis(300));
+    assert_eq!(changes(&world), [before[0], before[1] + 1]);
+    (world, a, b)
+}
+
+/// For all that anybody can tell, the disks are from before an eviction that aborted it, and the pack has been collected.
+#[test]
+fn after_a_cold_start_a_transaction_commits_only_when_its_bytes_are_sure_to_be_there() {
+    let (mut world, a, b) = with_a_lost_commit();
+    let before = world.shard(ShardId(0)).status().changes;
+    world.set_cut_from_store(a, true);
+    restart_servers(&mut world);
+    readmit(&mut world, a);
+    let sync = world.spawn(a, async |fs| fs.syncfs().await);
+    world.run_for(secs(10));
+    assert_eq!((world.shard(ShardId(0)).status().changes, sync.is_done()), (before, false));
+
+    world.set_cut_from_store(a, false);
+    assert_eq!((world.join(sync), moved(&mut world, b), evictions(&mut world)), (Ok(()), 2, 0));
+    assert_eq!(must(&mut world, b, async |fs| fs.cat("far/large").await), vec![7; 100_000]);
+    world.audit();
+}
+
+/// The participant may have been told to abort, and have kept its disks.
+#[test]
+fn nor_on_a_promise_from_before_the_coordinators_cold_start() {
+    for is_evicted in [false, true] {
+        let (mut world, a, b) = with_a_lost_commit();
+        SERVERS[0].into_iter().for_each(|server| world.crash(server));
+        if is_evicted {
+            world.evict(a, ShardId(1));
+            world.run_for(secs(5));
+        }
+        SERVERS[0].into_iter().for_each(|server| world.restart(server));
+        SERVERS[0].into_iter().for_each(|server| world.mend(a, server));
+        let expected = if is_evicted { (LOST, 1) } else { (Ok(()), 2) };
+        assert_eq!((syncfs(&mut world, a), moved(&mut world, b)), expected);
+        world.audit();
+    }
+}
