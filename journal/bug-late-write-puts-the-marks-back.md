@@ -9,8 +9,17 @@ If the cluster was idle from then on, disks that were restored to a moment betwe
 
 At first nothing was written again while any server's object could not be read. Now only a server that has never read its own holds back: `so_are_they_beside_marks_that_cannot_be_read`.
 
-**Cost.** None. For up to ten seconds after such a write, an idle cluster's marks are still behind. If its servers stop within those, the marks stay behind until it serves again, since a server that only waits for its peers writes nothing.
+## If the servers stop first
 
-**Still open.** That last case: `marks_outlast_a_write_that_lands_after_their_server_has_stopped` is expected to fail. It takes a late write for each server that had the later marks, and then a restore of every disk.
-Three cures were weighed, and none was built. A write at each start brings back the cold start that hangs with the store's writes, and does nothing for servers that stay down.
-Two objects in turn outlast the late writes of one outage, but not of two. A new name for each write would cure it, but the old ones must be deleted, and a listing that runs beside that may show neither, which passes for no marks at all.
+Found by reading. A server that has stopped puts nothing right, so its marks stayed behind until the cluster served again.
+
+**Fix.** After each write a server writes a *copy*, under a random name. It takes a new name in each process, and after each write to the copy that fails. So no write that is given up has the name of a later copy.
+The old copies are deleted once a new one is there. A listing beside that may show neither, but it shows the object that keeps its name, which is written first and read last.
+A name is taken only after that object has been written, so an outage leaves no heap of them.
+
+**Tests,** in `server: marks::tests`: `marks_outlast_a_write_that_lands_after_their_server_has_stopped` and the three after it.
+
+**Cost.** Two small writes a second for each server in place of one, and twice as many reads. A store with room for only one does without the copy, and tries again every ten seconds.
+
+**Weighed, and not built.** A write at each start brings back the cold start that hangs with the store's writes, and does nothing for servers that stay down.
+Two objects in turn outlast the late writes of one outage, but not of two. With new names alone, a listing that shows neither passes for no marks at all.

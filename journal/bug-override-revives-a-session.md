@@ -34,9 +34,29 @@ So it waits if that mount can't reach the store, and so does whatever the mount 
 **A first attempt** wrote every such pack again. After a plain power cut with a full store, the sync then hung. So did other mounts' calls on saved files, if a handback had been sealed behind the batch.
 `a_pack_that_the_store_has_confirmed_…` in the client and `a_pack_that_is_still_whole_…` in the packs' `faults.rs` show the cure.
 
-**What is left.** Both need an eviction within the window, and every disk put back to before it.
+## A transaction that had been aborted
 
-- A revived session has its locks again, though others may have changed other shards under them. Nothing tells this run from a power cut, by [the same argument](bug-restored-disks-go-back-in-time.md) as for the window,
-  and a power cut may lose no lock. `nor_entries_that_were_lost_unnoticed` is expected to fail.
-- A batch that was prepared before the backup can't change its form, and its coordinator may commit it at any time. Its own pack is uploaded again, but no sync waits for that, and a shared pack that it points into may be gone.
-  `nor_is_one_trusted_for_a_prepared_batch` is expected to fail. To send such batches with no shared bytes would cure the second, and store a copy of whatever is written beside a change across shards.
+Found by reading. A batch was prepared before the backup, and its commit never arrived. The lost entries evicted the mount and aborted the transaction, and its packs were collected.
+The revived mount sent the commit at once. Its own pack was uploaded again, but no sync waited for that, and a shared pack could not be. If the participant had kept its disks, half of the change was saved.
+
+**Fix.** Only the mount can commit, and it hears of the coordinator's new era first. It then holds the commit again, greets each participant anew, and waits for a new promise.
+A participant in a new era is sent its batch only when the pack is known to be whole. A batch that is to be prepared shares no bytes, so it never has to change its form, and a welcome need not say that it is prepared.
+
+**Tests.** `nor_is_one_trusted_for_a_prepared_batch` in the client's `stream/tests.rs`. In the simulator's `transactions.rs`, `after_a_cold_start_a_transaction_commits_only_when_…` and the one after it.
+The seeds can't find this, since no history is given up in them.
+
+**Cost.** What is written on a participant while a transaction is open is stored again though the cluster has it, and waits for a full store. After a cold start an undecided transaction takes two more round trips,
+and waits for its participants, and for the store if they have a pack. So does what the mount has given back behind it. If a participant has ended the session, a commit that never arrived is now a loud loss. The protocol's version is 6.
+
+**Not built:** to collect nothing that is newer than the marks. A full store takes no marks, and only collection makes room in it.
+
+## What is left
+
+A revived session has its locks again, though others may have changed other shards under them. It takes an eviction within the window, and every disk put back to before it. `nor_entries_that_were_lost_unnoticed` is expected to fail.
+
+No rule gives all of these: (a) a dead holder's lock moves on while the store takes no writes; (b) a power cut takes no lock from a healthy mount; (c) no mount goes on with a lock that another has had.
+Take [the two runs](bug-restored-disks-go-back-in-time.md) of the window, and cut the holder off from *t* to *u* in both. In the first the power fails at *t*, and by (b) the holder goes on.
+In the second, by (a), another mount takes the lock, and then ends. At *u* the disks, the store and the holder are the same in both, so it goes on there too, against (c).
+
+To give up (a) makes every wait for a dead holder's lock last as long as the store is away or full. To give up (b) makes each power cut a loss on every mount that has a lock.
+To end only the sessions that were being asked for something at *t* does that to healthy mounts too, and misses those that were asked later.
