@@ -17,6 +17,9 @@ where others can then hold it and move it, while this shard has yet to hear. Now
 
 **Still open.** A shard sees only its own directories, so a client that lies can make a cycle through another shard: `a_move_into_a_child_on_another_shard_makes_no_cycle`.
 
+**An attempt** had a shard, whose walk up had left it, search the moved directory's own subtree for the one at which it had left. That refused the move in this test, but not the same move one step deeper:
+`nor_does_one_into_a_grandchild`. It stopped no liar, and would have cost honest moves a search of the subtree, so it was not kept.
+
 No check within a shard can end that. Take the path `a/b/c/d/e/f/g`, with `a`, `d` and `e` on shard 0 and the rest on shard 1, and move `a` into `g`. Shard 0 does not know the parent of `c`, and shard 1 does not know that of `e`.
 Had `c` been moved to another directory of shard 1, the move would be honest, and shard 0 would have just the same log. The same goes for `e` and shard 1. So a shard that refused it would evict an honest client.
 

@@ -303,10 +303,8 @@ fn a_directory_that_may_never_arrive_refuses_no_honest_move() {
     assert!(matches!(reply, Some(Reply::Saved { .. })), "{reply:?}");
 }
 
-/// The target is a child of the moved directory, on another shard. Only the client can see both.
-#[test]
-#[should_panic(expected = "known issue: a lying client can make a cycle")]
-fn a_move_into_a_child_on_another_shard_makes_no_cycle() {
+/// A client moves `a` into a directory on another shard, which is `depth` steps below `a`'s child there. Only the client can see both.
+fn assert_no_cycle_through_another_shard(depth: u64) {
     let mut rig = Rig::new();
     let client = rig.join();
     rig.take_root(client);
@@ -318,7 +316,21 @@ fn a_move_into_a_child_on_another_shard_makes_no_cycle() {
     let brought = moved(place(child.ino.next(), "child"), place(a.ino, "child"), child, 0b010);
     let reply = rig.stream(client, vec![create(place(Ino::ROOT, "a"), a), brought]);
     assert!(matches!(reply, Some(Reply::Saved { .. })), "{reply:?}");
-    rig.stream(client, vec![moved(place(Ino::ROOT, "a"), place(child.ino, "a"), a, 0b101)]);
+    let below = Ino(child.ino.0 + 2 * depth);
+    rig.stream(client, vec![moved(place(Ino::ROOT, "a"), place(below, "a"), a, 0b101)]);
     let parent = rig.shard.namespace().get(a.ino).unwrap().dir().unwrap().parent;
-    assert_ne!(parent, child.ino, "known issue: a lying client can make a cycle");
+    assert_ne!(parent, below, "known issue: a lying client can make a cycle");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lying client can make a cycle")]
+fn a_move_into_a_child_on_another_shard_makes_no_cycle() {
+    assert_no_cycle_through_another_shard(0);
+}
+
+/// This shard would have the same log if that directory were anywhere else. So a cure must ask the other.
+#[test]
+#[should_panic(expected = "known issue: a lying client can make a cycle")]
+fn nor_does_one_into_a_grandchild() {
+    assert_no_cycle_through_another_shard(1);
 }
