@@ -66,7 +66,7 @@ Only a lookup of the new name moves a dentry. So a toy file system, under Linux 
 | The held caller is a `rename` out of the directory, into the new parent | Waits for the caller's lock, for ever | |
 
 A getattr does not say whether `..` follows, or which locks its caller has. So a hold without a limit hangs, and one with a limit is wrong whenever a parent is busy.
-That much of a cure is possible, and has not been built. A directory does not know its name, so the mount would have to list the new parent, which recalls its writers, and each ancestor that the kernel lacks.
+That much of a cure is possible, and was [built later](#a-third-attempt-built-into-the-mount). A directory does not know its name, so the mount would have to list the new parent, which recalls its writers, and each ancestor that the kernel lacks.
 
 ## A cure for dead directories that was not taken
 
@@ -97,3 +97,22 @@ Could the mount make that lookup itself, during the rename's walk, when the call
 So the kernel does allow a cure, and one that detaches nothing. A move that comes after the lookup does no harm, since the cycle was then real when the call began.
 But any program's lookup at a bad moment [makes a new node](moved-directories.md), so the mount would need a way to move a node that it has left behind, and to wait for the old parent's lock.
 It would also have to find the new name, which a directory does not know, and to read the system call at every getattr of a directory. Callers whose calls it can't read would still get the error.
+
+## A third attempt, built into the mount
+
+A directory's attributes carried its parent. If a getattr found another than the kernel had, the mount listed that one for the new name, and looked it up from a thread of its own.
+The getattr waited up to 250 ms for this. That lookup got a try at a move or an error, and never a new node.
+
+| Case, on real mounts | Result |
+|---|---|
+| The program is in the moved directory, and the kernel has the new parent | `..` was right 20 times of 20, and so was the rename |
+| The same, just after another thread had made that directory | `EINVAL`, seemingly since its reply was not yet known to be filed |
+| The program is one step below the moved directory | `EINVAL`: the kernel asks about no ancestor |
+| The kernel has never seen the new parent | `EINVAL` |
+| 1,500 mount seeds | None failed |
+| A third mount has unsaved work under other names in the new parent, and is paused for 5 s. The program calls `fstat` | **That work was lost** in 3 runs of 3. Without the cure it was saved in 3 of 3 |
+
+So it was not kept. The listing recalls every writer of a directory that the program never asked about, and a needless error is the lesser harm.
+
+Not tried: a query by which a shard names a child without a recall, with the mount answering its own lookup unchecked, since the kernel asks again before it uses a name.
+That is a new protocol, and would mend only the first two rows. A made-up name would need no query, but `getcwd` would show it.
