@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge};
 use deputy_kernel_cache::{Essentials, NodeId, Settle, Tid};
 use deputy_proto::{Ino, Instant, Name};
@@ -99,6 +100,16 @@ pub enum AppendFlag {
     Hidden,
 }
 
+/// The bytes of a write that its caller has given in many pieces.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Pieces {
+    /// They fit in one request, or are too long to be promised whole, or the call is hidden.
+    NotSought,
+    /// As far as the kernel will write them.
+    Joined(Bytes),
+    Unreadable,
+}
+
 /// The `l_start` and `l_len` of a lock whose `l_whence` is `SEEK_END`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FromEnd {
@@ -125,6 +136,9 @@ pub trait Callers {
 
     /// The same, if it waits in `io_submit`. This takes much longer.
     async fn submitted_flag(&self, thread: Tid) -> AppendFlag;
+
+    /// Those of the write that it waits in, which begins at `offset`.
+    async fn pieces(&self, thread: Tid, offset: u64) -> Pieces;
 
     /// The range of the `fcntl` that it waits in, if that is seen to count from the end of the file.
     async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd>;

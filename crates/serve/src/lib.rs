@@ -15,7 +15,7 @@ mod server;
 mod shields;
 
 pub use errno::{Errno, Result};
-pub use host::{AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, Runtime};
+pub use host::{AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, Pieces, Runtime};
 pub use reply::{AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Receipt};
 pub use server::{
     DirEntry, LAST_BYTE, LockRequest, Opening, Origin, Server, SetAttrRequest, StatFs, WriteRequest,

@@ -47,4 +47,5 @@ mod tools;
 mod tree;
 mod unasked;
 mod unpacking;
+mod vectors;
 mod xattrs;

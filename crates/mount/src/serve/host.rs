@@ -14,7 +14,7 @@ use deputy_driver::Driver;
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
 use deputy_serve::{
-    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, Result, Runtime, Server,
+    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, Pieces, Result, Runtime, Server,
 };
 use fuser::{Filesystem, INodeNo, Notifier, Session};
 use futures_channel::oneshot;
@@ -26,7 +26,7 @@ use super::peeks::Peeks;
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
 use super::readers::Readers;
-use super::system_call::{Batch, Flock, append_flag, is_ftruncate, paths_to_change};
+use super::system_call::{Batch, Flock, Vector, append_flag, is_ftruncate, paths_to_change};
 use super::tasks::{Pool, run};
 use crate::kernel::{Device, Errand, OwnCalls};
 use crate::placement::Placement;
@@ -327,6 +327,14 @@ impl Callers for Linux {
             Either::Left((range, _)) => range,
             Either::Right(_) => None,
         }
+    }
+
+    async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {
+        let Some(vector) = Vector::of(&self.system_call(thread).await) else { return Pieces::NotSought };
+        let task = Task::from(thread);
+        let read = move || vector.join(&task.memory()?, task.longest_file()?.saturating_sub(offset));
+        let pieces = self.peeks.peek(&self.pool, thread, PATIENCE_WITH_BATCH, read).await;
+        pieces.flatten().unwrap_or(Pieces::Unreadable)
     }
 
     async fn is_truncating(&self, thread: Tid) -> bool {

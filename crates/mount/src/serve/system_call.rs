@@ -6,7 +6,7 @@ use std::fs::File;
 use std::mem::offset_of;
 use std::os::unix::fs::FileExt;
 
-use deputy_serve::{AppendFlag, FromEnd};
+use deputy_serve::{AppendFlag, FromEnd, Pieces};
 
 /// Its numbers for 64-bit and for 32-bit programs.
 const PWRITEV2: &[libc::c_long] = &[
@@ -183,6 +183,45 @@ impl Batch {
         }
         flags.dedup();
         flags.pop().filter(|_| flags.is_empty())
+    }
+}
+
+/// The pieces that a thread has given to `writev` or its like.
+pub(super) struct Vector {
+    list: u64,
+    len: u64,
+}
+
+impl Vector {
+    /// Of the 256 pages of a request, each piece can take two, and their bytes up to 32 more.
+    const MAX_UNSPLIT_LEN: u64 = (256 - 32) / 2;
+    /// The longest append that is promised to be whole.
+    const MAX_BYTES: u64 = 128 << 10;
+
+    /// Only if the kernel may split it.
+    pub(super) fn of(call: &str) -> Option<Vector> {
+        number(call).filter(|it| [libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2].contains(it))?;
+        let len = u64::from(argument(call, 2)? as u32);
+        (Vector::MAX_UNSPLIT_LEN < len && len <= libc::UIO_MAXIOV as u64)
+            .then_some(Vector { list: argument(call, 1)?, len })
+    }
+
+    /// The kernel writes no more than there is `room` for.
+    pub(super) fn join(&self, memory: &File, room: u64) -> Option<Pieces> {
+        let mut list = vec![0; 16 * self.len as usize];
+        memory.read_exact_at(&mut list, self.list).ok()?;
+        let words = Vec::from_iter(list.as_chunks().0.iter().copied().map(u64::from_ne_bytes));
+        let pieces = words.as_chunks::<2>().0;
+        if pieces.iter().fold(0, |sum: u64, &[_, len]| sum.saturating_add(len)) > Vector::MAX_BYTES {
+            return Some(Pieces::NotSought);
+        }
+        let mut whole = Vec::new();
+        for &[address, len] in pieces {
+            let start = whole.len();
+            whole.resize((start as u64 + len).min(room) as usize, 0);
+            memory.read_exact_at(&mut whole[start..], address).ok()?;
+        }
+        Some(Pieces::Joined(whole.into()))
     }
 }
 

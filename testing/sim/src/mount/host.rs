@@ -8,7 +8,9 @@ use std::time::Duration;
 use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, SetAttr};
 use deputy_kernel_cache::{Essentials, NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
-use deputy_serve::{AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, Result, Runtime};
+use deputy_serve::{
+    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, Pieces, Result, Runtime,
+};
 use futures_channel::oneshot;
 
 use super::machine::{Daemon, Output};
@@ -176,6 +178,10 @@ impl Callers for Daemon {
         }
         let is_hidden = self.machine().threads.borrow().get(&thread).is_some_and(|it| it.hides_flags);
         if is_hidden { AppendFlag::Hidden } else { AppendFlag::Absent }
+    }
+
+    async fn pieces(&self, _: Tid, _: u64) -> Pieces {
+        Pieces::NotSought
     }
 
     async fn submitted_flag(&self, _: Tid) -> AppendFlag {

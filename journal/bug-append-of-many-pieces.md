@@ -1,0 +1,15 @@
+# An append of many pieces was torn
+
+**How it showed.** Found by a tester of the clients. Two mounts appended 3,000-byte records by `writev` in 300 pieces, and 521 of 2,000 were torn. It took no fault.
+
+**Cause.** A request has room for 256 pages, and each piece takes at least one. So the call came as several requests, and each was put at the end by itself. Neither judge calls `writev`.
+
+**Fix.** At the first request the mount reads all the pieces from the caller's memory, and appends them together. The later requests are compared with that, and have nothing left to do (`serve/src/server/vectors.rs`).
+To keep the first parts back instead would answer for bytes that a killed caller then never completes.
+
+**Tests.** `vectors::an_append_of_a_thousand_pieces_is_whole`. The same load tears records wherever the pieces can't be read, as the test after it shows.
+
+**Cost.** One read of `/proc` for each append of 256 bytes or more, and one read of memory for each piece if there are over 112. The time was not measured.
+
+**Still open.** The pieces are hidden with io_uring, `io_submit`, 32-bit programs, and without `CAP_SYS_PTRACE`. They are not sought for `RWF_APPEND` without `O_APPEND`, since every write would pay for that.
+After one call whose memory could not be read, that descriptor's appends are split as before, lest a later part pass for a first. `so_is_one_whose_call_is_hidden` is expected to fail.
