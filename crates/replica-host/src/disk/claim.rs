@@ -11,7 +11,7 @@ use super::files;
 use super::identity::Identity;
 
 /// The version of this crate's own formats. That of the entries in them is [`VERSION`].
-const DISK_VERSION: u16 = 5;
+const DISK_VERSION: u16 = 6;
 
 /// Checks that `dir` is the disk of `expected`, or makes it so if it is nobody's. Returns a lock on it.
 pub(super) fn claim(dir: &Path, expected: Identity) -> Result<File, DiskError> {

@@ -137,6 +137,9 @@ fn a_disk_that_is_not_ours_is_refused() {
         refusal.contains("server-0/identity is in format 99.1, and this program reads format "),
         "{refusal}"
     );
+    // Builds with several formats said this.
+    fs::write(&file, "format 5.5\n").unwrap();
+    assert!(matches!(hosts.try_start(0, identity(0)), Err(DiskError::Version { .. })));
     fs::remove_file(&file).unwrap();
     assert!(matches!(hosts.try_start(0, identity(0)), Err(DiskError::Unidentified(_))));
 }
