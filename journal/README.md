@@ -88,6 +88,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W4: an acknowledgement passed a batch that then bounced](bug-acknowledgement-passes-a-bounce.md)
 - [S7: an ACL's mask lets a group in](bug-acl-mask-lets-a-group-in.md)
 - [L11: an append by flag overwrites another mount's](bug-append-by-flag-overwrites.md)
+- [An append of many pieces was torn](bug-append-of-many-pieces.md)
 - [A damaged, old or unsaved roster stopped the cluster, or stranded a server (H7)](bug-bad-roster-strands-a-server.md)
 - [`deputy bench` succeeded although sessions were evicted](bug-bench-passes-over-evictions.md)
 - [The benchmark called an eviction's loss a wrong answer](bug-benchmark-blames-an-eviction.md)
@@ -116,6 +117,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W3: a file that its directory left behind lost its order](bug-file-left-behind-loses-its-order.md)
 - [H2: two upgrades of a shared `flock` hung](bug-flock-upgrades-hang.md)
 - [One client's flood keeps a dead holder for good](bug-flood-keeps-a-dead-holder.md)
+- [Formats changed, and their version did not](bug-formats-changed-under-one-version.md)
 - [A cluster could be formed twice (L5)](bug-formed-twice.md)
 - [S1: a former owner changes a file](bug-former-owner-changes-a-file.md)
 - [One read of a fragmented file stalled a mount (S4)](bug-fragmented-read-stalls-the-mount.md)
@@ -209,5 +211,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [S3: a user's unlocks got the mount evicted](bug-unlocks-evict-the-mount.md)
 - [The test of unpacking failed one run in thirteen](bug-unpacking-test-counted-a-temporary-file.md)
 - [One unreadable marks object held up every cold start and override](bug-unreadable-marks.md)
+- [A mount that was unused while all servers were replaced hung for ever](bug-unused-mount-misses-new-servers.md)
 - [L8: a mount wrote under a lock that had moved on](bug-write-after-the-lock-has-moved.md)
 - [After an override, a small file read as zeros](bug-zeros-after-an-override.md)

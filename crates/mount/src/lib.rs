@@ -14,6 +14,7 @@ mod kernel;
 mod load;
 mod loss;
 mod metrics;
+mod new_servers;
 mod placement;
 mod serve;
 mod task;

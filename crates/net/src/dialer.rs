@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use deputy_proto::{Reply, Request, ServerId, ShardId};
@@ -81,6 +82,8 @@ pub struct Dialer {
     credentials: Credentials,
     locations: BTreeMap<ServerId, Location>,
     roster: Roster,
+    /// What the node's own file lists, whenever that has changed.
+    listings: Option<Receiver<Addresses>>,
     round_trip: Duration,
     poll: Poll,
     ready: Events,
@@ -113,6 +116,7 @@ impl Dialer {
             credentials: credentials.clone(),
             locations: addresses.into_iter().map(|(server, name)| (server, Location::new(name))).collect(),
             roster: Roster::default(),
+            listings: None,
             round_trip,
             waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
             timer: Timer::new(poll.registry(), TIMER)?,
@@ -130,6 +134,11 @@ impl Dialer {
             traffic: Traffic::default(),
             writes: 0,
         })
+    }
+
+    /// The new servers in each listing are tried too, once a connection has failed.
+    pub fn follow(&mut self, listings: Receiver<Addresses>) {
+        self.listings = Some(listings);
     }
 
     pub fn waker(&self) -> Waker {
@@ -320,7 +329,17 @@ impl Dialer {
             let reply = Reply::Refused(refusal.clone());
             self.report(DialEvent::Reply { client, server, shard: ShardId(0), reply });
         }
+        self.add_listed();
         self.report(DialEvent::Disconnected { client, server, reason });
+    }
+
+    fn add_listed(&mut self) {
+        let Some(listed) = self.listings.as_ref().and_then(|it| it.try_iter().last()) else { return };
+        // The roster knows better of all up to its last.
+        for (server, name) in listed.into_iter().filter(|(server, _)| *server > self.roster.last_id) {
+            self.locations.entry(server).or_insert_with(|| Location::new(name));
+        }
+        self.report(DialEvent::Servers(self.locations.keys().copied().collect()));
     }
 
     fn adopt(&mut self, roster: Roster) {

@@ -1,7 +1,7 @@
 //! Server processes that are attacked, stopped and replaced while a mount works.
 
 use std::fs;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -139,4 +139,25 @@ fn a_replacement_with_a_mistyped_address_is_abandoned_and_done_again() {
     });
     assert_eq!(cluster.description().server_ids(), [1, 2, 4].map(ServerId));
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+}
+
+#[test]
+fn a_mount_that_was_unused_while_all_servers_were_replaced_finds_the_new_ones_in_its_file() {
+    let cluster = TestCluster::up("--mounts 2 --shards 1");
+    fs::write(cluster.mount(0).join("file"), "saved").unwrap();
+    syncfs(&cluster.mount(0)).unwrap();
+    for (old, address) in (0..).zip(reserve_ports(cluster.layout.root(), 3).unwrap()) {
+        let (new, replace) = (old + 3, format!("replace-server {old} --address {address}"));
+        thread::scope(|scope| {
+            scope.spawn(|| succeed(&mut cluster.command(&replace)));
+            eventually("the newcomer is listed", || cluster.description().server(ServerId(new)).is_some());
+            let mut server = cluster.command(&format!("server --id {new}"));
+            server.arg("--data").arg(cluster.layout.disk(new));
+            cluster.start(Node::Server(new), server);
+        });
+        cluster.kill(&[Node::Server(old)]);
+    }
+    let read =
+        succeed(Command::new("timeout").args(["-s", "KILL", "60", "cat"]).arg(cluster.mount(1).join("file")));
+    assert_eq!(read, "saved");
 }
