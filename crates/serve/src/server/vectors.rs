@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Server;
-use super::files::WriteRequest;
 use crate::host::{Host, Pieces};
 
 /// A request has room for this many pages, and each of them holds at least a byte. A shorter one is not cut short.
@@ -50,11 +49,10 @@ impl Vectors {
 
 impl<H: Host> Server<H> {
     /// For a direct write on a descriptor with `O_APPEND`.
-    pub(super) async fn part_of_append(&self, caller: Tid, write: &WriteRequest) -> Part {
-        let WriteRequest { handle, ref data, .. } = *write;
+    pub(super) async fn part_of_append(&self, caller: Tid, handle: Handle, at: u64, data: &Bytes) -> Part {
         let rest = self.vectors.0.lock().remove(&handle);
         match rest {
-            Some(Rest::Written { thread, offset, bytes }) if (thread, offset) == (caller, write.offset) => {
+            Some(Rest::Written { thread, offset, bytes }) if (thread, offset) == (caller, at) => {
                 if bytes.starts_with(data) {
                     self.vectors.note(handle, thread, offset, &bytes, data.len());
                     return Part::Written;
@@ -62,7 +60,7 @@ impl<H: Host> Server<H> {
             }
             Some(Rest::Unknown) => {}
             _ if data.len() < PAGES_OF_A_REQUEST => return Part::Brings(data.clone()),
-            _ => match self.host.pieces(caller, write.offset).await {
+            _ => match self.host.pieces(caller, at).await {
                 Pieces::NotSought => return Part::Brings(data.clone()),
                 Pieces::Joined(whole) if whole.starts_with(data) => return Part::Brings(whole),
                 Pieces::Joined(_) | Pieces::Unreadable => {}
