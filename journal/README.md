@@ -121,6 +121,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A cluster could be formed twice (L5)](bug-formed-twice.md)
 - [S1: a former owner changes a file](bug-former-owner-changes-a-file.md)
 - [One read of a fragmented file stalled a mount (S4)](bug-fragmented-read-stalls-the-mount.md)
+- [`fsync` passed over another mount's changes](bug-fsync-passes-over-another-mount.md)
 - [A server with a full disk won an election, and the shard stood still (H4)](bug-full-disk-wins-election.md)
 - [A shard that had just filled up refused work that a mount had answered](bug-full-shard-refuses-answered-work.md)
 - [A full Garage got a healthy mount evicted (P3)](bug-full-store-evicts-a-healthy-mount.md)

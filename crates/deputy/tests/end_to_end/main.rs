@@ -25,6 +25,7 @@ mod open_files;
 mod operator;
 mod order;
 mod ordinary_user;
+mod others_work;
 mod patience;
 mod permissions;
 mod posix;
