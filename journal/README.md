@@ -109,6 +109,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [An empty bucket in the store's place took uploads](bug-empty-bucket-takes-uploads.md)
 - [An error with a status of 200 counted as a receipt, or as an empty listing](bug-error-page-counts-as-a-receipt.md)
 - [`mkdir` gave `ESTALE` after a directory was moved back](bug-estale-after-a-move-back.md)
+- [`open` with `O_CREAT` gave `ESTALE`](bug-estale-after-two-lost-creates.md)
 - [A paused mount was evicted for lookups of names that it did not hold (P1)](bug-evicted-for-a-prompt.md)
 - [A direct write that fails cuts off what another mount has saved](bug-failed-direct-write-cuts-the-file.md)
 - [A write that fails spoils a mapped page](bug-failed-write-spoils-a-mapped-page.md)

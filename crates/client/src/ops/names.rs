@@ -56,7 +56,7 @@ pub(super) fn create(
 fn is_plain_to_open(at: &mut Attempt<'_>, dir: Ino, ino: Ino, mode: OpenMode) -> OpResult<bool> {
     ensure_right_to_open(at, ino, mode)?;
     let file = &at.wb.cache[ino];
-    Ok(may_read_and_write(at.call.caller(), file) && at.access(dir).is_safe_to_find(file))
+    Ok(may_surely_open(at.call.caller(), file, mode) && at.access(dir).is_safe_to_find(file))
 }
 
 pub(super) fn make(at: &mut Attempt<'_>, place: &Place, perm: u16, inode: &NewInode) -> OpResult<Found> {
@@ -136,15 +136,17 @@ fn initial_settings(
     Settings { perm, uid: caller.uid, gid, size, atime: time, mtime: time, ctime: time }
 }
 
-fn may_read_and_write(caller: &Caller, file: &Node) -> bool {
+fn may_surely_open(caller: &Caller, file: &Node, mode: OpenMode) -> bool {
     let attr = file.attr();
-    let needed = match *caller {
-        Caller { uid: 0, .. } => 0,
-        Caller { uid, .. } if uid == attr.uid => 0o600,
-        _ if file.xattrs().get(Xattrs::ACCESS_ACL).is_some() => return false,
-        Caller { gid, .. } if gid == attr.gid => 0o060,
-        _ => 0o066,
-    };
+    let wanted = if caller.reads { 0o444 } else { 0 } | if mode.writes { 0o222 } else { 0 };
+    let needed = wanted
+        & match *caller {
+            Caller { uid: 0, .. } => 0,
+            Caller { uid, .. } if uid == attr.uid => 0o600,
+            _ if file.xattrs().get(Xattrs::ACCESS_ACL).is_some() => return false,
+            Caller { gid, .. } if gid == attr.gid => 0o060,
+            _ => 0o066,
+        };
     attr.perm & needed == needed
 }
 

@@ -187,3 +187,33 @@ fn a_chown_that_changes_no_owner_takes_privileges_away_only_for_the_owner() {
         fs::remove_file(&program).unwrap();
     }
 }
+
+/// Users on three mounts open one name as `flock` does and remove it, for `rounds` each. Returns how many opens got `ESTALE`.
+fn stale_opens(cluster: &TestCluster, mode: u32, rounds: usize) -> usize {
+    fs::set_permissions(cluster.mount(0), PermissionsExt::from_mode(0o777)).unwrap();
+    let is_stale = |path: &Path| {
+        let opened = rustix::fs::open(path, rustix::fs::OFlags::CREATE, Mode::from_raw_mode(mode));
+        let _ = fs::remove_file(path);
+        opened.err() == Some(Errno::STALE)
+    };
+    let paths = [0, 0, 1, 1, 2, 2].map(|k| cluster.mount(k).join("lock"));
+    thread::scope(|scope| {
+        let start = |path| scope.spawn(move || as_user(|| (0..rounds).filter(|_| is_stale(path)).count()));
+        paths.each_ref().map(|path| start(path.as_path())).map(|it| it.join().unwrap()).iter().sum()
+    })
+}
+
+#[test]
+fn an_open_that_only_reads_and_keeps_losing_the_race_to_create_needs_no_right_to_write() {
+    assert_eq!(stale_opens(&open_cluster("--mounts 3 --shards 1"), 0o444, 400), 0);
+}
+
+/// It should be `EACCES`. Symbolic links, ACLs and strangers' files in sticky directories go the same way.
+#[test]
+#[should_panic(expected = "known issue: two lost races to create")]
+fn nor_does_one_that_the_mode_forbids_give_estale() {
+    let cluster = open_cluster("--mounts 3 --shards 1");
+    for _ in 0..200 {
+        assert_eq!(stale_opens(&cluster, 0, 50), 0, "known issue: two lost races to create");
+    }
+}
