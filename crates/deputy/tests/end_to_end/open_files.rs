@@ -397,3 +397,17 @@ assert pages[0] == ord('c')";
     assert_ne!(status.signal(), Some(nix::libc::SIGBUS), "known issue: a removed library gives SIGBUS");
     assert!(status.success());
 }
+
+#[test]
+fn a_read_of_a_file_whose_making_was_lost_gives_eio() {
+    let cluster = TestCluster::up_uploading_all("--mounts 1 --shards 1");
+    bash(&cluster.mount(0), "touch first; sync -f .");
+    let file = crate::loss::without_store(&cluster, || {
+        bash(&cluster.mount(0), "echo unsaved >dam; echo lost >file");
+        let file = File::open(cluster.mount(0).join("file")).unwrap();
+        crate::harness::succeed(&mut cluster.command("evict --label mount-0"));
+        file
+    });
+    assert!(crate::harness::syncfs(&cluster.mount(0)).is_err());
+    assert_eq!(rustix::io::pread(&file, &mut [0; 4], 0), Err(rustix::io::Errno::IO));
+}

@@ -51,7 +51,13 @@ impl<H: Host> Server<H> {
         if self.host.is_own(origin.request.thread) {
             return Box::pin(self.answer_own(origin, node, false)).await;
         }
-        let mut stat = self.stat(origin, node).await?;
+        let mut stat = match (self.stat(origin, node).await, handle) {
+            // A descriptor whose file was lost says so.
+            (Err(Errno::STALE), Some(handle)) => {
+                return self.call(origin, op::Flush { handle }).await.and(Err(Errno::STALE));
+            }
+            (stat, _) => stat?,
+        };
         if self.look_ahead(origin, node, &stat).await? {
             origin.request.began = self.host.now();
             stat = Box::pin(self.stat(origin, node)).await?;
