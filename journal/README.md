@@ -195,6 +195,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W7: a name that was renamed away still resolved](bug-stale-names.md)
 - [P7: a `stat` of a saved file waits for the store, behind another program's call (half open)](bug-stat-waits-behind-another-call.md)
 - [`status` forgot that clients could not reach a server](bug-status-forgets-an-unreachable-server.md)
+- [`status` called a cluster healthy whose store took no writes](bug-status-misses-a-full-store.md)
 - [P9: a mount that is stopped gives `EINTR`](bug-stopping-mount-gives-eintr.md)
 - [S5: anybody clears a setuid bit](bug-stranger-clears-setuid.md)
 - [A sync succeeded for a file that pointed into a shared pack which was lost already](bug-sync-rests-on-a-lost-shared-pack.md)

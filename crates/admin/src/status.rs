@@ -30,6 +30,8 @@ pub struct ServerStatus {
     pub peer_traffic: Traffic,
     /// Messages that could not be sent because another server was away or far behind.
     pub dropped_peer_messages: u64,
+    /// Why the object store has taken none of its writes for a while.
+    pub store_failure: Option<String>,
     pub roster: Roster,
     /// Indexed by shard.
     pub shards: Vec<ShardStatus>,

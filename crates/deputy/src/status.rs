@@ -43,6 +43,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
                       If only this machine cannot reach it, use --no-store";
         health.report(error.to_string(), None, advice);
     }
+    for status in statuses.servers.values().flatten() {
+        if let Some(error) = &status.store_failure {
+            let advice = "If it is full or read-only, syncs of new contents wait, and lose nothing, until that is mended";
+            health.report(format!("server {} cannot write to the store: {error}", status.id), None, advice);
+        }
+    }
 
     let mut out = io::stdout().lock();
     if args.json {

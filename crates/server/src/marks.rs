@@ -103,12 +103,21 @@ pub(crate) struct Marks {
     tickets: Mutex<Range<u64>>,
     /// This process has spent one, or found that it can't.
     has_spent: AtomicBool,
+    /// Since when each write has failed, and the last one's error.
+    failure: Mutex<Option<(Instant, String)>>,
 }
 
 impl Marks {
     pub(crate) fn new(store: Store, server: ServerId) -> Marks {
-        let (stored, knows_own_object, copy, is_copy_behind, tickets, has_spent) = Default::default();
-        Marks { store, server, stored, knows_own_object, copy, is_copy_behind, tickets, has_spent }
+        let (stored, knows_own_object, copy, is_copy_behind, tickets, has_spent, failure) =
+            Default::default();
+        Marks { store, server, stored, knows_own_object, copy, is_copy_behind, tickets, has_spent, failure }
+    }
+
+    /// Why the store takes none of this server's writes, once that has lasted for a few tries.
+    pub(crate) fn write_failure(&self) -> Option<String> {
+        let failure = self.failure.lock().unwrap().clone();
+        failure.filter(|(since, _)| since.elapsed() > 3 * WRITE_INTERVAL).map(|(_, error)| error)
     }
 
     fn read(&self) -> Result<Reading, StoreError> {
@@ -170,7 +179,12 @@ impl Marks {
         let mut new = stored.clone();
         change(&mut new);
         let bytes = Bytes::from(encode(&new));
-        self.store.write_marks(self.server, bytes.clone())?;
+        let written = self.store.write_marks(self.server, bytes.clone());
+        let mut failure = self.failure.lock().unwrap();
+        let since = failure.as_ref().map_or_else(Instant::now, |(since, _)| *since);
+        *failure = written.as_ref().err().map(|error| (since, error.to_string()));
+        drop(failure);
+        written?;
         *stored = new;
         // A store that has room for only one must do.
         let mut copy = self.copy.lock().unwrap();

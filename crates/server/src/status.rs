@@ -41,6 +41,7 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
         client_traffic: counters.client_traffic.get(),
         peer_traffic: counters.peer_traffic.get(),
         dropped_peer_messages: counters.dropped_peer_messages.load(Relaxed),
+        store_failure: shared.marks.write_failure(),
         roster: shared.membership.roster(),
     }
 }

@@ -199,3 +199,21 @@ fn every_command_explains_itself_and_completes() {
         assert!(completions.contains(&format!("deputy,{command})")), "{command}");
     }
 }
+
+#[test]
+fn status_says_so_while_the_store_takes_no_writes() {
+    let cluster = TestCluster::up("--mounts 1 --shards 1");
+    let store = cluster.layout.root().join("store");
+    // Even root can make no file in such a directory.
+    let set = |flag| crate::harness::bash(&store, &format!("find . -type d -exec chattr {flag} {{}} +"));
+    set("+i");
+    crate::harness::bash(&cluster.mount(0), "touch file; sync -f .");
+    let is_told = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        cluster.status()["problems"].to_string().contains("cannot write to the store")
+    };
+    let was_told = (0..300).any(is_told);
+    set("-i");
+    assert!(was_told);
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+}

@@ -1,0 +1,11 @@
+# `status` called a cluster healthy whose store took no writes
+
+**How it showed.** Found by a tester of the operator's tools. With a full or read-only store a sync of new contents waited, and `status` exited with 0.
+
+**Cause.** It only reads the store's marker.
+
+**Fix.** Each server writes its marks there whenever a shard has moved on. One whose writes have failed for 3 s says so, and `status` reports it.
+
+**Test.** `operator::status_says_so_while_the_store_takes_no_writes`
+
+**Cost.** A field in a server's status. A store that still takes small objects, or one beside a cluster where nothing changes, is not found out.
