@@ -12,6 +12,7 @@ use rustix::fs::{Gid, Mode, Uid, XattrFlags, fchmod, fchown, fsetxattr};
 use rustix::io::Errno;
 use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 
+use crate::harness::TestCluster;
 use crate::harness::{bash, succeed};
 use crate::posix::open_cluster;
 
