@@ -150,6 +150,10 @@ impl Inodes {
         Doubts { essentials: self.0.get(&node).is_some_and(|inode| inode.acl != acl), pages: false }
     }
 
+    pub(crate) fn is_shorter(&self, node: NodeId, end: u64) -> bool {
+        self.0.get(&node).is_some_and(|inode| inode.essentials.size < end)
+    }
+
     /// Whether the client core has given a later answer than `stat`.
     pub(crate) fn has_later_version(&self, node: NodeId, stat: &Stat) -> bool {
         self.0.get(&node).is_some_and(|inode| inode.version > stat.version)

@@ -72,10 +72,13 @@ pub trait Kernel {
     async fn reads_over_stores(&self, node: NodeId, offset: u64) -> bool;
 
     /// Stats an inode from a thread of the daemon's own, which sends it a getattr. Then returns what the kernel has cached.
-    /// Fails with `ESTALE` if the kernel has no such inode.
+    /// Fails with `ESTALE` if the kernel has no such inode. The future may be dropped.
     async fn own_stat(&self, node: NodeId) -> Result<Cached>;
 
-    /// Likewise sends the daemon a setattr that changes nothing, once the inode's lock is free. The future may be dropped.
+    /// The size that the kernel has, with no request.
+    async fn cached_size(&self, node: NodeId) -> Result<u64>;
+
+    /// Sends the daemon a setattr that changes nothing, once the inode's lock is free. The future may be dropped.
     async fn own_setattr(&self, node: NodeId) -> Result<()>;
 
     /// Takes the inode's lock and lets it go, with no other effect. The thread that does so puts its id in `locker`.

@@ -427,3 +427,42 @@ print(fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK)";
     let is_kept = succeed(Command::new("python3").args(["-c", SCRIPT]).arg(cluster.mount(0).join("f")));
     assert_eq!(is_kept.trim(), "True", "known issue: a read breaks its reader's lease");
 }
+
+/// The first mount maps a file of 100 bytes, and the second appends 900. Returns what that reads after `use_it` and a sync.
+fn after_an_append(cluster: &TestCluster, use_it: impl FnOnce(&File, &Mapping)) -> Vec<u8> {
+    let [here, there] = [0, 1].map(|k| cluster.mount(k).join("f"));
+    fs::write(&here, [b'a'; 100]).unwrap();
+    let file = open_both_ways(&here);
+    let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
+    let mut appender = File::options().append(true).open(&there).unwrap();
+    appender.write_all(&[b'b'; 900]).and_then(|()| appender.sync_all()).unwrap();
+    drop(appender);
+    use_it(&file, &mapping);
+    file.sync_all().unwrap();
+    fs::read(&there).unwrap()
+}
+
+#[test]
+fn a_store_into_what_another_mount_has_appended_to_its_page_is_saved() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    assert_eq!(after_an_append(&cluster, |_, mapping| mapping.store(500, b'S'))[499..502], *b"bSb");
+}
+
+#[test]
+fn a_store_below_the_old_end_leaves_what_another_mount_has_appended() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let calls: [fn(&File); 4] = [
+        |file| rustix::fs::fchmod(file, Mode::RWXU).unwrap(),
+        |file| file.set_len(8192).unwrap(),
+        |file| fallocate(file, FallocateFlags::empty(), 0, 8192).unwrap(),
+        |file| file.write_all_at(b"far", 5000).unwrap(),
+    ];
+    for call in calls {
+        let bytes = after_an_append(&cluster, |file, mapping| {
+            mapping.store(0, b'S');
+            call(file);
+            mapping.store(1, b'T');
+        });
+        assert_eq!((&bytes[..3], &bytes[100..1000]), (&b"STa"[..], &[b'b'; 900][..]));
+    }
+}

@@ -69,6 +69,11 @@ impl OwnCalls {
         Ok(Cached { essentials, links: cached.stx_nlink })
     }
 
+    pub(crate) fn cached_size(&self, node: NodeId) -> io::Result<u64> {
+        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        Ok(self.with_inode(Errand::Inode, node, |inode| statx(inode, "", how, StatxFlags::SIZE))?.stx_size)
+    }
+
     pub(crate) fn setattr(&self, node: NodeId) -> io::Result<()> {
         self.with_inode(Errand::Inode, node, change_nothing)
     }

@@ -276,6 +276,10 @@ impl Kernel for Linux {
         self.unblock(move |channel| channel.own_calls.stat(node)).await
     }
 
+    async fn cached_size(&self, node: NodeId) -> Result<u64> {
+        self.unblock(move |channel| channel.own_calls.cached_size(node)).await
+    }
+
     async fn own_setattr(&self, node: NodeId) -> Result<()> {
         self.unblock(move |channel| channel.own_calls.setattr(node)).await
     }

@@ -133,6 +133,10 @@ impl Kernel for Daemon {
         .await
     }
 
+    async fn cached_size(&self, node: NodeId) -> Result<u64> {
+        Ok(self.machine().vfs.inode(node).ok_or(Errno::STALE)?.attr().size)
+    }
+
     async fn own_setattr(&self, node: NodeId) -> Result<()> {
         self.in_kernel(async move |thread| {
             let inode = thread.machine.vfs.inode(node).ok_or(Errno::STALE)?;

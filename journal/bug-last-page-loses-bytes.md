@@ -1,0 +1,15 @@
+# A mapped page at the old end lost stores, and zeroed another mount's bytes
+
+**How it showed.** Found by a tester of the clients, with no fault. Mount a maps a file of 100 bytes, and b appends 900 and syncs. A store by a to byte 500 was dropped, though every sync succeeded.
+On Linux 7.3, a store to byte 0 and then `fchmod`, `ftruncate`, `fallocate` or a far `pwrite` saved zeros over all 900.
+
+**Cause.** A fault reads the page with no getattr before it, so the page had 1,000 bytes while the kernel's size was 100. The kernel cuts a write-back at its size, and zeroes the page from there when a call raises that.
+The simulator's kernel has neither rule, and the checker always looks at the size first.
+
+**Fix.** If the file may be mapped for writing, such a read is answered only when the kernel has the true size. The mount brings that with a `stat` of its own (`serve/src/server/last_page.rs`).
+
+**An attempt that failed.** Waiting for one such `stat` hung `sizes::threads_that_read…`: it can bring a size that is still too small, and then waits for the page. Now another follows after 20 ms.
+
+**Tests.** `mapped_pages::a_store_into_what_another_mount_has_appended…`, and the one after it.
+
+**Cost.** A few requests for the first such read after another mount's change. If the kernel takes no size in 100 tries, the read fails. The kernel repeats it; if that fails too, the program gets `EIO` or `SIGBUS`.
