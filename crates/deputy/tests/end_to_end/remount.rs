@@ -116,7 +116,6 @@ fn a_dead_mount_whose_record_cannot_be_found_is_a_loss() {
 
 /// As when two containers take turns, and each keeps its `/run`.
 #[test]
-#[should_panic(expected = "known issue: an earlier mount's record hides a loss")]
 fn so_it_is_if_an_earlier_one_has_left_a_clean_record() {
     let cluster = cluster_with("mkdir p");
     let (mount, earlier) = (cluster.mount(0), record_of(&cluster));
@@ -128,7 +127,60 @@ fn so_it_is_if_an_earlier_one_has_left_a_clean_record() {
     fs::remove_file(record).unwrap();
     fs::write(earlier, clean).unwrap();
     cluster.revive();
-    assert!(syncfs(&mount).is_err(), "known issue: an earlier mount's record hides a loss");
+    assert_follows_crash(&mount);
+}
+
+/// Runs `script` in a mount namespace of its own, in which `start N` mounts with the Nth `/run`, and prints whether a sync
+/// works. `crash` kills that mount with a lock at stake, and `stop` ends it cleanly.
+fn take_turns(script: &str) -> String {
+    const TOOLS: &str = r#"
+        umount -lca -t fuseblk.deputy,fuse.deputy || :
+        mkdir -p runs /run/deputy-losses; mount -t tmpfs none runs; mkdir runs/{1,2,mnt}; dir=$PWD/runs/mnt
+        trap '[[ -z $(jobs -p) ]] || kill -9 $(jobs -p)' EXIT
+        start() {
+            mount --bind runs/$1 /run/deputy-losses; : >log
+            "$0" mount --cluster "$cluster" "$dir" 2>log >&2 & daemon=$!
+            until grep -q 'mounted path' log; do kill -0 $daemon; sleep 0.05; done
+            if sync -f "$dir" 2>/dev/null; then echo -n 'clean '; else echo -n 'loss '; "$0" loss --accept "$dir" >&2; fi
+        }
+        crash() { { flock 9; kill -9 $daemon; wait $daemon || :; } 9<"$dir/f"; }
+        stop() { kill $daemon; wait $daemon; }
+        cluster=$1"#;
+    let cluster = cluster_with("touch f");
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "bash", "-ec", &format!("{TOOLS}\n{script}"), DEPUTY]);
+    succeed(command.arg(cluster.layout.cluster_file()).current_dir(cluster.scratch()))
+}
+
+#[test]
+fn a_loss_reaches_a_mount_with_another_run_though_the_dead_one_was_unmounted() {
+    let script = "start 1; stop; start 2; crash; umount $dir; start 1; stop; start 2; stop; start 1; stop";
+    // The second `/run` still has its record of the loss.
+    assert_eq!(take_turns(script), "clean clean loss loss clean ");
+}
+
+#[test]
+fn so_it_does_if_that_one_had_taken_the_place_of_a_dead_one() {
+    let script = "
+        start 1; kill -9 $daemon; wait $daemon || :
+        start 2; crash; while umount $dir 2>/dev/null; do :; done
+        start 1; stop";
+    assert_eq!(take_turns(script), "clean loss loss ");
+}
+
+#[test]
+fn a_crash_with_nothing_at_stake_is_no_loss_with_the_same_run_though_it_was_unmounted() {
+    let script = "start 1; kill -9 $daemon; wait $daemon || :; umount $dir; start 1; stop; start 2; stop";
+    assert_eq!(take_turns(script), "clean clean clean ");
+}
+
+/// Likewise if the directory is read-only, or is removed and made again.
+#[test]
+#[should_panic(expected = "known issue: nothing is left of the dead mount")]
+fn a_loss_reaches_it_too_on_a_directory_without_extended_attributes() {
+    let said = take_turns("mount -t ramfs none $dir; start 1; crash; umount $dir; start 2; stop");
+    assert!(said.starts_with("clean "));
+    assert_eq!(said, "clean loss ", "known issue: nothing is left of the dead mount");
 }
 
 fn record_of(cluster: &TestCluster) -> std::path::PathBuf {

@@ -23,6 +23,7 @@ use super::disk::{Audience, Disk, Saver};
 use super::guardian::Guardian;
 use super::logbook::SECTOR_BYTES;
 use super::loop_device::LoopDevice;
+use super::tag::Tag;
 
 const DEVICE: &str = "/dev/fuse";
 const NAME: &str = "deputy";
@@ -75,6 +76,7 @@ pub(crate) struct Connection {
     id: DeviceNumber,
     transport: Transport,
     source: String,
+    tag: Tag,
 }
 
 /// A connection's file system. It does not keep that alive.
@@ -95,7 +97,7 @@ impl Superblock {
         let (device, attributes) = (self.device.as_fd(), MountAttrFlags::empty());
         let mount = |flags| {
             let mount =
-                new_mount(self.transport, &self.source, FileType::Directory, device, flags, attributes);
+                new_mount(self.transport, &self.source, FileType::Directory, device, None, flags, attributes);
             mount.map_err(|error| match error.downcast_ref() {
                 Some(&errno @ (Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOSPC | Errno::BUSY)) => {
                     errno
@@ -116,6 +118,7 @@ fn new_mount(
     source: &str,
     root: FileType,
     device: BorrowedFd<'_>,
+    tag: Option<Tag>,
     flags: &[&str],
     attributes: MountAttrFlags,
 ) -> Result<OwnedFd> {
@@ -132,6 +135,9 @@ fn new_mount(
     ];
     for (key, value) in settings {
         fsconfig_set_string(&context, key, value).with_context(|| format!("{kind} refuses {key}"))?;
+    }
+    if let Some(tag) = tag {
+        fsconfig_set_string(&context, Tag::OPTION, tag.to_string())?;
     }
     if transport == Transport::Flush {
         fsconfig_set_string(&context, "blksize", SECTOR_BYTES.to_string())?;
@@ -152,7 +158,7 @@ fn open_device() -> Result<File> {
 fn new_disk(device: &File, audience: Audience) -> Result<(Disk, LoopDevice)> {
     let attributes = MountAttrFlags::empty();
     let backing =
-        new_mount(Transport::Plain, "keeper", FileType::RegularFile, device.as_fd(), &[], attributes)?;
+        new_mount(Transport::Plain, "keeper", FileType::RegularFile, device.as_fd(), None, &[], attributes)?;
     Disk::new(backing, device.try_clone()?, audience)
 }
 
@@ -171,8 +177,9 @@ impl Connection {
         };
         let source = block.as_ref().map_or(NAME, |block| &block.path).to_owned();
         let device = open_device()?;
-        let attributes = restrictions.attributes();
-        let mount = new_mount(transport, &source, FileType::Directory, device.as_fd(), &[], attributes)?;
+        let (attributes, tag) = (restrictions.attributes(), Tag::draw());
+        let mount =
+            new_mount(transport, &source, FileType::Directory, device.as_fd(), Some(tag), &[], attributes)?;
 
         let session = Session::from_fd(filesystem, device.into(), SessionACL::All, Default::default())?;
         let id = DeviceNumber::of_file(mount.as_fd())?;
@@ -183,7 +190,7 @@ impl Connection {
                 .inspect_err(|error| tracing::warn!(%error, "if killed, this mount may need `umount -f`"))
                 .ok(),
         };
-        let connection = Connection { guardian, disk, mount, id, transport, source };
+        let connection = Connection { guardian, disk, mount, id, transport, source, tag };
         connection.disk.as_ref().zip(block).map(|(disk, block)| disk.begin(block)).transpose()?;
         Ok((connection, session))
     }
@@ -195,6 +202,10 @@ impl Connection {
 
     pub(crate) fn superblock(&self, device: OwnedFd) -> Superblock {
         Superblock { id: self.id, transport: self.transport, source: self.source.clone(), device }
+    }
+
+    pub(crate) fn tag(&self) -> Tag {
+        self.tag
     }
 
     pub(crate) fn root(&self) -> BorrowedFd<'_> {

@@ -12,6 +12,7 @@ mod loop_device;
 mod namespaces;
 mod own_calls;
 mod syncfs;
+mod tag;
 
 pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
 pub(crate) use connection::{Connection, DeviceNumber, Restrictions, Transport, is_dead_mount};
@@ -20,3 +21,4 @@ pub(crate) use disk::{Audience, Saver};
 pub(crate) use namespaces::{ensure_callers_are_seen, hold_mount_namespace};
 pub(crate) use own_calls::{Errand, OwnCalls};
 pub(crate) use syncfs::choose_transport;
+pub(crate) use tag::Tag;

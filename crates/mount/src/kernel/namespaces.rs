@@ -20,18 +20,22 @@ pub(crate) fn ensure_callers_are_seen(mountpoint: &Path) -> Result<()> {
     if sees_every_process()? {
         return Ok(());
     }
-    let place = statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)
-        .with_context(|| format!("cannot mount on {}", mountpoint.display()))?;
-    let (mounts, id) = (fs::read("/proc/self/mountinfo")?, format!("{} ", place.stx_mnt_id));
-    let mounts = String::from_utf8_lossy(&mounts);
-    let words = mounts.lines().filter(|line| line.starts_with(&id)).flat_map(|line| line.split(' '));
+    let line =
+        describe_mount(mountpoint).with_context(|| format!("cannot mount on {}", mountpoint.display()))?;
     ensure!(
-        !words.take_while(|&word| word != "-").any(|word| word.starts_with("shared:")),
+        !line.split(' ').take_while(|&word| word != "-").any(|word| word.starts_with("shared:")),
         "{} is on a shared mount, but callers outside this PID namespace can't be served; \
          run in the machine's own, or use `mount --make-private`",
         mountpoint.display()
     );
     Ok(())
+}
+
+/// The line in `mountinfo` of the mount that `path` is on. It is empty if that is out of sight.
+pub(super) fn describe_mount(path: &Path) -> io::Result<String> {
+    let id = format!("{} ", statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?.stx_mnt_id);
+    let mounts = fs::read("/proc/self/mountinfo")?;
+    Ok(String::from_utf8_lossy(&mounts).lines().find(|line| line.starts_with(&id)).unwrap_or_default().into())
 }
 
 /// Keeps the mount namespace until this process's descriptors have been closed.

@@ -3,7 +3,7 @@
 //! A job that goes by paths can outlive its mount, and must not find a clean slate. So each mount keeps a file, which
 //! begins with a *dirty word* that says what a crash would lose, as a disk's dirty bit does. The word is mapped, so
 //! setting it takes no system call, and it is current before any call is answered. A report of the open losses follows
-//! it. The files are in `/run`, since no job outlives a reboot.
+//! it. The files are in `/run`, since no job outlives a reboot. A file's name ends in its mount's [`Tag`].
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
@@ -18,11 +18,12 @@ use anyhow::{Context, Result};
 use deputy_client::{Losses, Stakes};
 use deputy_cluster::ClusterId;
 use rustix::mm::{MapFlags, ProtFlags, mmap};
-use tracing::error;
+use tracing::{debug, error};
 
 use super::place::Place;
 use super::report::LossReport;
-use crate::kernel::is_dead_mount;
+use super::trace::Trace;
+use crate::kernel::{Tag, is_dead_mount};
 use crate::view::View;
 
 const DIR: &str = "/run/deputy-losses";
@@ -34,6 +35,7 @@ const LOSS: u32 = 4;
 const WORD_BYTES: usize = size_of::<u32>();
 
 pub(crate) struct Ledger {
+    cluster: ClusterId,
     view: View,
     place: Place,
     /// The bits that can no longer be cleared.
@@ -47,22 +49,29 @@ struct Own {
     file: File,
     word: &'static AtomicU32,
     inherited: LossReport,
+    /// Not every directory can bear one.
+    trace: Option<Trace>,
 }
 
 impl Ledger {
     pub(crate) fn new(cluster: ClusterId, view: View) -> Result<Ledger> {
         let place = Place::of(cluster, view.mountpoint())
             .with_context(|| format!("cannot mount on {}", view.mountpoint().display()))?;
-        Ok(Ledger { view, place, sticky: AtomicU32::new(0), own: OnceLock::new() })
+        Ok(Ledger { cluster, view, place, sticky: AtomicU32::new(0), own: OnceLock::new() })
     }
 
     /// Takes over from the earlier mounts in this place, and returns whether they have left a loss. Call once, just
     /// before programs can reach the mount.
-    pub(crate) fn open(&self) -> Result<bool> {
+    pub(crate) fn open(&self, tag: Tag) -> Result<bool> {
         let take_over = || {
             DirBuilder::new().recursive(true).mode(0o700).create(DIR)?;
-            let (inherited, superseded) = self.read_earlier()?;
-            let own = Own::create(&self.place, inherited)?;
+            let do_without = |error| debug!(%error, "the mount point can bear no trace of this mount");
+            let trace =
+                Trace::read(&self.place.resolved, self.cluster, DIR.as_ref(), tag).map_err(do_without).ok();
+            let (mut inherited, superseded) = self.read_earlier()?;
+            inherited.follows_crash |= trace.as_ref().is_some_and(Trace::follows_stranger);
+            let own = Own::create(&self.place, tag, inherited, trace)?;
+            own.trace.iter().for_each(|trace| trace.leave().unwrap_or_else(do_without));
             superseded.iter().try_for_each(|path| unless_gone(fs::remove_file(path)).map(drop))?;
             io::Result::Ok(own)
         };
@@ -73,13 +82,15 @@ impl Ledger {
     /// Also returns the files that are of no further use.
     ///
     /// A mount that still runs, perhaps saving after `umount --lazy`, counts as if it crashed now. This one's syncs
-    /// don't speak for its changes. So does a dead one that has left no file here: it may have had another `/run`.
+    /// don't speak for its changes. So does a dead one whose own file is not here: it may have had another `/run`.
     fn read_earlier(&self) -> io::Result<(LossReport, Vec<PathBuf>)> {
         let (mut inherited, mut superseded) = (LossReport::default(), Vec::new());
         let mut is_unaccounted_for = is_dead_mount(self.view.mountpoint());
+        let its_ending = Tag::at(self.view.mountpoint()).map(|tag| format!("-{tag}"));
         for entry in fs::read_dir(DIR)? {
             let entry = entry?;
-            if self.place.matches(&entry.file_name().to_string_lossy())
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if self.place.matches(&name)
                 && let Some(mut file) = unless_gone(File::open(entry.path()))?
             {
                 let (is_dead, mut bytes) = (file.try_lock_shared().is_ok(), Vec::new());
@@ -87,7 +98,7 @@ impl Ledger {
                 let left = decode(&bytes);
                 superseded.extend((is_dead || left.is_open()).then(|| entry.path()));
                 inherited.merge(left);
-                is_unaccounted_for = false;
+                is_unaccounted_for &= !its_ending.as_ref().is_some_and(|it| name.ends_with(it));
             }
         }
         inherited.follows_crash |= is_unaccounted_for;
@@ -130,6 +141,7 @@ impl Ledger {
         let Some(own) = self.own.get() else { return Ok(true) };
         let is_clean = own.word.load(SeqCst) == 0;
         if is_clean {
+            own.trace.iter().for_each(Trace::remove);
             unless_gone(fs::remove_file(&own.path))
                 .with_context(|| format!("cannot remove {}", own.path.display()))?;
         }
@@ -139,9 +151,9 @@ impl Ledger {
 
 impl Own {
     #[allow(unsafe_code)]
-    fn create(place: &Place, inherited: LossReport) -> io::Result<Own> {
+    fn create(place: &Place, tag: Tag, inherited: LossReport, trace: Option<Trace>) -> io::Result<Own> {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-        let unique = format!("{}.{now}", std::process::id());
+        let unique = format!("{}.{now}-{tag}", std::process::id());
         let (draft, path) = (Path::new(DIR).join(&unique), Path::new(DIR).join(place.file_name(&unique)));
         let file = File::create_new(&draft)?;
         file.lock()?;
@@ -156,7 +168,7 @@ impl Own {
             )
         };
         fs::rename(draft, &path)?;
-        Ok(Own { path, file, word, inherited })
+        Ok(Own { path, file, word, inherited, trace })
     }
 }
 

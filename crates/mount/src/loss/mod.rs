@@ -7,3 +7,4 @@ pub(crate) mod hook;
 pub(crate) mod ledger;
 mod place;
 pub(crate) mod report;
+mod trace;

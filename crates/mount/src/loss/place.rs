@@ -6,7 +6,7 @@
 use std::fs;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use deputy_cluster::ClusterId;
@@ -19,6 +19,7 @@ pub(super) struct Place {
     path: String,
     /// The parent's inode and the name in it. Outlasts renaming the parent, and is the same through a bind mount.
     entry: String,
+    pub(super) resolved: PathBuf,
 }
 
 impl Place {
@@ -33,7 +34,8 @@ impl Place {
         let entry = (parent.stx_dev_major, parent.stx_dev_minor, parent.stx_ino, born, path.file_name());
         let key =
             |bytes: &[u8]| format!("{:032x}", xxh3_128(&[cluster.to_string().as_bytes(), bytes].concat()));
-        Ok(Place { path: key(path.as_os_str().as_bytes()), entry: key(format!("{entry:?}").as_bytes()) })
+        let entry = key(format!("{entry:?}").as_bytes());
+        Ok(Place { path: key(path.as_os_str().as_bytes()), entry, resolved: path })
     }
 
     /// A name for a file, which [`matches`](Self::matches) whatever `suffix` is.
