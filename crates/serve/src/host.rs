@@ -69,6 +69,7 @@ pub trait Kernel {
     async fn drop_pages(&self, node: NodeId, range: Range<u64>, dropper: Arc<OnceLock<Tid>>);
 
     /// Whether the page at `offset`, whose read has yet to be answered, has stores. They are then written back once it has been.
+    /// It also says so if it may have some, and there is no way to look.
     async fn reads_over_stores(&self, node: NodeId, offset: u64) -> bool;
 
     /// Stats an inode from a thread of the daemon's own, which sends it a getattr. Then returns what the kernel has cached.

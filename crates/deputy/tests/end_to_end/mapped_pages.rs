@@ -18,7 +18,7 @@ use rustix::mm::ProtFlags;
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
 use crate::harness::{
-    NO_TIMEOUTS, TestCluster, bash, eventually, loss, slowdown, succeed, syncfs, under_load,
+    Cover, NO_TIMEOUTS, TestCluster, bash, eventually, loss, slowdown, succeed, syncfs, under_load,
 };
 use crate::loss::assert_stores_are_lost;
 use crate::open_files::{Mapping, open_both_ways};
@@ -386,6 +386,15 @@ fn stop_and_kill(cluster: &TestCluster, writer: &mut Child, mapping: &Mapping) {
 /// The dying writer is held up in closing another file, so the page is still dirty when a second mapping faults on it.
 #[test]
 fn a_store_outlives_a_write_that_is_killed_before_the_mount_reads_it() {
+    assert_store_outlives_a_killed_write(false);
+}
+
+#[test]
+fn it_does_so_too_on_a_mount_that_is_covered() {
+    assert_store_outlives_a_killed_write(true);
+}
+
+fn assert_store_outlives_a_killed_write(is_covered: bool) {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     bash(&cluster.mount(0), "head -c 8192 /dev/zero >f; echo >f.other");
     let path = cluster.mount(0).join("f");
@@ -394,6 +403,7 @@ fn a_store_outlives_a_write_that_is_killed_before_the_mount_reads_it() {
     let first = "os.dup2(os.open(sys.argv[1] + '.other', os.O_RDONLY), 2); os.pwrite(file, b'\\0', 100)";
     let mut writer = start_python(&path, first, "os.pwrite(file, b'\\2', 100)");
     let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
+    let cover = is_covered.then(|| Cover::new(cluster.mount(0), "size=1m"));
     mapping.lock_first_page();
     mapping.store(0, 1);
     stop_and_kill(&cluster, &mut writer, &mapping);
@@ -405,27 +415,58 @@ fn a_store_outlives_a_write_that_is_killed_before_the_mount_reads_it() {
     writer.wait().unwrap();
     mapping.sync().unwrap();
     assert_eq!([mapping.load(0), fs::read(cluster.mount(1).join("f")).unwrap()[0]], [1; 2]);
+    drop(cover);
     syncfs(&cluster.mount(0)).unwrap();
 }
 
-/// To look for stores, the mount opens the file. This is expected to fail on the kernels where it does that.
-#[test]
-fn a_read_of_one_page_breaks_its_readers_own_lease_on_an_old_kernel() {
-    fail_on_old_kernels(read_under_a_lease, "known issue: a read breaks its reader's lease");
+/// It has a write lease on `f`. Once its input is closed it does `meanwhile`, reads one page, and succeeds if it still has that.
+fn start_leaseholder(cluster: &TestCluster, meanwhile: &str) -> Child {
+    let first = "
+import fcntl, signal
+signal.signal(signal.SIGIO, signal.SIG_IGN)
+fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)";
+    let then = "
+assert os.read(file, 1) == b'0'
+sys.exit(fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)";
+    bash(&cluster.mount(1), "echo 0 >f; echo >other");
+    start_python(&cluster.mount(0).join("f"), first, &format!("{meanwhile}{then}"))
 }
 
-fn read_under_a_lease() {
-    const SCRIPT: &str = "
-import fcntl, os, signal, sys
-signal.signal(signal.SIGIO, signal.SIG_IGN)
-file = os.open(sys.argv[1], os.O_RDWR)
-fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-assert os.read(file, 1) == b'0'
-print(fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK)";
+/// Before Linux 7.3 the mount would open the file to look for stores. No request that it answers at once may pass for a killed one.
+#[test]
+fn a_read_of_one_page_keeps_its_readers_own_lease() {
+    const REQUESTS: &str = r#"
+import select, subprocess
+os.chdir(os.path.dirname(sys.argv[1]))
+select.select([file], [], [], 0)
+for call in ["os.isatty(file)", "os.getxattr(file, 'user.a')", "os.setxattr(file, 'user.a', b'')", "os.listdir()",
+             "os.stat('x' * 300)", "os.open('.', os.O_TMPFILE | os.O_RDWR)"]:
+    try: exec(call)
+    except OSError: pass
+subprocess.run('stat other; touch new; rm new; fallocate -c -l 1 other; sync -f .', shell=True, capture_output=True)"#;
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    bash(&cluster.mount(1), "echo 0 >f");
-    let is_kept = succeed(Command::new("python3").args(["-c", SCRIPT]).arg(cluster.mount(0).join("f")));
-    assert_eq!(is_kept.trim(), "True", "known issue: a read breaks its reader's lease");
+    assert!(start_leaseholder(&cluster, REQUESTS).wait().unwrap().success());
+}
+
+/// The killed call may have been a write to that page. This is expected to fail on the kernels where the mount then looks.
+#[test]
+fn it_breaks_that_lease_on_an_old_kernel_after_a_call_was_killed_unread() {
+    fail_on_old_kernels(read_under_a_lease_after_a_kill, "known issue: a read breaks its reader's lease");
+}
+
+fn read_under_a_lease_after_a_kill() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let mut reader = start_leaseholder(&cluster, "");
+    let mut victim = start_python(&cluster.mount(0).join("other"), "", "os.fstat(file)");
+    cluster.pause_every_thread(Node::Mount(0));
+    drop(victim.stdin.take());
+    eventually("it waits for the mount", || is_in(&victim, "fuse"));
+    victim.kill().unwrap();
+    eventually("it has left its call", || fs::read_link(format!("/proc/{}/exe", victim.id())).is_err());
+    cluster.resume(&[Node::Mount(0)]);
+    victim.wait().unwrap();
+    let status = reader.wait().unwrap();
+    assert!(status.success(), "known issue: a read breaks its reader's lease: {status}");
 }
 
 /// The first mount maps a file of 100 bytes, and the second appends 900. Returns what that reads after `use_it` and a sync.

@@ -90,15 +90,25 @@ impl OwnCalls {
     }
 
     /// Returns when the daemon has answered the write-backs of a file's mapped pages.
+    ///
+    /// A `syncfs` may be waiting for this, and a private mount would wait for that. So it fails if the
+    /// mount is no longer in its place.
     pub(crate) fn await_pages(&self, node: NodeId) -> io::Result<()> {
-        self.with_pages(node, 0, File::sync_all)
+        let top = self.top_in_place().ok_or_else(|| io::Error::other("the mount has left its place"))?;
+        self.with_pages(top, node, 0, File::sync_all)
     }
 
     /// Starts the write-back of the page at `offset`. That takes its lock, but only if it is dirty. `begin` is called just before.
     #[allow(unsafe_code)]
-    pub(crate) fn start_write_back(&self, node: NodeId, offset: u64, begin: impl FnOnce()) -> io::Result<()> {
+    pub(crate) fn start_write_back(
+        &self,
+        top: OwnedFd,
+        node: NodeId,
+        offset: u64,
+        begin: impl FnOnce(),
+    ) -> io::Result<()> {
         // Whoever has a lease on the file may be waiting for this.
-        self.with_pages(node, libc::O_NONBLOCK, |file| {
+        self.with_pages(top, node, libc::O_NONBLOCK, |file| {
             begin();
             let (file, offset) = (file.as_raw_fd(), offset.cast_signed());
             // SAFETY: it takes no pointer.
@@ -107,15 +117,13 @@ impl OwnCalls {
         })
     }
 
-    /// A `syncfs` may be waiting for this, and a private mount would wait for that. So it fails if the
-    /// mount is no longer in its place.
     fn with_pages(
         &self,
+        top: OwnedFd,
         node: NodeId,
         flags: i32,
         call: impl FnOnce(&File) -> io::Result<()>,
     ) -> io::Result<()> {
-        let top = self.top_in_place().ok_or_else(|| io::Error::other("the mount has left its place"))?;
         let anchor = self.open_anchor(top.as_fd())?;
         self.run(Errand::Pages, || call(&open_node(anchor.as_fd(), node, libc::O_RDONLY | flags)?.into()))
     }
@@ -138,13 +146,18 @@ impl OwnCalls {
         }
         // The mount may have been moved, covered or lazily unmounted. A private one is only second best, since an
         // `umount` that comes meanwhile would not wait for everything to be saved.
-        let top = self.top_in_place().map_or_else(|| self.superblock.mount_again(), Ok)?;
+        let top = self.top_in_place().map_or_else(|| self.private_top(), Ok)?;
         let anchor = Arc::new(self.open_anchor(top.as_fd())?);
         *shared = Arc::downgrade(&anchor);
         Ok(anchor)
     }
 
-    fn top_in_place(&self) -> Option<OwnedFd> {
+    /// It waits for any `syncfs` that is under way.
+    pub(crate) fn private_top(&self) -> io::Result<OwnedFd> {
+        Ok(self.superblock.mount_again()?)
+    }
+
+    pub(crate) fn top_in_place(&self) -> Option<OwnedFd> {
         let is_ours = |top: &OwnedFd| DeviceNumber::of_file(top.as_fd()) == Ok(self.superblock.number());
         open(&self.mountpoint, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok().filter(is_ours)
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::pin::pin;
@@ -21,6 +21,7 @@ use futures_channel::oneshot;
 use futures_timer::Delay;
 use futures_util::future::{Either, select};
 
+use super::gaps::Gaps;
 use super::mappable::MappableFiles;
 use super::peeks::Peeks;
 use super::read_ahead::ReadAhead;
@@ -38,6 +39,8 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
 const PATIENCE_WITH_MEMORY: Duration = Duration::from_secs(2);
 /// The same for a batch of `io_submit`, whose write may be refused if that can't be read.
 const PATIENCE_WITH_BATCH: Duration = Duration::from_secs(10);
+/// A private mount waits for any `syncfs`, which may be waiting for the page that it is wanted for.
+const PATIENCE_WITH_SYNCFS: Duration = Duration::from_secs(1);
 const PAGE_INTERVAL: Duration = Duration::from_millis(2);
 /// A thread waits for a page's lock once it has been seen to this many times in a row.
 const PAGE_LOOKS: u32 = 5;
@@ -52,6 +55,7 @@ pub(crate) struct Linux {
     pub(crate) placement: Placement,
     reader: OnceLock<Reader>,
     pub(super) mappable_files: MappableFiles,
+    pub(super) gaps: Gaps,
     pub(super) read_ahead: ReadAhead,
     allows_stores: bool,
     top_name: Option<Name>,
@@ -84,6 +88,7 @@ impl Linux {
             driver,
             placement: Placement::new()?,
             mappable_files: MappableFiles::default(),
+            gaps: Gaps::default(),
             read_ahead: ReadAhead::default(),
             allows_stores,
             top_name: mountpoint.file_name().and_then(|name| Name::new(name.as_bytes())),
@@ -138,6 +143,18 @@ impl Linux {
             }
         }
         Ok(())
+    }
+
+    /// The top of the mount, even if that has been moved or covered.
+    async fn top(&self) -> Option<OwnedFd> {
+        if let Ok(Some(top)) = self.unblock(|channel| Ok(channel.own_calls.top_in_place())).await {
+            return Some(top);
+        }
+        let private = self.unblock(|channel| channel.own_calls.private_top());
+        match select(pin!(private), Delay::new(PATIENCE_WITH_SYNCFS)).await {
+            Either::Left((top, _)) => top.ok(),
+            Either::Right(_) => None,
+        }
     }
 
     /// The kernel names it only once the thread has gone to sleep, as it is about to.
@@ -253,14 +270,18 @@ impl Kernel for Linux {
     }
 
     async fn reads_over_stores(&self, node: NodeId, offset: u64) -> bool {
-        if !self.may_read_over_stores {
+        // Only a write through a descriptor that can be mapped goes into the pages.
+        if !self.may_read_over_stores
+            || !self.gaps.has_one_since(self.mappable_files.since(node).unwrap_or(0))
+        {
             return false;
         }
+        let Some(top) = self.top().await else { return true };
         let writer = Arc::<OnceLock<Tid>>::default();
         let its_own = Arc::clone(&writer);
         let begin = move || _ = its_own.set(this_thread());
         let mut started =
-            pin!(self.unblock(move |channel| channel.own_calls.start_write_back(node, offset, begin)));
+            pin!(self.unblock(move |channel| channel.own_calls.start_write_back(top, node, offset, begin)));
         // Its thread goes on to other work, so a look counts only if the next turn finds it still at this.
         let mut looks = 0;
         while let Either::Right(_) = select(started.as_mut(), pin!(self.sleep(PAGE_INTERVAL))).await {

@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod flushes;
+mod gaps;
 mod host;
 mod leaving;
 mod mappable;

@@ -37,6 +37,7 @@ macro_rules! impl_refuse {
 }
 
 impl_refuse!(ReplyAttr ReplyCopyFileRange ReplyCreate ReplyData ReplyDirectory ReplyDirectoryPlus ReplyEmpty ReplyEntry ReplyLock ReplyLseek ReplyOpen ReplyStatfs ReplyWrite ReplyXattr);
+impl_refuse!(fuser::ReplyIoctl fuser::ReplyPoll fuser::ReplyStatx);
 
 pub(super) fn send_attr(reply: ReplyAttr, attributes: AttrReply) {
     reply.attr(NO_TIMEOUT, &file_attr(&attributes));
