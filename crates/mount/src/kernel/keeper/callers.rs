@@ -9,6 +9,7 @@ use std::{fs, thread};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::sampler::Sampler;
 use crate::kernel::connection::DeviceNumber;
 use crate::task::Task;
 
@@ -17,6 +18,8 @@ const SYNCFS: [libc::c_long; 2] = [libc::SYS_syncfs, 344];
 /// A caller goes to sleep microseconds after it has found the sector clean. So a thread that the scheduler has charged
 /// this many times, and that still runs, is hardly on that stretch. Only stopping it can tell.
 const CHARGES: usize = 4;
+/// One that is being debugged can't be stopped. It is watched until it sleeps, runs its own code, or has run for this long.
+const TIME_IN_KERNEL: Duration = Duration::from_millis(250);
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -79,9 +82,10 @@ pub(super) fn find(scope: Scope, device: DeviceNumber) -> Vec<Caller> {
 fn search(scope: Scope, device: DeviceNumber) -> Vec<Caller> {
     let mut callers = Vec::new();
     // With each, the run times that it was seen with.
-    let mut undecided = Vec::from_iter(threads(scope).into_iter().map(|thread| (thread, BTreeSet::new())));
+    let mut undecided =
+        Vec::from_iter(threads(scope).into_iter().map(|thread| (thread, BTreeSet::new(), None)));
     while !undecided.is_empty() {
-        undecided.retain_mut(|(thread, run_times)| {
+        undecided.retain_mut(|(thread, run_times, sampler)| {
             let call = match thread.state() {
                 Some('R') => None,
                 // Every wait in `syncfs` is uninterruptible.
@@ -93,10 +97,20 @@ fn search(scope: Scope, device: DeviceNumber) -> Vec<Caller> {
                     return false;
                 }
                 run_times.extend(thread.time_on_core());
-                if run_times.len() > CHARGES {
-                    callers.push(Caller { thread: *thread, is_ours: true, device, call: None });
+                if run_times.len() <= CHARGES {
+                    return true;
                 }
-                return run_times.len() <= CHARGES;
+                if sampler.is_none() && thread.is_debugged() {
+                    *sampler = Sampler::start(*thread);
+                }
+                let ran = run_times.last().zip(run_times.first()).map(|(last, first)| *last - *first);
+                match sampler {
+                    // Any call that it makes from there comes later.
+                    Some(sampler) if sampler.has_seen_own_code() => {}
+                    Some(_) if ran < Some(TIME_IN_KERNEL) => return true,
+                    _ => callers.push(Caller { thread: *thread, is_ours: true, device, call: None }),
+                }
+                return false;
             };
             if may_be_syncfs(&call) {
                 callers.push(Caller {
@@ -158,6 +172,8 @@ mod tests {
     use std::os::fd::AsFd;
     use std::process::{Command, Stdio};
 
+    use nix::sys::ptrace::{self, Options};
+
     use super::*;
 
     /// Its main thread stays in a call on descriptor 77, of a pipe. Then another thread does as it is told.
@@ -182,6 +198,41 @@ os.read(77, 123)";
         child.kill().unwrap();
         child.wait().unwrap();
         is_found
+    }
+
+    /// Gives `look` a way to search a thread that has a file open, is being debugged, and does `step` for ever.
+    /// Does nothing on a kernel that allows no samples.
+    fn with_debugged_thread(step: &str, look: impl FnOnce(Task, &dyn Fn() -> Vec<Caller>) -> bool) {
+        let script = format!(
+            "import os\nrandom, null = os.open('/dev/urandom', 0), os.open('/dev/null', 1)\nprint(flush=True)\nwhile True: {step}"
+        );
+        let mut child = Command::new("python3").args(["-c", &script]).stdout(Stdio::piped()).spawn().unwrap();
+        let (thread, pipe) = (Task(child.id()), child.stdout.as_mut().unwrap());
+        let device = DeviceNumber::of_file(pipe.as_fd()).unwrap();
+        BufReader::new(pipe).lines().next().unwrap().unwrap();
+        ptrace::seize(nix::unistd::Pid::from_raw(child.id().cast_signed()), Options::empty()).unwrap();
+        let holds =
+            Sampler::start(thread).is_none() || look(thread, &|| search(Scope::Process(thread), device));
+        child.kill().unwrap();
+        let _ = child.wait();
+        assert!(holds);
+    }
+
+    #[test]
+    fn a_debugged_thread_that_runs_its_own_code_is_known_to_be_no_caller() {
+        with_debugged_thread("pass", |_, search| search().is_empty());
+    }
+
+    /// It stands in for a caller whose time goes to interrupts.
+    #[test]
+    fn one_that_stays_in_the_kernel_is_given_time_to_fall_asleep_but_not_for_ever() {
+        with_debugged_thread("os.sendfile(null, random, None, 1 << 30)", |thread, search| {
+            let time_to_give_up = |_| {
+                let before = thread.time_on_core()?;
+                search().pop().and(thread.time_on_core()).map(|after| after - before)
+            };
+            (0..100).find_map(time_to_give_up) >= Some(TIME_IN_KERNEL)
+        });
     }
 
     #[test]

@@ -8,6 +8,7 @@
 
 mod backing;
 mod callers;
+mod sampler;
 mod tracer;
 
 use std::fs::File;

@@ -111,7 +111,7 @@ open(sys.argv[1], 'w').write(str(ctypes.get_errno()))";
         assert_eq!(reported(), Errno::DOM.raw_os_error().to_string());
     }
 
-    /// Gives `look` a caller that keeps running under a debugger.
+    /// Gives `look` a caller that keeps running under a debugger, and that the search has not waited for.
     fn with_debugged_caller<T>(look: impl FnOnce(Caller) -> T) -> T {
         let mut child = Command::new("python3").args(["-c", CALLER, "/dev/null"]).spawn().unwrap();
         let device = DeviceNumber::of_file(File::open("/proc").unwrap().as_fd()).unwrap();
