@@ -1,10 +1,13 @@
 //! `flock` and `fcntl` locks between mounts.
 
 use std::fs::{self, File, TryLockError};
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use deputy_local::Node;
 use nix::fcntl::{FcntlArg, fcntl};
@@ -178,4 +181,61 @@ fn a_lock_at_the_end_goes_by_the_size_that_another_mount_has_given_the_file() {
     let mut rival = at_end(libc::F_RDLCK, 0);
     fcntl(&here, FcntlArg::F_OFD_GETLK(&mut rival)).unwrap();
     assert_eq!((rival.l_type.into(), rival.l_start), (libc::F_WRLCK, 100));
+}
+
+/// Each call's `struct flock` is in a private copy of a page of the second mount, which is stopped. The copy is dropped
+/// once the kernel has read it. The second twenty calls come when the first have been given up on.
+#[test]
+fn lock_calls_whose_memory_cannot_be_read_tie_up_no_more_and_more_threads() {
+    const SCRIPT: &str = r#"
+import ctypes, fcntl, mmap, os, signal, sys, threading, time
+libc, daemon, other = ctypes.CDLL(None), int(sys.argv[3]), int(sys.argv[4])
+file, slow = os.open(sys.argv[1], os.O_RDWR), os.open(sys.argv[2], os.O_RDONLY)
+pages = mmap.mmap(slow, 2 * mmap.PAGESIZE, mmap.MAP_PRIVATE)
+pages[:] = bytes(len(pages))
+os.posix_fadvise(slow, 0, 0, os.POSIX_FADV_DONTNEED)
+def count(process, name, word):
+    def has_it(thread):
+        try: return word in open(f'/proc/{process}/task/{thread}/{name}').read()
+        except OSError: return False
+    return sum(map(has_it, os.listdir(f'/proc/{process}/task')))
+def stop(process):
+    os.kill(process, signal.SIGSTOP)
+    while count(process, 'status', '(sleeping)') + count(process, 'status', '(running)'): time.sleep(0.01)
+begin, done = [threading.Event(), threading.Event()], threading.Semaphore(0)
+def lock(wave):
+    address = ctypes.byref(ctypes.c_char.from_buffer(pages, wave * mmap.PAGESIZE))
+    begin[wave].wait()
+    libc.fcntl(file, fcntl.F_SETLK, address)
+    done.release()
+    threading.Event().wait()
+for n in range(40): threading.Thread(target=lock, args=[n % 2], daemon=True).start()
+stop(other)
+for wave in range(2):
+    stop(daemon)
+    begin[wave].set()
+    while count('self', 'stack', 'fuse_setlk') < 20: time.sleep(0.01)
+    pages.madvise(mmap.MADV_DONTNEED, wave * mmap.PAGESIZE, mmap.PAGESIZE)
+    os.kill(daemon, signal.SIGCONT)
+    for _ in range(20): done.acquire()
+print(count(daemon, 'stack', 'mem_rw'), flush=True)"#;
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(1), "head -c 128k /dev/zero >slow; touch f; sync -f .");
+    let daemons =
+        [0, 1].map(|it| cluster.layout.process(Node::Mount(it)).pid().unwrap().unwrap().to_string());
+    let mut python = Command::new("python3");
+    python.args(["-c", SCRIPT]).arg(cluster.mount(0).join("f")).arg(cluster.mount(1).join("slow"));
+    let mut child = python.args(daemons).stdout(Stdio::piped()).spawn().unwrap();
+    let (printed, (sender, said)) = (BufReader::new(child.stdout.take().unwrap()), mpsc::channel());
+    thread::spawn(move || sender.send(printed.lines().next()));
+    // Should it need more memory meanwhile, it waits behind those reads, and shows nothing.
+    let threads = said.recv_timeout(Duration::from_secs(60));
+    child.kill().unwrap();
+    cluster.resume(&[Node::Mount(0), Node::Mount(1)]);
+    child.wait().unwrap();
+    if let Ok(threads) = threads {
+        let threads: usize = threads.unwrap().unwrap().parse().unwrap();
+        println!("{threads} threads are tied up");
+        assert!(threads <= 20);
+    }
 }

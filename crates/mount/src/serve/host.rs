@@ -23,6 +23,7 @@ use futures_util::future::{Either, select};
 
 use super::gaps::Gaps;
 use super::mappable::MappableFiles;
+use super::overdue::Overdue;
 use super::peeks::Peeks;
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
@@ -63,6 +64,7 @@ pub(crate) struct Linux {
     mount: &'static OnceLock<Mount>,
     pool: Arc<Pool>,
     peeks: Peeks,
+    overdue: Overdue,
     pub(super) readers: Readers,
     channel: OnceLock<Arc<Channel>>,
 }
@@ -97,6 +99,7 @@ impl Linux {
             mount,
             pool: Pool::start()?,
             peeks: Peeks::default(),
+            overdue: Overdue::default(),
             readers: Readers::default(),
             channel: OnceLock::new(),
         })
@@ -338,20 +341,17 @@ impl Callers for Linux {
 
     async fn submitted_flag(&self, thread: Tid) -> AppendFlag {
         let Some(batch) = Batch::of(&self.system_call(thread).await) else { return AppendFlag::Hidden };
-        let read = self.pool.unblock(move || batch.flag(&Task::from(thread).memory()?));
-        match select(pin!(read), pin!(self.sleep(PATIENCE_WITH_BATCH))).await {
-            Either::Left((Some(flag), _)) => flag,
-            _ => AppendFlag::Hidden,
-        }
+        let task = Task::from(thread);
+        let read = move || batch.flag(&task.memory()?);
+        let flag = self.overdue.read(&self.pool, || task.belonging(), PATIENCE_WITH_BATCH, read).await;
+        flag.unwrap_or(AppendFlag::Hidden)
     }
 
     async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd> {
         let lock = Flock::of(&self.system_call(thread).await)?;
-        let read = self.pool.unblock(move || lock.range(&Task::from(thread).memory()?));
-        match select(pin!(read), Delay::new(PATIENCE_WITH_MEMORY)).await {
-            Either::Left((range, _)) => range,
-            Either::Right(_) => None,
-        }
+        let task = Task::from(thread);
+        let read = move || lock.range(&task.memory()?);
+        self.overdue.read(&self.pool, || task.belonging(), PATIENCE_WITH_MEMORY, read).await
     }
 
     async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {

@@ -6,6 +6,7 @@ mod gaps;
 mod host;
 mod leaving;
 mod mappable;
+mod overdue;
 mod peeks;
 mod read_ahead;
 mod reader;

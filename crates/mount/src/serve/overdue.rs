@@ -1,0 +1,104 @@
+//! Reads of a caller's memory that an answer depends on.
+//!
+//! While its caller waits, such a read costs the program a thread too. One that outlasts the mount's patience costs it
+//! nothing, and may never end, so those are counted. There is no limit for all together, which one user could take from the rest.
+
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures_timer::Delay;
+use futures_util::future::{Either, select};
+use parking_lot::Mutex;
+
+use super::tasks::Pool;
+use crate::task::Belonging;
+
+/// With this many overdue, no more are begun.
+const MAX_FOR_PROCESS: usize = 16;
+const MAX_FOR_USER: usize = 256;
+
+/// Each has ended once its pointer is dead.
+#[derive(Default)]
+pub(super) struct Overdue(Mutex<Vec<(Belonging, Weak<()>)>>);
+
+impl Overdue {
+    /// `whose` is asked only if some read is overdue.
+    pub(super) async fn read<T: Send + 'static>(
+        &self,
+        pool: &Pool,
+        whose: impl Fn() -> Option<Belonging>,
+        patience: Duration,
+        read: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        if self.has_any() && !self.has_room(whose()?) {
+            return None;
+        }
+        let token = Arc::new(());
+        let watch = Arc::downgrade(&token);
+        let read = pool.unblock(move || {
+            let _token = token;
+            read()
+        });
+        if let Either::Left((found, _)) = select(pin!(read), Delay::new(patience)).await {
+            return found;
+        }
+        let whose = whose()?;
+        self.0.lock().push((whose, watch));
+        None
+    }
+
+    fn has_any(&self) -> bool {
+        let mut reads = self.0.lock();
+        reads.retain(|(_, watch)| watch.strong_count() > 0);
+        !reads.is_empty()
+    }
+
+    fn has_room(&self, Belonging { user, process }: Belonging) -> bool {
+        let reads = self.0.lock();
+        let users = || reads.iter().filter(|(it, _)| it.user == user);
+        users().count() < MAX_FOR_USER
+            && users().filter(|(it, _)| it.process == process).count() < MAX_FOR_PROCESS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use parking_lot::RwLock;
+
+    use super::super::tasks::run;
+    use super::*;
+
+    #[test]
+    fn reads_that_never_end_are_bounded_for_each_process_and_user_and_hinder_no_other() {
+        let (overdue, pool) = (Arc::new(Overdue::default()), Pool::start().unwrap());
+        let (gate, open) = (Arc::new(RwLock::new(())), Arc::new(RwLock::new(())));
+        let read = |user, process, gate: &Arc<RwLock<()>>, patience| {
+            let (overdue, pool, gate) = (Arc::clone(&overdue), Arc::clone(&pool), Arc::clone(gate));
+            let (sender, found) = mpsc::channel();
+            run(async move {
+                let whose = || Some(Belonging { user, process });
+                let read = move || Some(*gate.read());
+                sender.send(overdue.read(&pool, whose, patience, read).await).unwrap();
+            });
+            found.recv().unwrap().is_some()
+        };
+        let hang = |process| assert!(!read(1, process, &gate, Duration::ZERO));
+        let is_read = |(user, process)| read(user, process, &open, Duration::from_secs(3600));
+
+        let closed = gate.write();
+        (0..2 * MAX_FOR_PROCESS).for_each(|_| hang(0));
+        assert_eq!(overdue.0.lock().len(), MAX_FOR_PROCESS);
+        assert_eq!([(1, 0), (1, 1)].map(is_read), [false, true]);
+        (0..2 * MAX_FOR_USER as i32).for_each(hang);
+        assert_eq!(overdue.0.lock().len(), MAX_FOR_USER);
+        assert_eq!([(1, -1), (2, -1)].map(is_read), [false, true]);
+        drop(closed);
+        while overdue.has_any() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        assert!(is_read((1, 0)));
+    }
+}
