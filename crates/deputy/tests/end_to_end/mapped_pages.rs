@@ -351,9 +351,13 @@ fn a_write_that_is_killed_before_the_mount_reads_it_stays_in_an_old_kernels_page
     fail_on_old_kernels(kill_a_write_unread, "known issue: a write that is killed unread");
 }
 
-fn fail_on_old_kernels(test: fn(), issue: &str) {
+fn is_old_kernel() -> bool {
     let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    if ["6.1.", "6.12."].iter().any(|it| release.starts_with(it)) {
+    ["6.1.", "6.12."].iter().any(|it| release.starts_with(it))
+}
+
+fn fail_on_old_kernels(test: fn(), issue: &str) {
+    if is_old_kernel() {
         let failure = std::panic::catch_unwind(test).expect_err("the known issue has gone");
         assert!(failure.downcast::<String>().unwrap().contains(issue));
     }
@@ -443,7 +447,7 @@ for call in ["os.isatty(file)", "os.getxattr(file, 'user.a')", "os.setxattr(file
              "os.stat('x' * 300)", "os.open('.', os.O_TMPFILE | os.O_RDWR)"]:
     try: exec(call)
     except OSError: pass
-subprocess.run('stat other; touch new; rm new; fallocate -c -l 1 other; sync -f .', shell=True, capture_output=True)"#;
+subprocess.run('stat other; touch new; rm new; fallocate -c -l 1 other', shell=True, capture_output=True)"#;
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     assert!(start_leaseholder(&cluster, REQUESTS).wait().unwrap().success());
 }
@@ -506,4 +510,28 @@ fn a_store_below_the_old_end_leaves_what_another_mount_has_appended() {
         });
         assert_eq!((&bytes[..3], &bytes[100..1000]), (&b"STa"[..], &[b'b'; 900][..]));
     }
+}
+
+/// To wait for its pages, the mount would open the file. Where `syncfs` comes as a flush it must, so there this is expected to fail.
+#[test]
+fn syncfs_keeps_a_write_lease_and_saves_the_holders_stores() {
+    fail_on_old_kernels(sync_beside_a_lease, "known issue: syncfs breaks a lease");
+    if !is_old_kernel() {
+        sync_beside_a_lease();
+    }
+}
+
+fn sync_beside_a_lease() {
+    const SCRIPT: &str = "
+import ctypes, threading
+signal.signal(signal.SIGIO, lambda *_: fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK))
+pages, outcomes = mmap.mmap(file, 2), []
+pages[1] = 7
+thread = threading.Thread(target=lambda: outcomes.append(ctypes.CDLL(None).syncfs(file)))
+thread.start()
+while thread.is_alive(): thread.join(0.01)
+assert outcomes == [0] and open(sys.argv[1].replace('mnt0/f', 'mnt1/f'), 'rb').read() == bytes([48, 7])";
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let status = start_leaseholder(&cluster, SCRIPT).wait().unwrap();
+    assert!(status.success(), "known issue: syncfs breaks a lease: {status}");
 }

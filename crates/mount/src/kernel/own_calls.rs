@@ -92,10 +92,10 @@ impl OwnCalls {
     /// Returns when the daemon has answered the write-backs of a file's mapped pages.
     ///
     /// A `syncfs` may be waiting for this, and a private mount would wait for that. So it fails if the
-    /// mount is no longer in its place.
-    pub(crate) fn await_pages(&self, node: NodeId) -> io::Result<()> {
+    /// mount is no longer in its place. It breaks a lease on the file, and waits for that unless `flags` has `O_NONBLOCK`.
+    pub(crate) fn await_pages(&self, node: NodeId, flags: i32) -> io::Result<()> {
         let top = self.top_in_place().ok_or_else(|| io::Error::other("the mount has left its place"))?;
-        self.with_pages(top, node, 0, File::sync_all)
+        self.with_pages(top, node, flags, File::sync_all)
     }
 
     /// Starts the write-back of the page at `offset`. That takes its lock, but only if it is dirty. `begin` is called just before.

@@ -28,7 +28,7 @@ impl Flushes {
     fn await_mapped_pages(&self) -> io::Result<()> {
         let host = self.server.host();
         host.mappable_files.nodes().into_iter().try_for_each(|node| {
-            match host.own_calls().await_pages(node) {
+            match host.own_calls().await_pages(node, 0) {
                 // It has been closed since, and the kernel has forgotten it.
                 Err(error) if error.raw_os_error() == Some(libc::ESTALE) => Ok(()),
                 result => result,

@@ -20,6 +20,7 @@ use fuser::{Filesystem, INodeNo, Notifier, Session};
 use futures_channel::oneshot;
 use futures_timer::Delay;
 use futures_util::future::{Either, select};
+use rustc_hash::FxHashSet;
 
 use super::gaps::Gaps;
 use super::mappable::MappableFiles;
@@ -133,9 +134,18 @@ impl Linux {
     /// Fails if `thread` is being killed. A write-back that fails is a loss, which the sync itself reports.
     pub(super) async fn write_stores_back(&self, thread: Tid) -> Result<()> {
         let mut written = pin!(async {
-            for node in self.mappable_files.nodes() {
-                // A drop writes them back too, and works wherever the mount is.
-                if self.unblock(move |channel| channel.own_calls.await_pages(node)).await.is_err() {
+            let (nodes, openers) = (self.mappable_files.nodes(), self.mappable_files.sole_openers());
+            let leased: FxHashSet<u64> = match openers.is_empty() {
+                true => FxHashSet::default(),
+                false => {
+                    self.pool.unblock(|| openers.into_iter().flat_map(Task::leased_inodes).collect()).await
+                }
+            };
+            for node in nodes {
+                let opened =
+                    self.unblock(move |channel| channel.own_calls.await_pages(node, libc::O_NONBLOCK));
+                // A drop writes them back too, breaks no lease, and works wherever the mount is.
+                if leased.contains(&node.0) || opened.await.is_err() {
                     self.drop_pages(node, 0..u64::MAX, Arc::default()).await;
                 }
             }

@@ -8,12 +8,15 @@ use fuser::OpenFlags;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::task::Task;
+
 #[derive(Default)]
 pub(super) struct MappableFiles(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    handles: FxHashMap<Handle, NodeId>,
+    /// With each, the thread that has opened it.
+    handles: FxHashMap<Handle, (NodeId, Task)>,
     files: FxHashMap<NodeId, Mappable>,
 }
 
@@ -23,17 +26,24 @@ struct Mappable {
 }
 
 impl MappableFiles {
-    pub(super) fn opened(&self, request: u64, handle: Handle, node: NodeId, flags: OpenFlags) {
+    pub(super) fn opened(
+        &self,
+        (request, thread): (u64, Task),
+        handle: Handle,
+        node: NodeId,
+        flags: OpenFlags,
+    ) {
         if flags.0 & libc::O_ACCMODE == libc::O_RDWR {
             let mut state = self.0.lock();
-            state.handles.insert(handle, node);
+            state.handles.insert(handle, (node, thread));
             state.files.entry(node).or_insert(Mappable { handles: 0, since: request }).handles += 1;
         }
     }
 
     pub(super) fn released(&self, handle: Handle) {
         let mut state = self.0.lock();
-        if let Some(Entry::Occupied(mut file)) = state.handles.remove(&handle).map(|it| state.files.entry(it))
+        if let Some(Entry::Occupied(mut file)) =
+            state.handles.remove(&handle).map(|it| state.files.entry(it.0))
         {
             file.get_mut().handles -= 1;
             if file.get().handles == 0 {
@@ -45,6 +55,12 @@ impl MappableFiles {
     /// The request since which `node` has been among them without a break.
     pub(super) fn since(&self, node: NodeId) -> Option<u64> {
         self.0.lock().files.get(&node).map(|file| file.since)
+    }
+
+    /// Of the files that have one handle. No other can have a lease.
+    pub(super) fn sole_openers(&self) -> FxHashSet<Task> {
+        let state = self.0.lock();
+        state.handles.values().filter(|(node, _)| state.files[node].handles == 1).map(|it| it.1).collect()
     }
 
     pub(super) fn nodes(&self) -> FxHashSet<NodeId> {
