@@ -150,6 +150,8 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A replica that alone refused a confirmed batch could lead without it](bug-lone-refusal-becomes-the-standard.md)
 - [A loss did not reach the next mount in another container](bug-loss-stays-in-a-container.md)
 - [A read of a lost file gave `ESTALE` instead of `EIO`](bug-lost-file-reads-as-stale.md)
+- [`syncfs` broke a write lease, and waited 45 s for it](bug-syncfs-breaks-a-lease.md)
+- [A program could tie up one of the mount's threads with each lock call](bug-unreadable-memory-ties-up-threads.md)
 - [A mount that had lost a transaction waited for the store, for saved names](bug-lost-transaction-holds-up-lookups.md)
 - [One batch from a lying client could stop every replica of a shard](bug-lying-extent-stops-the-shard.md)
 - [`make test` failed on a fresh machine](bug-make-test-on-a-fresh-machine.md)

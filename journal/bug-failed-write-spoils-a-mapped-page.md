@@ -38,14 +38,31 @@ If the call waits for the lock, the read is refused, which leaves the page as it
 
 **Test.** `a_store_outlives_a_write_that_is_killed_before_the_mount_reads_it`, which failed without the fix on 6.1.
 
-**Cost.** On those kernels, six more requests for each read of a single page while the file is open with `O_RDWR`, which watchers of the file see as an `open`.
-A refused `read` gives `EIO`. A fault is tried twice, and gives `SIGBUS` if its second try comes before the write-back. A mount that has been moved or covered can't make the call, and reads over the stores as before.
+**Cost.** On those kernels, six more requests for each read of a single page that is looked at, which watchers of the file see as an `open`.
+A refused `read` gives `EIO`. A fault is tried twice, and gives `SIGBUS` if its second try comes before the write-back.
 
 Stores, one-page faults, reads, writes and drops by six processes drew no refusal on 6.1 or 6.12.
 
-**That `open` breaks a write lease** (`F_SETLEASE`) that the reader has on the file, so it gets `SIGIO`, which ends a program that has no handler. The mount does not wait for the lease, and reads without looking for stores.
-`a_read_of_one_page_breaks_its_readers_own_lease_on_an_old_kernel` is expected to fail there. The fix stays, since stores lost in silence are worse. Every `open` but `O_PATH`'s breaks such a lease, and `sync_file_range` takes no `O_PATH`.
-Only `/proc/locks` lists a file's leases, and reading that stops all locking on the machine. Not tried: to look only after a gap in the ids of requests, which one that is taken back leaves. That would end most of the cost too.
+### That `open` broke the reader's own lease
+
+Found while that fix was checked. It breaks a write lease (`F_SETLEASE`), so the reader got `SIGIO`, which ends a program that has no handler. Every `open` but `O_PATH`'s does, and `sync_file_range` takes no `O_PATH`.
+
+**Fix.** The kernel numbers its requests in turn, so one that it takes back leaves a gap (`mount/src/serve/gaps.rs`). The mount now looks only at files that have been open with `O_RDWR` ever since a gap, or since a write that failed.
+Every handler counts its request; one that forgot would only make the mount look needlessly. That also ends most of the cost above.
+
+**Test.** `a_read_of_one_page_keeps_its_readers_own_lease`, which was expected to fail on 6.1, and now has the requests that are answered at once too.
+
+**What is left.** A gap does not say which call it was, and a marked page can be stored into again for as long as it is mapped. So after a gap the lease is still broken, and that read does not look for stores:
+`it_breaks_that_lease_on_an_old_kernel_after_a_call_was_killed_unread` is expected to fail. The look stays, since stores lost in silence are worse.
+To ask `/proc/locks` first took 30 ms on a busy machine, and stops all locking meanwhile. A copy of the reader's own descriptor would break no lease, but closing it writes the whole file back, and takes its errors.
+
+### A mount that was moved or covered could not look
+
+Found with the first fix. The call needs a descriptor of the mount, and a private mount waits for any `syncfs`, which may be waiting for the page. So such a mount read over the stores.
+
+**Fix.** It makes the private mount all the same, and refuses the read if that fails or takes a second. That can be afforded now that it looks only after a gap.
+**Test.** `it_does_so_too_on_a_mount_that_is_covered`, which failed without the fix on 6.1.
+**Cost.** On such a mount, after a gap, a read of one page beside a slow `syncfs` gives `EIO`, and a fault can give `SIGBUS`, even if the page has no stores.
 
 `FUSE_NOTIFY_RETRIEVE` could not show the page instead, since it stops at one that is not up to date.
 

@@ -13,14 +13,14 @@ Reaching the machine's `/run` through process 1 was weighed and not built: a con
 
 ## An earlier mount's clean record hid the lack
 
-Found by a tester of that fix. A record did not say which dead mount was its own, so any record of that place passed for it, as when two containers take turns and each keeps its `/run`.
+Found while that fix was checked. A record did not say which dead mount was its own, so any record of that place passed for it, as when two containers take turns and each keeps its `/run`.
 
 **Fix.** Each mount draws a *tag* of 31 bits, and its record's name ends in that. The kernel keeps it as the option `max_read`, which limits nothing at that size, and shows it in every namespace after the daemon has died.
 Device numbers are used again, and unique mount ids differ between namespaces and take Linux 6.8. **Test:** `remount::so_it_is_if_an_earlier_one_has_left_a_clean_record`, which was expected to fail.
 
 ## The dead mount was unmounted first
 
-Found by its author while making the first fix. Nothing was then left of it outside its own `/run`.
+Found with the first fix. Nothing was then left of it outside its own `/run`.
 
 **Fix.** The two mounts still share the directory that they cover. Each sets a `trusted.deputy.*` attribute there, whose name says which boot, cluster and `/run` it is of, and removes that if it leaves no loss.
 One from another `/run` is a loss. One from the same says nothing, so the record still decides there. Under a dead mount the directory is reached through a copy of its parent's mount.

@@ -1,0 +1,17 @@
+# `syncfs` broke a write lease, and waited 45 s for it
+
+Found by its author while testing [another lease](bug-failed-write-spoils-a-mapped-page.md#that-open-broke-the-readers-own-lease).
+
+**How it showed.** A program had a write lease (`F_SETLEASE`) on a file that it had open with `O_RDWR`. Anybody's `sync -f` sent it `SIGIO`, and took 45 s if it ignored that.
+
+**Cause.** To [wait for mapped pages](bug-syncfs-skips-mapped-pages.md), the mount opens each such file. Neither judge takes leases.
+
+**Fix.** Since Linux 6.18 it first looks for leases among the descriptors of the thread that opened the file. If there is one, it drops the file's pages instead, which writes them back too.
+It does the same if its `open` would have to wait. `/proc/locks` would miss none, but took 30 ms on a busy machine, and stops all locking meanwhile.
+
+**Test.** `mapped_pages::syncfs_keeps_a_write_lease_and_saves_the_holders_stores`.
+
+**Cost.** Each `syncfs` reads one file in `/proc` for each descriptor of such threads. A leased file loses its cached pages.
+
+**Still open.** The lease is broken, though with no wait, if that thread has ended or passed the descriptor on, or the mount lacks `CAP_SYS_PTRACE`.
+Before 6.18 nothing has changed, and the test is expected to fail: there a drop does not wait for write-backs that are under way, and only `fsync` does.
