@@ -420,7 +420,9 @@ fn assert_store_outlives_a_killed_write(is_covered: bool) {
     mapping.sync().unwrap();
     assert_eq!([mapping.load(0), fs::read(cluster.mount(1).join("f")).unwrap()[0]], [1; 2]);
     drop(cover);
-    syncfs(&cluster.mount(0)).unwrap();
+    succeed(&mut loss(&cluster.mount(0)));
+    // Before Linux 6.18 a flush fails while the mount is covered, and the kernel may just have begun one unasked.
+    assert!(is_covered || syncfs(&cluster.mount(0)).is_ok());
 }
 
 /// It has a write lease on `f`. Once its input is closed it does `meanwhile`, reads one page, and succeeds if it still has that.
