@@ -74,8 +74,8 @@ mod tests {
     #[test]
     fn reads_that_never_end_are_bounded_for_each_process_and_user_and_hinder_no_other() {
         let (overdue, pool) = (Arc::new(Overdue::default()), Pool::start().unwrap());
-        let (gate, open) = (Arc::new(RwLock::new(())), Arc::new(RwLock::new(())));
-        let read = |user, process, gate: &Arc<RwLock<()>>, patience| {
+        let (gate, open) = (Arc::new(RwLock::new(0)), Arc::new(RwLock::new(0)));
+        let read = |user, process, gate: &Arc<RwLock<u8>>, patience| {
             let (overdue, pool, gate) = (Arc::clone(&overdue), Arc::clone(&pool), Arc::clone(gate));
             let (sender, found) = mpsc::channel();
             run(async move {
