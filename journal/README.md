@@ -89,6 +89,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [S7: an ACL's mask lets a group in](bug-acl-mask-lets-a-group-in.md)
 - [L11: an append by flag overwrites another mount's](bug-append-by-flag-overwrites.md)
 - [An append of many pieces was torn](bug-append-of-many-pieces.md)
+- [An append was split if `O_APPEND` came from `fcntl`](bug-append-split-at-a-page.md)
 - [A damaged, old or unsaved roster stopped the cluster, or stranded a server (H7)](bug-bad-roster-strands-a-server.md)
 - [`deputy bench` succeeded although sessions were evicted](bug-bench-passes-over-evictions.md)
 - [The benchmark called an eviction's loss a wrong answer](bug-benchmark-blames-an-eviction.md)

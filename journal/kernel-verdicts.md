@@ -15,7 +15,7 @@ An open one names its test, which is expected to fail with `known issue:` and th
 | 2.9 | A stale `stat` after a removal's wrong victim, or `EFAULT` | Gone |
 | 2.10 | Old bytes in mappings, `sendfile`, `splice` and `copy_file_range` | [Mended in part](bug-copies-from-old-pages.md), and otherwise **open:** "the kernel stops at the old end" |
 | 2.11 | Mappings keep old pages after a forfeit | **Open:** "a stopped mount keeps old pages". The kernel asks nobody before it uses a mapped page |
-| 2.12 | The offset after an append; an append by `fcntl`'s flag | **Open:** "short offset", "split append". The kernel picks the offset and splits the write before it asks, and no reply can change either. Appends of over 128 KiB are promised nothing, and a read beside a write may stop at its end: departures |
+| 2.12 | The offset after an append; an append by `fcntl`'s flag | **Open:** "short offset", and "split append" [if the call is hidden](bug-append-split-at-a-page.md). The kernel picks the offset and splits the write before it asks, and no reply can change either. Appends of over 128 KiB are promised nothing, and a read beside a write may stop at its end: departures |
 | 2.13 | A plain `write` across a MiB is two changes | Departure: only appends are promised to be whole |
 | 2.14 | Locks on directories hold within one mount | **Open:** "locks on directories". The kernel sends no request for them. Nor for [leases, locks on FIFOs or `FIONREAD`](bug-lock-from-the-old-end.md) |
 | 2.15 | No ACLs without `--xattrs` | S7: see [the semantics](../docs/SEMANTICS.md#extended-attributes-and-acls) |
@@ -47,7 +47,7 @@ Read in Linux 6.1 and 6.12. The tests show the same on 7.3.
 | Copies stop at the old end | No. `filemap_splice_read` compares the offset with the cached size before anything else, and the new size does not exist until the writer has its right. A size that is too large [was tried](bug-copies-from-old-pages.md#mappings-sendfile-and-splice), and makes up bytes |
 | An asynchronous read stops there | No, for a descriptor that must bypass the page cache. `fuse_direct_IO` returns 0 at the cached size, with no request. On 6.1 and 6.12 that takes `O_DIRECT` |
 | The offset after an append | No. `generic_write_checks` sets it to the cached size, and `fuse_direct_io` and `fuse_perform_write` add the length that was written. A reply with a greater length gives `EIO` |
-| An append is split | No. `F_SETFL` sends no request, so the descriptor stays with the page cache. There `fuse_fill_write_pages` ends a request at a page that it only partly fills and has not read, and takes the next bytes from the caller after the answer. That can take for ever, as in the test. To hold the right meanwhile breaks promise 3, and to answer without writing breaks it too if no more comes |
+| An append is split | Only where it can read the rest from the caller, and [so mended](bug-append-split-at-a-page.md). `F_SETFL` sends no request, so the descriptor stays with the page cache. There `fuse_fill_write_pages` ends a request at a page that it only partly fills and has not read, and takes the next bytes from the caller after the answer. That can take for ever, as in the test. To hold the right meanwhile breaks promise 3, and to answer without writing breaks it too if no more comes |
 | `getcwd` after a move | No. It reads the dentries, and makes no request. No notification moves one, a stopped mount could send none, and the mover does not wait for mounts that only stand inside |
 | `..` after a move | Only while neither parent is locked. `follow_dotdot` takes the dentry's parent, but a getattr comes first, and the mount could hold that: see [below](#an-attempt-at-the-new-parent) |
 | A directory stays dead | Only at a higher price: see below. `vfs_rmdir` sets `S_DEAD` after the answer, nothing clears it, and lookups test it before any request. An `rmdir` that waits for its save avoids it, which is `--sync` |

@@ -141,8 +141,8 @@ pub trait Callers {
     /// The same, if it waits in `io_submit`. This takes much longer.
     async fn submitted_flag(&self, thread: Tid) -> AppendFlag;
 
-    /// Those of the write that it waits in, which begins at `offset`.
-    async fn pieces(&self, thread: Tid, offset: u64) -> Pieces;
+    /// Those of the write that it waits in, which begins at `offset`. If it goes through the page cache, it has `copied` so many bytes.
+    async fn pieces(&self, thread: Tid, offset: u64, copied: Option<u64>) -> Pieces;
 
     /// The range of the `fcntl` that it waits in, if that is seen to count from the end of the file.
     async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd>;

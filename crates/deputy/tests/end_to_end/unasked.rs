@@ -104,8 +104,8 @@ fn the_offset_after_an_append_is_where_that_ended() {
 
 #[test]
 #[should_panic(expected = "known issue: split append")]
-fn an_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
-    let cluster = TestCluster::up(&format!("--mounts 3 {NO_TIMEOUTS}"));
+fn a_hidden_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
+    let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 3 {NO_TIMEOUTS}"));
     let [here, there] = shared_directory(&cluster).map(|dir| dir.join("log"));
     bash(&cluster.mount(0), "printf '0;' >dir/log; truncate -s 4096 source; sync -f .");
     let mut log = File::options().read(true).write(true).open(&here).unwrap();

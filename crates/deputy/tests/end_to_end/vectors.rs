@@ -1,11 +1,13 @@
-//! Appends of more pieces than the kernel puts in one request.
+//! Appends that the kernel sends in several requests.
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Write};
 use std::process::Command;
 use std::thread;
 
-use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, succeed};
+use rustix::fs::{OFlags, fcntl_setfl};
+
+use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, succeed, under_load};
 
 /// Each mount appends records of 1,024 pieces, all of one letter. Returns how many are mixed in the file.
 fn torn_records(cluster: &TestCluster) -> usize {
@@ -73,4 +75,73 @@ check([b'z'] * 600, max(0, ctypes.CDLL(None).writev(log, bad_end, 601)))
 assert append([b'z'] * 600) == 600
 END"#;
     bash(&cluster.mount(0), script);
+}
+
+/// Such a descriptor stays with the page cache, if it can read. Only one mount can have one.
+#[test]
+fn an_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
+    const RECORDS: usize = 300;
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let paths = [0, 1].map(|mount| cluster.mount(mount).join("log"));
+    let mut log = File::create_new(&paths[0]).unwrap();
+    fcntl_setfl(&log, OFlags::APPEND).unwrap();
+    let rival = File::options().append(true).open(&paths[1]).unwrap();
+    let rival_appends = |_| (&rival).write_all(b".").unwrap();
+    under_load(1, rival_appends, || {
+        for round in 0..RECORDS {
+            let record = [b'a'; 5000];
+            let pieces = [IoSlice::new(&record[..100]), IoSlice::new(&record[100..])];
+            let written = if round % 2 == 0 { log.write(&record) } else { log.write_vectored(&pieces) };
+            assert_eq!(written.unwrap(), 5000);
+            log.sync_all().unwrap();
+        }
+    });
+    let [here, there] = paths.map(|path| fs::read(path).unwrap());
+    let runs = Vec::from_iter(there.split(|&byte| byte == b'.').map(<[u8]>::len));
+    assert_eq!((runs.iter().sum(), runs.iter().filter(|&len| len % 5000 != 0).count()), (RECORDS * 5000, 0));
+    assert!(here == there);
+}
+
+/// Beside stores through a mapping, and another mount's appends. The kernel stops short at a page that the caller may not read.
+#[test]
+fn and_writes_just_what_it_says() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let script = r#"python3 - <<END
+import ctypes as c, fcntl, mmap, os, random, resource
+def opened():
+    log = os.open('mnt0/log', os.O_RDWR | os.O_CREAT)
+    fcntl.fcntl(log, fcntl.F_SETFL, os.O_APPEND)
+    return log
+log, rival, expected = opened(), os.open('mnt1/log', os.O_WRONLY | os.O_APPEND), bytearray()
+def check():
+    os.fsync(log)
+    assert open('mnt0/log', 'rb').read() == open('mnt1/log', 'rb').read() == expected
+def append(file, data):
+    count = os.write(file, data)
+    expected.extend(data[:count])
+    return count
+random.seed(1)
+for _ in range(150):
+    if random.random() < .2: append(rival, b'rival')
+    size = random.choice([1, 100, 4096, 5000, 13000, 128 << 10, 140000])
+    assert append(log, random.choice([random.randbytes, bytes])(size)) == size
+    if random.random() < .5:
+        with mmap.mmap(log, 0) as pages:
+            assert pages[-size:] == expected[-size:]
+            at = -random.randint(1, size)
+            pages[at] = expected[at] = 7
+            if random.random() < .5: append(log, b'more' * 1100)
+    if random.random() < .1: check()
+resource.setrlimit(resource.RLIMIT_FSIZE, (os.fstat(log).st_size + 5000, -1))
+assert append(log, b'y' * 9000) == 5000
+resource.setrlimit(resource.RLIMIT_FSIZE, (-1, -1))
+check()
+source = mmap.mmap(-1, 3 * 4096)
+start = c.addressof(c.c_char.from_buffer(source))
+assert c.CDLL(None).mprotect(c.c_long(start + 8192), c.c_long(4096), 0) == 0
+append(rival, b'.' * (1 + -len(expected) % 4096))
+expected.extend(bytes(c.CDLL(None).write(opened(), c.c_long(start), c.c_long(3 * 4096))))
+check()
+END"#;
+    bash(cluster.layout.root(), script);
 }

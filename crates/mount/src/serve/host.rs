@@ -364,11 +364,15 @@ impl Callers for Linux {
         self.overdue.read(&self.pool, || task.belonging(), PATIENCE_WITH_MEMORY, read).await
     }
 
-    async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {
-        let Some(vector) = Vector::of(&self.system_call(thread).await) else { return Pieces::NotSought };
+    async fn pieces(&self, thread: Tid, offset: u64, copied: Option<u64>) -> Pieces {
+        let Some(vector) = Vector::of(&self.system_call(thread).await, copied) else {
+            return Pieces::NotSought;
+        };
         let task = Task::from(thread);
-        let read = move || vector.join(&task.memory()?, task.longest_file()?.saturating_sub(offset));
-        let pieces = self.peeks.peek(&self.pool, thread, PATIENCE_WITH_BATCH, read).await;
+        let read = move || vector.join(task, task.longest_file()?.saturating_sub(offset));
+        // The bytes may be in a mapping of the very page that this write has locked.
+        let patience = if copied.is_some() { PATIENCE_WITH_MEMORY } else { PATIENCE_WITH_BATCH };
+        let pieces = self.peeks.peek(&self.pool, thread, patience, read).await;
         pieces.flatten().unwrap_or(Pieces::Unreadable)
     }
 

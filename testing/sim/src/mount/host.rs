@@ -184,7 +184,7 @@ impl Callers for Daemon {
         if is_hidden { AppendFlag::Hidden } else { AppendFlag::Absent }
     }
 
-    async fn pieces(&self, _: Tid, _: u64) -> Pieces {
+    async fn pieces(&self, _: Tid, _: u64, _: Option<u64>) -> Pieces {
         Pieces::NotSought
     }
 
