@@ -55,3 +55,6 @@ So an append and a plain write at that size make the same request. No reply has 
 | Tell by the inode's lock | With `FOPEN_PARALLEL_DIRECT_WRITES` an append takes it for itself. But so does any write that goes past the cached size |
 | Refuse at every old end | It would stop each job whose workers fill their parts of one file |
 | Have the kernel report the flags, by BPF | It would work where tracing is allowed. The kernel takes such a program only under a licence that goes with the GPL, and it would run at each write to any FUSE file system |
+
+**A size that no file has was tried,** by hand under Linux 7.3. If the kernel is given 2^62 before the right goes, an append does begin there, and so could be told from a plain write.
+But every append's offset afterwards was then 2^62 too far, and under `RLIMIT_FSIZE` a plain `O_APPEND` got `EFBIG` on a file of four bytes. Any smaller size may be a plain write's offset. It also [makes up bytes for readers](bug-copies-from-old-pages.md#mappings-sendfile-and-splice).
