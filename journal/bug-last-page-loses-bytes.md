@@ -8,7 +8,7 @@ The simulator's kernel has neither rule, and the checker always looks at the siz
 
 **Fix.** If the file may be mapped for writing, such a read is answered only when the kernel has the true size. The mount brings that with a `stat` of its own (`serve/src/server/last_page.rs`).
 
-**An attempt that failed.** Waiting for one such `stat` hung `sizes::threads_that_read…`: it can bring a size that is still too small, and then waits for the page. Now another follows after 20 ms.
+**A bug that the fix brought.** `sizes::threads_that_read…` all but stopped. Before a size is raised [the file's readers must pass](bug-read-gets-a-zero-at-the-end.md), and the one that waited for this very page counted as starved, for half a second each time. Now only a runnable one does.
 
 **Tests.** `mapped_pages::a_store_into_what_another_mount_has_appended…`, and the one after it.
 

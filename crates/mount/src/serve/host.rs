@@ -401,7 +401,8 @@ impl Callers for Linux {
     }
 
     async fn let_readers_pass(&self, node: NodeId) {
-        self.readers.let_pass(node, |thread| self.run_time(thread)).await
+        // One that waits for a page has none in hand, and may be waiting for us.
+        self.readers.let_pass(node, |thread| self.run_time(thread).filter(|_| self.is_awake(thread))).await
     }
 
     fn run_time(&self, thread: Tid) -> Option<Duration> {
