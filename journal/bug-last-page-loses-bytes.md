@@ -10,6 +10,9 @@ The simulator's kernel has neither rule, and the checker always looks at the siz
 
 **A bug that the fix brought.** `sizes::threads_that_read…` all but stopped. Before a size is raised [the file's readers must pass](bug-read-gets-a-zero-at-the-end.md), and the one that waited for this very page counted as starved, for half a second each time. Now only a runnable one does.
 
+**A bug that the fix brought.** No [fence](bug-append-by-flag-overwrites.md#flags-that-cant-be-read) followed that size. So a write through io_uring at the old end was refused, and that made the page's stores a loud loss.
+Found by the two tests of a store after a lookup, of which the real one failed 12 runs in 24. The read now passes a fence too, unless the inode's lock is taken. That costs it about ten more requests.
+
 **Tests.** `mapped_pages::a_store_into_what_another_mount_has_appended…`, and the one after it.
 
 **Cost.** A few requests for the first such read after another mount's change. If the kernel takes no size in 100 tries, the read fails. The kernel repeats it; if that fails too, the program gets `EIO` or `SIGBUS`.

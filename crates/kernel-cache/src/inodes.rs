@@ -150,6 +150,10 @@ impl Inodes {
         Doubts { essentials: self.0.get(&node).is_some_and(|inode| inode.acl != acl), pages: false }
     }
 
+    pub(crate) fn size(&self, node: NodeId) -> Option<u64> {
+        self.0.get(&node).map(|inode| inode.essentials.size)
+    }
+
     pub(crate) fn is_shorter(&self, node: NodeId, end: u64) -> bool {
         self.0.get(&node).is_some_and(|inode| inode.essentials.size < end)
     }

@@ -47,6 +47,7 @@ impl<H: Host> Server<H> {
                 let pause = pin!(self.host.sleep(LOOK_INTERVAL));
                 let has_ended = matches!(select(told.as_mut(), pause).await, Either::Left(_));
                 if !ends_within().await? {
+                    self.fence_without_round(node).await;
                     return Ok(());
                 } else if has_ended {
                     self.host.sleep(LOOK_INTERVAL).await;
