@@ -2,9 +2,9 @@
 
 **How it showed.** Found by a tester of the clients. Users on three mounts opened and removed one lock file as `flock` does, and about one open in a hundred failed.
 
-**Cause.** If the name appears after the kernel's lookup, the mount opens the file itself only in a plain case. Otherwise it has the kernel look again, which that does only once. Plain meant that the caller could both read and write, whatever it had asked for. The simulator's oracle has the same rule.
+**Cause.** If the name appears after the kernel's lookup, the mount opens the file itself only in a plain case. Otherwise it has the kernel look again, which that does only once. Plain meant that the caller could both read and write, whatever it had asked for. The simulator's oracle had the same rule.
 
-**Fix.** Only what the call asks for counts.
+**Fix.** Only what the call asks for counts. The oracle demands that too, and so no longer allows the needless refusal.
 
 **Test.** `permissions::an_open_that_only_reads_and_keeps_losing…`
 

@@ -140,8 +140,9 @@ impl Node {
         self.perm & 0o1000 != 0
     }
 
-    /// Whether this is a file that `caller` may surely read and write.
-    fn is_open_to(&self, caller: &Caller) -> bool {
+    /// Whether this is a file that `caller` may surely open as it has asked to.
+    fn is_open_to(&self, caller: &Caller, writes: bool) -> bool {
+        let asked = if caller.reads { 0o444 } else { 0 } | if writes { 0o222 } else { 0 };
         let bits = if caller.uid == self.uid {
             0o600
         } else if caller.gid == self.gid {
@@ -150,7 +151,7 @@ impl Node {
             0o066
         };
         let goes_by_mode = caller.uid == self.uid || !self.xattrs.contains_key(Xattrs::ACCESS_ACL);
-        self.kind == Kind::File && goes_by_mode && self.perm & bits == bits
+        self.kind == Kind::File && goes_by_mode && self.perm & bits & asked == bits & asked
     }
 
     fn edit(&mut self, edit: impl FnOnce(&mut Vec<u8>)) {
@@ -233,13 +234,13 @@ impl Tree {
                 object(self.is_removed(place.dir), NotFound);
                 object(self.entry(place).is_some(), Exists);
             }
-            Call::Create { place, exclusive, .. } => {
-                let old = self.entry(place);
+            Call::Create { place, exclusive, truncate, mode, .. } => {
+                let (old, writes) = (self.entry(place), mode.writes || *truncate);
                 object(self.is_removed(place.dir), NotFound);
                 object(*exclusive && old.is_some(), Exists);
                 object(is_dir(old), IsDir);
                 // The kernel has to look again, to follow a symlink or to check permissions.
-                object(old.is_some_and(|old| !self.0[&old.ino].is_open_to(&op.caller)), Stale);
+                object(old.is_some_and(|old| !self.0[&old.ino].is_open_to(&op.caller, writes)), Stale);
                 let (dir, owner) = (&self.0[&place.dir], old.map(|old| self.0[&old.ino].uid));
                 let is_a_strangers = owner.is_some_and(|owner| owner != op.caller.uid && owner != dir.uid);
                 object(dir.is_sticky() && is_a_strangers, Stale);
