@@ -54,7 +54,8 @@ impl<H: Host> Server<H> {
         let mut stat = match (self.stat(origin, node).await, handle) {
             // A descriptor whose file was lost says so.
             (Err(Errno::STALE), Some(handle)) => {
-                return self.call(origin, op::Flush { handle }).await.and(Err(Errno::STALE));
+                self.call(origin, op::Flush { handle }).await?;
+                Box::pin(self.stat(origin, node)).await?
             }
             (stat, _) => stat?,
         };
