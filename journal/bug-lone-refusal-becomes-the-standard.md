@@ -19,11 +19,24 @@ Now any build shows it, and an override of a doubt covers the refusal too. If th
 To take none meanwhile would let one client's refusals make the log grow without end. To put the digest into it would let a replica that fetched it second the one that it came from.
 Tests: `a_refusal_is_saved_in_no_checkpoint_until_...` in `doubt.rs`, and `a_snapshot_is_checked_by_the_next_entry_...` in `builds.rs`. It costs a follower's checkpoint a delay of a few entries.
 
-**What is left.** If it is the *leader* that differs, and confirms what all others refuse, and then dies, they agree and go on. `a_build_that_passes_for_the_leaders_does_drop_it` shows that, and is expected to fail.
-Their log and state are just what they would be had the leader refused it too, and then they must go on. So the only cure is to confirm nothing until a later entry has committed, which doubles the time of every sync.
-That was tried: the leader held back all its output after a batch, until an entry that checks the batch had been applied. In that test the shard then stops, with its log whole. It can't apply the batch either, so the gain is a loud wait in place of a silent loss.
-Of the other 386 scenarios two failed: a fight over one file drew more recalls, and a batch no longer bounced where a test needs it to. Neither was traced, and it was not kept.
-In a second trial 2,000 seeds broke no promise, and the transcripts passed. The same two scenarios failed: in the fight, a reader and a writer each wait for two round trips in place of one. It was never run with real processes.
-It is still the cure to try. Grants and leases should not wait with the confirmations, and all of `doubt.rs` could then go.
+## A batch that only the leader took
+
+Found by reading. If it is the *leader* that differs, and confirms what all others refuse, and then dies, they agree and go on. Their log and state are just what they would be had the leader refused it too.
+
+**Fix.** After an entry in which it has taken a batch, the leader proposes another, which carries its verdict. Until that is applied its replies wait, in order, and so do notes that rest on the batch (`shard/src/outbox.rs`).
+Replicas that differ then stop at that entry, with their logs whole: a loud wait in place of a silent loss. Leases pass, and so does a recall that follows no held reply.
+To hold only the sender's replies was tried too. Another mount could then read the change, and sync it.
+
+**Tests.** `builds::so_does_a_build_that_passes_for_the_leaders` in the simulator, and two in `outbox.rs`.
+
+**Why two scenarios failed,** here and in two earlier trials.
+
+- `fights::a_file_that_is_replaced_…` met an old race. A rename that began just before its own release was confirmed could ask for nothing ahead, and on its second attempt it no longer tried. Now a call asks ahead until it has sent its first query.
+- `shared_packs::a_holder_whose_batch_has_bounced_…` needed the simulator's collectors, which come at random, to retire a pack within 3.8 s. With other draws they didn't. It now runs them itself in that time.
+
+**Cost.** A sync takes two commits in place of one, and so does a handover of changed files. While batches keep coming, every answer waits for up to one more commit. A lone batch makes two entries.
+`doubt.rs` stays, for the last entries of builds that confirmed at once.
+
+**What is left.** The collector goes by what the leader has applied. If it deletes a removed file's bytes within that one commit, and the leader dies, replicas that refuse the removal have the file without them. There was no time to make it wait too: `the_collector_goes_by_no_batch_…` in the shard's `builds.rs` is expected to fail.
 
 Nor is a batch noticed that is accepted with different effects; `fsck` compares the replicas for that.

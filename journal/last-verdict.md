@@ -20,4 +20,4 @@ Two things make the last one cheap. Only a refusal can drop a batch, and correct
 A replica in doubt does not stop, since it may well be right. It saves no checkpoint, so the log keeps the batch. It votes, and if it wins it steps down and stays out for 30 s. It has to stand once,
 because it may hold entries that the others need. The first entry of any leader that is not in doubt settles the matter either way. If there is none, the shard waits and `status` asks for the old build or an override.
 
-**What it does not cover.** A leader that differs from the others of its build, by a fault of memory say, within its last four entries; a follower that does [no longer leads](bug-lone-refusal-becomes-the-standard.md). And a batch that two builds both accept, with different effects: no digest covers that, though `fsck` compares replicas.
+**What it does not cover.** A replica that differs from the others of its build, by a fault of memory say. For that, [the first option was taken after all](bug-lone-refusal-becomes-the-standard.md). And a batch that two builds both accept, with different effects: no digest covers that, though `fsck` compares replicas.

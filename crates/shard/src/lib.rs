@@ -14,6 +14,7 @@ mod doubt;
 mod entry;
 mod leader;
 mod limits;
+mod outbox;
 mod output;
 mod right;
 mod shard;

@@ -14,6 +14,7 @@ use crate::config::Config;
 use crate::doubt::{Claims, Doubt};
 use crate::entry::{AuditId, Entry, Mark};
 use crate::leader::{Headroom, Leader, Reachability, Stranded};
+use crate::outbox::Outbox;
 use crate::output::{ConnId, Output, StoreTest};
 use crate::state::{ApplyError, Events, Snapshot, State, Survey};
 use crate::status::{self, Leftovers, SessionStatus, Status};
@@ -28,7 +29,9 @@ pub struct Shard {
     hint: Option<ServerId>,
     headroom: Headroom,
     stranded: Stranded,
+    /// On their way to the `outbox`.
     outputs: VecDeque<Output>,
+    outbox: Outbox,
     audits: Audits,
     doubt: Doubt,
     prepared_at_survey: Vec<Extent>,
@@ -48,6 +51,7 @@ impl Shard {
             headroom: Headroom::UNLIMITED,
             stranded: Stranded::default(),
             outputs: VecDeque::new(),
+            outbox: Outbox::default(),
             audits: Audits::default(),
             doubt: Doubt::default(),
             prepared_at_survey: Vec::new(),
@@ -88,6 +92,8 @@ impl Shard {
     pub fn follow(&mut self, leader: Option<ServerId>) {
         (self.hint, self.stranded) = (leader, Stranded::default());
         if let Some(former) = self.leader.take() {
+            self.outbox.take_in(&mut self.outputs);
+            self.outbox.on_resigned();
             former.resign(leader, &mut self.outputs);
             self.state.end_surveys();
         }
@@ -248,10 +254,17 @@ impl Shard {
         if probe::planted(Bug::ApplyOwnLimits) {
             self.state.override_limits(self.config.policy.limits);
         }
+        let checked = entry.basis.entries;
         self.state.apply(entry, &mut events)?;
         self.doubt.after_entry(claims, &self.state);
         self.audits.after_entry(&self.state, &marks);
         if let Some(leader) = &mut self.leader {
+            self.outbox.take_in(&mut self.outputs);
+            self.outbox.on_checked(checked);
+            if events.show_a_batch_taken() {
+                self.outbox.on_batch_taken(self.state.basis().entries);
+                leader.on_batch_taken();
+            }
             leader.on_applied(now, events, &self.state, &mut self.outputs);
         }
         Ok(())
@@ -313,7 +326,8 @@ impl Shard {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        let mut output = self.outputs.pop_front()?;
+        self.outbox.take_in(&mut self.outputs);
+        let mut output = self.outbox.poll()?;
         if let Output::Reply { reply: Reply::Answer { at, .. }, .. } = &mut output {
             *at = self.state.moment();
         }

@@ -32,12 +32,13 @@ impl Leader {
         self.judge(Vec::from_iter(self.arbiter.recalls().newly_asked()), state, out);
         let is_needed = !self.intake.is_empty()
             || self.is_clock_due
+            || self.is_verdict_due
             || self.pipeline.needs_entry()
             || self.arbiter.needs_entry(self.pipeline.proposed());
         if !is_needed {
             return None;
         }
-        self.is_clock_due = false;
+        (self.is_clock_due, self.is_verdict_due) = (false, false);
         self.pipeline.on_proposed(now);
         let ((mut recalls, early_grants, decisions), queries) =
             (self.arbiter.take_for_entry(), std::mem::take(&mut self.queries));

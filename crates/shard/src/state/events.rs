@@ -114,6 +114,12 @@ impl Events {
         }
     }
 
+    pub(crate) fn show_a_batch_taken(&self) -> bool {
+        self.events
+            .iter()
+            .any(|it| matches!(it, Event::Saved { .. } | Event::Reply(_, Reply::Prepared { .. })))
+    }
+
     pub(crate) fn into_parts(self) -> (Vec<Event>, Vec<Ino>) {
         (self.events, self.freed)
     }

@@ -1,6 +1,6 @@
 //! A replica whose build is not the leader's.
 
-use deputy_proto::{Ino, Instant, Record};
+use deputy_proto::{Ino, Instant, PackId, Record, Seq, ShardId};
 use deputy_shard::{Build, Config, Shard};
 
 use crate::rig::{Rig, SECOND, config};
@@ -81,4 +81,17 @@ fn a_snapshot_is_checked_by_the_next_entry_though_that_has_a_refusal_too() {
     assert!(replica.unchecked_refusal().is_some() && !replica.has_checked(&snapshot));
     replica.apply(Instant::default(), &rig.log[joined + 1]).unwrap();
     assert!(replica.unchecked_refusal().is_some() && replica.has_checked(&snapshot));
+}
+
+/// The other replicas may yet refuse it, and then need the bytes of what it removes.
+#[test]
+#[should_panic(expected = "known issue: the collector goes by an unchecked batch")]
+fn the_collector_goes_by_no_batch_whose_verdict_is_not_logged() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    let pack = PackId { shard: ShardId(0), session: rig.shard.sessions()[0].id, batch: Seq(1) };
+    assert!(rig.shard.survey().may_yet_claim(pack));
+    rig.entries_at_a_time = 1;
+    assert_eq!(rig.stream(client, Vec::new()), None);
+    assert!(rig.shard.survey().may_yet_claim(pack), "known issue: the collector goes by an unchecked batch");
 }

@@ -127,10 +127,7 @@ impl World {
         }
         let deadline = self.now() + secs(600);
         while self.shared_packs().iter().any(|pack| !needed.contains(pack)) && self.now() < deadline {
-            for (leader, shard) in Vec::from_iter(self.shards().filter_map(|it| Some((self.leader(it)?, it))))
-            {
-                self.sweep(leader, shard, false);
-            }
+            self.sweep_all();
             self.run_for(millis(100));
         }
         if !self.store.durable().eq(needed.iter().copied()) {

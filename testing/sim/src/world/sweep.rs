@@ -21,6 +21,13 @@ struct Collector<'a, 'w> {
 }
 
 impl World {
+    /// One round on each shard's leader, with no pause.
+    pub fn sweep_all(&mut self) {
+        for (leader, shard) in Vec::from_iter(self.shards().filter_map(|it| Some((self.leader(it)?, it)))) {
+            self.sweep(leader, shard, false);
+        }
+    }
+
     /// It compacts every settled pack, however little that saves.
     pub(super) fn sweep(&mut self, server: ServerId, shard: ShardId, may_pause: bool) {
         if self.replica(server, shard).is_none() || self.paused.contains_key(&server.into()) {

@@ -1,7 +1,5 @@
 //! The leader confirms a batch and dies, and those who follow it run a build that refuses that batch.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use deputy_proto::ServerId;
 use deputy_proto::probe::{self, Bug};
 use deputy_shard::Build;
@@ -10,7 +8,7 @@ use super::*;
 
 const SHARD: ShardId = ShardId(0);
 
-/// Every server is down, and the last entry holds the confirmed removal of `d/old`. Returns a client that is to read it.
+/// Every server is down, and the end of the log holds the confirmed removal of `d/old`. Returns a client that is to read it.
 fn confirm_and_crash(settings: Settings) -> (World, ClientId) {
     let (mut world, a, b) = cluster_with(settings, |_| ());
     must(&mut world, a, async |fs| fs.unlink("d/old").await.and(fs.syncfs().await));
@@ -46,15 +44,15 @@ fn another_build_that_accepts_it_goes_on_without_the_leader() {
     world.audit();
 }
 
-/// It also shows that the planted bug does harm, or the first test would pass for nothing.
+/// So only the leader took the batch, as after a fault of its memory.
 #[test]
-#[should_panic(expected = "known issue: only the leader took a confirmed batch")]
-fn a_build_that_passes_for_the_leaders_does_drop_it() {
+fn so_does_a_build_that_passes_for_the_leaders() {
     let (mut world, reader) = confirm_and_crash(Settings::default());
     probe::plant(Some(Bug::RefuseRemovals));
     restart_servers(&mut world);
-    if let Err(story) = catch_unwind(AssertUnwindSafe(|| ls(&mut world, reader, "d"))) {
-        assert!(story.downcast_ref::<String>().is_some_and(|story| story.contains("Fresh")));
-        panic!("known issue: only the leader took a confirmed batch");
-    }
+    assert!(!world.run_until(secs(100), |world| world.leader(SHARD).is_some()));
+    probe::plant(None);
+    restart_servers(&mut world);
+    assert!(ls(&mut world, reader, "d").is_empty());
+    world.audit();
 }

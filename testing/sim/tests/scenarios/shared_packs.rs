@@ -228,7 +228,11 @@ fn a_holder_whose_batch_has_bounced_is_not_evicted_while_the_store_is_away() {
     world.await_that("the bytes were found", |world| world.counters(b).found_bytes > 0);
     world.isolate(b);
     must(&mut world, b, async move |fs| fs.close(pinned).await);
-    world.run_for(millis(3800));
+    // The rounds that come at random may not retire the pack in this time.
+    for _ in 0..19 {
+        world.sweep_all();
+        world.run_for(millis(200));
+    }
     world.set_store_stalled(true);
     readmit(&mut world, b);
     world.run_for(secs(3));

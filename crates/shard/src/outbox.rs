@@ -1,0 +1,130 @@
+//! Output waits here until the leader's verdicts on the batches before it are in the log.
+//!
+//! Only a later entry says what the leader made of an earlier one (`state/verdicts.rs`). Without it, replicas that all refuse a batch
+//! can't know that the leader took it. So nobody hears of a batch, or of its effects, until such an entry has been applied.
+
+use std::collections::VecDeque;
+
+use deputy_proto::{Note, Reply};
+use rustc_hash::FxHashMap;
+
+use crate::output::{ConnId, Output};
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    /// How many entries must have been checked for new output to leave, unless they have been.
+    awaited: Option<u64>,
+    /// In order, each with the same.
+    held: VecDeque<(u64, Output)>,
+    /// The same for the last reply that is held for each connection.
+    last_held: FxHashMap<ConnId, u64>,
+    ready: VecDeque<Output>,
+}
+
+impl Outbox {
+    pub(crate) fn take_in(&mut self, outputs: &mut VecDeque<Output>) {
+        for output in outputs.drain(..) {
+            match self.awaited.filter(|_| self.must_wait(&output)) {
+                Some(entries) => {
+                    if let Output::Reply { conn, .. } = output {
+                        self.last_held.insert(conn, entries);
+                    }
+                    self.held.push_back((entries, output));
+                }
+                None => self.ready.push_back(output),
+            }
+        }
+    }
+
+    /// Leases and signs of life wait for no disk. A holder's time runs from its recall, but that may not pass a grant.
+    fn must_wait(&self, output: &Output) -> bool {
+        match output {
+            Output::Reply {
+                reply: Reply::Renewed { .. } | Reply::Delayed | Reply::Pong | Reply::Hail,
+                ..
+            } => false,
+            Output::Reply { conn, reply: Reply::Recall(_) | Reply::Inquiry(_) } => {
+                self.last_held.contains_key(conn)
+            }
+            Output::Reply { .. } | Output::Shelve { .. } => true,
+            Output::Note { note, .. } => {
+                matches!(note, Note::Decided { .. } | Note::Finished { .. } | Note::Removed { .. })
+            }
+            _ => false,
+        }
+    }
+
+    /// The leader has taken a batch in the last of so many `entries`.
+    pub(crate) fn on_batch_taken(&mut self, entries: u64) {
+        self.awaited = Some(entries);
+    }
+
+    /// An entry has been applied that has the leader's verdicts on so many `entries`.
+    pub(crate) fn on_checked(&mut self, entries: u64) {
+        self.awaited.take_if(|awaited| *awaited <= entries);
+        self.last_held.retain(|_, awaited| *awaited > entries);
+        while let Some((_, output)) = self.held.pop_front_if(|(awaited, _)| *awaited <= entries) {
+            self.ready.push_back(output);
+        }
+    }
+
+    /// Clients ask the next leader, and notes are repeated by it.
+    pub(crate) fn on_resigned(&mut self) {
+        *self = Outbox { ready: std::mem::take(&mut self.ready), ..Outbox::default() };
+    }
+
+    pub(crate) fn poll(&mut self) -> Option<Output> {
+        self.ready.pop_front()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::{Recall, RecallId, RecallKind, Seq, Span};
+
+    use super::*;
+
+    /// Returns which of `replies`, by the connections that they are for, leave at once.
+    fn say(outbox: &mut Outbox, replies: Vec<(u64, Reply)>) -> Vec<(u64, Reply)> {
+        let outputs = replies.into_iter().map(|(conn, reply)| Output::Reply { conn: ConnId(conn), reply });
+        outbox.take_in(&mut outputs.collect());
+        let describe = |output| match output {
+            Output::Reply { conn, reply } => (conn.0, reply),
+            other => panic!("{other:?}"),
+        };
+        std::iter::from_fn(|| outbox.poll()).map(describe).collect()
+    }
+
+    fn saved(batch: u64) -> (u64, Reply) {
+        (1, Reply::Saved { through: Seq(batch), credit: 1, window: 1 })
+    }
+
+    #[test]
+    fn a_run_of_batches_keeps_none_waiting_for_more_than_its_own_verdict() {
+        let outbox = &mut Outbox::default();
+        for entries in 1..4 {
+            outbox.on_checked(entries - 1);
+            outbox.on_batch_taken(entries);
+            assert_eq!(
+                say(outbox, vec![saved(entries)]),
+                Vec::from_iter((entries > 1).then(|| saved(entries - 1)))
+            );
+        }
+        outbox.on_resigned();
+        outbox.on_checked(3);
+        assert_eq!(say(outbox, Vec::new()), []);
+    }
+
+    #[test]
+    fn leases_pass_and_so_do_recalls_that_follow_nothing() {
+        let (id, ino, span, kind) = (RecallId(1), deputy_proto::Ino::ROOT, Span::Whole, RecallKind::Revoke);
+        let recall = Reply::Recall(Recall { id, ino, span, kind, also: Vec::new(), with_target: false });
+        let renewed = (1, Reply::Renewed { sent: Default::default(), lease: Default::default() });
+        let outbox = &mut Outbox::default();
+        outbox.on_batch_taken(1);
+        let said = vec![saved(1), (1, recall.clone()), (2, recall.clone()), renewed.clone()];
+        assert_eq!(say(outbox, said), [(2, recall.clone()), renewed]);
+        outbox.on_checked(1);
+        assert_eq!(say(outbox, Vec::new()), [saved(1), (1, recall)]);
+    }
+}
