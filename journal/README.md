@@ -151,8 +151,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A replica that alone refused a confirmed batch could lead without it](bug-lone-refusal-becomes-the-standard.md)
 - [A loss did not reach the next mount in another container](bug-loss-stays-in-a-container.md)
 - [A read of a lost file gave `ESTALE` instead of `EIO`](bug-lost-file-reads-as-stale.md)
-- [`syncfs` broke a write lease, and waited 45 s for it](bug-syncfs-breaks-a-lease.md)
-- [A program could tie up one of the mount's threads with each lock call](bug-unreadable-memory-ties-up-threads.md)
 - [A mount that had lost a transaction waited for the store, for saved names](bug-lost-transaction-holds-up-lookups.md)
 - [One batch from a lying client could stop every replica of a shard](bug-lying-extent-stops-the-shard.md)
 - [`make test` failed on a fresh machine](bug-make-test-on-a-fresh-machine.md)
@@ -172,6 +170,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [`deputy override` gave up on a slow store](bug-override-gives-up-on-a-slow-store.md)
 - [A sync after an override succeeded for a file whose pack was gone](bug-override-revives-a-session.md)
 - [With five replicas, overrides on both sides of a partition gave two leaders](bug-overrides-give-two-leaders.md)
+- [A directory's mtime left out the mount's own change](bug-own-change-missing-from-a-directorys-time.md)
 - [A panic in applying an entry ended every server](bug-panic-in-applying-ends-the-server.md)
 - [A large answer's parts keep others waiting (open)](bug-parts-keep-others-waiting.md)
 - [A running majority that an override had passed over went on confirming changes](bug-passed-over-majority-goes-on.md)
@@ -204,6 +203,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [S5: anybody clears a setuid bit](bug-stranger-clears-setuid.md)
 - [A sync succeeded for a file that pointed into a shared pack which was lost already](bug-sync-rests-on-a-lost-shared-pack.md)
 - [L1: a synced rename across shards lost the file](bug-synced-rename-loses-the-file.md)
+- [`syncfs` broke a write lease, and waited 45 s for it](bug-syncfs-breaks-a-lease.md)
 - [L10: syncfs confirms mapped stores that it never saw](bug-syncfs-misses-mapped-stores.md)
 - [`syncfs` succeeded over stores that had not been written back](bug-syncfs-skips-mapped-pages.md)
 - [L9: syncfs succeeds after a whole mount is killed](bug-syncfs-succeeds-after-a-kill.md)
@@ -219,6 +219,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [S3: a user's unlocks got the mount evicted](bug-unlocks-evict-the-mount.md)
 - [The test of unpacking failed one run in thirteen](bug-unpacking-test-counted-a-temporary-file.md)
 - [One unreadable marks object held up every cold start and override](bug-unreadable-marks.md)
+- [A program could tie up one of the mount's threads with each lock call](bug-unreadable-memory-ties-up-threads.md)
 - [A mount that was unused while all servers were replaced hung for ever](bug-unused-mount-misses-new-servers.md)
 - [L8: a mount wrote under a lock that had moved on](bug-write-after-the-lock-has-moved.md)
 - [After an override, a small file read as zeros](bug-zeros-after-an-override.md)

@@ -67,11 +67,13 @@ pub(super) fn glimpse(
             && state.tree().xattrs(child).is_empty()
     };
     let child = named.map(|target| target.ino).filter(is_current).and_then(|child| state.tree().get(child));
+    // A directory's writer asks only once it has narrowed that right, behind changes that have yet to come.
+    let is_own = inode.dir().is_some() && holders.writer(ino) == Some(waiter.session);
     Answer::Glimpse(Glimpse {
         attr: inode.attr,
         holes: inode.holes(),
         xattrs: state.tree().xattrs(ino),
-        is_changing: chooser.is_changing(state, ino) || state.txns().is_in_doubt(ino),
+        is_changing: is_own || chooser.is_changing(state, ino) || state.txns().is_in_doubt(ino),
         parent: inode.dir().map_or(ino, |dir| dir.parent),
         entries,
         child: child.filter(|child| child.holes() == 0).map(|child| child.attr),

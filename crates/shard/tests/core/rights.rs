@@ -70,3 +70,17 @@ fn an_older_call_jumps_the_queue_but_only_so_far() {
         assert_eq!([first, liar].map(is_granted), [!jumps, jumps]);
     }
 }
+
+#[test]
+fn a_glimpse_does_not_tell_a_directorys_own_writer_that_its_times_are_settled() {
+    let mut rig = Rig::new();
+    let (writer, rival) = (rig.join(), rig.join());
+    rig.take_root(writer);
+    rig.ask(rival, Ino::ROOT, Intent::Whole(Mode::Write));
+    let (intent, call_age) = (Intent::Stat, SECOND / 2);
+    let query = Query::Right { ino: Ino::ROOT, intent, also: Vec::new(), prefetch: 0, call_age };
+    match rig.send(writer, Request::Query { id: QueryId(1), query }) {
+        Some(Reply::Answer { answer: Answer::Glimpse(glimpse), .. }) => assert!(glimpse.is_changing),
+        other => panic!("{other:?}"),
+    }
+}
