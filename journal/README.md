@@ -90,6 +90,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [L11: an append by flag overwrites another mount's](bug-append-by-flag-overwrites.md)
 - [An append of many pieces was torn](bug-append-of-many-pieces.md)
 - [An append was split if `O_APPEND` came from `fcntl`](bug-append-split-at-a-page.md)
+- [After an override from backups older than a move, a shard had no leader for good](bug-backup-from-before-a-move.md)
 - [A damaged, old or unsaved roster stopped the cluster, or stranded a server (H7)](bug-bad-roster-strands-a-server.md)
 - [`deputy bench` succeeded although sessions were evicted](bug-bench-passes-over-evictions.md)
 - [The benchmark called an eviction's loss a wrong answer](bug-benchmark-blames-an-eviction.md)
@@ -167,7 +168,9 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [An open FIFO gave `ESTALE` soon after its removal](bug-open-fifo-ends-with-its-name.md)
 - [An open file gave `ESTALE` after an eviction that lost nothing (half open)](bug-open-file-ends-with-an-eviction.md)
 - [P11: an overloaded server evicts healthy sessions](bug-overloaded-server-evicts.md)
+- [An override ended leases early if the recall timeout had been lowered](bug-override-cuts-leases-short.md)
 - [`deputy override` gave up on a slow store](bug-override-gives-up-on-a-slow-store.md)
+- [An override took an old backup, though a server without a vote had more](bug-override-passes-over-a-learner.md)
 - [A sync after an override succeeded for a file whose pack was gone](bug-override-revives-a-session.md)
 - [With five replicas, overrides on both sides of a partition gave two leaders](bug-overrides-give-two-leaders.md)
 - [A directory's mtime left out the mount's own change](bug-own-change-missing-from-a-directorys-time.md)

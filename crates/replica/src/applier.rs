@@ -24,7 +24,7 @@ pub(crate) struct Applier<M: Machine> {
     /// The committed entries that follow `applied`. The next round applies them.
     committed: Vec<Entry>,
     applied: Position,
-    /// The membership as of `applied`, which is the one that Raft goes by.
+    /// The membership as of `applied`, which is the one that Raft goes by, but for an [opening](crate::opening).
     members: Membership,
     cuts: Vec<Cut>,
     /// The entry after `applied` could not be applied, so no later one may be.
@@ -232,7 +232,7 @@ impl<M: Machine> Applier<M> {
                     self.served = position.term;
                 }
                 Payload::Members(members) => {
-                    raft.apply_members(&self.members, &members);
+                    raft.apply_members(&members);
                     self.members = *members;
                 }
             }

@@ -4,6 +4,8 @@
 //! The machine then skips the ids that a lost end of the log could have issued. A term carries its era, so Raft itself
 //! spreads that, and puts later eras first. In decimal, a term is its number of overrides, six digits of era, and six of elections.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Position;
@@ -37,6 +39,8 @@ pub(crate) fn term_after_cold_start(term: u64) -> u64 {
 pub struct Mark {
     /// This entry was committed.
     pub commit: Position,
+    /// How long the leases that had been given by then may last.
+    pub lease: Duration,
     pub overrides: u64,
     /// No id of any later era has been issued.
     pub era: u64,
@@ -53,8 +57,10 @@ impl Mark {
 
     #[must_use]
     pub fn join(self, other: Mark) -> Mark {
+        let (commit, lease) = (self.commit, self.lease).max((other.commit, other.lease));
         Mark {
-            commit: self.commit.max(other.commit),
+            commit,
+            lease,
             overrides: self.overrides.max(other.overrides),
             era: self.era.max(other.era),
             begun: self.begun.max(other.begun),

@@ -38,6 +38,7 @@ mod membership;
 mod memory_disk;
 mod message;
 mod notice;
+mod opening;
 mod panics;
 mod peers;
 mod placement;

@@ -33,6 +33,14 @@ pub trait Machine: Send + Sized + 'static {
     fn lead(&mut self, now: Instant, era: u64);
     /// Follows [`lead`](Self::lead) at once, if an override has given up committed entries since the last leader.
     fn on_setback(&mut self) {}
+    /// How long the leases last that it would give as leader.
+    fn lease(&self) -> Duration {
+        Duration::ZERO
+    }
+    /// How long those may yet last that the leaders in its log have given.
+    fn longest_lease(&self) -> Duration {
+        Duration::ZERO
+    }
     /// The latest era whose ids it has reached. One that issues many runs ahead of the era that it was told.
     fn era_reached(&self) -> u64 {
         0

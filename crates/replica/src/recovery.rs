@@ -48,6 +48,8 @@ pub(crate) struct Recovery {
     phase: Phase,
     /// The operator has accepted the loss of whatever the replicas that answer don't hold.
     is_overridden: bool,
+    /// A learner had more than the voters then, so its log counts and it may be elected.
+    heeds_learners: bool,
     /// Why it has stopped. With this it never joins again.
     failure: Option<Waiting>,
     /// What the object store has said since the start.
@@ -69,6 +71,7 @@ impl Recovery {
             server,
             phase: Phase::AwaitingPeers,
             is_overridden,
+            heeds_learners: false,
             failure,
             mark,
             is_mark_whole,
@@ -119,6 +122,15 @@ impl Recovery {
         self.is_overridden
     }
 
+    pub(crate) fn heeds_learners(&self) -> bool {
+        self.heeds_learners
+    }
+
+    /// It has applied an entry since the last override.
+    pub(crate) fn on_gone_on(&mut self) {
+        self.heeds_learners = false;
+    }
+
     pub(crate) fn may_vote_for(&self, last: Position) -> bool {
         !matches!(self.phase, Phase::CatchingUp { floor } if last < floor)
     }
@@ -131,8 +143,9 @@ impl Recovery {
     /// has come after its last entry. Otherwise its data may be the only copy of what was given up.
     pub(crate) fn may_discard(&self, reports: &Reports) -> bool {
         let Reports { own, others, .. } = reports;
-        let has_kept = |Report { cuts, .. }: &Report| {
-            latest_era(cuts).max(era_start(own.last.term)) >= own.members.era
+        let has_kept = |Report { cuts, last, .. }: &Report| {
+            *last >= own.commit
+                && latest_era(cuts).max(era_start(own.last.term)) >= own.members.era
                 && given_up_at(own.commit, cuts).is_none()
                 && !have_forked(&own.cuts, cuts)
         };
@@ -218,19 +231,24 @@ impl Recovery {
         let terms = [reports.highest_term(), reports.own.commit.term, self.evidence.term];
         let known = terms.map(Mark::of_term).into_iter().fold(self.mark.unwrap_or_default(), Mark::join);
         let mark = known.after_override();
-        let gives_up = self.evidence.max(reports.own.commit) > reports.best_log();
+        let gives_up = self.evidence.max(reports.own.commit) > reports.best_log_of_all();
         if gives_up { Mark { setback: mark.overrides, ..mark } } else { mark }
     }
 
     /// Goes on with the best log among `reports`.
     pub(crate) fn override_rule(&mut self, reports: &Reports) {
+        self.heeds_learners |= reports.has_learner_kept_more(self.evidence);
         (self.is_overridden, self.evidence) = (true, Position::default());
         self.set_floor(reports);
     }
 
+    fn best_log(&self, reports: &Reports) -> Position {
+        if self.heeds_learners { reports.best_log_of_all() } else { reports.best_log() }
+    }
+
     fn set_floor(&mut self, reports: &Reports) {
         self.phase =
-            Phase::CatchingUp { floor: reports.best_log().max(reports.own.commit).max(self.evidence) };
+            Phase::CatchingUp { floor: self.best_log(reports).max(reports.own.commit).max(self.evidence) };
     }
 
     /// Its log is synced up to `last`. If that reaches the floor, it is current as soon as `make_intact` has succeeded.
@@ -257,11 +275,19 @@ impl Recovery {
         self.unmet(reports).filter(|_| !self.is_overridden)
     }
 
+    fn is_needed_as_learner(&self, reports: &Reports) -> bool {
+        !self.heeds_learners
+            && reports.own.leader.is_none()
+            && reports.own.members.learners.contains(&self.server)
+            && reports.are_voters_recovering()
+            && reports.has_learner_kept_more(self.evidence)
+    }
+
     /// Why a member that is not current is not.
     pub(crate) fn obstacle(&self, reports: &Reports) -> Option<Waiting> {
         match self.phase {
             Phase::AwaitingPeers => self.unmet(reports),
-            Phase::CatchingUp { floor } if reports.own.leader.is_none() && floor > reports.best_log() => {
+            Phase::CatchingUp { floor } if reports.own.leader.is_none() && floor > self.best_log(reports) => {
                 self.awaited(reports).or(Some(Waiting::Lost { committed_index: floor.index }))
             }
             Phase::CatchingUp { floor } => {
@@ -269,6 +295,10 @@ impl Recovery {
             }
             Phase::Diverged => Some(Waiting::Diverged),
             Phase::Stopped => self.failure.clone(),
+            // An override must reach it too, if it is to be elected.
+            Phase::Current if self.is_needed_as_learner(reports) => {
+                Some(Waiting::Lost { committed_index: self.evidence.max(reports.own.commit).index })
+            }
             Phase::Current | Phase::Spare => None,
         }
     }

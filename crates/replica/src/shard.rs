@@ -61,6 +61,14 @@ impl Machine for Shard {
         Shard::on_setback(self);
     }
 
+    fn lease(&self) -> Duration {
+        Shard::lease(self)
+    }
+
+    fn longest_lease(&self) -> Duration {
+        Shard::longest_lease(self)
+    }
+
     fn era_reached(&self) -> u64 {
         Shard::era_reached(self)
     }

@@ -175,14 +175,8 @@ impl Writes {
         }
     }
 
-    /// Writes and sends what Raft asks for. `members` are those that it goes by.
-    pub(crate) fn on_ready(
-        &mut self,
-        ready: Ready,
-        members: &Membership,
-        raft: &mut Raft,
-        peers: &mut Peers,
-    ) {
+    /// Writes and sends what Raft asks for.
+    pub(crate) fn on_ready(&mut self, ready: Ready, raft: &mut Raft, peers: &mut Peers) {
         self.copy_state(raft);
         if ready.must_sync {
             self.write(LogWrite { entries: ready.entries, ..LogWrite::default() });
@@ -195,7 +189,7 @@ impl Writes {
         let is_term_unsynced = self.is_vote_unsynced();
         for outgoing in ready.messages {
             match outgoing.message {
-                RaftMessage::Append { .. } if is_changing_vote(outgoing.to, members, raft) => {}
+                RaftMessage::Append { .. } if is_changing_vote(outgoing.to, raft) => {}
                 // Holding heartbeats, or their replies, would let a slow disk depose a healthy leader.
                 RaftMessage::Heartbeat { .. } => self.send(outgoing, false, peers),
                 _ => self.send(outgoing, is_term_unsynced, peers),
@@ -204,7 +198,7 @@ impl Writes {
         for outgoing in ready.messages_after_sync {
             let must_wait = match outgoing.message {
                 // Left over from before it stepped down.
-                RaftMessage::Append { .. } if is_changing_vote(outgoing.to, members, raft) => continue,
+                RaftMessage::Append { .. } if is_changing_vote(outgoing.to, raft) => continue,
                 RaftMessage::HeartbeatReply { .. } => false,
                 // The voters sync while the candidate does. Otherwise they would time out and campaign too.
                 RaftMessage::RequestVote { campaign: Campaign::Election | Campaign::Transfer, .. } => {
@@ -261,7 +255,8 @@ impl Writes {
 /// Whether `server` is being demoted, or promoted to be the second or third voter. It gets no entries until the others
 /// have committed that. Otherwise one lost disk could leave the best log with a server that can't be elected: because
 /// it has just lost its vote, or because it does not know that it has one.
-fn is_changing_vote(server: ServerId, members: &Membership, raft: &Raft) -> bool {
+fn is_changing_vote(server: ServerId, raft: &Raft) -> bool {
+    let members = raft.members();
     let mut later = raft.log().memberships().filter(|later| later.version > members.version);
     if raft.stand_in().is_some_and(|stand_in| stand_in.learner == server) {
         // Nothing can be committed without it.
@@ -276,12 +271,12 @@ fn is_changing_vote(server: ServerId, members: &Membership, raft: &Raft) -> bool
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{BASE, Parts, entry, members, sent};
+    use crate::testing::{BASE, Parts, entry, sent};
 
     fn receive(parts: &mut Parts, message: RaftMessage) -> Vec<RaftMessage> {
         parts.raft.step(ServerId(1), 2, message);
         let ready = parts.raft.ready().unwrap();
-        parts.writes.on_ready(ready, &members(), &mut parts.raft, &mut parts.peers);
+        parts.writes.on_ready(ready, &mut parts.raft, &mut parts.peers);
         raft_messages(parts)
     }
 

@@ -1,6 +1,7 @@
 //! A shard's interface to the replica that runs it: requests and committed entries in, proposals and replies out.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
@@ -332,6 +333,16 @@ impl Shard {
             *at = self.state.moment();
         }
         Some(output)
+    }
+
+    /// How long the leases last that it would give as leader.
+    pub fn lease(&self) -> Duration {
+        self.config.patience()
+    }
+
+    /// How long those may yet last that the leaders in its log have given.
+    pub fn longest_lease(&self) -> Duration {
+        self.state.leases_end(self.state.time()).since(self.state.time())
     }
 
     /// The latest era whose ids have been reached.

@@ -1,5 +1,7 @@
 //! No disk and no override takes a shard back in time unnoticed.
 
+use std::time::Duration;
+
 use deputy_proto::ServerId;
 use deputy_replica::{Machine, MemoryDisk, Replica, Role, Waiting};
 
@@ -25,7 +27,7 @@ fn era(cluster: &mut Cluster) -> u64 {
     cluster.replica(cluster.leader().unwrap()).machine().era
 }
 
-fn move_to(cluster: &mut Cluster, placement: &[usize]) {
+pub(crate) fn move_to(cluster: &mut Cluster, placement: &[usize]) {
     cluster.replica(cluster.leader().unwrap()).place(ids(placement)).unwrap();
     cluster.until("it has moved", |cluster| {
         let members = cluster.leader().map(|leader| cluster.status(leader).membership);
@@ -185,6 +187,27 @@ fn the_first_leader_after_an_override_is_told_if_that_gave_something_up() {
         restore(&mut cluster, &current);
         cluster.go_on_with(&[0, 1]);
         assert_eq!(setbacks(&mut cluster), 0);
+    }
+}
+
+/// The recall timeout has been lowered. Either the backup or the store knows what it was.
+#[test]
+fn the_wait_outlasts_the_longer_leases_of_earlier_leaders() {
+    for is_in_backup in [true, false] {
+        let mut cluster = Cluster::of(3);
+        let give_long_leases = |cluster: &mut Cluster| {
+            (0..3).for_each(|it| cluster.replica(it).machine_mut().longest_lease = Duration::from_secs(30))
+        };
+        cluster.give_notice();
+        let old = back_up(&mut cluster, &[0, 1, 2]);
+        cluster.save(10);
+        (!is_in_backup).then(|| give_long_leases(&mut cluster));
+        cluster.write_marks();
+        restore(&mut cluster, &old);
+        is_in_backup.then(|| give_long_leases(&mut cluster));
+        cluster.override_all(&[0, 1, 2]);
+        let took = cluster.until("they go on", |cluster| serves(cluster, 0..3));
+        assert!(took.as_secs() >= 40, "{took:?}");
     }
 }
 

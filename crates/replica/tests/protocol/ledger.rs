@@ -14,6 +14,7 @@ pub(crate) struct Ledger {
     pub numbers: Vec<u64>,
     pub era: u64,
     pub setbacks: usize,
+    pub longest_lease: Duration,
     /// It fails to apply whatever comes next.
     pub is_broken: bool,
     /// It doubts what it has applied until it has this many numbers.
@@ -65,6 +66,10 @@ impl Machine for Ledger {
 
     fn on_setback(&mut self) {
         self.setbacks += 1;
+    }
+
+    fn longest_lease(&self) -> Duration {
+        self.longest_lease
     }
 
     fn follow(&mut self, _: Option<ServerId>) {

@@ -11,4 +11,5 @@ mod eras;
 mod garbage;
 mod ledger;
 mod moving;
+mod old_members;
 mod recovery;
