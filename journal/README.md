@@ -104,6 +104,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [The kernel copies from old pages](bug-copies-from-old-pages.md)
 - [A crash leaked log files for good (P5)](bug-crash-leaks-log-files.md)
 - [Two lying clients could make a cycle within one shard](bug-cycle-beside-a-prepared-move.md)
+- [Names that an override leaves dangling can't be removed (open)](bug-dangling-names-after-an-override.md)
 - [H5: one dead link between two servers left transactions in doubt](bug-dead-link-leaves-transactions-in-doubt.md)
 - [A leader that heard no client was replaced late](bug-deaf-leader-is-replaced-late.md)
 - [Open directories exhaust the mount's memory](bug-descriptors-exhaust-the-mount.md)

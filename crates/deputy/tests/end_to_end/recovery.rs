@@ -11,6 +11,7 @@ use deputy_local::Condition;
 use deputy_local::Node::{Mount, Server};
 
 use crate::harness::{Cover, TestCluster, accept_loss, bash, eventually, fail, list, loss, succeed, syncfs};
+use crate::shards::{directories_on_two_shards, inode};
 use crate::tree::Tree;
 
 fn save(cluster: &TestCluster, name: &str, files: usize) -> Tree {
@@ -375,4 +376,38 @@ fn a_server_whose_sync_fails_stops_and_the_others_go_on() {
     assert!(cluster.log(Server(0)).contains("stopping, because the disk has failed"));
     first.check_in(&cluster.mount(1));
     second.check_in(&cluster.mount(1));
+}
+
+/// Each shard has a server of its own, and only one goes back.
+#[test]
+#[should_panic(expected = "known issue: a name whose inode an override has given up")]
+fn a_name_can_be_removed_after_an_override_has_given_up_its_inode() {
+    let cluster = TestCluster::up("--servers 2 --replicas 1 --shards 2 --mounts 2");
+    let (root, [lost, kept]) = (cluster.layout.root(), directories_on_two_shards(&cluster));
+    bash(root, &format!("touch mnt1/{lost}/early; sync -f mnt0 mnt1"));
+    let shard = deputy_proto::Ino(inode(&cluster.mount(1).join(&lost).join("early"))).origin().0;
+    let server = cluster.status()["shards"][usize::from(shard)]["leader"].as_u64().unwrap() as u32;
+    let put_back = copy_disk(&cluster, server);
+    bash(&cluster.mount(1), &format!("cd {lost}; touch file; mkdir dir; mv file dir ../{kept}; sync -f ."));
+    for _ in 0..3 {
+        let marks = || bash(root, &format!("cat store/*/marks/0-{server} | cksum"));
+        let before = marks();
+        bash(&cluster.mount(1), &format!("touch {lost}/early; sync -f ."));
+        eventually("the server has written its marks", || marks() != before);
+    }
+    cluster.kill(&[Server(server), Mount(0), Mount(1)]);
+    put_back(&cluster.layout.disk(server));
+    assert!(fail(&mut cluster.up_command()).contains("was saved, but no voter holds it"));
+    succeed(&mut cluster.command("override --accept-data-loss"));
+    cluster.revive();
+    assert!(fail(&mut cluster.command("fsck")).contains("which does not exist"));
+
+    let removal = Command::new("rm").arg("-rf").arg(cluster.mount(0).join(&kept)).output().unwrap();
+    // The way round it.
+    bash(&cluster.mount(0), &format!("[ ! -e {kept} ] || mv {kept} {lost}/aside; sync -f ."));
+    let complaint = String::from_utf8_lossy(&removal.stderr);
+    assert!(
+        removal.status.success(),
+        "known issue: a name whose inode an override has given up: {complaint}"
+    );
 }
