@@ -4,7 +4,7 @@
 
 **Cause.** A mount dials nobody until a call needs it, hears of new servers only from old ones, and read its file once. One that is paused or cut off meanwhile fares the same. Every test kept its mounts busy.
 
-**Fix.** It reads the file every 2 s. When a connection fails, it also tries the servers there that are newer than its roster.
+**Fix.** It reads the file every 2 s. When it [finds no leader](bug-roster-outlives-a-restore.md), it also tries the servers there.
 
 **Test.** `servers::a_mount_that_was_unused_while_all_servers_were_replaced…`
 

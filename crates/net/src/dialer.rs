@@ -9,11 +9,12 @@
 
 mod channel;
 mod redial;
+mod servers;
 mod timer;
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
@@ -28,11 +29,11 @@ use slab::Slab;
 use self::channel::Channel;
 use self::redial::QUICK_INTERVAL;
 pub use self::redial::redial_interval;
+use self::servers::Servers;
 use self::timer::Timer;
 use crate::addresses::Location;
 use crate::{
-    Addresses, Credentials, Link, LinkError, Purpose, Roster, Scratch, TickSchedule, ToClient, ToServer,
-    Traffic,
+    Addresses, Credentials, Link, LinkError, Purpose, Scratch, TickSchedule, ToClient, ToServer, Traffic,
 };
 
 const WAKER: Token = Token(usize::MAX);
@@ -80,10 +81,7 @@ impl Waker {
 
 pub struct Dialer {
     credentials: Credentials,
-    locations: BTreeMap<ServerId, Location>,
-    roster: Roster,
-    /// What the node's own file lists, whenever that has changed.
-    listings: Option<Receiver<Addresses>>,
+    servers: Servers,
     round_trip: Duration,
     poll: Poll,
     ready: Events,
@@ -114,9 +112,7 @@ impl Dialer {
         let now = Instant::now();
         Ok(Dialer {
             credentials: credentials.clone(),
-            locations: addresses.into_iter().map(|(server, name)| (server, Location::new(name))).collect(),
-            roster: Roster::default(),
-            listings: None,
+            servers: Servers::new(addresses),
             round_trip,
             waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
             timer: Timer::new(poll.registry(), TIMER)?,
@@ -136,9 +132,9 @@ impl Dialer {
         })
     }
 
-    /// The new servers in each listing are tried too, once a connection has failed.
+    /// Each listing takes the place of the addresses that this began with.
     pub fn follow(&mut self, listings: Receiver<Addresses>) {
-        self.listings = Some(listings);
+        self.servers.listings = Some(listings);
     }
 
     pub fn waker(&self) -> Waker {
@@ -260,8 +256,11 @@ impl Dialer {
 
     fn dial(&mut self, slot: usize) -> Result<(), LinkError> {
         let channel = &mut self.channels[slot];
-        let location =
-            self.locations.get(&channel.server).ok_or_else(|| io::Error::other("not in the cluster"))?;
+        let location = self
+            .servers
+            .locations
+            .get(&channel.server)
+            .ok_or_else(|| io::Error::other("not in the cluster"))?;
         let address = location.address().ok_or_else(|| io::Error::other("the name is not resolved"))?;
         let mut link = Link::dial(&self.credentials, channel.server, address, Purpose::Sessions)?;
         link.register(self.poll.registry(), Token(slot))?;
@@ -274,7 +273,8 @@ impl Dialer {
         let unheard = self.channels.iter().filter(|(_, channel)| channel.may_redial(self.now));
         for slot in Vec::from_iter(unheard.map(|(slot, _)| slot)) {
             let channel = &mut self.channels[slot];
-            let Some(address) = self.locations.get(&channel.server).and_then(Location::address) else {
+            let Some(address) = self.servers.locations.get(&channel.server).and_then(Location::address)
+            else {
                 continue;
             };
             let result = channel.redial(self.now, address).and_then(|link| {
@@ -292,11 +292,22 @@ impl Dialer {
     fn receive(&mut self, slot: usize) -> Result<(), LinkError> {
         let Channel { client, server, .. } = self.channels[slot];
         while let Some(message) = self.channels[slot].receive(&mut self.scratch)? {
+            let has_changed = match &message {
+                ToClient::Reply(_, Reply::Welcome { .. }) => {
+                    self.servers.on_welcome(&self.channels[slot].roster)
+                }
+                ToClient::Reply(_, Reply::NotLeader { .. }) => self.servers.on_miss(Instant::now()),
+                ToClient::Reply(..) => false,
+                ToClient::Roster(roster) => self.servers.on_roster(roster),
+            };
+            if has_changed {
+                self.report_servers();
+            }
             match message {
                 ToClient::Reply(shard, reply) => {
                     self.report(DialEvent::Reply { client, server, shard, reply })
                 }
-                ToClient::Roster(roster) => self.adopt(roster),
+                ToClient::Roster(roster) => self.channels[slot].roster = roster,
             }
         }
         if self.channels[slot].has_more_of_a_slow_message() {
@@ -318,7 +329,7 @@ impl Dialer {
         let channel = &mut self.channels[slot];
         channel.fail(&mut self.traffic);
         let (client, server) = (channel.client, channel.server);
-        let reason = match self.locations.get_mut(&server) {
+        let reason = match self.servers.locations.get_mut(&server) {
             Some(location) => {
                 location.refresh();
                 format!("server {server} at {}: {error}", location.name)
@@ -329,30 +340,14 @@ impl Dialer {
             let reply = Reply::Refused(refusal.clone());
             self.report(DialEvent::Reply { client, server, shard: ShardId(0), reply });
         }
-        self.add_listed();
+        if self.servers.on_miss(Instant::now()) {
+            self.report_servers();
+        }
         self.report(DialEvent::Disconnected { client, server, reason });
     }
 
-    fn add_listed(&mut self) {
-        let Some(listed) = self.listings.as_ref().and_then(|it| it.try_iter().last()) else { return };
-        // The roster knows better of all up to its last.
-        for (server, name) in listed.into_iter().filter(|(server, _)| *server > self.roster.last_id) {
-            self.locations.entry(server).or_insert_with(|| Location::new(name));
-        }
-        self.report(DialEvent::Servers(self.locations.keys().copied().collect()));
-    }
-
-    fn adopt(&mut self, roster: Roster) {
-        if roster <= self.roster {
-            return;
-        }
-        // A known server keeps its address: this machine may reach it by another route than servers do.
-        self.locations.retain(|server, _| roster.addresses.contains_key(server));
-        for (&server, name) in &roster.addresses {
-            self.locations.entry(server).or_insert_with(|| Location::new(name.clone()));
-        }
-        self.report(DialEvent::Servers(roster.addresses.keys().copied().collect()));
-        self.roster = roster;
+    fn report_servers(&mut self) {
+        self.report(DialEvent::Servers(self.servers.locations.keys().copied().collect()));
     }
 
     fn report(&mut self, event: DialEvent) {

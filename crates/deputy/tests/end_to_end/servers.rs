@@ -1,6 +1,7 @@
 //! Server processes that are attacked, stopped and replaced while a mount works.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use deputy_local::{Condition, Node, Signal, reserve_ports};
 use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, ToClient, ToServer};
 use deputy_proto::{Batch, Instant, MAX_REQUEST_BYTES, Reply, Request, Seq, ServerId, ShardId};
 
-use crate::harness::{TestCluster, eventually, succeed, syncfs};
+use crate::harness::{TestCluster, bash, eventually, succeed, syncfs};
 use crate::tree::Tree;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -141,21 +142,47 @@ fn a_replacement_with_a_mistyped_address_is_abandoned_and_done_again() {
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
 }
 
+fn replace(cluster: &TestCluster, old: u32, new: u32, address: SocketAddr) {
+    thread::scope(|scope| {
+        scope.spawn(|| succeed(&mut cluster.command(&format!("replace-server {old} --address {address}"))));
+        eventually("the newcomer is listed", || cluster.description().server(ServerId(new)).is_some());
+        let mut server = cluster.command(&format!("server --id {new}"));
+        server.arg("--data").arg(cluster.layout.disk(new));
+        cluster.start(Node::Server(new), server);
+    });
+    cluster.kill(&[Node::Server(old)]);
+}
+
+#[test]
+fn a_mount_finds_servers_that_were_replaced_and_are_restored_from_a_backup() {
+    let cluster = TestCluster::up("--shards 1");
+    let root = cluster.layout.root();
+    bash(root, "echo saved >mnt0/file; sync -f mnt0");
+    cluster.kill(&cluster.servers());
+    bash(root, "mkdir backup; cp -a cluster.toml server-? backup");
+    cluster.revive();
+    for (old, address) in (0..).zip(reserve_ports(root, 3).unwrap()) {
+        replace(&cluster, old, old + 3, address);
+        bash(root, &format!("touch mnt0/{old}; sync -f mnt0"));
+    }
+    cluster.kill(&cluster.servers());
+    bash(root, "rm -r server-?; mv backup/* .");
+    succeed(cluster.up_command().arg("--no-wait"));
+    eventually("the shard serves", || {
+        let _ = cluster.command("override --accept-data-loss").output();
+        cluster.status()["shards"][0]["changes"].is_u64()
+    });
+    let script = "until [[ $(ls mnt0) = file ]]; do sleep 0.1; done";
+    succeed(Command::new("timeout").args(["-s", "KILL", "120", "bash", "-c", script]).current_dir(root));
+}
+
 #[test]
 fn a_mount_that_was_unused_while_all_servers_were_replaced_finds_the_new_ones_in_its_file() {
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     fs::write(cluster.mount(0).join("file"), "saved").unwrap();
     syncfs(&cluster.mount(0)).unwrap();
     for (old, address) in (0..).zip(reserve_ports(cluster.layout.root(), 3).unwrap()) {
-        let (new, replace) = (old + 3, format!("replace-server {old} --address {address}"));
-        thread::scope(|scope| {
-            scope.spawn(|| succeed(&mut cluster.command(&replace)));
-            eventually("the newcomer is listed", || cluster.description().server(ServerId(new)).is_some());
-            let mut server = cluster.command(&format!("server --id {new}"));
-            server.arg("--data").arg(cluster.layout.disk(new));
-            cluster.start(Node::Server(new), server);
-        });
-        cluster.kill(&[Node::Server(old)]);
+        replace(&cluster, old, old + 3, address);
     }
     let read =
         succeed(Command::new("timeout").args(["-s", "KILL", "60", "cat"]).arg(cluster.mount(1).join("file")));

@@ -12,7 +12,9 @@ use rustix::net::sockopt::set_socket_linger;
 use super::ClientKey;
 use super::redial::{Outcome, Redial};
 use crate::retransmission::TcpInfo;
-use crate::{Link, LinkError, MAX_GREETING_BYTES, Outbox, Scratch, ToClient, ToServer, Traffic, Verdict};
+use crate::{
+    Link, LinkError, MAX_GREETING_BYTES, Outbox, Roster, Scratch, ToClient, ToServer, Traffic, Verdict,
+};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 /// Short, because a client that is looking for a leader waits this out at each dead server.
@@ -25,6 +27,8 @@ const SLOW_MESSAGE: Duration = Duration::from_millis(200);
 pub(super) struct Channel {
     pub(super) client: ClientKey,
     pub(super) server: ServerId,
+    /// The last that has come over the present connection.
+    pub(super) roster: Roster,
     state: State,
     /// It is on the dialer's list of channels to flush.
     dirty: bool,
@@ -54,6 +58,7 @@ impl Channel {
         Channel {
             client,
             server,
+            roster: Roster::default(),
             state: State::Idle,
             dirty: false,
             earliest_dial,
@@ -94,6 +99,7 @@ impl Channel {
     /// The link is flushed when its socket becomes writable.
     pub(super) fn open(&mut self, mut link: Link) {
         link.allow_for_distance();
+        self.roster = Roster::default();
         self.partial = None;
         if let State::Waiting(outbox) = mem::replace(&mut self.state, State::Idle) {
             link.send_all(outbox);
