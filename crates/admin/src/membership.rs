@@ -23,7 +23,9 @@ pub(crate) struct Change {
     /// The operator's description, which each step brings up to date.
     cluster: Cluster,
     admin: Admin,
-    generation: u64,
+    /// The one that this change began from, or has announced since. A greater one ends it.
+    roster: Roster,
+    has_announced: bool,
     /// The highest id that any server has had.
     last_id: ServerId,
     /// The latest line of progress.
@@ -40,14 +42,21 @@ impl Change {
         if roster.generation > 0 {
             cluster.servers.retain(|server| roster.addresses.contains_key(&server.id));
         }
-        for (id, address) in roster.addresses {
+        for (&id, address) in &roster.addresses {
             if cluster.server(id).is_none() {
                 cluster.servers.push(Server::new(id, address.parse()?));
             }
         }
-        let generation = roster.generation;
         let last_id = cluster.server_ids().into_iter().fold(roster.last_id, ServerId::max);
-        Ok(Change { path: option.path.clone(), cluster, admin, generation, last_id, said: String::new() })
+        Ok(Change {
+            path: option.path.clone(),
+            cluster,
+            admin,
+            roster,
+            has_announced: false,
+            last_id,
+            said: String::new(),
+        })
     }
 
     pub(crate) fn cluster(&self) -> &Cluster {
@@ -76,7 +85,7 @@ impl Change {
             Authority::load(&self.cluster.authority_file())?.issue(Role::Server(id))?.save(&credentials)?;
         }
         self.announce()?;
-        while !matches!(self.admin.cluster_status().servers.get(&id), Some(Ok(_))) {
+        while !matches!(self.statuses()?.servers.get(&id), Some(Ok(_))) {
             self.say(format!(
                 "Waiting for server {id} at {address}. Copy {} and {} there, and run\n    \
                  deputy server --cluster {0} --id {id} --data DIR",
@@ -99,8 +108,11 @@ impl Change {
             "{} servers cannot keep {replicas} replicas of a shard",
             servers.len()
         );
+        if !self.has_announced {
+            self.announce()?;
+        }
         let (current, statuses) = loop {
-            let statuses = self.admin.cluster_status();
+            let statuses = self.statuses()?;
             let placement = |shard| {
                 statuses.leader(shard).map(|(_, of)| of.replica.membership.placement.clone()).ok_or(shard)
             };
@@ -123,7 +135,7 @@ impl Change {
         let silent: Vec<_> = servers.iter().copied().filter(is_silent).collect();
         let wanted: Vec<_> = self.cluster.shard_ids().zip(rebalance(&current, &servers, replicas)).collect();
         loop {
-            let statuses = self.admin.cluster_status();
+            let statuses = self.statuses()?;
             let mut moving = Vec::new();
             for (shard, placement) in &wanted {
                 if !self.advance(&statuses, *shard, placement, &silent)? {
@@ -172,20 +184,35 @@ impl Change {
     /// Shuts `leaver` out. It must keep no shard any more.
     pub(crate) fn dismiss(&mut self, leaver: ServerId) -> anyhow::Result<()> {
         self.cluster.servers.retain(|server| server.id != leaver);
-        self.announce()
+        self.announce()?;
+        // An earlier command may have had a last word before it saw that it was overtaken. No server takes such a word now.
+        let statuses = self.statuses()?;
+        let mut leaders = self.cluster.shard_ids().filter_map(|shard| statuses.leader(shard));
+        if leaders.any(|(_, of)| of.replica.membership.placement.contains(&leaver)) {
+            self.rebalance(None)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if another change has begun. Each announces before it moves a shard, so only the latest goes on.
+    fn statuses(&mut self) -> anyhow::Result<ClusterStatus> {
+        let statuses = self.admin.cluster_status();
+        ensure!(
+            statuses.roster().is_none_or(|newest| *newest <= self.roster),
+            "someone else has changed the cluster's servers; run this again once they have finished"
+        );
+        Ok(statuses)
     }
 
     /// Saves the description, and tells the servers. They tell their clients, and those that are away.
     fn announce(&mut self) -> anyhow::Result<()> {
-        let statuses = self.admin.cluster_status();
-        let newest = statuses.roster().map_or(0, |roster| roster.generation);
-        ensure!(newest <= self.generation, "someone else has changed the cluster's servers; run this again");
+        let statuses = self.statuses()?;
         self.cluster.save(&self.path)?;
-        self.generation += 1;
         let addresses: Addresses =
             self.cluster.servers.iter().map(|server| (server.id, server.address.to_string())).collect();
-        let call = Call::Adopt(Roster { generation: self.generation, addresses, last_id: self.last_id });
-        let answers = self.admin.call_each::<()>(&call, |_| true);
+        self.roster = Roster { generation: self.roster.generation + 1, addresses, last_id: self.last_id };
+        self.has_announced = true;
+        let answers = self.admin.call_each::<()>(&Call::Adopt(self.roster.clone()), |_| true);
         ensure_quorum(&statuses, |server| matches!(answers.get(&server), Some(Ok(()))))
     }
 

@@ -87,6 +87,11 @@ impl Operator<'_> {
             })),
             LeaderCall::Mark(id, mark) => self.answer(audit::mark(self.shared, shard, id, mark)),
             LeaderCall::Place(servers) => {
+                if let Some(gone) = servers.iter().find(|&&server| self.shared.membership.has_left(server)) {
+                    // Not for good: of two rosters of one generation, this may be the one that gives way.
+                    return self
+                        .answer::<()>(Err(Declined::Busy(format!("server {gone} has left the cluster"))));
+                }
                 info!(shard = shard.0, ?servers, "an operator is moving a shard");
                 let place = |replica: &mut Replica<Shard>| {
                     replica.place(servers).map_err(|error| match error {

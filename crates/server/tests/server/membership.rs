@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{self, Duration};
 
 use deputy_admin::commands::servers::{self, AddArgs, Newcomer, RemoveArgs, ReplaceArgs};
+use deputy_admin::{AdminError, Call, Declined, LeaderCall};
 use deputy_net::{BlockingLink, ClientKey, Credentials, DialEvent, Dialer, LinkError, Purpose};
 use deputy_proto::{Batch, Instant, Record, Refusal, Reply, Request, Seq, ServerId, ShardId, encode};
 
@@ -276,4 +277,33 @@ fn two_servers_that_are_dead_at_once_are_replaced_one_after_the_other() {
         replace(&mut cluster, old, new);
     }
     assert!(placements(&cluster).iter().all(|it| it.len() == 3 && it.is_disjoint(&dead.into())));
+}
+
+#[test]
+fn a_change_that_another_has_overtaken_gives_up() {
+    let mut cluster = TestCluster::start(4, 2);
+    let newcomer = Newcomer { address: cluster.free_address(), listen: None, metrics: None };
+    let option = cluster.option.clone();
+    let first = thread::spawn(|| servers::replace(ReplaceArgs { cluster: option, old: 1, newcomer }));
+    eventually("all know the newcomer", || {
+        cluster.running.keys().all(|&id| cluster.status(id).roster.generation > 0).then_some(())
+    });
+    servers::remove(RemoveArgs { cluster: cluster.option.clone(), old: 2 }).unwrap();
+    cluster.restart(ServerId(4));
+    eventually("the first command ends", || first.is_finished().then_some(()));
+    assert!(first.join().unwrap().unwrap_err().to_string().contains("someone else has changed"));
+    assert!(placements(&cluster).iter().all(|it| !it.contains(&2)));
+}
+
+#[test]
+fn no_shard_is_placed_on_a_server_that_has_left() {
+    let cluster = TestCluster::start(4, 1);
+    servers::remove(RemoveArgs { cluster: cluster.option.clone(), old: 3 }).unwrap();
+    await_roster(&cluster, [0, 1, 2]);
+    let place = Call::Leader(ShardId(0), LeaderCall::Place([0, 1, 3].map(ServerId).into()));
+    let answer = cluster.admin().with_timeout(PATIENCE).call::<()>(FIRST, &place);
+    assert!(
+        matches!(&answer, Err(AdminError::Declined { reason: Declined::Busy(why), .. }) if why.contains("has left")),
+        "{answer:?}"
+    );
 }
