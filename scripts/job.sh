@@ -16,7 +16,8 @@ start_cluster() { "$deputy" up "$cluster" "$@" >/dev/null; }
 
 stop_cluster() {
     [[ -e $cluster/cluster.toml ]] || return 0
-    "$deputy" down "$cluster"
+    # It also fails over lost work, but then no node is left.
+    "$deputy" down "$cluster" || rmdir "$cluster/run"
     rm -rf --one-file-system "$cluster"
 }
 

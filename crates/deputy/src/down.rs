@@ -5,6 +5,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use deputy_cluster::Cluster;
 use deputy_local::{Condition, Layout, Node, Signal, mountpoint};
 
 /// A killed process only has to free its memory and finish the disk writes that it had begun.
@@ -48,6 +49,24 @@ pub(crate) fn run(args: Args) -> Result<()> {
     while pids.iter().flatten().any(is_listed) && Instant::now() < deadline {
         sleep(Duration::from_millis(10));
     }
+    ensure_nothing_is_lost(&layout, &mounts)
+}
+
+/// The mount points are bare now, and a sync there succeeds. So this is the last chance to tell.
+fn ensure_nothing_is_lost(layout: &Layout, mounts: &[Node]) -> Result<()> {
+    let mut losers = Vec::new();
+    for &node in mounts {
+        if let Node::Mount(k) = node
+            && deputy_mount::has_left_loss(Cluster::load(&layout.cluster_file())?.id, &layout.mountpoint(k))?
+        {
+            losers.push(node.to_string());
+        }
+    }
+    ensure!(
+        losers.is_empty(),
+        "the cluster has stopped, but work or locks were lost on {}; after the next `up`, see `deputy loss`",
+        losers.join(", ")
+    );
     Ok(())
 }
 

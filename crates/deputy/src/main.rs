@@ -53,6 +53,8 @@ enum Command {
     /// fails after a few seconds, and leaves the nodes running.
     Up(up::Args),
     /// Stop a cluster that `up` started, and keep its data
+    ///
+    /// If a mount leaves a loss behind, all is stopped as usual, but the exit status is 1.
     Down(down::Args),
     /// Write the description and credentials of a cluster that spans machines
     Init(init::Args),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Parser;
-use deputy_local::{detach, mountpoint};
+use deputy_local::detach;
 
 use crate::daemon::Daemon;
 
@@ -70,13 +70,17 @@ pub(crate) fn is_invoked() -> bool {
 
 pub(crate) fn run(cli: Cli) -> Result<()> {
     let (words, log) = translate(&cli)?;
-    if let Err(error) = crate::Cli::try_parse_from([OsString::from("deputy")].iter().chain(&words)) {
-        let error = error.to_string();
-        bail!("-o {}: {}", cli.options.join(","), error.lines().next().unwrap_or_default());
-    }
+    let args = match crate::Cli::try_parse_from([OsString::from("deputy")].iter().chain(&words)) {
+        Ok(crate::Cli { command: crate::Command::Mount(args), .. }) => args,
+        Ok(_) => unreachable!("the first word is mount"),
+        Err(error) => {
+            let error = error.to_string();
+            bail!("-o {}: {}", cli.options.join(","), error.lines().next().unwrap_or_default());
+        }
+    };
     // `mount -a` knows a mounted entry by its source, but ours is listed as a loop device.
     let path = std::path::absolute(&cli.mountpoint)?;
-    if mountpoint::is_mounted(&path)? && rustix::fs::statfs(&path).is_ok() {
+    if deputy_mount::is_running(&args)? {
         eprintln!("deputy: {} is mounted already", path.display());
         return Ok(());
     }

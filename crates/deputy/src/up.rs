@@ -61,8 +61,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
     fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {}", args.dir.display()))?;
     let layout = Layout::new(&args.dir)?;
     let lock = layout.lock()?;
-    let (cluster, mut mounts) =
-        if layout.cluster_file().exists() { reopen(&args, &layout)? } else { create(&args, &layout)? };
+    if !layout.cluster_file().exists() {
+        create(&args, &layout)?;
+    }
+    let (cluster, mut mounts) = reopen(&args, &layout)?;
     mounts.grow(&layout, &cluster, args.mounts.unwrap_or(0))?;
     drop(lock);
     if args.no_start {
@@ -83,9 +85,26 @@ pub(crate) fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn create(args: &Args, layout: &Layout) -> Result<(Cluster, Mounts)> {
+/// The disks belong to one description. So that is kept as a draft, for the next run if this one is interrupted.
+fn create(args: &Args, layout: &Layout) -> Result<()> {
     let file = layout.cluster_file();
     ensure!(layout.started_nodes().is_empty(), "nodes were started here, but {} is missing", file.display());
+    let draft = file.with_extension("draft");
+    if !draft.exists() {
+        describe(args, layout)?.save(&draft)?;
+    }
+    let cluster = Cluster::load(&draft)?;
+    for id in cluster.server_ids() {
+        deputy_server::Server::form(&cluster, &deputy_server::Settings::new(id, layout.disk(id.0)))?;
+    }
+    let mut mounts = Mounts::none(args.sync);
+    mounts.grow(layout, &cluster, args.mounts.unwrap_or(1))?;
+    mounts.save(layout)?;
+    let finish = || fs::rename(&draft, &file).and_then(|()| fs::File::open(layout.root())?.sync_all());
+    finish().with_context(|| format!("cannot write {}", file.display()))
+}
+
+fn describe(args: &Args, layout: &Layout) -> Result<Cluster> {
     let ports = reserve_ports(layout.root(), 2 * usize::from(args.servers.unwrap_or(3)))?;
     let servers = (0..).zip(ports.chunks(2)).map(|(id, ports)| Server {
         metrics: Some(ports[1].into()),
@@ -93,16 +112,8 @@ fn create(args: &Args, layout: &Layout) -> Result<(Cluster, Mounts)> {
     });
     let mut cluster = Cluster::new(layout.root().to_owned(), servers.collect());
     apply(args, &mut cluster)?;
-
     init::prepare(&cluster)?;
-    for id in cluster.server_ids() {
-        deputy_server::Server::form(&cluster, &deputy_server::Settings::new(id, layout.disk(id.0)))?;
-    }
-    let mut mounts = Mounts::none(args.sync);
-    mounts.grow(layout, &cluster, args.mounts.unwrap_or(1))?;
-    mounts.save(layout)?;
-    cluster.save(&file)?;
-    Ok((cluster, mounts))
+    Ok(cluster)
 }
 
 fn reopen(args: &Args, layout: &Layout) -> Result<(Cluster, Mounts)> {

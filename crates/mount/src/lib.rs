@@ -15,11 +15,13 @@ mod load;
 mod loss;
 mod metrics;
 mod new_servers;
+mod occupant;
 mod placement;
 mod serve;
 mod task;
 mod view;
 
-pub use command::{Args, run};
+pub use command::{Args, is_running, run};
 pub use control::loss as loss_command;
 pub use kernel::keeper;
+pub use loss::ledger::has_left_loss;

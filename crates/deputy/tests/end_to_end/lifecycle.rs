@@ -5,7 +5,8 @@ use std::process::Command;
 
 use deputy_local::{Condition, Node, Signal, mountpoint};
 
-use crate::harness::{DEPUTY, TestCluster, bash, fail, list, succeed, syncfs};
+use crate::harness::{DEPUTY, TestCluster, accept_loss, bash, eventually, fail, list, succeed, syncfs};
+use crate::loss::without_store;
 
 fn down(cluster: &TestCluster) {
     succeed(Command::new(DEPUTY).arg("down").arg(cluster.layout.root()));
@@ -83,10 +84,40 @@ fn down_leaves_nothing_of_paused_or_dead_nodes() {
     }
     assert!((0..3).all(|k| !mountpoint::is_mounted(&cluster.mount(k)).unwrap()));
     for (sequence, before) in devices {
-        crate::harness::eventually("the loop device is free", || {
-            fs::read_to_string(&sequence).unwrap() != before
-        });
+        eventually("the loop device is free", || fs::read_to_string(&sequence).unwrap() != before);
     }
+}
+
+#[test]
+fn down_stops_everything_and_fails_if_a_mount_gives_up_on_its_work() {
+    let cluster = TestCluster::up_uploading_all("--shards 1");
+    cluster.signal(&[Node::Mount(0)], Signal::TERM, Condition::Dead);
+    let mut mount = cluster.command("mount --save-timeout 1s");
+    mount.arg(cluster.mount(0));
+    cluster.start(Node::Mount(0), mount);
+    eventually("it is mounted", || cluster.log(Node::Mount(0)).contains("mounted path"));
+    bash(&cluster.mount(0), "mkdir p; sync -f .");
+    let said = without_store(&cluster, || {
+        fs::write(cluster.mount(0).join("p/file"), "unsaved").unwrap();
+        fail(Command::new(DEPUTY).arg("down").arg(cluster.layout.root()).args(["--timeout", "100s"]))
+    });
+    assert!(said.contains("were lost on mount-0"), "{said}");
+    assert!(cluster.layout.started_nodes().is_empty() && !mountpoint::is_mounted(&cluster.mount(0)).unwrap());
+
+    cluster.revive();
+    accept_loss(&cluster.mount(0));
+    down(&cluster);
+}
+
+#[test]
+fn a_first_up_that_stopped_halfway_is_finished_by_the_next() {
+    let cluster = TestCluster::empty();
+    fs::write(cluster.layout.disk(1), "in the way").unwrap();
+    fail(&mut cluster.up_command());
+    assert!(cluster.layout.disk(0).join("identity").exists());
+    fs::remove_file(cluster.layout.disk(1)).unwrap();
+    cluster.revive();
+    bash(&cluster.mount(0), "echo saved >file; sync -f .");
 }
 
 #[test]

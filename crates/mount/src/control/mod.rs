@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::server::serve;
 use crate::kernel::DeviceNumber;
 
-const SOCKETS: &str = "/run/deputy-mounts";
+pub(crate) const SOCKETS: &str = "/run/deputy-mounts";
 /// A mount that is running answers at once.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -28,6 +28,8 @@ pub(crate) enum Request {
     ShowLoss,
     /// `seen` is a report's `latest`.
     AcceptLoss { seen: u64 },
+    /// Answered with the cluster, directory and options that it was started with.
+    ShowTerms,
 }
 
 /// Asks the mount that `path` is on.

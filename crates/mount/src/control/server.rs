@@ -36,15 +36,21 @@ struct Server {
     /// Locked for a call, since all have one number.
     driver: Mutex<Driver>,
     ledger: &'static Ledger,
+    terms: String,
     /// Whose the counted connections are.
     guests: Mutex<Vec<Uid>>,
 }
 
 /// The socket is left behind at the end, since another mount may have the device's number by then.
-pub(crate) fn serve(device: DeviceNumber, driver: Driver, ledger: &'static Ledger) -> Result<()> {
+pub(crate) fn serve(
+    device: DeviceNumber,
+    driver: Driver,
+    ledger: &'static Ledger,
+    terms: String,
+) -> Result<()> {
     let socket = socket_of(device);
     let listener = listen(&socket).with_context(|| format!("cannot listen at {}", socket.display()))?;
-    let server = Arc::new(Server { driver: Mutex::new(driver), ledger, guests: Mutex::default() });
+    let server = Arc::new(Server { driver: Mutex::new(driver), ledger, terms, guests: Mutex::default() });
     thread::Builder::new().name("control".into()).spawn(move || {
         loop {
             match listener.accept() {
@@ -105,6 +111,7 @@ impl Server {
     fn answer(&self, request: &[u8], is_owner: bool) -> Result<Value> {
         match serde_json::from_slice(request).context("the mount does not know this request")? {
             Request::ShowLoss => Ok(to_value(self.show_loss(is_owner))?),
+            Request::ShowTerms => Ok(to_value(&self.terms)?),
             Request::AcceptLoss { seen } => {
                 ensure!(is_owner, "only root or the mount's owner may accept a loss");
                 if self.call(op::AcceptLoss { seen: LossId(seen) }).is_err() {

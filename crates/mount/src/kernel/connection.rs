@@ -58,6 +58,11 @@ pub(crate) struct Restrictions {
 }
 
 impl Restrictions {
+    /// As mount(8) spells them.
+    pub(crate) fn options(self) -> [(&'static str, bool); 3] {
+        [("ro", self.read_only), ("suid", self.allow_setuid), ("dev", self.allow_devices)]
+    }
+
     fn attributes(self) -> MountAttrFlags {
         let mut flags = MountAttrFlags::MOUNT_ATTR_NOATIME;
         flags.set(MountAttrFlags::MOUNT_ATTR_RDONLY, self.read_only);

@@ -18,7 +18,7 @@ pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
 pub(crate) use connection::{Connection, DeviceNumber, Restrictions, Transport, is_dead_mount};
 pub(crate) use device::Device;
 pub(crate) use disk::{Audience, Saver};
-pub(crate) use namespaces::{ensure_callers_are_seen, hold_mount_namespace};
+pub(crate) use namespaces::{ensure_callers_are_seen, hold_mount_namespace, is_deputy_root};
 pub(crate) use own_calls::{Errand, OwnCalls};
 pub(crate) use syncfs::choose_transport;
 pub(crate) use tag::Tag;

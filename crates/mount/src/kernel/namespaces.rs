@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
 /// The inode of the one namespace that has all processes.
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
@@ -29,6 +29,14 @@ pub(crate) fn ensure_callers_are_seen(mountpoint: &Path) -> Result<()> {
         mountpoint.display()
     );
     Ok(())
+}
+
+/// Whether `path` is the top of a Deputy mount, or of a bind mount from one. Asks no daemon.
+pub(crate) fn is_deputy_root(path: &Path) -> io::Result<bool> {
+    let attributes = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_attributes;
+    let line = describe_mount(path)?;
+    let kind = line.split(' ').skip_while(|&word| word != "-").nth(1);
+    Ok(attributes.contains(StatxAttributes::MOUNT_ROOT) && kind.is_some_and(|it| it.ends_with(".deputy")))
 }
 
 /// The line in `mountinfo` of the mount that `path` is on. It is empty if that is out of sight.

@@ -53,11 +53,22 @@ struct Own {
     trace: Option<Trace>,
 }
 
+/// Whether the next mount on `mountpoint`, which must be bare, would start with a loss by the records here.
+pub fn has_left_loss(cluster: ClusterId, mountpoint: &Path) -> Result<bool> {
+    let earlier = unless_gone(Ledger::new(cluster, View::new(mountpoint, None)?)?.read_earlier());
+    Ok(earlier.with_context(|| format!("cannot read {DIR}"))?.is_some_and(|(left, _)| left.is_open()))
+}
+
 impl Ledger {
     pub(crate) fn new(cluster: ClusterId, view: View) -> Result<Ledger> {
         let place = Place::of(cluster, view.mountpoint())
             .with_context(|| format!("cannot mount on {}", view.mountpoint().display()))?;
         Ok(Ledger { cluster, view, place, sticky: AtomicU32::new(0), own: OnceLock::new() })
+    }
+
+    /// With no symbolic link in it.
+    pub(crate) fn mountpoint(&self) -> &Path {
+        &self.place.resolved
     }
 
     /// Takes over from the earlier mounts in this place, and returns whether they have left a loss. Call once, just

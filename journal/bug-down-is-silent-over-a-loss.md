@@ -1,0 +1,11 @@
+# `deputy down` succeeded over lost work
+
+**How it showed.** Found by a tester of the operator's tools. With the store away, a mount gave up after its own 30 s. `down --timeout 60s` printed nothing, exited with 0, and left a bare directory on which `sync -f` succeeds.
+
+**Cause.** It spoke only of mounts that it had killed, and never failed for them. Its tests had nothing to lose.
+
+**Fix.** Once all is stopped, it reads the records that the next mount would read. If one of its mounts has left a loss, it names that and exits with 1. That covers one that gave up, was killed, had crashed, or had a loss that nobody accepted.
+
+**Test.** `lifecycle::down_stops_everything_and_fails…`
+
+**Cost.** A script that kills mounts, or stops them under a lock, must expect that status. Those in `scripts/` do.
