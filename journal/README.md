@@ -109,6 +109,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A leader that heard no client was replaced late](bug-deaf-leader-is-replaced-late.md)
 - [Open directories exhaust the mount's memory](bug-descriptors-exhaust-the-mount.md)
 - [A shard whose disks stalled in turn had no leader](bug-disks-stall-in-turn.md)
+- [`deputy down` succeeded over lost work](bug-down-is-silent-over-a-loss.md)
 - [An empty bucket in the store's place took uploads](bug-empty-bucket-takes-uploads.md)
 - [An error with a status of 200 counted as a receipt, or as an empty listing](bug-error-page-counts-as-a-receipt.md)
 - [`mkdir` gave `ESTALE` after a directory was moved back](bug-estale-after-a-move-back.md)
@@ -136,6 +137,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A shard with one huge directory could write no checkpoint](bug-huge-directory-gets-no-checkpoint.md)
 - [A listing that fits in no reply never ends](bug-huge-listing-never-ends.md)
 - [A leader whose disk hangs keeps the lead, after one slow sync elsewhere](bug-hung-leader-stays-after-a-slow-sync.md)
+- [A first `deputy up` that was interrupted could not be run again](bug-interrupted-first-up.md)
 - [The keeper can miss a caller of syncfs](bug-keeper-misses-a-running-caller.md)
 - [A killed mount waits for its own answer](bug-killed-mount-waits-for-itself.md)
 - [A mapped page at the old end lost stores, and zeroed another mount's bytes](bug-last-page-loses-bytes.md)
@@ -160,6 +162,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [H3: a mount with 140,000 open files hung after two pauses](bug-many-open-files-hang.md)
 - [A reader beside a far mount waits for many round trips (open)](bug-many-round-trips-to-a-far-mount.md)
 - [L2: a mapped page undoes a write](bug-mapped-page-undoes-a-write.md)
+- [`mv` of the store to another disk loses synced files (open)](bug-mv-of-the-store.md)
 - [A create gives `ENOSPC` when its mount has 65,536 rights on names](bug-name-rights-give-enospc.md)
 - [W8: `EINTR` for any signal, and appends made twice](bug-needless-eintr.md)
 - [A change of leader had known bytes stored again](bug-new-leader-stores-known-bytes-again.md)
@@ -189,6 +192,8 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Threads of one owner could lose a write lock, or starve each other](bug-refused-downgrade-loses-the-write-lock.md)
 - [A rename gave `ESTALE` after two changes by another mount](bug-rename-spends-its-second-pass.md)
 - [Restored disks took a shard back in time (L4)](bug-restored-disks-go-back-in-time.md)
+- [Mounts kept a newer roster after a restore, and hung](bug-roster-outlives-a-restore.md)
+- [A second mount covered a live one, and `sync -f` missed its loss](bug-second-mount-covers-the-first.md)
 - [W9: an mtime that was set on a directory read as the present](bug-set-directory-time-reads-as-the-present.md)
 - [A cut of just under 2 s outlasted the patience](bug-short-cut-outlasts-the-patience.md)
 - [S6: silent connections block `deputy loss`](bug-silent-connections-block-loss.md)
@@ -215,6 +220,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A thawed server voted without what its stand-in had saved (L12)](bug-thawed-server-votes.md)
 - [The test of sudden distance fails now and then on a starved machine](bug-the-check-fails-on-a-starved-machine.md)
 - [Three holders that fail in turn keep a reader waiting (open)](bug-three-holders-in-turn.md)
+- [Two `replace-server` commands fought, and put shards on a removed server](bug-two-changes-of-servers-fight.md)
 - [Two dead servers could not be replaced (H8)](bug-two-dead-servers-cannot-be-replaced.md)
 - [Two empty disks took a shard back in time (L3)](bug-two-empty-disks.md)
 - [W1: two mounts both won one rename](bug-two-mounts-win-one-rename.md)

@@ -1,0 +1,15 @@
+# `mv` of the store to another disk loses synced files (open)
+
+**How it showed.** Found by a tester of the operator's tools. The guide said that a store in a directory may be moved away at any moment. After `mv` to another disk under load, 18 of 1,500 synced files gave `EIO` for good.
+
+**Cause.** Between file systems `mv` copies all, and then deletes all. Packs that are confirmed in between are deleted uncopied. Until the deleting starts, a node sees only what a backup would do too.
+
+**Tried,** on a model of the store, with GNU `mv`:
+
+- An immutable marker. `mv` complains of it, and deletes the packs all the same.
+- Directories that are append-only. The packs stay, but an upload can't rename its temporary file, and nothing can be collected or removed. NFS has no such flag, either.
+- Something that can't be copied, a path of over 4,096 bytes. Then `mv` deletes nothing, but every backup with `cp -a` fails too.
+
+**What was done.** The guide warns of it, and gives steps that are safe. The loss is not silent: reads give `EIO`, and `fsck` names the files.
+
+**Tests.** `moved_store::the_guides_way…` runs the guide's own lines under load. `a_file_that_is_saved_while_mv…` is expected to fail.
