@@ -4,8 +4,12 @@
 
 **Cause.** A request has room for 256 pages, and each piece takes at least one. So the call came as several requests, and each was put at the end by itself. Neither judge calls `writev`.
 
-**Fix.** At the first request the mount reads all the pieces from the caller's memory, and appends them together. The later requests are compared with that, and have nothing left to do (`serve/src/server/vectors.rs`).
+**Fix.** At the first request the mount reads all the pieces from the caller's memory, and appends them together. The later requests have nothing left to do (`serve/src/server/vectors.rs`).
 To keep the first parts back instead would answer for bytes that a killed caller then never completes.
+
+**A bug that the fix brought,** found by a tester. A later part that differed from its copy was appended too, so a buffer that changed during the call made the file too long. Now its place and length are enough.
+A program that unmaps its buffer in mid-call can find more in the file than the call has counted, and its next append is then taken for the rest.
+Test: `an_append_whose_bytes_change_meanwhile_is_made_once`.
 
 **Tests.** `vectors::an_append_of_a_thousand_pieces_is_whole`. The same load tears records wherever the pieces can't be read, as the test after it shows.
 

@@ -145,3 +145,24 @@ check()
 END"#;
     bash(cluster.layout.root(), script);
 }
+
+#[test]
+fn an_append_whose_bytes_change_meanwhile_is_made_once() {
+    let cluster = TestCluster::up(&format!("--mounts 1 --shards 1 {NO_TIMEOUTS}"));
+    let script = r"python3 - <<END
+import fcntl, mmap, os
+block, parent = memoryview(mmap.mmap(-1, 6000)), os.getpid()
+counters = block.cast('Q')
+if not os.fork():
+    while os.getppid() == parent: counters[-1] += 1
+    os._exit(0)
+while not counters[-1]: pass
+direct = os.open('direct', os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+cached = os.open('cached', os.O_RDWR | os.O_CREAT)
+fcntl.fcntl(cached, fcntl.F_SETFL, os.O_APPEND)
+for _ in range(100):
+    assert os.writev(direct, [block[at:at + 20] for at in range(0, 6000, 20)]) == os.write(cached, block) == 6000
+assert os.stat('direct').st_size == os.stat('cached').st_size == 600000
+END";
+    bash(&cluster.mount(0), script);
+}

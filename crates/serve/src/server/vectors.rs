@@ -61,7 +61,8 @@ impl<H: Host> Server<H> {
         let rest = self.vectors.0.lock().remove(&handle);
         match rest {
             Some(Rest::Written { thread, offset, bytes }) if (thread, offset) == (caller, at) => {
-                if bytes.starts_with(data) {
+                // The program may have changed its bytes meanwhile. Then either will do, but not both.
+                if data.len() <= bytes.len() {
                     self.vectors.note(handle, thread, offset, &bytes, data.len());
                     return Part::Written;
                 }
