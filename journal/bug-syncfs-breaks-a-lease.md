@@ -11,7 +11,10 @@ It does the same if its `open` would have to wait. `/proc/locks` would miss none
 
 **Test.** `mapped_pages::syncfs_keeps_a_write_lease_and_saves_the_holders_stores`.
 
-**Cost.** Each `syncfs` reads one file in `/proc` for each descriptor of such threads. A leased file loses its cached pages.
+**A bug that the fix brought,** found by a tester. It read a process's descriptors once for each such thread, so 1,000 threads with 4,000 descriptors held up every `syncfs` for 62 s. Now it reads each process's once, and 2,048 in all.
+Test: `mapped_pages::syncfs_is_not_held_up_by_a_program_with_many_threads_and_descriptors`.
 
-**Still open.** The lease is broken, though with no wait, if that thread has ended or passed the descriptor on, or the mount lacks `CAP_SYS_PTRACE`.
+**Cost.** Each `syncfs` reads one file in `/proc` for each of those descriptors. A leased file loses its cached pages.
+
+**Still open.** The lease is broken, though with no wait, if that thread has ended or passed the descriptor on, the descriptor is beyond that limit, or the mount lacks `CAP_SYS_PTRACE`.
 Before 6.18 nothing has changed, and the test is expected to fail: there a drop does not wait for write-backs that are under way, and only `fsync` does.

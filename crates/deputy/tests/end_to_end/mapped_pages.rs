@@ -537,3 +537,28 @@ assert outcomes == [0] and open(sys.argv[1].replace('mnt0/f', 'mnt1/f'), 'rb').r
     let status = start_leaseholder(&cluster, SCRIPT).wait().unwrap();
     assert!(status.success(), "known issue: syncfs breaks a lease: {status}");
 }
+
+/// Counts the daemon's reads, since times depend on the machine.
+#[test]
+fn syncfs_is_not_held_up_by_a_program_with_many_threads_and_descriptors() {
+    let cluster = TestCluster::up(&format!("--shards 1 {NO_TIMEOUTS}"));
+    let daemon = cluster.layout.process(Node::Mount(0)).pid().unwrap().unwrap();
+    let script = format!(
+        r"python3 - <<END
+import ctypes, os, threading
+others, opened = [os.open('/dev/null', os.O_RDONLY) for _ in range(400)], threading.Semaphore(0)
+def hold(name):
+    os.open(name, os.O_RDWR | os.O_CREAT)
+    opened.release()
+    threading.Event().wait()
+for n in range(40):
+    threading.Thread(target=hold, args=[str(n)], daemon=True).start()
+    opened.acquire()
+reads = lambda: int(open('/proc/{daemon}/io').read().split('syscr:')[1].split()[0])
+before = reads()
+assert ctypes.CDLL(None).syncfs(os.open('.', os.O_RDONLY)) == 0
+assert reads() - before < 16000, reads() - before
+END"
+    );
+    bash(&cluster.mount(0), &script);
+}

@@ -137,9 +137,7 @@ impl Linux {
             let (nodes, openers) = (self.mappable_files.nodes(), self.mappable_files.sole_openers());
             let leased: FxHashSet<u64> = match openers.is_empty() {
                 true => FxHashSet::default(),
-                false => {
-                    self.pool.unblock(|| openers.into_iter().flat_map(Task::leased_inodes).collect()).await
-                }
+                false => self.pool.unblock(|| leases_of(openers)).await,
             };
             for node in nodes {
                 let opened =
@@ -188,6 +186,16 @@ impl Linux {
         let channel = Arc::clone(self.channel.wait());
         self.pool.unblock(move || work(&channel)).await.map_err(errno)
     }
+}
+
+/// Threads share their descriptors. A program may have any number, and must not hold up everybody's syncs.
+fn leases_of(threads: FxHashSet<Task>) -> FxHashSet<u64> {
+    const MAX_THREADS: usize = 1024;
+    const MAX_DESCRIPTORS: usize = 2048;
+    let mut processes = FxHashSet::default();
+    let is_new = |thread: &Task| thread.belonging().is_some_and(|it| processes.insert(it.process));
+    let each_once = threads.into_iter().take(MAX_THREADS).filter(is_new);
+    each_once.flat_map(Task::leased_inodes).take(MAX_DESCRIPTORS).flatten().collect()
 }
 
 fn kernel_version() -> [u32; 2] {
