@@ -6,6 +6,8 @@
 
 **Fix.** Each server writes its marks there whenever a shard has moved on. One whose writes have failed for 3 s says so, and `status` reports it.
 
+**A bug that the fix brought,** found by a tester. In an idle cluster the report outlasted the outage, since a server that had read another's marks had nothing to write. Now it writes again after each reading until that works. Test: `and_no_longer_once…`
+
 **Test.** `operator::status_says_so_while_the_store_takes_no_writes`
 
 **Cost.** A field in a server's status. A store that still takes small objects, or one beside a cluster where nothing changes, is not found out.

@@ -273,7 +273,9 @@ impl Marks {
             *read_at =
                 Instant::now() + if reading.unreadable.is_empty() { READ_INTERVAL } else { WRITE_INTERVAL };
             shards().for_each(|(shard, replica)| replica.with(reading.teller(shard)));
-            if reading.has_gone_back || self.is_copy_behind.load(Relaxed) {
+            // Only a write shows that a failure is over, and there may be no news to write.
+            let has_failed = self.failure.lock().unwrap().is_some() && self.knows_own_object.load(Relaxed);
+            if reading.has_gone_back || self.is_copy_behind.load(Relaxed) || has_failed {
                 self.write(|_| ()).inspect_err(|error| debug!(%error, "cannot write the marks"))?;
             }
         }

@@ -217,3 +217,16 @@ fn status_says_so_while_the_store_takes_no_writes() {
     assert!(was_told);
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
 }
+
+#[test]
+fn and_no_longer_once_it_is_back_though_nothing_changes() {
+    let cluster = TestCluster::up("--mounts 1 --shards 1");
+    let [store, away] = ["store", "away"].map(|name| cluster.layout.root().join(name));
+    crate::harness::bash(&cluster.mount(0), "touch first; sync -f .");
+    std::fs::rename(&store, &away).unwrap();
+    crate::harness::bash(cluster.layout.root(), "touch mnt0/second; umount mnt0");
+    // Until each server's next reading of the marks is overdue.
+    std::thread::sleep(std::time::Duration::from_secs(13));
+    std::fs::rename(&away, &store).unwrap();
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+}
