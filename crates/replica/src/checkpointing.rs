@@ -11,6 +11,8 @@ use crate::writes::Writes;
 
 /// For the sake of a follower that is catching up, the log may grow to this many times its usual size.
 const MAX_OVERGROWTH: u64 = 4;
+/// Not on a disk that has been short for this long. Each checkpoint makes it look so, until the last one has been freed.
+const SHORTAGE_TICKS: u64 = 10;
 /// Neither end of a checkpoint's transfer waits for the other once that has been silent this long.
 pub(crate) const PATIENCE_TICKS: u64 = 100;
 /// The pause after a checkpoint that could not be written.
@@ -25,6 +27,8 @@ pub(crate) struct Checkpoints {
     size: u64,
     /// However small the state is, the log may grow to this size.
     min_log_bytes: u64,
+    /// For how long on end, since the last checkpoint, the disk has had little more room than the next ones need.
+    short_ticks: u64,
     /// The next one comes this many percent late, so that replicas don't all write theirs at once.
     delay_percent: u64,
     /// The size of the state that is being saved.
@@ -43,6 +47,7 @@ impl Checkpoints {
             saved_size: size,
             size,
             min_log_bytes: 0,
+            short_ticks: 0,
             delay_percent: rng.u64(..50),
             saving: None,
             is_unreadable: false,
@@ -53,6 +58,10 @@ impl Checkpoints {
     /// Call before asking whether to save or to trim.
     pub(crate) fn set_sizes(&mut self, size: u64, min_log_bytes: u64) {
         (self.size, self.min_log_bytes) = (size, min_log_bytes);
+    }
+
+    pub(crate) fn tick(&mut self, is_disk_short: bool) {
+        self.short_ticks = if is_disk_short { self.short_ticks + 1 } else { 0 };
     }
 
     pub(crate) fn position(&self) -> Position {
@@ -91,8 +100,10 @@ impl Checkpoints {
         bytes.saturating_add(bytes / 100 * self.delay_percent)
     }
 
+    /// Only a checkpoint frees the log, so a log that leaves no room for one would stay for ever.
     fn is_overgrown(&self, raft: &Raft) -> bool {
-        raft.log().bytes_after(0) / MAX_OVERGROWTH > self.usual_log_bytes()
+        self.short_ticks >= SHORTAGE_TICKS
+            || raft.log().bytes_after(0) / MAX_OVERGROWTH > self.usual_log_bytes()
     }
 
     /// Trims the log up to the checkpoint, unless a follower is still being sent that part.

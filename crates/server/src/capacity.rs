@@ -9,7 +9,7 @@ mod trim;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
 pub(crate) use self::machine::resident_bytes;
-use self::machine::{Disk, Memory, Pools};
+use self::machine::{Disk, DiskHistory, Memory, Pools};
 use self::room::{Footprint, Size};
 pub(crate) use self::trim::Trimmer;
 use crate::settings::Settings;
@@ -40,11 +40,13 @@ pub(crate) struct Report {
 
 pub(crate) struct Capacity {
     measured: Mutex<(Memory, Disk)>,
+    disk_history: Mutex<DiskHistory>,
     reports: Mutex<BTreeMap<ServerId, (Report, Instant)>>,
     /// By shard.
     sizes: Arc<[Mutex<Size>]>,
     /// Shards write checkpoints sooner while their logs would crowd the disk.
     checkpoint_after_bytes: AtomicU64,
+    is_disk_short: AtomicBool,
     room: Mutex<Option<Room>>,
 }
 
@@ -52,9 +54,11 @@ impl Capacity {
     pub(crate) fn new(data: &Path, shards: usize) -> std::io::Result<Capacity> {
         Ok(Capacity {
             measured: Mutex::new((Memory::measure(), Disk::measure(data)?)),
+            disk_history: Mutex::default(),
             reports: Mutex::default(),
             sizes: (0..shards).map(|_| Mutex::default()).collect(),
             checkpoint_after_bytes: AtomicU64::new(u64::MAX),
+            is_disk_short: AtomicBool::new(false),
             room: Mutex::default(),
         })
     }
@@ -76,6 +80,7 @@ impl Capacity {
     /// This blocks if the disk hangs.
     pub(crate) fn measure(&self, data: &Path) {
         if let Ok(disk) = Disk::measure(data) {
+            let disk = self.disk_history.lock().unwrap().complete(disk);
             *self.measured.lock().unwrap() = (Memory::measure(), disk);
         }
     }
@@ -105,6 +110,7 @@ impl Capacity {
         self.checkpoint_after_bytes.store(checkpoint_after_bytes, Relaxed);
         let footprint = Footprint { shards, resident_bytes, checkpoint_after_bytes };
         let room = footprint.room(memory_limit, disk_limit, disk.free_bytes());
+        self.is_disk_short.store(footprint.is_disk_short(disk_limit, disk.unused_bytes(disk_limit)), Relaxed);
         let was_full = self.room.lock().unwrap().replace(room).is_some_and(|old| old.is_full());
         match (was_full, room.is_full()) {
             (false, true) => warn!(?room, "this server is full, so creates and writes fail"),
@@ -127,7 +133,9 @@ impl Capacity {
         drop(reports);
         let (index, sizes) = (usize::from(replica.shard.0), self.sizes.clone());
         let checkpoint_after_bytes = self.checkpoint_after_bytes.load(Relaxed);
+        let is_disk_short = self.is_disk_short.load(Relaxed);
         handle.with(move |replica| {
+            replica.set_disk_short(is_disk_short);
             replica.set_checkpoint_after_bytes(checkpoint_after_bytes);
             replica.machine_mut().set_headroom(headroom);
             let shard = replica.machine();

@@ -109,3 +109,26 @@ fn a_crash_between_installing_a_checkpoint_and_clearing_the_log_is_harmless() {
     cluster.settle();
     assert_eq!(cluster.status(2).counters.checkpoints_fetched, 0);
 }
+
+#[test]
+fn a_leader_that_is_short_of_disk_keeps_no_longer_log_for_a_follower_that_fetches_slowly() {
+    let longest_log = |is_disk_short| {
+        let mut cluster = Cluster::of(3);
+        cluster.save(1000);
+        cluster.replica(0).set_disk_short(is_disk_short);
+        cluster.start_with(2, MemoryDisk::blank());
+        cluster.servers[2].are_jobs_stalled = true;
+        let mut longest = 0;
+        for _ in 0..100 {
+            cluster.save(100);
+            let status = cluster.status(0);
+            let usual = status.checkpoint_bytes.max(cluster.limits.checkpoint_after_bytes);
+            longest = longest.max(status.log_bytes / usual);
+        }
+        cluster.servers[2].are_jobs_stalled = false;
+        cluster.settle();
+        longest
+    };
+    assert!(longest_log(false) >= 4);
+    assert!(longest_log(true) <= 2);
+}

@@ -70,6 +70,12 @@ impl Footprint {
         self.shards.iter().map(Size::bytes).map(peak).fold(DISK_OVERHEAD_BYTES, u64::saturating_add)
     }
 
+    /// Whether the logs must stop growing, for a checkpoint of every shard to fit beside what comes while it is written.
+    pub(super) fn is_disk_short(&self, disk_limit: u64, unused_bytes: u64) -> bool {
+        let checkpoints: u64 = self.shards.iter().map(Size::bytes).sum();
+        unused_bytes < checkpoints + 2 * MIN_FREE_DISK_BYTES + percent(disk_limit, RESERVE_PERCENT)
+    }
+
     /// Each shard's part of `room`.
     pub(super) fn headroom(&self, room: Room) -> Headroom {
         let shards = self.shards.len().max(1) as u64;
@@ -128,6 +134,14 @@ mod tests {
         assert!(is_full(footprint(GIB, 0), 7 * GIB));
         assert!(!is_full(footprint(GIB / 4, 0), 5 * GIB));
         assert!(is_full(footprint(0, 0), 1 << 20));
+    }
+
+    #[test]
+    fn a_disk_of_the_planned_size_is_short_before_its_checkpoints_stop_fitting_but_not_with_usual_logs() {
+        let (trees, disk) = (2 * GIB, 8 * GIB + (450 << 20));
+        let is_short = |unused| footprint(trees / 2, 0).is_disk_short(disk, unused);
+        assert!(!is_short(disk - trees - percent(trees, LOG_PERCENT) - (160 << 20)));
+        assert!(is_short(trees + MIN_FREE_DISK_BYTES + GIB / 2));
     }
 
     #[test]
