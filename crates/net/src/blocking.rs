@@ -1,8 +1,8 @@
 //! A link for a thread that has nothing else to do. While it waits, it sends heartbeats and watches for the other end's.
 
-use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
+use std::{io, mem};
 
 use deputy_proto::{Refusal, ServerId, decode};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -18,11 +18,14 @@ pub struct BlockingLink {
     link: Link,
     scratch: Scratch,
     next_tick: Instant,
+    /// Spent waiting for more of a message that had begun, where more did come.
+    transit: Duration,
 }
 
 impl BlockingLink {
     pub fn new(link: Link) -> BlockingLink {
-        BlockingLink { link, scratch: Scratch::default(), next_tick: Instant::now() + TICK_INTERVAL }
+        let next_tick = Instant::now() + TICK_INTERVAL;
+        BlockingLink { link, scratch: Scratch::default(), next_tick, transit: Duration::ZERO }
     }
 
     /// Connects to `server` at `host:port`, and waits for its verdict.
@@ -74,20 +77,25 @@ impl BlockingLink {
         timeout: Duration,
         parse: impl FnOnce(&[u8]) -> Result<T, Refusal>,
     ) -> Result<Option<T>, LinkError> {
-        let deadline = Instant::now() + timeout;
+        let (deadline, mut waited) = (Instant::now() + timeout, Duration::ZERO);
         loop {
             self.tick_if_due()?;
             if let Some(frame) = self.link.next_frame(limit)? {
                 return Ok(Some(parse(frame)?));
             }
             if self.link.fill(&mut self.scratch)? {
+                self.transit += mem::take(&mut waited);
                 continue;
             }
-            if Instant::now() >= deadline {
+            let now = Instant::now();
+            if now >= deadline {
                 return Ok(None);
             }
             self.link.flush()?;
             self.wait(deadline.min(self.next_tick))?;
+            if self.link.announced_bytes().is_some() {
+                waited += now.elapsed();
+            }
         }
     }
 
@@ -104,6 +112,11 @@ impl BlockingLink {
     /// The bytes moved since the last call.
     pub fn take_traffic(&mut self) -> Traffic {
         self.link.take_traffic()
+    }
+
+    /// For how long, since the last call, it has waited while messages were arriving. A link that has stopped adds nothing.
+    pub fn take_transit(&mut self) -> Duration {
+        mem::take(&mut self.transit)
     }
 
     fn drain(&mut self) -> Result<(), LinkError> {

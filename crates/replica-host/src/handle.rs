@@ -44,6 +44,11 @@ impl<M: Machine> Handle<M> {
         self.inbox.offer(Event::PeerLost(server), 0);
     }
 
+    /// See [`Replica::on_peer_congested`].
+    pub fn on_peer_congested(&self, server: ServerId) {
+        self.inbox.offer(Event::PeerCongested(server), 0);
+    }
+
     /// Runs `closure` on the shard's thread, once its disk is loaded. The shard waits meanwhile.
     /// If the thread is hopelessly behind or has stopped, the closure is dropped instead.
     pub fn with(&self, closure: impl FnOnce(&mut Replica<M>) + Send + 'static) {

@@ -26,6 +26,7 @@ pub(crate) enum Event<M: Machine> {
     Input(M::Input),
     Message(ServerId, PeerMessage),
     PeerLost(ServerId),
+    PeerCongested(ServerId),
     Closure(Closure<M>),
     Loaded(Box<Stored<M>>),
     Logged(WriteId),

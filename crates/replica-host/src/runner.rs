@@ -81,6 +81,7 @@ impl<M: Machine> Runner<M> {
                 Event::Input(input) => replica.machine_mut().on_input(now, input),
                 Event::Message(from, message) => replica.on_message(from, message),
                 Event::PeerLost(server) => replica.on_peer_lost(server),
+                Event::PeerCongested(server) => replica.on_peer_congested(server),
                 Event::Closure(closure) => closure(replica),
                 Event::Logged(id) => replica.on_logged(id),
                 Event::Finished(finished) => replica.on_finished(*finished),

@@ -17,6 +17,7 @@
 //! | `writes` | The hard state, unsynced writes, and the messages that wait for them |
 //! | `applier` | The state machine, and how far it has applied the log |
 //! | `election`, `leadership` | When to campaign; when to transfer leadership or change the membership |
+//! | `congestion` | Whether a slow link excuses a peer's silence |
 //! | `checkpointing` | When to save a checkpoint and trim the log |
 //! | `catch_up`, `fetch` | The leader's and the follower's end of catching up from the disk |
 
@@ -26,6 +27,7 @@ mod catch_up;
 pub mod checkpoint;
 mod checkpointing;
 mod config;
+mod congestion;
 mod election;
 mod entry;
 mod era;

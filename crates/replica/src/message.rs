@@ -65,6 +65,10 @@ pub(crate) enum Replication {
     Stranded {
         clients: usize,
     },
+    /// To the leader: the sender follows it in `term`, and would answer its heartbeats if a slow link did not hold them up.
+    Receiving {
+        term: u64,
+    },
 }
 
 /// What a replica tells its peers of itself.

@@ -172,6 +172,17 @@ impl Raft {
         self.node.raft.election_elapsed as u64
     }
 
+    /// Puts off what silence from `server` would lead to: a follower's campaign, or a leader's stepping down.
+    pub(crate) fn excuse_silence(&mut self, server: ServerId) {
+        if self.is_leader() {
+            if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(server)) {
+                progress.recent_active = true;
+            }
+        } else if self.leader() == Some(server) {
+            self.node.raft.election_elapsed = 0;
+        }
+    }
+
     /// Begins with a pre-vote.
     pub(crate) fn campaign(&mut self) {
         self.node.raft.election_elapsed = 0;

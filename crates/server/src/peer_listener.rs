@@ -1,6 +1,6 @@
 //! Receiving from another server. It never stops reading, so nothing that clients do can hold up a heartbeat.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deputy_net::{BlockingLink, Link, Role};
 use deputy_proto::ServerId;
@@ -14,13 +14,21 @@ use crate::thread_limit::ThreadPermit;
 const MAX_FRAME_BYTES: usize = 128 << 20;
 const MAX_ROSTER_BYTES: usize = 1 << 20;
 const ROSTER_PATIENCE: Duration = Duration::from_secs(3);
+/// A link is congested if messages were on their way in for most of such a time.
+const CONGESTION_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Reads one link until it ends.
 pub(crate) fn listen(shared: &Shared, peer: ServerId, link: Link, permit: ThreadPermit) {
-    let mut link = BlockingLink::new(link);
+    let (mut link, mut since) = (BlockingLink::new(link), Instant::now());
     while !shared.is_stopping() && shared.membership.is_peer(peer) {
         let frame = link.try_receive(MAX_FRAME_BYTES);
         shared.counters.peer_traffic.add(link.take_traffic());
+        if since.elapsed() >= CONGESTION_INTERVAL {
+            if link.take_transit() > since.elapsed() / 2 {
+                shared.shards.iter().for_each(|shard| shard.on_peer_congested(peer));
+            }
+            since = Instant::now();
+        }
         match frame {
             Ok(Some(frame)) => deliver(shared, peer, frame),
             Ok(None) => {}

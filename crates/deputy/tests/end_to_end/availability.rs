@@ -1,7 +1,8 @@
 //! Failures that leave the shards a working majority, so that they must go on serving without an operator.
 
 use std::fs;
-use std::thread::sleep;
+use std::os::unix::fs::symlink;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use deputy_local::Node::{self, Mount, Server};
@@ -182,5 +183,27 @@ fn disks_that_take_two_seconds_to_sync_elect_a_leader_that_serves() {
     let work = "timeout -s KILL 300 sh -ec 'cat mnt1/d/unsaved; echo new > mnt1/d/new; sync -f mnt1 mnt0'";
     assert_eq!(bash(cluster.layout.root(), work), "kept\n");
     assert_eq!(list(&cluster.mount(0).join("d")), ["new", "unsaved"]);
+    assert_nobody_was_evicted(&cluster);
+}
+
+#[test]
+fn a_batch_that_takes_seconds_to_reach_the_followers_is_saved() {
+    let (cluster, route) = (TestCluster::up("--mounts 1 --shards 1 --no-start"), Route::default());
+    let mut description = cluster.description();
+    for server in &mut description.servers {
+        server.listen = Some(server.address.clone());
+        server.address = route.to(server.address.to_string()).into();
+    }
+    bash(cluster.layout.root(), "mkdir -p nodes; ln -s ../credentials ../store nodes");
+    (0..3).for_each(|k| description.save(&cluster.layout.own_cluster_file(Server(k))).unwrap());
+    cluster.revive();
+    let mount = cluster.mount(0);
+    bash(&mount, "mkdir d; touch d/first; sync -f .");
+
+    route.set_bytes_per_second(600_000);
+    (0..1000).for_each(|n| symlink("t".repeat(4000), mount.join(format!("d/{n}"))).unwrap());
+    let sync = thread::spawn(move || syncfs(&mount));
+    eventually("it is saved", || sync.is_finished());
+    sync.join().unwrap().unwrap();
     assert_nobody_was_evicted(&cluster);
 }

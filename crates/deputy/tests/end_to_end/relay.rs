@@ -1,4 +1,4 @@
-//! A network between mounts and servers that can be cut, or made long.
+//! A network between mounts and servers that can be cut, or made long or slow.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -15,6 +15,7 @@ pub(crate) struct Route(Arc<Conditions>);
 struct Conditions {
     is_cut: AtomicBool,
     round_trip_ms: AtomicU64,
+    nanos_per_byte: AtomicU64,
 }
 
 impl Route {
@@ -42,12 +43,18 @@ impl Route {
         self.0.round_trip_ms.store(round_trip.as_millis() as u64, Relaxed);
     }
 
+    /// For each connection, and each direction.
+    pub(crate) fn set_bytes_per_second(&self, rate: u64) {
+        self.0.nanos_per_byte.store(1_000_000_000 / rate, Relaxed);
+    }
+
     fn pass(&self, mut from: TcpStream, mut to: TcpStream) {
         let (sender, on_the_way) = mpsc::sync_channel(1024);
         let (at_start, at_end) = (self.0.clone(), self.0.clone());
         thread::spawn(move || {
             let mut buffer = [0; 1 << 16];
             while let Ok(len @ 1..) = from.read(&mut buffer) {
+                sleep(Duration::from_nanos(at_start.nanos_per_byte.load(Relaxed) * len as u64));
                 let due = Instant::now() + Duration::from_millis(at_start.round_trip_ms.load(Relaxed) / 2);
                 if sender.send((due, buffer[..len].to_vec())).is_err() {
                     return;

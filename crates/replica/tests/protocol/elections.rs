@@ -231,3 +231,32 @@ fn disks_that_stall_in_turn_leave_the_shard_a_leader() {
         assert!(led >= 150 && has_confirmed, "{tenths_apart}: {led}");
     }
 }
+
+/// Nothing whole comes from server 0, though bytes do. Returns for how many of `seconds` it goes on leading.
+fn seconds_led_over_slow_links(was_another_slow: bool, seconds: u64) -> u64 {
+    let mut cluster = Cluster::of(3);
+    cluster.save(10);
+    if was_another_slow {
+        cluster.replica(1).on_peer_congested(ServerId(2));
+        cluster.replica(2).on_peer_congested(ServerId(1));
+    }
+    cluster.cut.extend([(0, 1), (0, 2)]);
+    let mut fifths = 0;
+    while fifths < 5 * seconds && cluster.leader() == Some(0) {
+        (1..3).for_each(|number| cluster.replica(number).on_peer_congested(ServerId(0)));
+        cluster.run_ms(200);
+        fifths += 1;
+    }
+    fifths / 5
+}
+
+#[test]
+fn a_leader_stays_while_its_entries_are_arriving_if_another_would_be_as_slow() {
+    assert_eq!(seconds_led_over_slow_links(true, 20), 20);
+}
+
+#[test]
+fn it_goes_if_only_its_own_links_are_slow_or_if_what_arrives_is_never_for_this_shard() {
+    assert!(seconds_led_over_slow_links(false, 20) <= 1);
+    assert!(seconds_led_over_slow_links(true, 50) <= 32);
+}
