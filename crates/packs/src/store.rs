@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_cluster::Cluster;
@@ -19,6 +20,9 @@ use crate::http::PATIENCE;
 /// They compute checksums and TLS. Waiting for files is done on other threads.
 const MAX_WORKER_THREADS: usize = 4;
 const MAX_FILE_THREADS: usize = 128;
+/// A thread keeps the memory that it has read packs into until it ends. They take calls in turn, so as many live on
+/// as there are calls in this time.
+const IDLE_THREAD_LIFE: Duration = Duration::from_millis(500);
 
 /// The store cannot be used just now, or not at all with these settings.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -114,6 +118,7 @@ impl Threads {
             .thread_name("store")
             .worker_threads(cores.min(MAX_WORKER_THREADS))
             .max_blocking_threads(MAX_FILE_THREADS)
+            .thread_keep_alive(IDLE_THREAD_LIFE)
             .enable_all()
             .build()?;
         Ok(Threads(Some(runtime)))
@@ -223,4 +228,31 @@ async fn in_thread<T: Send + 'static>(
 ) -> io::Result<T> {
     let directory = directory.clone();
     tokio::task::spawn_blocking(move || operation(&directory)).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::OnceCell;
+    use std::sync::Barrier;
+    use std::thread::sleep;
+
+    use super::*;
+
+    #[test]
+    fn a_trickle_of_calls_does_not_keep_the_threads_of_a_burst_alive() {
+        const BURST: usize = 32;
+        thread_local!(static KEPT: OnceCell<Arc<Barrier>> = const { OnceCell::new() });
+        let (threads, all) = (Threads::start().unwrap(), Arc::new(Barrier::new(BURST + 1)));
+        let runtime = threads.0.as_ref().unwrap();
+        for all in vec![all.clone(); BURST] {
+            runtime.spawn_blocking(move || KEPT.with(|kept| kept.get_or_init(|| all).wait()));
+        }
+        all.wait();
+        let have_most_ended = |_| {
+            runtime.block_on(runtime.spawn_blocking(|| ())).unwrap();
+            sleep(Duration::from_millis(200));
+            Arc::strong_count(&all) <= BURST / 4
+        };
+        assert!((0..100).any(have_most_ended));
+    }
 }

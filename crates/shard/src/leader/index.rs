@@ -113,6 +113,10 @@ impl Index {
         }
     }
 
+    pub(super) fn on_full(&mut self) {
+        self.sightings.forget_if_many();
+    }
+
     pub(super) fn suspect(&mut self, pack: PackId) {
         self.repairs.suspect(pack);
     }

@@ -90,6 +90,9 @@ impl Leader {
 
     /// Tells every client at once if that closes or opens its window.
     pub(crate) fn set_headroom(&mut self, headroom: Headroom, state: &State, out: &mut VecDeque<Output>) {
+        if let Some(index) = self.index.as_mut().filter(|_| headroom.is_exhausted()) {
+            index.on_full();
+        }
         if self.clients.set_headroom(headroom) {
             state.sessions().iter().for_each(|(id, session)| self.send_saved(id, session.saved(), out));
         }

@@ -9,6 +9,8 @@ use deputy_proto::{Chunk, ChunkHash, Instant, PackId, Whereabouts};
 
 /// A generation takes about 100 bytes for each.
 const CHUNKS_PER_GENERATION: usize = 1 << 19;
+/// More than these are not kept by a server that is full.
+const FEW_CHUNKS: usize = 1 << 15;
 /// For how long others are told to wait for a client that was told to upload.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(3);
 
@@ -27,6 +29,12 @@ struct Generation {
     offered: usize,
     /// Offers that wait to be copied.
     wanted: VecDeque<PackId>,
+}
+
+impl Generation {
+    fn chunks(&self) -> usize {
+        self.latest.len().max(self.offered)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -131,6 +139,13 @@ impl Sightings {
         })
     }
 
+    /// Only new sightings push out old ones, and none come while writes fail for want of memory.
+    pub(super) fn forget_if_many(&mut self) {
+        if self.newer.chunks() + self.older.chunks() > FEW_CHUNKS {
+            *self = Sightings::default();
+        }
+    }
+
     fn is_on_offer(&self, pack: PackId) -> bool {
         self.newer.offers.contains_key(&pack) || self.older.offers.contains_key(&pack)
     }
@@ -140,9 +155,26 @@ impl Sightings {
     }
 
     fn note(&mut self, hash: &ChunkHash, sighting: Sighting) {
-        if self.newer.latest.len().max(self.newer.offered) >= CHUNKS_PER_GENERATION {
+        if self.newer.chunks() >= CHUNKS_PER_GENERATION {
             self.older = std::mem::take(&mut self.newer);
         }
         self.newer.latest.insert(hash.prefix(), sighting);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_server_forgets_them_only_if_they_take_much_memory() {
+        let (mut sightings, hash) = (Sightings::default(), |n: usize| ChunkHash::of([&n.to_le_bytes()[..]]));
+        for (count, is_kept) in [(100, true), (2 * FEW_CHUNKS, false)] {
+            for n in 0..count {
+                sightings.ask(Instant::default(), PackId::shared(1, 0), &hash(n));
+            }
+            sightings.forget_if_many();
+            assert_eq!(sightings.latest(&hash(0)).is_some(), is_kept);
+        }
     }
 }
