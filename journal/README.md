@@ -138,6 +138,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A listing that fits in no reply never ends](bug-huge-listing-never-ends.md)
 - [A leader whose disk hangs keeps the lead, after one slow sync elsewhere](bug-hung-leader-stays-after-a-slow-sync.md)
 - [A first `deputy up` that was interrupted could not be run again](bug-interrupted-first-up.md)
+- [Idle threads kept so much memory that an empty file system was full](bug-idle-threads-keep-memory.md)
 - [The keeper can miss a caller of syncfs](bug-keeper-misses-a-running-caller.md)
 - [A killed mount waits for its own answer](bug-killed-mount-waits-for-itself.md)
 - [A mapped page at the old end lost stores, and zeroed another mount's bytes](bug-last-page-loses-bytes.md)
@@ -191,6 +192,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [P10: a dead holder and several elections keep a reader waiting (open)](bug-reader-waits-through-elections.md)
 - [Threads of one owner could lose a write lock, or starve each other](bug-refused-downgrade-loses-the-write-lock.md)
 - [A rename gave `ESTALE` after two changes by another mount](bug-rename-spends-its-second-pass.md)
+- [A replaced checkpoint made the disk look smaller](bug-replaced-checkpoint-shrinks-the-disk.md)
 - [Restored disks took a shard back in time (L4)](bug-restored-disks-go-back-in-time.md)
 - [Mounts kept a newer roster after a restore, and hung](bug-roster-outlives-a-restore.md)
 - [A second mount covered a live one, and `sync -f` missed its loss](bug-second-mount-covers-the-first.md)
@@ -200,6 +202,8 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A read went by a size that the file no longer had](bug-size-raised-by-a-late-write.md)
 - [A second's stall had known bytes stored again](bug-slow-answer-stores-known-bytes-again.md)
 - [A slow disk passed for a quick one every ten seconds](bug-slow-disk-passes-for-quick.md)
+- [An entry that took a second to reach the followers caused elections without end](bug-slow-entry-elects-for-ever.md)
+- [A slow fetch let the leader's log fill its disk for good](bug-slow-fetch-fills-the-leaders-disk.md)
 - [A checkpoint's chunks were asked for again each second](bug-slow-link-gets-each-chunk-again.md)
 - [A slow S3 store was sent the same bytes for ever (H10)](bug-slow-store-gets-the-same-bytes-for-ever.md)
 - [A small sync waited out an outage of the store (P6)](bug-small-sync-waits-for-the-store.md)
