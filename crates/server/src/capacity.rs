@@ -39,8 +39,7 @@ pub(crate) struct Report {
 }
 
 pub(crate) struct Capacity {
-    measured: Mutex<(Memory, Disk)>,
-    disk_history: Mutex<DiskHistory>,
+    measured: Mutex<(Memory, DiskHistory)>,
     reports: Mutex<BTreeMap<ServerId, (Report, Instant)>>,
     /// By shard.
     sizes: Arc<[Mutex<Size>]>,
@@ -53,8 +52,7 @@ pub(crate) struct Capacity {
 impl Capacity {
     pub(crate) fn new(data: &Path, shards: usize) -> std::io::Result<Capacity> {
         Ok(Capacity {
-            measured: Mutex::new((Memory::measure(), Disk::measure(data)?)),
-            disk_history: Mutex::default(),
+            measured: Mutex::new((Memory::measure(), DiskHistory::new(Disk::measure(data)?))),
             reports: Mutex::default(),
             sizes: (0..shards).map(|_| Mutex::default()).collect(),
             checkpoint_after_bytes: AtomicU64::new(u64::MAX),
@@ -80,8 +78,10 @@ impl Capacity {
     /// This blocks if the disk hangs.
     pub(crate) fn measure(&self, data: &Path) {
         if let Ok(disk) = Disk::measure(data) {
-            let disk = self.disk_history.lock().unwrap().complete(disk);
-            *self.measured.lock().unwrap() = (Memory::measure(), disk);
+            let memory = Memory::measure();
+            let mut measured = self.measured.lock().unwrap();
+            measured.0 = memory;
+            measured.1.add(disk);
         }
     }
 
@@ -93,7 +93,8 @@ impl Capacity {
         replicas: &[Status],
         trimmer: &mut Trimmer,
     ) -> Report {
-        let (memory, disk) = *self.measured.lock().unwrap();
+        let (memory, history) = self.measured.lock().unwrap().clone();
+        let disk = history.latest();
         let mut reports = self.reports.lock().unwrap();
         reports.retain(|&server, _| peers.contains(&server) || server == settings.id);
         let others = reports.iter().filter(|(server, _)| **server != settings.id);
@@ -101,7 +102,8 @@ impl Capacity {
         drop(reports);
 
         let memory_limit = settings.memory_bytes.unwrap_or_else(|| memory.share(&others));
-        let disk_limit = settings.disk_bytes.map_or(disk.share(&others), |bytes| bytes.min(disk.share(&[])));
+        let disk_limit =
+            settings.disk_bytes.map_or(history.share(&others), |bytes| bytes.min(history.share(&[])));
         let kept = replicas.iter().zip(self.sizes.iter()).filter(|(it, _)| it.role != Role::Spare);
         let shards: Vec<Size> = kept.map(|(_, size)| *size.lock().unwrap()).collect();
         let resident_bytes = trimmer.trim(shards.iter().map(Size::bytes).sum(), memory_limit);

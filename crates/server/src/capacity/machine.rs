@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 const CGROUPS: [(&str, &str, &str); 2] =
     [("/sys/fs/cgroup", "", "memory.max"), ("/sys/fs/cgroup/memory", "memory", "memory.limit_in_bytes")];
 
-/// Ten seconds' worth.
-const REMEMBERED_MEASUREMENTS: usize = 40;
+/// Five seconds' worth.
+const REMEMBERED_MEASUREMENTS: usize = 20;
 
 /// Equal for two servers that draw on the same RAM, cgroup or file system.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,15 +93,13 @@ pub(super) struct Disk {
     free: Pool,
     /// What this server's logs and checkpoints take now.
     own_bytes: u64,
-    /// What they took a moment ago, and is not free yet.
-    removed_bytes: u64,
 }
 
 impl Disk {
     pub(super) fn measure(data: &Path) -> io::Result<Disk> {
         let (stats, id) = (rustix::fs::statvfs(data)?, PoolId::new(("disk", fs::metadata(data)?.dev())));
         let free = Pool { id, bytes: stats.f_bavail.saturating_mul(stats.f_frsize) };
-        Ok(Disk { free, own_bytes: deputy_replica_host::disk_usage(data), removed_bytes: 0 })
+        Ok(Disk { free, own_bytes: deputy_replica_host::disk_usage(data) })
     }
 
     pub(super) fn free_bytes(&self) -> u64 {
@@ -113,31 +111,32 @@ impl Disk {
         limit.saturating_sub(self.own_bytes).min(self.free.bytes)
     }
 
-    pub(super) fn share(&self, others: &[Pools]) -> u64 {
-        (self.own_bytes + self.removed_bytes).saturating_add(self.free.share(others))
-    }
-
-    fn seen_bytes(&self) -> u64 {
-        self.own_bytes.saturating_add(self.free.bytes)
+    fn share(&self, others: &[Pools]) -> u64 {
+        self.own_bytes.saturating_add(self.free.share(others))
     }
 }
 
-/// The latest measurements of a disk. A file that has been removed is in no directory, and for a while not free either.
-#[derive(Default)]
+/// The latest measurements of a disk, newest first. Any one may be too small: a file that has been replaced or removed
+/// is in no directory, and for a while not free either.
+#[derive(Clone)]
 pub(super) struct DiskHistory(VecDeque<Disk>);
 
 impl DiskHistory {
-    /// Adds what this server has lately given up and the disk has not gained. What others take counts at once.
-    pub(super) fn complete(&mut self, disk: Disk) -> Disk {
-        self.0.truncate(REMEMBERED_MEASUREMENTS);
-        let missing = |old: &Disk| {
-            old.own_bytes
-                .saturating_sub(disk.own_bytes)
-                .min(old.seen_bytes().saturating_sub(disk.seen_bytes()))
-        };
-        let removed_bytes = self.0.iter().map(missing).max().unwrap_or_default();
+    pub(super) fn new(disk: Disk) -> DiskHistory {
+        DiskHistory([disk].into())
+    }
+
+    pub(super) fn add(&mut self, disk: Disk) {
         self.0.push_front(disk);
-        Disk { removed_bytes, ..disk }
+        self.0.truncate(REMEMBERED_MEASUREMENTS);
+    }
+
+    pub(super) fn latest(&self) -> Disk {
+        self.0[0]
+    }
+
+    pub(super) fn share(&self, others: &[Pools]) -> u64 {
+        self.0.iter().map(|disk| disk.share(others)).max().unwrap_or_default()
     }
 }
 
@@ -147,14 +146,14 @@ mod tests {
 
     #[test]
     fn a_disk_is_no_smaller_while_a_replaced_checkpoint_is_freed_but_is_once_something_else_fills_it() {
-        let mut history = DiskHistory::default();
-        let mut size = |own_bytes, bytes| {
-            let disk = Disk { free: Pool { id: PoolId(0), bytes }, own_bytes, removed_bytes: 0 };
-            history.complete(disk).share(&[])
+        let disk = |own_bytes, bytes| Disk { free: Pool { id: PoolId(0), bytes }, own_bytes };
+        let mut history = DiskHistory::new(disk(300, 700));
+        let mut size = |own_bytes, free_bytes| {
+            history.add(disk(own_bytes, free_bytes));
+            history.share(&[])
         };
-        assert_eq!([size(300, 700), size(300, 600), size(300, 700)], [1000, 900, 1000]);
-        assert_eq!([size(500, 500), size(300, 500), size(300, 650), size(300, 700)], [1000; 4]);
-        assert_eq!((0..=REMEMBERED_MEASUREMENTS).map(|_| size(300, 500)).min(), Some(800));
+        assert_eq!([size(340, 660), size(300, 500), size(300, 650), size(300, 700)], [1000; 4]);
+        assert_eq!((0..REMEMBERED_MEASUREMENTS).map(|_| size(300, 500)).min(), Some(800));
     }
 
     #[test]
