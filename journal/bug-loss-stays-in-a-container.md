@@ -29,7 +29,10 @@ A file would have kept `rmdir` from working, and a dirty word on a disk could bl
 **Tests.** `remount::a_loss_reaches_a_mount_with_another_run_…` and `so_it_does_if_that_one_had_taken_the_place_of_a_dead_one` failed without it. `a_crash_with_nothing_at_stake_is_no_loss_with_the_same_run_…` guards against too many losses.
 Neither judge has containers.
 
-**Cost.** The mount table shows a `max_read`, and the mount point's `ctime` changes. A mount that still runs on the same directory, with another `/run`, counts as crashed.
+**A bug that the fix brought,** found by a tester. Of containers side by side on one directory, all but the first began with a loss. Now a mount holds a lock that goes with its attribute, and a locked one is left alone.
+So one that is still saving after `umount --lazy` counts only for mounts that start after it has ended. Test: `a_mount_that_runs_beside_it_with_another_run_is_no_loss`.
+
+**Cost.** The mount table shows a `max_read`, and the mount point's `ctime` changes.
 A dead mount whose record a later one has taken over is a loss if it shows again, as when only the top one of a stack is unmounted before Linux 6.5.
 
 **Still open.** The directory may be read-only, on FUSE, without such attributes, or removed and made again. Then nothing is left, as after a reboot: `a_loss_reaches_it_too_on_a_directory_without_extended_attributes` is expected to fail.

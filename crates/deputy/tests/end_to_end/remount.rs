@@ -168,6 +168,16 @@ fn so_it_does_if_that_one_had_taken_the_place_of_a_dead_one() {
     assert_eq!(take_turns(script), "clean loss loss ");
 }
 
+/// The first is out of sight, as it would be in another container. Its crash still counts afterwards.
+#[test]
+fn a_mount_that_runs_beside_it_with_another_run_is_no_loss() {
+    let script = "
+        start 1; first=$daemon; exec 9<$dir/f; flock 9; umount -lc $dir
+        start 2 9<&-; stop
+        kill -9 $first; wait $first || :; exec 9<&-; start 2; stop";
+    assert_eq!(take_turns(script), "clean clean loss ");
+}
+
 #[test]
 fn a_crash_with_nothing_at_stake_is_no_loss_with_the_same_run_though_it_was_unmounted() {
     let script = "start 1; kill -9 $daemon; wait $daemon || :; umount $dir; start 1; stop; start 2; stop";

@@ -2,10 +2,11 @@
 //!
 //! That directory is all that the two are sure to share once the dead mount has been unmounted. The trace is an extended
 //! attribute that only root sees, and its name says where the mount keeps its record. A mount that leaves no loss removes it.
+//! While it runs it has a lock on a byte of the directory, since containers may run side by side on one.
 
 use std::fs;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 
 use deputy_cluster::ClusterId;
@@ -47,7 +48,15 @@ impl Trace {
         let mut names = vec![0; LIST_BYTES];
         let len = flistxattr(&dir, &mut names[..])?;
         let names = String::from_utf8_lossy(&names[..len]);
-        let earlier = names.split('\0').filter(|name| name.starts_with(PREFIX)).map(String::from).collect();
+        let has_ended = |name: &&str| {
+            !lock(&dir, name, libc::F_OFD_GETLK, libc::F_WRLCK).is_ok_and(|kind| kind != libc::F_UNLCK)
+        };
+        let earlier = names
+            .split('\0')
+            .filter(|name| name.starts_with(PREFIX))
+            .filter(has_ended)
+            .map(String::from)
+            .collect();
         Ok(Trace { dir, own: format!("{of_records}{tag}"), of_boot, of_cluster, of_records, earlier })
     }
 
@@ -58,6 +67,8 @@ impl Trace {
 
     /// Call once this mount's record speaks for the earlier ones.
     pub(super) fn leave(&self) -> io::Result<()> {
+        // Without it, this mount only passes for one that has crashed.
+        let _ = lock(&self.dir, &self.own, libc::F_OFD_SETLK, libc::F_RDLCK);
         let left = fsetxattr(&self.dir, &self.own, b"1", XattrFlags::empty());
         let is_spent = |it: &&String| it.starts_with(&self.of_cluster) || !it.starts_with(&self.of_boot);
         // If there was no room for this one, theirs stand in for it.
@@ -71,6 +82,19 @@ impl Trace {
     pub(super) fn remove(&self) {
         let _ = fremovexattr(&self.dir, &self.own);
     }
+}
+
+/// Takes or tests the lock that goes with the trace `name`. Returns the kind of any that is in the way. Only root can
+/// read the name, so nobody else knows the byte; and a lock that covers more is not a mount's.
+#[allow(unsafe_code)]
+fn lock(dir: &OwnedFd, name: &str, command: i32, kind: i32) -> io::Result<i32> {
+    let start = (xxh3_64(name.as_bytes()) >> 2).cast_signed();
+    let mut range = libc::flock { l_type: kind as i16, l_whence: 0, l_start: start, l_len: 1, l_pid: 0 };
+    // SAFETY: both commands take a `flock`.
+    if unsafe { libc::fcntl(dir.as_raw_fd(), command, &raw mut range) } < 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(if range.l_len == 1 { range.l_type.into() } else { libc::F_UNLCK })
 }
 
 /// Through a copy of its mount, which has nothing on top, and keeps the original from no `umount`.
