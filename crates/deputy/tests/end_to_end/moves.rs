@@ -464,3 +464,20 @@ fn a_rename_is_not_refused_for_a_cycle_that_another_mount_has_undone() {
     assert_ne!(renamed, Some(Errno::INVAL), "known issue: undone cycle");
     assert_eq!(renamed, None);
 }
+
+#[test]
+fn a_directory_that_its_own_mount_has_removed_lasts_while_it_is_open() {
+    let cluster = TestCluster::up(&format!("--mounts 1 {NO_TIMEOUTS}"));
+    let here = cluster.mount(0);
+    bash(&here, "mkdir removed replaced other");
+    let dirs = ["removed", "replaced"].map(|name| File::open(here.join(name)).unwrap());
+    bash(&here, "rmdir removed; mv -T other replaced; sync -f .");
+    // Any other orphan has gone by then.
+    thread::sleep(Duration::from_secs(15));
+    for dir in dirs {
+        assert_eq!(dir.metadata().unwrap().nlink(), 0);
+        assert_eq!(list(&through(&dir)), [""; 0]);
+        assert_eq!(ino(through(&dir).join("..")), ino(&here));
+        dir.set_permissions(PermissionsExt::from_mode(0o700)).unwrap();
+    }
+}

@@ -1,0 +1,17 @@
+# A directory that its own mount had removed gave `ESTALE`
+
+Found by a tester of the clients.
+
+**How it showed.** Ten seconds after `rmdir`, `fstat` on the directory's open descriptor gave `ESTALE`, and so did `..` from inside it. A local disk allows both.
+
+**Cause.** The client gave back each orphan that was idle and not open, and the shard then freed it. Directories never count as open, and no request shows a working directory.
+
+**Fix.** A directory that this client has removed stays until the kernel forgets it, which is at once if nobody uses it.
+
+**Test.** `moves::a_directory_that_its_own_mount_has_removed_lasts_while_it_is_open`, for `rmdir` and for a rename onto it.
+
+**Why no judge saw it.** The oracle allows `ESTALE` for any removed directory, as the semantics do for one that another mount has removed.
+
+**What is left.** Its right can still go, to another mount that uses it, with an eviction, or from a full cache. It then gives `ESTALE` as before.
+
+**Cost.** If the kernel did not have the directory that was removed, as after a killed call, one empty inode stays until then.
