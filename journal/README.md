@@ -185,12 +185,14 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [Servers that an override had passed over did harm on their return (L6)](bug-passed-over-servers-return.md)
 - [Anybody could read private files from a server's disk or a directory store (S2)](bug-private-bytes-readable-on-disk.md)
 - [Past a million random names, creates in a directory slowed to 130 a second](bug-random-names-slow-a-huge-directory.md)
+- [A lookup beside a rename or a `chmod` unmounted what was below (mostly mended)](bug-raced-lookup-unmounts.md)
 - [A holder that waited for another shard was evicted for a short cut](bug-rare-reports-shorten-the-patience.md)
 - [A read got a zero that was never in the file](bug-read-gets-a-zero-at-the-end.md)
 - [After `mount -o remount,ro`](bug-read-only-remount.md)
 - [A reader waited for a minute after a full store had room again](bug-reader-outwaits-a-full-store.md)
 - [P10: a dead holder and several elections keep a reader waiting (open)](bug-reader-waits-through-elections.md)
 - [Threads of one owner could lose a write lock, or starve each other](bug-refused-downgrade-loses-the-write-lock.md)
+- [A directory that its own mount had removed gave `ESTALE`](bug-removed-directory-gives-estale.md)
 - [A rename gave `ESTALE` after two changes by another mount](bug-rename-spends-its-second-pass.md)
 - [A replaced checkpoint made the disk look smaller](bug-replaced-checkpoint-shrinks-the-disk.md)
 - [Restored disks took a shard back in time (L4)](bug-restored-disks-go-back-in-time.md)

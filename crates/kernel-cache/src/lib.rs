@@ -16,8 +16,10 @@
 //! 2. **Place.** A directory that the kernel can't follow to its new place gets a second node (`nodes.rs`, `moves.rs`).
 //!
 //! The kernel also counts links by itself, and can count a removal twice (`links.rs`). And it decides some renames by itself (`pairs.rs`).
+//! Old ones must not be told too soon that a directory has left its name (`departures.rs`).
 
 mod cache;
+mod departures;
 mod ends;
 mod gates;
 mod inodes;
@@ -31,6 +33,7 @@ mod request;
 mod settle;
 
 pub use cache::{KernelCache, Rename, Rmdir};
+pub use departures::Departure;
 pub use inodes::{Access, Essentials, Write};
 pub use pairs::Source;
 pub use recipients::{CHECK_INTERVAL, Recipient};

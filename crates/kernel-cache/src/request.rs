@@ -63,9 +63,11 @@ pub enum CallKind {
 impl CallKind {
     pub fn of(call: &Call) -> CallKind {
         match call {
-            Call::Lookup { .. } | Call::GetAttr { .. } | Call::GetXattrs { .. } | Call::ReadLink { .. } => {
-                CallKind::PathWalk
-            }
+            Call::Lookup { .. }
+            | Call::Departed { .. }
+            | Call::GetAttr { .. }
+            | Call::GetXattrs { .. }
+            | Call::ReadLink { .. } => CallKind::PathWalk,
             Call::Make { .. }
             | Call::Create { .. }
             | Call::Link { .. }

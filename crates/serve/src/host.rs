@@ -55,6 +55,9 @@ pub trait Kernel {
     /// Whether it may be let map files for writing.
     fn allows_stores(&self) -> bool;
 
+    /// Whether a revalidation that fails has it drop the dentry at once, and detach what is mounted there or below.
+    fn drops_names_at_once(&self) -> bool;
+
     /// The last name of the mount point.
     fn top_name(&self) -> Option<Name>;
 
@@ -131,6 +134,9 @@ pub trait Callers {
 
     /// Whether the system call that it waits in makes a name, other than by `open`: `rename`, `mkdir`, `link` and the like.
     fn is_making_name(&self, thread: Tid) -> bool;
+
+    /// Whether the lookup that it waits for is seen to be about a dentry that the kernel has.
+    async fn is_revalidating(&self, thread: Tid) -> bool;
 
     /// The paths whose last names that system call would make or remove, as far as they can be read.
     async fn paths_to_change(&self, thread: Tid) -> Vec<Vec<u8>>;

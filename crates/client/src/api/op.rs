@@ -66,6 +66,8 @@ macro_rules! operations {
 
 operations! {
     Lookup { place: Place } -> LookupResult;
+    /// The directory that this client has just renamed away from `place`, if it has held that name since, and left it free. Never waits.
+    Departed { place: Place } -> Option<Ino>;
     GetAttr { ino: Ino } -> Stat;
     SetAttr { ino: Ino, handle: Option<Handle>, set: args::SetAttr } -> Stat;
     GetXattrs { ino: Ino } -> Xattrs;

@@ -108,6 +108,7 @@ macro_rules! results {
 
 results! {
     Found(Found),
+    Departed(Option<Ino>),
     Stat(Stat),
     Xattrs(Xattrs),
     Link(Bytes),

@@ -236,7 +236,7 @@ pub(crate) fn slowdown() -> Option<u32> {
 }
 
 /// A tmpfs over a directory, until it is dropped.
-pub(crate) struct Cover(PathBuf);
+pub(crate) struct Cover(pub(crate) PathBuf);
 
 impl Cover {
     pub(crate) fn new(dir: PathBuf, options: &str) -> Cover {

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::os::unix::process::ExitStatusExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -17,8 +18,10 @@ use rustix::mount::{MountFlags, mount_remount};
 use rustix::process::{Pid, kill_process};
 
 use crate::coherence::{assert_no_eviction, shared_directory};
-use crate::harness::{NO_TIMEOUTS, TestCluster, bash, eventually, list, succeed, syncfs};
+use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, list, succeed, syncfs, under_load};
 use crate::open_files::Mapping;
+use crate::permissions::as_user;
+use crate::posix::open_cluster;
 
 pub(crate) fn errno<T>(result: io::Result<T>) -> Option<Errno> {
     Errno::from_io_error(&result.err()?)
@@ -187,6 +190,83 @@ fn a_rename_that_waits_to_be_saved_leaves_no_stale_name() {
         rename.join().unwrap();
         assert_eq!(target(0).exists(), target(1).exists(), "round {round}");
     }
+}
+
+/// Whether the kernel has kept the dentry of what is `open`. To drop it breaks `getcwd`, and detaches what is mounted below.
+fn is_at(open: &File, path: &Path) -> bool {
+    fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap() == path
+}
+
+/// Renames a directory between two paths, beside threads that ask for both.
+fn rename_beside_lookups(options: &str, paths: [&str; 2]) {
+    let cluster = TestCluster::up(&format!("--mounts 1 {NO_TIMEOUTS} {options}"));
+    bash(&cluster.mount(0), "mkdir p q");
+    let (top, full) = (File::open(cluster.mount(0)).unwrap(), paths.map(|path| cluster.mount(0).join(path)));
+    let mut below = Cover::new(full[0].join("out"), "size=4k");
+    fs::write(full[0].join("out/inside"), "").unwrap();
+    let dir = File::open(&full[0]).unwrap();
+    let look = |thread: usize| _ = rustix::fs::statat(&top, paths[thread % 2], AtFlags::empty());
+    for round in 0..30 {
+        let [old, new] = [round, round + 1].map(|it| &full[it % 2]);
+        under_load(4, look, || {
+            thread::sleep(Duration::from_millis(20));
+            fs::rename(old, new).unwrap();
+            below.0 = new.join("out");
+            assert!(!old.exists(), "the old name outlasted rename {round}");
+        });
+        assert!(is_at(&dir, new) && new.join("out/inside").exists(), "rename {round} lost its dentry");
+    }
+}
+
+#[test]
+fn a_rename_beside_lookups_of_the_old_name_unmounts_nothing() {
+    rename_beside_lookups("", ["new", "old"]);
+}
+
+#[test]
+fn nor_does_one_between_directories_that_waits_to_be_saved() {
+    rename_beside_lookups("--sync", ["p/new", "q/old"]);
+}
+
+#[test]
+fn nor_does_a_chmod_that_shuts_out_those_who_look() {
+    let cluster = open_cluster(&format!("--mounts 1 {NO_TIMEOUTS}"));
+    let (top, names) = (cluster.mount(0).join("top"), ["dir", "file"]);
+    let _below = Cover::new(top.join("dir/out"), "size=4k");
+    bash(&top, "touch file dir/out/inside");
+    let (start, open) = (File::open(&top).unwrap(), names.map(|name| File::open(top.join(name)).unwrap()));
+    let look = |name: &str| rustix::fs::statat(&start, name, AtFlags::empty()).map(drop);
+    let keep_looking = |thread: usize| as_user(|| (0..20).for_each(|_| _ = look(names[thread])));
+    under_load(2, keep_looking, || {
+        for round in 0..30 {
+            for mode in [0o755, 0o700] {
+                fs::set_permissions(&top, PermissionsExt::from_mode(mode)).unwrap();
+                thread::sleep(Duration::from_millis(20));
+            }
+            assert_eq!(as_user(|| names.map(look)), [Err(Errno::ACCESS); 2]);
+            let are_kept = open.iter().zip(names).all(|(open, name)| is_at(open, &top.join(name)));
+            assert!(are_kept && top.join("dir/out/inside").exists(), "chmod {round} lost a dentry");
+        }
+    });
+}
+
+#[test]
+fn nor_does_a_rename_that_is_killed() {
+    let cluster = TestCluster::up(&format!("--mounts 1 --sync {NO_TIMEOUTS}"));
+    let [old, new] = ["old", "new"].map(|name| cluster.mount(0).join(name));
+    let mut below = Cover::new(old.join("out"), "size=4k");
+    fs::write(old.join("out/inside"), "").unwrap();
+    cluster.pause(&cluster.servers());
+    let mut rename =
+        Command::new("perl").args(["-e", "rename $ARGV[0], $ARGV[1]"]).args([&old, &new]).spawn().unwrap();
+    eventually("rename waits", || is_waiting(rename.id().cast_signed(), "answer"));
+    thread::sleep(Duration::from_millis(500));
+    rename.kill().unwrap();
+    rename.wait().unwrap();
+    cluster.resume(&cluster.servers());
+    // It may have been killed before its change. If not, the kernel follows that now.
+    below.0 = if new.exists() { new } else { old }.join("out");
+    assert!(below.0.join("inside").exists());
 }
 
 /// The kernel takes a link off the inode that it looked up, which need not be the one that loses it.

@@ -48,6 +48,8 @@ const PAGE_INTERVAL: Duration = Duration::from_millis(2);
 const PAGE_LOOKS: u32 = 5;
 /// The first Linux that is known to keep a dirty page after a write to it has failed.
 const KEEPS_DIRTY_PAGES: [u32; 2] = [7, 3];
+/// The first that is known to detach no mount when a revalidation races a rename or a `chmod`.
+const KEEPS_RACED_NAMES: [u32; 2] = [7, 3];
 
 /// What one mount's threads share. It lives as long as the process.
 pub(crate) type Mount = Server<Linux>;
@@ -62,6 +64,7 @@ pub(crate) struct Linux {
     allows_stores: bool,
     top_name: Option<Name>,
     may_read_over_stores: bool,
+    drops_names_at_once: bool,
     mount: &'static OnceLock<Mount>,
     pool: Arc<Pool>,
     peeks: Peeks,
@@ -96,6 +99,7 @@ impl Linux {
             allows_stores,
             top_name: mountpoint.file_name().and_then(|name| Name::new(name.as_bytes())),
             may_read_over_stores: kernel_version() < KEEPS_DIRTY_PAGES,
+            drops_names_at_once: kernel_version() < KEEPS_RACED_NAMES,
             reader: OnceLock::new(),
             mount,
             pool: Pool::start()?,
@@ -266,6 +270,10 @@ impl Kernel for Linux {
         self.allows_stores
     }
 
+    fn drops_names_at_once(&self) -> bool {
+        self.drops_names_at_once
+    }
+
     fn top_name(&self) -> Option<Name> {
         self.top_name.clone()
     }
@@ -342,6 +350,12 @@ impl Callers for Linux {
 
     fn is_making_name(&self, thread: Tid) -> bool {
         Task::from(thread).is_making_name()
+    }
+
+    async fn is_revalidating(&self, thread: Tid) -> bool {
+        // Its stack too is shown only once it sleeps.
+        self.system_call(thread).await;
+        Task::from(thread).is_revalidating()
     }
 
     async fn paths_to_change(&self, thread: Tid) -> Vec<Vec<u8>> {

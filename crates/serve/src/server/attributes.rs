@@ -69,6 +69,9 @@ impl<H: Host> Server<H> {
             self.call(origin, op::Flush { handle }).await?;
         }
         let Cacheable { reply, receipt } = self.reply(origin, |cache| cache.getattr(node, &stat)).await;
+        if self.host.drops_names_at_once() && self.inspect_cache(|cache| cache.shut_by(node)).is_some() {
+            Box::pin(self.await_opening(node)).await;
+        }
         let Some(ticket) = reply else { return Ok(Cacheable { reply: attr_reply(&stat), receipt }) };
         Box::pin(self.hold(origin.request.thread, ticket)).await?;
         let reply = self.reply(origin, |cache| cache.after_hold(ticket, &stat)).await;

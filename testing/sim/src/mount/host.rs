@@ -87,6 +87,10 @@ impl Daemon {
 }
 
 impl Kernel for Daemon {
+    fn drops_names_at_once(&self) -> bool {
+        self.machine().linux.drops_names_at_once()
+    }
+
     fn allows_stores(&self) -> bool {
         true
     }
@@ -167,6 +171,10 @@ impl Callers for Daemon {
 
     fn is_making_name(&self, thread: Tid) -> bool {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_making_name)
+    }
+
+    async fn is_revalidating(&self, thread: Tid) -> bool {
+        self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_revalidating)
     }
 
     /// The model's programs have no paths in memory.

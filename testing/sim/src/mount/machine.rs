@@ -50,6 +50,7 @@ pub(super) struct Machine {
 pub(super) struct ThreadStatus {
     pub is_own: bool,
     pub is_making_name: bool,
+    pub is_revalidating: bool,
     /// Its writes come through io_uring, so their flags can't be read.
     pub hides_flags: bool,
     /// The file and the offset, while it waits for an append.

@@ -44,7 +44,15 @@ impl Race {
         set_up: impl AsyncFnOnce(Fs) -> FsResult<()> + 'static,
         program: impl AsyncFnOnce(&mut Thread, Rc<Dentry>) -> Result<()> + 'static,
     ) -> Race {
-        let mut world = World::new(0, Settings::default());
+        Race::with_seed(0, set_up, program)
+    }
+
+    fn with_seed(
+        seed: u64,
+        set_up: impl AsyncFnOnce(Fs) -> FsResult<()> + 'static,
+        program: impl AsyncFnOnce(&mut Thread, Rc<Dentry>) -> Result<()> + 'static,
+    ) -> Race {
+        let mut world = World::new(seed, Settings::default());
         let (mount, other) = (world.add_mount(|_| ()), world.add_client());
         world.run(other, set_up).unwrap();
         let (result, mut machine) = (Rc::new(Cell::new(None)), None::<Rc<Machine>>);
@@ -330,6 +338,59 @@ fn nor_does_one_beside_a_rename_that_is_filed_seconds_late() {
     race.world.run_for(secs(2));
     race.world.run(race.other, async |fs| fs.rename("x", "p/q/x").await).unwrap();
     assert_eq!(race.end(), (Ok(()), vec!["p".into()]));
+}
+
+/// On an old kernel, this mount moves `x/p` out of `x`. Before that is filed, another client does something, and `x/p` is looked up.
+/// Returns how that went.
+fn revalidate_beside_a_rename(
+    to: &'static str,
+    other: impl AsyncFnOnce(Fs) -> FsResult<()> + 'static,
+) -> Result<()> {
+    let set_up = async |fs: Fs| fs.mkdir("x").await.and(fs.mkdir("x/p").await).map(drop);
+    let program = async move |thread: &mut Thread, root: Rc<Dentry>| {
+        let machine = Rc::clone(&thread.machine);
+        let x = thread.resolve(&path(&root, "x")).await?;
+        let p = thread.resolve(&path(&x, "p")).await?;
+        let (at, paths) = (machine.scheduler.now() + millis(1), [path(&x, "p"), path(&root, to)]);
+        let renamed = rename_beside(&machine, at, paths, Some(Rc::clone(&p)));
+        machine.scheduler.sleep(millis(1500)).await;
+        next_call(thread);
+        let found = thread.resolve(&path(&x, "p")).await;
+        renamed.await.unwrap();
+        next_call(thread);
+        assert_eq!(thread.resolve(&path(&x, "p")).await.err(), Some(Errno::NOENT));
+        found.map(|it| assert!(Rc::ptr_eq(&it, &p)))
+    };
+    let mut races = (0..).map(|seed| Race::with_seed(seed, set_up, program));
+    let mut race = races.find(|race| race.machine.linux.drops_names_at_once()).unwrap();
+    race.world.run_for(millis(700));
+    race.world.run(race.other, other).unwrap();
+    let (found, names) = race.end();
+    assert_eq!(names, [to, "x"]);
+    found
+}
+
+#[test]
+fn a_revalidation_beside_a_rename_keeps_the_dentry_that_is_moving() {
+    assert_eq!(revalidate_beside_a_rename("p", async |_| Ok(())), Ok(()));
+}
+
+#[test]
+fn there_is_none_beside_a_rename_to_a_longer_name() {
+    assert_eq!(revalidate_beside_a_rename("longer", async |_| Ok(())), Err(Errno::NOENT));
+}
+
+#[test]
+fn the_old_name_is_not_found_once_another_client_has_used_it() {
+    let used = async |fs: Fs| fs.mkdir("x/p").await.and(fs.rmdir("x/p").await).map(drop);
+    assert_eq!(revalidate_beside_a_rename("p", used), Err(Errno::NOENT));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a dentry that is moving is dropped")]
+fn a_moving_dentry_is_kept_though_another_client_has_taken_its_old_parent() {
+    let found = revalidate_beside_a_rename("p", async |fs| fs.chmod("x", 0o775).await.map(drop));
+    assert_eq!(found, Ok(()), "known issue: a dentry that is moving is dropped");
 }
 
 /// Its lookups could not be paired, so it might win a rename that another client has won.

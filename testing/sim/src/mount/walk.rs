@@ -124,7 +124,10 @@ impl Thread {
     async fn revalidate(&mut self, dir: &Dentry, name: &Name, dentry: &Dentry) -> Result<bool> {
         let (vfs, Some(inode)) = (&Rc::clone(&self.machine).vfs, &dentry.inode) else { return Ok(false) };
         let sent = vfs.attr_version();
-        let found = match self.fuse_lookup(dir.child_key(name)).await {
+        self.set(|status| status.is_revalidating = true);
+        let reply = self.fuse_lookup(dir.child_key(name)).await;
+        self.set(|status| status.is_revalidating = false);
+        let found = match reply {
             Ok(LookupReply::Found(found)) => found,
             Err(Errno::INTR) => return Err(Errno::INTR),
             _ => return Ok(false),

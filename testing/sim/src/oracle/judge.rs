@@ -143,6 +143,8 @@ impl Oracle {
             | (Call::Flush { .. }, Done::Unit)
             | (Call::OpenDir { .. }, Done::OpenedDir(_))
             | (Call::StatFs, Done::Space(_)) => true,
+            // What comes of it is judged as a sighting.
+            (Call::Departed { .. }, Done::Departed(_)) => true,
             _ => match pending.recorded {
                 Some((_, subject)) => fits_change(op, subject, done),
                 None => self.history.since(pending.moment).any(|tree| fits_success(tree, op, done)),

@@ -1,0 +1,34 @@
+# A lookup beside a rename or a `chmod` unmounted what was below (mostly mended)
+
+Found by a tester of the clients.
+
+**How it showed.** On one mount under Linux 6.12, with no fault, one program polled a directory's name. Another renamed that directory, or took the poller's right to search its parent.
+What was mounted below was gone in up to 50 tries of 50, and `getcwd` inside gave `ENOENT`. Linux 7.3 shows neither. Why not is not traced.
+
+**Cause.** Since [the timeouts went](bug-stale-names.md), each step of a path revalidates its dentry, without the directory's lock. At any answer but the same node, `EINTR` or `ENOMEM`, the kernel drops the dentry and detaches its mounts.
+The mount said "absent" as soon as the client core had made the rename, about the very dentry that the kernel was to move. And it said `EACCES` if the `chmod` came between the kernel's check and the core's.
+
+**Fix,** before Linux 7.3 (`revalidations.rs`, `departures.rs`). A request does not say that it is a revalidation, but its caller's stack in `/proc` does.
+
+- A revalidation of the old name gets the same node. Its caller found the dentry there before the rename returned, so that is fresh, unless another mount has used the name since. The core knows that it has not, if it has held the name throughout (`Departed`).
+- A revalidation is not checked a second time, for files too. It reaches only a dentry that the kernel has. Any other answer leads to a real lookup, which is checked.
+
+**Two siblings,** found by its author while mending that.
+
+- A rename to a longer name still lost its mounts, in 17 tries of 50. By our reading, the kernel copies a request's name from the dentry only when the mount reads it, at the old length. That name has no end, and `fuser` refuses the request.
+  So such a rename now holds the old parent's getattrs until it is filed, and first waits up to 50 ms for the threads that have just passed there. Then it was 0 of 100.
+- At `EINTR` from a killed `rename` or `rmdir`, the kernel drops the dentry too. The mount now says `ECANCELED`, which the dying caller never sees.
+
+**Tests.** `kernel::a_rename_beside_lookups_of_the_old_name_unmounts_nothing` and the three after it, which `make test` runs on 6.1. In the simulator, `a_revalidation_beside_a_rename_keeps_the_dentry_that_is_moving` and the two after it.
+
+**Why no judge saw it.** The model kernel has no mounts, and a dropped dentry gives no wrong entry. No test on a real kernel had a mount below.
+
+**What is left.** The dentry is still dropped in these cases. Only the first has a test, `a_moving_dentry_is_kept_though_another_client_has_taken_its_old_parent`; the others are by reading.
+
+- The mount loses its right on the old name before the rename is filed. To answer "found" without that right would be stale if another mount had made and removed the name meanwhile, and no shard keeps that history.
+  To hold the recall until the filing would get a mount evicted for one starved caller.
+- A revalidation is so late that the mount has used the old name again, or renamed another directory out of that parent. Or, for a longer name, it misses the 50 ms.
+- The caller's stack is hidden, as without `CAP_SYS_PTRACE`. Then only a known directory is spared at a `chmod`, and only until the rename is answered.
+
+**Cost.** Before 7.3, a lookup of a directory's last old name reads `/proc`, for as long as the mount holds that name. It may find the old name while the rename has yet to return, though another mount has seen the new one.
+A directory's rename to a longer name takes 1 to 50 ms more if others have just searched its parent, and paths through that wait until its caller has run.
