@@ -154,10 +154,6 @@ impl Inodes {
         self.0.get(&node).map(|inode| inode.essentials.size)
     }
 
-    pub(crate) fn is_shorter(&self, node: NodeId, end: u64) -> bool {
-        self.0.get(&node).is_some_and(|inode| inode.essentials.size < end)
-    }
-
     /// Whether the client core has given a later answer than `stat`.
     pub(crate) fn has_later_version(&self, node: NodeId, stat: &Stat) -> bool {
         self.0.get(&node).is_some_and(|inode| inode.version > stat.version)

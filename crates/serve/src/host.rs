@@ -37,6 +37,8 @@ pub enum Job {
     Settle(Settle),
     DropPages(Suspects, Arc<OnceLock<Tid>>),
     Purge(Purge),
+    /// The pointer lives until [`Kernel::own_stat`] has returned.
+    Stat(NodeId, Arc<()>),
     WatchRecipients,
 }
 
@@ -76,7 +78,7 @@ pub trait Kernel {
     async fn reads_over_stores(&self, node: NodeId, offset: u64) -> bool;
 
     /// Stats an inode from a thread of the daemon's own, which sends it a getattr. Then returns what the kernel has cached.
-    /// Fails with `ESTALE` if the kernel has no such inode. The future may be dropped.
+    /// Fails with `ESTALE` if the kernel has no such inode.
     async fn own_stat(&self, node: NodeId) -> Result<Cached>;
 
     /// The size that the kernel has, with no request.

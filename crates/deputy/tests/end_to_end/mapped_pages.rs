@@ -20,7 +20,7 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, 
 use crate::harness::{
     Cover, NO_TIMEOUTS, TestCluster, bash, eventually, loss, slowdown, succeed, syncfs, under_load,
 };
-use crate::loss::assert_stores_are_lost;
+use crate::loss::{assert_stores_are_lost, without_store};
 use crate::open_files::{Mapping, open_both_ways};
 use crate::space::{SMALL, assert_no_space, await_refusal, with_a_disk_of};
 
@@ -561,4 +561,26 @@ assert reads() - before < 16000, reads() - before
 END"
     );
     bash(&cluster.mount(0), &script);
+}
+
+/// The fault's read is short, but the kernel takes no size from it: a purge or, as here, an allocation has overtaken it.
+#[test]
+fn a_store_leaves_a_file_as_short_as_another_mount_has_cut_it() {
+    let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let [here, there] = [0, 1].map(|k| cluster.mount(k).join("f"));
+    bash(&cluster.mount(1), "head -c 4000 /dev/urandom >f; sync -f .");
+    syncfs(&cluster.mount(1)).unwrap();
+    let file = open_both_ways(&here);
+    let mut storer = start_python(&here, "pages = mmap.mmap(file, 4000)", "pages[0] = 83; pages.flush()");
+    bash(&cluster.mount(1), "truncate -s 100 f; sync f");
+    without_store(&cluster, || {
+        drop(storer.stdin.take());
+        eventually("the read waits", || {
+            cluster.metric(Node::Mount(0), "deputy_mount_store_retries_total") > 0.0
+        });
+        fallocate(&file, FallocateFlags::empty(), 0, 1).unwrap();
+    });
+    assert!(storer.wait().unwrap().success());
+    let bytes = fs::read(&there).unwrap();
+    assert_eq!((bytes.len(), bytes[0]), (100, b'S'));
 }

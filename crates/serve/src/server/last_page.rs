@@ -1,60 +1,99 @@
-//! The page in which the kernel takes a file to end, when another mount has made the file longer.
+//! The page in which a file ends, or the kernel takes it to, when another mount has changed its size.
 //!
-//! A fault fills that page with no getattr before it. The kernel would then write back only the part below its own size, and
-//! zero the rest when a call raises that. So where there may be stores, the read waits until the kernel has the true size.
+//! A fault fills that page with no getattr before it, and the kernel writes it back as far as its own size goes. If that is too
+//! small, stores are left out, and the rest is zeroed when a call raises it. If it is too large, the file grows again.
+//! So where there may be stores, the read waits until the kernel has the true size.
 //! A round can't bring that, since it drops the pages first, and this one is locked.
 
 use std::ops::Range;
-use std::pin::pin;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use deputy_client::op;
 use deputy_kernel_cache::NodeId;
-use deputy_proto::Ino;
-use futures_util::future::{Either, maybe_done, select};
+use deputy_proto::{Ino, Instant};
+use parking_lot::Mutex;
 
 use super::{Origin, Server};
 use crate::errno::{Errno, Result};
-use crate::host::Host;
+use crate::host::{Host, Job};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 /// The kernel takes no size during a write that extends the file, and that may be waiting for this page. So after this many
 /// tries the read fails, which lets the page go. The kernel then reads it again.
 const TRIES: u32 = 100;
 const LOOKS: u32 = 20;
+/// A `stat` may be waiting for a page that the change itself has locked.
+const PATIENCE_WITH_STAT: Duration = Duration::from_secs(1);
+
+/// The `stat`s that bring a size, and when each began. One has ended once its pointer is dead.
+#[derive(Default)]
+pub(super) struct SizeStats(Mutex<Vec<(Ino, Instant, Weak<()>)>>);
 
 impl<H: Host> Server<H> {
-    /// For a read that is about to fill `bytes`.
-    pub(super) async fn raise_size(&self, origin: Origin, ino: Ino, bytes: Range<u64>) -> Result<()> {
+    /// For a read that is about to fill `bytes`. If it `is_short`, the file ends with them or before.
+    pub(super) async fn bring_size(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        bytes: Range<u64>,
+        is_short: bool,
+    ) -> Result<()> {
         let node = NodeId::of(ino);
         let stat = self.call(origin, op::GetAttr { ino }).await?;
         if !self.with(|cache| cache.may_lack_size(self.host.now(), origin.request, &stat)).await {
             return Ok(());
         }
-        let end = bytes.end.min(stat.attr.size);
-        let ends_within = async || match self.host.cached_size(node).await {
-            Ok(size) => Ok((bytes.start..end).contains(&size) && size % self.host.page_bytes() != 0),
-            Err(_) => Err(Errno::IO),
+        let is_wrong = async || -> Result<bool> {
+            let size = self.host.cached_size(node).await.map_err(|_| Errno::IO)?;
+            let true_size = async || self.call(origin, op::GetAttr { ino }).await.map(|it| it.attr.size);
+            Ok(if bytes.contains(&size) {
+                size % self.host.page_bytes() != 0 && size < true_size().await?
+            } else {
+                is_short && size > bytes.end && size > true_size().await?
+            })
         };
-        if !ends_within().await? {
+        if !is_wrong().await? {
             return Ok(());
         }
         self.host.let_readers_pass(node).await;
         for _ in 0..TRIES {
-            // Once the kernel has taken a size, this `stat` goes on to wait for our page. That size may still be too small.
-            let mut told = pin!(maybe_done(self.host.own_stat(node)));
+            // Once the kernel has taken a size, this `stat` goes on to wait for our page. That size may be an old one too.
+            let stat = self.start_stat(ino);
             for _ in 0..LOOKS {
-                let pause = pin!(self.host.sleep(LOOK_INTERVAL));
-                let has_ended = matches!(select(told.as_mut(), pause).await, Either::Left(_));
-                if !ends_within().await? {
+                self.host.sleep(LOOK_INTERVAL).await;
+                let has_ended = stat.strong_count() == 0;
+                if !is_wrong().await? {
                     self.fence_without_round(node).await;
                     return Ok(());
                 } else if has_ended {
-                    self.host.sleep(LOOK_INTERVAL).await;
                     break;
                 }
             }
         }
         Err(Errno::IO)
+    }
+
+    fn start_stat(&self, ino: Ino) -> Weak<()> {
+        let token = Arc::new(());
+        let stat = Arc::downgrade(&token);
+        {
+            let mut stats = self.size_stats.0.lock();
+            stats.retain(|(_, _, stat)| stat.strong_count() > 0);
+            stats.push((ino, self.host.now(), stat.clone()));
+        }
+        self.host.start(Job::Stat(NodeId::of(ino), token));
+        stat
+    }
+
+    /// Before a change that may make the file longer. Such a `stat` goes on to cut the pages to its size, with any stores beyond.
+    pub(super) async fn await_size_stats(&self, ino: Ino) {
+        let is_cutting = |&(other, began, ref stat): &(Ino, Instant, Weak<()>)| {
+            other == ino && stat.strong_count() > 0 && self.host.now().since(began) < PATIENCE_WITH_STAT
+        };
+        let began = self.host.now();
+        while self.size_stats.0.lock().iter().filter(|it| it.1 <= began).any(is_cutting) {
+            self.host.sleep(LOOK_INTERVAL).await;
+        }
     }
 }

@@ -33,6 +33,7 @@ impl<H: Host> Server<H> {
         copied: Option<Range<u64>>,
         change: impl Future<Output = Result<(T, Landing)>>,
     ) -> (Result<T>, Option<Suspects>) {
+        self.await_size_stats(ino).await;
         let range = offset..u64::MAX;
         self.shields.lock().begin_change(ino, origin.id, range.clone());
         self.when(|shields| (!shields.is_under_way(ino, Work::WriteBack, &range)).then_some(())).await;
