@@ -584,3 +584,66 @@ fn a_store_leaves_a_file_as_short_as_another_mount_has_cut_it() {
     let bytes = fs::read(&there).unwrap();
     assert_eq!((bytes.len(), bytes[0]), (100, b'S'));
 }
+
+/// The write-back waits for the other mount, which is stopped. An old kernel's `munmap` does not.
+#[test]
+fn nothing_that_follows_munmap_overtakes_its_stores() {
+    const SCRIPT: &str = "
+import ctypes, fcntl
+libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
+at = ctypes.c_void_p(libc.mmap(None, ctypes.c_size_t(4096), 3, 1, file, ctypes.c_long(0))); os.close(file)
+os.chdir(sys.argv[1] + '.out'); other = os.open('other', os.O_WRONLY); fcntl.flock(other, fcntl.LOCK_EX)
+ctypes.memset(at, 0, 1)";
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let signs = [
+        "os.mkdir('DONE')",
+        "os.write(other, b'done')",
+        "fcntl.flock(other, fcntl.LOCK_UN)",
+        "os.close(other)",
+    ];
+    for (k, sign) in signs.into_iter().enumerate() {
+        bash(
+            &cluster.mount(0),
+            &format!("head -c 4096 /dev/zero >{k}; mkdir {k}.out; : >{k}.out/other; sync -f ."),
+        );
+        let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join(k.to_string()));
+        let then = format!("ctypes.memset(at, 1, 1); libc.munmap(at, 4096); {sign}; print(flush=True)");
+        let mut storer = start_python(&here, SCRIPT, &then);
+        (0..3).for_each(|_| drop(fs::read(&there).unwrap()));
+        cluster.pause(&[Node::Mount(1)]);
+        drop(storer.stdin.take());
+        let (mut output, (sender, has_signed)) = (storer.stdout.take().unwrap(), mpsc::channel());
+        thread::spawn(move || sender.send(output.read_exact(&mut [0]).is_ok()));
+        let was_early = has_signed.recv_timeout(Duration::from_secs(2)).is_ok();
+        // The other mount may have been given no right to cache the file, and then nothing had to wait.
+        let was_waiting = cluster.metric(Node::Mount(0), "deputy_mount_waiting_calls") > 0.0;
+        cluster.resume(&[Node::Mount(1)]);
+        assert!(storer.wait().unwrap().success());
+        assert!(!(was_early && was_waiting), "{sign} has overtaken the stores");
+        assert_eq!(fs::read(&there).unwrap()[0], 1);
+    }
+}
+
+/// No request of the program's waits, so nothing can. This is expected to fail on the kernels where it is known to.
+#[test]
+fn munmap_returns_before_an_old_kernel_has_written_its_stores_back() {
+    fail_on_old_kernels(read_after_munmap, "known issue: munmap does not wait");
+}
+
+fn read_after_munmap() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "head -c 8192 /dev/zero >f; echo >other; sync -f .");
+    let file = open_both_ways(&cluster.mount(0).join("f"));
+    let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
+    drop(file);
+    let mut limit = control(&cluster.mount(0), "max_background");
+    mapping.store(0, 1);
+    // The write-back is slow to come.
+    limit.write_all(b"0").unwrap();
+    drop(mapping);
+    let byte = fs::read(cluster.mount(1).join("f")).unwrap()[0];
+    limit.write_all(b"1024").unwrap();
+    // The read-ahead has the kernel send what it has held back.
+    fs::read(cluster.mount(0).join("other")).unwrap();
+    assert_eq!(byte, 1, "known issue: munmap does not wait");
+}

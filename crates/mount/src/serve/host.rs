@@ -50,6 +50,8 @@ const PAGE_LOOKS: u32 = 5;
 const KEEPS_DIRTY_PAGES: [u32; 2] = [7, 3];
 /// The first that is known to detach no mount when a revalidation races a rename or a `chmod`.
 const KEEPS_RACED_NAMES: [u32; 2] = [7, 3];
+/// The first whose `munmap` waits until its write-backs have been answered.
+const AWAITS_WRITE_BACKS: [u32; 2] = [6, 16];
 
 /// What one mount's threads share. It lives as long as the process.
 pub(crate) type Mount = Server<Linux>;
@@ -65,6 +67,7 @@ pub(crate) struct Linux {
     top_name: Option<Name>,
     may_read_over_stores: bool,
     drops_names_at_once: bool,
+    pub(super) writes_back_copies: bool,
     mount: &'static OnceLock<Mount>,
     pool: Arc<Pool>,
     peeks: Peeks,
@@ -100,6 +103,7 @@ impl Linux {
             top_name: mountpoint.file_name().and_then(|name| Name::new(name.as_bytes())),
             may_read_over_stores: kernel_version() < KEEPS_DIRTY_PAGES,
             drops_names_at_once: kernel_version() < KEEPS_RACED_NAMES,
+            writes_back_copies: kernel_version() < AWAITS_WRITE_BACKS,
             reader: OnceLock::new(),
             mount,
             pool: Pool::start()?,

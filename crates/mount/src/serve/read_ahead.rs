@@ -59,9 +59,13 @@ impl ReadAhead {
         self.locking.lock().insert(handle);
     }
 
+    pub(super) fn may_lock(&self, handle: Handle) -> bool {
+        self.locking.lock().contains(&handle)
+    }
+
     /// Await before the `close` is answered. If it is the last, the release is then on its way when it returns.
     pub(super) async fn closing(&self, handle: Handle, thread: Tid) {
-        if thread.is_visible() && self.locking.lock().contains(&handle) {
+        if thread.is_visible() && self.may_lock(handle) {
             let own = (handle, thread, CallId(0))..=(handle, thread, CallId(u64::MAX));
             let reads = Vec::from_iter(self.reads.lock().extract_if(own, |_, _| true));
             for (_, Read { wanted, unanswered }) in reads {

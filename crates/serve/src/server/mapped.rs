@@ -33,6 +33,8 @@ impl<H: Host> Server<H> {
         copied: Option<Range<u64>>,
         change: impl Future<Output = Result<(T, Landing)>>,
     ) -> (Result<T>, Option<Suspects>) {
+        // Should the wait be cut short, the change is made or fails like any other.
+        let _ = self.follow_write_backs(origin).await;
         self.await_size_stats(ino).await;
         let range = offset..u64::MAX;
         self.shields.lock().begin_change(ino, origin.id, range.clone());
