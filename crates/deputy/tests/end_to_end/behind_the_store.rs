@@ -153,3 +153,42 @@ fn a_user_who_may_not_search_a_directory_waits_for_no_name_in_it() {
     });
     assert_eq!(answers, [Ok(Err(Errno::ACCESS)); 2]);
 }
+
+/// Whether a `stat` of `f` ends within `patience`, after a `cat` of it has begun to wait for the store, and `change` has run on that mount.
+fn stat_passes_a_read(kills_reader: bool, (mount, change): (u32, &str), patience: Duration) -> bool {
+    let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(1), "head -c 1M /dev/urandom > f; sync -f .");
+    let (path, (answer, answered)) = (cluster.mount(0).join("f"), channel());
+    thread::scope(|scope| {
+        let (mut reader, was_in_time) = without_store(&cluster, || {
+            let mut reader = Command::new("cat").arg(&path).stdout(Stdio::null()).spawn().unwrap();
+            eventually("the read waits", || {
+                cluster.metric(Mount(0), "deputy_mount_store_retries_total") > 0.0
+            });
+            if kills_reader {
+                reader.kill().unwrap();
+            }
+            scope.spawn(|| {
+                bash(&cluster.mount(mount), change);
+                answer.send(fs::metadata(&path).unwrap()).is_ok()
+            });
+            (reader, answered.recv_timeout(patience).is_ok())
+        });
+        assert_eq!(reader.wait().unwrap().success(), !kills_reader);
+        was_in_time
+    })
+}
+
+#[test]
+fn the_read_ahead_of_a_program_that_has_gone_holds_up_no_stat() {
+    for change in [(1, "chmod 600 f"), (1, "touch f"), (0, "echo line >> f")] {
+        assert!(stat_passes_a_read(true, change, Duration::from_secs(60)), "{change:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stat waits behind a read")]
+fn nor_does_a_read_that_a_program_waits_for() {
+    let was_in_time = stat_passes_a_read(false, (1, "chmod 600 f"), Duration::from_secs(15));
+    assert!(was_in_time, "known issue: a stat waits behind a read");
+}

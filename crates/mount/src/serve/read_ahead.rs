@@ -3,17 +3,24 @@
 //! Each keeps its open file from being released, and so from losing its locks, after the last `close`. No request says that a
 //! read is only ahead. But one whose thread has gone on to close the file must be, and the kernel does not mind if that fails.
 //!
+//! Each also keeps its pages locked, and a `stat` may have to wait until those are dropped. So one whose thread has gone fails too,
+//! once its file's pages are in doubt.
+//!
 //! The read ends before it is answered. One that went on would count as having filled pages which a later read has filled.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::pin::pin;
+use std::time::Duration;
 
 use deputy_client::{CallId, Handle};
 use deputy_kernel_cache::Tid;
 use futures_channel::oneshot;
-use futures_util::future::maybe_done;
+use futures_timer::Delay;
+use futures_util::future::{Either, maybe_done, select};
 use parking_lot::Mutex;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 type Key = (Handle, Tid, CallId);
 
@@ -36,11 +43,17 @@ impl ReadAhead {
         &self,
         key: Key,
         answer: impl Future<Output = ()>,
+        is_in_way: impl Fn() -> bool,
         interrupt: impl Fn(),
     ) -> impl Future<Output = ()> {
-        let ((wanted, unwanted), (answering, unanswered)) = (oneshot::channel(), oneshot::channel());
+        let ((wanted, mut unwanted), (answering, unanswered)) = (oneshot::channel(), oneshot::channel());
         self.reads.lock().insert(key, Read { wanted, unanswered });
         async move {
+            let unwanted = async move {
+                while let Either::Right(_) = select(&mut unwanted, Delay::new(LOOK_INTERVAL)).await
+                    && !is_in_way()
+                {}
+            };
             let (mut answer, mut unwanted) = (pin!(answer), pin!(maybe_done(unwanted)));
             poll_fn(|context| {
                 let progress = answer.as_mut().poll(context);
