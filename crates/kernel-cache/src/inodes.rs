@@ -81,6 +81,8 @@ struct Inode {
     changed_at: Option<Instant>,
     ends: Ends,
     may_have_pages: bool,
+    /// This mount has changed the mtime, and the pages are right. The kernel would drop them all if it took that.
+    hides_mtime: bool,
     /// Only a read brings a page of a hole into the cache.
     has_read_pages: bool,
     /// Open descriptors that can write.
@@ -201,7 +203,13 @@ impl Inodes {
     /// page before it sends the request, and in between the page may be dropped and read again.
     ///
     /// The kernel raises its size to the write's end, even if another mount has cut the file since the write `began`.
-    pub(crate) fn written(&mut self, node: NodeId, write: Write, began: Instant) -> Doubts {
+    pub(crate) fn written(
+        &mut self,
+        node: NodeId,
+        write: Write,
+        is_shielded: bool,
+        began: Instant,
+    ) -> Doubts {
         let Some(inode) = self.0.get_mut(&node) else { return Doubts::NONE };
         let size = &mut inode.essentials.size;
         let offset = if write.appends { *size } else { write.offset };
@@ -211,7 +219,10 @@ impl Inodes {
             inode.ends.add(*size);
         }
         *size = end.max(*size);
-        let pages = inode.may_have_pages && Defence::DistrustWrittenPages.is_on();
+        let pages = inode.may_have_pages
+            && !(is_shielded && offset == write.offset)
+            && Defence::DistrustWrittenPages.is_on();
+        inode.hides_mtime |= is_shielded;
         inode.may_have_pages |= write.may_be_cached;
         Doubts { essentials: offset != write.offset || may_be_cut, pages }
     }
@@ -279,7 +290,18 @@ impl Inodes {
     }
 
     pub(crate) fn drop_pages(&mut self, node: NodeId) {
-        self.0.get_mut(&node).into_iter().for_each(|inode| inode.may_have_pages = false);
+        self.0
+            .get_mut(&node)
+            .into_iter()
+            .for_each(|inode| (inode.may_have_pages, inode.hides_mtime) = (false, false));
+    }
+
+    pub(crate) fn hide_mtime(&mut self, node: NodeId) {
+        self.0.get_mut(&node).into_iter().for_each(|inode| inode.hides_mtime = true);
+    }
+
+    pub(crate) fn hides_mtime(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|inode| inode.hides_mtime && inode.writers > 0)
     }
 
     /// The kernel takes the end of a short read for the end of the file, unless it discards that too.

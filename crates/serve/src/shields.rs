@@ -219,6 +219,11 @@ impl Shields {
         all.any(|shield| shield.id == suspects.shield)
     }
 
+    /// Whether some of those pages may not have been dropped.
+    pub(crate) fn may_have_left(&self, suspects: &Suspects) -> bool {
+        self.stands(suspects) || !self.may_be_mapped(suspects.ino)
+    }
+
     /// The write of `data` returns, though its pages are yet to be dropped.
     pub(crate) fn outlast(&mut self, suspects: &Suspects, data: Bytes) {
         self.with(suspects.ino, |file| {

@@ -647,3 +647,43 @@ fn read_after_munmap() {
     fs::read(cluster.mount(0).join("other")).unwrap();
     assert_eq!(byte, 1, "known issue: munmap does not wait");
 }
+
+/// Whether the bytes are saved that a direct read puts into a mapping of `f`, if it waits for a third mount while `meanwhile` runs.
+fn keeps_a_direct_read(meanwhile: impl FnOnce(&TestCluster, &File)) -> bool {
+    let cluster = TestCluster::up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
+    bash(&cluster.mount(0), "mkdir in out; truncate -s 64K out/f; printf %-4096s y >in/source; sync -f .");
+    let (path, source) = (cluster.mount(0).join("out/f"), cluster.mount(2).join("in/source"));
+    // Such a descriptor bypasses the page cache.
+    let first = format!(
+        "source = os.open({source:?}, os.O_RDWR | os.O_APPEND); pages = mmap.mmap(file, 4096); pages[0] = 0"
+    );
+    let file = open_both_ways(&path);
+    let mut reader = start_python(&path, &first, "assert os.readv(source, [pages]) == 4096; pages.flush()");
+    cluster.pause_every_thread(Node::Mount(2));
+    drop(reader.stdin.take());
+    eventually("the read waits", || is_in(&reader, "fuse"));
+    meanwhile(&cluster, &file);
+    cluster.resume(&[Node::Mount(2)]);
+    assert!(reader.wait().unwrap().success());
+    file.sync_all().unwrap();
+    fs::read(cluster.mount(1).join("out/f")).unwrap()[0] == b'y'
+}
+
+#[test]
+fn a_direct_read_into_a_mapping_outlasts_its_mounts_write_to_another_page() {
+    assert!(keeps_a_direct_read(|cluster, file| {
+        for _ in 0..3 {
+            file.write_all_at(b"progress", 60_000).unwrap();
+            file.metadata().unwrap();
+            fs::metadata(cluster.mount(0).join("out/f")).unwrap();
+        }
+    }));
+}
+
+/// The mount must drop the pages before its right goes, and nothing shows that a read has hold of one.
+#[test]
+#[should_panic(expected = "known issue: a direct read into a mapping is lost")]
+fn so_it_does_another_mounts_chmod() {
+    let is_kept = keeps_a_direct_read(|cluster, _| drop(bash(&cluster.mount(1), "chmod 600 out/f")));
+    assert!(is_kept, "known issue: a direct read into a mapping is lost");
+}
