@@ -108,6 +108,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [H5: one dead link between two servers left transactions in doubt](bug-dead-link-leaves-transactions-in-doubt.md)
 - [A leader that heard no client was replaced late](bug-deaf-leader-is-replaced-late.md)
 - [Open directories exhaust the mount's memory](bug-descriptors-exhaust-the-mount.md)
+- [A direct read into a shared mapping is lost (half open)](bug-direct-read-into-a-mapping.md)
 - [A shard whose disks stalled in turn had no leader](bug-disks-stall-in-turn.md)
 - [`deputy down` succeeded over lost work](bug-down-is-silent-over-a-loss.md)
 - [An empty bucket in the store's place took uploads](bug-empty-bucket-takes-uploads.md)
@@ -163,6 +164,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [H3: a mount with 140,000 open files hung after two pauses](bug-many-open-files-hang.md)
 - [A reader beside a far mount waits for many round trips (open)](bug-many-round-trips-to-a-far-mount.md)
 - [L2: a mapped page undoes a write](bug-mapped-page-undoes-a-write.md)
+- [On old kernels `munmap` returns before its stores have arrived (half open)](bug-munmap-does-not-wait.md)
 - [`mv` of the store to another disk loses synced files (open)](bug-mv-of-the-store.md)
 - [A create gives `ENOSPC` when its mount has 65,536 rights on names](bug-name-rights-give-enospc.md)
 - [W8: `EINTR` for any signal, and appends made twice](bug-needless-eintr.md)
@@ -238,4 +240,5 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A program could tie up one of the mount's threads with each lock call](bug-unreadable-memory-ties-up-threads.md)
 - [A mount that was unused while all servers were replaced hung for ever](bug-unused-mount-misses-new-servers.md)
 - [L8: a mount wrote under a lock that had moved on](bug-write-after-the-lock-has-moved.md)
+- [A write-back undid another mount's truncation](bug-write-back-undoes-a-cut.md)
 - [After an override, a small file read as zeros](bug-zeros-after-an-override.md)

@@ -47,3 +47,14 @@ Now there is one for each caller at most, and 256 in all (`mount/src/serve/peeks
 The checker excuses these waits.
 
 **Measured cost.** In one run side by side, a mount made 1,240 creates a second in a shared directory, and 5767cf2 made 4,000. A trace points to the look-ahead; no build without it was tried.
+
+## Behind a read of the same file
+
+Found by a tester of the clients. With the store away, a `cat` was started and killed. After a `chmod`, a link or an append, a `stat` of that file waited until the store was back.
+The read-ahead keeps its pages locked, and the `stat` waits until they are dropped: by the mount, or by the kernel itself at a new size or mtime.
+
+**Mended if the reader has gone.** Its read-ahead now fails within half a second of the file's coming into doubt (`mount/src/serve/read_ahead.rs`). Whoever wants those pages reads them again, which is the cost.
+Test: `behind_the_store::the_read_ahead_of_a_program_that_has_gone…`.
+
+**Open while a program waits for that read,** with `nor_does_a_read_that_a_program_waits_for` expected to fail. The same cure does not reach that far: the kernel would lock the page again for a second read, and give `EIO` if that failed too.
+A drop that went around the page would help with a `chmod`, but not with the kernel's own drop; it was not built. An `rm` or `mv` of such a file waits with its directory's lock.
