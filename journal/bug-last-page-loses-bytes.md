@@ -13,6 +13,9 @@ The simulator's kernel has neither rule, and the checker always looks at the siz
 **A bug that the fix brought.** No [fence](bug-append-by-flag-overwrites.md#flags-that-cant-be-read) followed that size. So a write through io_uring at the old end was refused, and that made the page's stores a loud loss.
 Found by the two tests of a store after a lookup, of which the real one failed 12 runs in 24. The read now passes a fence too, unless the inode's lock is taken. That costs it about ten more requests.
 
+**A bug that the fix brought.** Found by a tester of the fixes. On one mount, following a file that grew through an `O_RDWR` descriptor stalled for 5 to 10 s, and could give `SIGBUS`. The read waited for the size of a write that was waiting for its page.
+Now it waits only after another mount's change: `a_read_waits_for_another_mounts_size_and_not_for_its_own`. The stall is still possible if such a change comes just then.
+
 **Tests.** `mapped_pages::a_store_into_what_another_mount_has_appended…`, and the one after it.
 
 **Cost.** A few requests for the first such read after another mount's change. If the kernel takes no size in 100 tries, the read fails. The kernel repeats it; if that fails too, the program gets `EIO` or `SIGBUS`.

@@ -80,6 +80,8 @@ struct Inode {
     /// When this mount last changed it.
     changed_at: Option<Instant>,
     ends: Ends,
+    /// Another mount has changed it since the kernel's essentials were last known to be right.
+    has_news: bool,
     may_have_pages: bool,
     /// This mount has changed the mtime, and the pages are right. The kernel would drop them all if it took that.
     hides_mtime: bool,
@@ -139,6 +141,7 @@ impl Inodes {
                 essentials.size
             });
         }
+        inode.has_news |= stat.version != inode.version;
         if stat.version > inode.version {
             inode.version_since = Some(now);
         }
@@ -150,6 +153,14 @@ impl Inodes {
 
     pub(crate) fn acl_told(&self, node: NodeId, acl: AclDigest) -> Doubts {
         Doubts { essentials: self.0.get(&node).is_some_and(|inode| inode.acl != acl), pages: false }
+    }
+
+    pub(crate) fn has_news(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|inode| inode.has_news)
+    }
+
+    pub(crate) fn forget_news(&mut self, node: NodeId) {
+        self.0.get_mut(&node).into_iter().for_each(|inode| inode.has_news = false);
     }
 
     pub(crate) fn size(&self, node: NodeId) -> Option<u64> {
