@@ -120,6 +120,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A write that fails spoils a mapped page](bug-failed-write-spoils-a-mapped-page.md)
 - [A far holder was slow to greet a new leader again, and was evicted](bug-far-holder-passes-its-new-leader-by.md)
 - [A far holder voided its own welcome, and was evicted](bug-far-holder-voids-its-welcome.md)
+- [The lead was handed back before a far holder had found it, and that was evicted](bug-lead-handed-back-too-soon.md)
 - [W3: a file that its directory left behind lost its order](bug-file-left-behind-loses-its-order.md)
 - [H2: two upgrades of a shared `flock` hung](bug-flock-upgrades-hang.md)
 - [One client's flood keeps a dead holder for good](bug-flood-keeps-a-dead-holder.md)

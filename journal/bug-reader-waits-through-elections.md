@@ -15,5 +15,7 @@ Two more have the same cause, that time in which a live holder could not answer 
 - A spell in which no client is heard gives a dead holder 2 s and its whole patience again.
 - Each handover gives a new patience to a holder that talks but lacks the store, for up to two timeouts.
 
+[Handing the lead back later](bug-lead-handed-back-too-soon.md) does not cure it, since each leader is paused before its verdict. With that, the case took 6.6 and 6.8 s.
+
 **Tests.** In `sim: patience::misses`, all expected to fail: `a_dead_holder_and_three_elections…`, `a_dead_holder_and_a_blackout…` and `a_holder_without_the_store_and_three_handovers…`.
 Each first checks that the wait is no longer than is known, and audits the cluster.

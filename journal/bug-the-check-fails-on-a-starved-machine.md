@@ -10,8 +10,9 @@
 
 **Not mended.** `make test` now runs these two tests with no other beside them, so that only the checker's own faults strike. Their limits, seed and workload are the same. **Cost:** about two minutes.
 
-**The first eviction is now scripted:** `sim: a_holder_that_is_suddenly_far_away_keeps_its_work_while_two_leaders_stall_in_turn` is expected to fail. The holder's answer reaches a leader that has just stalled, and so does its next greeting.
-Each hint of a new leader is a round trip old, and its time ends one recall timeout after it was first asked. To give it more would keep the reader past promise 3, and the leader can't tell it from a dead one.
+**The first eviction is scripted, and the script now passes:** `sim: a_holder_that_is_suddenly_far_away_keeps_its_work_while_two_leaders_stall_in_turn`. The holder's answer reached a leader that had just stalled, and so did its next greeting.
+Each hint of a new leader is a round trip old, and its time ended one recall timeout after it was first asked. Now [a hello to a server that is about to lead counts too](bug-lead-handed-back-too-soon.md).
+Another 320 timings pass as well. The runs on a starved machine were not repeated.
 
 **The second has no test of its own,** since its cause is not known, and only a machine at such a load has shown it, once. A daemon that got no processor for 0.8 s would explain it, since distance comes out of the patience.
 `a_distant_holder_that_pauses_for_under_two_seconds…` shows that much.

@@ -90,6 +90,10 @@ pub trait Machine: Send + Sized + 'static {
     fn is_outdone_by(&mut self, _now: Instant, _successor: ServerId, _stranded: usize) -> bool {
         false
     }
+    /// On the leader: whether a client that may be looking for it is not connected.
+    fn is_any_client_absent(&self) -> bool {
+        false
+    }
     /// On the leader: whether its clients could follow it to `successor`. It finds out while this keeps being called.
     fn reachability(&mut self, _now: Instant, _successor: ServerId) -> Reachability {
         Reachability::Reachable

@@ -121,6 +121,10 @@ impl Machine for Shard {
         Shard::is_outdone_by(self, now, successor, stranded)
     }
 
+    fn is_any_client_absent(&self) -> bool {
+        Shard::is_any_client_absent(self)
+    }
+
     fn reachability(&mut self, now: Instant, successor: ServerId) -> Reachability {
         Shard::reachability(self, now, successor)
     }

@@ -14,7 +14,7 @@ use crate::audit::{Audits, Capture, marks_in};
 use crate::config::Config;
 use crate::doubt::{Claims, Doubt};
 use crate::entry::{AuditId, Entry, Mark};
-use crate::leader::{Headroom, Leader, Reachability, Stranded};
+use crate::leader::{Headroom, Leader, Reachability, Seekers, Stranded};
 use crate::outbox::Outbox;
 use crate::output::{ConnId, Output, StoreTest};
 use crate::state::{ApplyError, Events, Snapshot, State, Survey};
@@ -30,6 +30,7 @@ pub struct Shard {
     hint: Option<ServerId>,
     headroom: Headroom,
     stranded: Stranded,
+    seekers: Seekers,
     /// On their way to the `outbox`.
     outputs: VecDeque<Output>,
     outbox: Outbox,
@@ -51,6 +52,7 @@ impl Shard {
             hint: None,
             headroom: Headroom::UNLIMITED,
             stranded: Stranded::default(),
+            seekers: Seekers::default(),
             outputs: VecDeque::new(),
             outbox: Outbox::default(),
             audits: Audits::default(),
@@ -79,7 +81,8 @@ impl Shard {
     /// `era` must have risen if committed entries may have been given up since the last leader.
     pub fn lead(&mut self, now: Instant, era: u64) {
         self.follow(None);
-        self.leader = Some(Leader::new(now, era, self.config, self.headroom, &self.state));
+        let leader = self.leader.insert(Leader::new(now, era, self.config, self.headroom, &self.state));
+        self.seekers.take().for_each(|holder| leader.on_holder_back(holder));
     }
 
     /// Call right after [`lead`](Shard::lead) if committed entries have been given up. They may have ended any session,
@@ -106,6 +109,7 @@ impl Shard {
             (Some(leader), _) => leader.on_request(now, conn, who, request, &self.state, &mut self.outputs),
             (None, Request::Stranded) => return self.stranded.note(now, conn),
             (None, &Request::Hello { sent, .. }) => {
+                self.seekers.note(now, who, &request, &self.state);
                 Some(Reply::NotLeader { leader: self.hint, hello: Some(sent) })
             }
             (None, _) => Some(Reply::NotLeader { leader: self.hint, hello: None }),
@@ -237,6 +241,7 @@ impl Shard {
     /// Call every 50 ms or so.
     pub fn tick(&mut self, now: Instant) {
         self.stranded.tick(now);
+        self.seekers.tick(now);
         if let Some(leader) = &mut self.leader {
             leader.tick(now, &self.state, &mut self.outputs);
         }
@@ -316,6 +321,11 @@ impl Shard {
     pub fn is_outdone_by(&mut self, now: Instant, successor: ServerId, stranded: usize) -> bool {
         let audience = self.leader.as_mut().map(Leader::audience_mut);
         audience.is_some_and(|it| it.is_outdone_by(now, successor, stranded, &mut self.outputs))
+    }
+
+    /// On the leader: whether a client that may be looking for it is not connected.
+    pub fn is_any_client_absent(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.is_any_absent(&self.state))
     }
 
     /// On the leader: whether its clients could follow it to `successor`. It finds out while this keeps being called.

@@ -38,7 +38,7 @@ impl Leader {
 
     /// A holder that hears the servers is chasing a leader or a connection, and a distant one may need longer for that than
     /// a silent one gets in all. So its recall timeout starts again, but not after the first has ended.
-    pub(super) fn on_holder_back(&mut self, holder: SessionId) {
+    pub(crate) fn on_holder_back(&mut self, holder: SessionId) {
         self.restart_timeout(holder, self.config.recall_timeout);
     }
 

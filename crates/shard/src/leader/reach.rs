@@ -5,6 +5,9 @@
 //! leadership. Before a transfer for any lesser reason, it has its clients ping the successor. One such reason is
 //! that the successor would serve more clients: the stranded ones may be a minority, and yet be the only ones with work to do.
 //!
+//! A transfer that the placement merely prefers is in no hurry, so for a while it waits for every client. A far one needs three round
+//! trips to a server that has just started, and would otherwise spend its patience on them.
+//!
 //! Clients that wait for their turn at a handshake say that they are stranded too, and no thread here has seen them all.
 //! What shows is the *crowd* of those ahead of them, which keeps coming in. No transfer is made until that has stopped,
 //! or has gone on for too long to be a queue.
@@ -26,7 +29,7 @@ const MAX_TICK_GAP: Duration = Duration::from_millis(500);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// How long clients have to reach a successor, and how long it counts that one has.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// A server is reachable if at most one client in this many fails to reach it.
+/// A server is reachable if at most one client in this many fails to reach it in time.
 const CLIENTS_PER_FAILURE: usize = 10;
 /// With fewer new connections than this in the settling time, handshakes keep nobody waiting.
 const CROWD: usize = 64;
@@ -186,11 +189,13 @@ impl Audience {
     ) -> Reachability {
         let (failures, clients) = self.ping(now, successor, out);
         let pings = self.pings.get_mut(&successor).expect("they have just begun");
-        if is_reachable(failures, clients) {
+        if failures == 0 {
             pings.began_at = now;
             Reachability::Reachable
         } else if now.since(pings.began_at) < PING_TIMEOUT {
             Reachability::Unknown
+        } else if is_reachable(failures, clients) {
+            Reachability::Reachable
         } else {
             Reachability::Unreachable
         }

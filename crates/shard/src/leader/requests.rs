@@ -12,6 +12,7 @@ use super::birth::Birth;
 use super::pipeline::Renewal;
 use super::precedence::HANDICAP;
 use super::queues::{Stage, Waiter, is_for_reader};
+use super::seekers::seeker;
 use super::{Leader, answer};
 use crate::entry::Command;
 use crate::output::{ConnId, Output};
@@ -33,12 +34,8 @@ impl Leader {
             Request::Hello { resume: None, in_touch_for, .. } => {
                 self.earshot.on_newcomer(self.clock.now(), in_touch_for)
             }
-            Request::Hello { resume: Some(session), in_touch_for, .. }
-                if !in_touch_for.is_zero()
-                    && self.clients.session_on(conn).is_none()
-                    && state.sessions().get(session).is_some_and(|it| it.is_owned_by(who)) =>
-            {
-                self.on_holder_back(session)
+            Request::Hello { .. } if self.clients.session_on(conn).is_none() => {
+                seeker(who, &request, state).into_iter().for_each(|holder| self.on_holder_back(holder))
             }
             // A client renews only while it hears replies. Anything else may come from one that we can't reach.
             Request::Renew { .. } => self.earshot.on_client(self.clock.now()),

@@ -232,6 +232,70 @@ fn a_distant_holder_greets_a_new_leader_again_as_soon_as_their_connection_breaks
     }
 }
 
+/// The simulator's connections are made at once. A real one takes the first holder three round trips: half of one to learn that
+/// it is needed, one each for TCP and TLS, and half of one for the hello.
+fn shake_hands(farm: &mut Farm, server: ServerId, meanwhile: impl FnOnce(&mut World)) {
+    let (holder, began) = (farm.holders[0], farm.world.now());
+    farm.world.cut(holder, server);
+    meanwhile(&mut farm.world);
+    farm.world.run_for(3 * FAR - (farm.world.now() - began));
+    farm.world.mend(holder, server);
+}
+
+#[test]
+fn a_distant_holder_keeps_its_work_if_its_leader_restarts_at_once() {
+    for (beat, dead_for) in beats().flat_map(|beat| [100, 500, 1000].map(|it| (beat, millis(it)))) {
+        let mut farm = Farm::new(1, 2, beat);
+        let (_writers, shard) = (distant_writers(&mut farm, 0, FAR), ShardId(0));
+        farm.world.set_distance(farm.holders[1], Duration::ZERO);
+        farm.world.run_for(secs(4));
+        let leader = farm.world.leader(shard).unwrap();
+        farm.world.crash(leader);
+        let walk = farm.walk();
+        shake_hands(&mut farm, leader, |world| {
+            world.run_for(dead_for);
+            world.restart(leader);
+        });
+        farm.world.join(walk.task);
+        farm.world.await_that("the lead was handed back", |it| it.leader(shard) == Some(leader));
+        farm.assert_unharmed(0);
+    }
+}
+
+/// The others reach the successor at once, and are over nine in ten.
+#[test]
+fn so_it_does_among_many_near_ones_if_the_lead_goes_to_a_server_that_is_new_to_it() {
+    for beat in beats() {
+        let mut farm = Farm::new(1, 12, beat);
+        let (ino, shard) = (append(&mut farm), ShardId(0));
+        farm.world.set_distance(farm.holders[0], FAR);
+        farm.world.run_for(secs(4));
+        let (next, reader) = (ServerId((farm.world.leader(shard).unwrap().0 + 1) % 3), farm.reader);
+        shake_hands(&mut farm, next, |world| {
+            world.rotate_leader(shard);
+            world.run_for(4 * beat);
+            world.spawn(reader, async move |fs| fs.open_in(OpenMode::WRITE, ino).await);
+        });
+        farm.world.await_that("the lead was handed on", |it| it.leader(shard) == Some(next));
+        farm.assert_unharmed(0);
+    }
+}
+
+/// Nor does the first leader leave just before its verdict, to one that would wait again.
+#[test]
+fn a_dead_holder_costs_no_more_if_its_leader_comes_back() {
+    for dead_for in (0..20).map(|step| millis(200) * step) {
+        let mut farm = Farm::new(1, 2, Duration::ZERO);
+        let leader = farm.world.leader(ShardId(0)).unwrap();
+        farm.world.crash_client(farm.holders[0]);
+        farm.world.crash(leader);
+        let walk = farm.walk();
+        farm.world.run_for(dead_for);
+        farm.world.restart(leader);
+        farm.end_within(walk, millis(4300)).assert_unharmed(1);
+    }
+}
+
 /// The patience outlasts the cut, but not the pause that TCP makes after it. So the holder must dial afresh in time.
 #[test]
 fn a_holder_that_is_cut_off_for_under_two_seconds_as_it_is_asked_keeps_its_work() {
@@ -271,33 +335,39 @@ fn a_distant_holder_that_pauses_for_under_two_seconds_as_it_is_asked_keeps_its_w
     assert!(synced.is_ok(), "known issue: distance comes out of the patience");
 }
 
-/// Its answer reaches each leader just as that stalls. However many come and go, a recall lasts one recall timeout.
+/// The first stall begins at that `moment` of the recall.
+fn assert_survives_two_stalls(beat: Duration, moment: Duration, stall: Duration) {
+    let mut farm = Farm::new(1, 2, beat);
+    work(&mut farm.world, farm.holders[0], farm.dirs[0], "unsaved");
+    farm.world.set_distance(farm.holders[0], FAR);
+    let walk = farm.walk();
+    farm.world.run_for(moment);
+    for _ in 0..2 {
+        farm.world.await_that("it had a leader", |world| world.leader(ShardId(0)).is_some());
+        let leader = farm.world.leader(ShardId(0)).unwrap();
+        farm.world.pause(leader);
+        farm.world.run_for(stall);
+        farm.world.resume(leader);
+        farm.world.run_for(millis(50));
+    }
+    farm.world.join(walk.task);
+    farm.assert_unharmed(0);
+}
+
+/// Its answer reaches each leader just as that stalls. But it has greeted the next one just before that led.
 #[test]
-#[should_panic(expected = "known issue: a distant holder misses two leaders")]
 fn a_holder_that_is_suddenly_far_away_keeps_its_work_while_two_leaders_stall_in_turn() {
     for (beat, stall) in beats().flat_map(|beat| [1400, 1500, 1600, 1700].map(|it| (beat, millis(it)))) {
-        let outcome = std::panic::catch_unwind(|| {
-            let mut farm = Farm::new(1, 2, beat);
-            work(&mut farm.world, farm.holders[0], farm.dirs[0], "unsaved");
-            farm.world.set_distance(farm.holders[0], FAR);
-            let walk = farm.walk();
-            farm.world.run_for(FAR);
-            for _ in 0..2 {
-                farm.world.await_that("it had a leader", |world| world.leader(ShardId(0)).is_some());
-                let leader = farm.world.leader(ShardId(0)).unwrap();
-                farm.world.pause(leader);
-                farm.world.run_for(stall);
-                farm.world.resume(leader);
-                farm.world.run_for(millis(50));
-            }
-            farm.world.join(walk.task);
-            farm.assert_unharmed(0);
-        });
-        if let Err(failure) = outcome {
-            let failure = failure.downcast::<String>().unwrap();
-            assert!(failure.contains("was healthy, and shard 0 evicted it"), "{failure}");
-            panic!("known issue: a distant holder misses two leaders");
-        }
+        assert_survives_two_stalls(beat, FAR, stall);
+    }
+}
+
+#[test]
+fn so_it_does_if_two_leaders_stall_earlier_or_for_longer() {
+    let stalls = (0..8).map(|step| millis(1100 + 200 * step));
+    let cases = stalls.flat_map(|stall| (0..8).map(move |step| (FAR - millis(200) * step, stall)));
+    for (beat, (moment, stall)) in cases.flat_map(|case| beats().step_by(2).map(move |beat| (beat, case))) {
+        assert_survives_two_stalls(beat, moment, stall);
     }
 }
 
