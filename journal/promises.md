@@ -7,7 +7,7 @@ against 40 of the promises; the check has no rule for the other 33. It caught 29
 
 **No synced change was lost, no sync or `close` succeeded over lost work, nothing was stale or out of order, no byte was wrong, and no inode number was reused.**
 Two renames that both succeed, and `EINTR` at SIGTERM, which broke 14 and 9 of 28 runs at af270e7, did not come again.
-Runs 2701 to 2713 are of 3ee42bd, which has the first batch of fixes. [The latest runs](#again-at-8729fede) are at the end. What was reported:
+Runs 2701 to 2713 are of 3ee42bd, which has the first batch of fixes. [The latest runs](#at-3cdf2df7-with-more-requests-and-faults) are at the end. What was reported:
 
 | Id | Promise | What happened |
 |---|---|---|
@@ -250,3 +250,66 @@ That is most likely the cause; no build without it was tried.
 
 Seeds 3401 to 3410, 200 s each with all storms, all at once, at a load of about 220. Nothing synced was lost and no answer was wrong.
 3403, 3405 and 3410 broke B4 (6.0, 7.6 and 6.5 s), beside a killed mount and faults of servers. They were not traced, and their counts of calls were not kept.
+
+## At 3cdf2df7, with more requests and faults
+
+A release build. **In no record was synced data lost or an answer wrong.** Seeds 4101 to 4110 are the check as it was, five at a time.
+The rest are of a copy that loosens no rule, and has new ones for D7, D16, D43, D44 and operators' commands. It caught 35 of 35 forged records.
+
+- Its new requests: stores through mappings, `O_DIRECT`, synchronous writes, `RWF_APPEND`, holes, `splice`, `sendfile`, ACLs, every kind of lock, running programs, and from 4206 on old descriptors. "focus" has more of them.
+- Its "new" storms, which are also in its "all": clock jumps, signals, frozen and damaged disks, dead links, a hidden leader, a cold start with an old disk, an override, adding and removing servers, a hung store, and `fsck` under load. From 4207 on there is `double`: mounts pile up work, and fail just as the servers do.
+
+| Commit | Seed | Seconds | Storms | Calls | Faults | Losses | Load | Broken |
+|---|---|---|---|---|---|---|---|---|
+| 3cdf2df7 | 4101 | 200 | all | 294,058 | 54 | 12 | 105 / 174 | - |
+| 3cdf2df7 | 4102 | 200 | all | 299,305 | 55 | 12 | 105 / 174 | - |
+| 3cdf2df7 | 4103 | 200 | all | 286,963 | 54 | 11 | 105 / 174 | - |
+| 3cdf2df7 | 4104 | 200 | all | 293,790 | 61 | 10 | 105 / 174 | - |
+| 3cdf2df7 | 4105 | 200 | all | 299,553 | 50 | 10 | 105 / 174 | B4 (7.2 s) |
+| 3cdf2df7 | 4106 | 200 | all | 253,548 | 54 | 10 | 154 / 193 | - |
+| 3cdf2df7 | 4107 | 200 | all | 223,328 | 59 | 9 | 154 / 193 | - |
+| 3cdf2df7 | 4108 | 200 | all | 237,544 | 61 | 16 | 154 / 193 | - |
+| 3cdf2df7 | 4109 | 200 | all | 237,237 | 48 | 10 | 154 / 193 | - |
+| 3cdf2df7 | 4110 | 200 | all | 253,780 | 54 | 10 | 154 / 193 | - |
+| 3cdf2df7 | 4201 | 60 | new | 115,384 | 22 | 5 | 148 / 156 | - |
+| 3cdf2df7 | 4202 | 200 | new | 445,006 | 54 | 7 | 150 / 193 | - |
+| 3cdf2df7 | 4203 | 200 | all, focus | 249,671 | 38 | 3 | 149 / 193 | - |
+| 3cdf2df7 | 4204 | 200 | new, focus | 314,431 | 46 | 6 | 152 / 200 | - |
+| 3cdf2df7 | 4205 | 200 | all | 416,770 | 49 | 7 | 153 / 200 | - |
+| 3cdf2df7 | 4206 | 120 | losses, mounts, mixed, all-servers, store, starved; focus | 171,845 | 37 | 7 | 180 / 192 | - |
+| 3cdf2df7 | 4207 | 200 | double | 273,246 | 78 | 24 | 209 / 274 | D21 |
+| 3cdf2df7 | 4208 | 200 | double, focus | 231,456 | 90 | 20 | 210 / 274 | D20 |
+| 3cdf2df7 | 4209 | 200 | double, losses, distance, starved | 305,257 | 70 | 12 | 207 / 274 | - |
+| 3cdf2df7 | 4210 | 200 | double | 372,799 | 86 | 28 | 83 / 122 | B4 (8.7 s) |
+| 3cdf2df7 | 4211 | 200 | a mistyped list | | | | 74 / 79 | the run did not finish |
+| 3cdf2df7 | 4212 | 200 | new, focus | 294,349 | 59 | 9 | 176 / 215 | D21 |
+| 3cdf2df7 | 4213 | 40 | clocks (the logs show the jumps) | 78,472 | 28 | 0 | 136 / 145 | - |
+| 3cdf2df7 | 4301 | 200 | all | 299,179 | 59 | 16 | 123 / 215* | B4 (6.2 s) |
+| 3cdf2df7 | 4302 | 200 | new | 225,999 | 46 | 5 | 123 / 215* | - |
+| 3cdf2df7 | 4303 | 200 | new, focus | 186,726 | 47 | 10 | 123 / 215* | - |
+| 3cdf2df7 | 4304 | 200 | double | 307,573 | 82 | 23 | 123 / 215* | B4 (9.8 s) |
+
+\* Over all four and the scenes, three at a time. In 4208 three of 126,452 registers had too many possible orders to decide.
+
+| Seed | What happened |
+|---|---|
+| 4208 | A mount 1.33 s away was evicted 5.4 s after a power cut had ended, and lost nothing. That did not repeat, but led to [an eviction that did](bug-lead-handed-back-too-soon.md). |
+| 4207, 4212 | A `write` returned a short count as its own mount was evicted, or ended on SIGTERM. As in 2709 and 2710, POSIX allows that, and the rule was left as it is. |
+| 4105, 4210, 4301, 4304 | Long reads of known kinds, not traced beyond the faults that they met: a mount 1.47 s away; a far mount, three that failed, and four elections; a killed mount while servers were paused in turn; a far mount, three that failed, and a frozen disk. |
+
+Thirty *scenes* are for promises that need a fault of an exact shape. Each is judged by its own assertions.
+
+| What | Load | Result |
+|---|---|---|
+| `deputy check --seed 4111 --seconds 200` | 153 / 200 | 605,038 calls, 84 faults, no violation. The longest read took 4.6 s. A first start without a directory only printed the usage. |
+| The first check's forged records | 9 | 29 of 29 were caught. |
+| The 72 cases | 154 / 200 | **71 held.** One broke, as before: the dead holder and three elections (7.67 s). P8 held, but a lookup in it took 5.99 s. P2 made all its 500,000 names, in 162 s. |
+| 26 scenes, first try | 123 to 193 | In 11 the load's reader died of a mistake in the script. One also hung on descriptors that the script had passed on, and was killed. Both mistakes were mended. |
+| Those again, and two more | 139 to 200 | As in the next row. |
+| All 30 scenes | 123 / 215 | **25 held.** New: the far mount's eviction (D20), and a `read` after a loss gave `ESTALE` for `EIO`. The other three show known issues: B3, B4 (three holders, 6.8 s), B5, D9, D13, D16, D19, D21 and D27. |
+| 4,000 clients replay 10 million changes through two crashes, alone | 243 / 271 | Held. |
+| Changes of servers under load, seeds 4221 and 4301 | 181 / 192; 123 / 215 | Held: 19 and 11 changes; 19,570 and 20,773 synced files. |
+| Full disks under load, seeds 4222 and 4301 | 194 / 254; 123 / 215 | Held. |
+| A far mount and a restart, at 23 settings | 75 to 160 | Evicted in 15 tries of 16 if it was 1.3 to 1.5 s away and its leader was back within a second. Never otherwise. |
+
+Not checked: a real old kernel, suspension, lying clients, an older build, a mapped file whose size another mount changes, and flat memory under long churn.
