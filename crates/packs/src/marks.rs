@@ -3,12 +3,12 @@
 //! A write that was given up may land after a later one. So each server also keeps a *copy*, under a name that no such write has had.
 //! A listing may miss the copy just as it gets a new name, but then the object that keeps its name has as much.
 
-use std::cmp::Reverse;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_proto::{PackId, Seq, ServerId, SessionId};
+use futures_util::future::join_all;
 
 use crate::backend::{MARKS, pack_name};
 use crate::fetch::Failure;
@@ -49,11 +49,14 @@ impl Store {
         let objects = &self.objects;
         self.runtime().block_on(objects.in_time(async {
             let (listing, mut found) = (objects.list(MARKS).await?, Vec::new());
-            let mut packs = Vec::from_iter(listing.sizes().into_keys().filter(|it| it.session != TICKETS));
+            let packs = listing.sizes().into_keys().filter(|it| it.session != TICKETS);
+            let (copies, others): (Vec<_>, Vec<_>) = packs.partition(|&it| is_copy(it));
+            let read = async |pack| (pack, Contents::read(objects, pack, MAX_BYTES).await);
             // Copies come first. One that has gone by now was outdone by an object that is yet to be read.
-            packs.sort_by_key(|&it| Reverse(it));
-            for pack in packs {
-                let bytes = match Contents::read(objects, pack, MAX_BYTES).await {
+            let copies = join_all(copies.into_iter().map(read)).await;
+            let others = join_all(others.into_iter().map(read)).await;
+            for (pack, contents) in copies.into_iter().chain(others) {
+                let bytes = match contents {
                     Ok(contents) => Ok(contents.slice(0, contents.len()).unwrap_or_default()),
                     Err(Failure::Damaged(_)) => Ok(Bytes::new()),
                     Err(Failure::NotFound) if is_copy(pack) => continue,

@@ -160,3 +160,22 @@ fn an_upload_to_a_bucket_that_has_taken_the_place_of_the_store_does_not_count() 
     wait(start_upload(&writer, pack(2), 10));
     assert_eq!(read(&site.client(), pack(2), 0, 10), Ok(()));
 }
+
+/// A thawed server waits only so long for them.
+#[test]
+fn the_marks_of_all_servers_are_read_side_by_side() {
+    static UNDER_WAY: AtomicU32 = AtomicU32::new(0);
+    static MOST: AtomicU32 = AtomicU32::new(0);
+    let site = Site::garage();
+    let store = behind(&site, |request, service| {
+        if request.starts_with("GET") && request.contains("/marks/") {
+            MOST.fetch_max(UNDER_WAY.fetch_add(1, SeqCst) + 1, SeqCst);
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            UNDER_WAY.fetch_sub(1, SeqCst);
+        }
+        service()
+    });
+    (0..6).for_each(|server| store.write_marks(ServerId(server), "far".into()).unwrap());
+    assert_eq!(store.marks(ServerId(0)).unwrap().len(), 6);
+    assert!(MOST.load(SeqCst) > 1);
+}
