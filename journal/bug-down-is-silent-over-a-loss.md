@@ -4,8 +4,9 @@
 
 **Cause.** It spoke only of mounts that it had killed, and never failed for them. Its tests had nothing to lose.
 
-**Fix.** Once all is stopped, it reads the records that the next mount would read. If one of its mounts has left a loss, it names that and exits with 1. That covers one that gave up, was killed, had crashed, or had a loss that nobody accepted.
+**Fix.** Once all is stopped, it reads the records that the next mount would read. If a mount that it has stopped had work or locks at stake, it names that and exits with 1.
+At first an earlier crash or loss counted too. Those have been loud already, and every script that kills mounts would have failed in cleaning up.
 
 **Test.** `lifecycle::down_stops_everything_and_fails…`
 
-**Cost.** A script that kills mounts, or stops them under a lock, must expect that status. Those in `scripts/` do.
+**Cost.** A script that stops mounts which can't save, or under a lock, must expect that status. Those in `scripts/` do.

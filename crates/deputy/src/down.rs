@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use deputy_cluster::Cluster;
@@ -31,6 +31,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
     let pids: Vec<_> = nodes.iter().map(|&node| layout.process(node).pid()).collect::<Result<_>>()?;
     let (mounts, servers): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| matches!(node, Node::Mount(_)));
+    let is_alive = |node: &Node| {
+        layout.process(*node).condition().is_ok_and(|it| matches!(it, Condition::Running | Condition::Paused))
+    };
+    let live_mounts: Vec<_> = mounts.iter().copied().filter(is_alive).collect();
+    let began = SystemTime::now();
     let mut can_save = false;
     for &server in &servers {
         let process = layout.process(server);
@@ -49,15 +54,19 @@ pub(crate) fn run(args: Args) -> Result<()> {
     while pids.iter().flatten().any(is_listed) && Instant::now() < deadline {
         sleep(Duration::from_millis(10));
     }
-    ensure_nothing_is_lost(&layout, &mounts)
+    ensure_nothing_is_lost(&layout, &live_mounts, began)
 }
 
 /// The mount points are bare now, and a sync there succeeds. So this is the last chance to tell.
-fn ensure_nothing_is_lost(layout: &Layout, mounts: &[Node]) -> Result<()> {
+fn ensure_nothing_is_lost(layout: &Layout, mounts: &[Node], began: SystemTime) -> Result<()> {
     let mut losers = Vec::new();
     for &node in mounts {
         if let Node::Mount(k) = node
-            && deputy_mount::has_left_loss(Cluster::load(&layout.cluster_file())?.id, &layout.mountpoint(k))?
+            && deputy_mount::has_left_work(
+                Cluster::load(&layout.cluster_file())?.id,
+                &layout.mountpoint(k),
+                began,
+            )?
         {
             losers.push(node.to_string());
         }

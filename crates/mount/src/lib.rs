@@ -24,4 +24,4 @@ mod view;
 pub use command::{Args, is_running, run};
 pub use control::loss as loss_command;
 pub use kernel::keeper;
-pub use loss::ledger::has_left_loss;
+pub use loss::ledger::has_left_work;

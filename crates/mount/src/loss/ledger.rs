@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use deputy_client::{Losses, Stakes};
@@ -53,10 +53,19 @@ struct Own {
     trace: Option<Trace>,
 }
 
-/// Whether the next mount on `mountpoint`, which must be bare, would start with a loss by the records here.
-pub fn has_left_loss(cluster: ClusterId, mountpoint: &Path) -> Result<bool> {
-    let earlier = unless_gone(Ledger::new(cluster, View::new(mountpoint, None)?)?.read_earlier());
-    Ok(earlier.with_context(|| format!("cannot read {DIR}"))?.is_some_and(|(left, _)| left.is_open()))
+/// Whether a mount on `mountpoint`, which must be bare, has ended with work or locks at stake, by the records here.
+/// A loss counts only if it has been declared `since` then.
+pub fn has_left_work(cluster: ClusterId, mountpoint: &Path, since: SystemTime) -> Result<bool> {
+    let place = Ledger::new(cluster, View::new(mountpoint, None)?)?.place;
+    let records = unless_gone(fs::read_dir(DIR)).with_context(|| format!("cannot read {DIR}"))?;
+    let own =
+        records.into_iter().flatten().flatten().filter(|it| place.matches(&it.file_name().to_string_lossy()));
+    let counts = |record: fs::DirEntry| {
+        let word = u32::from_ne_bytes(*fs::read(record.path()).ok()?.first_chunk()?);
+        let is_new = record.metadata().ok()?.modified().ok()? >= since;
+        Some(word & (UNSAVED | CLAIMS) != 0 || word & LOSS != 0 && is_new)
+    };
+    Ok(own.filter_map(counts).any(|it| it))
 }
 
 impl Ledger {
