@@ -356,6 +356,12 @@ fn is_old_kernel() -> bool {
     ["6.1.", "6.12."].iter().any(|it| release.starts_with(it))
 }
 
+fn syncfs_is_a_flush() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let numbers = release.split(|it: char| !it.is_ascii_digit()).take(2);
+    numbers.map(|it| it.parse::<u32>().unwrap()).lt([6, 18])
+}
+
 fn fail_on_old_kernels(test: fn(), issue: &str) {
     if is_old_kernel() {
         let failure = std::panic::catch_unwind(test).expect_err("the known issue has gone");
@@ -422,7 +428,9 @@ fn assert_store_outlives_a_killed_write(is_covered: bool) {
     drop(cover);
     succeed(&mut loss(&cluster.mount(0)));
     // Before Linux 6.18 a flush fails while the mount is covered, and the kernel may just have begun one unasked.
-    assert!(is_covered || syncfs(&cluster.mount(0)).is_ok());
+    if !(is_covered && syncfs_is_a_flush()) {
+        syncfs(&cluster.mount(0)).unwrap();
+    }
 }
 
 /// It has a write lease on `f`. Once its input is closed it does `meanwhile`, reads one page, and succeeds if it still has that.
@@ -444,6 +452,10 @@ fn a_read_of_one_page_keeps_its_readers_own_lease() {
     const REQUESTS: &str = r#"
 import select, subprocess
 os.chdir(os.path.dirname(sys.argv[1]))
+# Before Linux 6.18 it would break the lease itself. A gap that it left would count for as long as the file is open.
+fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+subprocess.run(['sync', '-f', '.'], check=True)
+fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
 select.select([file], [], [], 0)
 for call in ["os.isatty(file)", "os.getxattr(file, 'user.a')", "os.setxattr(file, 'user.a', b'')", "os.listdir()",
              "os.stat('x' * 300)", "os.open('.', os.O_TMPFILE | os.O_RDWR)"]:
@@ -517,13 +529,29 @@ fn a_store_below_the_old_end_leaves_what_another_mount_has_appended() {
 /// To wait for its pages, the mount would open the file. Where `syncfs` comes as a flush it must, so there this is expected to fail.
 #[test]
 fn syncfs_keeps_a_write_lease_and_saves_the_holders_stores() {
-    fail_on_old_kernels(sync_beside_a_lease, "known issue: syncfs breaks a lease");
+    fail_on_old_kernels(|| sync_beside_a_lease(""), "known issue: syncfs breaks a lease");
     if !is_old_kernel() {
-        sync_beside_a_lease();
+        sync_beside_a_lease("");
     }
 }
 
-fn sync_beside_a_lease() {
+#[test]
+#[should_panic(expected = "known issue: syncfs breaks a lease")]
+fn it_keeps_one_whose_opener_has_ended() {
+    const REOPEN: &str = "
+import threading, time
+os.close(file)
+opened = []
+opener = threading.Thread(target=lambda: opened.append(os.open(sys.argv[1], os.O_RDWR)))
+opener.start()
+opener.join()
+while os.path.exists(f'/proc/self/task/{opener.native_id}'): time.sleep(0.01)
+[file] = opened
+fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)";
+    sync_beside_a_lease(REOPEN);
+}
+
+fn sync_beside_a_lease(first: &str) {
     const SCRIPT: &str = "
 import ctypes, threading
 signal.signal(signal.SIGIO, lambda *_: fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK))
@@ -534,7 +562,7 @@ thread.start()
 while thread.is_alive(): thread.join(0.01)
 assert outcomes == [0] and open(sys.argv[1].replace('mnt0/f', 'mnt1/f'), 'rb').read() == bytes([48, 7])";
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    let status = start_leaseholder(&cluster, SCRIPT).wait().unwrap();
+    let status = start_leaseholder(&cluster, &format!("{first}{SCRIPT}")).wait().unwrap();
     assert!(status.success(), "known issue: syncfs breaks a lease: {status}");
 }
 

@@ -400,6 +400,21 @@ assert pages[0] == ord('c')";
 
 #[test]
 fn a_read_of_a_file_whose_making_was_lost_gives_eio() {
+    with_a_lost_file(|file| assert_eq!(rustix::io::pread(file, &mut [0; 4], 0), Err(rustix::io::Errno::IO)));
+}
+
+/// Its request names no descriptor.
+#[test]
+#[should_panic(expected = "known issue: fstat of a lost file")]
+fn so_does_an_fstat_of_that_file() {
+    with_a_lost_file(|file| {
+        let errno = rustix::fs::fstat(file).err();
+        assert_ne!(errno, Some(rustix::io::Errno::STALE), "known issue: fstat of a lost file");
+        assert_eq!(errno, Some(rustix::io::Errno::IO));
+    });
+}
+
+fn with_a_lost_file(use_it: impl FnOnce(&File)) {
     let cluster = TestCluster::up_uploading_all("--mounts 1 --shards 1");
     bash(&cluster.mount(0), "touch first; sync -f .");
     let file = crate::loss::without_store(&cluster, || {
@@ -409,5 +424,5 @@ fn a_read_of_a_file_whose_making_was_lost_gives_eio() {
         file
     });
     assert!(crate::harness::syncfs(&cluster.mount(0)).is_err());
-    assert_eq!(rustix::io::pread(&file, &mut [0; 4], 0), Err(rustix::io::Errno::IO));
+    use_it(&file);
 }

@@ -132,7 +132,7 @@ fn so_it_is_if_an_earlier_one_has_left_a_clean_record() {
 
 /// Runs `script` in a mount namespace of its own, in which `start N` mounts with the Nth `/run`, and prints whether a sync
 /// works. `crash` kills that mount with a lock at stake, and `stop` ends it cleanly.
-fn take_turns(script: &str) -> String {
+pub(crate) fn take_turns(script: &str) -> String {
     const TOOLS: &str = r#"
         umount -lca -t fuseblk.deputy,fuse.deputy || :
         mkdir -p runs /run/deputy-losses; mount -t tmpfs none runs; mkdir runs/{1,2,mnt}; dir=$PWD/runs/mnt
