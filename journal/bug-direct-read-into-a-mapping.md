@@ -13,8 +13,18 @@ That is not enough, since the kernel drops them all by itself when it takes a ne
 **Cost.** Once a file that is open with `O_RDWR` has been written, each getattr and lookup of it takes one more notification, and the kernel asks again for its ACL. It keeps its pages, though.
 
 **Still open,** with `so_it_does_another_mounts_chmod` expected to fail: any change by another mount, the end of a lease, a truncation, and a write to those very pages. Buffers that are registered with io_uring should fare the same; that was not run.
+By reading, so does a `syncfs` that [drops a file's pages](bug-syncfs-breaks-a-lease.md) because it has a lease, or the mount is covered.
+
+**Attempts that failed.** The first two were built into the mount, and run on Linux 7.3 against the tester's case: ten trials beside another mount's `chmod`s. As it is, each trial lost 17 to 1,083 pages of 4,096.
+
+| Attempt | What came of it |
+|---|---|
+| Purge no file that may be mapped for writing | No page was lost, and the test passed. But mappings and `sendfile` then gave old bytes after another mount's write, and three tests of `copies::` failed |
+| Have each drop wait, for up to 0.4 s, until the file's opener sleeps outside a read | Nine trials still lost 39 to 1,251 pages, and the test failed as before. Nothing keeps a next read from beginning, and a slow one outlasts any wait that a recall allows |
+| Find the held pages: `MADV_PAGEOUT` on the mapping, then `POSIX_FADV_DONTNEED`, then `mincore`. Tried by a program on its own mapping, with a pipe as the holder | Of 64 pages only the held one stayed, and one that was locked with `mlock`, 5 times in 5. So held pages can be found, but not told from locked ones. The mount would have to do this in each process that maps the file, and could then only keep a page that goes stale, or declare a loss that may be none |
+
 These were thought through, and not built:
 
 - Keeping the pages through a `chmod`. They must go before the last right does, since the mount hears of no write after that. It would take a right on the contents alone, and the other cases would stay.
-- Skipping the pages that are held. FUSE has no such drop, and nothing tells the mount which they are: the read may be from another file system. `POSIX_FADV_DONTNEED` skips every mapped page, which would then show old bytes.
+- Skipping the pages that are held. FUSE has no such drop, and no request tells the mount which they are: the read may be from another file system.
 - Putting new bytes into the pages with `FUSE_NOTIFY_STORE`. A mapping would show old ones until then, and the kernel drops the pages anyway when it takes the other mount's size or mtime.

@@ -6,7 +6,7 @@
 
 **Fix.** It refuses a mount point that is the top of a Deputy mount, or of a bind mount from one, unless that is dead. One that gives no answer for 10 s counts as live. A lock in `/run/deputy-mounts` is held from that look until the new mount is in place. `mount.deputy` asks the running daemon for its cluster, directory, `ro`, `suid`, `dev`, `sync` and `xattrs`, and fails unless they agree.
 
-**Left.** Two mounts that start within the same few milliseconds, each with its own `/run/deputy-mounts`, don't share the lock. The guide has containers share that directory.
+**Left.** Two mounts that start within the same few milliseconds, each with its own `/run/deputy-mounts`, don't share the lock. The guide has containers share that directory. `so_it_is_if_each_has_a_run_of_its_own` is expected to fail.
 
 **Tests.** `second_mount::*`
 

@@ -16,5 +16,5 @@ Test: `mapped_pages::syncfs_is_not_held_up_by_a_program_with_many_threads_and_de
 
 **Cost.** Each `syncfs` reads one file in `/proc` for each of those descriptors. A leased file loses its cached pages.
 
-**Still open.** The lease is broken, though with no wait, if that thread has ended or passed the descriptor on, the descriptor is beyond that limit, or the mount lacks `CAP_SYS_PTRACE`.
+**Still open.** The lease is broken, though with no wait, if that thread has ended or passed the descriptor on, the descriptor is beyond that limit, or the mount lacks `CAP_SYS_PTRACE`. `it_keeps_one_whose_opener_has_ended` is expected to fail.
 Before 6.18 nothing has changed, and the test is expected to fail: there a drop does not wait for write-backs that are under way, and only `fsync` does.
