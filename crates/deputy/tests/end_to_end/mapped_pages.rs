@@ -23,6 +23,7 @@ use crate::harness::{
 use crate::loss::{assert_stores_are_lost, without_store};
 use crate::open_files::{Mapping, open_both_ways};
 use crate::space::{SMALL, assert_no_space, await_refusal, with_a_disk_of};
+use crate::syncfs::NoFlushes;
 
 /// An emulated machine does fewer.
 fn rounds(usually: usize) -> usize {
@@ -433,12 +434,18 @@ fn assert_store_outlives_a_killed_write(is_covered: bool) {
     }
 }
 
-/// It has a write lease on `f`. Once its input is closed it does `meanwhile`, reads one page, and succeeds if it still has that.
-fn start_leaseholder(cluster: &TestCluster, meanwhile: &str) -> Child {
-    let first = "
+const TAKE_LEASE: &str = "
 import fcntl, signal
 signal.signal(signal.SIGIO, signal.SIG_IGN)
 fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)";
+
+/// It has a write lease on `f`. Once its input is closed it does `meanwhile`, reads one page, and succeeds if it still has that.
+fn start_leaseholder(cluster: &TestCluster, meanwhile: &str) -> Child {
+    start_reader(cluster, TAKE_LEASE, meanwhile)
+}
+
+/// The same, but the lease is left to `first` or `meanwhile`.
+fn start_reader(cluster: &TestCluster, first: &str, meanwhile: &str) -> Child {
     let then = "
 assert os.read(file, 1) == b'0'
 sys.exit(fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)";
@@ -452,10 +459,6 @@ fn a_read_of_one_page_keeps_its_readers_own_lease() {
     const REQUESTS: &str = r#"
 import select, subprocess
 os.chdir(os.path.dirname(sys.argv[1]))
-# Before Linux 6.18 it would break the lease itself. A gap that it left would count for as long as the file is open.
-fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-subprocess.run(['sync', '-f', '.'], check=True)
-fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
 select.select([file], [], [], 0)
 for call in ["os.isatty(file)", "os.getxattr(file, 'user.a')", "os.setxattr(file, 'user.a', b'')", "os.listdir()",
              "os.stat('x' * 300)", "os.open('.', os.O_TMPFILE | os.O_RDWR)"]:
@@ -463,7 +466,11 @@ for call in ["os.isatty(file)", "os.getxattr(file, 'user.a')", "os.setxattr(file
     except OSError: pass
 subprocess.run('stat other; touch new; rm new; fallocate -c -l 1 other', shell=True, capture_output=True)"#;
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    assert!(start_leaseholder(&cluster, REQUESTS).wait().unwrap().success());
+    // Before Linux 6.18 any flush breaks the lease itself. A gap that `syncfs` left would count for as long as the file is open.
+    let sync = "import ctypes; assert ctypes.CDLL(None).syncfs(file) == 0";
+    let mut reader = start_reader(&cluster, sync, &format!("{TAKE_LEASE}{REQUESTS}"));
+    let _no_flushes = NoFlushes::new(&cluster);
+    assert!(reader.wait().unwrap().success());
 }
 
 /// The killed call may have been a write to that page. This is expected to fail on the kernels where the mount then looks.
