@@ -78,3 +78,29 @@ All of them once more, on one more such machine, with Linux 6.18. The warm figur
 
 Neither build had an eviction, a failed call or a wrong answer in the empty farm or the replay. In its one run without evictions, af270e7's farm with contents was faster than any of the newer build's.
 Its third wrong answer was again among thousands of evictions, and again its text was not kept.
+
+And again on another, with Linux 6.18, now that [a sync takes two commits](bug-lone-refusal-becomes-the-standard.md#a-batch-that-only-the-leader-took).
+The host withheld 2 to 3% of the processors' time in af270e7's last two runs and 6940e73's first two.
+
+| | af270e7 | 6940e73 |
+|---|---|---|
+| Farm with contents, saved a second | 302,000; 363,000; 564,000 | 405,000; 441,000; 551,000 |
+| `syncfs` p99, s | 5.1; 7.2; 2.7 | 4.2; 3.8; 1.7 |
+| Evictions | 1,286; 0; 0 | 0; 0; 0 |
+| Failed calls | 2,077; 0; 0 | 0; 0; 0 |
+| Wrong answers | 0; 0; 0 | 0; 0; 0 |
+| Empty farm, saved a second | 988,000; 757,000; 567,000 | 1,129,000; 1,282,000; 1,214,000 |
+| `syncfs` p99, s | 0.52; 0.62; 0.67 | 0.47; 0.47; 0.45 |
+| Evictions | 0; 0; 11 | 0; 0; 0 |
+| Failed calls | 0; 0; 2 | 0; 0; 0 |
+| Wrong answers | 0; 0; 0 | 0; 0; 0 |
+| Replay, s | 2.2; 2.5; 2.9 | 2.9; 3.1; 3.2 |
+| `tar x` and `syncfs`, s | 3.4; 3.6; 3.4 | 5.3; 5.6; 5.1 |
+| `rm -rf` and `syncfs`, s | 1.7; 1.7; 1.6 | 1.2; 1.3; 1.2 |
+| Warm `git status`, ms | 94; 88; 91 | 644; 834; 657 |
+| Warm `du`, ms | 160; 147; 130 | 878; 964; 875 |
+| Warm `grep -r`, ms | 994; 918; 996 | 2,032; 2,066; 2,166 |
+
+Neither build had an eviction, a failed call or a wrong answer in the replay. The fastest farm with contents was again one of af270e7's.
+The farms, the replay and `tar` are about where 8729fed's were, and warm `du` and `grep -r` a tenth slower, but that was another machine.
+None of these times a lone small sync, where the second commit would show most.
