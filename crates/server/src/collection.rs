@@ -1,12 +1,17 @@
 //! Joins a shard's replica to the collector of its packs.
 
 use std::sync::mpsc;
+use std::thread::sleep;
+use std::time::Duration;
 
 use deputy_packs::{ShardSnapshot, Source};
 use deputy_proto::{PackId, Reference, Retired, ShardId, Stock};
 use deputy_replica::Role;
 use deputy_replica_host::Handle;
 use deputy_shard::{Shard, Survey};
+
+/// How often to ask for a survey that waits for a commit.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct ReplicaSource {
     pub(crate) own: Handle<Shard>,
@@ -20,18 +25,19 @@ impl Source for ReplicaSource {
     }
 
     fn snapshot(&mut self) -> Option<impl ShardSnapshot> {
-        let (answer, answered) = mpsc::channel();
-        self.own.with(move |replica| {
-            if replica.is_leading() {
-                drop(
-                    answer.send(Applied {
-                        term: replica.applied().term,
-                        survey: replica.machine_mut().survey(),
-                    }),
-                );
+        loop {
+            let (answer, answered) = mpsc::channel();
+            self.own.with(move |replica| {
+                if replica.is_leading() {
+                    let (term, survey) = (replica.applied().term, replica.machine_mut().checked_survey());
+                    drop(answer.send(survey.map(|survey| Applied { term, survey })));
+                }
+            });
+            if let Some(applied) = answered.recv().ok()? {
+                return Some(applied);
             }
-        });
-        answered.recv().ok()
+            sleep(POLL_INTERVAL);
+        }
     }
 
     fn era_of(&mut self, shard: ShardId) -> u64 {

@@ -20,6 +20,7 @@ mod right;
 mod shard;
 mod state;
 mod status;
+mod surveys;
 
 pub use audit::Capture;
 pub use config::{Config, Policy};

@@ -19,6 +19,7 @@ use crate::outbox::Outbox;
 use crate::output::{ConnId, Output, StoreTest};
 use crate::state::{ApplyError, Events, Snapshot, State, Survey};
 use crate::status::{self, Leftovers, SessionStatus, Status};
+use crate::surveys::Surveys;
 
 /// Feed it requests, notes, ticks and committed entries. After each round of input, call
 /// [`propose`](Shard::propose) and [`poll_output`](Shard::poll_output) until they return `None`.
@@ -37,6 +38,7 @@ pub struct Shard {
     audits: Audits,
     doubt: Doubt,
     prepared_at_survey: Vec<Extent>,
+    surveys: Surveys,
 }
 
 impl Shard {
@@ -47,6 +49,7 @@ impl Shard {
     pub fn restore(config: Config, snapshot: Snapshot) -> Shard {
         Shard {
             config,
+            surveys: Surveys::new(snapshot.basis().entries),
             state: snapshot.into_state(),
             leader: None,
             hint: None,
@@ -66,7 +69,17 @@ impl Shard {
         Snapshot::of(&self.state)
     }
 
-    /// For one collector, which must take in every survey that it is given.
+    /// For one collector, which must take in every survey that it is given. Ask again until there is one, for as long as
+    /// this replica leads. It is as of the first call, and comes once the verdicts that it rests on are in the log.
+    pub fn checked_survey(&mut self) -> Option<Survey> {
+        let leader = self.leader.as_mut()?;
+        if !self.surveys.is_holding() && self.surveys.hold(self.state.survey(&mut self.prepared_at_survey)) {
+            leader.log_verdicts();
+        }
+        self.surveys.poll()
+    }
+
+    /// Instead of that, at once and on any replica. It is safe only where all replicas judge alike, as in a simulation.
     pub fn survey(&mut self) -> Survey {
         self.state.survey(&mut self.prepared_at_survey)
     }
@@ -100,6 +113,7 @@ impl Shard {
             self.outbox.on_resigned();
             former.resign(leader, &mut self.outputs);
             self.state.end_surveys();
+            self.surveys.on_resigned();
         }
     }
 
@@ -260,8 +274,9 @@ impl Shard {
         if probe::planted(Bug::ApplyOwnLimits) {
             self.state.override_limits(self.config.policy.limits);
         }
-        let checked = entry.basis.entries;
+        let (checked, has_commands) = (entry.basis.entries, !entry.commands.is_empty());
         self.state.apply(entry, &mut events)?;
+        self.surveys.after_entry(self.state.basis().entries, checked, has_commands);
         self.doubt.after_entry(claims, &self.state);
         self.audits.after_entry(&self.state, &marks);
         if let Some(leader) = &mut self.leader {
@@ -269,7 +284,7 @@ impl Shard {
             self.outbox.on_checked(checked);
             if events.show_a_batch_taken() {
                 self.outbox.on_batch_taken(self.state.basis().entries);
-                leader.on_batch_taken();
+                leader.log_verdicts();
             }
             leader.on_applied(now, events, &self.state, &mut self.outputs);
         }

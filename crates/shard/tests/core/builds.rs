@@ -1,7 +1,7 @@
 //! A replica whose build is not the leader's.
 
-use deputy_proto::{Ino, Instant, PackId, Record, Seq, ShardId};
-use deputy_shard::{Build, Config, Shard};
+use deputy_proto::{Batch, Ino, Instant, PackId, Record, Request, Seq, ShardId, encode};
+use deputy_shard::{Build, Config, Shard, Survey};
 
 use crate::rig::{Rig, SECOND, config};
 
@@ -85,13 +85,48 @@ fn a_snapshot_is_checked_by_the_next_entry_though_that_has_a_refusal_too() {
 
 /// The other replicas may yet refuse it, and then need the bytes of what it removes.
 #[test]
-#[should_panic(expected = "known issue: the collector goes by an unchecked batch")]
 fn the_collector_goes_by_no_batch_whose_verdict_is_not_logged() {
     let mut rig = Rig::new();
     let client = rig.join();
     let pack = PackId { shard: ShardId(0), session: rig.shard.sessions()[0].id, batch: Seq(1) };
-    assert!(rig.shard.survey().may_yet_claim(pack));
+    assert!(await_survey(&mut rig).may_yet_claim(pack));
     rig.entries_at_a_time = 1;
     assert_eq!(rig.stream(client, Vec::new()), None);
-    assert!(rig.shard.survey().may_yet_claim(pack), "known issue: the collector goes by an unchecked batch");
+    assert!(rig.shard.checked_survey().is_none_or(|survey| survey.may_yet_claim(pack)));
+    assert!(!await_survey(&mut rig).may_yet_claim(pack));
+}
+
+/// It may take one more entry.
+fn await_survey(rig: &mut Rig) -> Survey {
+    rig.shard.checked_survey().unwrap_or_else(|| {
+        rig.commit();
+        rig.shard.checked_survey().unwrap()
+    })
+}
+
+#[test]
+fn a_run_of_batches_keeps_no_survey_waiting_and_an_idle_shard_logs_nothing_for_one() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    rig.entries_at_a_time = 1;
+    rig.stream(client, Vec::new());
+    assert!(rig.shard.checked_survey().is_none());
+    let records = encode(&Vec::<Record>::new()).into();
+    rig.send(client, Request::Batch(Batch { seq: Seq(2), records }));
+    assert!(rig.shard.checked_survey().is_some());
+    await_survey(&mut rig);
+    assert!(rig.shard.checked_survey().is_some() && rig.shard.propose(rig.now).is_none());
+}
+
+/// The changes that the first had are in no other.
+#[test]
+fn a_survey_that_a_deposed_leader_held_is_followed_by_a_whole_one() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    assert!(await_survey(&mut rig).is_whole() && !await_survey(&mut rig).is_whole());
+    rig.entries_at_a_time = 1;
+    rig.stream(client, Vec::new());
+    assert!(rig.shard.checked_survey().is_none());
+    rig.shard.lead(rig.now, 0);
+    assert!(await_survey(&mut rig).is_whole());
 }

@@ -50,7 +50,7 @@ pub(crate) struct Rig {
     pub(crate) inspections: Option<Vec<deputy_proto::Inspection>>,
     pub(crate) checkups: Vec<Checkup>,
     pub(crate) to_shelve: Vec<PackId>,
-    now: Instant,
+    pub(crate) now: Instant,
     clients: Vec<Client>,
     pub(crate) shares_a_certificate: bool,
 }
