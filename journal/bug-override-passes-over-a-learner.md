@@ -13,3 +13,7 @@
 **A sibling.** Found by its author while reading that code: a server that had left the shard erased a restored backup as soon as any voter answered, even a blank one. Now that voter must have reached what it had committed. `a_server_that_has_left_keeps_its_backup_while_the_voters_have_less`
 
 **Still open.** An override does not use the copy of a server that has left. It takes no part in Raft, is not told of the override, and the voters don't ask it for a floor. Electing it like a learner would first have to make it a member, which takes a leader. The copy stays on its disk. `and_an_override_goes_on_with_that`
+
+That choice is no longer silent. `deputy override` sees all servers, so it refuses while such a copy is longer than every member's, and names the server. To give the copy up, the operator stops that server.
+Test: `servers::an_override_is_refused_while_a_server_that_the_shard_has_left_has_the_best_copy`.
+A status has no term for the last entry, so only lengths are compared. The kept disk of a history that was given up earlier can cause a needless refusal, and a member with a longer log of such a history can hide the copy.

@@ -1,12 +1,13 @@
 //! `deputy override`: lets replicas start although they have not heard from all their peers.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use deputy_cluster::ClusterOption;
-use deputy_proto::ShardId;
-use deputy_replica::Waiting;
+use deputy_proto::{ServerId, ShardId};
+use deputy_replica::{Role, Status, Waiting};
 
 use crate::{Admin, AdminError, Call};
 
@@ -53,6 +54,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     }
     ensure!(!waiting.is_empty(), "no shard waits for anything that an override can end");
+    for shard in BTreeSet::from_iter(waiting.iter().map(|(_, shard)| *shard)) {
+        let replicas =
+            statuses.answers().filter_map(|it| Some((it.id, &it.shards.get(usize::from(shard.0))?.replica)));
+        if let Some((server, has, others_have)) = better_copy_outside(replicas) {
+            bail!(
+                "nothing was done. Shard {shard} has left server {server}, whose copy reaches entry {has}. Its members \
+                 reach only entry {others_have}, and an override would go on without the rest. Restore a member's disk \
+                 that has as much. To give the rest up, stop server {server}, keep its disk, and run this again with \
+                 --shard {shard}"
+            );
+        }
+    }
     ensure!(
         args.accept_data_loss,
         "nothing was done. The safe way is to start the missing servers. Going on without them loses nothing if \
@@ -73,6 +86,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         false => println!("Not every shard serves yet. `deputy status` says why."),
     }
     Ok(())
+}
+
+/// A server that the shard has left, and whose log is longer than any member's, with the ends of both.
+fn better_copy_outside<'a>(
+    replicas: impl Iterator<Item = (ServerId, &'a Status)>,
+) -> Option<(ServerId, u64, u64)> {
+    let (spares, members): (Vec<_>, Vec<_>) = replicas.partition(|(_, it)| it.role == Role::Spare);
+    let best = members.iter().map(|(_, it)| it.last_index).max().unwrap_or_default();
+    let (server, spare) = spares.into_iter().max_by_key(|(_, it)| it.last_index)?;
+    (spare.last_index > best).then_some((server, spare.last_index, best))
 }
 
 /// What is given up is settled only when the `shards` serve. Returns whether they do.

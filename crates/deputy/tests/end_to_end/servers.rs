@@ -6,12 +6,13 @@ use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
+use deputy_admin::Admin;
 use deputy_cluster::Cluster;
 use deputy_local::{Condition, Node, Signal, reserve_ports};
 use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, ToClient, ToServer};
 use deputy_proto::{Batch, Instant, MAX_REQUEST_BYTES, Reply, Request, Seq, ServerId, ShardId};
 
-use crate::harness::{TestCluster, bash, eventually, succeed, syncfs};
+use crate::harness::{TestCluster, bash, eventually, fail, succeed, syncfs};
 use crate::tree::Tree;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -174,6 +175,61 @@ fn a_mount_finds_servers_that_were_replaced_and_are_restored_from_a_backup() {
     });
     let script = "until [[ $(ls mnt0) = file ]]; do sleep 0.1; done";
     succeed(Command::new("timeout").args(["-s", "KILL", "120", "bash", "-c", script]).current_dir(root));
+}
+
+#[test]
+fn an_override_is_refused_while_a_server_that_the_shard_has_left_has_the_best_copy() {
+    let cluster = TestCluster::up("--servers 5 --shards 4");
+    let root = cluster.layout.root();
+    // For each server that answers, who it knows to be the members of each shard.
+    let views = || {
+        let statuses = Admin::new(&cluster.description()).unwrap().cluster_status();
+        Vec::from_iter(statuses.answers().map(|server| {
+            Vec::from_iter(server.shards.iter().map(|it| it.replica.membership.voters.clone()))
+        }))
+    };
+    for name in ["older", "newer"] {
+        bash(root, &format!("for i in {{1..40}}; do mkdir mnt0/{name}$i; sync -f mnt0; done"));
+        cluster.kill(&cluster.servers());
+        bash(root, &format!("mkdir {name}; cp -a server-? {name}"));
+        cluster.revive();
+    }
+    eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
+    let before = views().remove(0);
+    let address = reserve_ports(root, 1).unwrap()[0];
+    thread::scope(|scope| {
+        scope.spawn(|| succeed(&mut cluster.command(&format!("add-server --address {address}"))));
+        eventually("the newcomer is listed", || cluster.description().server(ServerId(5)).is_some());
+        let mut server = cluster.command("server --id 5");
+        server.arg("--data").arg(cluster.layout.disk(5));
+        cluster.start(Node::Server(5), server);
+    });
+    let mut after = Vec::new();
+    eventually("all know of the moves", || {
+        after = views();
+        after.len() == 6 && after.iter().all(|view| *view == after[0])
+    });
+    let shard = after[0].iter().position(|voters| voters.contains(&ServerId(5))).unwrap();
+    let left = *before[shard].iter().find(|it| !after[0][shard].contains(it)).unwrap();
+
+    cluster.kill(&Vec::from_iter(before[shard].iter().map(|it| Node::Server(it.0)).chain([Node::Server(5)])));
+    bash(root, "rm -r server-5");
+    for &id in &before[shard] {
+        let backup = if id == left { "newer" } else { "older" };
+        bash(root, &format!("rm -r server-{id}; mv {backup}/server-{id} ."));
+    }
+    succeed(cluster.up_command().arg("--no-wait"));
+    let refusal = format!("Shard {shard} has left server {left}");
+    let is_refused = |words: &str| fail(&mut cluster.command(words)).contains(&refusal);
+    eventually("the copy is named", || is_refused(&format!("override --shard {shard}")));
+    let go_ahead = format!("override --shard {shard} --accept-data-loss");
+    assert!(is_refused(&go_ahead));
+
+    cluster.kill(&[Node::Server(left.0)]);
+    eventually("the shard serves", || {
+        let _ = cluster.command(&go_ahead).output();
+        cluster.status()["shards"][shard]["changes"].is_u64()
+    });
 }
 
 #[test]
