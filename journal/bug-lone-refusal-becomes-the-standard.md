@@ -37,6 +37,27 @@ To hold only the sender's replies was tried too. Another mount could then read t
 **Cost.** A sync takes two commits in place of one, and so does a handover of changed files. While batches keep coming, every answer waits for up to one more commit. A lone batch makes two entries.
 `doubt.rs` stays, for the last entries of builds that confirmed at once.
 
-**What is left.** The collector goes by what the leader has applied. If it deletes a removed file's bytes within that one commit, and the leader dies, replicas that refuse the removal have the file without them. There was no time to make it wait too: `the_collector_goes_by_no_batch_…` in the shard's `builds.rs` is expected to fail.
+**A wait that it lengthened.** Found by a tester of the fix. A transaction takes four commits in place of two, and a holder saves its moves across shards in turn. So on slow disks a reader behind them passes 5 s sooner. Nobody is evicted.
+With 4 shards, 3 s of moves, and a third mount that syncs on each shard, the longest of six listings took:
 
-Nor is a batch noticed that is accepted with different effects; `fsck` compares the replicas for that.
+| A disk's sync | Before | After |
+|---|---|---|
+| 0.1 s | under 5 s | under 5 s |
+| 0.14 s | 4.1 and 5.0 s | 5.8 and 6.3 s |
+| 0.17 s | 4.2 s | 8.6 s |
+| 0.25 s | 8.3 s | 11.0 s |
+
+No cure was tried. `patience::misses::a_reader_behind_moves_across_shards_on_slow_disks_…` is expected to fail. The simulated reader is late only from about 0.3 s, so that test takes 0.4 s: it shows the wait, and not how much of it is new.
+
+## The collector did not wait
+
+Found by the author of that fix. The collector went by what the leader had applied. If it deleted a removed file's bytes within that one commit, and the leader died, replicas that refused the removal had the file without them.
+
+**Fix.** A survey is taken at once, and held until the log has the leader's verdict on the last entry that had a command (`shard/src/surveys.rs`). That covers a refusal too, and what a new leader has inherited. A deposed leader drops it, and its next is whole.
+To take a survey only when nothing is unchecked would starve the collector of a busy shard.
+
+**Tests.** In the shard's `builds.rs`: `the_collector_goes_by_no_batch_…`, `a_run_of_batches_keeps_no_survey_waiting_…` and `a_survey_that_a_deposed_leader_held_…`. The simulator's collectors still take theirs at once, since their rounds can't wait.
+
+**Cost.** A round waits for up to two commits, and may add an empty entry. An idle shard logs nothing for it.
+
+**What is left.** A batch that is accepted with different effects is not noticed; `fsck` compares the replicas for that.

@@ -54,6 +54,7 @@ For the open ones, the only ways to be on time are to shorten a healthy mount's 
 | 6.10 | A call that waits keeps its directory's lock; a starved thread holds up its mount | [**Open**](bug-stat-waits-behind-another-call.md) in part: "a change that waits keeps its directory's lock". Mended where the mount can foresee the wait from the caller's path. The thread holds up only programs on its own machine |
 | 6.11 | A holder that alone lacks a slow store | **Open:** "a holder without an uneven store". The leader needs three writes of its own to tell it from an unlucky one, and fewer make 5.3 worse |
 | 6.12 | Syncs stall for 2.6 s in the empty farm | Within the limit. In one trace, on a crowded machine, stalls of 2 to 3.3 s came with rounds of up to 1 s on the thread of the busiest shard (0.15 s of work, the rest a wait for a processor), and two elections that those caused |
+| 6.13 | Behind moves across shards, on slow disks | [**Open:**](bug-lone-refusal-becomes-the-standard.md) "a chain of moves on slow disks" |
 
 ## The rare slow seeds
 

@@ -164,3 +164,32 @@ fn a_rename_among_many_in_the_same_directories_fits_in_the_recall_timeout() {
     farm.assert_unharmed(0);
     assert!(is_in_time, "known issue: a rename among many");
 }
+
+/// Nothing fails. The holder's transactions are saved in turn, and each takes four commits.
+#[test]
+#[should_panic(expected = "known issue: a chain of moves on slow disks")]
+fn a_reader_behind_moves_across_shards_on_slow_disks_fits_in_the_recall_timeout() {
+    let routes: [fn(usize) -> [usize; 2]; 3] =
+        [|at| [at, at + 1], |at| [at + 1, at], |at| [at, at + 1 + at / 4 % 3]];
+    let are_in_time = routes.map(|route| {
+        let mut farm = Farm::new(4, 8, Duration::ZERO);
+        let (holder, dirs) = (farm.holders[0], farm.dirs[..4].to_vec());
+        dirs.iter().for_each(|&dir| work(&mut farm.world, holder, dir, "all"));
+        assert_eq!(syncfs(&mut farm.world, holder), Ok(()));
+        farm.world.servers().into_iter().for_each(|server| farm.world.set_disk_lag(server, millis(400)));
+        must(&mut farm.world, holder, async move |fs| {
+            for number in 0..150 {
+                let [from, to] = route(number).map(|at| place(dirs[at % 4], format!("moved{number}")));
+                let file = fs.create(from.clone(), true).await?;
+                fs.append(file, "x").await.and(fs.close(file).await)?;
+                fs.call(Call::Rename { from, to, victim: Victim::Any }).await?;
+                fs.sleep(millis(20)).await;
+            }
+            Ok(())
+        });
+        farm.dirs.truncate(1);
+        let walk = farm.walk();
+        farm.ends_in_time(walk, 3 * RECALL_TIMEOUT, 0)
+    });
+    assert!(are_in_time == [true; 3], "known issue: a chain of moves on slow disks");
+}
