@@ -19,6 +19,8 @@ The mount said "absent" as soon as the client core had made the rename, about th
   So such a rename now holds the old parent's getattrs until it is filed, and first waits up to 50 ms for the threads that have just passed there. Then it was 0 of 100.
 - At `EINTR` from a killed `rename` or `rmdir`, the kernel drops the dentry too. The mount now says `ECANCELED`, which the dying caller never sees.
 
+A request can also come with the old parent and the new name. To spare that [brought a stale name](bug-claimed-directory-keeps-its-name.md), which is mended.
+
 **Tests.** `kernel::a_rename_beside_lookups_of_the_old_name_unmounts_nothing` and the three after it, which `make test` runs on 6.1. In the simulator, `a_revalidation_beside_a_rename_keeps_the_dentry_that_is_moving` and the two after it.
 
 **Why no judge saw it.** The model kernel has no mounts, and a dropped dentry gives no wrong entry. No test on a real kernel had a mount below.
@@ -27,7 +29,7 @@ The mount said "absent" as soon as the client core had made the rename, about th
 
 - The mount loses its right on the old name before the rename is filed. To answer "found" without that right would be stale if another mount had made and removed the name meanwhile, and no shard keeps that history.
   To hold the recall until the filing would get a mount evicted for one starved caller.
-- A revalidation is so late that the mount has used the old name again, or renamed another directory out of that parent. Or, for a longer name, it misses the 50 ms.
+- A revalidation is so late that the mount has used the old name again, or the new one in the old parent, or renamed another directory out of that parent. Or, for a longer name, it misses the 50 ms.
 - The caller's stack is hidden, as without `CAP_SYS_PTRACE`. Then only a known directory is spared at a `chmod`, and only until the rename is answered.
 
 **Cost.** Before 7.3, a lookup of a directory's last old name reads `/proc`, for as long as the mount holds that name. It may find the old name while the rename has yet to return, though another mount has seen the new one.

@@ -21,6 +21,8 @@ pub(crate) struct Departures(FxHashMap<NodeId, Departure>);
 pub struct Departure {
     pub from: Dentry,
     to: Name,
+    /// Whether the kernel has since been given anything under the new name in the old parent, as by a rename within that.
+    is_new_name_given: bool,
     pub node: NodeId,
     pub ino: Ino,
     /// Until it is, the rename has the directory's lock, so every lookup there is a revalidation.
@@ -35,6 +37,7 @@ impl Departures {
             let departure = Departure {
                 from: from.clone(),
                 to: to.name.clone(),
+                is_new_name_given: false,
                 node,
                 ino,
                 is_answered: false,
@@ -65,11 +68,19 @@ impl Departures {
         }
     }
 
-    /// The old parent may come with the new name.
+    /// The kernel is being given something at `dentry`.
+    pub(crate) fn give(&mut self, dentry: &Dentry) {
+        if let Some(departure) = self.0.get_mut(&dentry.parent) {
+            departure.is_new_name_given |= departure.to == dentry.name;
+        }
+    }
+
+    /// The old parent may come with the new name. That stands for the old one only if it can't be meant as it is.
     pub(crate) fn at(&self, nodes: &Nodes, dentry: &Dentry) -> Option<&Departure> {
         let departure = self.0.get(&dentry.parent)?;
         let is_back = nodes.location(departure.node)?.dentries().any(|at| *at == departure.from);
-        let is_named = [&departure.from.name, &departure.to].contains(&&dentry.name);
+        let is_garbled = departure.is_answered && !departure.is_new_name_given && dentry.name == departure.to;
+        let is_named = dentry.name == departure.from.name || is_garbled;
         (is_named && !(departure.is_answered && is_back)).then_some(departure)
     }
 

@@ -269,6 +269,31 @@ fn nor_does_a_rename_that_is_killed() {
     assert!(below.0.join("inside").exists());
 }
 
+/// In a shared directory, a mount keeps the old name of its rename while another takes the new one.
+#[test]
+fn a_directory_that_is_published_by_rename_is_gone_once_another_mount_has_claimed_it() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    // Which mount renames it to what.
+    let routes: [&[(u32, &str)]; 3] =
+        [&[(0, "p/ready")], &[(0, "q/ready"), (0, "p/ready")], &[(0, "q/ready"), (1, "p/ready")]];
+    let mut stale = Vec::new();
+    for (round, route) in routes.iter().cycle().take(12).enumerate() {
+        let at = |k, path: &str| cluster.mount(k).join(format!("{round}/{path}"));
+        ["p", "q"].iter().for_each(|dir| fs::create_dir_all(at(0, dir)).unwrap());
+        (0..6).for_each(|n| fs::write(at(n % 2, &format!("p/{n}")), "").unwrap());
+        let mut from = "p/job.tmp";
+        fs::create_dir(at(0, from)).unwrap();
+        for &(k, to) in *route {
+            fs::rename(at(k, from), at(k, to)).unwrap();
+            assert!(at(0, to).exists());
+            from = to;
+        }
+        fs::rename(at(1, from), at(1, "q/taken")).unwrap();
+        stale.extend(at(0, from).exists().then_some(round));
+    }
+    assert!(stale.is_empty(), "the name was still found in rounds {stale:?}");
+}
+
 /// The kernel takes a link off the inode that it looked up, which need not be the one that loses it.
 #[test]
 fn a_file_that_is_renamed_over_a_name_as_that_is_removed_shows_its_link_count() {

@@ -386,6 +386,55 @@ fn the_old_name_is_not_found_once_another_client_has_used_it() {
     assert_eq!(revalidate_beside_a_rename("p", used), Err(Errno::NOENT));
 }
 
+/// On an old kernel, this mount renames `x/old` along a route to `x/new`, and another client takes it from there. They share `x`.
+fn look_for_a_claimed_directory(route: &'static [&'static str]) {
+    let set_up = async |fs: Fs| fs.mkdir("x").await.map(drop);
+    let program = async move |thread: &mut Thread, root: Rc<Dentry>| {
+        let machine = Rc::clone(&thread.machine);
+        let x = thread.resolve(&path(&root, "x")).await?;
+        for n in 0..10 {
+            next_call(thread);
+            thread.mkdir(&path(&x, &format!("mine{n}"))).await?;
+            machine.scheduler.sleep(millis(50)).await;
+        }
+        let at = |it: &str| it.strip_prefix("x/").map_or_else(|| path(&root, it), |last| path(&x, last));
+        next_call(thread);
+        thread.mkdir(&at(route[0])).await?;
+        for step in route.windows(2) {
+            next_call(thread);
+            thread.rename(&at(step[0]), &at(step[1])).await?;
+        }
+        next_call(thread);
+        thread.mkdir(&path(&root, "cue")).await?;
+        machine.scheduler.sleep(millis(200)).await;
+        next_call(thread);
+        thread.resolve(&at("x/new")).await.map(drop)
+    };
+    let mut races = (0..).map(|seed| Race::with_seed(seed, set_up, program));
+    let mut race = races.find(|race| race.machine.linux.drops_names_at_once()).unwrap();
+    let share = async |fs: Fs| {
+        for n in 0..10 {
+            fs.touch(&format!("x/theirs{n}")).await.unwrap();
+            fs.sleep(millis(50)).await;
+        }
+    };
+    race.world.run(race.other, share);
+    let vfs = &race.machine.vfs;
+    race.world.await_that("it was renamed", |_| vfs.dentry(&vfs.root.child_key(&name("cue"))).is_some());
+    race.world.run(race.other, async |fs| fs.rename("x/new", "taken").await).unwrap();
+    assert_eq!(race.end().0, Err(Errno::NOENT));
+}
+
+#[test]
+fn the_new_name_is_not_found_once_another_client_has_taken_the_directory() {
+    look_for_a_claimed_directory(&["x/old", "x/new"]);
+}
+
+#[test]
+fn nor_is_it_after_a_rename_out_of_the_parent_and_back() {
+    look_for_a_claimed_directory(&["x/old", "new", "x/new"]);
+}
+
 #[test]
 #[should_panic(expected = "known issue: a dentry that is moving is dropped")]
 fn a_moving_dentry_is_kept_though_another_client_has_taken_its_old_parent() {
