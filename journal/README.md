@@ -209,6 +209,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A second's stall had known bytes stored again](bug-slow-answer-stores-known-bytes-again.md)
 - [A slow disk passed for a quick one every ten seconds](bug-slow-disk-passes-for-quick.md)
 - [An entry that took a second to reach the followers caused elections without end](bug-slow-entry-elects-for-ever.md)
+- [A new leader filled a slow link with copies of one append](bug-probes-fill-a-slow-link.md)
 - [A slow fetch let the leader's log fill its disk for good](bug-slow-fetch-fills-the-leaders-disk.md)
 - [A checkpoint's chunks were asked for again each second](bug-slow-link-gets-each-chunk-again.md)
 - [A slow S3 store was sent the same bytes for ever (H10)](bug-slow-store-gets-the-same-bytes-for-ever.md)

@@ -415,6 +415,21 @@ impl Raft {
         }
     }
 
+    /// Whatever `act` does, the probe that `server` has been sent stays the only one.
+    pub(crate) fn without_probing(&mut self, server: ServerId, act: impl FnOnce(&mut Raft)) {
+        let (id, earlier) = (raft_id(server), self.node.raft.msgs.len());
+        act(self);
+        if self.follower(server).is_some_and(|progress| progress.state == FollowerState::Probe) {
+            let raft = &mut self.node.raft;
+            let later = raft.msgs.split_off(earlier.min(raft.msgs.len()));
+            raft.msgs
+                .extend(later.into_iter().filter(|it| it.to != id || it.msg_type != MessageType::MsgAppend));
+            if let Some(progress) = raft.mut_prs().get_mut(id) {
+                progress.pause();
+            }
+        }
+    }
+
     /// Tells `leader` that this replica holds its log up to `index`, once everything so far is synced.
     pub(crate) fn acknowledge(&mut self, leader: ServerId, index: u64) {
         let reply =

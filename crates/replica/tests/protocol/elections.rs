@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use deputy_proto::ServerId;
-use deputy_replica::{MemoryDisk, Role, Waiting};
+use deputy_proto::{ServerId, decode};
+use deputy_replica::{MemoryDisk, PeerMessage, Role, Waiting};
 
 use crate::cluster::Cluster;
 
@@ -259,4 +259,31 @@ fn a_leader_stays_while_its_entries_are_arriving_if_another_would_be_as_slow() {
 fn it_goes_if_only_its_own_links_are_slow_or_if_what_arrives_is_never_for_this_shard() {
     assert!(seconds_led_over_slow_links(false, 20) <= 1);
     assert!(seconds_led_over_slow_links(true, 50) <= 32);
+}
+
+#[test]
+fn a_probe_is_not_repeated_over_a_slow_link_for_each_heartbeat_that_is_answered_before_it() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(10);
+    cluster.settle();
+    [1, 0].into_iter().for_each(|from| cluster.replica(2).on_peer_congested(ServerId(from)));
+    cluster.cut.insert((0, 2));
+    cluster.save(10);
+    cluster.run_ms(50);
+    cluster.cut.clear();
+    cluster.recording = Some(Vec::new());
+    let probes = |cluster: &Cluster| {
+        let sent = cluster.recording.iter().flatten().filter(|(_, to, _)| *to == 2);
+        let sent = sent.map(|(_, _, bytes)| format!("{:?}", decode::<PeerMessage>(bytes).unwrap()));
+        sent.filter(|message| message.contains("entries: [Entry")).count()
+    };
+    cluster.until("it is sent entries", |cluster| probes(cluster) > 0);
+    cluster.servers[2].is_log_stalled = true;
+    cluster.run_ms(2500);
+    assert_eq!(probes(&cluster), 1);
+    // It may have been lost after all.
+    cluster.run_ms(2500);
+    assert_eq!(probes(&cluster), 2);
+    cluster.servers[2].is_log_stalled = false;
+    cluster.settle();
 }
