@@ -29,6 +29,8 @@ To hold only the sender's replies was tried too. Another mount could then read t
 
 **Tests.** `builds::so_does_a_build_that_passes_for_the_leaders` in the simulator, and two in `outbox.rs`.
 
+**A bug that the fix brought,** found by a tester. Each part of a large answer waited for a commit, so on a busy shard with slow disks a listing of 200,000 names took 8 s in place of 2. Parts now pass as recalls do. Test: `so_do_the_parts_of_an_answer`.
+
 **Why two scenarios failed,** here and in two earlier trials.
 
 - `fights::a_file_that_is_replaced_…` met an old race. A rename that began just before its own release was confirmed could ask for nothing ahead, and on its second attempt it no longer tried. Now a call asks ahead until it has sent its first query.

@@ -19,7 +19,7 @@ pub struct Bulk {
     extents: Extents,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     removed: Bulk,
     added: Bulk,

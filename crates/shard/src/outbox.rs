@@ -37,13 +37,14 @@ impl Outbox {
     }
 
     /// Leases and signs of life wait for no disk. A holder's time runs from its recall, but that may not pass a grant.
+    /// A part counts for nothing without its answer, which waits.
     fn must_wait(&self, output: &Output) -> bool {
         match output {
             Output::Reply {
                 reply: Reply::Renewed { .. } | Reply::Delayed | Reply::Pong | Reply::Hail,
                 ..
             } => false,
-            Output::Reply { conn, reply: Reply::Recall(_) | Reply::Inquiry(_) } => {
+            Output::Reply { conn, reply: Reply::Recall(_) | Reply::Inquiry(_) | Reply::Part { .. } } => {
                 self.last_held.contains_key(conn)
             }
             Output::Reply { .. } | Output::Shelve { .. } => true,
@@ -126,5 +127,13 @@ mod tests {
         assert_eq!(say(outbox, said), [(2, recall.clone()), renewed]);
         outbox.on_checked(1);
         assert_eq!(say(outbox, Vec::new()), [saved(1), (1, recall)]);
+    }
+
+    #[test]
+    fn so_do_the_parts_of_an_answer() {
+        let part = Reply::Part { query: deputy_proto::QueryId(1), part: Box::default() };
+        let outbox = &mut Outbox::default();
+        outbox.on_batch_taken(1);
+        assert_eq!(say(outbox, vec![saved(1), (1, part.clone()), (2, part.clone())]), [(2, part)]);
     }
 }
