@@ -722,3 +722,31 @@ fn so_it_does_another_mounts_chmod() {
     let is_kept = keeps_a_direct_read(|cluster, _| drop(bash(&cluster.mount(1), "chmod 600 out/f")));
     assert!(is_kept, "known issue: a direct read into a mapping is lost");
 }
+
+/// As [`after_an_append`], but the first mount has also written through its descriptor.
+fn after_a_write_and(change: impl FnOnce(&File), use_it: impl FnOnce(&File, &Mapping)) -> Vec<u8> {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let [here, there] = [0, 1].map(|k| cluster.mount(k).join("f"));
+    fs::write(&here, "").unwrap();
+    let file = open_both_ways(&here);
+    file.write_all_at(&[b'a'; 100], 0).unwrap();
+    let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
+    let other = File::options().append(true).open(&there).unwrap();
+    change(&other);
+    other.sync_all().unwrap();
+    drop(other);
+    use_it(&file, &mapping);
+    file.sync_all().unwrap();
+    fs::read(&there).unwrap()
+}
+
+#[test]
+fn a_store_beside_a_writer_undoes_neither_an_append_nor_a_cut() {
+    let append = |mut file: &File| file.write_all(&[b'b'; 900]).unwrap();
+    let bytes = after_a_write_and(append, |file, mapping| {
+        mapping.store(0, b'S');
+        file.write_all_at(b"far", 5000).unwrap();
+    });
+    assert_eq!((bytes[0], &bytes[100..1000]), (b'S', &[b'b'; 900][..]));
+    assert_eq!(after_a_write_and(|file| file.set_len(3).unwrap(), |_, it| it.store(0, b'S')), b"Saa");
+}

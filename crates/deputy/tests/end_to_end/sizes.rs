@@ -13,7 +13,7 @@ use std::time::Duration;
 use deputy_local::Node;
 use rustix::fs::{SeekFrom, seek};
 
-use crate::harness::{TestCluster, under_load};
+use crate::harness::{NO_TIMEOUTS, TestCluster, under_load};
 
 const OLD: [u8; 200] = [b'o'; _];
 /// What the other mount leaves in the file.
@@ -172,5 +172,73 @@ fn a_mode_that_changed_with_the_size_reaches_the_kernel() {
         let flags = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
         let cached = rustix::fs::statx(&shared.here, "", flags, rustix::fs::StatxFlags::MODE).unwrap();
         assert_eq!(u32::from(cached.stx_mode) & 0o777, mode);
+    }
+}
+
+#[test]
+fn a_log_that_two_mounts_append_to_can_be_followed_beside_a_descriptor_that_might_map_it() {
+    use std::io::Write;
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let [here, there] = [0, 1].map(|k| cluster.mount(k).join("log"));
+    std::fs::write(&here, "x").unwrap();
+    let follower = File::options().read(true).write(true).open(&here).unwrap();
+    let [own, other] = [&here, &there].map(|path| File::options().append(true).open(path).unwrap());
+    let append = |mut log: &File, pause| {
+        log.write_all(&[b'x'; 70]).unwrap();
+        sleep(Duration::from_millis(pause));
+    };
+    let step = |thread| {
+        if thread == 0 {
+            return append(&own, 1);
+        }
+        let (mut tail, size) = ([0; 64], follower.metadata().unwrap().len());
+        follower.read_at(&mut tail, size.saturating_sub(64)).unwrap();
+    };
+    under_load(4, step, || (0..150).for_each(|_| append(&other, 20)));
+    own.sync_all().unwrap();
+}
+
+#[test]
+fn a_store_to_a_page_that_was_appended_after_another_mounts_cut_is_saved() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let script = r"python3 - <<END
+import ctypes, os
+here, there = 'mnt0/f', 'mnt1/f'
+file = os.open(here, os.O_RDWR | os.O_CREAT)
+os.write(file, b'h' * 16384)
+os.pread(file, 1, 0)
+os.truncate(there, 4096)
+os.fstat(file)
+os.pwrite(file, b'a', 0)
+open(there).read()
+os.pwritev(file, [b'x' * 8192], 0, os.RWF_APPEND)
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+ctypes.memset(libc.mmap(None, 12288, 3, 1, file, 0) + 9000, ord('S'), 1)
+os.fsync(file)
+assert open(there).read()[9000] == 'S'
+END";
+    crate::harness::bash(cluster.layout.root(), script);
+}
+
+/// A round follows the fault at once, and the store may happen to come after that.
+#[test]
+#[should_panic(expected = "known issue: a store past the old end, beside a writer")]
+fn a_store_past_the_old_end_is_saved_beside_a_descriptor_that_has_written() {
+    use crate::open_files::Mapping;
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    for round in 0..200 {
+        let [here, there] = [0, 1].map(|k| cluster.mount(k).join(round.to_string()));
+        let file = File::create_new(&here).unwrap();
+        file.write_all_at(&[b'a'; 100], 0).unwrap();
+        let mapping = Mapping::new(&file, rustix::mm::ProtFlags::WRITE).unwrap();
+        File::options().write(true).open(&there).unwrap().write_all_at(&[b'b'; 900], 100).unwrap();
+        mapping.store(500, b'S');
+        file.sync_all().unwrap();
+        assert_eq!(
+            std::fs::read(&there).unwrap()[500],
+            b'S',
+            "known issue: a store past the old end, beside a writer"
+        );
     }
 }

@@ -4,13 +4,16 @@
 //! small, stores are left out, and the rest is zeroed when a call raises it. If it is too large, the file grows again.
 //! So where there may be stores, the read waits until the kernel has the true size.
 //! A round can't bring that, since it drops the pages first, and this one is locked.
+//!
+//! Nor does the kernel take a size during a write that extends the file, and that may be waiting for this page. So beside a
+//! descriptor that has been written through, the read does not wait. Write-backs then leave out what lies past the end.
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use deputy_client::op;
-use deputy_kernel_cache::NodeId;
+use deputy_kernel_cache::{Hold, KernelCache, NodeId};
 use deputy_proto::{Ino, Instant};
 use parking_lot::Mutex;
 
@@ -19,9 +22,8 @@ use crate::errno::{Errno, Result};
 use crate::host::{Host, Job};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
-/// The kernel takes no size during a write that extends the file, and that may be waiting for this page. So after this many
-/// tries the read fails, which lets the page go. The kernel then reads it again.
-const TRIES: u32 = 100;
+/// After so many, the read goes on as it does beside a writer.
+const TRIES: u32 = 20;
 const LOOKS: u32 = 20;
 /// A `stat` may be waiting for a page that the change itself has locked.
 const PATIENCE_WITH_STAT: Duration = Duration::from_secs(1);
@@ -56,8 +58,11 @@ impl<H: Host> Server<H> {
         if !is_wrong().await? {
             return Ok(());
         }
-        self.host.let_readers_pass(node).await;
-        for _ in 0..TRIES {
+        let has_writer = || self.shields.lock().has_writer(ino);
+        if !has_writer() {
+            self.host.let_readers_pass(node).await;
+        }
+        for _ in (0..TRIES).take_while(|_| !has_writer()) {
             // Once the kernel has taken a size, this `stat` goes on to wait for our page. That size may be an old one too.
             let stat = self.start_stat(ino);
             for _ in 0..LOOKS {
@@ -66,12 +71,18 @@ impl<H: Host> Server<H> {
                 if !is_wrong().await? {
                     self.fence_without_round(node).await;
                     return Ok(());
-                } else if has_ended {
+                } else if has_ended || has_writer() {
                     break;
                 }
             }
         }
-        Err(Errno::IO)
+        let start = bytes.end.min(self.host.cached_size(node).await.map_err(|_| Errno::IO)?);
+        self.shields.lock().leave_out(ino, start..(start + 1).next_multiple_of(self.host.page_bytes()));
+        // A round has the page read again, once the kernel has the size.
+        if let Hold::Needs(round) = self.with(|cache: &mut KernelCache| cache.settle_anew(ino)).await {
+            self.host.start(Job::Settle(round));
+        }
+        Ok(())
     }
 
     fn start_stat(&self, ino: Ino) -> Weak<()> {
