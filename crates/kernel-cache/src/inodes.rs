@@ -85,6 +85,8 @@ struct Inode {
     may_have_pages: bool,
     /// This mount has changed the mtime, and the pages are right. The kernel would drop them all if it took that.
     hides_mtime: bool,
+    /// Its last write made the file longer. A reply that shows that size must not be discarded, as the write's may be unfiled.
+    has_grown: bool,
     /// Only a read brings a page of a hole into the cache.
     has_read_pages: bool,
     /// Open descriptors that can write.
@@ -229,6 +231,7 @@ impl Inodes {
         if offset != write.offset {
             inode.ends.add(*size);
         }
+        inode.has_grown = end > *size || write.appends;
         *size = end.max(*size);
         let pages = inode.may_have_pages
             && !(is_shielded && offset == write.offset)
@@ -312,7 +315,7 @@ impl Inodes {
     }
 
     pub(crate) fn hides_mtime(&self, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|inode| inode.hides_mtime && inode.writers > 0)
+        self.0.get(&node).is_some_and(|inode| inode.hides_mtime && !inode.has_grown && inode.writers > 0)
     }
 
     /// The kernel takes the end of a short read for the end of the file, unless it discards that too.
