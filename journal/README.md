@@ -121,7 +121,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A write that fails spoils a mapped page](bug-failed-write-spoils-a-mapped-page.md)
 - [A far holder was slow to greet a new leader again, and was evicted](bug-far-holder-passes-its-new-leader-by.md)
 - [A far holder voided its own welcome, and was evicted](bug-far-holder-voids-its-welcome.md)
-- [The lead was handed back before a far holder had found it, and that was evicted](bug-lead-handed-back-too-soon.md)
 - [W3: a file that its directory left behind lost its order](bug-file-left-behind-loses-its-order.md)
 - [H2: two upgrades of a shared `flock` hung](bug-flock-upgrades-hang.md)
 - [One client's flood keeps a dead holder for good](bug-flood-keeps-a-dead-holder.md)
@@ -140,8 +139,8 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A shard with one huge directory could write no checkpoint](bug-huge-directory-gets-no-checkpoint.md)
 - [A listing that fits in no reply never ends](bug-huge-listing-never-ends.md)
 - [A leader whose disk hangs keeps the lead, after one slow sync elsewhere](bug-hung-leader-stays-after-a-slow-sync.md)
-- [A first `deputy up` that was interrupted could not be run again](bug-interrupted-first-up.md)
 - [Idle threads kept so much memory that an empty file system was full](bug-idle-threads-keep-memory.md)
+- [A first `deputy up` that was interrupted could not be run again](bug-interrupted-first-up.md)
 - [The keeper can miss a caller of syncfs](bug-keeper-misses-a-running-caller.md)
 - [A killed mount waits for its own answer](bug-killed-mount-waits-for-itself.md)
 - [A mapped page at the old end lost stores, and zeroed another mount's bytes](bug-last-page-loses-bytes.md)
@@ -150,6 +149,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W2: a late release dropped the next descriptor's lock](bug-late-release-drops-a-lock.md)
 - [W5: a deposed leader's late welcome took a mount back](bug-late-welcome-of-a-deposed-leader.md)
 - [A late write put the marks back for good](bug-late-write-puts-the-marks-back.md)
+- [The lead was handed back before a far holder had found it, and that was evicted](bug-lead-handed-back-too-soon.md)
 - [`link` refused a file that had a name](bug-link-finds-no-links.md)
 - [A listing froze and evicted a writer of many names (P2)](bug-listing-freezes-a-writer.md)
 - [A mount that lists a huge directory is evicted](bug-listing-is-one-reply.md)
@@ -188,8 +188,8 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A running majority that an override had passed over went on confirming changes](bug-passed-over-majority-goes-on.md)
 - [Servers that an override had passed over did harm on their return (L6)](bug-passed-over-servers-return.md)
 - [Anybody could read private files from a server's disk or a directory store (S2)](bug-private-bytes-readable-on-disk.md)
-- [Past a million random names, creates in a directory slowed to 130 a second](bug-random-names-slow-a-huge-directory.md)
 - [A lookup beside a rename or a `chmod` unmounted what was below (mostly mended)](bug-raced-lookup-unmounts.md)
+- [Past a million random names, creates in a directory slowed to 130 a second](bug-random-names-slow-a-huge-directory.md)
 - [A holder that waited for another shard was evicted for a short cut](bug-rare-reports-shorten-the-patience.md)
 - [A read got a zero that was never in the file](bug-read-gets-a-zero-at-the-end.md)
 - [After `mount -o remount,ro`](bug-read-only-remount.md)

@@ -10,6 +10,9 @@ That is not enough, since the kernel drops them all by itself when it takes a ne
 
 **Test.** `mapped_pages::a_direct_read_into_a_mapping_outlasts_its_mounts_write_to_another_page`.
 
+**A bug that the fix brought,** found while another was traced. A reply that showed the size of an append was discarded too, so a program that mapped what `fstat` had just shown could get `SIGBUS` or zeros.
+Now none is after a write that makes the file longer, which therefore still drops all pages. Test: `a_getattr_that_shows_the_size_of_this_mounts_append_is_not_discarded`.
+
 **Cost.** Once a file that is open with `O_RDWR` has been written, each getattr and lookup of it takes one more notification, and the kernel asks again for its ACL. It keeps its pages, though.
 
 **Still open,** with `so_it_does_another_mounts_chmod` expected to fail: any change by another mount, the end of a lease, a truncation, and a write to those very pages. Buffers that are registered with io_uring should fare the same; that was not run.
