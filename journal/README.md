@@ -90,6 +90,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [L11: an append by flag overwrites another mount's](bug-append-by-flag-overwrites.md)
 - [An append of many pieces was torn](bug-append-of-many-pieces.md)
 - [An append was split if `O_APPEND` came from `fcntl`](bug-append-split-at-a-page.md)
+- [Stores to a page that the mount had just appended were refused](bug-appended-page-counts-as-stale.md)
 - [After an override from backups older than a move, a shard had no leader for good](bug-backup-from-before-a-move.md)
 - [A damaged, old or unsaved roster stopped the cluster, or stranded a server (H7)](bug-bad-roster-strands-a-server.md)
 - [`deputy bench` succeeded although sessions were evicted](bug-bench-passes-over-evictions.md)

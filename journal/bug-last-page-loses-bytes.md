@@ -14,8 +14,14 @@ The simulator's kernel has neither rule, and the checker always looks at the siz
 Found by the two tests of a store after a lookup, of which the real one failed 12 runs in 24. The read now passes a fence too, unless the inode's lock is taken. That costs it about ten more requests.
 
 **A bug that the fix brought.** Found by a tester of the fixes. On one mount, following a file that grew through an `O_RDWR` descriptor stalled for 5 to 10 s, and could give `SIGBUS`. The read waited for the size of a write that was waiting for its page.
-Now it waits only after another mount's change: `a_read_waits_for_another_mounts_size_and_not_for_its_own`. The stall is still possible if such a change comes just then.
+Now it waits only after another mount's change: `a_read_waits_for_another_mounts_size_and_not_for_its_own`.
+
+**That was not enough.** Another tester had two mounts append to a log beside an idle `O_RDWR` descriptor, and every run stalled for 10 to 20 s, with `EIO` and `SIGBUS`. Seed 887 gave the `EIO` too. To give up sooner still left stalls of a second.
+Now no read waits beside a descriptor that has been written through, and none fails. Write-backs leave out what lies past the end until a round has had the page read again, so the other mount's work stands.
+Tests: `sizes::a_log_that_two_mounts_append_to…` and `mapped_pages::a_store_beside_a_writer…`.
+
+**Still open.** In that case a store into the new part of the page is lost as before, until that round has ended: `a_store_past_the_old_end_is_saved_beside…` is expected to fail. A fuzzer that never asks for the size met that in one file of 249.
 
 **Tests.** `mapped_pages::a_store_into_what_another_mount_has_appended…`, and the one after it.
 
-**Cost.** A few requests for the first such read after another mount's change. If the kernel takes no size in 100 tries, the read fails. The kernel repeats it; if that fails too, the program gets `EIO` or `SIGBUS`.
+**Cost.** A few requests for the first such read after another mount's change.

@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use deputy_client::op;
-use deputy_kernel_cache::{Hold, KernelCache, NodeId};
+use deputy_kernel_cache::NodeId;
 use deputy_proto::{Ino, Instant};
 use parking_lot::Mutex;
 
@@ -79,9 +79,7 @@ impl<H: Host> Server<H> {
         let start = bytes.end.min(self.host.cached_size(node).await.map_err(|_| Errno::IO)?);
         self.shields.lock().leave_out(ino, start..(start + 1).next_multiple_of(self.host.page_bytes()));
         // A round has the page read again, once the kernel has the size.
-        if let Hold::Needs(round) = self.with(|cache: &mut KernelCache| cache.settle_anew(ino)).await {
-            self.host.start(Job::Settle(round));
-        }
+        self.host.start(Job::Rounds(self.with(|cache| cache.doubt_all(ino)).await));
         Ok(())
     }
 
