@@ -119,7 +119,7 @@ fn release_idle_orphans(wb: &mut Writeback<'_>) {
     let is_idle = |&ino: &Ino| {
         let node = &wb.cache[ino];
         wb.rt.now().since(node.used_at()) >= ORPHAN_IDLE
-            && (!node.is_dir() || node.is_unchanged())
+            && node.dir().is_none_or(|dir| !dir.is_removed_here)
             && may_release(wb, ino)
     };
     for ino in wb.cache.orphans().filter(is_idle).collect::<Vec<_>>() {

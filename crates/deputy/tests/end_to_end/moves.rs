@@ -481,3 +481,22 @@ fn a_directory_that_its_own_mount_has_removed_lasts_while_it_is_open() {
         dir.set_permissions(PermissionsExt::from_mode(0o700)).unwrap();
     }
 }
+
+/// This kernel has not heard of the removal, so it does not forget the directory.
+#[test]
+fn one_that_another_mount_has_removed_is_freed_though_this_one_has_changed_it_since() {
+    let cluster = TestCluster::up("--mounts 2");
+    let inodes = || rustix::fs::statvfs(cluster.mount(1)).map(|it| it.f_files - it.f_ffree).unwrap();
+    let before = inodes();
+    for name in ["a", "b", "c"] {
+        fs::create_dir(cluster.mount(0).join(name)).unwrap();
+        let dir = File::open(cluster.mount(0).join(name)).unwrap();
+        fs::remove_dir(cluster.mount(1).join(name)).unwrap();
+        // This may give `ESTALE`.
+        let _ = dir.set_permissions(PermissionsExt::from_mode(0o700));
+    }
+    bash(&cluster.mount(0), "sync -f .");
+    // An orphan is kept for this long.
+    thread::sleep(Duration::from_secs(10));
+    eventually("they are freed", || inodes() == before);
+}
