@@ -34,3 +34,4 @@ A request can also come with the old parent and the new name. To spare that [bro
 
 **Cost.** Before 7.3, a lookup of a directory's last old name reads `/proc`, for as long as the mount holds that name. It may find the old name while the rename has yet to return, though another mount has seen the new one.
 A directory's rename to a longer name takes 1 to 50 ms more if others have just searched its parent, and paths through that wait until its caller has run.
+That wait has no limit, and no test. Beside a caller with 2 % of a CPU, another user's `stat` took up to 985 ms, where it had taken 83.
