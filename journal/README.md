@@ -135,6 +135,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A full Garage got a healthy mount evicted (P3)](bug-full-store-evicts-a-healthy-mount.md)
 - [A store that was full to its last block never freed shared packs (H6)](bug-full-store-keeps-shared-packs.md)
 - [A guest of `make test` stalled](bug-guest-stalls-in-boot.md)
+- [An override just after a restart ended all sessions](bug-hasty-override-ends-sessions.md)
 - [After an override, newly synced files gave EIO (L7)](bug-holes-are-shared-after-an-override.md)
 - [A directory of millions of names has its shard change leader again and again](bug-huge-directory-changes-leaders.md)
 - [A shard with one huge directory could write no checkpoint](bug-huge-directory-gets-no-checkpoint.md)
@@ -189,6 +190,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A running majority that an override had passed over went on confirming changes](bug-passed-over-majority-goes-on.md)
 - [Servers that an override had passed over did harm on their return (L6)](bug-passed-over-servers-return.md)
 - [Anybody could read private files from a server's disk or a directory store (S2)](bug-private-bytes-readable-on-disk.md)
+- [A new leader filled a slow link with copies of one append](bug-probes-fill-a-slow-link.md)
 - [A lookup beside a rename or a `chmod` unmounted what was below (mostly mended)](bug-raced-lookup-unmounts.md)
 - [Past a million random names, creates in a directory slowed to 130 a second](bug-random-names-slow-a-huge-directory.md)
 - [A holder that waited for another shard was evicted for a short cut](bug-rare-reports-shorten-the-patience.md)
@@ -210,7 +212,6 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A second's stall had known bytes stored again](bug-slow-answer-stores-known-bytes-again.md)
 - [A slow disk passed for a quick one every ten seconds](bug-slow-disk-passes-for-quick.md)
 - [An entry that took a second to reach the followers caused elections without end](bug-slow-entry-elects-for-ever.md)
-- [A new leader filled a slow link with copies of one append](bug-probes-fill-a-slow-link.md)
 - [A slow fetch let the leader's log fill its disk for good](bug-slow-fetch-fills-the-leaders-disk.md)
 - [A checkpoint's chunks were asked for again each second](bug-slow-link-gets-each-chunk-again.md)
 - [A slow S3 store was sent the same bytes for ever (H10)](bug-slow-store-gets-the-same-bytes-for-ever.md)

@@ -1,6 +1,6 @@
 # An append was split if `O_APPEND` came from `fcntl`
 
-**How it showed.** Known since [the verdicts on the kernel](kernel-verdicts.md). One mount appended 300 records of 5,000 bytes beside another's appends, and nearly all were torn.
+**How it showed.** Found by reading, for [the verdicts on the kernel](kernel-verdicts.md). One mount appended 300 records of 5,000 bytes beside another's appends, and nearly all were torn.
 
 **Cause.** `F_SETFL` sends no request, so a descriptor that can read stays with the page cache. There a request ends with any page that it only partly fills and has not read. Each was put at the end by itself.
 The simulator's files have one page, and the checker opens with `O_APPEND`.

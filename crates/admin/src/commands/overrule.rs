@@ -9,8 +9,9 @@ use deputy_cluster::ClusterOption;
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Role, Status, Waiting};
 
-use crate::{Admin, AdminError, Call};
+use crate::{Admin, AdminError, Call, ClusterStatus};
 
+const GREETING_TIME: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const ELECTION_TIME: Duration = Duration::from_secs(8);
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -39,7 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         bail!(AdminError::NoSuchShard(shard));
     }
     let mut admin = Admin::new(&cluster)?;
-    let statuses = admin.cluster_status();
+    let statuses = once_acquainted(&mut admin);
     let mut waiting = Vec::new();
     // Where there is a leader, a replica that waits will catch up by itself.
     let stuck = |&shard: &ShardId| only.is_none_or(|only| only == shard) && statuses.leader(shard).is_none();
@@ -86,6 +87,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         false => println!("Not every shard serves yet. `deputy status` says why."),
     }
     Ok(())
+}
+
+/// A replica that has yet to hear from one that runs may take its own log for the best, and so end all sessions. Those that
+/// can't reach each other are not waited for long.
+fn once_acquainted(admin: &mut Admin) -> ClusterStatus {
+    let began = Instant::now();
+    loop {
+        let statuses = admin.cluster_status();
+        let runs = |server: &ServerId| matches!(statuses.servers.get(server), Some(Ok(_)));
+        let mut reasons = statuses.answers().flat_map(|it| &it.shards).map(|it| &it.replica.waiting);
+        let lacks_news =
+            reasons.any(|it| matches!(it, Some(Waiting::Peers { silent }) if silent.iter().any(runs)));
+        drop(reasons);
+        if !lacks_news || began.elapsed() > GREETING_TIME {
+            return statuses;
+        }
+        sleep(POLL_INTERVAL);
+    }
 }
 
 /// A server that the shard has left, and whose log is longer than any member's, with the ends of both.

@@ -5,7 +5,6 @@ use std::path::Path;
 use deputy_admin::commands::{evict, overrule};
 use deputy_admin::{AdminError, Holder};
 use deputy_proto::{Ino, Mode, Reply, ServerId, ShardId, Span};
-use deputy_replica::Waiting;
 
 use crate::harness::{FIRST, ROOT_SHARD, TestCluster, eventually};
 use crate::wire::{Wire, Writer};
@@ -76,7 +75,6 @@ fn a_shard_that_waits_for_a_dead_server_says_so_and_can_be_overruled() {
     });
     cluster.running.clear();
     [0, 1].into_iter().for_each(|id| cluster.restart(ServerId(id)));
-    // One that has yet to hear from the other may take its own log for the best, and so end all sessions.
     eventually("both say that they wait", || {
         let statuses = cluster.admin().cluster_status();
         assert!(statuses.leader(ROOT_SHARD).is_none());
@@ -91,7 +89,7 @@ fn a_shard_that_waits_for_a_dead_server_says_so_and_can_be_overruled() {
             .answers()
             .all(|server| {
                 server.shards[0].core.is_some()
-                    && server.shards[0].replica.waiting == Some(Waiting::Peers { silent: vec![ServerId(2)] })
+                    && server.shards[0].replica.waiting.as_ref().is_some_and(|why| why.can_be_overridden())
             })
             .then_some(())
     });
