@@ -17,10 +17,11 @@ Found by the two tests of a store after a lookup, of which the real one failed 1
 Now it waits only after another mount's change: `a_read_waits_for_another_mounts_size_and_not_for_its_own`.
 
 **That was not enough.** Another tester had two mounts append to a log beside an idle `O_RDWR` descriptor, and every run stalled for 10 to 20 s, with `EIO` and `SIGBUS`. Seed 887 gave the `EIO` too. To give up sooner still left stalls of a second.
-Now no read waits beside a descriptor that has been written through, and none fails. Write-backs leave out what lies past the end until a round has had the page read again, so the other mount's work stands.
+Now no read waits beside a descriptor that has been written through, and none fails. Write-backs leave out the zeros past the end until a round has had the page read again, so the other mount's work stands.
+At first they left out every byte there. A tester found that this lost stores into room that the mount itself had just allocated: `a_store_into_room_that_is_allocated_after…`.
 Tests: `sizes::a_log_that_two_mounts_append_to…` and `mapped_pages::a_store_beside_a_writer…`.
 
-**Still open.** In that case a store into the new part of the page is lost as before, until that round has ended: `a_store_past_the_old_end_is_saved_beside…` is expected to fail. A fuzzer that never asks for the size met that in one file of 249.
+**Still open.** In that case a store into the new part of the page is lost as before until the kernel has the size, and a store of zeros until that round has ended: `a_store_past_the_old_end_is_saved_beside…` is expected to fail. A fuzzer that never asks for the size met that in one file of 249.
 
 **Tests.** `mapped_pages::a_store_into_what_another_mount_has_appended…`, and the one after it.
 

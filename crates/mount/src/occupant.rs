@@ -43,7 +43,7 @@ pub(crate) fn ensure_vacant(path: &Path) -> Result<()> {
 pub(crate) fn reserve(path: &Path) -> Result<impl Sized + use<>> {
     // Mount points may share a lock, so that there are only so many files.
     let number = xxh3_64(path.file_name().unwrap_or_default().as_bytes()) as u8;
-    let name = Path::new(SOCKETS).join(format!("lock-{number}"));
+    let name = Path::new(SOCKETS).join(format!(".lock-{number}"));
     let lock = || {
         fs::create_dir_all(SOCKETS)?;
         let file = File::options().append(true).create(true).mode(0o600).open(&name)?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_client::{Call, CallId, Caller, Credentials, Done, FsError, Handle, Purge};
-use deputy_kernel_cache::{Essentials, NodeId, Settle, Ticket, Tid};
+use deputy_kernel_cache::{Essentials, NodeId, Settle, Tid};
 use deputy_proto::{Ino, Instant, Name};
 
 use crate::errno::Result;
@@ -35,8 +35,6 @@ pub trait Runtime {
 #[derive(Debug)]
 pub enum Job {
     Settle(Settle),
-    /// Sees to the rounds that a request with this ticket would wait for.
-    Rounds(Ticket),
     DropPages(Suspects, Arc<OnceLock<Tid>>),
     Purge(Purge),
     /// The pointer lives until [`Kernel::own_stat`] has returned.

@@ -72,6 +72,8 @@ struct File {
     shields: Vec<Shield>,
     /// What remains of the others: whether a write-back of those bytes is refused.
     dropped: RangeMap<u64, bool>,
+    /// These were read while the kernel had the wrong size, so a zero there may be its own doing.
+    past_the_end: RangeSet<u64>,
 }
 
 struct Shield {
@@ -122,8 +124,8 @@ impl Shields {
     }
 
     /// Of write-backs, until those bytes are read again or written.
-    pub(crate) fn leave_out(&mut self, ino: Ino, range: Range<u64>) {
-        self.with(ino, |file| file.dropped.insert(range, false));
+    pub(crate) fn leave_out_zeros(&mut self, ino: Ino, range: Range<u64>) {
+        self.with(ino, |file| file.past_the_end.insert(range));
     }
 
     pub(crate) fn released(&mut self, ino: Ino, handle: Handle) {
@@ -134,6 +136,7 @@ impl Shields {
             file.mappers.remove(&handle);
             if file.mappers.is_empty() {
                 file.dropped.clear();
+                file.past_the_end.clear();
             }
         });
     }
@@ -197,7 +200,12 @@ impl Shields {
                 }
                 left_out.insert(at.clone());
             }
-            Some(left_out.gaps(&range).collect())
+            let doubtful = file.past_the_end.overlapping(&range).flat_map(|at| at.clone());
+            let zeros = doubtful.filter(|at| range.contains(at) && data[(at - offset) as usize] == 0);
+            left_out.extend(zeros.map(|at| at..at + 1));
+            let parts = Vec::from_iter(left_out.gaps(&range));
+            parts.iter().for_each(|part| file.past_the_end.remove(part.clone()));
+            Some(parts)
         })
     }
 
@@ -279,6 +287,7 @@ impl File {
         if !range.is_empty() {
             self.shields.iter_mut().for_each(|shield| shield.bytes.remove(range.clone()));
             self.dropped.remove(range.clone());
+            self.past_the_end.remove(range.clone());
         }
     }
 }

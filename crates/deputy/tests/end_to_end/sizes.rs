@@ -221,7 +221,6 @@ END";
     crate::harness::bash(cluster.layout.root(), script);
 }
 
-/// A round follows the fault at once, and the store may happen to come after that.
 #[test]
 #[should_panic(expected = "known issue: a store past the old end, beside a writer")]
 fn a_store_past_the_old_end_is_saved_beside_a_descriptor_that_has_written() {
@@ -240,5 +239,28 @@ fn a_store_past_the_old_end_is_saved_beside_a_descriptor_that_has_written() {
             b'S',
             "known issue: a store past the old end, beside a writer"
         );
+    }
+}
+
+#[test]
+fn a_store_into_room_that_is_allocated_after_another_mounts_cut_is_saved() {
+    use crate::open_files::Mapping;
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    for round in 0..40 {
+        let [here, there] = [0, 1].map(|k| cluster.mount(k).join(round.to_string()));
+        let file = File::create_new(&here).unwrap();
+        file.write_all_at(&[b'a'; 1000], 0).unwrap();
+        let map = || Mapping::new(&file, rustix::mm::ProtFlags::READ | rustix::mm::ProtFlags::WRITE).unwrap();
+        let load = |_| {
+            let mapping = map();
+            (0..100_000).for_each(|_| _ = mapping.load(0));
+        };
+        under_load(1, load, || {
+            File::options().write(true).open(&there).unwrap().set_len(100).unwrap();
+            rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, 3000).unwrap();
+            map().store(500, b'S');
+            file.sync_all().unwrap();
+        });
+        assert_eq!(std::fs::read(&there).unwrap()[500], b'S', "round {round}");
     }
 }

@@ -62,17 +62,6 @@ impl<H: Host> Server<H> {
         }
     }
 
-    pub(super) async fn see_to_rounds(&self, ticket: Ticket) {
-        loop {
-            let progress = self.holds.next_progress();
-            match self.with(|cache| cache.poll_hold(ticket)).await {
-                Hold::Over => return,
-                Hold::Lasts => drop(progress.await),
-                Hold::Needs(round) => return self.host.start(Job::Settle(round)),
-            }
-        }
-    }
-
     pub(super) async fn settle(&self, round: Settle) {
         let node = round.node;
         if round.drops_pages {

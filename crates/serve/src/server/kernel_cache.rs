@@ -16,7 +16,6 @@ impl<H: Host> Server<H> {
     pub async fn run(&self, job: Job) {
         match job {
             Job::Settle(round) => self.settle(round).await,
-            Job::Rounds(ticket) => self.see_to_rounds(ticket).await,
             Job::DropPages(suspects, dropper) => self.drop_pages(suspects, dropper).await,
             Job::Purge(purge) => self.purge(purge).await,
             Job::Stat(node, _token) => drop(self.host.own_stat(node).await),

@@ -6,7 +6,7 @@
 //! A round can't bring that, since it drops the pages first, and this one is locked.
 //!
 //! Nor does the kernel take a size during a write that extends the file, and that may be waiting for this page. So beside a
-//! descriptor that has been written through, the read does not wait. Write-backs then leave out what lies past the end.
+//! descriptor that has been written through, the read does not wait. Write-backs then leave out the zeros past the end.
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -77,9 +77,9 @@ impl<H: Host> Server<H> {
             }
         }
         let start = bytes.end.min(self.host.cached_size(node).await.map_err(|_| Errno::IO)?);
-        self.shields.lock().leave_out(ino, start..(start + 1).next_multiple_of(self.host.page_bytes()));
-        // A round has the page read again, once the kernel has the size.
-        self.host.start(Job::Rounds(self.with(|cache| cache.doubt_all(ino)).await));
+        self.shields.lock().leave_out_zeros(ino, start..(start + 1).next_multiple_of(self.host.page_bytes()));
+        // The next getattr has the page read again. A round that began now would race the writer, and zero its bytes.
+        self.with(|cache| cache.doubt_all(ino)).await;
         Ok(())
     }
 
