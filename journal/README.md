@@ -145,7 +145,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A first `deputy up` that was interrupted could not be run again](bug-interrupted-first-up.md)
 - [The keeper can miss a caller of syncfs](bug-keeper-misses-a-running-caller.md)
 - [A killed mount waits for its own answer](bug-killed-mount-waits-for-itself.md)
-- [A mapped page at the old end lost stores, and zeroed another mount's bytes](bug-last-page-loses-bytes.md)
+- [A mapped page at the old end lost stores, and zeroed another mount's bytes (half open)](bug-last-page-loses-bytes.md)
 - [A founder deposed a new shard's healthy leader](bug-late-founder-deposes-the-leader.md)
 - [A lookup or a rename that was filed late gave `ELOOP`](bug-late-lookup-finds-a-loop.md)
 - [W2: a late release dropped the next descriptor's lock](bug-late-release-drops-a-lock.md)

@@ -1,4 +1,4 @@
-# A mapped page at the old end lost stores, and zeroed another mount's bytes
+# A mapped page at the old end lost stores, and zeroed another mount's bytes (half open)
 
 **How it showed.** Found by a tester of the clients, with no fault. Mount a maps a file of 100 bytes, and b appends 900 and syncs. A store by a to byte 500 was dropped, though every sync succeeded.
 On Linux 7.3, a store to byte 0 and then `fchmod`, `ftruncate`, `fallocate` or a far `pwrite` saved zeros over all 900.
@@ -6,23 +6,24 @@ On Linux 7.3, a store to byte 0 and then `fchmod`, `ftruncate`, `fallocate` or a
 **Cause.** A fault reads the page with no getattr before it, so the page had 1,000 bytes while the kernel's size was 100. The kernel cuts a write-back at its size, and zeroes the page from there when a call raises that.
 The simulator's kernel has neither rule, and the checker always looks at the size first.
 
-**Fix.** If the file may be mapped for writing, such a read is answered only when the kernel has the true size. The mount brings that with a `stat` of its own (`serve/src/server/last_page.rs`).
+**Fix.** If the file may be mapped for writing, and such a page is read while the kernel has the wrong size, write-backs leave out the zeros past the end (`serve/src/server/last_page.rs`).
+That lasts until those bytes are read again or written. So the other mount's bytes stand.
 
-**A bug that the fix brought.** `sizes::threads_that_read…` all but stopped. Before a size is raised [the file's readers must pass](bug-read-gets-a-zero-at-the-end.md), and the one that waited for this very page counted as starved, for half a second each time. Now only a runnable one does.
+**Tests.** `mapped_pages::a_store_below_the_old_end_leaves…` and `a_store_beside_a_writer…`.
 
-**A bug that the fix brought.** No [fence](bug-append-by-flag-overwrites.md#flags-that-cant-be-read) followed that size. So a write through io_uring at the old end was refused, and that made the page's stores a loud loss.
-Found by the two tests of a store after a lookup, of which the real one failed 12 runs in 24. The read now passes a fence too, unless the inode's lock is taken. That costs it about ten more requests.
+**Cost.** Two calls for such a read, and a round at the next getattr.
 
-**A bug that the fix brought.** Found by a tester of the fixes. On one mount, following a file that grew through an `O_RDWR` descriptor stalled for 5 to 10 s, and could give `SIGBUS`. The read waited for the size of a write that was waiting for its page.
-Now it waits only after another mount's change: `a_read_waits_for_another_mounts_size_and_not_for_its_own`.
+**Still open.** The store into the new part is lost, since no request ever carries it: `a_store_into_what_another_mount_has_appended…` is expected to fail. Once a call has raised the kernel's size, only a store of zeros is.
 
-**That was not enough.** Another tester had two mounts append to a log beside an idle `O_RDWR` descriptor, and every run stalled for 10 to 20 s, with `EIO` and `SIGBUS`. Seed 887 gave the `EIO` too. To give up sooner still left stalls of a second.
-Now no read waits beside a descriptor that has been written through, and none fails. Write-backs leave out the zeros past the end until a round has had the page read again, so the other mount's work stands.
-At first they left out every byte there. A tester found that this lost stores into room that the mount itself had just allocated: `a_store_into_room_that_is_allocated_after…`.
-Tests: `sizes::a_log_that_two_mounts_append_to…` and `mapped_pages::a_store_beside_a_writer…`.
+## Attempts that failed
 
-**Still open.** In that case a store into the new part of the page is lost as before until the kernel has the size, and a store of zeros until that round has ended: `a_store_past_the_old_end_is_saved_beside…` is expected to fail. A fuzzer that never asks for the size met that in one file of 249.
+**Holding the read until a `stat` of the mount's own had brought the size** saved that store too, and was undone. Testers found one new bug after another in it:
 
-**Tests.** `mapped_pages::a_store_into_what_another_mount_has_appended…`, and the one after it.
+- The reader of that very page counted as starved, for half a second each time. Now only a runnable one does.
+- No [fence](bug-append-by-flag-overwrites.md#flags-that-cant-be-read) followed the size, so a write through io_uring was refused.
+- The kernel takes no size during a write that extends the file, and that was waiting for the page. A log that two mounts appended to stalled for 10 to 20 s, with `EIO` and `SIGBUS`: `sizes::a_log_that_two_mounts_append_to…`.
+- Worst, the kernel cuts its pages to the size only when it gets the page's lock, and a write can get that first. One plain `pwrite` in four after another mount's cut was saved as zeros: `sizes::a_write_after_another_mounts_cut…`.
 
-**Cost.** A few requests for the first such read after another mount's change.
+**Starting a round just after the read** zeroed such writes too, in 26 tries of 600. So a round that some program's `stat` starts can probably do that as well. That was not seen, and has no test.
+
+**Leaving out every byte past the end** lost stores into room that the mount had just allocated: `sizes::a_store_into_room_that_is_allocated…`.

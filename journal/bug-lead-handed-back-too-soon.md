@@ -22,5 +22,5 @@ The simulator's connections are made at once, so it saw nothing. The new tests s
 With real processes, the first case evicted nobody in 6 tries, at 1.4 and 1.5 s, nor in 21 with earlier forms of the fix. Without it, it did in 3 of 3.
 
 **Cost.** Beside a dead or far mount, the lead goes back up to 5 s after an election, and not 1 s. Among ten clients or more, one that can't reach the successor delays a transfer by 3 s.
-A dead holder costs a reader no more. But the reader now waits for the live one: 4.5 to 4.7 s if that is 1.4 s away. At 1.5 s, with a restart after 0.1 s, it was 7.6 to 7.8 s, which breaks promise 3 as other waits beside far mounts do. Probably the lead went back in mid-recall; that was not traced.
+A reader that meets a dead holder just as the lead goes back can wait 3.9 s in place of 2.3. At worst, a dead holder costs a reader no more. But the reader now waits for the live one: 4.5 to 4.7 s if that is 1.4 s away. At 1.5 s, with a restart after 0.1 s, it was 7.6 to 7.8 s, which breaks promise 3 as other waits beside far mounts do. Probably the lead went back in mid-recall; that was not traced.
 The eviction had ended the wait after 3.9 s.

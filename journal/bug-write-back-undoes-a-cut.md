@@ -5,12 +5,10 @@
 **Cause.** The fault's read is short, but the kernel takes no size from it if anything has invalidated the attributes meanwhile. It then writes the page back as far as its old size.
 The simulator's kernel has no stores, and the checker always looks at the size first.
 
-**Fix.** As for [a file that has grown](bug-last-page-loses-bytes.md): the read is answered only when the kernel has the true size. A store to a page past the end then gives `SIGBUS`.
-Cutting the write-back short would have dropped such a store in silence.
-
-**A fault of that earlier fix,** found by reading, and with no test. The mount's `stat` goes on to cut the kernel's pages to the size that it brought, and nothing waited for that.
-A slow one could have zeroed what the program had added since. Now the file's changes wait for it, for up to a second, since it may itself be waiting for their page. A `stat` that is starved for longer could still do that.
+**Fix.** As for [a file that has grown](bug-last-page-loses-bytes.md): write-backs leave out the zeros past the true end. That file has the attempts that failed.
 
 **Test.** `mapped_pages::a_store_leaves_a_file_as_short_as_another_mount_has_cut_it`.
 
 **Cost.** The same as there, for the first short read after a cut.
+
+**Still open.** A store that is itself past the new end is saved, and so makes the file longer, where a local disk would drop it or give `SIGBUS`.

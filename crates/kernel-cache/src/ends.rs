@@ -5,7 +5,7 @@
 //!
 //! For one thread it ends sooner: with a getattr, which is held until the kernel is right, and which no write has in its middle.
 //! For all it ends with a *fence*: the daemon takes the inode's lock itself, once the kernel is right.
-//! One ends each round, and follows a size that a fault brings. None follows a lookup, so the kernel is made to discard a new size that a lookup would bring.
+//! Only a round ends with one, so the kernel is made to discard a new size that a lookup would bring.
 
 use std::collections::BTreeMap;
 

@@ -37,8 +37,6 @@ pub enum Job {
     Settle(Settle),
     DropPages(Suspects, Arc<OnceLock<Tid>>),
     Purge(Purge),
-    /// The pointer lives until [`Kernel::own_stat`] has returned.
-    Stat(NodeId, Arc<()>),
     WatchRecipients,
 }
 

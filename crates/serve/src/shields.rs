@@ -28,8 +28,6 @@ const PAGE_BYTES: u64 = 4096;
 #[derive(Default)]
 pub(crate) struct Shields {
     files: FxHashMap<Ino, File>,
-    /// The open descriptors that have been written through.
-    writers: FxHashMap<Ino, FxHashSet<Handle>>,
     last: u64,
 }
 
@@ -115,23 +113,12 @@ impl Shields {
         self.with(ino, |file| file.mappers.insert(handle));
     }
 
-    pub(crate) fn note_writer(&mut self, ino: Ino, handle: Handle) {
-        self.writers.entry(ino).or_default().insert(handle);
-    }
-
-    pub(crate) fn has_writer(&self, ino: Ino) -> bool {
-        self.writers.contains_key(&ino)
-    }
-
     /// Of write-backs, until those bytes are read again or written.
     pub(crate) fn leave_out_zeros(&mut self, ino: Ino, range: Range<u64>) {
         self.with(ino, |file| file.past_the_end.insert(range));
     }
 
     pub(crate) fn released(&mut self, ino: Ino, handle: Handle) {
-        if self.writers.get_mut(&ino).is_some_and(|all| all.remove(&handle) && all.is_empty()) {
-            self.writers.remove(&ino);
-        }
         self.with(ino, |file| {
             file.mappers.remove(&handle);
             if file.mappers.is_empty() {

@@ -222,23 +222,22 @@ END";
 }
 
 #[test]
-#[should_panic(expected = "known issue: a store past the old end, beside a writer")]
-fn a_store_past_the_old_end_is_saved_beside_a_descriptor_that_has_written() {
-    use crate::open_files::Mapping;
+fn a_write_after_another_mounts_cut_is_not_zeroed_beside_a_reader() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    for round in 0..200 {
+    for round in 0..60 {
         let [here, there] = [0, 1].map(|k| cluster.mount(k).join(round.to_string()));
-        let file = File::create_new(&here).unwrap();
-        file.write_all_at(&[b'a'; 100], 0).unwrap();
-        let mapping = Mapping::new(&file, rustix::mm::ProtFlags::WRITE).unwrap();
-        File::options().write(true).open(&there).unwrap().write_all_at(&[b'b'; 900], 100).unwrap();
-        mapping.store(500, b'S');
-        file.sync_all().unwrap();
-        assert_eq!(
-            std::fs::read(&there).unwrap()[500],
-            b'S',
-            "known issue: a store past the old end, beside a writer"
-        );
+        std::fs::write(&here, [b'a'; 1000]).unwrap();
+        let file = File::options().read(true).write(true).open(&here).unwrap();
+        let mapping = || crate::open_files::Mapping::new(&file, rustix::mm::ProtFlags::READ).unwrap();
+        let load = |_| {
+            let mapping = mapping();
+            (0..100_000).for_each(|_| _ = mapping.load(0));
+        };
+        under_load(1, load, || {
+            File::options().write(true).open(&there).unwrap().set_len(100).unwrap();
+            file.write_all_at(b"far", 2990).and_then(|()| file.sync_all()).unwrap();
+        });
+        assert_eq!(std::fs::read(&there).unwrap()[2990..], *b"far", "round {round}");
     }
 }
 

@@ -91,7 +91,6 @@ impl<H: Host> Server<H> {
             return Box::pin(self.answer_own(origin, node, true)).await;
         }
         let (origin, ino) = (origin.about(node).dropping_privileges(drops_privileges), self.ino(node));
-        self.await_size_stats(ino).await;
         let stat = if Box::pin(self.may_undo_write(origin, request)).await {
             let stat = self.call(origin, op::GetAttr { ino }).await?;
             if set.size != Some(stat.attr.size) {

@@ -99,20 +99,6 @@ impl<H: Host> Server<H> {
         }
     }
 
-    /// For a size that the kernel has been given outside a round. It gives up if the inode's lock is taken.
-    pub(super) async fn fence_without_round(&self, node: NodeId) {
-        let Some((fence, size)) = self.with(|cache| cache.begin_fence(node)).await else { return };
-        let passes_lock = async || {
-            let locker = Arc::default();
-            let passed = pin!(self.host.pass_lock(node, Arc::clone(&locker)));
-            matches!(select(passed, pin!(self.until_locked_out(&locker))).await, Either::Left((Ok(()), _)))
-        };
-        // The first pass follows each reply that could put an older size back, and the second each write that began at one.
-        if passes_lock().await && self.host.cached_size(node).await == Ok(size) && passes_lock().await {
-            self.cache.lock().passed(fence);
-        }
-    }
-
     async fn until_locked_out(&self, locker: &OnceLock<Tid>) {
         let mut looks = 0;
         while looks < FENCE_LOOKS {

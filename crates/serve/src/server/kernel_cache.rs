@@ -18,7 +18,6 @@ impl<H: Host> Server<H> {
             Job::Settle(round) => self.settle(round).await,
             Job::DropPages(suspects, dropper) => self.drop_pages(suspects, dropper).await,
             Job::Purge(purge) => self.purge(purge).await,
-            Job::Stat(node, _token) => drop(self.host.own_stat(node).await),
             Job::WatchRecipients => self.watch_recipients().await,
         }
     }

@@ -35,7 +35,6 @@ impl<H: Host> Server<H> {
     ) -> (Result<T>, Option<Suspects>) {
         // Should the wait be cut short, the change is made or fails like any other.
         let _ = self.follow_write_backs(origin).await;
-        self.await_size_stats(ino).await;
         let range = offset..u64::MAX;
         self.shields.lock().begin_change(ino, origin.id, range.clone());
         self.when(|shields| (!shields.is_under_way(ino, Work::WriteBack, &range)).then_some(())).await;

@@ -493,9 +493,6 @@ fn store_beside_a_write_at_the_old_end(
             }
             if news != News::Read {
                 thread.splice(&file).await?;
-                // The `stat` that has brought the size for that read goes on to drop the page.
-                thread.asleep(machine.scheduler.sleep(millis(500))).await;
-                thread.splice(&file).await?;
             }
             assert_eq!(file.inode().page.borrow().as_deref(), Some(&b"0;B;"[..]));
             // The page is written back before a refusal is sent, as far as the file then goes for the kernel.
@@ -517,7 +514,7 @@ fn store_beside_a_write_at_the_old_end(
             let mut writer = Thread::new(machine, Odds::default());
             next_call(&mut writer);
             writer.set(|status| status.hides_flags = hides_flags);
-            its_own.set(thread.asleep(writer.write(&file, 2, "A;".into())).await);
+            its_own.set(writer.write(&file, 2, "A;".into()).await);
             writer.machine.output(Output::Leave(writer.id));
             if is_early { Ok(()) } else { thread.fuse_write(write_back).await }
         },
