@@ -80,3 +80,6 @@ So most of it seems to be older than the deletion at 093f832, but those numbers 
 
 **100,000 fresh mount seeds at 8729fed,** ten thousand from each of 131000000, 131100000 and so on. Twenty-three failed. Three have since been mended: [a needless `ELOOP`](bug-late-lookup-finds-a-loop.md),
 [a healthy client's eviction](bug-far-holder-passes-its-new-leader-by.md), and [a shard on slow disks that did not serve for 90 s](bug-slow-disk-passes-for-quick.md). The other 20 are slow calls that are not traced, most of them an `open` for writing, such as 131001099, 131208223 and 131319363.
+
+**60,000 fresh mount seeds at daa708a,** ten thousand from each of 141000000, 141100000 and so on, gave no wrong answer and no eviction. Fifteen failed, and none is traced.
+Thirteen had a slow call, most of them an `open` for writing, such as 141117459. In 141129255 and 141516299 a rename slept until its shard's next confirmation, though it could have gone on. That kind is new.
