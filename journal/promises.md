@@ -313,3 +313,41 @@ Thirty *scenes* are for promises that need a fault of an exact shape. Each is ju
 | A far mount and a restart, at 23 settings | 75 to 160 | Evicted in 15 tries of 16 if it was 1.3 to 1.5 s away and its leader was back within a second. Never otherwise. |
 
 Not checked: a real old kernel, suspension, lying clients, an older build, a mapped file whose size another mount changes, and flat memory under long churn.
+
+## Again at daa708a
+
+A release build. **In no record was synced data lost or an answer wrong.** Seeds 4301 to 4310 are the check as it was, five at a time; above, 4301 to 4304 were runs of the copy. Seeds 4321 to 4324 are of the copy, all at once.
+
+| Commit | Seed | Seconds | Storms | Calls | Faults | Losses | Load | Broken |
+|---|---|---|---|---|---|---|---|---|
+| daa708a | 4301 | 200 | all | 190,327 | 54 | 9 | 197 / 272 | - |
+| daa708a | 4302 | 200 | all | 190,258 | 57 | 10 | 200 / 272 | - |
+| daa708a | 4303 | 200 | all | 181,957 | 56 | 16 | 198 / 272 | - |
+| daa708a | 4304 | 200 | all | 193,347 | 56 | 14 | 197 / 272 | - |
+| daa708a | 4305 | 200 | all | 231,034 | 56 | 14 | 200 / 272 | - |
+| daa708a | 4306 | 200 | all | 199,106 | 52 | 14 | 249 / 321 | B4 (5.8 s) |
+| daa708a | 4307 | 200 | all | 186,395 | 58 | 11 | 248 / 321 | - |
+| daa708a | 4308 | 200 | all | 217,514 | 55 | 10 | 248 / 321 | - |
+| daa708a | 4309 | 200 | all | 200,984 | 53 | 11 | 247 / 321 | - |
+| daa708a | 4310 | 200 | all | 229,452 | 54 | 12 | 246 / 321 | - |
+| daa708a | 4321 | 200 | all | 293,744 | 47 | 9 | 165 / 190 | - |
+| daa708a | 4322 | 200 | new | 268,037 | 64 | 12 | 165 / 190 | - |
+| daa708a | 4323 | 200 | new, focus | 201,529 | 47 | 6 | 165 / 190 | - |
+| daa708a | 4324 | 200 | double | 327,119 | 108 | 25 | 165 / 190 | - |
+
+In 4306 an `open` waited beside one mount that was 1.50 s away. That is a known kind, and was not traced.
+
+| What | Load | Result |
+|---|---|---|
+| `deputy check --seed 4311 --seconds 200` | 188 / 266 | 321,388 calls, 79 faults, no violation. The longest read took 2.8 s. |
+| Forged records | 52; 186 | 29 of 29 were caught, and 35 of 35 by the copy. |
+| The 72 cases | 209 / 321 | **69 held.** One broke, as before: the dead holder and three elections (6.74 s). S6 and the far case of W4 gave no verdict. P8 held, but a lookup in it took 5.65 s. P2 held, but had made only 499,037 of its 500,000 names after its 300 s. |
+| The 44 cases of L, W and S, twice more | 254 / 321; 200 / 264 | 43 held each time. S6 gave no verdict. |
+| W4 twice more and S6 once, beside 3cdf2df7 | about 250 | All four of W4 held on each build. S6 held only at 3cdf2df7. |
+| P2 and H5 once more, beside 3cdf2df7 | 143 / 174 | Held on both. P2 made all its names in 203 s, against 198 s. H5 made its 141,000 commits in 220 s, against 175 s; among the 72 it had taken 450 s. |
+
+**S6** (silent connections) now stops as it sets itself up, in four runs of four. It expects the socket to be alone in `/run/deputy-mounts`, where [a lock](bug-second-mount-covers-the-first.md) now lies too. A copy that differs only in picking out the socket held, in its one run.
+
+**W4** stopped in one run of five of its far case, as it has before: two creates on a mount that it had cut off waited. The trace shows that mount asking about the shared directory once a second, and the next time fell due just after its last reply. That is most likely the cause.
+
+Not run again: the scenes, and the changes of servers and full disks under load that are outside the record.
