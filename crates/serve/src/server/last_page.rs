@@ -34,7 +34,6 @@ impl<H: Host> Server<H> {
         if bytes.contains(&size) && size % page_bytes != 0 || is_short && size > bytes.end {
             let start = bytes.end.min(size);
             self.shields.lock().leave_out_zeros(ino, start..(start + 1).next_multiple_of(page_bytes));
-            self.with(|cache| cache.doubt_all(ino)).await;
         }
         Ok(())
     }
