@@ -82,6 +82,8 @@ struct Inode {
     ends: Ends,
     /// Another mount has changed it since the kernel's essentials were last known to be right.
     has_news: bool,
+    /// The least size that it has had since then.
+    least_size: Option<u64>,
     may_have_pages: bool,
     /// This mount has changed the mtime, and the pages are right. The kernel would drop them all if it took that.
     hides_mtime: bool,
@@ -144,6 +146,10 @@ impl Inodes {
             });
         }
         inode.has_news |= stat.version != inode.version;
+        if inode.has_news {
+            let least = inode.essentials.size.min(essentials.size);
+            inode.least_size = Some(inode.least_size.map_or(least, |it| it.min(least)));
+        }
         if stat.version > inode.version {
             inode.version_since = Some(now);
         }
@@ -162,7 +168,14 @@ impl Inodes {
     }
 
     pub(crate) fn forget_news(&mut self, node: NodeId) {
-        self.0.get_mut(&node).into_iter().for_each(|inode| inode.has_news = false);
+        self.0
+            .get_mut(&node)
+            .into_iter()
+            .for_each(|inode| (inode.has_news, inode.least_size) = (false, None));
+    }
+
+    pub(crate) fn least_size(&self, node: NodeId) -> Option<u64> {
+        self.0.get(&node)?.least_size
     }
 
     pub(crate) fn size(&self, node: NodeId) -> Option<u64> {

@@ -30,7 +30,12 @@ impl<H: Host> Server<H> {
         if !self.with(|cache| cache.may_lack_size(self.host.now(), origin.request, &stat)).await {
             return Ok(());
         }
-        let (size, page_bytes) = (self.host.cached_size(NodeId::of(ino)).await?, self.host.page_bytes());
+        let page_bytes = self.host.page_bytes();
+        // To ask the kernel keeps the page locked, and a write could then pass a cut that waits for it.
+        let size = match self.inspect_cache(|cache| cache.surely_reaches(ino, bytes.end)) {
+            true => u64::MAX,
+            false => self.host.cached_size(NodeId::of(ino)).await?,
+        };
         if bytes.contains(&size) && size % page_bytes != 0 || is_short && size > bytes.end {
             let start = bytes.end.min(size);
             self.shields.lock().leave_out_zeros(ino, start..(start + 1).next_multiple_of(page_bytes));
