@@ -105,6 +105,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [W6: `close` succeeded on a write that the mount knew was lost](bug-close-succeeds-on-a-lost-write.md)
 - [The kernel copies from old pages](bug-copies-from-old-pages.md)
 - [A crash leaked log files for good (P5)](bug-crash-leaks-log-files.md)
+- [After another mount's cut, a synced write can be saved as zeros (open)](bug-cut-zeroes-a-later-write.md)
 - [Two lying clients could make a cycle within one shard](bug-cycle-beside-a-prepared-move.md)
 - [Names that an override leaves dangling can't be removed (open)](bug-dangling-names-after-an-override.md)
 - [H5: one dead link between two servers left transactions in doubt](bug-dead-link-leaves-transactions-in-doubt.md)

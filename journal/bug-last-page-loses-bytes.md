@@ -11,9 +11,10 @@ That lasts until those bytes are read again or written. So the other mount's byt
 
 **Tests.** `mapped_pages::a_store_below_the_old_end_leaves…` and `a_store_beside_a_writer…`.
 
-**Cost.** Two calls for such a read, and a round at the next getattr.
+**Cost.** One more call for such a read, and a question to the kernel if the file has grown.
 
 **Still open.** The store into the new part is lost, since no request ever carries it: `a_store_into_what_another_mount_has_appended…` is expected to fail. Once a call has raised the kernel's size, only a store of zeros is.
+And since the kernel has zeroed that part of the page, a mapping can show zeros there until the next getattr. A fuzzer met that in one file of 273, as it does at 3cdf2df.
 
 ## Attempts that failed
 
@@ -24,6 +25,6 @@ That lasts until those bytes are read again or written. So the other mount's byt
 - The kernel takes no size during a write that extends the file, and that was waiting for the page. A log that two mounts appended to stalled for 10 to 20 s, with `EIO` and `SIGBUS`: `sizes::a_log_that_two_mounts_append_to…`.
 - Worst, the kernel cuts its pages to the size only when it gets the page's lock, and a write can get that first. One plain `pwrite` in four after another mount's cut was saved as zeros: `sizes::a_write_after_another_mounts_cut…`.
 
-**Starting a round just after the read** zeroed such writes too, in 26 tries of 600. So a round that some program's `stat` starts can probably do that as well. That was not seen, and has no test.
+**Starting a round just after the read** zeroed such writes too, in 26 tries of 600. So can [a round that some program's `stat` starts](bug-cut-zeroes-a-later-write.md).
 
 **Leaving out every byte past the end** lost stores into room that the mount had just allocated: `sizes::a_store_into_room_that_is_allocated…`.

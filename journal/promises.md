@@ -351,3 +351,44 @@ In 4306 an `open` waited beside one mount that was 1.50 s away. That is a known 
 **W4** stopped in one run of five of its far case, as it has before: two creates on a mount that it had cut off waited. The trace shows that mount asking about the shared directory once a second, and the next time fell due just after its last reply. That is most likely the cause.
 
 Not run again: the scenes, and the changes of servers and full disks under load that are outside the record.
+
+## Again at 3e6de30
+
+A release build. **The storms lost nothing that was synced and gave no wrong answer. But a race with no fault loses a synced write, more often than at 3cdf2df.**
+Seeds 4401 to 4410 are the check as it was, 200 s each with all storms, all at once, at a load that rose from 47 to 225.
+
+| Seed | Calls | Faults | Losses | Broken |
+|---|---|---|---|---|
+| 4401 | 289,147 | 54 | 8 | - |
+| 4402 | 304,256 | 51 | 8 | B4 (6.7 s): two far mounts |
+| 4403 | 324,548 | 57 | 13 | B4, twice (6.4 s): a killed mount while servers were paused in turn |
+| 4404 | 338,452 | 62 | 14 | - |
+| 4405 | 307,753 | 58 | 13 | - |
+| 4406 | 282,235 | 62 | 13 | - |
+| 4407 | 282,507 | 55 | 16 | B4, twice (6.8 and 5.7 s): a far mount; a killed mount while servers were killed in turn |
+| 4408 | 314,888 | 56 | 9 | - |
+| 4409 | 295,049 | 57 | 8 | B4 (6.5 s): two far mounts after a blackout |
+| 4410 | 290,442 | 53 | 10 | - |
+
+The long reads were not traced beyond the faults that they met. All 44 cases of the kinds L, W and S held, at the same load.
+
+**The race.** Mount b cuts a file from 1,000 bytes to 100, and syncs. Then a writes 10 bytes at 2,990, and syncs. Meanwhile one process on a keeps reading byte 0, and another keeps calling `fstat`.
+Every call succeeds, and b reads zeros for the 10 bytes. These are the writes that were lost, on Linux 7.3:
+
+| The reader | The writer's descriptor | 3e6de30 | 3cdf2df |
+|---|---|---|---|
+| A mapping | `O_RDWR` | **65 of 1,414** | 15 of 1,437 |
+| `pread`, with no mapping at all | `O_RDWR` | **14 of 1,429** | 0 of 1,515 |
+| A mapping | `O_RDWR`, written through before | **1 of 423** | 0 of 407 |
+| `pread` | `O_WRONLY` | 0 of 1,285 | 0 of 1,307 |
+| A mapping | `O_WRONLY` | 0 of 445 | not run |
+| None, or a second `fstat` | `O_RDWR` | 0 of 1,084 | not run |
+| Six such settings, without the process that calls `fstat` | either | 0 of 871 | not run |
+
+So the bug is old, but it has become four times as likely, and no longer needs a mapping. The first two rows are three runs of each build, of which two were side by side.
+The likely cause is the doubt that [the last page's fix](bug-last-page-loses-bytes.md) raises, which has the next `stat` start a round. No build without it was tried.
+
+**Random calls on one mapped file from two mounts** ran for 90 s in each of two modes. With pages at the old end avoided, 283 files were right. Without that, one of 273 was wrong (seed 440213):
+after b had made the file longer, and a had stored below the old end and raised its size with `fallocate`, a load past the old end gave a wrong byte. That seed fails in the same way when run alone, and at 3cdf2df too.
+
+**Afterwards** that guess was tried, and proved wrong. The cause was [a question to the kernel](bug-cut-zeroes-a-later-write.md), and without it the race is about as rare as at 3cdf2df. The check was not run again after those two small changes.
