@@ -26,16 +26,22 @@ struct Args {
     /// Count only the seeds whose programs go through the model of the kernel.
     #[arg(long)]
     mounts: bool,
+    /// Print a hash of every packet and its time, for each seed. Two builds that behave alike print the same.
+    #[arg(long)]
+    fingerprints: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
 }
 
 fn main() -> ExitCode {
-    let Args { first, count, mounts, threads } = Args::parse();
+    let Args { first, count, mounts, fingerprints, threads } = Args::parse();
     let threads = threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let seeds = (first..=u64::MAX).filter(|&seed| !mounts || deputy_sim::has_mounts(seed));
     let summary = deputy_sim::run_seeds(seeds.take(count as usize), threads);
+    for (seed, fingerprint) in summary.fingerprints.iter().filter(|_| fingerprints) {
+        println!("seed {seed} has the fingerprint {fingerprint:016x}");
+    }
     println!("{:>9} {:>12}  path", "seeds", "times");
     for (path, (seeds, times)) in &summary.reached {
         println!("{seeds:>9} {times:>12}  {path}");

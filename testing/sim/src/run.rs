@@ -65,6 +65,8 @@ pub struct Summary {
     pub failures: BTreeMap<u64, String>,
     /// The other seeds that did not pass.
     pub open_misses: BTreeMap<u64, Vec<OpenMiss>>,
+    /// Of each seed that ran to its end.
+    pub fingerprints: BTreeMap<u64, u64>,
     /// For each rare path, in how many seeds it was reached, and how many times in all.
     pub reached: BTreeMap<&'static str, (u64, u64)>,
 }
@@ -87,6 +89,7 @@ pub fn run_seeds(seeds: impl Iterator<Item = u64> + Send, threads: usize) -> Sum
         while let Some(seed) = next() {
             let outcome = try_seed(seed);
             let mut summary = summary.lock().expect("nothing panics under the lock");
+            summary.fingerprints.extend(outcome.iter().map(|it| (seed, it.fingerprint)));
             match outcome {
                 Ok(outcome) if outcome.open_misses.is_empty() => {}
                 Ok(outcome) => drop(summary.open_misses.insert(seed, outcome.open_misses)),
