@@ -39,6 +39,10 @@ id! {
     SessionId(u32)
 }
 id! {
+    /// A client's connection to a server. A server process never uses the same number twice.
+    ConnId(u64)
+}
+id! {
     /// A batch's place in its session's stream, from 1. As a watermark, 0 means "none yet".
     Seq(u64)
 }

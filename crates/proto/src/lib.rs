@@ -34,7 +34,8 @@ pub use entries::Entries;
 pub use extents::{Extent, Extents, HOLE_BYTES, MAX_FILE_BYTES, Reference};
 pub use hash::stable_hash;
 pub use ids::{
-    EarlyGrantId, Ino, Moment, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionId, ShardId, TxnId,
+    ConnId, EarlyGrantId, Ino, Moment, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionId,
+    ShardId, TxnId,
 };
 pub use lock::{Lock, LockCheck, LockFamily, LockOwner, LockPurpose, LockQuery, MAX_LOCKS};
 pub use lock_table::LockTable;

@@ -2,14 +2,12 @@
 
 use std::fmt;
 
+pub use deputy_index::IndexJob;
+pub use deputy_proto::ConnId;
 use deputy_proto::{
-    Checkup, Chunk, Inspection, Instant, Note, PackId, Reply, Resident, ServerId, SessionId, ShardId,
+    Checkup, Inspection, Instant, Note, PackId, Reply, Resident, ServerId, SessionId, ShardId,
 };
 use serde::{Deserialize, Serialize};
-
-/// A client's connection. A server process never uses the same number twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ConnId(pub u64);
 
 #[derive(Debug)]
 pub enum Output {
@@ -36,18 +34,6 @@ pub enum Output {
     Evicted { session: SessionId, label: String, reason: EvictionReason, is_harmless: bool },
     /// For the operator's log: other shards have applied their batches of a transaction, and this one cannot.
     DroppedCommit { batch: PackId, why: String },
-}
-
-/// Work in the object store that ends with the list of a shared pack's chunks.
-#[derive(Debug)]
-pub enum IndexJob {
-    /// Write the shared pack `to`, with those `chunks` of `from` that really have their hashes.
-    Copy {
-        from: PackId,
-        to: PackId,
-        chunks: Vec<Chunk>,
-    },
-    ReadList(PackId),
 }
 
 /// One write to the object store, to see whether it works. Several may be under way.

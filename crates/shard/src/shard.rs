@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use deputy_index::Event;
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
@@ -153,16 +154,13 @@ impl Shard {
 
     /// Ends an [`Output::Index`], with the list of the shared `pack` unless it failed.
     pub fn on_listed(&mut self, pack: PackId, list: Option<Vec<Chunk>>) {
-        if let Some(leader) = &mut self.leader {
-            leader.on_listed(pack, list, &mut self.outputs);
-        }
+        self.tell_index(Event::Listed { pack, list });
     }
 
     /// Ends an [`Output::ListSharedPacks`], with none if it failed.
-    pub fn on_shared_packs(&mut self, packs: Vec<PackId>) {
-        if let Some(leader) = &mut self.leader {
-            leader.on_shared_packs(packs, &self.state, &mut self.outputs);
-        }
+    pub fn on_shared_packs(&mut self, mut packs: Vec<PackId>) {
+        packs.retain(|&pack| !self.state.retired().contains(pack));
+        self.tell_index(Event::SharedPacks(packs));
     }
 
     /// Ends an [`Output::Shelve`].
@@ -174,29 +172,35 @@ impl Shard {
 
     /// Ends an [`Output::Check`].
     pub fn on_checked(&mut self, pack: PackId, health: Health) {
-        if let Some(leader) = &mut self.leader {
-            leader.on_checked(pack, health, &mut self.outputs);
-        }
+        self.tell_index(Event::Checked { pack, health });
     }
 
     /// Ends an [`Output::Inspect`].
     pub fn on_inspected(&mut self, number: u64, health: Health) {
+        self.tell_index(Event::Inspected { number, health });
+    }
+
+    fn tell_index(&mut self, event: Event<'_>) {
         if let Some(leader) = &mut self.leader {
-            leader.on_inspected(number, health, &mut self.outputs);
+            leader.tell_index(event, &self.state, &mut self.outputs);
         }
     }
 
     /// Has the index check a shared pack that somebody could not read, if this replica leads.
     pub fn suspect(&mut self, pack: PackId) {
         if let Some(leader) = &mut self.leader {
-            leader.suspect(pack, &mut self.outputs);
+            leader.suspect(pack, &self.state, &mut self.outputs);
         }
     }
 
     /// Tells the index of all shared packs in the store. Call it now and then, or none is ever retired.
     pub fn take_stock(&mut self, stock: &[Stock]) {
         if let Some(leader) = &mut self.leader {
-            leader.take_stock(stock, &self.state, &mut self.outputs);
+            leader.tell_index(
+                Event::Stock { stock, retired: self.state.retired() },
+                &self.state,
+                &mut self.outputs,
+            );
         }
     }
 

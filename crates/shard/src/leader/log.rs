@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Answer, INDEX_SHARD, Instant, Space};
+use deputy_proto::{Answer, Instant, Space};
 
 use super::arbiter::Arbiter;
-use super::index::Index;
 use super::lease::Lease;
 use super::{Leader, answer};
 use crate::entry::Entry;
@@ -68,10 +67,7 @@ impl Leader {
         let is_prompt = self.is_prompt(now);
         self.advance_clock(now);
         let renewals = self.pipeline.on_applied();
-        if self.config.id == INDEX_SHARD && self.index.is_none() {
-            let (leader, grace) = (state.recalls().leader_number(), self.config.policy.shared_pack_grace);
-            self.index = Some(Index::new(self.clock.now(), leader, grace, out));
-        }
+        self.start_index(state, out);
         let policy = self.clients.headroom().restrict(&self.config.policy);
         self.is_crowded = state.residents().memory_bytes() > policy.crowded_above_bytes;
         let (events, freed) = events.into_parts();

@@ -37,7 +37,7 @@ impl Leader {
             Note::Ping => {
                 out.extend(is_serving.then_some(Output::Note { to: from, note: Note::Serving { wait } }))
             }
-            Note::Damaged { pack } => self.suspect(pack, out),
+            Note::Damaged { pack } => self.suspect(pack, state, out),
             Note::Serving { wait } => self.holdups.on_peer_serving(now, from, wait),
             _ if self.intake.is_full() || !self.recent_notes.insert((from, note)) => {}
             _ => self.intake.push(Command::Note { from, note }),

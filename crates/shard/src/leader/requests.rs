@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
+use deputy_index::Event;
 use deputy_proto::{
     Answer, Distance, Instant, Intent, MAX_CHUNKS, MAX_EARLY_GRANTS, MAX_LABEL_BYTES, MAX_NAME_BYTES,
     MAX_PREFETCH, MAX_RESIDENT_READ, Principal, Query, QueryId, RANGE_SIZE, Refusal, Reply, Request,
-    SessionId, Whereabouts,
+    SessionId,
 };
 
 use super::birth::Birth;
@@ -51,17 +52,15 @@ impl Leader {
             (Request::Goodbye { session, unused }, _) => Command::Goodbye { conn, who, session, unused },
             (Request::Stranded | Request::Ping | Request::Reached { .. }, _) => return None,
             (Request::Find { pack, hashes }, _) => {
-                let asked =
-                    self.with_index(out, |index, now, out| index.find(now, (conn, pack), &hashes, out));
-                let unread = || Reply::Found { pack, whereabouts: vec![Whereabouts::Unread; hashes.len()] };
-                return asked.is_none().then(unread);
+                self.tell_index(Event::Find { conn, asker: pack, hashes: &hashes }, state, out);
+                return None;
             }
             (Request::Offer { pack, chunks }, _) => {
-                self.with_index(out, |index, _, _| index.offer(pack, chunks));
+                self.tell_index(Event::Offer { pack, chunks }, state, out);
                 return None;
             }
             (Request::Damaged { pack }, _) => {
-                self.suspect(pack, out);
+                self.suspect(pack, state, out);
                 return None;
             }
             (_, None) => return Some(Reply::NotLeader { leader: None, hello: None }),

@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use deputy_proto::{Chunk, Health, Inspection, PackId, Reply, Whereabouts};
+use deputy_proto::{Chunk, ConnId, Health, Inspection, PackId, Whereabouts};
 
-use crate::output::{ConnId, Output};
+use crate::messages::Output;
 
 /// Each may hold a pack in the server's memory.
 const MAX_UNDER_WAY: usize = 16;
@@ -15,7 +15,7 @@ const MAX_UNDER_WAY: usize = 16;
 const MAX_ANSWERS: usize = 1 << 21;
 const QUESTION_WEIGHT: usize = 8;
 
-pub(super) struct Inspections {
+pub(crate) struct Inspections {
     /// Of questions and inspections alike.
     last_number: u64,
     questions: BTreeMap<u64, Question>,
@@ -42,13 +42,13 @@ struct Due {
 }
 
 impl Inspections {
-    pub(super) fn new(leader: u64) -> Inspections {
+    pub(crate) fn new(leader: u64) -> Inspections {
         let (questions, due, turns, under_way) = Default::default();
         Inspections { last_number: leader << 40, questions, weight: 0, due, turns, under_way }
     }
 
     /// Gives the `answers` once the chunks that they have `found` have been read.
-    pub(super) fn answer(
+    pub(crate) fn answer(
         &mut self,
         (conn, asker): (ConnId, PackId),
         answers: Vec<Whereabouts>,
@@ -77,7 +77,7 @@ impl Inspections {
         }
     }
 
-    pub(super) fn start(&mut self, out: &mut VecDeque<Output>) {
+    pub(crate) fn start(&mut self, out: &mut VecDeque<Output>) {
         while self.under_way.len() < MAX_UNDER_WAY
             && let Some(pack) = self.turns.pop_front()
         {
@@ -90,7 +90,7 @@ impl Inspections {
     }
 
     /// Returns the pack, unless the inspection was an earlier leader's.
-    pub(super) fn end(&mut self, number: u64, health: &Health, out: &mut VecDeque<Output>) -> Option<PackId> {
+    pub(crate) fn end(&mut self, number: u64, health: &Health, out: &mut VecDeque<Output>) -> Option<PackId> {
         let (pack, questions) = self.under_way.remove(&number)?;
         for number in questions {
             let question = self.questions.get_mut(&number).expect("it waits");
@@ -123,6 +123,6 @@ impl Question {
     }
 
     fn into_reply(self) -> Output {
-        Output::Reply { conn: self.conn, reply: Reply::Found { pack: self.asker, whereabouts: self.answers } }
+        Output::Found { conn: self.conn, asker: self.asker, whereabouts: self.answers }
     }
 }

@@ -15,7 +15,7 @@ const MAX_CHUNKS: usize = 1 << 22;
 /// While clients are being sent to a pack, it is read through this often.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 
-pub(super) struct Catalogue {
+pub(crate) struct Catalogue {
     grace: Duration,
     packs: BTreeMap<PackId, Entry>,
     /// For a hash's prefix, a pack and a place in its list.
@@ -68,19 +68,19 @@ impl List {
 }
 
 impl Catalogue {
-    pub(super) fn new(grace: Duration) -> Catalogue {
+    pub(crate) fn new(grace: Duration) -> Catalogue {
         Catalogue { grace, packs: BTreeMap::new(), chunks: FxHashMap::default(), unread: Vec::new() }
     }
 
-    pub(super) fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.chunks.len() >= MAX_CHUNKS
     }
 
-    pub(super) fn has(&self, hash: &ChunkHash) -> bool {
+    pub(crate) fn has(&self, hash: &ChunkHash) -> bool {
         self.chunks.contains_key(&hash.prefix())
     }
 
-    pub(super) fn find(&mut self, now: Instant, hash: &ChunkHash) -> Option<Whereabouts> {
+    pub(crate) fn find(&mut self, now: Instant, hash: &ChunkHash) -> Option<Whereabouts> {
         let &(pack, at) = self.chunks.get(&hash.prefix())?;
         let Some(Entry { stage: Stage::Open(list), useful_at, .. }) = self.packs.get_mut(&pack) else {
             return None;
@@ -93,26 +93,26 @@ impl Catalogue {
     }
 
     /// Like `find`, but it does not count as use.
-    pub(super) fn locate(&self, hash: &ChunkHash) -> Option<(PackId, Chunk)> {
+    pub(crate) fn locate(&self, hash: &ChunkHash) -> Option<(PackId, Chunk)> {
         let &(pack, at) = self.chunks.get(&hash.prefix())?;
         let Stage::Open(list) = &self.packs.get(&pack)?.stage else { return None };
         Some((pack, list.chunks[at as usize].0)).filter(|(_, chunk)| chunk.hash == *hash)
     }
 
     /// Empty unless clients are being sent to `pack`.
-    pub(super) fn list(&self, pack: PackId) -> Vec<Chunk> {
+    pub(crate) fn list(&self, pack: PackId) -> Vec<Chunk> {
         self.packs.get(&pack).map(Entry::list).unwrap_or_default()
     }
 
     /// Withdraws a damaged pack, and has it retired with no delay: then batches that point into it bounce, and no later
     /// leader sends anybody there.
-    pub(super) fn condemn(&mut self, now: Instant, pack: PackId) {
+    pub(crate) fn condemn(&mut self, now: Instant, pack: PackId) {
         if let Some(entry) = self.packs.get_mut(&pack) {
             entry.withdraw(now, pack, &mut self.chunks);
         }
     }
 
-    pub(super) fn take_due_scrubs(&mut self, now: Instant) -> impl Iterator<Item = PackId> {
+    pub(crate) fn take_due_scrubs(&mut self, now: Instant) -> impl Iterator<Item = PackId> {
         self.packs.iter_mut().filter_map(move |(&pack, entry)| match &mut entry.stage {
             Stage::Open(list)
                 if list.has_been_used_since && now.since(list.scrubbed_at) >= SCRUB_INTERVAL =>
@@ -125,12 +125,12 @@ impl Catalogue {
     }
 
     /// `pack` is being written.
-    pub(super) fn expect(&mut self, now: Instant, pack: PackId) {
+    pub(crate) fn expect(&mut self, now: Instant, pack: PackId) {
         self.packs.insert(pack, Entry { stage: Stage::Expected, useful_at: now, has_been_in_store: false });
     }
 
     /// Those of `packs` that are news are to be read.
-    pub(super) fn add_unread(&mut self, now: Instant, packs: Vec<PackId>) {
+    pub(crate) fn add_unread(&mut self, now: Instant, packs: Vec<PackId>) {
         for pack in packs {
             self.packs.entry(pack).or_insert_with(|| {
                 self.unread.push(pack);
@@ -139,17 +139,17 @@ impl Catalogue {
         }
     }
 
-    pub(super) fn has_unread(&self) -> bool {
+    pub(crate) fn has_unread(&self) -> bool {
         !self.unread.is_empty()
     }
 
-    pub(super) fn next_unread(&mut self) -> Option<PackId> {
+    pub(crate) fn next_unread(&mut self) -> Option<PackId> {
         let pack = self.unread.pop()?;
         self.packs.get_mut(&pack)?.stage = Stage::Expected;
         Some(pack)
     }
 
-    pub(super) fn on_listed(&mut self, now: Instant, pack: PackId, list: Option<Vec<Chunk>>) {
+    pub(crate) fn on_listed(&mut self, now: Instant, pack: PackId, list: Option<Vec<Chunk>>) {
         let Some(entry) = self.packs.get_mut(&pack).filter(|it| matches!(it.stage, Stage::Expected)) else {
             return;
         };
@@ -167,7 +167,7 @@ impl Catalogue {
     }
 
     /// Returns the packs that the store has lost, with their lists.
-    pub(super) fn take_stock(
+    pub(crate) fn take_stock(
         &mut self,
         now: Instant,
         stock: &[Stock],
@@ -205,7 +205,7 @@ impl Catalogue {
     }
 
     /// If it is time to retire any pack, all the others.
-    pub(super) fn to_spare(&self, now: Instant) -> Option<impl Iterator<Item = PackId>> {
+    pub(crate) fn to_spare(&self, now: Instant) -> Option<impl Iterator<Item = PackId>> {
         let is_due =
             move |entry: &Entry| matches!(entry.stage, Stage::Withdrawn { retire_at } if retire_at <= now);
         let others = self.packs.iter().filter(move |(_, entry)| !is_due(entry)).map(|(&pack, _)| pack);

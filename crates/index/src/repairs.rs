@@ -13,7 +13,7 @@ const MAX_SUSPECTS: usize = 1024;
 const MAX_DAMAGED: usize = 256;
 
 #[derive(Default)]
-pub(super) struct Repairs {
+pub(crate) struct Repairs {
     /// One at a time, so that no client can make a server read much.
     under_way: Option<PackId>,
     suspects: BTreeSet<PackId>,
@@ -35,18 +35,18 @@ impl Damaged {
 }
 
 impl Repairs {
-    pub(super) fn suspect(&mut self, pack: PackId) {
+    pub(crate) fn suspect(&mut self, pack: PackId) {
         if pack.is_shared() && !self.damaged.contains_key(&pack) && self.suspects.len() < MAX_SUSPECTS {
             self.suspects.insert(pack);
         }
     }
 
-    pub(super) fn scrub(&mut self, packs: impl Iterator<Item = PackId>) {
+    pub(crate) fn scrub(&mut self, packs: impl Iterator<Item = PackId>) {
         self.routine.extend(packs);
     }
 
     /// The pack to check now, with its list if it is known to be damaged.
-    pub(super) fn start_checkup(&mut self) -> Option<(PackId, Option<Vec<Chunk>>)> {
+    pub(crate) fn start_checkup(&mut self) -> Option<(PackId, Option<Vec<Chunk>>)> {
         if self.under_way.is_some() {
             return None;
         }
@@ -56,7 +56,7 @@ impl Repairs {
     }
 
     /// The checkup may have been an earlier leader's.
-    pub(super) fn on_checked(&mut self, pack: PackId, health: Health) {
+    pub(crate) fn on_checked(&mut self, pack: PackId, health: Health) {
         self.under_way.take_if(|it| *it == pack);
         match health {
             Health::Sound if self.damaged.remove(&pack).is_some() => probe::reached("mended a shared pack"),
@@ -65,7 +65,7 @@ impl Repairs {
         }
     }
 
-    pub(super) fn note_damaged(&mut self, pack: PackId, list: Vec<Chunk>) {
+    pub(crate) fn note_damaged(&mut self, pack: PackId, list: Vec<Chunk>) {
         if !list.is_empty() {
             let prefixes = list.iter().map(|chunk| chunk.hash.prefix()).collect();
             self.damaged.insert(pack, Damaged { list, prefixes });
@@ -75,16 +75,16 @@ impl Repairs {
         }
     }
 
-    pub(super) fn damaged(&self) -> impl Iterator<Item = PackId> {
+    pub(crate) fn damaged(&self) -> impl Iterator<Item = PackId> {
         self.damaged.keys().copied()
     }
 
-    pub(super) fn need(&self, hash: &ChunkHash) -> bool {
+    pub(crate) fn need(&self, hash: &ChunkHash) -> bool {
         self.damaged.values().any(|it| it.prefixes.contains(&hash.prefix()))
     }
 
     /// These `chunks` have entered the catalogue.
-    pub(super) fn on_shared(&mut self, chunks: &[Chunk]) {
+    pub(crate) fn on_shared(&mut self, chunks: &[Chunk]) {
         self.suspects.extend(self.damaged.iter().filter(|(_, it)| it.has_any(chunks)).map(|(&pack, _)| pack));
     }
 }

@@ -1,5 +1,7 @@
 //! The index of hashes: which bytes the cluster has, and where. One shard's leader keeps it, in memory alone.
 //!
+//! It touches no socket, file, thread or clock. Of the shard it knows only its leader's number, and that it can [retire](Output::Retire) packs.
+//!
 //! What clients say goes into `sightings`, and is only a hint. When bytes are wanted a second time, a server copies
 //! them to a shared pack and hashes them itself. Only then do they enter the `catalogue`, from which clients get
 //! places to point at. So a lie costs a wait and an upload.
@@ -11,26 +13,28 @@
 
 mod catalogue;
 mod inspections;
+mod messages;
 mod repairs;
 mod sightings;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Checkup, Chunk, ChunkHash, Health, Instant, PackId, Reply, Retired, Stock, Whereabouts};
+use deputy_proto::{Checkup, Chunk, ChunkHash, ConnId, Health, Instant, PackId, Retired, Stock, Whereabouts};
 
 use self::catalogue::Catalogue;
 use self::inspections::Inspections;
+pub use self::messages::{Event, IndexJob, Output};
 use self::repairs::Repairs;
 use self::sightings::Sightings;
-use crate::output::{ConnId, IndexJob, Output};
 
 /// Each holds a pack in the server's memory.
 const MAX_JOBS: usize = 16;
 /// A new leader that has not read all lists by then goes on with what it has. It may be unable to reach the store.
 const MAX_READING: Duration = Duration::from_secs(10);
 
-pub(super) struct Index {
+/// Call [`poll_output`](Index::poll_output) until it returns `None`, after `new` and after each event.
+pub struct Index {
     sightings: Sightings,
     catalogue: Catalogue,
     inspections: Inspections,
@@ -40,6 +44,7 @@ pub(super) struct Index {
     /// No name is tried twice, by this leader or any other: a write that has failed may still land.
     next_name: PackId,
     reading: Option<Reading>,
+    outputs: VecDeque<Output>,
 }
 
 /// Of what earlier leaders have shared.
@@ -49,10 +54,9 @@ struct Reading {
 }
 
 impl Index {
-    /// For the shard's `leader`th leader.
-    pub(super) fn new(now: Instant, leader: u64, grace: Duration, out: &mut VecDeque<Output>) -> Index {
+    /// For the shard's `leader`th leader. A shared pack may be of little use for `grace` before it is withdrawn.
+    pub fn new(now: Instant, leader: u64, grace: Duration) -> Index {
         let reading = (leader > 1).then_some(Reading { until: now + MAX_READING, has_names: false });
-        out.extend(reading.is_some().then_some(Output::ListSharedPacks));
         Index {
             sightings: Sightings::default(),
             catalogue: Catalogue::new(grace),
@@ -60,11 +64,35 @@ impl Index {
             repairs: Repairs::default(),
             jobs: Vec::new(),
             next_name: PackId::shared(leader as u32, 0),
+            outputs: reading.iter().map(|_| Output::ListSharedPacks).collect(),
             reading,
         }
     }
 
-    pub(super) fn on_shared_packs(&mut self, now: Instant, packs: Vec<PackId>) {
+    pub fn handle(&mut self, now: Instant, event: Event<'_>) {
+        match event {
+            Event::Find { conn, asker, hashes } => self.find(now, (conn, asker), hashes),
+            Event::Offer { pack, chunks } => self.offer(pack, chunks),
+            Event::Suspect(pack) => self.repairs.suspect(pack),
+            Event::Listed { pack, list } => self.on_listed(now, pack, list),
+            Event::SharedPacks(packs) => self.on_shared_packs(now, packs),
+            Event::Checked { pack, health } => self.on_checked(now, pack, health),
+            Event::Inspected { number, health } => self.on_inspected(now, number, health),
+            Event::Stock { stock, retired } => self.take_stock(now, stock, retired),
+        }
+        self.start_jobs(now);
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// The server is short of memory.
+    pub fn on_full(&mut self) {
+        self.sightings.forget_if_many();
+    }
+
+    fn on_shared_packs(&mut self, now: Instant, packs: Vec<PackId>) {
         self.catalogue.add_unread(now, packs);
         self.note_names();
     }
@@ -79,16 +107,10 @@ impl Index {
         self.reading.is_some()
     }
 
-    pub(super) fn find(
-        &mut self,
-        now: Instant,
-        (conn, asker): (ConnId, PackId),
-        hashes: &[ChunkHash],
-        out: &mut VecDeque<Output>,
-    ) {
+    fn find(&mut self, now: Instant, (conn, asker): (ConnId, PackId), hashes: &[ChunkHash]) {
         if self.is_reading(now) && !hashes.iter().all(|hash| self.catalogue.has(hash)) {
-            let reply = Reply::Found { pack: asker, whereabouts: vec![Whereabouts::Unread; hashes.len()] };
-            return out.push_back(Output::Reply { conn, reply });
+            let whereabouts = vec![Whereabouts::Unread; hashes.len()];
+            return self.outputs.push_back(Output::Found { conn, asker, whereabouts });
         }
         let find = |hash| {
             self.catalogue.find(now, hash).unwrap_or_else(|| match self.sightings.ask(now, asker, hash) {
@@ -98,10 +120,10 @@ impl Index {
         };
         let answers = hashes.iter().map(find).collect();
         let found = hashes.iter().filter_map(|hash| self.catalogue.locate(hash));
-        self.inspections.answer((conn, asker), answers, found, out);
+        self.inspections.answer((conn, asker), answers, found, &mut self.outputs);
     }
 
-    pub(super) fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {
+    fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {
         chunks.retain(|chunk| !self.catalogue.has(&chunk.hash));
         if pack.is_resident() {
             return self.sightings.disclaim(pack, &chunks);
@@ -113,21 +135,13 @@ impl Index {
         }
     }
 
-    pub(super) fn on_full(&mut self) {
-        self.sightings.forget_if_many();
-    }
-
-    pub(super) fn suspect(&mut self, pack: PackId) {
-        self.repairs.suspect(pack);
-    }
-
-    pub(super) fn start_jobs(&mut self, now: Instant, out: &mut VecDeque<Output>) {
-        self.inspections.start(out);
+    fn start_jobs(&mut self, now: Instant) {
+        self.inspections.start(&mut self.outputs);
         if let Some((pack, known)) = self.repairs.start_checkup() {
             let list = known.unwrap_or_else(|| self.catalogue.list(pack));
             let spares = list.iter().filter_map(|chunk| self.catalogue.locate(&chunk.hash));
             let spares = spares.filter(|&(other, _)| other != pack).collect();
-            out.push_back(Output::Check(Checkup { pack, list, spares }));
+            self.outputs.push_back(Output::Check(Checkup { pack, list, spares }));
         }
         while self.jobs.len() < MAX_JOBS {
             let job = if let Some(pack) = self.catalogue.next_unread() {
@@ -149,12 +163,12 @@ impl Index {
             } else {
                 return;
             };
-            out.push_back(Output::Index(job));
+            self.outputs.push_back(Output::Job(job));
         }
     }
 
     /// A job has ended, with the shared pack's list or in failure. It may have been an earlier leader's.
-    pub(super) fn on_listed(&mut self, now: Instant, pack: PackId, list: Option<Vec<Chunk>>) {
+    fn on_listed(&mut self, now: Instant, pack: PackId, list: Option<Vec<Chunk>>) {
         let Some(at) = self.jobs.iter().position(|&(it, _)| it == pack) else { return };
         let (_, from) = self.jobs.swap_remove(at);
         from.into_iter().for_each(|from| self.sightings.withdraw(from));
@@ -162,28 +176,23 @@ impl Index {
         self.catalogue.on_listed(now, pack, list);
     }
 
-    pub(super) fn on_checked(&mut self, now: Instant, pack: PackId, health: Health) {
+    fn on_checked(&mut self, now: Instant, pack: PackId, health: Health) {
         if matches!(health, Health::Damaged(_)) {
             self.catalogue.condemn(now, pack);
         }
         self.repairs.on_checked(pack, health);
     }
 
-    pub(super) fn on_inspected(
-        &mut self,
-        now: Instant,
-        number: u64,
-        health: Health,
-        out: &mut VecDeque<Output>,
-    ) {
-        if let (Some(pack), Health::Damaged(_)) = (self.inspections.end(number, &health, out), health) {
+    fn on_inspected(&mut self, now: Instant, number: u64, health: Health) {
+        if let (Some(pack), Health::Damaged(_)) =
+            (self.inspections.end(number, &health, &mut self.outputs), health)
+        {
             self.repairs.note_damaged(pack, self.catalogue.list(pack));
             self.catalogue.condemn(now, pack);
         }
     }
 
-    /// Takes in what a collector has found in the store, and returns what to retire.
-    pub(super) fn take_stock(&mut self, now: Instant, stock: &[Stock], retired: &Retired) -> Option<Retired> {
+    fn take_stock(&mut self, now: Instant, stock: &[Stock], retired: &Retired) {
         for (pack, list) in self.catalogue.take_stock(now, stock, retired) {
             self.repairs.note_damaged(pack, list);
         }
@@ -191,6 +200,7 @@ impl Index {
         // A new leader may have heard of the damage before it heard of the pack.
         self.repairs.damaged().for_each(|pack| self.catalogue.condemn(now, pack));
         self.repairs.scrub(self.catalogue.take_due_scrubs(now));
-        self.catalogue.to_spare(now).map(|spared| Retired::all_before(self.next_name, spared))
+        let due = self.catalogue.to_spare(now).map(|spared| Retired::all_before(self.next_name, spared));
+        self.outputs.extend(due.map(Output::Retire));
     }
 }

@@ -15,7 +15,7 @@ const FEW_CHUNKS: usize = 1 << 15;
 const CLAIM_LIFETIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(super) struct Sightings {
+pub(crate) struct Sightings {
     newer: Generation,
     older: Generation,
 }
@@ -60,7 +60,7 @@ struct Offer {
 }
 
 impl Sightings {
-    pub(super) fn ask(&mut self, now: Instant, asker: PackId, hash: &ChunkHash) -> Whereabouts {
+    pub(crate) fn ask(&mut self, now: Instant, asker: PackId, hash: &ChunkHash) -> Whereabouts {
         let mut claim = Sighting { pack: asker, claimed_until: now + CLAIM_LIFETIME, is_repeated: false };
         match self.latest(hash) {
             None => {}
@@ -77,7 +77,7 @@ impl Sightings {
     }
 
     /// The chunks are in a resident pack, which can't be copied. So they are not coming, and whoever has them next uploads them.
-    pub(super) fn disclaim(&mut self, pack: PackId, chunks: &[Chunk]) {
+    pub(crate) fn disclaim(&mut self, pack: PackId, chunks: &[Chunk]) {
         for chunk in chunks {
             if self.latest(&chunk.hash).is_none_or(|it| {
                 (it.pack.shard, it.pack.session) == (pack.shard, pack.session) && !self.is_on_offer(it.pack)
@@ -91,7 +91,7 @@ impl Sightings {
     }
 
     /// A pack with a chunk that has been seen before is wanted at once: its files may be gone before anybody asks again.
-    pub(super) fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {
+    pub(crate) fn offer(&mut self, pack: PackId, mut chunks: Vec<Chunk>) {
         if self.is_on_offer(pack) {
             return;
         }
@@ -116,20 +116,20 @@ impl Sightings {
     }
 
     /// It stays on offer, so that its chunks are still coming, until it is withdrawn.
-    pub(super) fn next_wanted(&mut self) -> Option<(PackId, Vec<Chunk>)> {
+    pub(crate) fn next_wanted(&mut self) -> Option<(PackId, Vec<Chunk>)> {
         [&mut self.older, &mut self.newer].into_iter().find_map(|generation| {
             let pack = generation.wanted.pop_front()?;
             Some((pack, std::mem::take(&mut generation.offers.get_mut(&pack)?.chunks)))
         })
     }
 
-    pub(super) fn withdraw(&mut self, pack: PackId) {
+    pub(crate) fn withdraw(&mut self, pack: PackId) {
         self.newer.offers.remove(&pack);
         self.older.offers.remove(&pack);
     }
 
     /// Has `pack` copied, if it is on offer, and says whether it is.
-    pub(super) fn want(&mut self, pack: PackId) -> bool {
+    pub(crate) fn want(&mut self, pack: PackId) -> bool {
         [&mut self.newer, &mut self.older].into_iter().any(|generation| {
             let Some(offer) = generation.offers.get_mut(&pack) else { return false };
             if !std::mem::replace(&mut offer.is_wanted, true) {
@@ -140,7 +140,7 @@ impl Sightings {
     }
 
     /// Only new sightings push out old ones, and none come while writes fail for want of memory.
-    pub(super) fn forget_if_many(&mut self) {
+    pub(crate) fn forget_if_many(&mut self) {
         if self.newer.chunks() + self.older.chunks() > FEW_CHUNKS {
             *self = Sightings::default();
         }

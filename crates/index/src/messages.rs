@@ -1,0 +1,55 @@
+//! What the index is told, and what it asks for.
+
+use deputy_proto::{
+    Checkup, Chunk, ChunkHash, ConnId, Health, Inspection, PackId, Retired, Stock, Whereabouts,
+};
+
+#[derive(Debug)]
+pub enum Event<'a> {
+    /// A client asks where these bytes are, for its batch `asker`. It gets one [`Output::Found`].
+    Find { conn: ConnId, asker: PackId, hashes: &'a [ChunkHash] },
+    /// A client says that it has stored these `chunks` in `pack`.
+    Offer { pack: PackId, chunks: Vec<Chunk> },
+    /// Somebody could not read this pack.
+    Suspect(PackId),
+    /// Ends an [`Output::Job`], with the list of the shared `pack` unless it failed.
+    Listed { pack: PackId, list: Option<Vec<Chunk>> },
+    /// Ends an [`Output::ListSharedPacks`], with those that are not retired.
+    SharedPacks(Vec<PackId>),
+    /// Ends an [`Output::Check`].
+    Checked { pack: PackId, health: Health },
+    /// Ends an [`Output::Inspect`].
+    Inspected { number: u64, health: Health },
+    /// All shared packs that a collector has found in the store. Without this none is ever retired.
+    Stock { stock: &'a [Stock], retired: &'a Retired },
+}
+
+/// Work in the store is tried once. Its result may go to a later index, which can tell that it is not its own.
+#[derive(Debug)]
+pub enum Output {
+    /// The answer to an [`Event::Find`].
+    Found {
+        conn: ConnId,
+        asker: PackId,
+        whereabouts: Vec<Whereabouts>,
+    },
+    Job(IndexJob),
+    ListSharedPacks,
+    Check(Checkup),
+    /// It must be read with no cache.
+    Inspect(Inspection),
+    /// Log that no batch may point into these any more. It may be dropped: the next stock brings it again.
+    Retire(Retired),
+}
+
+/// Work in the object store that ends with the list of a shared pack's chunks.
+#[derive(Debug)]
+pub enum IndexJob {
+    /// Write the shared pack `to`, with those `chunks` of `from` that really have their hashes.
+    Copy {
+        from: PackId,
+        to: PackId,
+        chunks: Vec<Chunk>,
+    },
+    ReadList(PackId),
+}
