@@ -83,7 +83,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 ## Bugs
 
-Each says how it showed, its cause, its fix, its test and what the fix cost. The README lists [those that are open](../README.md#known-issues).
+Each says how it showed, its cause, its fix, its test and what the fix cost. The README lists [those that are open](../docs/KNOWN_ISSUES.md).
 
 - [W4: an acknowledgement passed a batch that then bounced](bug-acknowledgement-passes-a-bounce.md)
 - [S7: an ACL's mask lets a group in](bug-acl-mask-lets-a-group-in.md)

@@ -1,6 +1,6 @@
 # A hunt around overrides, containers and remounts
 
-Each attack came from reading the code, and ran against real processes at 5767cf2, on Linux 7.3. This says what was so then; the [known issues](../README.md#known-issues) say what still is.
+Each attack came from reading the code, and ran against real processes at 5767cf2, on Linux 7.3. This says what was so then; the [known issues](../docs/KNOWN_ISSUES.md) say what still is.
 
 ## What broke
 
