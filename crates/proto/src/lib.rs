@@ -1,12 +1,13 @@
 //! The vocabulary of Deputy: ids, the records that clients stream, and the messages around them.
 //!
-//! Encodings are positional. Any change to a type here that is serialised needs a new [`VERSION`].
+//! Encodings are positional. A change to a message needs a new [`VERSION`], and one to what is stored a new [`Format`].
 
 mod acl;
 mod attr;
 mod codec;
 mod entries;
 mod extents;
+mod format;
 mod hash;
 mod ids;
 mod leaf;
@@ -32,6 +33,7 @@ pub use codec::{
 };
 pub use entries::Entries;
 pub use extents::{Extent, Extents, HOLE_BYTES, MAX_FILE_BYTES, Reference};
+pub use format::{Format, UnknownFormat};
 pub use hash::stable_hash;
 pub use ids::{
     ConnId, EarlyGrantId, Ino, Moment, PackId, Principal, QueryId, RecallId, Seq, ServerId, SessionId,

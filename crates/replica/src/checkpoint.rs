@@ -1,11 +1,11 @@
 //! The format of a checkpoint, on disk and on its way to a follower.
 //!
 //! ```text
-//! "DEPUTYCP"  version:u16  frames(header)  frames(chunk)...  end
+//! "DEPUTYCP"  format:u16  frames(header)  frames(chunk)...  end
 //! frame = length:u32  checksum:u32  payload          end = 0xffffffff:u32  checksum:u32
 //! ```
 //!
-//! Each payload is an LZ4 block, after its length when expanded. Numbers are little-endian. Each checksum is the CRC-32 of every length and payload so far, so frames
+//! Each payload is an LZ4 block, after its length when expanded. Numbers are little-endian. Each checksum is the CRC-32 of the format (from 7 on) and every length and payload so far, so frames
 //! cannot be dropped, swapped or cut off unnoticed. No payload is decoded before it has been checked.
 //!
 //! A chunk may be of any size, since a directory is never split. It goes on for as long as its frames are full.
@@ -13,7 +13,7 @@
 use std::io::{self, Read, Write};
 
 use crc32fast::Hasher;
-use deputy_proto::{VERSION, decode, encode};
+use deputy_proto::{Format, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Position;
@@ -53,10 +53,10 @@ pub fn write<M: Machine>(out: impl Write, header: &Header, snapshot: &M::Snapsho
 }
 
 fn write_chunks(mut out: impl Write, chunks: impl Iterator<Item = Vec<u8>>) -> io::Result<u64> {
-    let preamble = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
+    let preamble = [&MAGIC[..], &Format::NEWEST.number().to_le_bytes()].concat();
     out.write_all(&preamble)?;
     let mut bytes = preamble.len() as u64;
-    let mut hasher = Hasher::new();
+    let mut hasher = first_hasher(Format::NEWEST);
     let mut frame = |length: u32, payload: &[u8]| {
         hasher.update(&length.to_le_bytes());
         hasher.update(payload);
@@ -81,10 +81,9 @@ pub fn read<M: Machine>(input: impl Read) -> io::Result<Checkpoint<M>> {
     if frames.array()? != MAGIC {
         return Err(invalid("it is not a checkpoint"));
     }
-    let version = u16::from_le_bytes(frames.array()?);
-    if version != VERSION {
-        return Err(invalid(format!("its format is version {version}, and this program reads {VERSION}")));
-    }
+    let format = Format::try_from(u16::from_le_bytes(frames.array()?))
+        .map_err(|unknown| invalid(format!("it is in {unknown}")))?;
+    frames.hasher = first_hasher(format);
     let header: Header = decode(&frames.next()?.unwrap_or_default()).map_err(invalid)?;
     if !header.members.is_valid() {
         return Err(invalid("its membership is impossible"));
@@ -98,6 +97,14 @@ pub fn read<M: Machine>(input: impl Read) -> io::Result<Checkpoint<M>> {
         return Err(invalid("it has chunks to spare"));
     }
     Ok(Checkpoint { header, snapshot, bytes: frames.bytes })
+}
+
+fn first_hasher(format: Format) -> Hasher {
+    let mut hasher = Hasher::new();
+    if format >= Format::V7 {
+        hasher.update(&format.number().to_le_bytes());
+    }
+    hasher
 }
 
 struct Frames<R> {
@@ -177,8 +184,8 @@ mod tests {
         let chunks = sizes.map(|size| Vec::from_iter((0..size).map(|at| (at % 251) as u8)));
         let mut file = Vec::new();
         write_chunks(&mut file, chunks.iter().cloned()).unwrap();
-        let input = &file[MAGIC.len() + size_of_val(&VERSION)..];
-        let mut frames = Frames { input, hasher: Hasher::new(), bytes: 0, has_ended: false };
+        let input = &file[MAGIC.len() + size_of::<u16>()..];
+        let mut frames = Frames { input, hasher: first_hasher(Format::NEWEST), bytes: 0, has_ended: false };
         assert!(std::iter::from_fn(|| frames.next().unwrap()).eq(chunks));
     }
 }

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, EarlyGrant, Handback, Ino, Instant, LockQuery, Name, Note, PackId, Principal, QueryId, RecallId,
-    RecallKind, Retired, Seen, Seq, SessionId, ShardId, Span, Timestamp,
+    Batch, EarlyGrant, Format, Handback, Ino, Instant, LockQuery, Name, Note, PackId, Principal, QueryId,
+    RecallId, RecallKind, Retired, Seen, Seq, SessionId, ShardId, Span, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -135,7 +135,7 @@ impl Decision {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// A leader's first command.
+    /// A leader's first command, after any [`Upgrade`](Command::Upgrade).
     Lead {
         era: u64,
         build: Build,
@@ -210,6 +210,8 @@ pub(crate) enum Command {
         id: AuditId,
         mark: Mark,
     },
+    /// From here on the rules of this format apply.
+    Upgrade(Format),
 }
 
 /// Drawn at random by the checker.

@@ -37,8 +37,8 @@ use std::time::Duration;
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug, Witness};
 use deputy_proto::{
-    Answer, Ino, Instant, LockPurpose, Moment, Note, PackId, Principal, QueryId, RecallId, Refusal, Reply,
-    Retired, Seen, Seq, SessionId, ShardId,
+    Answer, Format, Ino, Instant, LockPurpose, Moment, Note, PackId, Principal, QueryId, RecallId, Refusal,
+    Reply, Retired, Seen, Seq, SessionId, ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,11 +70,13 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// Each era skips this many leaders' numbers.
 const LEADERS_SKIPPED: u64 = 1 << 7;
 
-/// Serialising it leaves out the two large tables, which a [`Snapshot`] writes row by row.
+/// Serialising it leaves out the large tables, and all that format 6 lacked. A [`Snapshot`] writes those as items of their own.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
     id: ShardId,
     shards: u16,
+    #[serde(skip, default = "oldest_format")]
+    format: Format,
     time: Instant,
     history: History,
     leaders_build: Build,
@@ -100,6 +102,10 @@ pub(crate) struct State {
     moved: Vec<Ino>,
 }
 
+fn oldest_format() -> Format {
+    Format::OLDEST
+}
+
 fn no_tree() -> Namespace {
     Namespace::empty(ShardId::default())
 }
@@ -120,6 +126,11 @@ pub(crate) struct Totals {
 
 /// Reading.
 impl State {
+    /// Whose rules apply to the next command.
+    pub(crate) fn format(&self) -> Format {
+        self.format
+    }
+
     pub(crate) fn time(&self) -> Instant {
         self.time
     }
@@ -230,6 +241,7 @@ impl State {
         State {
             id,
             shards,
+            format: Format::OLDEST,
             time: Instant::default(),
             history: History::default(),
             leaders_build: Build::default(),
@@ -387,6 +399,7 @@ impl State {
             Command::Retire(more) => self.retired = Arc::new(self.retired.union(&more)),
             Command::Shelved(pack) => self.residents.remove(pack),
             Command::Audit { mark: Mark::Capture, .. } => self.totals.dropped_since_audit = 0,
+            Command::Upgrade(format) => self.format = self.format.max(format),
             Command::Lock { .. } | Command::Audit { .. } => {}
         }
     }

@@ -15,8 +15,8 @@ pub enum DiskError {
     InUse(PathBuf),
     #[error("{path} belongs to {found}, not to {expected}")]
     Foreign { path: PathBuf, found: Identity, expected: Identity },
-    #[error("{path} is in format {found}, and this program reads format {expected}")]
-    Version { path: PathBuf, found: String, expected: String },
+    #[error("{path} is in {unknown}")]
+    Version { path: PathBuf, unknown: deputy_proto::UnknownFormat },
     #[error("{0} does not say whose disk this is; move the directory aside to start with a blank one")]
     Unidentified(PathBuf),
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use deputy_namespace::{Inode, Namespace};
 use deputy_proto::{
-    DecodeError, Extent, Ino, PackId, PackRange, Residence, Retired, ShardId, Xattrs, decode_next,
+    DecodeError, Extent, Format, Ino, PackId, PackRange, Residence, Retired, ShardId, Xattrs, decode_next,
     encode_into, stable_hash,
 };
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,7 @@ pub enum RestoreError {
     Incomplete,
 }
 
-/// A head, then the large tables row by row, then an end.
+/// A head, then the large tables row by row, then an end. New kinds are added last, wherever they are written.
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "they are made one at a time")]
 enum Item<'a> {
@@ -43,6 +43,7 @@ enum Item<'a> {
     Split(Ino, Arc<Split>),
     Resident(PackId, Arc<Pack>),
     End { inodes: u64 },
+    Format(Format),
 }
 
 impl Snapshot {
@@ -123,6 +124,7 @@ impl Snapshot {
                     (Item::Head(head), None) => {
                         restored = Some(State { tree: Namespace::empty(head.id), ..head.into_owned() })
                     }
+                    (Item::Format(format), Some(state)) => state.format = format,
                     (Item::Inode(ino, inode), Some(state)) => state.tree.insert(ino, inode.into_owned()),
                     (Item::Xattrs(ino, xattrs), Some(state)) => state.tree.put_xattrs(ino, xattrs),
                     (Item::Forward(dir, home), Some(state)) => state.tree.set_forward(dir, Some(home)),
@@ -156,6 +158,7 @@ impl Snapshot {
     fn items(&self) -> impl Iterator<Item = Item<'_>> {
         let State { tree, rights, residents, .. } = &self.0;
         std::iter::once(Item::Head(Cow::Borrowed(&self.0)))
+            .chain([Item::Format(self.0.format)])
             .chain(tree.iter().map(|(ino, inode)| Item::Inode(ino, Cow::Borrowed(inode))))
             .chain(tree.all_xattrs().map(|(ino, xattrs)| Item::Xattrs(ino, xattrs.clone())))
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))
