@@ -75,6 +75,30 @@ impl Waiter {
         self.transfer.as_deref().is_some_and(Transfer::is_under_way)
     }
 
+    /// A lookup waits for a right only to save itself the next query, which is not worth a long wait.
+    pub(super) fn is_hurried(&self, now: Instant) -> bool {
+        matches!(self.intent, Intent::Lookup { .. }) && now.since(self.queued_at) >= STALLED
+    }
+
+    pub(super) fn want_less_if_hurried(&mut self, now: Instant) {
+        if self.is_hurried(now)
+            && let Intent::Lookup { creating, taking, .. } = &mut self.intent
+        {
+            (*creating, *taking) = (None, false);
+        }
+    }
+
+    /// A glimpse will do for one that is hurried, but not in place of a `right` to write.
+    pub(super) fn suit_stage_to(&mut self, right: &Right, now: Instant) {
+        match self.stage {
+            Stage::Acquiring { .. } if self.is_hurried(now) => self.stage = Stage::Glimpsing,
+            Stage::Glimpsing if right.mode == Mode::Write => {
+                self.stage = Stage::Acquiring { has_displaced: false }
+            }
+            _ => {}
+        }
+    }
+
     pub(super) fn flushes(&self) -> &[(SessionId, RecallId)] {
         if let Stage::Flushing(flushes) = &self.stage { flushes } else { &[] }
     }
