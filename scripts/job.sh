@@ -9,9 +9,6 @@ cluster=$work/cluster
 trap 'stop_cluster; rm -rf --one-file-system "$work"' EXIT
 trap 'exit 130' INT TERM
 
-# Nothing in this cluster is worth keeping, so its mounts delegate before Linux 6.18 too.
-export DEPUTY_RISK_FALSE_SYNCFS=true
-
 start_cluster() { "$deputy" up "$cluster" "$@" >/dev/null; }
 
 stop_cluster() {

@@ -66,9 +66,6 @@ enum Command {
     ///
     /// umount and SIGTERM save what is pending first. If that fails, the log says so and the exit status is 1.
     Mount(deputy_mount::Args),
-    /// Started by a mount, on kernels where syncfs arrives as a flush of a block device
-    #[command(hide = true)]
-    Keeper(deputy_mount::keeper::Args),
     /// Show what a mount has lost; accept that, and go on
     ///
     /// While a mount has lost work, every change and every sync on it fails. Stop its jobs before you accept:
@@ -124,7 +121,6 @@ impl Command {
                 memory::release_promptly();
                 deputy_mount::run(args)
             }
-            Command::Keeper(args) => deputy_mount::keeper::run(args),
             Command::Loss(args) => deputy_mount::loss_command::run(args),
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),

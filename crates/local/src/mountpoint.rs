@@ -58,7 +58,7 @@ fn deputy_mounts(table: &[u8]) -> impl Iterator<Item = PathBuf> {
 }
 
 /// The kernel writes blanks and backslashes as a backslash and three octal digits.
-fn unescape(field: &[u8]) -> PathBuf {
+pub fn unescape(field: &[u8]) -> PathBuf {
     let mut pieces = field.split(|&byte| byte == b'\\');
     let mut path = pieces.next().unwrap_or_default().to_vec();
     for (digits, rest) in pieces.filter_map(|piece| piece.split_at_checked(3)) {

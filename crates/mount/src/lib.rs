@@ -23,5 +23,4 @@ mod view;
 
 pub use command::{Args, is_running, run};
 pub use control::loss as loss_command;
-pub use kernel::keeper;
 pub use loss::ledger::has_left_work;

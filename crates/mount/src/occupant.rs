@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::control::{self, Request, SOCKETS};
-use crate::kernel::{is_dead_mount, is_deputy_root};
+use crate::kernel::{ensure_state_is_shared, is_dead_mount, is_deputy_root};
 
 /// A daemon that has been killed counts as dead only once its connection has ended.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -50,6 +50,7 @@ pub(crate) fn reserve(path: &Path) -> Result<impl Sized + use<>> {
         file.lock().map(|()| file)
     };
     let lock = lock().with_context(|| format!("cannot lock {}", name.display()))?;
+    ensure_state_is_shared(SOCKETS.as_ref(), path)?;
     ensure_vacant(path).map(|()| lock)
 }
 

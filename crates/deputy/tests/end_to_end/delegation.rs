@@ -8,7 +8,6 @@ use deputy_local::Node;
 use rustix::io::Errno;
 
 use crate::harness::{TestCluster, accept_loss, bash, eventually, fsync, list, syncfs};
-use crate::syncfs::NoFlushes;
 use crate::tree::Tree;
 
 #[test]
@@ -33,7 +32,6 @@ fn lose_a_create(bring_servers_back: fn(&TestCluster)) {
     syncfs(&ours).unwrap();
 
     // If this create needed a server, it would never return.
-    let no_flushes = NoFlushes::new(&cluster);
     cluster.pause(&cluster.servers());
     File::create(ours.join("empty")).unwrap();
     fs::write(ours.join("lost"), "lost").unwrap();
@@ -46,7 +44,6 @@ fn lose_a_create(bring_servers_back: fn(&TestCluster)) {
     assert_eq!(list(&theirs), ["saved"]);
 
     cluster.resume(&[Node::Mount(0)]);
-    drop(no_flushes);
     assert_eq!(Errno::from_io_error(&fsync(&ours).unwrap_err()), Some(Errno::IO));
     assert_eq!(Errno::from_io_error(&syncfs(&ours).unwrap_err()), Some(Errno::IO));
     assert_eq!(list(&ours), ["saved"]);

@@ -46,8 +46,8 @@ fn trap_36_syncfs_reaches_the_mount() {
     let mut sync = Command::new("sync").arg("-f").arg(&here).spawn().unwrap();
     eventually("syncfs waits", || {
         assert_eq!(sync.try_wait().unwrap(), None, "syncfs returned with no server to save to");
-        // On old kernels it waits for the write of a page.
-        ["answer", "folio_wait"].iter().any(|word| is_waiting(sync.id().cast_signed(), word))
+        // On old kernels it waits for its job's listener.
+        ["answer", "seccomp"].iter().any(|word| is_waiting(sync.id().cast_signed(), word))
     });
     thread::sleep(Duration::from_millis(500));
     assert_eq!(sync.try_wait().unwrap(), None, "syncfs returned with no server to save to");

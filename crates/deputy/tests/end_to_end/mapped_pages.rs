@@ -23,7 +23,6 @@ use crate::harness::{
 use crate::loss::{assert_stores_are_lost, without_store};
 use crate::open_files::{Mapping, open_both_ways};
 use crate::space::{SMALL, assert_no_space, await_refusal, with_a_disk_of};
-use crate::syncfs::NoFlushes;
 
 /// An emulated machine does fewer.
 fn rounds(usually: usize) -> usize {
@@ -357,12 +356,6 @@ fn is_old_kernel() -> bool {
     ["6.1.", "6.12."].iter().any(|it| release.starts_with(it))
 }
 
-fn syncfs_is_a_flush() -> bool {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    let numbers = release.split(|it: char| !it.is_ascii_digit()).take(2);
-    numbers.map(|it| it.parse::<u32>().unwrap()).lt([6, 18])
-}
-
 fn fail_on_old_kernels(test: fn(), issue: &str) {
     if is_old_kernel() {
         let failure = std::panic::catch_unwind(test).expect_err("the known issue has gone");
@@ -428,10 +421,7 @@ fn assert_store_outlives_a_killed_write(is_covered: bool) {
     assert_eq!([mapping.load(0), fs::read(cluster.mount(1).join("f")).unwrap()[0]], [1; 2]);
     drop(cover);
     succeed(&mut loss(&cluster.mount(0)));
-    // Before Linux 6.18 a flush fails while the mount is covered, and the kernel may just have begun one unasked.
-    if !(is_covered && syncfs_is_a_flush()) {
-        syncfs(&cluster.mount(0)).unwrap();
-    }
+    syncfs(&cluster.mount(0)).unwrap();
 }
 
 const TAKE_LEASE: &str = "
@@ -466,10 +456,9 @@ for call in ["os.isatty(file)", "os.getxattr(file, 'user.a')", "os.setxattr(file
     except OSError: pass
 subprocess.run('stat other; touch new; rm new; fallocate -c -l 1 other', shell=True, capture_output=True)"#;
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    // Before Linux 6.18 any flush breaks the lease itself. A gap that `syncfs` left would count for as long as the file is open.
+    // A gap that `syncfs` left would count for as long as the file is open.
     let sync = "import ctypes; assert ctypes.CDLL(None).syncfs(file) == 0";
     let mut reader = start_reader(&cluster, sync, &format!("{TAKE_LEASE}{REQUESTS}"));
-    let _no_flushes = NoFlushes::new(&cluster);
     assert!(reader.wait().unwrap().success());
 }
 

@@ -103,7 +103,6 @@ fn a_loss_follows_a_mount_point_whose_parent_is_renamed() {
     succeed(Command::new("umount").arg(new.join("mnt")));
 }
 
-/// As when each runs in a container with a `/run` of its own.
 #[test]
 fn a_dead_mount_whose_record_cannot_be_found_is_a_loss() {
     let cluster = cluster_with("mkdir p");
@@ -114,9 +113,8 @@ fn a_dead_mount_whose_record_cannot_be_found_is_a_loss() {
     assert_follows_crash(&mount);
 }
 
-/// As when two containers take turns, and each keeps its `/run`.
 #[test]
-fn so_it_is_if_an_earlier_one_has_left_a_clean_record() {
+fn an_earlier_mounts_clean_record_does_not_pass_for_a_dead_mounts() {
     let cluster = cluster_with("mkdir p");
     let (mount, earlier) = (cluster.mount(0), record_of(&cluster));
     cluster.kill(&[MOUNT]);
@@ -130,18 +128,20 @@ fn so_it_is_if_an_earlier_one_has_left_a_clean_record() {
     assert_follows_crash(&mount);
 }
 
-/// Runs `script` in a mount namespace of its own, in which `start N` mounts with the Nth `/run`, and prints whether a sync
-/// works. `crash` kills that mount with a lock at stake, and `stop` ends it cleanly.
-pub(crate) fn take_turns(script: &str) -> String {
+/// Runs `script` in a mount namespace of its own. `start` mounts on `$dir`, and prints whether a sync works, or that it was
+/// refused. `crash` kills that mount with a lock at stake, and `stop` ends it cleanly.
+fn take_turns(script: &str) -> String {
     const TOOLS: &str = r#"
         umount -lca -t fuseblk.deputy,fuse.deputy || :
-        mkdir -p runs /run/deputy-losses; mount -t tmpfs none runs; mkdir runs/{1,2,mnt}; dir=$PWD/runs/mnt
+        mkdir mnt; dir=$PWD/mnt
         trap '[[ -z $(jobs -p) ]] || kill -9 $(jobs -p)' EXIT
         start() {
-            mount --bind runs/$1 /run/deputy-losses; : >log
-            "$0" mount --cluster "$cluster" "$dir" 2>log >&2 & daemon=$!
-            until grep -q 'mounted path' log; do kill -0 $daemon; sleep 0.05; done
-            if sync -f "$dir" 2>/dev/null; then echo -n 'clean '; else echo -n 'loss '; "$0" loss --accept "$dir" >&2; fi
+            : >log; "$0" mount --cluster "$cluster" "$dir" 2>log >&2 & daemon=$!
+            until grep -q 'mounted path' log; do
+                kill -0 $daemon 2>/dev/null || { grep -q 'could not be passed on' log; echo -n 'refused '; return; }
+                sleep 0.05
+            done
+            if sync "$dir" 2>/dev/null; then echo -n 'clean '; else echo -n 'loss '; "$0" loss --accept "$dir" >&2; fi
         }
         crash() { { flock 9; kill -9 $daemon; wait $daemon || :; } 9<"$dir/f"; }
         stop() { kill $daemon; wait $daemon; }
@@ -153,44 +153,32 @@ pub(crate) fn take_turns(script: &str) -> String {
 }
 
 #[test]
-fn a_loss_reaches_a_mount_with_another_run_though_the_dead_one_was_unmounted() {
-    let script = "start 1; stop; start 2; crash; umount $dir; start 1; stop; start 2; stop; start 1; stop";
-    // The second `/run` still has its record of the loss.
-    assert_eq!(take_turns(script), "clean clean loss loss clean ");
+fn a_mount_that_could_not_find_an_earlier_ones_record_or_lock_does_not_start() {
+    let script = "
+        mount -t ramfs none $dir; start; crash; umount $dir
+        for state in /run/deputy-losses /run/deputy-mounts; do mount -t tmpfs none $state; start; umount $state; done
+        start; stop";
+    assert_eq!(take_turns(script), "clean refused refused loss ");
 }
 
 #[test]
-fn so_it_does_if_that_one_had_taken_the_place_of_a_dead_one() {
+fn a_mount_with_a_run_of_its_own_does_not_start_where_mounts_propagate() {
     let script = "
-        start 1; kill -9 $daemon; wait $daemon || :
-        start 2; crash; while umount $dir 2>/dev/null; do :; done
-        start 1; stop";
+        mount -t tmpfs none /run; mount -t tmpfs --make-shared none $dir; start
+        mkdir slave; mount --bind --make-slave $dir slave; dir=$PWD/slave; start";
+    assert_eq!(take_turns(script), "refused refused ");
+}
+
+#[test]
+fn mounts_with_a_run_of_their_own_pass_losses_on_where_no_other_mount_can_come() {
+    let script = "mount -t tmpfs none /run; mount -t tmpfs none $dir; start; crash; start; crash; umount $dir; start; stop";
     assert_eq!(take_turns(script), "clean loss loss ");
 }
 
-/// The first is out of sight, as it would be in another container. Its crash still counts afterwards.
 #[test]
-fn a_mount_that_runs_beside_it_with_another_run_is_no_loss() {
-    let script = "
-        start 1; first=$daemon; exec 9<$dir/f; flock 9; umount -lc $dir
-        start 2 9<&-; stop
-        kill -9 $first; wait $first || :; exec 9<&-; start 2; stop";
-    assert_eq!(take_turns(script), "clean clean loss ");
-}
-
-#[test]
-fn a_crash_with_nothing_at_stake_is_no_loss_with_the_same_run_though_it_was_unmounted() {
-    let script = "start 1; kill -9 $daemon; wait $daemon || :; umount $dir; start 1; stop; start 2; stop";
-    assert_eq!(take_turns(script), "clean clean clean ");
-}
-
-/// Likewise if the directory is read-only, or is removed and made again.
-#[test]
-#[should_panic(expected = "known issue: nothing is left of the dead mount")]
-fn a_loss_reaches_it_too_on_a_directory_without_extended_attributes() {
-    let said = take_turns("mount -t ramfs none $dir; start 1; crash; umount $dir; start 2; stop");
-    assert!(said.starts_with("clean "));
-    assert_eq!(said, "clean loss ", "known issue: nothing is left of the dead mount");
+fn a_crash_with_nothing_at_stake_is_no_loss_though_the_dead_mount_was_unmounted() {
+    let script = "start; kill -9 $daemon; wait $daemon || :; umount $dir; start; stop";
+    assert_eq!(take_turns(script), "clean clean ");
 }
 
 fn record_of(cluster: &TestCluster) -> std::path::PathBuf {

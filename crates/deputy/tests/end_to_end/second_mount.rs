@@ -8,7 +8,6 @@ use std::process::Command;
 use deputy_local::{Condition, Node};
 
 use crate::harness::{DEPUTY, NO_TIMEOUTS, TestCluster, bash, eventually, fail, list, succeed};
-use crate::remount::take_turns;
 
 /// Starts `deputy mount` as each of `nodes`, all at once, and returns those that serve.
 fn mount_as(cluster: &TestCluster, nodes: &[u32], path: &Path) -> Vec<Node> {
@@ -44,25 +43,6 @@ fn a_live_mount_is_not_covered_even_while_it_is_paused() {
 fn of_mounts_that_start_together_only_one_serves() {
     let cluster = TestCluster::up(NO_TIMEOUTS);
     assert_eq!(mount_as(&cluster, &[1, 2, 3, 4], &bare(&cluster)).len(), 1);
-}
-
-/// The first has found the place vacant, and is held up by a FIFO among the records of earlier mounts.
-#[test]
-#[should_panic(expected = "known issue: two mounts on one mount point")]
-fn so_it_is_if_each_has_a_run_of_its_own() {
-    let script = r#"
-        start 1; record=$(echo runs/1/*); stop; mkfifo "$record"
-        "$0" mount --cluster "$cluster" "$dir" 2>first.log >&2 & first=$!
-        exec 8>"$record"
-        mount -t tmpfs none /run/deputy-mounts; start 2 8>&-
-        exec 8>&-
-        while kill -0 $first && ! grep -q 'mounted path' first.log; do sleep 0.05; done
-        grep -cF " $dir " /proc/self/mountinfo
-        kill $first || :; wait $first || :; stop || :"#;
-    let said = take_turns(script);
-    let mounts = said.split_whitespace().last();
-    assert_ne!(mounts, Some("2"), "known issue: two mounts on one mount point");
-    assert_eq!(mounts, Some("1"));
 }
 
 fn bare(cluster: &TestCluster) -> PathBuf {

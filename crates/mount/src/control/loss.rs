@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     ask::<()>(&args.mountpoint, &Request::AcceptLoss { seen: report.latest })?;
-    // Where syncfs arrives as a flush, one that the kernel made by itself may have failed since.
+    // A `syncfs` that a job's listener fails never gets as far as the kernel's error.
     drain_kernel(&args.mountpoint);
     if !args.json {
         writeln!(out, "Accepted. Changes and syncs succeed again, and speak for none of this.")?;

@@ -1,16 +1,12 @@
 //! A FUSE file system that is made out of sight, and put in place only once it is ready.
 
-use std::fmt;
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use fuser::{Filesystem, Session, SessionACL};
-use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, StatxFlags, fstat, major, minor, openat2, statfs,
-    statx,
-};
+use rustix::fs::{CWD, FileType, Mode, OFlags, ResolveFlags, openat2, statfs};
 use rustix::io::Errno;
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags,
@@ -19,9 +15,8 @@ use rustix::mount::{
 };
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
-use super::disk::{Audience, Disk, Saver};
+use super::device_number::DeviceNumber;
 use super::guardian::Guardian;
-use super::logbook::SECTOR_BYTES;
 use super::loop_device::LoopDevice;
 use super::tag::Tag;
 
@@ -32,8 +27,6 @@ const NAME: &str = "deputy";
 pub(crate) enum Transport {
     /// `fuseblk`, over a loop device.
     Block,
-    /// `fuseblk`, over a [`Disk`] whose flushes reach the daemon.
-    Flush,
     Plain,
 }
 
@@ -74,9 +67,8 @@ impl Restrictions {
 
 /// Belongs to the thread that opened it, and ends with that thread at the latest.
 pub(crate) struct Connection {
-    // Dropped first: letting go of the mount waits for answers, unless these have ended.
+    // Dropped first: letting go of the mount waits for answers, unless the connection has ended.
     guardian: Option<Guardian>,
-    disk: Option<Disk>,
     mount: OwnedFd,
     id: DeviceNumber,
     transport: Transport,
@@ -101,8 +93,7 @@ impl Superblock {
     pub(super) fn mount_again(&self) -> Result<OwnedFd, Errno> {
         let (device, attributes) = (self.device.as_fd(), MountAttrFlags::empty());
         let mount = |flags| {
-            let mount =
-                new_mount(self.transport, &self.source, FileType::Directory, device, None, flags, attributes);
+            let mount = new_mount(self.transport, &self.source, device, None, flags, attributes);
             mount.map_err(|error| match error.downcast_ref() {
                 Some(&errno @ (Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOSPC | Errno::BUSY)) => {
                     errno
@@ -121,7 +112,6 @@ impl Superblock {
 fn new_mount(
     transport: Transport,
     source: &str,
-    root: FileType,
     device: BorrowedFd<'_>,
     tag: Option<Tag>,
     flags: &[&str],
@@ -134,7 +124,7 @@ fn new_mount(
         ("source", source),
         ("subtype", NAME),
         ("fd", &device.as_raw_fd().to_string()),
-        ("rootmode", &format!("{:o}", root.as_raw_mode())),
+        ("rootmode", &format!("{:o}", FileType::Directory.as_raw_mode())),
         ("user_id", "0"),
         ("group_id", "0"),
     ];
@@ -144,9 +134,6 @@ fn new_mount(
     if let Some(tag) = tag {
         fsconfig_set_string(&context, Tag::OPTION, tag.to_string())?;
     }
-    if transport == Transport::Flush {
-        fsconfig_set_string(&context, "blksize", SECTOR_BYTES.to_string())?;
-    }
     for &key in ["default_permissions", "allow_other"].iter().chain(flags) {
         fsconfig_set_flag(&context, key).with_context(|| format!("{kind} refuses {key}"))?;
     }
@@ -154,55 +141,26 @@ fn new_mount(
     Ok(fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?)
 }
 
-fn open_device() -> Result<File> {
-    let device = File::options().read(true).write(true).open(DEVICE);
-    device.with_context(|| format!("cannot open {DEVICE}, which takes root"))
-}
-
-/// `device` is a fresh `/dev/fuse`, for the keeper.
-fn new_disk(device: &File, audience: Audience) -> Result<(Disk, LoopDevice)> {
-    let attributes = MountAttrFlags::empty();
-    let backing =
-        new_mount(Transport::Plain, "keeper", FileType::RegularFile, device.as_fd(), None, &[], attributes)?;
-    Disk::new(backing, device.try_clone()?, audience)
-}
-
 impl Connection {
     /// Nothing is answered until the session runs.
     pub(crate) fn open<F: Filesystem>(
         transport: Transport,
-        audience: Audience,
         restrictions: Restrictions,
         filesystem: F,
     ) -> Result<(Connection, Session<F>)> {
-        let keepers_device = (transport == Transport::Flush).then(open_device).transpose()?;
-        let (disk, block) = match &keepers_device {
-            Some(device) => new_disk(device, audience).map(|(disk, block)| (Some(disk), Some(block)))?,
-            None => (None, (transport == Transport::Block).then(LoopDevice::new).transpose()?),
-        };
+        let block = (transport == Transport::Block).then(LoopDevice::new).transpose()?;
         let source = block.as_ref().map_or(NAME, |block| &block.path).to_owned();
-        let device = open_device()?;
+        let device = File::options().read(true).write(true).open(DEVICE);
+        let device = device.with_context(|| format!("cannot open {DEVICE}, which takes root"))?;
         let (attributes, tag) = (restrictions.attributes(), Tag::draw());
-        let mount =
-            new_mount(transport, &source, FileType::Directory, device.as_fd(), Some(tag), &[], attributes)?;
+        let mount = new_mount(transport, &source, device.as_fd(), Some(tag), &[], attributes)?;
 
         let session = Session::from_fd(filesystem, device.into(), SessionACL::All, Default::default())?;
         let id = DeviceNumber::of_file(mount.as_fd())?;
-        // Should the keeper die, flushes wait for as long as programs can make changes.
-        let guardian = match Guardian::start(id.0, keepers_device) {
-            Err(error) if disk.is_some() => return Err(error),
-            guardian => guardian
-                .inspect_err(|error| tracing::warn!(%error, "if killed, this mount may need `umount -f`"))
-                .ok(),
-        };
-        let connection = Connection { guardian, disk, mount, id, transport, source, tag };
-        connection.disk.as_ref().zip(block).map(|(disk, block)| disk.begin(block)).transpose()?;
-        Ok((connection, session))
-    }
-
-    /// Does nothing on a transport without flushes.
-    pub(crate) fn serve_flushes(&self, saver: impl Saver) -> Result<()> {
-        self.disk.as_ref().map_or(Ok(()), |disk| disk.serve(saver)).context("cannot reach the keeper")
+        let guardian = Guardian::start(id.0)
+            .inspect_err(|error| tracing::warn!(%error, "if killed, this mount may need `umount -f`"))
+            .ok();
+        Ok((Connection { guardian, mount, id, transport, source, tag }, session))
     }
 
     pub(crate) fn superblock(&self, device: OwnedFd) -> Superblock {
@@ -259,8 +217,7 @@ impl Connection {
             put(flags).with_context(|| format!("cannot mount on {}", path.display()))?;
         }
         Ok(Attachment {
-            guardian: self.guardian,
-            disk: self.disk,
+            _guardian: self.guardian,
             path: path.to_owned(),
             id: self.id,
             covers_dead_mount: follows_dead_mount && !is_beneath,
@@ -282,8 +239,7 @@ pub(crate) struct Subtree(OwnedFd);
 
 /// A connection that programs can see.
 pub(crate) struct Attachment {
-    guardian: Option<Guardian>,
-    disk: Option<Disk>,
+    _guardian: Option<Guardian>,
     path: PathBuf,
     id: DeviceNumber,
     covers_dead_mount: bool,
@@ -291,9 +247,8 @@ pub(crate) struct Attachment {
 
 impl Attachment {
     /// Unmounts, unless somebody has. Programs that still use the mount get errors. Everything must have been saved.
-    pub(crate) fn detach(mut self) -> Result<()> {
+    pub(crate) fn detach(self) -> Result<()> {
         if DeviceNumber::at(&self.path).ok() == Some(self.id) {
-            self.close_disk();
             match unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH) {
                 Ok(()) | Err(Errno::INVAL) => {}
                 Err(error) => {
@@ -304,17 +259,7 @@ impl Attachment {
         while self.covers_dead_mount && is_dead_mount(&self.path) {
             remove_dead_mount(&self.path)?;
         }
-        // Only now, so that somebody's `umount` returns with no dead mount left.
-        self.close_disk();
         Ok(())
-    }
-
-    /// Unmounting flushes the disk, and waits for this. Without it the guardian could keep it waiting for a dead keeper.
-    fn close_disk(&mut self) {
-        if let Some(disk) = self.disk.take() {
-            disk.close();
-            self.guardian = None;
-        }
     }
 }
 
@@ -326,36 +271,4 @@ pub(crate) fn is_dead_mount(path: &Path) -> bool {
 fn remove_dead_mount(path: &Path) -> Result<()> {
     unmount(path, UnmountFlags::DETACH)
         .with_context(|| format!("cannot remove the dead mount at {}", path.display()))
-}
-
-/// In the kernel's own encoding, by which it also names connections.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct DeviceNumber(u32);
-
-impl fmt::Display for DeviceNumber {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}", self.0 >> 20, self.0 & 0xf_ffff)
-    }
-}
-
-impl DeviceNumber {
-    pub(crate) fn at(path: &Path) -> Result<DeviceNumber, Errno> {
-        DeviceNumber::of(CWD, path)
-    }
-
-    pub(crate) fn of_file(file: BorrowedFd<'_>) -> Result<DeviceNumber, Errno> {
-        DeviceNumber::of(file, Path::new(""))
-    }
-
-    /// That of a file system on `disk`.
-    pub(super) fn of_disk(disk: &File) -> DeviceNumber {
-        let device = fstat(disk).expect("it is open").st_rdev;
-        DeviceNumber(major(device) << 20 | minor(device))
-    }
-
-    /// Asks no daemon.
-    fn of(dir: BorrowedFd<'_>, path: &Path) -> Result<DeviceNumber, Errno> {
-        let stat = statx(dir, path, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-        Ok(DeviceNumber(stat.stx_dev_major << 20 | stat.stx_dev_minor))
-    }
 }

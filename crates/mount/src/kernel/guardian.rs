@@ -4,7 +4,6 @@
 //! being read, and on older kernels no signal ends that wait. The read waits for an answer from the dead daemon, and the
 //! descriptor stays open as long as the thread lives. Only another process can break that circle. A shell is enough.
 
-use std::fs::File;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
@@ -21,9 +20,9 @@ const SCRIPT: &str = "trap : USR1; read -r _; echo 1";
 pub(super) struct Guardian(Child);
 
 impl Guardian {
-    /// `connection` is the kernel's number for it. `held` stays open until the connection has ended.
+    /// `connection` is the kernel's number for it.
     #[allow(unsafe_code)]
-    pub(super) fn start(connection: u32, held: Option<File>) -> Result<Guardian> {
+    pub(super) fn start(connection: u32) -> Result<Guardian> {
         // A private mount, since not every system has one at /sys/fs/fuse/connections.
         let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
         fsconfig_create(&context)?;
@@ -33,7 +32,7 @@ impl Guardian {
 
         let mut shell = Command::new("/bin/sh");
         shell.args(["-c", SCRIPT, "deputy-guardian"]).current_dir("/").process_group(0);
-        shell.stdin(Stdio::piped()).stdout(switch).stderr(held.map_or_else(Stdio::null, Stdio::from));
+        shell.stdin(Stdio::piped()).stdout(switch).stderr(Stdio::null());
         let ask_for_signal = || set_parent_process_death_signal(Some(Signal::USR1)).map_err(io::Error::from);
         // SAFETY: one system call, which neither allocates nor locks.
         unsafe { shell.pre_exec(ask_for_signal) };

@@ -18,18 +18,14 @@ const ATTEMPTS: u32 = 1000;
 
 pub(super) struct LoopDevice {
     pub(super) path: String,
-    pub(super) file: File,
+    _file: File,
 }
 
 impl LoopDevice {
+    #[allow(unsafe_code)]
     pub(super) fn new() -> Result<LoopDevice> {
         let backing = memfd_create("deputy", MemfdFlags::CLOEXEC)?;
         ftruncate(&backing, BYTES)?;
-        LoopDevice::over(backing.into())
-    }
-
-    #[allow(unsafe_code)]
-    pub(super) fn over(backing: File) -> Result<LoopDevice> {
         let control = open(CONTROL)?;
         // SAFETY: the structure is all integers.
         let mut config: loop_config = unsafe { std::mem::zeroed() };
@@ -53,7 +49,7 @@ impl LoopDevice {
             };
             // SAFETY: this request reads one `loop_config`.
             if unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE as _, &raw const config) } == 0 {
-                return Ok(LoopDevice { path, file: device });
+                return Ok(LoopDevice { path, _file: device });
             }
             let error = io::Error::last_os_error();
             if error.kind() != io::ErrorKind::ResourceBusy {

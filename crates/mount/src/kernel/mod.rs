@@ -3,22 +3,22 @@
 mod attr;
 mod connection;
 mod device;
-mod disk;
+mod device_number;
 mod guardian;
-pub mod keeper;
-mod locker;
-mod logbook;
 mod loop_device;
+mod mount_table;
 mod namespaces;
 mod own_calls;
 mod syncfs;
 mod tag;
 
 pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
-pub(crate) use connection::{Connection, DeviceNumber, Restrictions, Transport, is_dead_mount};
+pub(crate) use connection::{Connection, Restrictions, Transport, is_dead_mount};
 pub(crate) use device::Device;
-pub(crate) use disk::{Audience, Saver};
-pub(crate) use namespaces::{ensure_callers_are_seen, hold_mount_namespace, is_deputy_root};
+pub(crate) use device_number::DeviceNumber;
+pub(crate) use namespaces::{
+    ensure_callers_are_seen, ensure_state_is_shared, hold_mount_namespace, is_deputy_root,
+};
 pub(crate) use own_calls::{Errand, OwnCalls};
 pub(crate) use syncfs::choose_transport;
 pub(crate) use tag::Tag;

@@ -8,10 +8,12 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
+use super::mount_table::{MountEntry, MountTable};
+
 /// The inode of the one namespace that has all processes.
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
 
-pub(super) fn sees_every_process() -> io::Result<bool> {
+fn sees_every_process() -> io::Result<bool> {
     Ok(fs::metadata("/proc/self/ns/pid")?.ino() == FIRST_PID_NAMESPACE)
 }
 
@@ -20,12 +22,34 @@ pub(crate) fn ensure_callers_are_seen(mountpoint: &Path) -> Result<()> {
     if sees_every_process()? {
         return Ok(());
     }
-    let line =
-        describe_mount(mountpoint).with_context(|| format!("cannot mount on {}", mountpoint.display()))?;
+    let mount =
+        MountEntry::of(mountpoint).with_context(|| format!("cannot mount on {}", mountpoint.display()))?;
     ensure!(
-        !line.split(' ').take_while(|&word| word != "-").any(|word| word.starts_with("shared:")),
+        !mount.is_some_and(|it| it.is_shared),
         "{} is on a shared mount, but callers outside this PID namespace can't be served; \
          run in the machine's own, or use `mount --make-private`",
+        mountpoint.display()
+    );
+    Ok(())
+}
+
+/// All mounts that a program could meet on `mountpoint`, which must be resolved, must have the same `dir`.
+///
+/// The one that counts is process 1's, since a mount serves one PID namespace. Its table is readable without
+/// `CAP_SYS_PTRACE`; its root is not. Another will do on a private mount that has been made since `dir` was put in place:
+/// no mount with another has been there, or can come.
+pub(crate) fn ensure_state_is_shared(dir: &Path, mountpoint: &Path) -> Result<()> {
+    let (own, first) = (MountTable::own()?, MountTable::of_process_1().context("/proc/1/mountinfo")?);
+    let resolved = fs::canonicalize(dir).with_context(|| dir.display().to_string())?;
+    let is_secluded = |it: &MountEntry| {
+        let is_private = !it.is_shared && !it.is_slave && first.get(it.id).is_none();
+        is_private && own.walk(&resolved).is_some_and(|dir| own.position(dir.id) <= own.position(it.id))
+    };
+    ensure!(
+        own.locate(&resolved) == first.locate(&resolved) || own.walk(mountpoint).is_some_and(is_secluded),
+        "{} is not the directory that process 1 has there, so a loss could not be passed on between mounts on {}; \
+         bind that one in",
+        dir.display(),
         mountpoint.display()
     );
     Ok(())
@@ -34,16 +58,8 @@ pub(crate) fn ensure_callers_are_seen(mountpoint: &Path) -> Result<()> {
 /// Whether `path` is the top of a Deputy mount, or of a bind mount from one. Asks no daemon.
 pub(crate) fn is_deputy_root(path: &Path) -> io::Result<bool> {
     let attributes = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_attributes;
-    let line = describe_mount(path)?;
-    let kind = line.split(' ').skip_while(|&word| word != "-").nth(1);
-    Ok(attributes.contains(StatxAttributes::MOUNT_ROOT) && kind.is_some_and(|it| it.ends_with(".deputy")))
-}
-
-/// The line in `mountinfo` of the mount that `path` is on. It is empty if that is out of sight.
-pub(super) fn describe_mount(path: &Path) -> io::Result<String> {
-    let id = format!("{} ", statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?.stx_mnt_id);
-    let mounts = fs::read("/proc/self/mountinfo")?;
-    Ok(String::from_utf8_lossy(&mounts).lines().find(|line| line.starts_with(&id)).unwrap_or_default().into())
+    Ok(attributes.contains(StatxAttributes::MOUNT_ROOT)
+        && MountEntry::of(path)?.is_some_and(|it| it.is_deputy))
 }
 
 /// Keeps the mount namespace until this process's descriptors have been closed.

@@ -17,7 +17,8 @@ use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, chownat, open, openat, statx};
 use rustix::io::Errno;
 
-use super::connection::{DeviceNumber, Superblock};
+use super::connection::Superblock;
+use super::device_number::DeviceNumber;
 
 /// Why a thread of the daemon's has the kernel send it requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,50 +2,31 @@
 //!
 //! On an ordinary FUSE mount the kernel reports success by itself, and nothing has been saved. It asks
 //! the daemon on a `fuseblk` mount since Linux 6.18, and on any mount if it offers `FUSE_HAS_SYNCFS`.
-//! Before that it only flushes the block device.
 //! The trial is made on a throwaway file system that nobody else can see, so it needs no server.
 
 use std::time::Duration;
 use std::{io, thread};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, OpenFlags,
     ReplyAttr, ReplyEmpty, ReplyOpen, Request,
 };
 use rustix::fs::{Mode, OFlags, openat, syncfs};
-use rustix::process::is_io_flusher;
 
 use super::attr::NO_INODE;
 use super::connection::{Connection, Restrictions, Transport};
-use super::disk::{Audience, Saver};
-use super::namespaces::sees_every_process;
 
 /// The error says why each transport failed. `fuseblk` comes first, since only there `umount` waits for us.
-pub(crate) fn choose_transport(forces_flushes: bool) -> Result<Transport> {
-    if forces_flushes {
-        return prove(Transport::Flush).map(|()| Transport::Flush);
-    }
+pub(crate) fn choose_transport() -> Result<Transport> {
     let Err(block) = prove(Transport::Block) else { return Ok(Transport::Block) };
-    let Err(flush) = may_keep_disk().and_then(|()| prove(Transport::Flush)) else {
-        return Ok(Transport::Flush);
-    };
     let Err(plain) = prove(Transport::Plain) else { return Ok(Transport::Plain) };
-    bail!("with fuseblk, {block:#}; by flushes, {flush:#}; with fuse, {plain:#}")
-}
-
-/// What a keeper needs, and a trial would not miss.
-fn may_keep_disk() -> Result<()> {
-    ensure!(sees_every_process()?, "callers outside this process namespace could not be told of a failure");
-    ensure!(is_io_flusher().is_ok(), "which takes CAP_SYS_RESOURCE");
-    Ok(())
+    bail!("with fuseblk, {block:#}; with fuse, {plain:#}")
 }
 
 fn prove(transport: Transport) -> Result<()> {
-    let (connection, session) =
-        Connection::open(transport, Audience::Daemon, Restrictions::default(), Witness(transport))?;
+    let (connection, session) = Connection::open(transport, Restrictions::default(), Witness)?;
     thread::Builder::new().name("witness".into()).spawn(|| session.run())?;
-    connection.serve_flushes(Witness(transport))?;
     let root = openat(connection.root(), ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
     match syncfs(root) {
         Err(error) if error.raw_os_error() == TOKEN.code() => Ok(()),
@@ -58,15 +39,7 @@ fn prove(transport: Transport) -> Result<()> {
 const TOKEN: Errno = Errno::EDOM;
 
 /// An empty directory that fails every `syncfs`.
-struct Witness(Transport);
-
-impl Saver for Witness {
-    fn save(&mut self) -> Option<Result<(), rustix::io::Errno>> {
-        Some(Err(rustix::io::Errno::from_raw_os_error(TOKEN.code())))
-    }
-
-    fn keeper_died(self) {}
-}
+struct Witness;
 
 impl Filesystem for Witness {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
@@ -86,7 +59,7 @@ impl Filesystem for Witness {
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
-        reply.error(if self.0 == Transport::Flush { Errno::ENOSYS } else { TOKEN });
+        reply.error(TOKEN);
     }
 }
 

@@ -7,7 +7,7 @@ use std::fmt;
 use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 
-use super::namespaces::describe_mount;
+use super::mount_table::MountEntry;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Tag(u32);
@@ -22,8 +22,8 @@ impl Tag {
 
     /// That of the mount that `path` shows. Asks no daemon.
     pub(crate) fn at(path: &Path) -> Option<Tag> {
-        let line = describe_mount(path).ok()?;
-        let mut options = line.rsplit(' ').next()?.split(',');
+        let mount = MountEntry::of(path).ok()??;
+        let mut options = mount.superblock_options.split(',');
         options.find_map(|it| it.strip_prefix(Tag::OPTION)?.strip_prefix('=')?.parse().ok()).map(Tag)
     }
 }

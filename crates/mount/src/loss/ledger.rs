@@ -18,12 +18,11 @@ use anyhow::{Context, Result};
 use deputy_client::{Losses, Stakes};
 use deputy_cluster::ClusterId;
 use rustix::mm::{MapFlags, ProtFlags, mmap};
-use tracing::{debug, error};
+use tracing::error;
 
 use super::place::Place;
 use super::report::LossReport;
-use super::trace::Trace;
-use crate::kernel::{Tag, is_dead_mount};
+use crate::kernel::{Tag, ensure_state_is_shared, is_dead_mount};
 use crate::view::View;
 
 const DIR: &str = "/run/deputy-losses";
@@ -35,7 +34,6 @@ const LOSS: u32 = 4;
 const WORD_BYTES: usize = size_of::<u32>();
 
 pub(crate) struct Ledger {
-    cluster: ClusterId,
     view: View,
     place: Place,
     /// The bits that can no longer be cleared.
@@ -49,8 +47,6 @@ struct Own {
     file: File,
     word: &'static AtomicU32,
     inherited: LossReport,
-    /// Not every directory can bear one.
-    trace: Option<Trace>,
 }
 
 /// Whether a mount on `mountpoint`, which must be bare, has ended with work or locks at stake, by the records here.
@@ -72,7 +68,7 @@ impl Ledger {
     pub(crate) fn new(cluster: ClusterId, view: View) -> Result<Ledger> {
         let place = Place::of(cluster, view.mountpoint())
             .with_context(|| format!("cannot mount on {}", view.mountpoint().display()))?;
-        Ok(Ledger { cluster, view, place, sticky: AtomicU32::new(0), own: OnceLock::new() })
+        Ok(Ledger { view, place, sticky: AtomicU32::new(0), own: OnceLock::new() })
     }
 
     /// With no symbolic link in it.
@@ -83,15 +79,11 @@ impl Ledger {
     /// Takes over from the earlier mounts in this place, and returns whether they have left a loss. Call once, just
     /// before programs can reach the mount.
     pub(crate) fn open(&self, tag: Tag) -> Result<bool> {
+        DirBuilder::new().recursive(true).mode(0o700).create(DIR).context(DIR)?;
+        ensure_state_is_shared(DIR.as_ref(), self.mountpoint())?;
         let take_over = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(DIR)?;
-            let do_without = |error| debug!(%error, "the mount point can bear no trace of this mount");
-            let trace =
-                Trace::read(&self.place.resolved, self.cluster, DIR.as_ref(), tag).map_err(do_without).ok();
-            let (mut inherited, superseded) = self.read_earlier()?;
-            inherited.follows_crash |= trace.as_ref().is_some_and(Trace::follows_stranger);
-            let own = Own::create(&self.place, tag, inherited, trace)?;
-            own.trace.iter().for_each(|trace| trace.leave().unwrap_or_else(do_without));
+            let (inherited, superseded) = self.read_earlier()?;
+            let own = Own::create(&self.place, tag, inherited)?;
             superseded.iter().try_for_each(|path| unless_gone(fs::remove_file(path)).map(drop))?;
             io::Result::Ok(own)
         };
@@ -102,7 +94,7 @@ impl Ledger {
     /// Also returns the files that are of no further use.
     ///
     /// A mount that still runs, perhaps saving after `umount --lazy`, counts as if it crashed now. This one's syncs
-    /// don't speak for its changes. So does a dead one whose own file is not here: it may have had another `/run`.
+    /// don't speak for its changes. So does a dead one whose own file is not here: it may have been moved here.
     fn read_earlier(&self) -> io::Result<(LossReport, Vec<PathBuf>)> {
         let (mut inherited, mut superseded) = (LossReport::default(), Vec::new());
         let mut is_unaccounted_for = is_dead_mount(self.view.mountpoint());
@@ -161,7 +153,6 @@ impl Ledger {
         let Some(own) = self.own.get() else { return Ok(true) };
         let is_clean = own.word.load(SeqCst) == 0;
         if is_clean {
-            own.trace.iter().for_each(Trace::remove);
             unless_gone(fs::remove_file(&own.path))
                 .with_context(|| format!("cannot remove {}", own.path.display()))?;
         }
@@ -171,7 +162,7 @@ impl Ledger {
 
 impl Own {
     #[allow(unsafe_code)]
-    fn create(place: &Place, tag: Tag, inherited: LossReport, trace: Option<Trace>) -> io::Result<Own> {
+    fn create(place: &Place, tag: Tag, inherited: LossReport) -> io::Result<Own> {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
         let unique = format!("{}.{now}-{tag}", std::process::id());
         let (draft, path) = (Path::new(DIR).join(&unique), Path::new(DIR).join(place.file_name(&unique)));
@@ -188,7 +179,7 @@ impl Own {
             )
         };
         fs::rename(draft, &path)?;
-        Ok(Own { path, file, word, inherited, trace })
+        Ok(Own { path, file, word, inherited })
     }
 }
 

@@ -7,4 +7,3 @@ pub(crate) mod hook;
 pub(crate) mod ledger;
 mod place;
 pub(crate) mod report;
-mod trace;

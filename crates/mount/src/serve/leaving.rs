@@ -1,7 +1,5 @@
 //! The end of a mount: take no more calls, save what is pending, give the rights back.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -19,22 +17,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub(crate) struct Departure {
     server: &'static Mount,
     save_timeout: Duration,
-    has_begun: AtomicBool,
     outcome: OnceLock<Result<(), String>>,
 }
 
 impl Departure {
     pub(crate) fn new(server: &'static Mount, save_timeout: Duration) -> Departure {
-        Departure { server, save_timeout, has_begun: AtomicBool::new(false), outcome: OnceLock::new() }
-    }
-
-    pub(super) fn has_begun(&self) -> bool {
-        self.has_begun.load(SeqCst)
+        Departure { server, save_timeout, outcome: OnceLock::new() }
     }
 
     /// Runs once, however many call it. The error says what is lost.
     pub(crate) fn leave(&self) -> Result<(), String> {
-        self.has_begun.store(true, SeqCst);
         let leave = || {
             let saved = self.save();
             if !self.server.host().driver.shut_down(GOODBYE_TIMEOUT) {

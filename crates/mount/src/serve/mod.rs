@@ -1,7 +1,6 @@
 //! The shell around `deputy-serve`, which decides what each request is answered.
 
 mod dispatch;
-mod flushes;
 mod gaps;
 mod host;
 mod leaving;
@@ -17,6 +16,5 @@ mod tasks;
 mod workers;
 
 pub(crate) use dispatch::Adapter;
-pub(crate) use flushes::Flushes;
 pub(crate) use host::{Linux, Mount};
 pub(crate) use leaving::Departure;

@@ -1,0 +1,112 @@
+//! The kernel's table of a namespace's mounts. Reading it asks no daemon.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use deputy_local::mountpoint::unescape;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
+use super::device_number::DeviceNumber;
+
+/// A line of `mountinfo`.
+#[derive(Clone)]
+pub(crate) struct MountEntry {
+    pub(crate) id: u64,
+    pub(crate) parent: u64,
+    pub(crate) device: DeviceNumber,
+    /// What it shows, from the root of its file system.
+    pub(crate) root: PathBuf,
+    pub(crate) mountpoint: PathBuf,
+    pub(crate) is_shared: bool,
+    pub(crate) is_slave: bool,
+    pub(crate) is_deputy: bool,
+    pub(crate) superblock_options: String,
+}
+
+impl MountEntry {
+    /// The mount that `path` is on, unless that is out of sight.
+    pub(crate) fn of(path: &Path) -> io::Result<Option<MountEntry>> {
+        let id = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?.stx_mnt_id;
+        Ok(MountTable::own()?.get(id).cloned())
+    }
+
+    fn parse(line: &[u8]) -> Option<MountEntry> {
+        let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
+        let [id, parent, device, root, mountpoint, _, rest @ ..] = &fields[..] else { return None };
+        let (tags, [_, kind, _, superblock_options]) = rest.split_last_chunk()?;
+        let (major, minor) = str::from_utf8(device).ok()?.split_once(':')?;
+        Some(MountEntry {
+            id: str::from_utf8(id).ok()?.parse().ok()?,
+            parent: str::from_utf8(parent).ok()?.parse().ok()?,
+            device: DeviceNumber::new(major.parse().ok()?, minor.parse().ok()?),
+            root: unescape(root),
+            mountpoint: unescape(mountpoint),
+            is_shared: tags.iter().any(|tag| tag.starts_with(b"shared:")),
+            is_slave: tags.iter().any(|tag| tag.starts_with(b"master:")),
+            is_deputy: kind.ends_with(b".deputy"),
+            superblock_options: String::from_utf8_lossy(superblock_options).into_owned(),
+        })
+    }
+}
+
+pub(crate) struct MountTable(Vec<MountEntry>);
+
+impl MountTable {
+    pub(crate) fn own() -> io::Result<MountTable> {
+        fs::read("/proc/self/mountinfo").map(|text| MountTable::parse(&text))
+    }
+
+    pub(crate) fn of_process_1() -> io::Result<MountTable> {
+        fs::read("/proc/1/mountinfo").map(|text| MountTable::parse(&text))
+    }
+
+    fn parse(text: &[u8]) -> MountTable {
+        MountTable(text.split(|&byte| byte == b'\n').filter_map(MountEntry::parse).collect())
+    }
+
+    pub(crate) fn get(&self, id: u64) -> Option<&MountEntry> {
+        self.0.iter().find(|mount| mount.id == id)
+    }
+
+    /// The kernel lists the oldest first.
+    pub(super) fn position(&self, id: u64) -> Option<usize> {
+        self.0.iter().position(|mount| mount.id == id)
+    }
+
+    /// The mount on which a walk to `path` ends. That must have no symbolic link in it.
+    pub(crate) fn walk(&self, path: &Path) -> Option<&MountEntry> {
+        let first_below = |at: Option<u64>| {
+            let is_below = |it: &&MountEntry| {
+                at == Some(it.parent).filter(|&parent| parent != it.id && self.get(parent).is_some())
+            };
+            let on_the_way = self.0.iter().filter(|it| path.starts_with(&it.mountpoint));
+            on_the_way.filter(is_below).min_by_key(|it| it.mountpoint.as_os_str().len())
+        };
+        std::iter::successors(first_below(None), |at| first_below(Some(at.id))).last()
+    }
+
+    /// The file system that has `path`, and the path from its root.
+    pub(super) fn locate(&self, path: &Path) -> Option<(DeviceNumber, PathBuf)> {
+        let mount = self.walk(path)?;
+        Some((mount.device, mount.root.join(path.strip_prefix(&mount.mountpoint).ok()?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_walk_ends_on_the_topmost_mount_and_passes_over_covered_ones() {
+        let table = MountTable::parse(
+            b"2 1 8:0 / / rw shared:1 - ext4 /dev/sda rw\n\
+              3 2 0:3 / /run/covered rw - tmpfs none rw\n\
+              4 2 0:4 / /run rw - tmpfs none rw\n\
+              5 4 0:5 /my\\040part /run rw master:2 - fuse.deputy deputy rw\n",
+        );
+        let locate =
+            |path: &str| table.locate(path.as_ref()).map(|(on, at)| format!("{on} {}", at.display()));
+        assert_eq!(locate("/run/covered/x").unwrap(), "0:5 /my part/covered/x");
+        assert_eq!(locate("/running").unwrap(), "8:0 /running");
+    }
+}
