@@ -40,6 +40,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 **Replication**
 - [A starting replica asks first](start-up-rule.md)
+- [Marks and tickets are written once](marks-are-written-once.md)
 - [A dead server loses its vote](dead-voters.md)
 - [A leader that no client reaches](unreachable-leader.md)
 - [Slow disks](slow-disks.md)

@@ -7,9 +7,8 @@
 //! <cluster>/<shard>/<session>-<batch>s    a resident pack that has been shelved
 //! <cluster>/shared/<leader>-<number>      a shared pack; only servers write here
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs
-//! <cluster>/marks/0-<server>              how far the shards have got, as one server knows it
-//! <cluster>/marks/1-<number>              a ticket, which a cold start deletes
-//! <cluster>/marks/<random>-<server>       a copy of that server's marks
+//! <cluster>/marks/<random>-<n>            how far the shards have got, as one server knows it; n has the server and a count
+//! <cluster>/marks/1-<n>                   a ticket, which a cold start deletes; n has its number and a random part
 //! ```
 //!
 //! Cluster ids are random, so clusters that share a bucket never see each other's packs. The marker is

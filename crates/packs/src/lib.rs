@@ -36,7 +36,7 @@ pub use backend::{Listing, TempFile};
 pub use blocks::BlockSet;
 pub use census::{Census, Usage};
 pub use collector::Collector;
-pub use marks::MarksCopy;
+pub use marks::{MarksName, MarksObject, MarksWriter};
 pub use noticeboard::Noticeboard;
 pub use packs::{Counters, DEFAULT_CACHE_BYTES, Packs, ReadError};
 pub use round::{Reach, Round, Settled, SettledPacks, ShardSnapshot, Shelves, Source, delete_dead_packs};

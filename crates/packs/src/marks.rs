@@ -1,10 +1,11 @@
-//! The objects in which servers record how far the shards have got. Each server writes only its own, in the format of a pack.
+//! The objects in which servers record how far the shards have got, in the format of a pack.
 //!
-//! A write that was given up may land after a later one. So each server also keeps a *copy*, under a name that no such write has had.
-//! A listing may miss the copy just as it gets a new name, but then the object that keeps its name has as much.
+//! Each write has a name of its own, so none can erase or replace another, however late it lands. A server deletes its
+//! older objects once a newer one is confirmed, but for the one before that, which a listing just then may need.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::{BuildHasher, RandomState};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deputy_proto::{PackId, Seq, ServerId, SessionId};
@@ -13,104 +14,175 @@ use futures_util::future::join_all;
 use crate::backend::{MARKS, pack_name};
 use crate::fetch::Failure;
 use crate::store::Objects;
-use crate::tickets::TICKETS;
 use crate::whole::{self, Contents};
 use crate::{Store, StoreError};
 
+/// What the names of tickets have in place of a random number.
+pub(crate) const TICKETS: SessionId = SessionId(1);
 const MAX_BYTES: u32 = 4 << 20;
-/// A cold start waits for deletions here, though a store that answers only reads must do.
+/// A cold start waits for deletions here, and can record itself by a write instead.
 const DELETION_PATIENCE: Duration = Duration::from_secs(5);
+/// An object outlives its successor's write by about this. A slower listing may miss them both.
+const QUICK_LISTING: Duration = Duration::from_secs(1);
+const MAX_LISTINGS: usize = 3;
+/// More than can fail between two readings.
+const MAX_FAILED_WRITES: usize = 64;
+/// Above this, a batch's number has the bits that say what kind of pack it names.
+pub(crate) const NUMBERS: u64 = 1 << 30;
+
+/// Those of one server order by age. Format 6 had only the number 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MarksName {
+    server: ServerId,
+    number: u64,
+    /// The number alone would not do: the write that a dead process has left under way is in no listing.
+    random: SessionId,
+}
+
+impl MarksName {
+    pub fn server(self) -> ServerId {
+        self.server
+    }
+
+    fn of(pack: PackId) -> Option<MarksName> {
+        let (server, number) = (ServerId(pack.batch.0 as u32), pack.batch.0 >> 32);
+        (pack.session != TICKETS).then_some(MarksName { server, number, random: pack.session })
+    }
+
+    fn pack(self) -> PackId {
+        PackId {
+            shard: MARKS,
+            session: self.random,
+            batch: Seq(self.number << 32 | u64::from(self.server.0)),
+        }
+    }
+}
 
 /// A damaged one is empty. An error may be the object's own, or the beginning of an outage.
-type MarksObject = Result<Bytes, StoreError>;
+pub type MarksObject = (MarksName, Result<Bytes, StoreError>);
 
-fn name(server: ServerId) -> PackId {
-    PackId { shard: MARKS, session: SessionId(0), batch: Seq(server.0.into()) }
+pub(crate) fn random() -> u64 {
+    RandomState::new().hash_one(())
 }
-
-fn is_copy(pack: PackId) -> bool {
-    pack.session > TICKETS
-}
-
-/// The name of a copy. Every write to it so far has ended.
-pub struct MarksCopy(PackId);
 
 impl Objects {
     pub(crate) async fn delete_marks(&self, names: Vec<String>) -> Result<(), StoreError> {
+        if names.is_empty() {
+            return Ok(());
+        }
         let deletion = tokio::time::timeout(DELETION_PATIENCE, self.delete(MARKS, names));
         deletion.await.map_err(|_| self.error("it does not answer"))?
+    }
+
+    async fn list_marks(&self, reader: ServerId) -> Result<BTreeSet<MarksName>, StoreError> {
+        let mut names = BTreeSet::new();
+        for _ in 0..2 {
+            let began = Instant::now();
+            let listing = self.list(MARKS).await?;
+            let is_quick = began.elapsed() < QUICK_LISTING;
+            names.extend(listing.packs.iter().filter_map(|(pack, _)| MarksName::of(*pack)));
+            let is_own = |pack| MarksName::of(pack).is_some_and(|it| it.server == reader);
+            let left = listing.temp_files.into_iter().filter(|it| is_own(it.pack));
+            // A store that can only be read will do.
+            _ = self.delete_marks(left.map(|it| it.name).collect()).await;
+            if is_quick {
+                break;
+            }
+        }
+        Ok(names)
+    }
+
+    /// `None` if some server's newest has gone since the listing.
+    async fn read_marks(&self, names: &BTreeSet<MarksName>) -> Option<Vec<MarksObject>> {
+        let read = async |name: &MarksName| (*name, Contents::read(self, name.pack(), MAX_BYTES).await);
+        let is_outdone =
+            |name: MarksName| names.iter().any(|it| it.server == name.server && it.number > name.number);
+        let mut found = Vec::new();
+        for (name, contents) in join_all(names.iter().map(read)).await {
+            let bytes = match contents {
+                Ok(contents) => Ok(contents.slice(0, contents.len()).unwrap_or_default()),
+                Err(Failure::Damaged(_)) => Ok(Bytes::new()),
+                Err(Failure::NotFound) if is_outdone(name) => continue,
+                Err(Failure::NotFound) => return None,
+                Err(Failure::Store(error)) => Err(error),
+            };
+            found.push((name, bytes));
+        }
+        Some(found)
     }
 }
 
 /// All of these block.
 impl Store {
-    /// The objects of each server that has any. It deletes what crashes of `reader` have left.
-    pub fn marks(&self, reader: ServerId) -> Result<Vec<(ServerId, MarksObject)>, StoreError> {
+    /// The objects of every server, oldest first. It deletes what crashes of `reader` have left.
+    pub fn marks(&self, reader: ServerId) -> Result<Vec<MarksObject>, StoreError> {
         let objects = &self.objects;
         self.runtime().block_on(objects.in_time(async {
-            let (listing, mut found) = (objects.list(MARKS).await?, Vec::new());
-            let packs = listing.sizes().into_keys().filter(|it| it.session != TICKETS);
-            let (copies, others): (Vec<_>, Vec<_>) = packs.partition(|&it| is_copy(it));
-            let read = async |pack| (pack, Contents::read(objects, pack, MAX_BYTES).await);
-            // Copies come first. One that has gone by now was outdone by an object that is yet to be read.
-            let copies = join_all(copies.into_iter().map(read)).await;
-            let others = join_all(others.into_iter().map(read)).await;
-            for (pack, contents) in copies.into_iter().chain(others) {
-                let bytes = match contents {
-                    Ok(contents) => Ok(contents.slice(0, contents.len()).unwrap_or_default()),
-                    Err(Failure::Damaged(_)) => Ok(Bytes::new()),
-                    Err(Failure::NotFound) if is_copy(pack) => continue,
-                    // No server deletes these, so the store has gone since the listing.
-                    Err(Failure::NotFound) if listing.packs.iter().any(|&(it, _)| it == pack) => {
-                        return Err(objects.error("it does not have the marks that it lists"));
-                    }
-                    Err(Failure::NotFound) => continue,
-                    Err(Failure::Store(error)) => Err(error),
-                };
-                found.push((ServerId(pack.batch.0 as u32), bytes));
+            for _ in 0..MAX_LISTINGS {
+                if let Some(found) = objects.read_marks(&objects.list_marks(reader).await?).await {
+                    return Ok(found);
+                }
             }
-            let left = listing.temp_files.into_iter().filter(|it| it.pack == name(reader));
-            let left = Vec::from_iter(left.map(|it| it.name));
-            if !left.is_empty() {
-                // A store that can only be read will do.
-                _ = objects.delete_marks(left).await;
-            }
-            Ok(found)
+            Err(objects.error("it does not have the marks that it lists"))
         }))?
     }
 
-    pub fn write_marks(&self, server: ServerId, bytes: Bytes) -> Result<(), StoreError> {
-        self.write_whole(name(server), bytes)
+    pub fn delete_marks(&self, names: impl IntoIterator<Item = MarksName>) -> Result<(), StoreError> {
+        let names = names.into_iter().map(|it| pack_name(it.pack())).collect();
+        self.runtime().block_on(self.objects.delete_marks(names))
     }
+}
 
-    /// Call after [`write_marks`](Self::write_marks). Without a `last` copy it takes a new name, and deletes the server's others.
-    pub fn copy_marks(
-        &self,
-        server: ServerId,
-        bytes: Bytes,
-        last: Option<MarksCopy>,
-    ) -> Result<MarksCopy, StoreError> {
-        if let Some(last) = last {
-            return self.write_whole(last.0, bytes).map(|()| last);
+/// Writes one server's objects, and keeps them few. Its methods block. What they fail to delete is in the next reading.
+pub struct MarksWriter {
+    store: Store,
+    server: ServerId,
+    /// The highest that has been tried or read.
+    number: u64,
+    confirmed: Option<MarksName>,
+    /// The next write has all that these have.
+    read: BTreeSet<MarksName>,
+    /// The writes since the confirmed one, the latest first. They may have landed.
+    failed: VecDeque<MarksName>,
+}
+
+impl MarksWriter {
+    pub fn new(store: Store, server: ServerId) -> MarksWriter {
+        MarksWriter {
+            store,
+            server,
+            number: 0,
+            confirmed: None,
+            read: BTreeSet::new(),
+            failed: VecDeque::new(),
         }
-        // No number would do: the write that a dead process has left under way is in no listing.
-        let session = SessionId((RandomState::new().hash_one(()) as u32).max(TICKETS.0 + 1));
-        let new = PackId { session, ..name(server) };
-        self.write_whole(new, bytes)?;
-        let is_old = |it: PackId| is_copy(it) && it.batch == new.batch && it != new;
-        let objects = &self.objects;
-        // Failing that, they go with the next.
-        _ = self.runtime().block_on(objects.in_time(async {
-            let listing = objects.list(MARKS).await?;
-            let old = listing.packs.into_iter().filter(|(it, _)| is_old(*it)).map(|(it, _)| pack_name(it));
-            let left = listing.temp_files.into_iter().filter(|it| is_old(it.pack)).map(|it| it.name);
-            let names = Vec::from_iter(old.chain(left));
-            if names.is_empty() { Ok(()) } else { objects.delete_marks(names).await }
-        }));
-        Ok(MarksCopy(new))
     }
 
-    fn write_whole(&self, pack: PackId, bytes: Bytes) -> Result<(), StoreError> {
-        self.runtime().block_on(self.objects.in_time(whole::write(&self.objects, pack, vec![bytes])))?
+    /// Whatever is written from now on must have all that could be read of these.
+    pub fn on_read(&mut self, objects: &[MarksObject]) {
+        let own = || objects.iter().filter(|(name, _)| name.server == self.server);
+        self.number = own().map(|(name, _)| name.number).fold(self.number, u64::max);
+        self.read = own().filter(|(_, bytes)| bytes.is_ok()).map(|(name, _)| *name).collect();
+        // A store may keep every write, and confirm none.
+        let landed = self.failed.iter().copied().filter(|it| self.read.contains(it));
+        _ = self.store.delete_marks(landed.skip(1));
+    }
+
+    pub fn write(&mut self, bytes: Bytes) -> Result<(), StoreError> {
+        self.number = (self.number + 1) % NUMBERS;
+        let random = SessionId((random() as u32).max(TICKETS.0 + 1));
+        let (name, objects) =
+            (MarksName { server: self.server, number: self.number, random }, &self.store.objects);
+        let write = objects.in_time(whole::write(objects, name.pack(), vec![bytes]));
+        if let Err(error) = self.store.runtime().block_on(write).flatten() {
+            self.failed.push_front(name);
+            self.failed.truncate(MAX_FAILED_WRITES);
+            return Err(error);
+        }
+        let previous = self.confirmed.replace(name).or(self.read.last().copied());
+        let mut older = std::mem::replace(&mut self.read, previous.into_iter().collect());
+        older.extend(self.failed.drain(..));
+        _ = self.store.delete_marks(older.into_iter().filter(|it| Some(*it) != previous));
+        Ok(())
     }
 }

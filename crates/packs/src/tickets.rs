@@ -1,49 +1,46 @@
 //! Tickets: empty, numbered objects beside the marks. Deleting the lowest counts one, even in a store that is full.
+//!
+//! Each write has a name of its own, so several objects may have one number.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
-use deputy_proto::{PackId, Seq, SessionId};
+use deputy_proto::{PackId, Seq};
 
 use crate::backend::{MARKS, pack_name};
+use crate::marks::{NUMBERS, TICKETS, random};
 use crate::{Store, StoreError};
 
-pub(crate) const TICKETS: SessionId = SessionId(1);
-
-fn name(number: u64) -> PackId {
-    PackId { shard: MARKS, session: TICKETS, batch: Seq(number) }
+fn number(pack: PackId) -> Option<u64> {
+    (pack.session == TICKETS).then_some((pack.batch.0 as u32).into())
 }
 
 /// All of these block.
 impl Store {
-    /// From the lowest number to the highest. It deletes what crashes have left of those that are spent.
+    /// The highest run of numbers. Any below that have landed late, and were spent before.
     pub fn tickets(&self) -> Result<Range<u64>, StoreError> {
-        let objects = &self.objects;
-        self.runtime().block_on(objects.in_time(async {
-            let listing = objects.list(MARKS).await?;
-            let numbers =
-                || listing.packs.iter().filter(|(it, _)| it.session == TICKETS).map(|(it, _)| it.batch.0);
-            let tickets =
-                numbers().min().unwrap_or(0)..numbers().max().map_or(0, |last| last.saturating_add(1));
-            let left = listing
-                .temp_files
-                .iter()
-                .filter(|it| it.pack.session == TICKETS && it.pack.batch.0 < tickets.start);
-            let left = Vec::from_iter(left.map(|it| it.name.clone()));
-            if !left.is_empty() {
-                _ = objects.delete_marks(left).await;
-            }
-            Ok(tickets)
-        }))?
+        let listing = self.runtime().block_on(self.objects.in_time(self.objects.list(MARKS)))??;
+        let numbers = BTreeSet::from_iter(listing.packs.iter().filter_map(|(pack, _)| number(*pack)));
+        let end = numbers.last().map_or(0, |last| last + 1);
+        Ok((0..end).rev().take_while(|it| numbers.contains(it)).last().unwrap_or(0)..end)
     }
 
     pub fn add_ticket(&self, number: u64) -> Result<(), StoreError> {
-        self.runtime().block_on(self.objects.in_time(self.objects.put(name(number), vec![Bytes::new()])))?
+        let number = u32::try_from(number).map_err(|_| self.objects.error("its tickets have run out"))?;
+        let batch = Seq((random() % NUMBERS).max(1) << 32 | u64::from(number));
+        let put = self.objects.put(PackId { shard: MARKS, session: TICKETS, batch }, vec![Bytes::new()]);
+        self.runtime().block_on(self.objects.in_time(put))?
     }
 
-    /// On success they stay deleted, even through a power cut.
-    pub fn delete_tickets(&self, numbers: Range<u64>) -> Result<(), StoreError> {
-        let names = numbers.map(name).map(pack_name).collect();
-        self.runtime().block_on(self.objects.delete_marks(names))
+    /// On success they stay deleted, even through a power cut. So does what crashes have left of them.
+    pub fn delete_tickets_below(&self, limit: u64) -> Result<(), StoreError> {
+        self.runtime().block_on(self.objects.in_time(async {
+            let listing = self.objects.list(MARKS).await?;
+            let packs = listing.packs.into_iter().map(|(pack, _)| (pack, pack_name(pack)));
+            let all = packs.chain(listing.temp_files.into_iter().map(|it| (it.pack, it.name)));
+            let spent = all.filter(|(pack, _)| number(*pack).is_some_and(|it| it < limit));
+            self.objects.delete_marks(spent.map(|(_, name)| name).collect()).await
+        }))?
     }
 }

@@ -12,8 +12,7 @@ use std::sync::{Mutex, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use deputy_packs::{MarksCopy, Store, StoreError};
+use deputy_packs::{MarksName, MarksWriter, Store, StoreError};
 use deputy_proto::{ServerId, ShardId, decode, encode};
 use deputy_replica::{Limits, Mark, Replica, Role, Waiting};
 use deputy_replica_host::Handle;
@@ -71,8 +70,8 @@ pub(crate) struct Reading {
     /// All that it is known to have.
     stored: Record,
     has_own_object: bool,
-    /// The servers whose objects gave an error, and so may hold more.
-    unreadable: Vec<(ServerId, StoreError)>,
+    /// The objects that gave an error, and so may hold more.
+    unreadable: Vec<(MarksName, StoreError)>,
     /// This server had spent its ticket before.
     has_spent: bool,
     /// The store lacks some of what it had.
@@ -95,10 +94,7 @@ pub(crate) struct Marks {
     stored: Mutex<Record>,
     /// That includes all that this server's own object has.
     knows_own_object: AtomicBool,
-    /// Its own, unless none has been written or the last write failed.
-    copy: Mutex<Option<MarksCopy>>,
-    /// The copy lacks some of what this process has written.
-    is_copy_behind: AtomicBool,
+    writer: Mutex<MarksWriter>,
     /// Those in the store, as far as is known.
     tickets: Mutex<Range<u64>>,
     /// This process has spent one, or found that it can't.
@@ -109,9 +105,9 @@ pub(crate) struct Marks {
 
 impl Marks {
     pub(crate) fn new(store: Store, server: ServerId) -> Marks {
-        let (stored, knows_own_object, copy, is_copy_behind, tickets, has_spent, failure) =
-            Default::default();
-        Marks { store, server, stored, knows_own_object, copy, is_copy_behind, tickets, has_spent, failure }
+        let (stored, knows_own_object, tickets, has_spent, failure) = Default::default();
+        let writer = Mutex::new(MarksWriter::new(store.clone(), server));
+        Marks { store, server, stored, knows_own_object, writer, tickets, has_spent, failure }
     }
 
     /// Why the store takes none of this server's writes, once that has lasted for a few tries.
@@ -126,14 +122,16 @@ impl Marks {
         let (objects, tickets) = (self.store.marks(self.server)?, self.store.tickets()?);
         stored.count_spent(tickets.start);
         *self.tickets.lock().unwrap() = tickets;
-        let (has_own_object, mut unreadable) = (objects.iter().any(|(it, _)| *it == self.server), Vec::new());
+        self.writer.lock().unwrap().on_read(&objects);
+        let has_own_object = objects.iter().any(|(it, _)| it.server() == self.server);
+        let mut unreadable = Vec::new();
         let mut found = Record { spent: stored.spent, ..Record::default() };
-        for (server, object) in objects {
-            let Ok(bytes) = object.map_err(|error| unreadable.push((server, error))) else { continue };
+        for (name, object) in objects {
+            let Ok(bytes) = object.map_err(|error| unreadable.push((name, error))) else { continue };
             let record =
                 decode::<Record>(&bytes).ok().filter(|it| it.shards.values().all(Mark::is_plausible));
             let Some(mut record) = record else {
-                warn!(server = server.0, "ignoring a server's damaged marks in the object store");
+                warn!(server = name.server().0, "ignoring a server's damaged marks in the object store");
                 continue;
             };
             record.count_spent(found.spent);
@@ -145,7 +143,7 @@ impl Marks {
         }
         stored.count_spent(found.spent);
         stored.add(found.shards.clone());
-        self.knows_own_object.fetch_or(unreadable.iter().all(|(it, _)| *it != self.server), Relaxed);
+        self.knows_own_object.fetch_or(unreadable.iter().all(|(it, _)| it.server() != self.server), Relaxed);
         let has_gone_back = self.knows_own_object.load(Relaxed) && stored.shards != found.shards;
         Ok(Reading { stored: stored.clone(), has_own_object, unreadable, has_spent, has_gone_back })
     }
@@ -155,8 +153,7 @@ impl Marks {
         let spent = self.read()?.stored.spent.saturating_add(1);
         let tickets = self.tickets.lock().unwrap().clone();
         if tickets.contains(&spent) {
-            let outcome =
-                self.store.delete_tickets(tickets.start.max(spent.saturating_sub(MAX_SPENT_AT_ONCE))..spent);
+            let outcome = self.store.delete_tickets_below(spent);
             _ = outcome.inspect_err(|error| warn!(%error, "cannot record a cold start in the object store"));
         }
         self.has_spent.store(true, Relaxed);
@@ -165,12 +162,16 @@ impl Marks {
 
     /// One at a time, so that no mark waits long.
     fn add_ticket(&self, stored: &Record) -> Result<(), StoreError> {
-        let next = self.tickets.lock().unwrap().end.max(stored.spent);
-        if next - stored.spent < MAX_SPENT_AT_ONCE.min(TICKETS_PER_FOUNDER * stored.founders.len() as u64) {
-            self.store.add_ticket(next)?;
-            self.tickets.lock().unwrap().end = next.saturating_add(1);
+        let stock = MAX_SPENT_AT_ONCE.min(TICKETS_PER_FOUNDER * stored.founders.len() as u64);
+        let lacking = |tickets: &Range<u64>| {
+            Some(tickets.end.max(stored.spent)).filter(|next| next - stored.spent < stock)
+        };
+        let mut tickets = self.tickets.lock().unwrap();
+        if lacking(&tickets).is_some() {
+            // Other servers add them too.
+            *tickets = self.store.tickets()?;
         }
-        Ok(())
+        lacking(&tickets).map_or(Ok(()), |next| self.store.add_ticket(next))
     }
 
     /// Call only after a read, or it could replace this server's object with an older one.
@@ -178,19 +179,13 @@ impl Marks {
         let mut stored = self.stored.lock().unwrap();
         let mut new = stored.clone();
         change(&mut new);
-        let bytes = Bytes::from(encode(&new));
-        let written = self.store.write_marks(self.server, bytes.clone());
+        let written = self.writer.lock().unwrap().write(encode(&new).into());
         let mut failure = self.failure.lock().unwrap();
         let since = failure.as_ref().map_or_else(Instant::now, |(since, _)| *since);
         *failure = written.as_ref().err().map(|error| (since, error.to_string()));
         drop(failure);
         written?;
         *stored = new;
-        // A store that has room for only one must do.
-        let mut copy = self.copy.lock().unwrap();
-        let copied = self.store.copy_marks(self.server, bytes, copy.take());
-        *copy = copied.inspect_err(|error| debug!(%error, "cannot copy the marks")).ok();
-        self.is_copy_behind.store(copy.is_none(), Relaxed);
         Ok(())
     }
 
@@ -226,11 +221,11 @@ impl Marks {
     /// Gives up whatever those objects have, for what the others have. Otherwise every cold start would wait for them.
     pub(crate) fn replace_unreadable(&self, reading: &Reading) -> Result<(), StoreError> {
         let stored = self.stored.lock().unwrap();
-        reading.unreadable.iter().try_for_each(|&(server, _)| {
-            warn!(server = server.0, "replacing a server's unreadable marks in the object store");
-            let bytes = Bytes::from(encode(&*stored));
-            self.store.write_marks(server, bytes.clone())?;
-            self.store.copy_marks(server, bytes, None).map(drop)
+        reading.unreadable.iter().try_for_each(|&(name, _)| {
+            warn!(server = name.server().0, "replacing a server's unreadable marks in the object store");
+            // Its object also shows that it has been formed.
+            MarksWriter::new(self.store.clone(), name.server()).write(encode(&*stored).into())?;
+            self.store.delete_marks([name])
         })
     }
 
@@ -267,15 +262,15 @@ impl Marks {
         }
         if *read_at <= Instant::now() || known.iter().any(|(_, status)| status.mark.is_none()) {
             let reading = self.read().inspect_err(|error| debug!(%error, "cannot read the marks"))?;
-            for (server, error) in &reading.unreadable {
-                warn!(server = server.0, %error, "cannot read a server's marks in the object store");
+            for (name, error) in &reading.unreadable {
+                warn!(server = name.server().0, %error, "cannot read a server's marks in the object store");
             }
             *read_at =
                 Instant::now() + if reading.unreadable.is_empty() { READ_INTERVAL } else { WRITE_INTERVAL };
             shards().for_each(|(shard, replica)| replica.with(reading.teller(shard)));
             // Only a write shows that a failure is over, and there may be no news to write.
             let has_failed = self.failure.lock().unwrap().is_some() && self.knows_own_object.load(Relaxed);
-            if reading.has_gone_back || self.is_copy_behind.load(Relaxed) || has_failed {
+            if reading.has_gone_back || has_failed {
                 self.write(|_| ()).inspect_err(|error| debug!(%error, "cannot write the marks"))?;
             }
         }
@@ -333,120 +328,86 @@ mod tests {
         }
     }
 
-    /// Server 0 has marked shard 0 at 9. Returns what it wrote when that was at 5.
-    fn with_a_write_under_way(store: &Store) -> (Marks, Bytes) {
-        store.create().unwrap();
-        let marks = Marks::new(store.clone(), ServerId(0));
-        marks.write_shard(ShardId(0), at(5)).unwrap();
-        let (_, late) = store.marks(ServerId(0)).unwrap().remove(0);
-        marks.write_shard(ShardId(0), at(9)).unwrap();
-        (marks, late.unwrap())
-    }
+    const SHARD: ShardId = ShardId(0);
 
-    fn put_right_after_a_late_write(is_another_unreadable: bool) {
-        let (dir, server, shard) = (tempfile::tempdir().unwrap(), ServerId(0), ShardId(0));
+    /// A store in a directory, and the directory of its marks.
+    fn store() -> (tempfile::TempDir, Store, PathBuf) {
+        let dir = tempfile::tempdir().unwrap();
         let cluster = Cluster::new(dir.path().to_owned(), Vec::new());
         let store = Store::open(&cluster).unwrap();
-        let (marks, late) = with_a_write_under_way(&store);
-        store.write_marks(server, late).unwrap();
-        // Or there would be nothing to put right.
-        fs::remove_file(copy_in(&dir_of_marks(&cluster))).unwrap();
-        if is_another_unreadable {
-            // Not even root may read that.
-            symlink("/proc/sys/vm/drop_caches", dir_of_marks(&cluster).join("0-1")).unwrap();
-        }
-
-        marks.exchange(&[], &mut Instant::now(), &mut Instant::now(), &mut Instant::now()).unwrap();
-        let Reading { stored, unreadable, .. } = Marks::new(store, server).read().unwrap();
-        assert_eq!((stored.of(shard), unreadable.len()), (at(9), is_another_unreadable.into()));
+        store.create().unwrap();
+        let deputy_cluster::Store::Directory { path } = cluster.resolved_store() else { unreachable!() };
+        (dir, store, path.join(format!("{}/marks", cluster.id)))
     }
 
-    #[test]
-    fn marks_that_a_late_write_has_put_back_are_written_again() {
-        put_right_after_a_late_write(false);
-    }
-
-    #[test]
-    fn so_are_they_beside_marks_that_cannot_be_read() {
-        put_right_after_a_late_write(true);
+    /// A process of server 0 that has read the store.
+    fn started(store: &Store) -> Marks {
+        let marks = Marks::new(store.clone(), ServerId(0));
+        marks.read().unwrap();
+        marks
     }
 
     fn found_at_a_cold_start(store: &Store) -> Mark {
-        Marks::new(store.clone(), ServerId(0)).read().unwrap().stored.of(ShardId(0))
-    }
-
-    #[test]
-    fn marks_outlast_a_write_that_lands_after_their_server_has_stopped() {
-        let dir = tempfile::tempdir().unwrap();
-        let store = Store::open(&Cluster::new(dir.path().to_owned(), Vec::new())).unwrap();
-        let (marks, late) = with_a_write_under_way(&store);
-        drop(marks);
-        store.write_marks(ServerId(0), late).unwrap();
-        assert_eq!(found_at_a_cold_start(&store), at(9));
-    }
-
-    fn dir_of_marks(cluster: &Cluster) -> PathBuf {
-        let deputy_cluster::Store::Directory { path } = cluster.resolved_store() else { unreachable!() };
-        path.join(format!("{}/marks", cluster.id))
+        Marks::new(store.clone(), ServerId(0)).read().unwrap().stored.of(SHARD)
     }
 
     fn files_in(dir: &Path) -> Vec<PathBuf> {
-        fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_file()).collect()
+        fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()).collect()
     }
 
-    fn copy_in(dir: &Path) -> PathBuf {
-        let copies = Vec::from_iter(files_in(dir).into_iter().filter(|it| !it.ends_with("0-0")));
-        assert_eq!(copies.len(), 1, "{copies:?}");
-        copies[0].clone()
+    /// Not even root may read that.
+    fn add_unreadable_object(dir: &Path) {
+        symlink("/proc/sys/vm/drop_caches", dir.join("77-1")).unwrap();
     }
 
-    /// Each process is killed with a write under way, to either of its objects. All of those land in the end.
     #[test]
-    fn so_do_they_the_late_writes_of_any_number_of_earlier_processes() {
-        let dir = tempfile::tempdir().unwrap();
-        let cluster = Cluster::new(dir.path().to_owned(), Vec::new());
-        let (store, dir, mut late) = (Store::open(&cluster).unwrap(), dir_of_marks(&cluster), Vec::new());
-        store.create().unwrap();
-        let serve =
-            |index| Marks::new(store.clone(), ServerId(0)).write_shard(ShardId(0), at(index)).unwrap();
+    fn marks_that_the_store_has_lost_are_written_again_even_beside_some_that_cannot_be_read() {
+        for is_another_unreadable in [false, true] {
+            let (_guard, store, dir) = store();
+            let marks = started(&store);
+            marks.write_shard(SHARD, at(9)).unwrap();
+            files_in(&dir).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+            is_another_unreadable.then(|| add_unreadable_object(&dir));
+            marks.exchange(&[], &mut Instant::now(), &mut Instant::now(), &mut Instant::now()).unwrap();
+            assert_eq!(found_at_a_cold_start(&store), at(9));
+        }
+    }
+
+    /// Each process is killed with a write under way. All of those land in the end.
+    #[test]
+    fn marks_outlast_the_late_writes_of_any_number_of_earlier_processes() {
+        let ((_guard, store, dir), mut late) = (store(), BTreeMap::new());
+        let serve = |index| started(&store).write_shard(SHARD, at(index)).unwrap();
         for index in 2..9 {
             serve(index);
-            late.extend([copy_in(&dir), dir.join("0-0")].map(|path| (fs::read(&path).unwrap(), path)));
+            late.extend(files_in(&dir).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())));
         }
+        assert_eq!(late.len(), 7, "a name was written twice");
         serve(9);
-        late.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        late.into_iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         assert_eq!(found_at_a_cold_start(&store), at(9));
         serve(10);
         assert_eq!(files_in(&dir).len(), 2);
     }
 
-    /// The cluster is idle from then on.
     #[test]
-    fn a_copy_whose_write_has_failed_is_made_again_under_another_name() {
-        let dir = tempfile::tempdir().unwrap();
-        let cluster = Cluster::new(dir.path().to_owned(), Vec::new());
-        let (store, dir) = (Store::open(&cluster).unwrap(), dir_of_marks(&cluster));
-        let (marks, late) = with_a_write_under_way(&store);
-        let copy = copy_in(&dir);
-        let late_copy = fs::read(&copy).unwrap();
-        fs::remove_file(&copy).and(fs::create_dir(&copy)).unwrap();
-        marks.write_shard(ShardId(0), at(10)).unwrap();
-        fs::remove_dir(&copy).unwrap();
-        marks.exchange(&[], &mut Instant::now(), &mut Instant::now(), &mut Instant::now()).unwrap();
-
-        assert_ne!(copy_in(&dir), copy);
-        fs::write(copy, late_copy).unwrap();
-        store.write_marks(ServerId(0), late).unwrap();
-        assert_eq!(found_at_a_cold_start(&store), at(10));
+    fn a_server_keeps_two_objects_however_many_it_writes() {
+        let (_guard, store, dir) = store();
+        let marks = started(&store);
+        for index in 2..30 {
+            marks.write_shard(SHARD, at(index)).unwrap();
+            (index % 7 == 0).then(|| marks.read().unwrap());
+            assert_eq!(files_in(&dir).len(), if index == 2 { 1 } else { 2 });
+            assert_eq!(found_at_a_cold_start(&store), at(index));
+        }
     }
 
     #[test]
-    fn an_override_gets_rid_of_a_copy_that_cannot_be_read() {
-        let dir = tempfile::tempdir().unwrap();
-        let cluster = Cluster::new(dir.path().to_owned(), Vec::new());
-        let store = Store::open(&cluster).unwrap();
-        let (marks, _) = with_a_write_under_way(&store);
-        symlink("/proc/sys/vm/drop_caches", dir_of_marks(&cluster).join("77-1")).unwrap();
+    fn an_override_gets_rid_of_an_object_that_cannot_be_read() {
+        let (_guard, store, dir) = store();
+        let marks = started(&store);
+        marks.write_shard(SHARD, at(9)).unwrap();
+        add_unreadable_object(&dir);
         let reading = marks.read().unwrap();
         assert_eq!(reading.unreadable.len(), 1);
         marks.replace_unreadable(&reading).unwrap();

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use deputy_local::Condition;
 use deputy_local::Node::{Mount, Server};
+use deputy_packs::Store;
+use deputy_proto::ServerId;
 
 use crate::harness::{Cover, TestCluster, accept_loss, bash, eventually, fail, list, loss, succeed, syncfs};
 use crate::shards::{directories_on_two_shards, inode};
@@ -210,6 +212,24 @@ fn save_after_a_backup(cluster: &TestCluster) -> String {
     bash(root, "stat -c %i mnt0/a/saved mnt1/b/saved")
 }
 
+fn store_of(cluster: &TestCluster) -> Store {
+    Store::open(&cluster.description()).unwrap()
+}
+
+/// Waits until the marks of `server` have all that is saved, as its second write from now does. `prod` makes the log grow.
+fn await_marks(cluster: &TestCluster, server: u32, prod: impl Fn()) {
+    let store = store_of(cluster);
+    let newest = || {
+        let names = store.marks(ServerId(u32::MAX)).unwrap().into_iter().map(|(name, _)| name);
+        names.filter(|name| name.server().0 == server).max()
+    };
+    for _ in 0..3 {
+        let before = newest();
+        prod();
+        eventually("the server has written its marks", || newest() != before);
+    }
+}
+
 fn assert_mounts_report_the_loss(cluster: &TestCluster, old_numbers: &str) {
     for mount in [0, 1].map(|k| cluster.mount(k)) {
         eventually("the mount has a loss", || !loss(&mount).output().unwrap().status.success());
@@ -229,12 +249,8 @@ fn assert_mounts_report_the_loss(cluster: &TestCluster, old_numbers: &str) {
 fn disks_that_are_all_restored_wait_for_an_override_and_then_the_mounts_report_their_loss() {
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     let (root, numbers) = (cluster.layout.root(), save_after_a_backup(&cluster));
-    // The second write from now has all that is saved. The mounts' leases keep the log growing.
-    for _ in 0..3 {
-        let marks = || bash(root, "cat store/*/marks/0-0 | cksum");
-        let before = marks();
-        eventually("server 0 has written its marks", || marks() != before);
-    }
+    // The mounts' leases keep the log growing.
+    await_marks(&cluster, 0, || ());
     cluster.kill(&cluster.servers());
     bash(root, "rm -r server-?; mv backup/server-? .");
     let complaint = fail(&mut cluster.up_command());
@@ -291,7 +307,7 @@ fn one_backup_that_is_started_twice_beside_a_full_store_repeats_no_number() {
     let _small = Cover::new(store.clone(), "size=1m");
     succeed(cluster.up_command().args(["--mounts", "1", "--shards", "1"]));
     bash(root, "mkdir mnt0/d; sync -f mnt0");
-    eventually("there are tickets", || !bash(root, "ls store/*/marks/1-8 2>/dev/null || true").is_empty());
+    eventually("there are tickets", || store_of(&cluster).tickets().unwrap().end > 8);
     cluster.kill(&cluster.servers());
     cluster.kill(&[Mount(0)]);
     bash(root, "mkdir backup; cp -a server-? backup; find store -name '*#*' -delete");
@@ -389,12 +405,9 @@ fn a_name_can_be_removed_after_an_override_has_given_up_its_inode() {
     let server = cluster.status()["shards"][usize::from(shard)]["leader"].as_u64().unwrap() as u32;
     let put_back = copy_disk(&cluster, server);
     bash(&cluster.mount(1), &format!("cd {lost}; touch file; mkdir dir; mv file dir ../{kept}; sync -f ."));
-    for _ in 0..3 {
-        let marks = || bash(root, &format!("cat store/*/marks/0-{server} | cksum"));
-        let before = marks();
-        bash(&cluster.mount(1), &format!("touch {lost}/early; sync -f ."));
-        eventually("the server has written its marks", || marks() != before);
-    }
+    await_marks(&cluster, server, || {
+        drop(bash(&cluster.mount(1), &format!("touch {lost}/early; sync -f .")))
+    });
     cluster.kill(&[Server(server), Mount(0), Mount(1)]);
     put_back(&cluster.layout.disk(server));
     assert!(fail(&mut cluster.up_command()).contains("was saved, but no voter holds it"));

@@ -24,16 +24,20 @@ crate::on_both_stores!(
 
 fn tickets_are_counted_apart_from_marks_and_packs_and_not_in_an_outage(mut site: Site) {
     let (store, server) = (site.store(), ServerId(1));
-    store.write_marks(server, "far".into()).unwrap();
+    deputy_packs::MarksWriter::new(store.clone(), server).write("far".into()).unwrap();
     assert_eq!(store.tickets(), Ok(0..0));
-    (0..12).for_each(|number| store.add_ticket(number).unwrap());
+    (0..12).chain(0..3).for_each(|number| store.add_ticket(number).unwrap());
     // Servers that start together delete the same one.
-    (0..2).for_each(|_| store.delete_tickets(0..2).unwrap());
+    (0..2).for_each(|_| store.delete_tickets_below(2).unwrap());
     assert_eq!(store.tickets(), Ok(2..12));
-    assert_eq!(store.marks(server), Ok(vec![(server, Ok("far".into()))]));
+    // One that lands late must not take the count back.
+    store.add_ticket(0).unwrap();
+    assert_eq!(store.tickets(), Ok(2..12));
+    let marks = store.marks(server).unwrap().into_iter().map(|(name, bytes)| (name.server(), bytes));
+    assert_eq!(Vec::from_iter(marks), [(server, Ok("far".into()))]);
     assert_eq!(store.has_packs(), Ok(false));
     site.take_away();
-    assert!(store.tickets().is_err() && store.delete_tickets(2..3).is_err());
+    assert!(store.tickets().is_err() && store.delete_tickets_below(3).is_err());
 }
 
 /// Uploads a pack of a mebibyte, and says that it was stored before.

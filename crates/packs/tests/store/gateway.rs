@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::thread;
 use std::time::Instant;
 
-use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, Store};
+use deputy_packs::{DEFAULT_CACHE_BYTES, MarksWriter, Packs, Store};
 use deputy_proto::ServerId;
 
 use crate::site::{Site, pack, read, start_upload, wait};
@@ -80,10 +80,10 @@ fn a_page_is_no_receipt_for_a_ticket_or_for_its_deletion() {
     site.store().add_ticket(0).unwrap();
     for page in [ERROR, PAGE] {
         let store = behind(&site, move |request, service| match request {
-            _ if request.starts_with("HEAD") => service(),
+            _ if request.starts_with("HEAD") || request.starts_with("GET") => service(),
             _ => reply("200 OK", page),
         });
-        assert_eq!((store.add_ticket(1).is_ok(), store.delete_tickets(0..1).is_ok()), (false, false));
+        assert_eq!((store.add_ticket(1).is_ok(), store.delete_tickets_below(1).is_ok()), (false, false));
     }
 }
 
@@ -91,10 +91,10 @@ fn a_page_is_no_receipt_for_a_ticket_or_for_its_deletion() {
 #[test]
 fn marks_that_cannot_be_listed_or_fetched_are_not_taken_for_none() {
     let (site, server) = (Site::garage(), ServerId(1));
-    site.store().write_marks(server, "far".into()).unwrap();
+    MarksWriter::new(site.store(), server).write("far".into()).unwrap();
     let marks = |store: Store| {
         let objects = store.marks(server).ok()?.into_iter();
-        objects.map(|(server, object)| Some((server, object.ok()?))).collect::<Option<Vec<_>>>()
+        objects.map(|(name, object)| Some((name.server(), object.ok()?))).collect::<Option<Vec<_>>>()
     };
     assert_eq!(marks(behind(&site, |_, service| service())), Some(vec![(server, "far".into())]));
 
@@ -103,7 +103,7 @@ fn marks_that_cannot_be_listed_or_fetched_are_not_taken_for_none() {
     let (broken_off, closed) = (format!("{cut_off}{ERROR}"), format!("{cut_off}{ERROR}</ListBucketResult>"));
     let listings = [ERROR, PAGE, "", unfinished, cut_off, &broken_off, &closed]
         .map(|body| ("list-type", Some(reply("200 OK", body))));
-    let objects = [Some(reply("404 Not Found", "")), None].map(|lie| ("/marks/0-1", lie));
+    let objects = [Some(reply("404 Not Found", "")), None].map(|lie| ("/marks/", lie));
     let believed = listings.into_iter().chain(objects).enumerate().filter_map(|(number, (target, lie))| {
         let store = behind(&site, move |request, service| match &lie {
             _ if !(request.starts_with("GET") && request.contains(target)) => service(),
@@ -115,10 +115,11 @@ fn marks_that_cannot_be_listed_or_fetched_are_not_taken_for_none() {
     assert_eq!(Vec::from_iter(believed), []);
 }
 
-/// A cold start waits for this, and needs a store that can only be read. Other calls are given a minute.
+/// A cold start waits for this, and could record itself by a write instead. Other calls are given a minute.
 #[test]
 fn a_ticket_whose_deletion_hangs_is_soon_given_up() {
     let site = Site::garage();
+    site.store().add_ticket(0).unwrap();
     let store = behind(&site, |request, service| {
         while !request.starts_with("GET") && !request.starts_with("HEAD") {
             thread::park();
@@ -126,7 +127,7 @@ fn a_ticket_whose_deletion_hangs_is_soon_given_up() {
         service()
     });
     let started = Instant::now();
-    assert!(store.delete_tickets(0..1).is_err());
+    assert!(store.delete_tickets_below(1).is_err());
     assert!(started.elapsed().as_secs() < 55);
 }
 
@@ -175,7 +176,46 @@ fn the_marks_of_all_servers_are_read_side_by_side() {
         }
         service()
     });
-    (0..6).for_each(|server| store.write_marks(ServerId(server), "far".into()).unwrap());
+    (0..6).for_each(|server| MarksWriter::new(store.clone(), ServerId(server)).write("far".into()).unwrap());
     assert_eq!(store.marks(ServerId(0)).unwrap().len(), 6);
     assert!(MOST.load(SeqCst) > 1);
+}
+
+#[test]
+fn marks_and_tickets_use_no_key_twice_and_stay_few_though_no_write_is_confirmed() {
+    let (site, server, keys) = (Site::garage(), ServerId(1), Arc::new(parking_lot::Mutex::new(Vec::new())));
+    let noted = keys.clone();
+    let store = behind(&site, move |request, service| {
+        let answer = service();
+        if !request.starts_with("PUT") {
+            return answer;
+        }
+        noted.lock().push(request.to_owned());
+        if noted.lock().len() <= 3 { answer } else { reply("403 Forbidden", ERROR) }
+    });
+    let mut writer = MarksWriter::new(store.clone(), server);
+    for turn in 0..12 {
+        assert_eq!(writer.write(vec![turn].into()).is_ok(), turn < 3);
+        writer.on_read(&store.marks(server).unwrap());
+    }
+    let kept = store.marks(server).unwrap().into_iter().map(|(_, bytes)| bytes.unwrap()[0]);
+    assert_eq!(Vec::from_iter(kept), [1, 2, 11]);
+    (0..3).for_each(|_| drop(store.add_ticket(0).unwrap_err()));
+    let keys = keys.lock();
+    assert_eq!((keys.len(), std::collections::BTreeSet::from_iter(keys.iter()).len()), (15, 15));
+}
+
+#[test]
+fn marks_that_are_replaced_between_the_listing_and_the_fetch_are_listed_again() {
+    let (site, server, listings) = (Site::garage(), ServerId(1), AtomicU32::new(0));
+    let writer = parking_lot::Mutex::new(MarksWriter::new(site.store(), server));
+    writer.lock().write(vec![0].into()).unwrap();
+    let store = behind(&site, move |request, service| {
+        let answer = service();
+        if request.contains("list-type") && listings.fetch_add(1, SeqCst) == 0 {
+            (1..3).for_each(|turn| writer.lock().write(vec![turn].into()).unwrap());
+        }
+        answer
+    });
+    assert_eq!(store.marks(server).unwrap().pop().unwrap().1.unwrap(), [2][..]);
 }

@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use deputy_admin::commands::overrule;
-use deputy_packs::Store;
+use deputy_packs::{MarksWriter, Store};
 use deputy_proto::{ServerId, ShardId, encode};
 use deputy_replica::{Mark, Position, Role, Waiting};
 use deputy_server::Server;
@@ -31,7 +31,7 @@ fn founders_may_be_formed_while_the_shards_of_the_first_already_serve() {
     });
     for id in (3..5).map(ServerId) {
         cluster.found(id);
-        assert!(marks().iter().any(|(server, _)| *server == id), "server {id} was not formed");
+        assert!(marks().iter().any(|(name, _)| name.server() == id), "server {id} was not formed");
     }
     (0..5).for_each(|shard| await_leader(&cluster, ShardId(shard)));
 }
@@ -44,7 +44,7 @@ fn a_server_that_only_waits_for_its_peers_writes_nothing() {
     Server::form(&cluster.description, &cluster.settings(FIRST)).unwrap();
     let served = Mark { commit: Position { term: 1, index: 9 }, ..Mark::default() };
     let record = (Vec::<ServerId>::new(), BTreeMap::from([(ROOT_SHARD, served)]), 0u64);
-    store.write_marks(ServerId(1), encode(&record).into()).unwrap();
+    MarksWriter::new(store.clone(), ServerId(1)).write(encode(&record).into()).unwrap();
     cluster.restart(FIRST);
     eventually("it has read the marks", || {
         cluster.status(FIRST).shards[0].replica.mark.filter(Mark::has_served)
@@ -69,16 +69,16 @@ fn marks_that_no_shard_can_have_reached_are_ignored() {
     ];
     for (server, mark) in (1..).map(ServerId).zip(forged) {
         let record = (Vec::<ServerId>::new(), BTreeMap::from([(ROOT_SHARD, mark)]), 0u64);
-        store.write_marks(server, encode(&record).into()).unwrap();
+        MarksWriter::new(store.clone(), server).write(encode(&record).into()).unwrap();
     }
-    store.write_marks(FIRST, "damaged".into()).unwrap();
+    MarksWriter::new(store, FIRST).write("damaged".into()).unwrap();
     cluster.restart(FIRST);
     let mark = eventually("it has read the marks", || cluster.status(FIRST).shards[0].replica.mark);
     assert!(mark.era < 10 && mark.overrides == 0, "{mark:?}");
     await_leader(&cluster, ROOT_SHARD);
 }
 
-/// Puts a file that not even root may read in the place of the marks of `server`.
+/// Puts a file that not even root may read among the marks of `server`.
 fn spoil(cluster: &TestCluster, server: u32) {
     let deputy_cluster::Store::Directory { path } = cluster.description.resolved_store() else {
         unreachable!()
