@@ -12,6 +12,7 @@ mod contents;
 mod copies;
 mod crashes;
 mod delegation;
+mod formats;
 mod harness;
 mod holes;
 mod kernel;

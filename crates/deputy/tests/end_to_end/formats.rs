@@ -1,0 +1,125 @@
+//! What an earlier release stored opens whole. `tests/formats/README.md` says what the recorded cluster holds.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::Command;
+
+use deputy_cluster::Cluster;
+use deputy_local::{Node, reserve_ports};
+use deputy_replica::checkpoint;
+use deputy_shard::Shard;
+
+use crate::harness::{TestCluster, bash, eventually, succeed};
+
+const FORMATS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
+
+/// The cluster as its crash left it, with ports that are free here.
+fn format_6() -> TestCluster {
+    let cluster = TestCluster::empty();
+    let root = cluster.layout.root();
+    succeed(Command::new("tar").arg("-xf").arg(format!("{FORMATS}/6.tar.xz")).arg("-C").arg(root));
+    for file in [cluster.layout.cluster_file(), cluster.layout.mounts_file()] {
+        let text = fs::read_to_string(&file).unwrap();
+        let words = text.split('"').map(|word| match word.starts_with("127.0.0.1:") {
+            true => reserve_ports(root, 1).unwrap()[0].to_string(),
+            false => word.to_owned(),
+        });
+        fs::write(file, Vec::from_iter(words).join("\"")).unwrap();
+    }
+    cluster
+}
+
+fn start(cluster: &TestCluster) {
+    succeed(cluster.up_command().env("DEPUTY_XATTRS", "true"));
+}
+
+fn restart(cluster: &TestCluster) {
+    cluster.kill(&cluster.layout.started_nodes());
+    start(cluster);
+}
+
+/// Fails unless `mount` shows just what the old build showed, but for the lines that name something in `changed`.
+#[track_caller]
+fn assert_is_whole(cluster: &TestCluster, mount: &Path, changed: &[&str]) {
+    let filter =
+        format!("grep -av -e '^$' {}", String::from_iter(changed.iter().map(|it| format!(" -e '{it}'"))));
+    let recorded = cluster.layout.root().join("tree.txt");
+    let now = cluster.scratch().join("tree.txt");
+    bash(mount, &format!("{FORMATS}/describe >{}", now.display()));
+    bash(mount, &format!("diff -a <({filter} {}) <({filter} {})", recorded.display(), now.display()));
+}
+
+fn stored_bytes(cluster: &TestCluster) -> u64 {
+    let sizes =
+        bash(cluster.layout.root(), "find store -ignore_readdir_race -type f -size +4k -printf '%s\n'");
+    sizes.lines().map(|size| size.parse::<u64>().unwrap()).sum()
+}
+
+#[test]
+fn the_recorded_format_6_checkpoints_hold_a_prepared_transaction_and_resident_bytes() {
+    let cluster = format_6();
+    let snapshots = [0, 1].map(|shard| {
+        let file = File::open(cluster.layout.disk(0).join(format!("checkpoints/{shard}"))).unwrap();
+        checkpoint::read::<Shard>(file).unwrap().snapshot
+    });
+    assert!(snapshots.iter().any(|it| it.prepared_inodes().next().is_some()));
+    assert!(snapshots.iter().any(|it| it.extents().any(|extent| it.keeps(extent.pack))));
+}
+
+#[test]
+fn a_crashed_format_6_cluster_opens_whole_and_again_after_another_crash() {
+    let cluster = format_6();
+    start(&cluster);
+    assert_is_whole(&cluster, &cluster.mount(0), &[]);
+    succeed(&mut cluster.command("fsck"));
+    restart(&cluster);
+    assert_is_whole(&cluster, &cluster.mount(1), &[]);
+}
+
+#[test]
+fn a_blank_server_catches_up_with_two_format_6_disks() {
+    let cluster = format_6();
+    fs::remove_dir_all(cluster.layout.disk(2)).unwrap();
+    start(&cluster);
+    eventually("all have caught up", || cluster.status()["healthy"] == true);
+    cluster.kill(&[Node::Server(0)]);
+    assert_is_whole(&cluster, &cluster.mount(0), &[]);
+}
+
+#[test]
+fn a_format_6_cluster_goes_on_with_new_numbers_and_checkpoints() {
+    let cluster = format_6();
+    let environment = "DEPUTY_CHECKPOINT_BYTES=2000";
+    cluster.set_environment_of_servers(environment);
+    start(&cluster);
+    let numbers =
+        |dir: &Path| BTreeSet::from_iter(bash(dir, "find . -printf '%i\n'").lines().map(String::from));
+    let old = numbers(&cluster.mount(0));
+    bash(&cluster.mount(0), "mkdir new; cp -r in-logs/tree* new; touch new/{1..2000}; sync -f .");
+    assert!(numbers(&cluster.mount(1).join("new")).is_disjoint(&old));
+    eventually("a checkpoint is in the newest format", || {
+        let header = fs::read(cluster.layout.disk(0).join("checkpoints/0")).unwrap();
+        header[8..10] == deputy_proto::Format::NEWEST.number().to_le_bytes()
+    });
+    restart(&cluster);
+    assert_is_whole(&cluster, &cluster.mount(1), &[r"\./new"]);
+    bash(&cluster.mount(1), "for tree in in-logs/tree*; do diff -r $tree new/${tree#*/}; done");
+    succeed(&mut cluster.command("fsck"));
+}
+
+#[test]
+fn format_6_packs_are_rewritten_and_deleted_as_their_files_go() {
+    let cluster = format_6();
+    let hasty = Cluster { shared_pack_grace: std::time::Duration::from_secs(3), ..cluster.description() };
+    hasty.save(&cluster.layout.cluster_file()).unwrap();
+    let before = stored_bytes(&cluster);
+    start(&cluster);
+    bash(&cluster.mount(0), "rm in-*/tree*/{[2-9],[1-3][0-9]}; sync -f .");
+    eventually("the trees' packs are rewritten", || stored_bytes(&cluster) < before / 4);
+    restart(&cluster);
+    assert_is_whole(&cluster, &cluster.mount(1), &[r"/tree[0-9]*/[2-9]", r"/tree[0-9]*/[1-3][0-9]"]);
+    succeed(&mut cluster.command("fsck"));
+    bash(&cluster.mount(0), "rm -r ./*; sync -f .");
+    eventually("no pack is left", || stored_bytes(&cluster) == 0);
+}
