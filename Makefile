@@ -6,14 +6,15 @@ BUILD_PACKAGES := build-essential protobuf-compiler
 MOUNT_PACKAGES := fuse3 mount util-linux
 DEMO_PACKAGES  := $(MOUNT_PACKAGES) linux-source-6.1 xz-utils
 CHECK_PACKAGES := $(MOUNT_PACKAGES) e2fsprogs iproute2 libfaketime
-TEST_PACKAGES  := $(CHECK_PACKAGES) bubblewrap ccache acl attr curl git libacl1-dev libcap2-bin pkg-config prometheus python3 rsync sqlite3
+TEST_PACKAGES  := $(CHECK_PACKAGES) bubblewrap ccache acl attr curl git libacl1-dev libcap2-bin pkg-config prometheus python3 rsync sqlite3 xz-utils
 # Debian's conflicts with those from elsewhere.
 TEST_PACKAGES  += $(if $(shell command -v npm),,npm)
 LINT_TOOLS     := cargo-deny@0.22.3 cargo-machete@0.9.1
-TEST_TOOLS     := fsx@0.3.2 garage@2.5.0 pjdfstest@0.2.2
+TEST_RUNNER    := cargo-nextest@0.9.143
+TEST_TOOLS     := $(TEST_RUNNER) fsx@0.3.2 garage@2.5.0 pjdfstest@0.2.2
 PREFIX         ?= /usr/local
 
-.PHONY: build demo test planted-bugs lint test-tools install
+.PHONY: build demo check test test-programs test-here test-docs test-old-kernels planted-bugs lint test-tools install
 
 # Only this package, so that no test's features can reach the program.
 build:
@@ -24,13 +25,29 @@ demo: build
 	@scripts/install-packages $(DEMO_PACKAGES)
 	@scripts/demo target/release/deputy
 
-test: test-tools lint
-ifneq ($(shell cargo nextest --version 2>/dev/null),)
-	scripts/in-memory cargo nextest run --locked --workspace
+# The cores, the simulator and the transcripts. They need no mount, no store and no root.
+check:
+	@scripts/install-packages $(BUILD_PACKAGES)
+	@scripts/install-tools $(TEST_RUNNER)
+	cargo fmt --all --check
+	cargo nextest run --locked --workspace --profile quick
+
+# Everything runs side by side, but for the tests that judge how long calls wait.
+test:
+	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync lint test-here test-docs test-old-kernels
+	scripts/in-memory cargo nextest run --locked --workspace --profile alone
+
+test-programs:
+	@scripts/install-packages $(BUILD_PACKAGES)
+	cargo test --locked --workspace --no-run
+
+test-here: test-programs test-tools
+	scripts/in-memory cargo nextest run --locked --workspace --profile together
+
+test-docs: test-programs
 	cargo test --locked --workspace --doc
-else
-	scripts/in-memory cargo test --locked --workspace --no-fail-fast
-endif
+
+test-old-kernels: test-programs test-tools
 	scripts/test-old-kernel
 
 # Built apart, so that target/release/deputy never has the bugs in it.
@@ -41,14 +58,15 @@ planted-bugs:
 
 test-tools:
 	@scripts/install-packages $(BUILD_PACKAGES) $(TEST_PACKAGES)
-	@scripts/install-tools $(LINT_TOOLS) $(TEST_TOOLS)
+	@scripts/install-tools $(TEST_TOOLS)
 
+# In a build directory of its own, so that it need not wait for the tests to be built.
 lint:
 	@scripts/install-packages $(BUILD_PACKAGES) python3
 	@scripts/install-tools $(LINT_TOOLS)
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	cargo clippy --locked --workspace --all-targets --target-dir target/lint -- -D warnings
 	cargo-machete crates testing
 	scripts/check-dependencies
 	scripts/check-module-cycles
