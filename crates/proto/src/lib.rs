@@ -6,6 +6,7 @@ mod acl;
 mod attr;
 mod codec;
 mod entries;
+mod eviction;
 mod extents;
 mod format;
 mod hash;
@@ -32,6 +33,7 @@ pub use codec::{
     DecodeError, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, VERSION, decode, decode_next, encode, encode_into,
 };
 pub use entries::Entries;
+pub use eviction::{EvictionReason, RecallTimer};
 pub use extents::{Extent, Extents, HOLE_BYTES, MAX_FILE_BYTES, Reference};
 pub use format::{Format, UnknownFormat};
 pub use hash::stable_hash;

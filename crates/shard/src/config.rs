@@ -7,9 +7,6 @@ use deputy_proto::{PART_BYTES, ShardId, Timestamp};
 use crate::entry::Build;
 use crate::limits::Limits;
 
-/// How many times a holder's requests can pass through the queues of an overloaded server before its patience is over.
-pub(crate) const LAPS_PER_PATIENCE: u32 = 5;
-
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     pub id: ShardId,
@@ -24,30 +21,13 @@ pub struct Config {
 }
 
 impl Config {
-    /// How long a holder may show no progress on a recall. Two in turn fit in the recall timeout, with their evictions.
-    /// Leases are a tenth shorter.
+    pub(crate) fn liveness(&self) -> deputy_liveness::Config {
+        let Config { id, shards, recall_timeout, reconnect_window, .. } = *self;
+        deputy_liveness::Config { shard: id, shards, recall_timeout, reconnect_window }
+    }
+
     pub(crate) fn patience(&self) -> Duration {
-        self.recall_timeout * 11 / 25
-    }
-
-    /// A holder that has been silent for this long gets no more time. The rest of the recall timeout is for evicting it.
-    pub(crate) fn longest_silence(&self) -> Duration {
-        self.recall_timeout * 9 / 10
-    }
-
-    /// The most that one lap through the server's queues counts for on the lease clock.
-    pub(crate) fn longest_lap(&self) -> Duration {
-        self.patience() / LAPS_PER_PATIENCE
-    }
-
-    /// How often a client renews a whole lease.
-    pub(crate) fn renewal_interval(&self) -> Duration {
-        self.recall_timeout * 9 / 50
-    }
-
-    /// A client that is being served speaks well within this time, to renew its lease.
-    pub(crate) fn longest_renewal_gap(&self) -> Duration {
-        self.recall_timeout * 3 / 10
+        self.liveness().patience()
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deputy_proto::{
     Batch, EarlyGrant, Format, Handback, Ino, Instant, LockQuery, Name, Note, PackId, Principal, QueryId,
-    RecallId, RecallKind, Retired, Seen, Seq, SessionId, ShardId, Span, Timestamp,
+    RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId, Span, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,34 +54,9 @@ pub(crate) struct NewRecall {
     pub(crate) holder: SessionId,
     pub(crate) id: RecallId,
     pub(crate) subject: Subject,
-    pub(crate) timer: Timer,
+    pub(crate) timer: RecallTimer,
     /// Another shard has given the holder up, so a new leader need not wait for it to turn up.
     pub(crate) is_given_up: bool,
-}
-
-/// How a recall stands for time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Timer {
-    /// When it was sent, or when its holder last began a wait for something other than itself.
-    pub(crate) since: Instant,
-    /// When the holder's patience ends. None of its leases runs past this.
-    pub(crate) deadline: Instant,
-}
-
-impl Timer {
-    pub(crate) fn starting(since: Instant, patience: Duration) -> Timer {
-        Timer { since, deadline: since + patience }
-    }
-
-    /// The later of each time.
-    pub(crate) fn max(self, other: Timer) -> Timer {
-        Timer { since: self.since.max(other.since), deadline: self.deadline.max(other.deadline) }
-    }
-
-    /// The earlier of each time.
-    pub(crate) fn min(self, other: Timer) -> Timer {
-        Timer { since: self.since.min(other.since), deadline: self.deadline.min(other.deadline) }
-    }
 }
 
 /// What a recall asks about.
@@ -194,7 +169,7 @@ pub(crate) enum Command {
     /// Moves the timers of the session's recalls on. Nobody waits for the `abandoned` ones any more.
     Extend {
         session: SessionId,
-        timer: Timer,
+        timer: RecallTimer,
         abandoned: Vec<RecallId>,
     },
     Note {

@@ -24,8 +24,9 @@ mod surveys;
 
 pub use audit::Capture;
 pub use config::{Config, Policy};
+pub use deputy_liveness::Reachability;
 pub use entry::{AuditId, Build, Mark};
-pub use leader::{Headroom, Reachability};
+pub use leader::Headroom;
 pub use limits::Limits;
 pub use output::{ConnId, EvictionReason, IndexJob, Output, StoreTest};
 pub use shard::Shard;

@@ -1,13 +1,9 @@
 //! What a shard asks of its surroundings.
 
-use std::fmt;
-
 pub use deputy_index::IndexJob;
-pub use deputy_proto::ConnId;
-use deputy_proto::{
-    Checkup, Inspection, Instant, Note, PackId, Reply, Resident, ServerId, SessionId, ShardId,
-};
-use serde::{Deserialize, Serialize};
+pub use deputy_liveness::StoreTest;
+use deputy_proto::{Checkup, Inspection, Note, PackId, Reply, Resident, ServerId, SessionId, ShardId};
+pub use deputy_proto::{ConnId, EvictionReason};
 
 #[derive(Debug)]
 pub enum Output {
@@ -34,35 +30,4 @@ pub enum Output {
     Evicted { session: SessionId, label: String, reason: EvictionReason, is_harmless: bool },
     /// For the operator's log: other shards have applied their batches of a transaction, and this one cannot.
     DroppedCommit { batch: PackId, why: String },
-}
-
-/// One write to the object store, to see whether it works. Several may be under way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StoreTest {
-    pub bytes: u32,
-    /// By the lease clock.
-    pub(crate) began: Instant,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum EvictionReason {
-    Unresponsive,
-    Silent,
-    Operator,
-    Overstepped(String),
-    Setback,
-}
-
-impl fmt::Display for EvictionReason {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Unresponsive => {
-                f.write_str("another client needed its rights, and it did not answer in time")
-            }
-            Self::Silent => f.write_str("it was silent for the whole reconnect window"),
-            Self::Operator => f.write_str("an operator asked for it"),
-            Self::Setback => f.write_str("this shard has lost a part of its past"),
-            Self::Overstepped(how) => write!(f, "it overstepped its rights: {how}"),
-        }
-    }
 }

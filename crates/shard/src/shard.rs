@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use deputy_index::Event;
+use deputy_liveness::{Liveness, Lookout, Reachability};
 use deputy_namespace::Namespace;
 use deputy_proto::probe::{self, Bug};
 use deputy_proto::{
@@ -15,7 +16,7 @@ use crate::audit::{Audits, Capture, marks_in};
 use crate::config::Config;
 use crate::doubt::{Claims, Doubt};
 use crate::entry::{AuditId, Entry, Mark};
-use crate::leader::{Headroom, Leader, Reachability, Seekers, Stranded};
+use crate::leader::{Headroom, Leader, View};
 use crate::outbox::Outbox;
 use crate::output::{ConnId, Output, StoreTest};
 use crate::state::{ApplyError, Events, Snapshot, State, Survey};
@@ -31,8 +32,7 @@ pub struct Shard {
     /// Where to send clients while this replica does not lead.
     hint: Option<ServerId>,
     headroom: Headroom,
-    stranded: Stranded,
-    seekers: Seekers,
+    lookout: Lookout,
     /// On their way to the `outbox`.
     outputs: VecDeque<Output>,
     outbox: Outbox,
@@ -55,8 +55,7 @@ impl Shard {
             leader: None,
             hint: None,
             headroom: Headroom::UNLIMITED,
-            stranded: Stranded::default(),
-            seekers: Seekers::default(),
+            lookout: Lookout::new(config.liveness()),
             outputs: VecDeque::new(),
             outbox: Outbox::default(),
             audits: Audits::default(),
@@ -95,8 +94,8 @@ impl Shard {
     /// `era` must have risen if committed entries may have been given up since the last leader.
     pub fn lead(&mut self, now: Instant, era: u64) {
         self.follow(None);
-        let leader = self.leader.insert(Leader::new(now, era, self.config, self.headroom, &self.state));
-        self.seekers.take().for_each(|holder| leader.on_holder_back(holder));
+        let Shard { config, headroom, lookout, state, outputs, .. } = self;
+        self.leader = Some(Leader::new(now, era, *config, *headroom, lookout, state, outputs));
     }
 
     /// Call right after [`lead`](Shard::lead) if committed entries have been given up. They may have ended any session,
@@ -108,7 +107,8 @@ impl Shard {
     }
 
     pub fn follow(&mut self, leader: Option<ServerId>) {
-        (self.hint, self.stranded) = (leader, Stranded::default());
+        self.hint = leader;
+        self.lookout.on_leader_changed();
         if let Some(former) = self.leader.take() {
             self.outbox.take_in(&mut self.outputs);
             self.outbox.on_resigned();
@@ -122,14 +122,27 @@ impl Shard {
         let reply = match (&mut self.leader, &request) {
             (_, Request::Ping) => Some(Reply::Pong),
             (Some(leader), _) => leader.on_request(now, conn, who, request, &self.state, &mut self.outputs),
-            (None, Request::Stranded) => return self.stranded.note(now, conn),
-            (None, &Request::Hello { sent, .. }) => {
-                self.seekers.note(now, who, &request, &self.state);
-                Some(Reply::NotLeader { leader: self.hint, hello: Some(sent) })
-            }
-            (None, _) => Some(Reply::NotLeader { leader: self.hint, hello: None }),
+            (None, _) => self.turn_away(now, conn, who, &request),
         };
         self.outputs.extend(reply.map(|reply| Output::Reply { conn, reply }));
+    }
+
+    fn turn_away(&mut self, now: Instant, conn: ConnId, who: Principal, request: &Request) -> Option<Reply> {
+        let (sessions, recalls) = (self.state.sessions(), self.state.recalls());
+        self.lookout.on_request(now, conn, request, |session| {
+            sessions.get(session).is_some_and(|it| it.is_owned_by(who))
+                && recalls.to(session).next().is_some()
+        });
+        match *request {
+            Request::Stranded => None,
+            Request::Hello { sent, .. } => Some(Reply::NotLeader { leader: self.hint, hello: Some(sent) }),
+            _ => Some(Reply::NotLeader { leader: self.hint, hello: None }),
+        }
+    }
+
+    /// `None` unless this replica leads.
+    fn with_liveness<T>(&mut self, work: impl FnOnce(&mut Liveness, &View<'_>) -> T) -> Option<T> {
+        Some(self.leader.as_mut()?.with_liveness(&self.state, &mut self.outputs, work))
     }
 
     pub fn on_note(&mut self, now: Instant, from: ShardId, note: Note) {
@@ -148,7 +161,7 @@ impl Shard {
     /// Ends an [`Output::TestStore`].
     pub fn on_store_tested(&mut self, now: Instant, test: StoreTest, has_passed: bool) {
         if let Some(leader) = &mut self.leader {
-            leader.on_store_tested(now, test, has_passed, &mut self.outputs);
+            leader.on_store_tested(now, (test, has_passed), &self.state, &mut self.outputs);
         }
     }
 
@@ -213,29 +226,23 @@ impl Shard {
 
     pub fn on_disconnect(&mut self, conn: ConnId) {
         if let Some(leader) = &mut self.leader {
-            leader.on_disconnect(conn);
+            leader.on_disconnect(conn, &self.state, &mut self.outputs);
         }
     }
 
     /// The transport has just seen that the route of `conn` is slow, but works.
     pub fn on_slow_route(&mut self, conn: ConnId) {
-        if let Some(leader) = &mut self.leader {
-            leader.on_slow_route(conn);
-        }
+        self.with_liveness(|liveness, shard| liveness.on_slow_route(conn, shard));
     }
 
     /// The transport has just carried part of a backlog over the long route of `conn`.
     pub fn on_backlog(&mut self, conn: ConnId) {
-        if let Some(leader) = &mut self.leader {
-            leader.on_backlog(conn);
-        }
+        self.with_liveness(|liveness, shard| liveness.on_backlog(conn, shard));
     }
 
     /// Requests are reaching the shard this long after they reached its server.
     pub fn set_queue_wait(&mut self, wait: std::time::Duration) {
-        if let Some(leader) = &mut self.leader {
-            leader.set_queue_wait(wait);
-        }
+        self.with_liveness(|liveness, _| liveness.set_queue_wait(wait));
     }
 
     /// What its resident packs take, in memory and in a checkpoint.
@@ -258,8 +265,7 @@ impl Shard {
 
     /// Call every 50 ms or so.
     pub fn tick(&mut self, now: Instant) {
-        self.stranded.tick(now);
-        self.seekers.tick(now);
+        self.lookout.tick(now);
         if let Some(leader) = &mut self.leader {
             leader.tick(now, &self.state, &mut self.outputs);
         }
@@ -327,19 +333,18 @@ impl Shard {
 
     /// On a follower: how many clients get no answer from the leader that it sends them to.
     pub fn stranded_clients(&self) -> usize {
-        self.stranded.count()
+        self.lookout.stranded()
     }
 
     /// On the leader: whether it should transfer leadership because so many clients are `stranded`.
     pub fn is_out_of_reach(&self, now: Instant, stranded: usize) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.audience().is_outnumbered_by(now, stranded))
+        self.leader.as_ref().is_some_and(|leader| leader.liveness().is_out_of_reach(now, stranded))
     }
 
     /// On the leader: whether `successor`, where so many clients are `stranded`, would serve more of them than this
     /// server does. It finds out while this keeps being called.
     pub fn is_outdone_by(&mut self, now: Instant, successor: ServerId, stranded: usize) -> bool {
-        let audience = self.leader.as_mut().map(Leader::audience_mut);
-        audience.is_some_and(|it| it.is_outdone_by(now, successor, stranded, &mut self.outputs))
+        self.with_liveness(|liveness, _| liveness.is_outdone_by(now, successor, stranded)) == Some(true)
     }
 
     /// On the leader: whether a client that may be looking for it is not connected.
@@ -349,10 +354,8 @@ impl Shard {
 
     /// On the leader: whether its clients could follow it to `successor`. It finds out while this keeps being called.
     pub fn reachability(&mut self, now: Instant, successor: ServerId) -> Reachability {
-        let leader = self.leader.as_mut();
-        leader.map_or(Reachability::Unknown, |leader| {
-            leader.audience_mut().reach(now, successor, &mut self.outputs)
-        })
+        self.with_liveness(|liveness, _| liveness.reachability(now, successor))
+            .unwrap_or(Reachability::Unknown)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -381,7 +384,7 @@ impl Shard {
 
     /// Evicts a session once its lease has run out. False if this replica leads no such session.
     pub fn evict(&mut self, session: SessionId) -> bool {
-        self.leader.as_mut().is_some_and(|leader| leader.evict(session))
+        self.with_liveness(|liveness, _| liveness.evict(session)) == Some(true)
     }
 }
 

@@ -10,7 +10,7 @@ const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
 /// While a recall is open, renewals report the client's progress this often.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// It does so for this many ordinary intervals. A longer wait is for an outage. The shard must have stopped counting on
-/// such reports by then, which takes two patiences and a second (`shard/src/leader/holdups.rs`).
+/// such reports by then, which takes two patiences and a second (`liveness/src/holdups.rs`).
 const INTERVALS_OF_PROGRESS: u32 = 7;
 
 #[derive(Default)]

@@ -1,17 +1,12 @@
-//! What the leader knows of each live session: its connection, its lease, and how much it may send.
+//! What the leader knows of each live session: its connection, and how much it may send.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
-use deputy_proto::{Batch, Instant, Reply, Seq, SessionId};
+use deputy_proto::{Batch, Reply, Seq, SessionId};
 use rustc_hash::FxHashMap;
 
-use super::lease::Lease;
 use super::space::{Allowance, Headroom};
 use crate::output::{ConnId, Output};
-
-/// The pause before the holder of a wanted lock is inquired after again.
-const INQUIRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct Clients {
     /// One for each live session.
@@ -21,31 +16,19 @@ pub(super) struct Clients {
     headroom: Headroom,
 }
 
+#[derive(Default)]
 struct Client {
     conn: Option<ConnId>,
-    lease: Lease,
     /// The credit that it was last told.
     credit: u32,
     allowance: Allowance,
-    /// When it may next be asked to show that it is alive.
-    next_inquiry: Instant,
 }
 
 impl Clients {
     /// Takes over the sessions of earlier leaders, none of which is connected yet.
-    pub(super) fn inherit(leases: impl Iterator<Item = (SessionId, Lease)>, headroom: Headroom) -> Clients {
-        let client = |lease| Client {
-            conn: None,
-            lease,
-            credit: 0,
-            allowance: Allowance::inherited(headroom),
-            next_inquiry: Instant::default(),
-        };
-        Clients {
-            all: leases.map(|(id, lease)| (id, client(lease))).collect(),
-            by_conn: FxHashMap::default(),
-            headroom,
-        }
+    pub(super) fn inherit(sessions: impl Iterator<Item = SessionId>, headroom: Headroom) -> Clients {
+        let client = || Client { allowance: Allowance::inherited(headroom), ..Client::default() };
+        Clients { all: sessions.map(|id| (id, client())).collect(), by_conn: FxHashMap::default(), headroom }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -56,35 +39,16 @@ impl Clients {
         self.by_conn.get(&conn).copied()
     }
 
-    /// Whether a session is connected, and for how long it has been silent.
-    pub(super) fn presence(&self, session: SessionId, now: Instant) -> Option<(bool, Duration)> {
-        self.all.get(&session).map(|client| (client.conn.is_some(), now.since(client.lease.heard_at())))
+    pub(super) fn is_connected(&self, session: SessionId) -> bool {
+        self.all.get(&session).is_some_and(|client| client.conn.is_some())
     }
 
-    pub(super) fn lease(&mut self, session: SessionId) -> Option<&mut Lease> {
-        self.all.get_mut(&session).map(|client| &mut client.lease)
-    }
-
-    /// Says yes only every so often for one session.
-    pub(super) fn may_inquire_after(&mut self, session: SessionId, now: Instant) -> bool {
-        let client = self.all.get_mut(&session).filter(|client| client.next_inquiry <= now);
-        client.map(|client| client.next_inquiry = now + INQUIRY_INTERVAL).is_some()
-    }
-
-    /// Moves a session to `conn`, and returns its lease. A new session gets `first_lease`.
-    pub(super) fn attach(&mut self, conn: ConnId, session: SessionId, first_lease: Lease) -> &mut Lease {
+    /// Moves a session to `conn`. It may be new.
+    pub(super) fn attach(&mut self, conn: ConnId, session: SessionId) {
         self.disconnect(conn);
-        let new = Client {
-            conn: None,
-            lease: first_lease,
-            credit: 0,
-            allowance: Allowance::default(),
-            next_inquiry: Instant::default(),
-        };
-        let client = self.all.entry(session).or_insert(new);
+        let client = self.all.entry(session).or_default();
         client.conn.replace(conn).and_then(|old| self.by_conn.remove(&old));
         self.by_conn.insert(conn, session);
-        &mut client.lease
     }
 
     pub(super) fn disconnect(&mut self, conn: ConnId) {

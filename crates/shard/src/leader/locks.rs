@@ -22,7 +22,7 @@ impl Leader {
         self.press_holders(session, wants.ino, wants.lock, state, out);
         if let Some(held) = self.lock_queues.take_refused(session, wants) {
             self.refuse_lock((session, query), held, state, out);
-        } else if !self.lock_queues.hold(self.clock.now(), state, session, query, wants) {
+        } else if !self.lock_queues.hold(self.liveness.now(), state, session, query, wants) {
             wants.wants_custody &= !self.lock_queues.is_contended(wants.ino);
             self.intake.push(Command::Lock { session, query, wants });
         } else {
@@ -31,7 +31,7 @@ impl Leader {
     }
 
     fn check_locks(&mut self, ino: Ino, state: &State, out: &mut VecDeque<Output>) {
-        let due = self.lock_queues.begin_checks(self.clock.now(), state, ino);
+        let due = self.lock_queues.begin_checks(self.liveness.now(), state, ino);
         for (check, most_holders) in due {
             let conflicts = state.locks().conflicts(check.asker, ino, check.wanted);
             let mut last = None;
@@ -85,7 +85,7 @@ impl Leader {
     }
 
     pub(super) fn tend_lock_queues(&mut self, state: &State, out: &mut VecDeque<Output>) {
-        self.lock_queues.tick(self.clock.now());
+        self.lock_queues.tick(self.liveness.now());
         self.advance_lock_queues(self.lock_queues.files(), state, out);
         for (asker, ino, lock) in self.lock_queues.wanted() {
             self.press_holders(asker, ino, lock, state, out);
@@ -94,7 +94,7 @@ impl Leader {
 
     pub(super) fn advance_lock_queues(&mut self, files: Vec<Ino>, state: &State, out: &mut VecDeque<Output>) {
         for ino in files {
-            self.lock_queues.advance(self.clock.now(), state, ino);
+            self.lock_queues.advance(self.liveness.now(), state, ino);
             self.check_locks(ino, state, out);
         }
         for (session, query) in self.lock_queues.take_called() {
@@ -113,7 +113,7 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
-        let (now, locks) = (self.clock.now(), state.locks());
+        let (now, locks) = (self.liveness.now(), state.locks());
         let custodian = locks.other_custodian(asker, ino);
         if let Some(custodian) = custodian {
             self.with_arbiter(state, out, |arbiter, round| arbiter.recall_custody(round, custodian, ino));
@@ -124,7 +124,7 @@ impl Leader {
         }
         let is_stalled = holders().next().is_some_and(|first| self.arbiter.recalls().has_stalled(first, now));
         for holder in holders().take(if is_stalled { usize::MAX } else { 1 }) {
-            if self.arbiter.recalls().timer(holder).is_none() && self.clients.may_inquire_after(holder, now) {
+            if self.arbiter.recalls().timer(holder).is_none() && self.liveness.may_inquire_after(holder) {
                 self.with_arbiter(state, out, |arbiter, round| arbiter.inquire_after(round, holder));
             }
         }

@@ -1,19 +1,14 @@
 //! Proposes entries, and acts on what applying them brings.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use deputy_proto::{Answer, Instant, Space};
 
 use super::arbiter::Arbiter;
-use super::lease::Lease;
 use super::{Leader, answer};
 use crate::entry::Entry;
 use crate::output::Output;
 use crate::state::{Event, Events, State};
-
-/// Clients whose requests queue for much longer than this would greet other servers, and then send everything again.
-const LONG_WAIT: Duration = Duration::from_millis(500);
 
 impl Leader {
     pub(crate) fn propose(
@@ -22,13 +17,14 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) -> Option<Entry> {
-        let time = self.advance_clock(now);
+        let time = self.advance_clock(now, state, out);
         self.with_arbiter(state, out, Arbiter::arbitrate);
         if !self.pipeline.has_room() {
             return None;
         }
         // One that has long been silent goes with the entry that asks it.
-        self.judge(Vec::from_iter(self.arbiter.recalls().newly_asked()), state, out);
+        let asked = Vec::from_iter(self.arbiter.recalls().newly_asked());
+        self.with_liveness(state, out, |liveness, shard| liveness.judge(asked, shard));
         let is_needed = !self.intake.is_empty()
             || self.is_clock_due
             || self.is_verdict_due
@@ -41,10 +37,9 @@ impl Leader {
         self.pipeline.on_proposed(now);
         let ((mut recalls, early_grants, decisions), queries) =
             (self.arbiter.take_for_entry(), std::mem::take(&mut self.queries));
-        for recall in &mut recalls {
-            let lease = self.clients.lease(recall.holder);
-            recall.is_given_up = lease.is_some_and(|it| self.watchdog.is_given_up(state, recall.holder, it));
-        }
+        self.with_liveness(state, out, |liveness, shard| {
+            recalls.iter_mut().for_each(|it| it.is_given_up = liveness.is_given_up(it.holder, shard))
+        });
         Some(Entry {
             time,
             basis: state.basis(),
@@ -64,8 +59,8 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
-        let is_prompt = self.is_prompt(now);
-        self.advance_clock(now);
+        let is_prompt = self.with_liveness(state, out, |liveness, shard| liveness.is_prompt(now, shard));
+        self.advance_clock(now, state, out);
         let renewals = self.pipeline.on_applied();
         self.start_index(state, out);
         let policy = self.clients.headroom().restrict(&self.config.policy);
@@ -78,9 +73,7 @@ impl Leader {
             arbiter.arbitrate(round);
         });
         self.renew(renewals, is_prompt, state, out);
-        if self.wait(now) >= LONG_WAIT {
-            self.audience.keep_alive(now, out);
-        }
+        self.with_liveness(state, out, |liveness, shard| liveness.on_applied(now, shard));
     }
 
     fn on_event(&mut self, event: Event, state: &State, out: &mut VecDeque<Output>) {
@@ -100,10 +93,14 @@ impl Leader {
             }
             Event::Decided(rights) => self.arbiter.on_decided(rights),
             Event::RecallClosed { holder, id, how } => {
-                self.arbiter.on_recall_closed(self.clock.now(), holder, id, how)
+                self.arbiter.on_recall_closed(self.liveness.now(), holder, id, how)
             }
             Event::Extended { session, timer } => self.arbiter.on_extended(session, timer),
-            Event::GaveUp { session, mount } => self.report_given_up(session, mount, state, out),
+            Event::GaveUp { session, mount } => {
+                self.with_liveness(state, out, |liveness, _| liveness.on_gave_up(session, mount));
+                // Its transactions are in doubt now.
+                self.repeat_notes(state, out);
+            }
             Event::Locked { session, ino, lock } => self.on_locked(ino, (session, lock), state, out),
             Event::LocksChanged(ino) => self.advance_lock_queues(vec![ino], state, out),
             Event::Undecided { txn, .. } if !state.sessions().is_live(txn.session) => {}
@@ -113,12 +110,13 @@ impl Leader {
                 });
             }
             Event::Forfeited(session) => {
-                self.clients.lease(session).into_iter().for_each(Lease::on_forfeited);
+                self.with_liveness(state, out, |liveness, _| liveness.on_forfeited(session));
                 self.send_forfeit(session, state, out);
             }
             Event::Resolved => self.arbiter.on_doubt_resolved(),
             Event::Ended(session) => {
-                self.arbiter.on_ended(self.clock.now(), session);
+                self.arbiter.on_ended(self.liveness.now(), session);
+                self.with_liveness(state, out, |liveness, _| liveness.on_ended(session));
                 self.clients.remove(session);
                 self.lock_queues.drop_session(session);
                 self.advance_lock_queues(self.lock_queues.files(), state, out);

@@ -1,9 +1,8 @@
 //! Notes to and from other shards.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use deputy_proto::{Instant, MountKey, Note, SessionId, ShardId};
+use deputy_proto::{Instant, Note, ShardId};
 
 use super::Leader;
 use crate::entry::Command;
@@ -22,47 +21,18 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
-        let (is_serving, wait, now) = (self.is_serving(now), self.wait(now), self.clock.now());
-        if let Note::InDoubt { txn, hears_clients, has_evicted } = note {
-            // The call that waits for this shard is on that one, so its client may never be heard here.
-            if hears_clients {
-                self.earshot.on_newcomer(now, Duration::ZERO);
-            }
-            if let Some(session) = state.sessions().get(txn.session).filter(|_| has_evicted) {
-                self.watchdog.on_given_up_elsewhere(now, session.mount());
-            }
+        if self.with_liveness(state, out, |liveness, shard| liveness.on_note(now, from, note, shard)) {
+            return;
         }
         match note {
-            Note::GaveUp { mount } => self.watchdog.on_given_up_elsewhere(now, mount),
-            Note::Ping => {
-                out.extend(is_serving.then_some(Output::Note { to: from, note: Note::Serving { wait } }))
-            }
             Note::Damaged { pack } => self.suspect(pack, state, out),
-            Note::Serving { wait } => self.holdups.on_peer_serving(now, from, wait),
             _ if self.intake.is_full() || !self.recent_notes.insert((from, note)) => {}
             _ => self.intake.push(Command::Note { from, note }),
         }
     }
 
-    /// Other shards need not wait again for a mount that has let its whole patience pass in silence.
-    pub(super) fn report_given_up(
-        &mut self,
-        session: SessionId,
-        mount: MountKey,
-        state: &State,
-        out: &mut VecDeque<Output>,
-    ) {
-        let (now, patience) = (self.clock.now(), self.config.patience());
-        if self.clients.lease(session).is_some_and(|lease| now.since(lease.renewed_at()) >= patience) {
-            let others = (0..self.config.shards).map(ShardId).filter(|&to| to != self.config.id);
-            out.extend(others.map(|to| Output::Note { to, note: Note::GaveUp { mount } }));
-        }
-        // Its transactions are in doubt now.
-        self.repeat_notes(now, state, out);
-    }
-
-    pub(super) fn repeat_notes(&self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
-        let hears_clients = !self.earshot.is_lull(now);
+    pub(super) fn repeat_notes(&self, state: &State, out: &mut VecDeque<Output>) {
+        let hears_clients = self.liveness.hears_clients();
         for to in (0..self.config.shards).map(ShardId) {
             let doubts = state.txns().doubts_for(to).map(|txn| {
                 let has_evicted =

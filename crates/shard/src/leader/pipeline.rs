@@ -7,20 +7,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
-use deputy_proto::{Distance, Instant, SessionId};
-
-use crate::output::ConnId;
+use deputy_liveness::Renewal;
+use deputy_proto::{Instant, SessionId};
 
 /// Behind this many entries, commands wait, and so gather into fewer entries.
 const MAX_IN_FLIGHT: usize = 4;
 /// A shard whose oldest proposal has waited this long is not serving.
 const STALL: Duration = Duration::from_millis(300);
-
-pub(super) struct Renewal {
-    pub(super) conn: ConnId,
-    pub(super) sent: Instant,
-    pub(super) distance: Distance,
-}
 
 /// Only a session's latest matters.
 pub(super) type Renewals = BTreeMap<SessionId, Renewal>;
@@ -89,6 +82,8 @@ impl Pipeline {
 
 #[cfg(test)]
 mod tests {
+    use deputy_proto::{ConnId, Distance};
+
     use super::*;
 
     #[test]

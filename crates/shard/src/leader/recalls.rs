@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Ino, Inquiry, Instant, Recall, RecallId, RecallKind, Reply, SessionId, Span};
+use deputy_proto::{
+    Ino, Inquiry, Instant, Recall, RecallId, RecallKind, RecallTimer, Reply, SessionId, Span,
+};
 
 use super::birth::Birth;
-use crate::entry::{NewRecall, Subject, Timer};
+use crate::entry::{NewRecall, Subject};
 use crate::state::{State, all_to};
 
 /// A recall that has been open for this long is held up by more than the network.
@@ -34,7 +36,7 @@ pub(super) struct Extras {
 struct OpenRecall {
     subject: Subject,
     opened: Instant,
-    timer: Timer,
+    timer: RecallTimer,
     /// When the oldest call began that its holder has been urged for.
     urged_for: Option<Birth>,
 }
@@ -125,8 +127,8 @@ impl Recalls {
     }
 
     /// The earliest times of `holder`'s recalls, if it has any.
-    pub(super) fn timer(&self, holder: SessionId) -> Option<Timer> {
-        self.open.range(all_to(holder)).map(|(_, recall)| recall.timer).reduce(Timer::min)
+    pub(super) fn timer(&self, holder: SessionId) -> Option<RecallTimer> {
+        self.open.range(all_to(holder)).map(|(_, recall)| recall.timer).reduce(RecallTimer::min)
     }
 
     /// When the oldest of `holder`'s recalls was sent.
@@ -179,7 +181,7 @@ impl Recalls {
     }
 
     /// The log has moved the timers of `holder`'s recalls on.
-    pub(super) fn extend(&mut self, holder: SessionId, timer: Timer) {
+    pub(super) fn extend(&mut self, holder: SessionId, timer: RecallTimer) {
         self.open.range_mut(all_to(holder)).for_each(|(_, recall)| recall.timer = recall.timer.max(timer));
     }
 }
@@ -193,8 +195,8 @@ fn revoking_from_any(
 }
 
 /// It lasts for the patience, or longer just after the recall timeout has been lowered.
-fn new_timer(state: &State, now: Instant) -> Timer {
-    Timer { since: now, deadline: state.leases_end(now) }
+fn new_timer(state: &State, now: Instant) -> RecallTimer {
+    RecallTimer { since: now, deadline: state.leases_end(now) }
 }
 
 fn message(id: RecallId, subject: &Subject, Extras { also, with_target }: Extras) -> Reply {

@@ -10,10 +10,8 @@ use deputy_proto::{
 };
 
 use super::birth::Birth;
-use super::pipeline::Renewal;
 use super::precedence::HANDICAP;
 use super::queues::{Stage, Waiter, is_for_reader};
-use super::seekers::seeker;
 use super::{Leader, answer};
 use crate::entry::Command;
 use crate::output::{ConnId, Output};
@@ -30,18 +28,9 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) -> Option<Reply> {
-        self.audience.on_request(now, conn, &request);
-        match request {
-            Request::Hello { resume: None, in_touch_for, .. } => {
-                self.earshot.on_newcomer(self.clock.now(), in_touch_for)
-            }
-            Request::Hello { .. } if self.clients.session_on(conn).is_none() => {
-                seeker(who, &request, state).into_iter().for_each(|holder| self.on_holder_back(holder))
-            }
-            // A client renews only while it hears replies. Anything else may come from one that we can't reach.
-            Request::Renew { .. } => self.earshot.on_client(self.clock.now()),
-            _ => {}
-        }
+        self.with_liveness(state, out, |liveness, shard| {
+            liveness.on_request(now, (conn, who), &request, shard)
+        });
         if let Some(limit) = exceeded_limit(&request, state) {
             return self.refuse(conn, limit);
         }
@@ -74,7 +63,7 @@ impl Leader {
                 return None;
             }
             (Request::Withdraw { ino, query }, Some(session)) => {
-                self.lock_queues.withdraw(self.clock.now(), ino, (session, query));
+                self.lock_queues.withdraw(self.liveness.now(), ino, (session, query));
                 self.advance_lock_queues(vec![ino], state, out);
                 return None;
             }
@@ -89,10 +78,7 @@ impl Leader {
             (Request::Query { id, query }, Some(session)) => {
                 return self.on_query(session, id, query, state, out);
             }
-            (Request::Renew { sent, progress, distance }, Some(session)) => {
-                self.pipeline.add_renewal(session, Renewal { conn, sent, distance });
-                self.on_progress(session, (progress, distance), out)?
-            }
+            (Request::Renew { .. }, Some(_)) => return None,
         };
         self.intake.push(command);
         None
@@ -116,8 +102,8 @@ impl Leader {
         self.queries = self.queries.saturating_add(1);
         let command = match query {
             Query::Right { ino, intent, also, prefetch, call_age } => {
-                let (queued_at, stage) = (self.clock.now(), Stage::first_for(&intent));
-                let is_far = self.clients.lease(session).is_some_and(|it| it.distance() != Distance::Near);
+                let (queued_at, stage) = (self.liveness.now(), Stage::first_for(&intent));
+                let is_far = self.liveness.distance(session) != Distance::Near;
                 let rank = match is_far && !is_for_reader(&intent) {
                     true => queued_at + HANDICAP,
                     false => queued_at.before(call_age.min(policy.max_call_age)),

@@ -15,7 +15,7 @@ impl Leader {
     pub(super) fn start_index(&mut self, state: &State, out: &mut VecDeque<Output>) {
         if self.config.id == INDEX_SHARD && self.index.is_none() {
             let (leader, grace) = (state.recalls().leader_number(), self.config.policy.shared_pack_grace);
-            self.index = Some(Index::new(self.clock.now(), leader, grace));
+            self.index = Some(Index::new(self.liveness.now(), leader, grace));
             self.obey_index(state, out);
         }
     }
@@ -23,7 +23,7 @@ impl Leader {
     pub(crate) fn tell_index(&mut self, event: Event<'_>, state: &State, out: &mut VecDeque<Output>) {
         match (&mut self.index, event) {
             (Some(index), event) => {
-                index.handle(self.clock.now(), event);
+                index.handle(self.liveness.now(), event);
                 self.obey_index(state, out);
             }
             (None, Event::Find { conn, asker, hashes }) => {

@@ -1,14 +1,12 @@
 //! Tells a client how its session stands: its lease, what is saved, how much it may send, and what it has forfeited.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Distance, Instant, Reply, Seq, SessionId};
+use deputy_proto::probe;
+use deputy_proto::{Instant, Reply, Seq, SessionId};
 
 use super::Leader;
-use super::lease::Lease;
-use super::pipeline::{Renewal, Renewals};
+use super::pipeline::Renewals;
 use super::space::Headroom;
 use crate::output::{ConnId, Output};
 use crate::state::State;
@@ -23,13 +21,9 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
-        let now = self.clock.now();
-        if self.clients.session_on(conn) != Some(session) {
-            self.watchdog.on_connection_changed(now, session);
-        }
         let lease =
-            self.clients.attach(conn, session, Lease::new(now, now + self.config.patience())).on_greeted(now);
-        let lease = unless_lapsed(lease, session, state);
+            self.with_liveness(state, out, |liveness, shard| liveness.on_greeted(conn, session, shard));
+        self.clients.attach(conn, session);
         let term = state.recalls().leader_number();
         let era = state.era();
         self.clients.send(session, Reply::Welcome { sent, session, saved, lease, term, era }, out);
@@ -49,8 +43,8 @@ impl Leader {
     }
 
     pub(crate) fn on_confirmed(&mut self, now: Instant, state: &State, out: &mut VecDeque<Output>) {
-        self.audience.keep_alive(now, out);
-        self.advance_clock(now);
+        self.with_liveness(state, out, |liveness, _| liveness.on_confirmed(now));
+        self.advance_clock(now, state, out);
         let renewals = self.pipeline.on_confirmed();
         self.renew(renewals, false, state, out);
     }
@@ -63,20 +57,10 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
-        let now = self.clock.now();
-        for (session, Renewal { conn, sent, distance }) in renewals {
-            let is_connected = self.clients.session_on(conn) == Some(session);
-            let Some(lease) = self.clients.lease(session).filter(|_| is_connected) else { continue };
-            let deadline = self.arbiter.recalls().timer(session).map(|timer| timer.deadline);
-            // A client whose packets are seconds late has failed, though it answers each recall in time:
-            // whoever needed it twice would wait twice. It counts as silent, unless the delay is ours.
-            if !(distance == Distance::Late && is_prompt) {
-                lease.renew(now, deadline.into_iter().fold(now + self.config.patience(), Instant::min));
+        for (session, renewal) in renewals {
+            if !self.with_liveness(state, out, |it, shard| it.renew(session, renewal, is_prompt, shard)) {
+                continue;
             }
-            lease.set_distance(distance);
-            let lease = lease.on_heard(now);
-            let lease = unless_lapsed(lease, session, state);
-            out.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
             // A client that has gone quiet must not keep credit from a time when few others were sending.
             if self.clients.has_excess_credit(session, self.intake.credit(session, self.clients.len())) {
                 state
@@ -109,14 +93,5 @@ impl Leader {
         if self.is_crowded {
             self.clients.send(session, Reply::Crowded, out);
         }
-    }
-}
-
-/// A session gets no lease until it has acknowledged its forfeit.
-fn unless_lapsed(lease: Duration, session: SessionId, state: &State) -> Duration {
-    if state.sessions().is_lapsed(session) && !probe::planted(Bug::LeaseWhileLapsed) {
-        Duration::ZERO
-    } else {
-        lease
     }
 }

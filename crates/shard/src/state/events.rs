@@ -1,10 +1,10 @@
 //! What applying an entry tells the leader.
 
 use deputy_proto::{
-    Answer, Ino, Instant, Lock, MountKey, QueryId, RecallId, Reply, Seq, SessionId, ShardId, TxnId, Usage,
+    Answer, Ino, Instant, Lock, MountKey, QueryId, RecallId, RecallTimer, Reply, Seq, SessionId, ShardId,
+    TxnId, Usage,
 };
 
-use crate::entry::Timer;
 use crate::output::{ConnId, Output};
 use crate::right::Right;
 
@@ -46,7 +46,7 @@ pub(crate) enum Event {
     },
     Extended {
         session: SessionId,
-        timer: Timer,
+        timer: RecallTimer,
     },
     /// A query has been given its lock.
     Locked {

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use deputy_proto::{Instant, RecallId, SessionId};
+use deputy_proto::{Instant, RecallId, RecallTimer, SessionId};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{NewRecall, Subject, Timer};
+use crate::entry::{NewRecall, Subject};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Recalls {
@@ -18,7 +18,7 @@ pub(crate) struct Recalls {
 pub(crate) struct OpenRecall {
     pub(crate) subject: Subject,
     pub(crate) opened: Instant,
-    pub(crate) timer: Timer,
+    pub(crate) timer: RecallTimer,
     pub(crate) is_given_up: bool,
 }
 
@@ -66,7 +66,7 @@ impl Recalls {
         self.open.extract_if(all_to(holder), |_, _| true).for_each(drop);
     }
 
-    pub(super) fn extend(&mut self, holder: SessionId, timer: Timer) {
+    pub(super) fn extend(&mut self, holder: SessionId, timer: RecallTimer) {
         for (_, recall) in self.open.range_mut(all_to(holder)) {
             (recall.timer, recall.is_given_up) = (recall.timer.max(timer), false);
         }

@@ -36,7 +36,7 @@ const BELIEVED_FOR: Duration = Duration::from_secs(2);
 const MAX_AGE: Duration = Duration::from_secs(1 << 20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(crate) enum Blame {
     /// Our own writes do no better.
     StoreIsSlow,
     /// The upload may yet end, or one of its repeats.
@@ -45,7 +45,7 @@ pub(super) enum Verdict {
 }
 
 #[derive(Default)]
-pub(super) struct StoreWatch {
+pub(crate) struct StoreWatch {
     /// The longest that a reader should wait for one upload.
     longest_wait: Duration,
     /// What each holder is waiting for.
@@ -102,21 +102,21 @@ impl Upload {
 }
 
 impl StoreWatch {
-    pub(super) fn new(longest_wait: Duration) -> StoreWatch {
+    pub(crate) fn new(longest_wait: Duration) -> StoreWatch {
         StoreWatch { longest_wait, ..StoreWatch::default() }
     }
 
     /// `holder` says that a recall waits for an upload of `bytes`, which has been under way for `age`.
-    pub(super) fn note_upload(&mut self, now: Instant, holder: SessionId, age: Duration, bytes: u32) {
+    pub(crate) fn note_upload(&mut self, now: Instant, holder: SessionId, age: Duration, bytes: u32) {
         self.uploads.insert(holder, Upload { bytes, reported_at: now, age: age.min(MAX_AGE) });
     }
 
-    pub(super) fn forget(&mut self, holder: SessionId) {
+    pub(crate) fn forget(&mut self, holder: SessionId) {
         self.uploads.remove(&holder);
     }
 
     /// Returns a test to begin, for which [`on_tested`](Self::on_tested) must follow.
-    pub(super) fn tick(&mut self, now: Instant) -> Option<StoreTest> {
+    pub(crate) fn tick(&mut self, now: Instant) -> Option<StoreTest> {
         self.uploads.retain(|_, upload| now.since(upload.reported_at) < BELIEVED_FOR);
         if self.uploads.is_empty() && self.under_way.is_empty() {
             self.passed.clear();
@@ -137,7 +137,7 @@ impl StoreWatch {
     }
 
     /// Returns the holders that `test` has overtaken, each with the age of the uploads that it should repeat.
-    pub(super) fn on_tested(
+    pub(crate) fn on_tested(
         &mut self,
         now: Instant,
         test: StoreTest,
@@ -162,17 +162,17 @@ impl StoreWatch {
     }
 
     /// `None` unless `holder` is waiting for an upload.
-    pub(super) fn verdict(&self, now: Instant, holder: SessionId) -> Option<Verdict> {
+    pub(crate) fn blame(&self, now: Instant, holder: SessionId) -> Option<Blame> {
         let upload = self.uploads.get(&holder)?;
         Some(match self.passed.iter().filter(|(test, _)| upload.is_overtaken_by(test)).count() {
-            _ if self.is_down(now) => Verdict::StoreIsSlow,
-            0 if self.stuck_for(now) >= SLOW_WRITE => Verdict::StoreIsSlow,
-            WITNESSES if upload.had_lasted(self.allowance(now), now) => Verdict::Overtaken,
-            _ => Verdict::Undecided,
+            _ if self.is_down(now) => Blame::StoreIsSlow,
+            0 if self.stuck_for(now) >= SLOW_WRITE => Blame::StoreIsSlow,
+            WITNESSES if upload.had_lasted(self.allowance(now), now) => Blame::Overtaken,
+            _ => Blame::Undecided,
         })
     }
 
-    pub(super) fn is_down(&self, now: Instant) -> bool {
+    pub(crate) fn is_down(&self, now: Instant) -> bool {
         let slowest = self.passed.iter().map(|&(_, took)| took).max();
         let stall = slowest.map_or(STALLED_WRITE, |took| self.longest_wait.max(2 * took));
         self.failed_at.is_some_and(|at| now.since(at) < BELIEVED_FOR) || self.stuck_for(now) >= stall
@@ -199,15 +199,15 @@ impl StoreWatch {
 
 #[cfg(test)]
 mod tests {
-    use super::Verdict::*;
+    use super::Blame::*;
     use super::*;
 
     const HOLDER: SessionId = SessionId(1);
 
     /// Follows an upload that begins at zero and never ends, for 10 s. A test that begins at some millisecond ends at
-    /// the one that `store` gives, and may fail. Returns when the verdict changed, and when repeats were asked for.
-    fn follow(store: impl Fn(u64) -> (u64, bool)) -> (Vec<(u64, Verdict)>, Vec<u64>) {
-        let (mut watch, mut tests, mut verdicts, mut repeats) =
+    /// the one that `store` gives, and may fail. Returns when the blame changed, and when repeats were asked for.
+    fn follow(store: impl Fn(u64) -> (u64, bool)) -> (Vec<(u64, Blame)>, Vec<u64>) {
+        let (mut watch, mut tests, mut blames, mut repeats) =
             (StoreWatch::new(Duration::from_millis(4400)), vec![], vec![], vec![]);
         for millis in (0..10_000).step_by(50) {
             let age = Duration::from_millis(millis);
@@ -217,29 +217,29 @@ mod tests {
                 repeats.extend(watch.on_tested(now, test, has_passed).iter().map(|_| millis));
             }
             tests.extend(watch.tick(now).map(|test| (test, store(millis))));
-            verdicts.push((millis, watch.verdict(now, HOLDER).unwrap()));
+            blames.push((millis, watch.blame(now, HOLDER).unwrap()));
         }
-        verdicts.dedup_by_key(|&mut (_, verdict)| verdict);
-        (verdicts, repeats)
+        blames.dedup_by_key(|&mut (_, blame)| blame);
+        (blames, repeats)
     }
 
     #[test]
     fn on_a_quick_store_a_holder_is_asked_to_repeat_before_it_is_blamed() {
-        let (verdicts, repeats) = follow(|began| (began + 50, true));
-        assert_eq!(verdicts, [(0, Undecided), (900, Overtaken)]);
+        let (blames, repeats) = follow(|began| (began + 50, true));
+        assert_eq!(blames, [(0, Undecided), (900, Overtaken)]);
         assert_eq!(repeats[..3], [300, 600, 900]);
     }
 
     #[test]
     fn one_late_test_does_not_make_the_store_look_down() {
-        let (verdicts, _) = follow(|began| (began + if began == 250 { 6000 } else { 50 }, true));
-        assert_eq!(verdicts, [(0, Undecided), (500, StoreIsSlow), (600, Undecided), (1200, Overtaken)]);
+        let (blames, _) = follow(|began| (began + if began == 250 { 6000 } else { 50 }, true));
+        assert_eq!(blames, [(0, Undecided), (500, StoreIsSlow), (600, Undecided), (1200, Overtaken)]);
     }
 
     #[test]
     fn on_a_slow_store_one_repeat_has_time_to_end() {
-        let (verdicts, repeats) = follow(|began| (began + 2000, true));
-        assert_eq!(verdicts, [(0, Undecided), (500, StoreIsSlow), (2250, Undecided), (4400, Overtaken)]);
+        let (blames, repeats) = follow(|began| (began + 2000, true));
+        assert_eq!(blames, [(0, Undecided), (500, StoreIsSlow), (2250, Undecided), (4400, Overtaken)]);
         assert_eq!(repeats[0], 2250);
     }
 
@@ -252,23 +252,23 @@ mod tests {
 
     #[test]
     fn a_store_that_hangs_after_two_tests_is_down() {
-        let (verdicts, _) = follow(|began| (if began < 800 { began + 50 } else { u64::MAX }, true));
-        assert_eq!(verdicts, [(0, Undecided), (5250, StoreIsSlow)]);
+        let (blames, _) = follow(|began| (if began < 800 { began + 50 } else { u64::MAX }, true));
+        assert_eq!(blames, [(0, Undecided), (5250, StoreIsSlow)]);
     }
 
     #[test]
     fn tests_that_sat_out_an_outage_blame_nobody() {
-        let (verdicts, _) = follow(|began| (began.max(6000) + 50, true));
-        assert_eq!(verdicts[1..], [(500, StoreIsSlow), (6050, Undecided), (6400, Overtaken)]);
+        let (blames, _) = follow(|began| (began.max(6000) + 50, true));
+        assert_eq!(blames[1..], [(500, StoreIsSlow), (6050, Undecided), (6400, Overtaken)]);
     }
 
     #[test]
     fn a_holder_soon_repeats_what_the_store_has_left_unanswered_since_an_outage() {
         for end in [1000, 3000, 6000] {
-            let (verdicts, repeats) = follow(|began| (if began < end { u64::MAX } else { began + 50 }, true));
+            let (blames, repeats) = follow(|began| (if began < end { u64::MAX } else { began + 50 }, true));
             assert!(repeats.first().is_some_and(|first| (end..end + 2700).contains(first)), "{repeats:?}");
-            let blamed = verdicts.iter().find(|&&(_, verdict)| verdict == Overtaken);
-            assert!(blamed.is_none_or(|&(at, _)| at >= repeats[2]), "{verdicts:?}");
+            let blamed = blames.iter().find(|&&(_, blame)| blame == Overtaken);
+            assert!(blamed.is_none_or(|&(at, _)| at >= repeats[2]), "{blames:?}");
         }
     }
 

@@ -7,19 +7,19 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use deputy_proto::{Distance, Instant, Progress, SessionId, ShardId, probe};
+use deputy_proto::{Distance, Instant, Progress, RecallTimer, SessionId, ShardId, probe};
 
-use super::lease::LeaseClock;
-use super::peer_watch::PeerWatch;
-use super::store_watch::{StoreWatch, Verdict};
 use crate::config::{Config, LAPS_PER_PATIENCE};
-use crate::entry::Timer;
+use crate::lease::LeaseClock;
 use crate::output::{Output, StoreTest};
+use crate::peer_watch::{self, PeerWatch};
+use crate::store_watch::{Blame, StoreWatch};
+use crate::timer::TimerTable;
 
 /// A shard that serves us may be out of its clients' reach. They wait this long before they say so, and it changes its leader.
 const STRANDING: Duration = Duration::from_secs(1);
 
-pub(super) struct Holdups {
+pub(crate) struct Holdups {
     config: Config,
     /// It goes by the real clock, as the ages of uploads do.
     store: StoreWatch,
@@ -27,11 +27,11 @@ pub(super) struct Holdups {
 }
 
 /// More time for a holder.
-pub(super) struct Extension {
+pub(crate) struct Extension {
     /// For the log. It can't be taken back, since leases may run to its deadline.
-    pub(super) timer: Timer,
+    pub(crate) timer: RecallTimer,
     /// The holder is not given up before this, unless its next report says otherwise.
-    pub(super) reprieve: Instant,
+    pub(crate) reprieve: Instant,
 }
 
 /// What this server finds of the service that a holder is waiting for.
@@ -42,28 +42,29 @@ enum Service {
 }
 
 impl Holdups {
-    pub(super) fn new(config: Config) -> Holdups {
+    pub(crate) fn new(config: Config) -> Holdups {
         Holdups {
             config,
             store: StoreWatch::new(2 * config.patience()),
-            peers: PeerWatch::new(config.id, config.shards),
+            peers: PeerWatch::new(config.shard, config.shards),
         }
     }
 
     /// Weighs the report of a holder whose oldest recall has this `timer`. It may have another shard pinged.
-    pub(super) fn weigh(
+    pub(crate) fn weigh(
         &mut self,
         clock: &LeaseClock,
         holder: SessionId,
         (progress, distance): (Progress, Distance),
-        timer: Timer,
+        timer: RecallTimer,
+        timers: &mut TimerTable,
         out: &mut VecDeque<Output>,
     ) -> Option<Extension> {
         let (now, patience) = (clock.now(), self.config.patience());
         self.forget(holder);
         // Nothing that a working client does by itself takes a whole recall timeout.
         let working =
-            Timer { deadline: (now + patience).min(timer.since + self.config.recall_timeout), ..timer };
+            RecallTimer { deadline: (now + patience).min(timer.since + self.config.recall_timeout), ..timer };
         let (service, age) = match progress {
             Progress::Done => return None,
             Progress::Answering => return Some(Extension { timer: working, reprieve: working.deadline }),
@@ -71,20 +72,23 @@ impl Holdups {
             Progress::AwaitingShard { shard, age } => {
                 // It gets as many laps through that shard's queues as it would through ours.
                 let queueing = self.peers.wait_at(shard).saturating_mul(LAPS_PER_PATIENCE);
-                (self.test_shard(now, shard, out), age.saturating_sub(STRANDING).saturating_sub(queueing))
+                (
+                    self.test_shard(now, shard, timers, out),
+                    age.saturating_sub(STRANDING).saturating_sub(queueing),
+                )
             }
         };
         // Through a long wait, reports come only with the ordinary renewals. Its silence begins when the next is due.
         let until_next = if age >= 2 * patience { self.config.renewal_interval() } else { Duration::ZERO };
         let timer = match service {
-            Service::Up => Timer::starting(now.before(age), patience),
+            Service::Up => RecallTimer::starting(now.before(age), patience),
             Service::Down => {
                 probe::reached("extended a recall through an outage");
-                Timer::starting(now, until_next + patience)
+                RecallTimer::starting(now, until_next + patience)
             }
             // Enough for a short lease, so that its other work goes on while we find out.
             Service::Unknown => {
-                Timer::starting(now, patience / 5).max(Timer::starting(now.before(age), patience))
+                RecallTimer::starting(now, patience / 5).max(RecallTimer::starting(now.before(age), patience))
             }
         };
         let timer = if distance == Distance::Far { timer.max(working) } else { timer };
@@ -95,16 +99,22 @@ impl Holdups {
 
     fn test_store(&mut self, now: Instant, holder: SessionId, age: Duration, bytes: u32) -> Service {
         self.store.note_upload(now, holder, age, bytes);
-        match self.store.verdict(now, holder) {
-            Some(Verdict::StoreIsSlow) => Service::Down,
-            Some(Verdict::Undecided) => Service::Unknown,
-            Some(Verdict::Overtaken) | None => Service::Up,
+        match self.store.blame(now, holder) {
+            Some(Blame::StoreIsSlow) => Service::Down,
+            Some(Blame::Undecided) => Service::Unknown,
+            Some(Blame::Overtaken) | None => Service::Up,
         }
     }
 
-    fn test_shard(&mut self, now: Instant, shard: ShardId, out: &mut VecDeque<Output>) -> Service {
-        self.peers.ping(now, shard, out);
-        match self.peers.is_serving(now, shard) {
+    fn test_shard(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        timers: &mut TimerTable,
+        out: &mut VecDeque<Output>,
+    ) -> Service {
+        self.peers.ping(now, shard, timers, out);
+        match peer_watch::is_serving(now, shard, timers) {
             Some(true) => Service::Up,
             Some(false) => Service::Down,
             None => Service::Unknown,
@@ -112,20 +122,20 @@ impl Holdups {
     }
 
     /// `holder` is waiting for nothing.
-    pub(super) fn forget(&mut self, holder: SessionId) {
+    pub(crate) fn forget(&mut self, holder: SessionId) {
         self.store.forget(holder);
     }
 
-    pub(super) fn tick(&mut self, now: Instant, out: &mut VecDeque<Output>) {
+    pub(crate) fn tick(&mut self, now: Instant, out: &mut VecDeque<Output>) {
         out.extend(self.store.tick(now).map(Output::TestStore));
     }
 
-    pub(super) fn is_store_down(&self, now: Instant) -> bool {
+    pub(crate) fn is_store_down(&self, now: Instant) -> bool {
         self.store.is_down(now)
     }
 
     /// Returns the holders that should send their uploads again, each with the age from which it should.
-    pub(super) fn on_store_tested(
+    pub(crate) fn on_store_tested(
         &mut self,
         now: Instant,
         test: StoreTest,
@@ -134,7 +144,13 @@ impl Holdups {
         self.store.on_tested(now, test, has_passed)
     }
 
-    pub(super) fn on_peer_serving(&mut self, now: Instant, shard: ShardId, wait: Duration) {
-        self.peers.on_serving(now, shard, wait);
+    pub(crate) fn on_peer_serving(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        wait: Duration,
+        timers: &mut TimerTable,
+    ) {
+        self.peers.on_serving(now, shard, wait, timers);
     }
 }

@@ -8,9 +8,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Distance, Instant};
-
-use crate::output::EvictionReason;
+use deputy_proto::{Distance, EvictionReason, Instant};
 
 /// The most that the lease clock moves in one step. A longer gap was the server's own stall.
 const MAX_STEP: Duration = Duration::from_millis(200);
@@ -119,18 +117,18 @@ impl Lease {
         self.on_heard(now)
     }
 
-    pub(super) fn renew(&mut self, now: Instant, until: Instant) {
+    pub(crate) fn renew(&mut self, now: Instant, until: Instant) {
         (self.renewed_at, self.returned_at) = (now, None);
         if self.standing == Standing::Good {
             self.promised_until = self.promised_until.max(until);
         }
     }
 
-    pub(super) fn on_held_up(&mut self, now: Instant) {
+    pub(crate) fn on_held_up(&mut self, now: Instant) {
         self.held_up_at = Some(now);
     }
 
-    pub(super) fn held_up_at(&self) -> Option<Instant> {
+    pub(crate) fn held_up_at(&self) -> Option<Instant> {
         self.held_up_at
     }
 
@@ -140,6 +138,10 @@ impl Lease {
 
     pub(crate) fn distance(&self) -> Distance {
         self.distance
+    }
+
+    pub(crate) fn promised_until(&self) -> Instant {
+        self.promised_until
     }
 
     pub(crate) fn heard_at(&self) -> Instant {

@@ -1,0 +1,173 @@
+//! Gives holders more time, or has them evicted, on what the `watchdog` and `holdups` make of the evidence.
+
+use std::time::Duration;
+
+use deputy_proto::{
+    ConnId, Distance, EvictionReason, Instant, MountKey, Note, Progress, RecallTimer, Reply, SessionId,
+    ShardId,
+};
+
+use crate::Liveness;
+use crate::holdups::Extension;
+use crate::lease::Lease;
+use crate::output::{Output, StoreTest};
+use crate::timer::Timer;
+use crate::view::ShardView;
+use crate::watchdog::{self, Finding, Watchdog};
+
+/// For how many recall timeouts a backlog on its route can put off the start of a holder's own.
+const TIMEOUTS_FOR_A_BACKLOG: u32 = 5;
+/// The most of its patience that a holder has used, as far as the log says, during a lull.
+const LULL_STEP: Duration = Duration::from_millis(200);
+
+impl Liveness {
+    pub(crate) fn on_progress(
+        &mut self,
+        session: SessionId,
+        report: (Progress, Distance),
+        shard: &impl ShardView,
+    ) {
+        let Some(logged) = shard.recall_timer(session) else { return self.holdups.forget(session) };
+        if let (Progress::Uploading { .. } | Progress::AwaitingShard { .. }, Some(lease)) =
+            (report.0, self.leases.get_mut(&session))
+        {
+            lease.on_held_up(self.clock.now());
+        }
+        let gain =
+            self.holdups.weigh(&self.clock, session, report, logged, &mut self.timers, &mut self.outputs);
+        if let Some(Extension { timer, reprieve }) = gain {
+            self.timers.set(Timer::Reprieve(session), reprieve);
+            self.outputs.extend((logged.max(timer) != logged).then_some(Output::Extend { session, timer }));
+        }
+    }
+
+    /// A holder that hears the servers is chasing a leader or a connection, and a distant one may need longer for that than
+    /// a silent one gets in all. So its recall timeout starts again, but not after the first has ended.
+    pub(crate) fn on_holder_back(&mut self, holder: SessionId, shard: &impl ShardView) {
+        self.restart_timeout(holder, self.config.recall_timeout, shard);
+    }
+
+    /// It starts no later than `latest` after the holder was first asked.
+    fn restart_timeout(&mut self, holder: SessionId, latest: Duration, shard: &impl ShardView) {
+        let (Some(timer), Some(asked)) = (shard.recall_timer(holder), shard.first_asked(holder)) else {
+            return;
+        };
+        let since = self.clock.now().min(asked + latest);
+        self.outputs.push_back(Output::Extend { session: holder, timer: RecallTimer { since, ..timer } });
+    }
+
+    /// Ends an [`Output::TestStore`].
+    pub fn on_store_tested(&mut self, now: Instant, test: StoreTest, has_passed: bool) {
+        for (session, older_than) in self.holdups.on_store_tested(now, test, has_passed) {
+            self.outputs.push_back(Output::Tell { session, reply: Reply::Overtaken { older_than } });
+        }
+    }
+
+    /// Call before the shard forgets which session was on `conn`.
+    pub fn on_disconnect(&mut self, conn: ConnId, shard: &impl ShardView) {
+        let patience = self.config.patience();
+        // Unless its silence is what ended the connection.
+        let is_lively = |&it: &SessionId| self.silence(it).is_some_and(|silence| silence < patience);
+        if let Some(session) = shard.session_on(conn).filter(is_lively) {
+            // A far holder takes a round trip to learn of that and greet again, and another if the new connection breaks too.
+            // Those two don't fit in one patience. But one that went before it was asked may well be dead, and must cost no more.
+            let is_far_holder =
+                self.distance(session) == Distance::Far && shard.recall_timer(session).is_some();
+            let span = if is_far_holder { patience * 3 / 2 } else { patience };
+            self.timers.set(Timer::Regrouping(session), self.clock.now() + span);
+        }
+        self.audience.on_disconnect(conn);
+    }
+
+    /// A recall or its answer may be held up on the way. That does not help a holder that has long been silent or late.
+    pub fn on_slow_route(&mut self, conn: ConnId, shard: &impl ShardView) {
+        let (now, Some(session)) = (self.clock.now(), shard.session_on(conn)) else { return };
+        let longest = self.config.longest_silence();
+        if self.leases.get(&session).is_some_and(|lease| now.since(lease.renewed_at()) < longest) {
+            self.timers.start(Timer::Regrouping(session), now);
+        }
+    }
+
+    /// A recall, its answer or the holder's renewals may be behind that backlog, so its time has not begun. But one whose reports
+    /// get through, and say that it waits for something else, is not held up by its route.
+    pub fn on_backlog(&mut self, conn: ConnId, shard: &impl ShardView) {
+        let (now, Some(session)) = (self.clock.now(), shard.session_on(conn)) else { return };
+        self.timers.start(Timer::Regrouping(session), now);
+        let held_up_at = self.leases.get(&session).and_then(Lease::held_up_at);
+        if held_up_at.is_none_or(|at| now.since(at) > self.config.patience()) {
+            self.restart_timeout(session, TIMEOUTS_FOR_A_BACKLOG * self.config.recall_timeout, shard);
+        }
+    }
+
+    /// Whether the holder of a wanted lock should be asked to show that it is alive. Says yes only every so often for one session.
+    pub fn may_inquire_after(&mut self, session: SessionId) -> bool {
+        let (now, pause) = (self.clock.now(), Timer::InquiryPause(session));
+        let is_due = self.leases.contains_key(&session) && !self.timers.is_running(pause, now);
+        if is_due {
+            self.timers.start(pause, now);
+        }
+        is_due
+    }
+
+    /// Evicts a session once its lease has run out. False if there is no such session.
+    pub fn evict(&mut self, session: SessionId) -> bool {
+        self.leases.get_mut(&session).map(|lease| lease.doom(EvictionReason::Operator)).is_some()
+    }
+
+    /// Ends an [`Output::Forfeit`].
+    pub fn on_forfeited(&mut self, session: SessionId) {
+        self.leases.get_mut(&session).into_iter().for_each(Lease::on_forfeited);
+    }
+
+    /// The log has given up on `session`. Other shards need not wait again for a mount that has let its whole patience pass
+    /// in silence.
+    pub fn on_gave_up(&mut self, session: SessionId, mount: MountKey) {
+        let (now, patience) = (self.clock.now(), self.config.patience());
+        if self.leases.get(&session).is_some_and(|lease| now.since(lease.renewed_at()) >= patience) {
+            let others = (0..self.config.shards).map(ShardId).filter(|&to| to != self.config.shard);
+            self.outputs.extend(others.map(|to| Output::Note { to, note: Note::GaveUp { mount } }));
+        }
+    }
+
+    /// Whether the session has let a patience pass already, here or on another shard.
+    pub fn is_given_up(&self, session: SessionId, shard: &impl ShardView) -> bool {
+        self.leases
+            .get(&session)
+            .is_some_and(|lease| watchdog::is_given_up(session, lease, &self.timers, shard))
+    }
+
+    /// No holder uses up its patience while nobody is heard. That is logged, since another leader may see the lull end.
+    pub(crate) fn extend_through_lull(&mut self, shard: &impl ShardView) {
+        let now = self.clock.now();
+        for session in shard.holders() {
+            if shard.recall_timer(session).is_some_and(|it| now.since(it.since) >= LULL_STEP) {
+                let timer = RecallTimer::starting(now, self.config.patience());
+                self.outputs.push_back(Output::Extend { session, timer });
+            }
+        }
+    }
+
+    /// Has those of `sessions` evicted whose time is up. Each tick does so for all.
+    pub fn judge(&mut self, sessions: impl IntoIterator<Item = SessionId>, shard: &impl ShardView) {
+        let watchdog = Watchdog {
+            config: &self.config,
+            now: self.clock.now(),
+            shard,
+            timers: &self.timers,
+            earshot: &self.earshot,
+            queue_wait: self.clock.cost_of(self.queue_wait),
+        };
+        let mut needs_witness = false;
+        for session in sessions {
+            match self.leases.get_mut(&session).and_then(|lease| watchdog.judge(session, lease)) {
+                Some(Finding::Forfeit) => self.outputs.push_back(Output::Forfeit { session }),
+                Some(Finding::Evict(reason)) => self.outputs.push_back(Output::Evict { session, reason }),
+                Some(Finding::NeedsWitness) => needs_witness = true,
+                None => {}
+            }
+        }
+        if needs_witness && self.hears_clients() {
+            self.outputs.push_back(Output::Hail);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Gives each session a lease, and renews it.
+
+use std::time::Duration;
+
+use deputy_proto::probe::{self, Bug};
+use deputy_proto::{ConnId, Distance, Instant, Reply, SessionId};
+
+use crate::Liveness;
+use crate::lease::Lease;
+use crate::output::{Output, Renewal};
+use crate::timer::Timer;
+use crate::view::ShardView;
+
+impl Liveness {
+    /// The log has welcomed `session`, which may be new. Call before the shard moves it to `conn`. Returns its lease.
+    pub fn on_greeted(&mut self, conn: ConnId, session: SessionId, shard: &impl ShardView) -> Duration {
+        let now = self.clock.now();
+        if shard.session_on(conn) != Some(session) {
+            self.timers.start(Timer::Regrouping(session), now);
+        }
+        if !self.leases.contains_key(&session) {
+            self.add_lease(session, now + self.config.patience());
+        }
+        let lease = self.leases.get_mut(&session).expect("it has one by now").on_greeted(now);
+        unless_lapsed(lease, session, shard)
+    }
+
+    pub(crate) fn add_lease(&mut self, session: SessionId, promised_until: Instant) {
+        self.leases.insert(session, Lease::new(self.clock.now(), promised_until));
+        self.timers.set(Timer::Promise(session), promised_until);
+    }
+
+    /// Ends an [`Output::Prove`]. `is_prompt` says whether the shard [was so](Liveness::is_prompt) until the proof came.
+    /// Returns whether the session is still there to be answered.
+    pub fn renew(
+        &mut self,
+        session: SessionId,
+        Renewal { conn, sent, distance }: Renewal,
+        is_prompt: bool,
+        shard: &impl ShardView,
+    ) -> bool {
+        let (now, is_connected) = (self.clock.now(), shard.session_on(conn) == Some(session));
+        let Some(lease) = self.leases.get_mut(&session).filter(|_| is_connected) else { return false };
+        // A client whose packets are seconds late has failed, though it answers each recall in time:
+        // whoever needed it twice would wait twice. It counts as silent, unless the delay is ours.
+        if !(distance == Distance::Late && is_prompt) {
+            let deadline = shard.recall_timer(session).map(|timer| timer.deadline);
+            lease.renew(now, deadline.into_iter().fold(now + self.config.patience(), Instant::min));
+            self.timers.set(Timer::Promise(session), lease.promised_until());
+            self.unleased.remove(&session);
+        }
+        lease.set_distance(distance);
+        let lease = unless_lapsed(lease.on_heard(now), session, shard);
+        self.outputs.push_back(Output::Reply { conn, reply: Reply::Renewed { sent, lease } });
+        true
+    }
+
+    /// The log has ended the session, for whatever reason.
+    pub fn on_ended(&mut self, session: SessionId) {
+        self.leases.remove(&session);
+        self.unleased.remove(&session);
+        self.timers.stop(Timer::Promise(session));
+    }
+
+    /// By when the session has stopped using its rights, unless it is renewed. `None` if there is no such session.
+    pub fn promised_until(&self, session: SessionId) -> Option<Instant> {
+        self.leases.get(&session).map(Lease::promised_until)
+    }
+
+    /// For how long the session has neither greeted nor renewed.
+    pub fn silence(&self, session: SessionId) -> Option<Duration> {
+        self.leases.get(&session).map(|lease| self.clock.now().since(lease.heard_at()))
+    }
+
+    /// What the session said of itself in its last renewal.
+    pub fn distance(&self, session: SessionId) -> Distance {
+        self.leases.get(&session).map_or(Distance::Near, Lease::distance)
+    }
+}
+
+/// A session gets no lease until it has acknowledged its forfeit.
+fn unless_lapsed(lease: Duration, session: SessionId, shard: &impl ShardView) -> Duration {
+    if shard.is_lapsed(session) && !probe::planted(Bug::LeaseWhileLapsed) { Duration::ZERO } else { lease }
+}
