@@ -9,14 +9,14 @@ use crate::summary::{Inbound, mismatch};
 use crate::{Entry, Summary, Violation};
 
 #[derive(Clone, Debug)]
-pub struct Verdict {
+pub struct Findings {
     pub violations: Vec<Violation>,
     /// Inodes that were checked only within each shard, because they were being renamed or relocated.
     pub unsettled: usize,
 }
 
 /// `summaries` has one for each shard.
-pub fn join(summaries: &[Summary]) -> Verdict {
+pub fn join(summaries: &[Summary]) -> Findings {
     let unsettled: BTreeSet<Ino> = summaries.iter().flat_map(|of| &of.unsettled).copied().collect();
     let is_settled = |ino| !unsettled.contains(&ino);
     let mut violations: Vec<_> = summaries.iter().flat_map(|of| &of.violations).cloned().collect();
@@ -48,7 +48,7 @@ pub fn join(summaries: &[Summary]) -> Verdict {
             }
         }
     }
-    Verdict { violations, unsettled: unsettled.len() }
+    Findings { violations, unsettled: unsettled.len() }
 }
 
 /// `entries` are the inode's names on other shards.

@@ -15,7 +15,7 @@ use deputy_namespace::Namespace;
 use deputy_proto::Ino;
 use deputy_shard::Snapshot;
 
-pub use join::{Verdict, join};
+pub use join::{Findings, join};
 pub use summary::{MAX_VIOLATIONS, Summary};
 pub use violation::{Entry, Violation};
 

@@ -12,7 +12,9 @@ use serde::de::DeserializeOwned;
 
 use crate::addresses::resolve;
 use crate::heartbeat::TICK_INTERVAL;
-use crate::{Credentials, Link, LinkError, MAX_GREETING_BYTES, Outbox, Purpose, Scratch, Traffic, Verdict};
+use crate::{
+    Credentials, GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Outbox, Purpose, Scratch, Traffic,
+};
 
 pub struct BlockingLink {
     link: Link,
@@ -28,7 +30,7 @@ impl BlockingLink {
         BlockingLink { link, scratch: Scratch::default(), next_tick, transit: Duration::ZERO }
     }
 
-    /// Connects to `server` at `host:port`, and waits for its verdict.
+    /// Connects to `server` at `host:port`, and waits for its reply.
     pub fn dial(
         credentials: &Credentials,
         server: ServerId,
@@ -37,7 +39,7 @@ impl BlockingLink {
         timeout: Duration,
     ) -> Result<BlockingLink, LinkError> {
         let mut link = BlockingLink::new(Link::dial(credentials, server, resolve(address)?, purpose)?);
-        link.receive_with(MAX_GREETING_BYTES, timeout, Verdict::read)?;
+        link.receive_with(MAX_GREETING_BYTES, timeout, GreetingReply::read)?;
         Ok(link)
     }
 

@@ -42,7 +42,7 @@ impl Preface {
     }
 }
 
-/// From whoever dialled, who may go on without waiting for the verdict.
+/// From whoever dialled, who may go on without waiting for the reply.
 #[derive(Serialize)]
 pub struct Greeting(Preface, Purpose);
 
@@ -58,11 +58,11 @@ impl Greeting {
 
 /// The server's answer. After a refusal it closes the connection.
 #[derive(Serialize)]
-pub struct Verdict(Preface, Result<(), Refusal>);
+pub struct GreetingReply(Preface, Result<(), Refusal>);
 
-impl Verdict {
-    pub fn new(verdict: Result<(), Refusal>) -> Verdict {
-        Verdict(Preface::OURS, verdict)
+impl GreetingReply {
+    pub fn new(admission: Result<(), Refusal>) -> GreetingReply {
+        GreetingReply(Preface::OURS, admission)
     }
 
     pub fn read(frame: &[u8]) -> Result<(), Refusal> {
@@ -88,6 +88,6 @@ mod tests {
     fn both_ends_name_both_versions_whatever_follows() {
         let future = b"deputy\xe7\x03\xff\xff\xff";
         assert_eq!(Greeting::read(future), Err(Refusal::Version { theirs: 999, ours: VERSION }));
-        assert_eq!(Verdict::read(future), Err(Refusal::Version { theirs: VERSION, ours: 999 }));
+        assert_eq!(GreetingReply::read(future), Err(Refusal::Version { theirs: VERSION, ours: 999 }));
     }
 }

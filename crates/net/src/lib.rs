@@ -26,7 +26,7 @@ pub use blocking::BlockingLink;
 pub use credentials::{CredentialError, Credentials};
 pub use dialer::{ClientKey, DialEvent, Dialer, Waker, redial_interval};
 pub use frames::{Inbox, Outbox};
-pub use greeting::{Greeting, MAX_GREETING_BYTES, Purpose, Verdict};
+pub use greeting::{Greeting, GreetingReply, MAX_GREETING_BYTES, Purpose};
 pub use heartbeat::TickSchedule;
 pub use link::{Link, LinkError, Scratch, Traffic};
 pub use message::{ToClient, ToServer};

@@ -6,8 +6,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use deputy_net::{
-    Addresses, Authority, BlockingLink, ClientKey, Credentials, DialEvent, Dialer, Greeting, Link, LinkError,
-    MAX_GREETING_BYTES, Purpose, Role, Roster, ToClient, ToServer, Verdict,
+    Addresses, Authority, BlockingLink, ClientKey, Credentials, DialEvent, Dialer, Greeting, GreetingReply,
+    Link, LinkError, MAX_GREETING_BYTES, Purpose, Role, Roster, ToClient, ToServer,
 };
 use deputy_proto::{Batch, MAX_REQUEST_BYTES, Refusal, Reply, Request, Seq, ServerId, ShardId};
 use socket2::{SockFilter, SockRef};
@@ -42,7 +42,7 @@ fn serve_on(
 
 fn admit(link: &mut BlockingLink) -> Result<(), LinkError> {
     assert_eq!(link.receive_with(MAX_GREETING_BYTES, PATIENCE, Greeting::read)?, Purpose::Sessions);
-    link.send(&Verdict::new(Ok(())))
+    link.send(&GreetingReply::new(Ok(())))
 }
 
 fn confirm(link: &mut BlockingLink) -> Result<(), LinkError> {
@@ -239,7 +239,7 @@ fn only_the_dialled_server_of_this_cluster_is_believed() {
 fn a_refused_greeting_reaches_the_client() {
     let refuse = |mut link: BlockingLink| {
         link.receive_with(MAX_GREETING_BYTES, PATIENCE, Greeting::read)?;
-        link.send(&Verdict::new(Err(Refusal::Forbidden)))?;
+        link.send(&GreetingReply::new(Err(Refusal::Forbidden)))?;
         confirm(&mut link)
     };
     let mut dialer = pair(refuse, Duration::ZERO);

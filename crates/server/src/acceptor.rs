@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deputy_net::{Greeting, Link, LinkError, MAX_GREETING_BYTES, Purpose, Role, Scratch, Verdict};
+use deputy_net::{Greeting, GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Purpose, Role, Scratch};
 use deputy_proto::Refusal;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
@@ -164,7 +164,7 @@ impl Acceptor {
     fn welcome(&mut self, slot: usize) -> io::Result<Link> {
         let Caller { mut link, .. } = self.callers.remove(slot);
         link.deregister(self.poll.registry())?;
-        link.send(&Verdict::new(Ok(())));
+        link.send(&GreetingReply::new(Ok(())));
         Ok(link)
     }
 }
@@ -192,7 +192,7 @@ impl Caller {
     /// The caller stays until it hangs up: closing on unread input could reset the connection first.
     fn refuse(&mut self, refusal: Refusal, scratch: &mut Scratch) -> Result<(), LinkError> {
         self.refused = true;
-        self.link.send(&Verdict::new(Err(refusal)));
+        self.link.send(&GreetingReply::new(Err(refusal)));
         self.link.flush()?;
         self.link.finish_writing()?;
         self.listen(scratch).map(drop)

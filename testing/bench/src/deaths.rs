@@ -75,8 +75,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     if !args.options.keep {
         workspace.remove()?;
     }
-    let mut verdict = bystanders.shut_down()?;
-    verdict.merge(actors.shut_down()?);
+    let mut mishaps = bystanders.shut_down()?;
+    mishaps.merge(actors.shut_down()?);
     let figures = Figures {
         deaths,
         calm_packets_per_s: calm,
@@ -84,7 +84,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         packets_with_deaths_over_calm: ratio(with_deaths as f64, calm as f64),
         longest_wait_ms: waits.iter().max().map(Duration::as_millis),
     };
-    report::print(figures, &verdict, args.options.json)
+    report::print(figures, &mishaps, args.options.json)
 }
 
 /// Thousands of handshakes can set off elections, whose packets would make the calm period look busy.

@@ -149,9 +149,9 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
             workspace.remove()?;
         }
     }
-    let mut verdict = executor.shut_down()?;
+    let mut mishaps = executor.shut_down()?;
     let evictable = dead_sessions as u64 * u64::from(testbed.cluster.shards);
-    work.iter().for_each(|work| work.cross_check(pending_ops, evictable, &mut verdict));
+    work.iter().for_each(|work| work.cross_check(pending_ops, evictable, &mut mishaps));
     let figures = Figures {
         sessions,
         dead_sessions,
@@ -163,7 +163,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         server_changes: work.as_ref().map(Work::changes),
         server_peak_memory_mb,
     };
-    report::print(figures, &verdict, args.options.json)?;
+    report::print(figures, &mishaps, args.options.json)?;
     ensure!(
         pending_ops == wanted,
         "{pending_ops} changes were pending, not the {wanted} that were asked for"

@@ -8,7 +8,7 @@ use serde_json::{Map, Value};
 
 use crate::rounding::{rate, ratio, seconds};
 use crate::servers::{ServerFigures, Work};
-use crate::tally::{Tally, Verdict};
+use crate::tally::{Mishaps, Tally};
 
 /// The figures of a benchmark whose result is a rate.
 #[derive(Serialize)]
@@ -62,9 +62,9 @@ impl Throughput {
 }
 
 /// Fails, after printing, if any answer was wrong, any call failed or any session was evicted that was not meant to be.
-pub(crate) fn print(figures: impl Serialize, verdict: &Verdict, json: bool) -> anyhow::Result<()> {
+pub(crate) fn print(figures: impl Serialize, mishaps: &Mishaps, json: bool) -> anyhow::Result<()> {
     let mut report = Map::new();
-    for part in [serde_json::to_value(figures)?, serde_json::to_value(verdict)?] {
+    for part in [serde_json::to_value(figures)?, serde_json::to_value(mishaps)?] {
         report.extend(serde_json::from_value::<Map<_, _>>(part)?);
     }
     let mut out = io::stdout().lock();
@@ -75,7 +75,7 @@ pub(crate) fn print(figures: impl Serialize, verdict: &Verdict, json: bool) -> a
         report.retain(|key, _| !key.ends_with("_by_second") && key != "raw");
         write_lines(&mut out, &report, 0)?;
     }
-    let &Verdict { wrong_answers, errors, evictions, .. } = verdict;
+    let &Mishaps { wrong_answers, errors, evictions, .. } = mishaps;
     anyhow::ensure!(
         [wrong_answers, errors, evictions] == [0; 3],
         "{wrong_answers} answers were wrong, {errors} calls failed, and {evictions} sessions were evicted"
@@ -106,7 +106,7 @@ mod tests {
     #[test]
     fn a_wrong_answer_a_failed_call_or_an_eviction_fails_the_run() {
         let passes = |[wrong_answers, errors, evictions]: [u64; 3]| {
-            print(Map::new(), &Verdict { wrong_answers, errors, evictions, examples: Vec::new() }, true)
+            print(Map::new(), &Mishaps { wrong_answers, errors, evictions, examples: Vec::new() }, true)
                 .is_ok()
         };
         assert_eq!([[0, 0, 0], [1, 0, 0], [0, 1, 0], [0, 0, 1]].map(passes), [true, false, false, false]);

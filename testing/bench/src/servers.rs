@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fault::Fault;
 use crate::rounding::ratio;
-use crate::tally::Verdict;
+use crate::tally::Mishaps;
 
 pub(crate) struct Servers {
     /// `None` on a machine that has only a client's credentials.
@@ -129,15 +129,15 @@ impl Work {
 
     /// The servers may have counted more than the benchmark, since others may use the cluster, but never less.
     /// Evictions that no client has heard of yet count too, beyond the `intended` ones.
-    pub(crate) fn cross_check(&self, saved_changes: u64, intended_evictions: u64, verdict: &mut Verdict) {
+    pub(crate) fn cross_check(&self, saved_changes: u64, intended_evictions: u64, mishaps: &mut Mishaps) {
         let applied = self.changes();
         if applied < saved_changes {
-            verdict.record(&Fault::Wrong(format!(
+            mishaps.record(&Fault::Wrong(format!(
                 "syncs confirmed {saved_changes} changes, and servers applied {applied}"
             )));
         }
         let evictions = self.sum(|shard| shard.evictions).saturating_sub(intended_evictions);
-        verdict.evictions = verdict.evictions.max(evictions);
+        mishaps.evictions = mishaps.evictions.max(evictions);
     }
 
     pub(crate) fn figures(&self, elapsed: Duration) -> ServerFigures {

@@ -121,10 +121,10 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     if !args.options.keep {
         workspace.remove()?;
     }
-    let mut verdict = executor.shut_down()?;
-    work.iter().for_each(|work| work.cross_check(tally.saved_changes, 0, &mut verdict));
+    let mut mishaps = executor.shut_down()?;
+    work.iter().for_each(|work| work.cross_check(tally.saved_changes, 0, &mut mishaps));
     let throughput = Throughput::new(&tally, elapsed, work.as_ref());
-    report::print(Figures { sessions, throughput, prefixed, random, neighbours }, &verdict, args.options.json)
+    report::print(Figures { sessions, throughput, prefixed, random, neighbours }, &mishaps, args.options.json)
 }
 
 fn compare(

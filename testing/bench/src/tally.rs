@@ -67,7 +67,7 @@ impl Tally {
 
 /// What went wrong in a whole run, measured or not.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Verdict {
+pub(crate) struct Mishaps {
     pub(crate) wrong_answers: u64,
     pub(crate) evictions: u64,
     /// Calls that failed in a way that the promises allow.
@@ -76,7 +76,7 @@ pub(crate) struct Verdict {
     pub(crate) examples: Vec<String>,
 }
 
-impl Verdict {
+impl Mishaps {
     pub(crate) fn record(&mut self, fault: &Fault) {
         match fault {
             Fault::Wrong(_) => self.wrong_answers += 1,
@@ -92,7 +92,7 @@ impl Verdict {
         }
     }
 
-    pub(crate) fn merge(&mut self, other: Verdict) {
+    pub(crate) fn merge(&mut self, other: Mishaps) {
         self.wrong_answers += other.wrong_answers;
         self.evictions += other.evictions;
         self.errors += other.errors;

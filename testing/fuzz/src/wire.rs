@@ -1,7 +1,7 @@
 //! Bytes from the network: framing, then every decoder that a frame can reach.
 
 use deputy_admin::Call;
-use deputy_net::{Greeting, Inbox, Purpose, ToClient, ToServer, Verdict};
+use deputy_net::{Greeting, GreetingReply, Inbox, Purpose, ToClient, ToServer};
 use deputy_proto::{Record, Request, decode, encode};
 use deputy_replica::PeerMessage;
 use serde::Serialize;
@@ -27,7 +27,7 @@ pub(crate) fn run(input: &[u8]) {
 }
 
 fn read(frame: &[u8]) {
-    let _ = (Greeting::read(frame), Verdict::read(frame));
+    let _ = (Greeting::read(frame), GreetingReply::read(frame));
     if let Some(ToServer { request: Request::Batch(batch), .. }) = round_trip(frame) {
         round_trip::<Vec<Record>>(&batch.records);
     }
@@ -45,7 +45,7 @@ fn round_trip<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 }
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
-    let mut seeds = vec![encode(&Greeting::new(Purpose::Sessions)), encode(&Verdict::new(Ok(())))];
+    let mut seeds = vec![encode(&Greeting::new(Purpose::Sessions)), encode(&GreetingReply::new(Ok(())))];
     seeds.extend(Arena::samples().flat_map(|arena| arena.transcript.frames));
     let framed = |frame: &Vec<u8>| [&(frame.len() as u32).to_le_bytes()[..], frame].concat();
     let streams: Vec<_> = seeds.chunks(4).map(|frames| frames.iter().flat_map(framed).collect()).collect();

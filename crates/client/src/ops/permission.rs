@@ -19,9 +19,9 @@ const STICKY: u16 = 0o1000;
 /// Without the group's execute bit, setgid gives no privilege.
 const RUNS_AS_GROUP: u16 = SET_GID | 0o010;
 
-type Verdict<T = ()> = Result<T, FsError>;
+type Permitted<T = ()> = Result<T, FsError>;
 
-fn require(is_permitted: bool) -> Verdict {
+fn require(is_permitted: bool) -> Permitted {
     if is_permitted { Ok(()) } else { Err(FsError::NotPermitted) }
 }
 
@@ -42,27 +42,27 @@ impl<'a> Access<'a> {
         Access::new(caller, node.attr(), node.xattrs())
     }
 
-    pub(super) fn search(self) -> Verdict {
+    pub(super) fn search(self) -> Permitted {
         self.need(EXECUTE)
     }
 
-    pub(super) fn change_entries(self) -> Verdict {
+    pub(super) fn change_entries(self) -> Permitted {
         self.need(WRITE | EXECUTE)
     }
 
     /// Takes the name of `victim` out of this directory.
-    pub(super) fn remove(self, victim: &Node) -> Verdict {
+    pub(super) fn remove(self, victim: &Node) -> Permitted {
         self.change_entries()?;
         let victim = Access::to(self.caller, victim);
         require(!self.has(STICKY) || self.owns() || victim.owns() || victim.can(Capability::Fowner)?)
     }
 
     /// That changes a directory's `..`.
-    pub(super) fn move_to_another_parent(self) -> Verdict {
+    pub(super) fn move_to_another_parent(self) -> Permitted {
         if self.attr.kind == Kind::Dir { self.need(WRITE) } else { Ok(()) }
     }
 
-    pub(super) fn link(self) -> Verdict {
+    pub(super) fn link(self) -> Permitted {
         let is_harmless = self.attr.kind == Kind::File && !self.has(SET_UID) && !self.has(RUNS_AS_GROUP);
         require(
             self.acts_as_owner()?
@@ -71,7 +71,7 @@ impl<'a> Access<'a> {
         )
     }
 
-    pub(super) fn open(self, mode: OpenMode) -> Verdict {
+    pub(super) fn open(self, mode: OpenMode) -> Permitted {
         let reads = if self.caller.reads { READ } else { 0 };
         self.need(if mode.executes { EXECUTE } else { reads | if mode.writes { WRITE } else { 0 } })
     }
@@ -82,17 +82,17 @@ impl<'a> Access<'a> {
     }
 
     /// What a new inode in this directory keeps of `perm`.
-    pub(super) fn perm_of_new(self, kind: Kind, perm: u16) -> Verdict<u16> {
+    pub(super) fn perm_of_new(self, kind: Kind, perm: u16) -> Permitted<u16> {
         let gains_group = kind != Kind::Dir && perm & RUNS_AS_GROUP == RUNS_AS_GROUP && self.has(SET_GID);
         Ok(if gains_group && !self.may_set_gid(self.attr.gid)? { perm & !SET_GID } else { perm })
     }
 
-    pub(super) fn read_xattrs(self) -> Verdict {
+    pub(super) fn read_xattrs(self) -> Permitted {
         if self.caller.reads { self.need(READ) } else { Ok(()) }
     }
 
     /// Returns the change as it is to be made.
-    pub(super) fn change_xattr(self, change: &XattrChange) -> Verdict<XattrChange> {
+    pub(super) fn change_xattr(self, change: &XattrChange) -> Permitted<XattrChange> {
         let XattrChange { name, value, drops_setgid, .. } = change;
         if Xattrs::is_acl(name) {
             require(self.acts_as_owner()?)?;
@@ -112,7 +112,7 @@ impl<'a> Access<'a> {
         set: &SetAttr,
         by_descriptor: bool,
         is_being_written: bool,
-    ) -> Verdict<SetAttr> {
+    ) -> Permitted<SetAttr> {
         let Attr { uid, gid, .. } = *self.attr;
         if set.size.is_some() && !by_descriptor {
             self.need(WRITE)?;
@@ -150,7 +150,7 @@ impl<'a> Access<'a> {
     }
 
     /// The mode of a file that the caller changes, if that takes privileges from it.
-    pub(super) fn unprivileged_perm(self) -> Verdict<Option<u16>> {
+    pub(super) fn unprivileged_perm(self) -> Permitted<Option<u16>> {
         let Attr { kind, perm, gid, .. } = *self.attr;
         if !self.caller.drops_privileges || kind == Kind::Dir {
             return Ok(None);
@@ -170,12 +170,12 @@ impl<'a> Access<'a> {
         self.caller.uid == self.attr.uid
     }
 
-    fn acts_as_owner(self) -> Verdict<bool> {
+    fn acts_as_owner(self) -> Permitted<bool> {
         let is_mapped = |it: &Credentials| it.uids.iter().any(|ids| ids.contains(&self.attr.uid));
         Ok(self.owns() || self.ask(|it| it.has(Capability::Fowner) && is_mapped(it))?)
     }
 
-    fn can(self, capability: Capability) -> Verdict<bool> {
+    fn can(self, capability: Capability) -> Permitted<bool> {
         self.ask(|it| {
             it.has(capability)
                 && it.uids.iter().any(|ids| ids.contains(&self.attr.uid))
@@ -183,25 +183,25 @@ impl<'a> Access<'a> {
         })
     }
 
-    fn is_in(self, gid: u32) -> Verdict<bool> {
+    fn is_in(self, gid: u32) -> Permitted<bool> {
         Ok(gid == self.caller.gid || self.ask(|it| it.groups.iter().any(|groups| groups.contains(&gid)))?)
     }
 
-    fn may_be_in(self, gid: u32) -> Verdict<bool> {
+    fn may_be_in(self, gid: u32) -> Permitted<bool> {
         // No other mount has a say in which group a caller asks for.
         Ok(self.is_in(gid)?
             || self.ask(|it| it.groups.is_none() && (gid != self.attr.gid || self.is_as_checked(it)))?)
     }
 
-    fn may_set_gid(self, gid: u32) -> Verdict<bool> {
+    fn may_set_gid(self, gid: u32) -> Permitted<bool> {
         Ok(self.may_be_in(gid)? || self.can(Capability::Fsetid)?)
     }
 
-    fn need(self, wanted: u16) -> Verdict {
+    fn need(self, wanted: u16) -> Permitted {
         if self.allows(wanted)? { Ok(()) } else { Err(FsError::Denied) }
     }
 
-    fn allows(self, wanted: u16) -> Verdict<bool> {
+    fn allows(self, wanted: u16) -> Permitted<bool> {
         let is_dir = self.attr.kind == Kind::Dir;
         let only_looks = if is_dir { wanted & WRITE == 0 } else { wanted == READ };
         let can_be_forced = is_dir || wanted & EXECUTE == 0 || self.attr.perm & 0o111 != 0;
@@ -221,7 +221,7 @@ impl<'a> Access<'a> {
     }
 
     /// By the mode and the ACL.
-    fn is_granted(self, wanted: u16) -> Verdict<bool> {
+    fn is_granted(self, wanted: u16) -> Permitted<bool> {
         let Attr { perm, gid, .. } = *self.attr;
         let [owner, group, others] = [6, 3, 0].map(|shift| perm >> shift & wanted == wanted);
         if self.owns() {
@@ -245,7 +245,7 @@ impl<'a> Access<'a> {
     }
 
     /// For an exempt caller, the answer is always yes.
-    fn ask(self, question: impl FnOnce(&Credentials) -> bool) -> Verdict<bool> {
+    fn ask(self, question: impl FnOnce(&Credentials) -> bool) -> Permitted<bool> {
         match &self.caller.standing {
             Standing::Exempt => Ok(true),
             Standing::Unknown => Err(FsError::Unidentified),

@@ -1,6 +1,6 @@
 //! Sound trees, caught in the act.
 
-use deputy_fsck::{Summary, Verdict, Violation, check, join};
+use deputy_fsck::{Findings, Summary, Violation, check, join};
 use deputy_proto::{Change, Ino, Kind, Record, Removal};
 use deputy_shard::{AuditId, Capture, Mark};
 
@@ -49,7 +49,7 @@ fn capture(farm: &mut Farm, steps: Vec<Step>, start: usize, ends: [usize; 2]) ->
     farm.shards.each_mut().map(|shard| shard.take_capture(AUDIT).unwrap())
 }
 
-fn judge(captures: &[Capture; 2]) -> Verdict {
+fn judge(captures: &[Capture; 2]) -> Findings {
     join(&captures.each_ref().map(|capture| Summary::of(&capture.snapshot, capture.moved.clone())))
 }
 
@@ -110,8 +110,8 @@ fn motion_excuses_only_the_inodes_that_move() {
     let steps = Farm::steps(rename(place(farm.b.ino, "file"), place(farm.a.ino, "moved"), farm.b_file));
     let mut captures = capture(&mut farm, steps.into(), 0, [0, 3]);
     captures[0].snapshot.namespace_mut().remove(farm.a_file.ino);
-    let verdict = judge(&captures);
-    assert_eq!((verdict.violations.len(), verdict.unsettled), (2, 1));
+    let findings = judge(&captures);
+    assert_eq!((findings.violations.len(), findings.unsettled), (2, 1));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::ClientKey;
 use super::redial::{Outcome, Redial};
 use crate::retransmission::TcpInfo;
 use crate::{
-    Link, LinkError, MAX_GREETING_BYTES, Outbox, Roster, Scratch, ToClient, ToServer, Traffic, Verdict,
+    GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Outbox, Roster, Scratch, ToClient, ToServer, Traffic,
 };
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
@@ -125,7 +125,7 @@ impl Channel {
                     return Ok(Some(decode(frame).map_err(io::Error::other)?));
                 }
                 Some(frame) => {
-                    Verdict::read(frame)?;
+                    GreetingReply::read(frame)?;
                     *admitted = true;
                     self.backoff = MIN_BACKOFF;
                 }

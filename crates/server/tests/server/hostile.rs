@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 
-use deputy_net::{BlockingLink, Link, LinkError, MAX_GREETING_BYTES, Outbox, ToServer, Verdict};
+use deputy_net::{BlockingLink, GreetingReply, Link, LinkError, MAX_GREETING_BYTES, Outbox, ToServer};
 use deputy_proto::{
     Answer, Batch, Ino, Instant, MAX_REQUEST_BYTES, Query, Refusal, Request, Seq, ShardId, Space, VERSION,
     encode,
@@ -110,7 +110,7 @@ fn a_bad_greeting_is_refused_with_the_reason() {
         let (mut link, mut outbox) = (BlockingLink::new(link.unwrap()), Outbox::default());
         outbox.push_framed(bytes);
         link.send_all(outbox).unwrap();
-        match link.receive_with(MAX_GREETING_BYTES, PATIENCE, Verdict::read) {
+        match link.receive_with(MAX_GREETING_BYTES, PATIENCE, GreetingReply::read) {
             Err(LinkError::Refused(refusal)) => refusal,
             other => panic!("{other:?}"),
         }

@@ -25,7 +25,7 @@ use self::scheduler::Scheduler;
 use self::thread::{Command, Mailbox};
 use crate::fault::Fault;
 use crate::numbers::Numbers;
-use crate::tally::{Tally, Verdict};
+use crate::tally::{Mishaps, Tally};
 
 pub(crate) struct Executor {
     threads: Vec<Mailbox>,
@@ -95,17 +95,17 @@ impl Executor {
     }
 
     /// Ends every session, so that the next run finds no rights left over.
-    pub(crate) fn shut_down(&self) -> anyhow::Result<Verdict> {
+    pub(crate) fn shut_down(&self) -> anyhow::Result<Mishaps> {
         wait_for_all(self.workers.iter().map(|worker| worker.start(Session::leave)))?;
-        let (mut verdict, mut numbers) = (Verdict::default(), Numbers::default());
+        let (mut mishaps, mut numbers) = (Mishaps::default(), Numbers::default());
         for (part, given) in self.inspect(Scheduler::conclude)? {
-            verdict.merge(part);
+            mishaps.merge(part);
             numbers.merge(given);
         }
         if let Some(ino) = numbers.repeated() {
-            verdict.record(&Fault::Wrong(format!("inode number {ino} was given out twice")));
+            mishaps.record(&Fault::Wrong(format!("inode number {ino} was given out twice")));
         }
-        Ok(verdict)
+        Ok(mishaps)
     }
 
     fn inspect<T: Send + 'static>(

@@ -11,7 +11,7 @@ use deputy_net::ClientKey;
 use deputy_proto::Instant;
 
 use crate::numbers::Numbers;
-use crate::tally::{Tally, Verdict};
+use crate::tally::{Mishaps, Tally};
 
 pub(super) struct Scheduler {
     pub(super) pool: Pool,
@@ -24,7 +24,7 @@ pub(super) struct Scheduler {
     pub(super) sleepers: BinaryHeap<Reverse<(Instant, u32)>>,
     /// How many more steps the running task may take before it gives way.
     pub(super) steps_left: u32,
-    pub(super) verdict: Verdict,
+    pub(super) mishaps: Mishaps,
     pub(super) tally: Tally,
     pub(super) start: Instant,
     /// The totals that `tally` has taken account of, and when they were read.
@@ -62,7 +62,7 @@ impl Scheduler {
             busy: VecDeque::new(),
             sleepers: BinaryHeap::new(),
             steps_left: 0,
-            verdict: Verdict::default(),
+            mishaps: Mishaps::default(),
             tally: Tally::default(),
             start,
             sampled: (start, Totals::default()),
@@ -118,10 +118,10 @@ impl Scheduler {
         self.tally.clone()
     }
 
-    pub(super) fn conclude(&mut self) -> (Verdict, Numbers) {
+    pub(super) fn conclude(&mut self) -> (Mishaps, Numbers) {
         let mut numbers = Numbers::default();
         self.clients.iter_mut().for_each(|state| numbers.merge(mem::take(&mut state.numbers)));
-        (mem::take(&mut self.verdict), numbers)
+        (mem::take(&mut self.mishaps), numbers)
     }
 
     fn on_event(&mut self, client: ClientKey, event: PoolEvent) {
@@ -133,12 +133,12 @@ impl Scheduler {
             PoolEvent::Notice(Notice::Evicted { shard, loss }) => {
                 let lost_records = loss.map_or(0, |loss| loss.changes);
                 self.state(client).evicted = true;
-                self.verdict.evictions += 1;
-                self.verdict.note(format!("evicted from shard {shard}, losing {lost_records} records"));
+                self.mishaps.evictions += 1;
+                self.mishaps.note(format!("evicted from shard {shard}, losing {lost_records} records"));
             }
             PoolEvent::Notice(Notice::Refused { server, refusal }) => {
-                self.verdict.errors += 1;
-                self.verdict.note(format!("refused by server {server}: {refusal}"));
+                self.mishaps.errors += 1;
+                self.mishaps.note(format!("refused by server {server}: {refusal}"));
             }
             PoolEvent::Notice(Notice::Losses(_) | Notice::Purge(_) | Notice::PurgeOver { .. }) => {}
             // The call that uses it says so.

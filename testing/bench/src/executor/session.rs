@@ -72,7 +72,7 @@ impl Session {
         }
     }
 
-    /// Adds a fault to the verdict. After an eviction the model knows of changes that were rightly lost.
+    /// Records a fault. After an eviction the model knows of changes that were rightly lost.
     pub(crate) fn report<T>(&self, result: Result<T, Fault>) -> Option<T> {
         let mut scheduler = self.scheduler();
         let fault = match result {
@@ -80,7 +80,7 @@ impl Session {
             Err(Fault::Wrong(text)) if scheduler.state(self.client).evicted => Fault::Failed(text),
             Err(fault) => fault,
         };
-        scheduler.verdict.record(&fault);
+        scheduler.mishaps.record(&fault);
         None
     }
 

@@ -13,7 +13,7 @@ use super::storage::Reading;
 use crate::report::{self, Throughput};
 use crate::rounding::ratio;
 use crate::servers::Work;
-use crate::tally::{Tally, Verdict};
+use crate::tally::{Mishaps, Tally};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Counts {
@@ -48,7 +48,7 @@ pub(super) struct Measurement {
     pub(super) store: Vec<Reading>,
     pub(super) counts: Counts,
     pub(super) work: Option<Work>,
-    pub(super) verdict: Verdict,
+    pub(super) mishaps: Mishaps,
 }
 
 #[derive(Serialize)]
@@ -115,9 +115,9 @@ impl Measurement {
             store_by_second: &self.store,
             raw: is_part.then_some(self),
         };
-        let mut verdict = self.verdict.clone();
-        self.work.iter().for_each(|work| work.cross_check(self.tally.saved_changes, 0, &mut verdict));
-        report::print(figures, &verdict, json)
+        let mut mishaps = self.mishaps.clone();
+        self.work.iter().for_each(|work| work.cross_check(self.tally.saved_changes, 0, &mut mishaps));
+        report::print(figures, &mishaps, json)
     }
 
     fn load(path: &Path) -> anyhow::Result<Measurement> {
@@ -142,7 +142,7 @@ impl Measurement {
         self.store.extend(other.store);
         self.counts.merge(&other.counts);
         self.work = self.work.take().or(other.work);
-        self.verdict.merge(other.verdict);
+        self.mishaps.merge(other.mishaps);
     }
 }
 

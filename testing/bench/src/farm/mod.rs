@@ -183,8 +183,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         }))?;
         workspace.remove()?;
     }
-    measurement.verdict = executor.shut_down()?;
-    measurement.verdict.merge(inspectorate.shut_down()?);
+    measurement.mishaps = executor.shut_down()?;
+    measurement.mishaps.merge(inspectorate.shut_down()?);
     measurement.print(args.start_at.is_some(), args.options.json)
 }
 

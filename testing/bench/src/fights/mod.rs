@@ -15,7 +15,7 @@ use serde_json::{Map, Value, to_value};
 
 use crate::report;
 use crate::servers::Servers;
-use crate::tally::Verdict;
+use crate::tally::Mishaps;
 use crate::testbed::parse_seconds;
 
 #[derive(clap::Args)]
@@ -81,5 +81,5 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         };
         figures.insert(name.clone(), measure().context(name)?);
     }
-    report::print(figures, &Verdict::default(), args.json)
+    report::print(figures, &Mishaps::default(), args.json)
 }

@@ -88,8 +88,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     if !args.options.keep {
         workspace.remove()?;
     }
-    let mut verdict = executor.shut_down()?;
+    let mut mishaps = executor.shut_down()?;
     let dead_sessions = u64::from(wants(Case::Dead)) * u64::from(testbed.cluster.shards);
-    work.iter().for_each(|work| work.cross_check(0, dead_sessions, &mut verdict));
-    report::print(figures, &verdict, args.options.json)
+    work.iter().for_each(|work| work.cross_check(0, dead_sessions, &mut mishaps));
+    report::print(figures, &mishaps, args.options.json)
 }

@@ -21,7 +21,7 @@ use serde_json::{Map, to_value};
 use self::steps::Scene;
 use crate::report;
 use crate::rounding::ratio;
-use crate::tally::Verdict;
+use crate::tally::Mishaps;
 use crate::testbed::parse_seconds;
 
 /// A budget allows this for the servers' work in each round trip, and this for the kernel's in each step.
@@ -109,5 +109,5 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         let figures = Figures { step_ms: millis(step), budget_ms: budget.map(millis), is_within_budget };
         report.insert(pattern.name.into(), to_value(figures)?);
     }
-    report::print(report, &Verdict::default(), args.json)
+    report::print(report, &Mishaps::default(), args.json)
 }
