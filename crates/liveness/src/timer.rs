@@ -67,7 +67,8 @@ pub(crate) enum Timer {
 }
 
 impl Timer {
-    /// The clock that it goes by, and how long it runs when it is [started](TimerTable::start).
+    /// The clock that it goes by, and how long it runs when it is [started](TimerTable::start). A promise and a reprieve are
+    /// always [set](TimerTable::set) instead, to an end that depends on the holder's recalls.
     fn row(self, config: &Config) -> (Clock, Duration) {
         use Clock::{Lease, Real};
         let millis = Duration::from_millis;
