@@ -66,6 +66,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 **The kernel**
 - [Getting syncfs to the mount](syncfs.md)
+- [`deputy run`, and `syncfs` on old kernels](jobs.md): a seccomp filter in place of the keeper
 - [Extended attributes and ACLs](xattrs.md)
 - [Letting the kernel cache](kernel-caches.md)
 - [The serving code as a core](serving-core.md)

@@ -37,3 +37,13 @@ A dead mount whose record a later one has taken over is a loss if it shows again
 
 **Still open.** The directory may be read-only, on FUSE, without such attributes, or removed and made again. Then nothing is left, as after a reboot: `a_loss_reaches_it_too_on_a_directory_without_extended_attributes` is expected to fail.
 If it is the top of a mount itself, it can't be reached under a dead one, and keeps the trace of the last mount that found it bare. Sharing `/run/deputy-losses` avoids all of that.
+
+## The trace is gone
+
+**A mount now refuses to start** unless its two directories in `/run` are those of process 1. That ends both of the cases above, and two mounts that start together with a lock each.
+
+- Comparing through `/proc/1/root` would have refused every mount without `CAP_SYS_PTRACE`. The two mount tables are compared instead.
+- The plain rule also refused sandboxes that make a namespace, a `/run` and then a file system to work in. Those are safe: no mount with another `/run` has been there, or can come. So a private mount that is younger than its `/run` is allowed too.
+
+**Tests.** `remount::a_mount_that_could_not_find_an_earlier_ones_record_or_lock_does_not_start`, and the two after it.
+**Cost.** A container in the machine's PID namespace must be given the two directories.

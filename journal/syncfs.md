@@ -18,6 +18,8 @@ moved into place when it serves.
 
 ## Before Linux 6.18
 
+The keeper that this section describes has been replaced by [a seccomp filter](jobs.md).
+
 **Problem.** There a mount had to save every change before answering, on nearly every distribution in use.
 
 **The way in.** `sync_filesystem` ends by flushing the block device, and waits for it. So the loop device is put over the file of a

@@ -4,6 +4,10 @@ set -euo pipefail
 export LC_ALL=C
 
 deputy=$(realpath "${1:?give the path of the deputy program}")
+# Before Linux 6.18 mounts delegate only inside a job.
+if [[ ! -v DEPUTY_IS_IN_JOB ]] && ! printf '%s\n' 6.18 "$(uname -r)" | sort --check=quiet --version-sort; then
+    DEPUTY_IS_IN_JOB=1 exec "$(dirname "$0")/in-job" "$deputy" "$0" "$@"
+fi
 work=$(mktemp -d /tmp/deputy-job.XXXXXX)
 cluster=$work/cluster
 trap 'stop_cluster; rm -rf --one-file-system "$work"' EXIT

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use crate::{Cluster, Error};
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct ClusterOption {
     /// The cluster's description, from `deputy init` or `deputy up`
     #[arg(long = "cluster", id = "cluster", value_name = "FILE", env = "DEPUTY_CLUSTER")]

@@ -7,6 +7,7 @@ use tracing_subscriber::EnvFilter;
 
 /// Libraries speak only when something is wrong. The log engine warns of corruption after every ordinary crash.
 const DEFAULT_FILTER: &str = "warn,deputy=info,fuser=error,raft_engine=error";
+const QUIET_FILTER: &str = "warn,fuser=error";
 
 #[derive(clap::Args)]
 #[group(id = "logging")]
@@ -22,11 +23,21 @@ pub(crate) struct Args {
     log_json: bool,
 }
 
+impl Args {
+    /// The options for a process that shares its standard error with a job.
+    pub(crate) fn beside_a_job(&self) -> impl Iterator<Item = &str> {
+        let filter = if self.log == DEFAULT_FILTER { QUIET_FILTER } else { &self.log };
+        ["--log", filter].into_iter().chain(self.log_json.then_some("--log-json"))
+    }
+}
+
 pub(crate) fn start(args: &Args) -> anyhow::Result<()> {
     let filter = EnvFilter::try_new(&args.log).with_context(|| format!("--log {}", args.log))?;
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
+        // It would report a failed write in the same place, and panic.
+        .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());
     if args.log_json {
         logs.json().flatten_event(true).init();

@@ -66,6 +66,17 @@ enum Command {
     ///
     /// umount and SIGTERM save what is pending first. If that fails, the log says so and the exit status is 1.
     Mount(deputy_mount::Args),
+    /// Run a job on a mount of its own, and save its work
+    ///
+    /// The job sees the same paths, in a mount namespace of its own. Its stalls and losses are its own too. When COMMAND
+    /// ends, what it has left running is ended, and all their work is saved. This takes root.
+    ///
+    /// The exit status is COMMAND's, or 128 and the number of the signal that killed it. It is 125 if work was lost,
+    /// which ends the job at once, or if the job could not start; 126 if COMMAND cannot be run, and 127 if it is not found.
+    Run(deputy_mount::job::Args),
+    /// Started by `run`
+    #[command(hide = true)]
+    JobMount(deputy_mount::job::daemon::Args),
     /// Show what a mount has lost; accept that, and go on
     ///
     /// While a mount has lost work, every change and every sync on it fails. Stop its jobs before you accept:
@@ -107,7 +118,11 @@ enum Command {
 }
 
 impl Command {
-    fn run(self) -> Result<()> {
+    fn run(self, logging: &logging::Args) -> Result<ExitCode> {
+        // A job would inherit it.
+        if !matches!(self, Command::Run(_)) {
+            raise_open_file_limit();
+        }
         match self {
             Command::Up(args) => up::run(args),
             Command::Down(args) => down::run(args),
@@ -120,6 +135,15 @@ impl Command {
             Command::Mount(args) => {
                 memory::release_promptly();
                 deputy_mount::run(args)
+            }
+            Command::Run(args) => {
+                let mut daemon = std::process::Command::new(std::env::current_exe()?);
+                daemon.arg("job-mount").args(logging.beside_a_job());
+                return Ok(deputy_mount::job::run(args, daemon));
+            }
+            Command::JobMount(args) => {
+                memory::release_promptly();
+                deputy_mount::job::daemon::run(args)
             }
             Command::Loss(args) => deputy_mount::loss_command::run(args),
             Command::Status(args) => status::run(args),
@@ -142,22 +166,23 @@ impl Command {
                 clap_complete::generate(shell, &mut Cli::command(), "deputy", &mut script);
                 Ok(io::stdout().write_all(&script)?)
             }
-        }
+        }?;
+        Ok(ExitCode::SUCCESS)
     }
 }
 
 fn main() -> ExitCode {
     abort_on_panic();
     let result = if mount_helper::is_invoked() {
-        mount_helper::run(mount_helper::Cli::parse())
+        mount_helper::run(mount_helper::Cli::parse()).map(|()| ExitCode::SUCCESS)
     } else {
         let cli = Cli::parse();
-        logging::start(&cli.logging).and_then(|()| {
-            raise_open_file_limit();
-            cli.command.run()
-        })
+        logging::start(&cli.logging).and_then(|()| cli.command.run(&cli.logging))
     };
-    let Err(error) = result else { return ExitCode::SUCCESS };
+    let error = match result {
+        Ok(status) => return status,
+        Err(error) => error,
+    };
     // A reader such as `head` that has seen enough needs no explanation.
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         eprintln!("deputy: {error:#}");

@@ -5,19 +5,23 @@
 //! - [`kernel`] gets a connection over which `syncfs` arrives, and cleans it up however we die.
 //! - [`serve`] hosts `deputy-serve`: it reads requests, sends replies and notifications, and runs tasks.
 //! - [`placement`] keeps the thread that reads requests on its caller's core, which makes a job several times faster.
+//! - [`job`] is `deputy run`, which gives one job a mount of its own.
 //!
 //! Commands such as `deputy loss` reach a running mount through [`control`]. [`loss`] passes its losses on to the next.
 
 mod command;
 mod control;
+pub mod job;
 mod kernel;
 mod load;
 mod loss;
 mod metrics;
 mod new_servers;
 mod occupant;
+mod options;
 mod placement;
 mod serve;
+mod service;
 mod task;
 mod view;
 

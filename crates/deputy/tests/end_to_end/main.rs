@@ -15,6 +15,8 @@ mod delegation;
 mod formats;
 mod harness;
 mod holes;
+mod job_syncfs;
+mod jobs;
 mod kernel;
 mod lifecycle;
 mod locks;

@@ -63,6 +63,10 @@ pub(crate) fn await_child(parent: Pid, is_wanted: impl Fn(Pid) -> bool) -> Pid {
     child.unwrap()
 }
 
+pub(crate) fn is_running(pid: Pid) -> bool {
+    read_proc(pid, "status").contains("VmSize")
+}
+
 fn read_proc(pid: Pid, file: &str) -> String {
     fs::read_to_string(format!("/proc/{}/{file}", pid.as_raw_pid())).unwrap_or_default()
 }

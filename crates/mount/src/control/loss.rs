@@ -61,6 +61,12 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// Prints what the mount at `path` has lost, if anything.
+pub(crate) fn describe(path: &Path, out: &mut impl Write) -> Result<()> {
+    let report: LossReport = ask(path, &Request::ShowLoss)?;
+    Ok(if report.is_open() { print(&report, out) } else { Ok(()) }?)
+}
+
 /// Leaves nothing of the loss in the kernel. That may hold stores which were made meanwhile, and it keeps the error of a
 /// refused write-back for the next `syncfs`, whoever calls it. So this calls one, but does not wait long for servers.
 fn drain_kernel(mountpoint: &Path) {

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::server::serve;
+pub(crate) use self::server::{Profile, serve};
 use crate::kernel::DeviceNumber;
 
 pub(crate) const SOCKETS: &str = "/run/deputy-mounts";
@@ -30,6 +30,8 @@ pub(crate) enum Request {
     AcceptLoss { seen: u64 },
     /// Answered with the cluster, directory and options that it was started with.
     ShowTerms,
+    /// Answered with the cluster's id and its [`Options`](crate::options::Options).
+    ShowOptions,
 }
 
 /// Asks the mount that `path` is on.

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use deputy_client::{CallId, Caller, FsError, LossId, Operation, op};
+use deputy_cluster::ClusterId;
 use deputy_driver::Driver;
 use parking_lot::Mutex;
 use rustix::net::sockopt::socket_peercred;
@@ -22,6 +23,7 @@ use super::{Request, SOCKETS, socket_of};
 use crate::kernel::DeviceNumber;
 use crate::loss::ledger::Ledger;
 use crate::loss::report::LossReport;
+use crate::options::Options;
 
 /// The kernel numbers its requests from 2, and leaving uses 0.
 const OWN_CALL: CallId = CallId(1);
@@ -32,11 +34,19 @@ const TURN: Duration = Duration::from_secs(2);
 const MAX_OF_ONE_GUEST: usize = 32;
 const MAX_OF_ALL_GUESTS: usize = 256;
 
+/// How the mount was started.
+pub(crate) struct Profile {
+    pub(crate) terms: String,
+    pub(crate) cluster: ClusterId,
+    pub(crate) options: Options,
+    pub(crate) can_accept_losses: bool,
+}
+
 struct Server {
     /// Locked for a call, since all have one number.
     driver: Mutex<Driver>,
     ledger: &'static Ledger,
-    terms: String,
+    profile: Profile,
     /// Whose the counted connections are.
     guests: Mutex<Vec<Uid>>,
 }
@@ -46,11 +56,11 @@ pub(crate) fn serve(
     device: DeviceNumber,
     driver: Driver,
     ledger: &'static Ledger,
-    terms: String,
+    profile: Profile,
 ) -> Result<()> {
     let socket = socket_of(device);
     let listener = listen(&socket).with_context(|| format!("cannot listen at {}", socket.display()))?;
-    let server = Arc::new(Server { driver: Mutex::new(driver), ledger, terms, guests: Mutex::default() });
+    let server = Arc::new(Server { driver: Mutex::new(driver), ledger, profile, guests: Mutex::default() });
     thread::Builder::new().name("control".into()).spawn(move || {
         loop {
             match listener.accept() {
@@ -111,9 +121,14 @@ impl Server {
     fn answer(&self, request: &[u8], is_owner: bool) -> Result<Value> {
         match serde_json::from_slice(request).context("the mount does not know this request")? {
             Request::ShowLoss => Ok(to_value(self.show_loss(is_owner))?),
-            Request::ShowTerms => Ok(to_value(&self.terms)?),
+            Request::ShowTerms => Ok(to_value(&self.profile.terms)?),
+            Request::ShowOptions => {
+                ensure!(is_owner, "only root or the mount's owner may see its options");
+                Ok(to_value((self.profile.cluster, &self.profile.options))?)
+            }
             Request::AcceptLoss { seen } => {
                 ensure!(is_owner, "only root or the mount's owner may accept a loss");
+                ensure!(self.profile.can_accept_losses, "a job's loss cannot be accepted; it ends the job");
                 if self.call(op::AcceptLoss { seen: LossId(seen) }).is_err() {
                     bail!("more has been lost since, or is about to be; nothing is accepted, so look again");
                 }

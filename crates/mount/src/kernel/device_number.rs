@@ -6,9 +6,10 @@ use std::path::Path;
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
 /// In the kernel's own encoding, by which it also names connections.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DeviceNumber(pub(super) u32);
 
 impl fmt::Display for DeviceNumber {

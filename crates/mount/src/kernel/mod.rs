@@ -16,9 +16,11 @@ pub(crate) use attr::{NO_INODE, file_attr, file_type, set_time, system_time};
 pub(crate) use connection::{Connection, Restrictions, Transport, is_dead_mount};
 pub(crate) use device::Device;
 pub(crate) use device_number::DeviceNumber;
+pub(crate) use mount_table::{MountEntry, MountTable};
 pub(crate) use namespaces::{
-    ensure_callers_are_seen, ensure_state_is_shared, hold_mount_namespace, is_deputy_root,
+    ensure_callers_are_seen, ensure_state_is_shared, has_own_mount_namespace, hold_mount_namespace,
+    is_deputy_root,
 };
 pub(crate) use own_calls::{Errand, OwnCalls};
-pub(crate) use syncfs::choose_transport;
+pub(crate) use syncfs::{SYNCFS_XATTR, choose_transport, request_syncfs};
 pub(crate) use tag::Tag;

@@ -5,6 +5,7 @@ use std::{fs, io};
 
 use deputy_local::mountpoint::unescape;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::mount::MountFlags;
 
 use super::device_number::DeviceNumber;
 
@@ -17,6 +18,8 @@ pub(crate) struct MountEntry {
     /// What it shows, from the root of its file system.
     pub(crate) root: PathBuf,
     pub(crate) mountpoint: PathBuf,
+    /// What it forbids.
+    pub(crate) flags: MountFlags,
     pub(crate) is_shared: bool,
     pub(crate) is_slave: bool,
     pub(crate) is_deputy: bool,
@@ -32,15 +35,28 @@ impl MountEntry {
 
     fn parse(line: &[u8]) -> Option<MountEntry> {
         let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
-        let [id, parent, device, root, mountpoint, _, rest @ ..] = &fields[..] else { return None };
+        let [id, parent, device, root, mountpoint, options, rest @ ..] = &fields[..] else { return None };
         let (tags, [_, kind, _, superblock_options]) = rest.split_last_chunk()?;
         let (major, minor) = str::from_utf8(device).ok()?.split_once(':')?;
+        let flag = |option: &[u8]| match option {
+            b"ro" => MountFlags::RDONLY,
+            b"nosuid" => MountFlags::NOSUID,
+            b"nodev" => MountFlags::NODEV,
+            b"noexec" => MountFlags::NOEXEC,
+            b"nosymfollow" => MountFlags::NOSYMFOLLOW,
+            _ => MountFlags::empty(),
+        };
         Some(MountEntry {
             id: str::from_utf8(id).ok()?.parse().ok()?,
             parent: str::from_utf8(parent).ok()?.parse().ok()?,
             device: DeviceNumber::new(major.parse().ok()?, minor.parse().ok()?),
             root: unescape(root),
             mountpoint: unescape(mountpoint),
+            flags: [options, superblock_options]
+                .iter()
+                .flat_map(|it| it.split(|&byte| byte == b','))
+                .map(flag)
+                .collect(),
             is_shared: tags.iter().any(|tag| tag.starts_with(b"shared:")),
             is_slave: tags.iter().any(|tag| tag.starts_with(b"master:")),
             is_deputy: kind.ends_with(b".deputy"),
@@ -68,6 +84,19 @@ impl MountTable {
         self.0.iter().find(|mount| mount.id == id)
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &MountEntry> {
+        self.0.iter()
+    }
+
+    /// `mount`, the one that it is mounted on, and so on.
+    pub(crate) fn lineage<'a>(&'a self, mount: &'a MountEntry) -> impl Iterator<Item = &'a MountEntry> {
+        std::iter::successors(Some(mount), |it| self.parent(it)).take(self.0.len())
+    }
+
+    fn parent(&self, mount: &MountEntry) -> Option<&MountEntry> {
+        self.get(mount.parent).filter(|parent| parent.id != mount.id)
+    }
+
     /// The kernel lists the oldest first.
     pub(super) fn position(&self, id: u64) -> Option<usize> {
         self.0.iter().position(|mount| mount.id == id)
@@ -76,9 +105,7 @@ impl MountTable {
     /// The mount on which a walk to `path` ends. That must have no symbolic link in it.
     pub(crate) fn walk(&self, path: &Path) -> Option<&MountEntry> {
         let first_below = |at: Option<u64>| {
-            let is_below = |it: &&MountEntry| {
-                at == Some(it.parent).filter(|&parent| parent != it.id && self.get(parent).is_some())
-            };
+            let is_below = |it: &&MountEntry| self.parent(it).map(|parent| parent.id) == at;
             let on_the_way = self.0.iter().filter(|it| path.starts_with(&it.mountpoint));
             on_the_way.filter(is_below).min_by_key(|it| it.mountpoint.as_os_str().len())
         };

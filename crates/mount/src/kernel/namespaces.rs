@@ -55,6 +55,12 @@ pub(crate) fn ensure_state_is_shared(dir: &Path, mountpoint: &Path) -> Result<()
     Ok(())
 }
 
+/// Whether this process is known to have another mount namespace than process 1.
+pub(crate) fn has_own_mount_namespace() -> bool {
+    let tables = MountTable::own().ok().zip(MountTable::of_process_1().ok());
+    tables.is_some_and(|(own, first)| own.iter().all(|mount| first.get(mount.id).is_none()))
+}
+
 /// Whether `path` is the top of a Deputy mount, or of a bind mount from one. Asks no daemon.
 pub(crate) fn is_deputy_root(path: &Path) -> io::Result<bool> {
     let attributes = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_attributes;

@@ -2,30 +2,45 @@
 //!
 //! On an ordinary FUSE mount the kernel reports success by itself, and nothing has been saved. It asks
 //! the daemon on a `fuseblk` mount since Linux 6.18, and on any mount if it offers `FUSE_HAS_SYNCFS`.
+//! On others a job's listener hears of the call, and passes it on as a request for [`SYNCFS_XATTR`].
 //! The trial is made on a throwaway file system that nobody else can see, so it needs no server.
 
+use std::ffi::OsStr;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::{Result, bail};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, INodeNo, InitFlags, KernelConfig, OpenFlags,
-    ReplyAttr, ReplyEmpty, ReplyOpen, Request,
+    ReplyAttr, ReplyEmpty, ReplyOpen, ReplyXattr, Request,
 };
-use rustix::fs::{Mode, OFlags, openat, syncfs};
+use rustix::fs::{Mode, OFlags, getxattr, openat, syncfs};
 
 use super::attr::NO_INODE;
 use super::connection::{Connection, Restrictions, Transport};
 
+/// To ask for this extended attribute is to call `syncfs`. For its namespace the kernel checks no permission and keeps no
+/// cache, so that is one request, on a file of any kind. It fails for good once the daemon has died.
+pub(crate) const SYNCFS_XATTR: &str = "system.deputy.syncfs";
+
+/// `syncfs` on any kernel, for a Deputy mount alone. `file` may have `O_PATH`.
+pub(crate) fn request_syncfs(file: BorrowedFd<'_>) -> Result<(), rustix::io::Errno> {
+    getxattr(format!("/proc/self/fd/{}", file.as_raw_fd()), SYNCFS_XATTR, &mut [0u8; 0]).map(drop)
+}
+
 /// The error says why each transport failed. `fuseblk` comes first, since only there `umount` waits for us.
-pub(crate) fn choose_transport() -> Result<Transport> {
-    let Err(block) = prove(Transport::Block) else { return Ok(Transport::Block) };
-    let Err(plain) = prove(Transport::Plain) else { return Ok(Transport::Plain) };
+///
+/// A listener counts only for a mount that `is_secluded`: all who can reach it are under its filter.
+pub(crate) fn choose_transport(is_secluded: bool) -> Result<Transport> {
+    let Err(block) = prove(Transport::Block, is_secluded) else { return Ok(Transport::Block) };
+    let Err(plain) = prove(Transport::Plain, is_secluded) else { return Ok(Transport::Plain) };
     bail!("with fuseblk, {block:#}; with fuse, {plain:#}")
 }
 
-fn prove(transport: Transport) -> Result<()> {
-    let (connection, session) = Connection::open(transport, Restrictions::default(), Witness)?;
+fn prove(transport: Transport, is_secluded: bool) -> Result<()> {
+    let (connection, session) =
+        Connection::open(transport, Restrictions::default(), Witness { is_secluded })?;
     thread::Builder::new().name("witness".into()).spawn(|| session.run())?;
     let root = openat(connection.root(), ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
     match syncfs(root) {
@@ -39,7 +54,9 @@ fn prove(transport: Transport) -> Result<()> {
 const TOKEN: Errno = Errno::EDOM;
 
 /// An empty directory that fails every `syncfs`.
-struct Witness;
+struct Witness {
+    is_secluded: bool,
+}
 
 impl Filesystem for Witness {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
@@ -56,6 +73,10 @@ impl Filesystem for Witness {
     /// answer could come after the connection has ended.
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         reply.error(Errno::ENOSYS);
+    }
+
+    fn getxattr(&self, _: &Request, _: INodeNo, name: &OsStr, _: u32, reply: ReplyXattr) {
+        reply.error(if name == SYNCFS_XATTR && self.is_secluded { TOKEN } else { Errno::EOPNOTSUPP });
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
@@ -95,7 +116,7 @@ mod tests {
         log::set_logger(&ERRORS).unwrap();
         log::set_max_level(log::LevelFilter::Debug);
         for transport in [Transport::Block, Transport::Plain] {
-            let _ = prove(transport);
+            let _ = prove(transport, false);
         }
         thread::sleep(5 * DELAY);
         assert_eq!(*ERRORS.0.lock(), [""; 0]);

@@ -1,0 +1,428 @@
+//! `deputy run`: a job on a mount of its own.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::time::Duration;
+
+use deputy_local::Node;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::{DEPUTY, TestCluster, bash, eventually, list, loss, succeed};
+use crate::loss::{cluster_with, lose, without_store};
+use crate::syncfs::{await_child, is_running};
+
+const LOST: Option<i32> = Some(125);
+
+/// The arguments that run `script` as a job in `dir`. Each of its commands must succeed, and `$0` is the program.
+pub(crate) fn job_arguments<'a>(command: &'a mut Command, dir: &Path, script: &str) -> &'a mut Command {
+    command.arg("run").arg(dir).args(["--", "bash", "-euo", "pipefail", "-c", script, DEPUTY])
+}
+
+fn job(dir: &Path, script: &str) -> Command {
+    let mut command = Command::new(DEPUTY);
+    job_arguments(&mut command, dir, script);
+    command
+}
+
+/// Runs `script` in a mount namespace of its own, in the cluster's directory. `$0` is the program.
+fn on_another_machine(cluster: &TestCluster, script: &str) -> String {
+    let mut unshare = Command::new("unshare");
+    unshare.args(["--mount", "bash", "-euo", "pipefail", "-c", script, DEPUTY]);
+    succeed(unshare.current_dir(cluster.layout.root()))
+}
+
+/// A job that prints a line at each step, and reads one to go on.
+pub(crate) struct Job {
+    supervisor: Child,
+    lines: BufReader<ChildStdout>,
+}
+
+impl Job {
+    pub(crate) fn start(command: &mut Command) -> Job {
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut supervisor = command.spawn().unwrap();
+        Job { lines: BufReader::new(supervisor.stdout.take().unwrap()), supervisor }
+    }
+
+    #[track_caller]
+    pub(crate) fn line(&mut self) -> String {
+        let mut line = String::new();
+        if self.lines.read_line(&mut line).unwrap() == 0 {
+            panic!("the job has ended: {:?}", self.end());
+        }
+        line.trim_end().into()
+    }
+
+    #[track_caller]
+    fn processes(&mut self) -> Vec<Pid> {
+        self.line().split(' ').map(|number| Pid::from_raw(number.parse().unwrap()).unwrap()).collect()
+    }
+
+    pub(crate) fn go_on(&mut self) {
+        self.supervisor.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+    }
+
+    pub(crate) fn supervisor(&self) -> Pid {
+        Pid::from_child(&self.supervisor)
+    }
+
+    pub(crate) fn daemon(&self) -> Pid {
+        await_child(self.supervisor(), |child| {
+            fs::read_to_string(format!("/proc/{child}/cmdline")).is_ok_and(|it| it.contains("\0job-mount\0"))
+        })
+    }
+
+    /// The status, and all that was said on the standard error. Its input stays open meanwhile.
+    pub(crate) fn end(&mut self) -> (Option<i32>, String) {
+        let mut said = String::new();
+        self.supervisor.stderr.take().unwrap().read_to_string(&mut said).unwrap();
+        (self.supervisor.wait().unwrap().code(), said)
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        let _ = (self.supervisor.kill(), self.supervisor.wait());
+    }
+}
+
+pub(crate) fn evict_job(cluster: &TestCluster, dir: &Path) {
+    let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap();
+    succeed(cluster.command("evict").arg("--label").arg(format!("{}:{}", host.trim(), dir.display())));
+}
+
+/// Prints the ids of the shell and of two processes that shrug SIGTERM off, one of which is an orphan in another session.
+const STUBBORN: &str = "
+    trap '' TERM; sleep 1000 & orphan=$(setsid sleep 1000 >/dev/null & echo $!)
+    echo $$ $! $orphan";
+
+#[test]
+fn a_job_starts_in_its_new_directory_on_a_mount_of_its_own_and_says_nothing() {
+    let cluster = cluster_with("echo input >shared");
+    let (dir, machine) = (cluster.mount(0).join("jobs/42"), cluster.mount(0).metadata().unwrap().dev());
+    let script = format!("pwd -P; printenv PWD; cp ../../shared out; [[ $(stat -c %d .) != {machine} ]]");
+    let output = job("jobs/42".as_ref(), &script).current_dir(cluster.mount(0)).output().unwrap();
+    assert_eq!((output.status.code(), String::from_utf8_lossy(&output.stderr)), (Some(0), "".into()));
+    assert_eq!(output.stdout, format!("{0}\n{0}\n", dir.display()).as_bytes());
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("jobs/42/out")).unwrap(), "input\n");
+    assert_eq!(dir.metadata().unwrap().dev(), machine);
+    succeed(&mut job(&dir, "rm -r $PWD"));
+    assert!(list(&cluster.mount(1).join("jobs")).is_empty());
+}
+
+#[test]
+fn a_commands_failure_is_passed_on_and_its_work_is_saved() {
+    let cluster = cluster_with("mkdir job; touch file");
+    let dir = cluster.mount(0).join("job");
+    for (script, status) in [("echo 1 >failed; exit 7", 7), ("echo 1 >killed; kill -9 $$", 137)] {
+        assert_eq!(job(&dir, script).status().unwrap().code(), Some(status));
+    }
+    assert_eq!(bash(&cluster.mount(1), "cat job/failed job/killed"), "1\n1\n");
+    let run = |dir: &Path, program: &str| {
+        Command::new(DEPUTY).arg("run").arg(dir).args(["--", program]).output().unwrap().status.code()
+    };
+    assert_eq!([run(&dir, "./missing"), run(&dir, "./failed")], [Some(127), Some(126)]);
+    for dir in [cluster.scratch().join("new"), cluster.mount(0).join("file"), dir.join("new/../../..")] {
+        assert_eq!(run(&dir, "true"), LOST, "{}", dir.display());
+    }
+    assert!(list(&cluster.scratch()).is_empty() && !dir.join("new").exists());
+}
+
+#[test]
+fn a_job_delegates_and_succeeds_only_once_its_work_is_saved() {
+    let cluster = cluster_with("mkdir job");
+    let mut job = without_store(&cluster, || {
+        let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), "echo data >out; echo written"));
+        job.line();
+        std::thread::sleep(Duration::from_secs(2));
+        assert_eq!(job.supervisor.try_wait().unwrap(), None);
+        job
+    });
+    assert_eq!(job.end().0, Some(0));
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/out")).unwrap(), "data\n");
+}
+
+#[test]
+fn a_signal_ends_the_wait_for_a_save_with_failure() {
+    let cluster = cluster_with("mkdir job");
+    let mut job = without_store(&cluster, || {
+        let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), "echo data >out; echo $$"));
+        let command = job.processes()[0];
+        eventually("the command is reaped", || !Path::new(&format!("/proc/{command}")).exists());
+        kill_process(job.supervisor(), Signal::TERM).unwrap();
+        assert_eq!(job.supervisor.wait().unwrap().code(), LOST);
+        job
+    });
+    assert!(job.end().1.contains("interrupted before"));
+}
+
+#[test]
+fn a_loss_ends_all_of_a_jobs_processes_and_fails_nobody_else() {
+    let cluster = cluster_with("mkdir loser other");
+    let [dir, others] = ["loser", "other"].map(|name| cluster.mount(0).join(name));
+    let mut other = Job::start(&mut job(&others, "echo; read; echo data >out"));
+    other.line();
+    let mut loser = without_store(&cluster, || {
+        let mut loser = Job::start(&mut job(&dir, &format!("echo 1 >part; {STUBBORN}; wait")));
+        let processes = loser.processes();
+        evict_job(&cluster, &dir);
+        eventually("the job is ended", || !processes.iter().copied().any(is_running));
+        loser
+    });
+    let (status, said) = loser.end();
+    assert_eq!(status, LOST, "{said}");
+    assert!(said.contains(&dir.join("part").display().to_string()) && !said.contains("accept"), "{said}");
+    other.go_on();
+    assert_eq!(other.end().0, Some(0));
+    succeed(&mut loss(&cluster.mount(0)));
+    succeed(&mut job(&dir, "[[ ! -e part ]]; touch again"));
+}
+
+/// Its supervisor is stopped, and so can't end it first.
+#[test]
+fn a_job_cannot_accept_its_own_loss() {
+    let cluster = cluster_with("mkdir job");
+    let dir = cluster.mount(0).join("job");
+    let script = r#"echo 1 >part; echo; while "$0" loss . &>/dev/null; do :; done; "$0" loss . --accept 2>&1 | tail -1"#;
+    without_store(&cluster, || {
+        let mut job = Job::start(&mut job(&dir, script));
+        job.line();
+        kill_process(job.supervisor(), Signal::STOP).unwrap();
+        evict_job(&cluster, &dir);
+        assert!(job.line().contains("cannot be accepted"));
+        kill_process(job.supervisor(), Signal::CONT).unwrap();
+        assert_eq!(job.end().0, LOST);
+    });
+}
+
+#[test]
+fn a_job_neither_shares_nor_clears_the_loss_of_the_machines_mount() {
+    let cluster = cluster_with("mkdir p");
+    lose(&cluster, 0, "echo lost >p/f");
+    succeed(&mut job(&cluster.mount(0).join("new"), "echo data >out; sync -f ."));
+    cluster.kill(&[Node::Mount(0)]);
+    cluster.revive();
+    assert!(!loss(&cluster.mount(0)).output().unwrap().status.success());
+}
+
+#[test]
+fn the_death_of_a_jobs_daemon_ends_the_job_with_failure() {
+    let cluster = cluster_with("mkdir job");
+    let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), &format!("{STUBBORN}; wait")));
+    let processes = job.processes();
+    kill_process(job.daemon(), Signal::KILL).unwrap();
+    assert_eq!(job.end().0, LOST);
+    assert!(!processes.into_iter().any(is_running));
+}
+
+#[test]
+fn the_death_of_a_jobs_supervisor_ends_the_job_and_its_mount_which_saves_first() {
+    let cluster = cluster_with("mkdir job");
+    let script = format!("echo data >out; {STUBBORN}; wait");
+    let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), &script));
+    let processes = [job.processes(), vec![job.daemon()]].concat();
+    kill_process(job.supervisor(), Signal::KILL).unwrap();
+    eventually("nothing is left", || !processes.iter().copied().any(is_running));
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/out")).unwrap(), "data\n");
+}
+
+#[test]
+fn processes_that_outlive_the_command_are_ended_and_what_they_wrote_is_saved() {
+    let cluster = cluster_with("mkdir job");
+    let script = format!(
+        "(trap 'echo last words >farewell; exit' TERM; touch ready; while :; do sleep 0.1 || :; done) &
+         until [[ -e ready ]]; do sleep 0.1; done; {STUBBORN}"
+    );
+    let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), &script));
+    let processes = job.processes();
+    let (status, said) = job.end();
+    assert!(status == Some(0) && said.contains("outlived the command"), "{status:?}: {said}");
+    assert!(!processes.into_iter().any(is_running));
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/farewell")).unwrap(), "last words\n");
+}
+
+/// As under `> >(tee log)`.
+#[test]
+fn a_child_that_the_supervisor_had_before_its_exec_is_not_the_jobs() {
+    let script =
+        r#"(sleep 1000 >/dev/null 2>&1 & echo $! >stranger; exec "$0" run mnt0 -- true); kill $(<stranger)"#;
+    on_another_machine(&cluster_with("true"), script);
+}
+
+/// As when its cgroup is asked to stop.
+#[test]
+fn sigterm_reaches_the_command_which_keeps_its_mount_to_clean_up() {
+    let cluster = cluster_with("mkdir job");
+    let script = "trap 'echo data >out; exit 3' TERM; echo; while :; do sleep 0.1; done";
+    let mut job = Job::start(&mut job(&cluster.mount(0).join("job"), script));
+    job.line();
+    [job.daemon(), job.supervisor()].into_iter().for_each(|it| kill_process(it, Signal::TERM).unwrap());
+    assert_eq!(job.end().0, Some(3));
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/out")).unwrap(), "data\n");
+}
+
+#[test]
+fn a_command_inherits_descriptors_limits_and_ignored_signals_as_if_it_were_started_directly() {
+    let cluster = cluster_with("true");
+    let script = r#"
+        ulimit -Sn 500; trap '' HUP; exec 7</dev/null
+        show=(sh -c 'ulimit -n; grep -E "^(SigIgn|SigBlk|THP_enabled|NoNewPrivs)" /proc/self/status; ls /proc/self/fd')
+        "${show[@]}" >direct; "$0" run mnt0 -- "${show[@]}" >in-job
+        # The C library takes signals above 32 for itself.
+        sed -Ei 's/(SigIgn:.).{8}/\1/' direct in-job; diff direct in-job"#;
+    on_another_machine(&cluster, script);
+}
+
+/// Starts its arguments on a terminal, and presses Ctrl-C. Prints all that appears, and the status.
+const TERMINAL: &str = r#"
+import os, pty, sys
+child, terminal = pty.fork()
+if not child: os.execv(sys.argv[1], sys.argv[1:])
+lines = os.fdopen(terminal)
+os.write(terminal, b'typed\n')
+while 'ready' not in lines.readline(): pass
+os.write(terminal, b'\x03')
+print(lines.readline().strip(), os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))"#;
+
+#[test]
+fn a_command_reads_its_terminal_and_gets_ctrl_c_once() {
+    const COUNT: &str = "
+import signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+open('out', 'w').write(input())
+print('ready', flush=True)
+signal.sigwait([signal.SIGINT])
+print('again' if signal.sigtimedwait([signal.SIGINT], 1) else 'once', flush=True)
+sys.exit(5)";
+    let cluster = cluster_with("true");
+    let mut python = Command::new("python3");
+    python.args(["-c", TERMINAL, DEPUTY, "run"]).arg(cluster.mount(0)).args(["--", "python3", "-c", COUNT]);
+    assert_eq!(succeed(&mut python), "^Conce 5\n");
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("out")).unwrap(), "typed");
+}
+
+/// As by Ctrl-Z.
+#[test]
+fn a_job_whose_process_group_is_stopped_keeps_nobody_waiting_and_loses_nothing() {
+    let cluster = cluster_with("mkdir job");
+    let mut job =
+        Job::start(job(&cluster.mount(0).join("job"), "echo data >out; echo; read").process_group(0));
+    job.line();
+    rustix::process::kill_process_group(job.supervisor(), Signal::STOP).unwrap();
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("job/out")).unwrap(), "data\n");
+    rustix::process::kill_process_group(job.supervisor(), Signal::CONT).unwrap();
+    job.go_on();
+    assert_eq!(job.end().0, Some(0));
+}
+
+#[test]
+fn a_job_runs_as_the_given_user_who_owns_only_a_directory_that_is_new() {
+    let cluster = cluster_with("mkdir old");
+    let script = r#"
+        chmod 755 .
+        "$0" run mnt0/jobs/new --user nobody -- sh -c 'id; echo $USER; touch out; sync -f .; grep CapEff /proc/self/status'
+        "$0" run mnt0/old --user 4321 -- sh -c 'id -u; id -G; ! touch out 2>/dev/null'
+        cd mnt1; stat -c %u jobs jobs/new jobs/new/out old"#;
+    let nobody = bash("/".as_ref(), "id nobody");
+    let expected = format!("{nobody}nobody\nCapEff:\t0000000000000000\n4321\n4321\n0\n65534\n65534\n0\n");
+    assert_eq!(on_another_machine(&cluster, script), expected);
+}
+
+#[test]
+fn work_through_an_inherited_descriptor_counts_as_the_jobs() {
+    let cluster = cluster_with("mkdir job");
+    let log = File::create(cluster.mount(0).join("log")).unwrap();
+    let mut job = without_store(&cluster, || {
+        let mut command = job(&cluster.mount(0).join("job"), "echo data >&2; echo; read");
+        let mut supervisor =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn().unwrap();
+        // A mount that is synchronous answers no such write. It is evicted all the same.
+        eventually("it is written", || cluster.metric(Node::Mount(0), "deputy_mount_unsaved_bytes") > 0.0);
+        succeed(&mut cluster.command("evict --label mount-0"));
+        eventually("the mount has heard", || {
+            cluster.log(Node::Mount(0)).contains("unsaved changes are lost")
+        });
+        let _ = supervisor.stdin.take().unwrap().write_all(b"\n");
+        supervisor
+    });
+    assert_eq!(job.wait().unwrap().code(), LOST);
+}
+
+#[test]
+fn a_job_inside_a_job_has_a_mount_and_a_fate_of_its_own() {
+    let cluster = cluster_with("mkdir outer");
+    let script = r#"
+        "$0" run inner -- sh -c "echo 1 >out; sync -f .; [ \$(stat -c %d .) != $(stat -c %d .) ]"
+        "$0" run inner -- sh -c 'kill -9 $(pgrep -P $PPID -f "job-moun[t] "); sleep 1000' || echo $?
+        cp inner/out out"#;
+    assert_eq!(succeed(&mut job(&cluster.mount(0).join("outer"), script)), "125\n");
+    assert_eq!(fs::read_to_string(cluster.mount(1).join("outer/out")).unwrap(), "1\n");
+}
+
+#[test]
+fn bind_mounts_become_the_jobs_own_and_mounts_below_stay() {
+    let cluster = cluster_with("mkdir -p home tools below/tmp gone; echo 1 >tools/cc; echo 2 >file");
+    let script = r#"
+        mkdir home tools gone; touch file
+        for name in home file gone; do mount --bind mnt0/$name $name; done
+        mount --bind -o ro,noexec,nosuid,nodev mnt0/tools tools
+        mount -t tmpfs none mnt0/below/tmp; echo 3 >mnt0/below/tmp/local
+        mkdir mnt0/below/tmp/again; mount --bind mnt0/home mnt0/below/tmp/again
+        mv mnt1/gone mnt1/moved; echo 4 >mnt1/moved/kept
+        before=$(grep -F $PWD /proc/self/mountinfo)
+        "$0" run home/job -- sh -ec "
+            cd $PWD
+            stat -c %d home mnt0 tools file mnt0/below/tmp/again | uniq | grep -vcx $(stat -c %d mnt0)
+            cat tools/cc file mnt0/below/tmp/local gone/kept; ls mnt0/below/tmp/again
+            touch tools/new gone/new 2>&1 | grep -c Read-only
+            findmnt -no VFS-OPTIONS tools | tail -1"
+        [[ $before == "$(grep -F $PWD /proc/self/mountinfo)" ]]
+        "$0" run gone -- true 2>&1 | grep -c 'no longer at' || :"#;
+    let expected = "1\n1\n2\n3\n4\njob\n2\nro,nosuid,nodev,noexec,noatime\n1\n";
+    assert_eq!(on_another_machine(&cluster, script), expected);
+}
+
+#[test]
+fn a_job_on_a_mount_of_a_subdirectory_sees_that_and_has_its_options() {
+    let cluster = cluster_with("mkdir -p part; touch secret part/f");
+    let script = r#"
+        mkdir part; touch part.log
+        "$0" mount part --subdir part --xattrs --cluster cluster.toml 2>part.log &
+        trap 'kill $!; wait' EXIT
+        until grep -q 'mounted path' part.log; do kill -0 $!; sleep 0.05; done
+        "$0" run part/job -- sh -ec 'ls ..; [ ! -e ../../secret ]; setfattr -n user.a -v 1 .'"#;
+    assert_eq!(on_another_machine(&cluster, script), "f\njob\n");
+}
+
+#[test]
+fn the_machines_mounts_propagate_in_and_a_job_outlasts_the_mount_that_it_was_started_on() {
+    let cluster = cluster_with("true");
+    let script = r#"
+        mkdir shared; mount -t tmpfs --make-shared none shared; cd shared; mkdir farm late own
+        trap 'kill $(jobs -p) 2>/dev/null || :' EXIT
+        start() {
+            : >log; "$0" mount farm --cluster ../cluster.toml 2>log & daemon=$!
+            until grep -q 'mounted path' log; do kill -0 $daemon; sleep 0.05; done
+        }
+        start
+        coproc job { "$0" run farm/job -- bash -ec "
+            mount -t tmpfs none $PWD/own; touch $PWD/own/hidden; own=\$(stat -c %d .)
+            echo; while read name; do [[ \$(stat -c %d $PWD/farm) == \$own ]]; cp $PWD/late/f $PWD/farm/job/\$name; echo; done"; }
+        supervisor=$job_PID
+        step() { echo $1 >&${job[1]}; read -u ${job[0]}; }
+        read -u ${job[0]}; ls own
+        mount -t tmpfs none late; echo data >late/f; step mounted
+        for n in 1 2; do kill -9 $daemon; wait $daemon || :; start; step restarted$n; done
+        umount farm; wait $daemon; step unmounted
+        start; umount --lazy farm; wait $daemon; step again
+        exec {job[1]}>&-; wait $supervisor"#;
+    assert_eq!(on_another_machine(&cluster, script), "");
+    assert_eq!(
+        list(&cluster.mount(1).join("job")),
+        ["again", "mounted", "restarted1", "restarted2", "unmounted"]
+    );
+}

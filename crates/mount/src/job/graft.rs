@@ -1,0 +1,115 @@
+//! Puts a job's mount in the place of the machine's, in the job's mount namespace.
+//!
+//! Every mount of the machine's file system is replaced, bind mounts too, and whatever was mounted below one is put back.
+
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx};
+use rustix::mount::{
+    MountFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_remount, move_mount, open_tree, unmount,
+};
+
+use crate::kernel::{DeviceNumber, MountEntry, MountTable};
+
+/// What is to be mounted in the place of `old`, from the bottom up.
+struct Graft<'a> {
+    old: &'a MountEntry,
+    layers: Vec<OwnedFd>,
+    flags: Option<MountFlags>,
+}
+
+/// `root` is the job's mount, not yet attached. `home` is the machine's mount that has the job's directory. Waits for the servers.
+pub(super) fn replace(home: &MountEntry, root: BorrowedFd<'_>) -> Result<()> {
+    let table = MountTable::own()?;
+    let is_replaced = |mount: &MountEntry| mount.device == home.device;
+    let is_visible = |mount: &&MountEntry| table.walk(&mount.mountpoint).is_some_and(|it| it.id == mount.id);
+    let is_affected = |mount: &&MountEntry| table.lineage(mount).any(is_replaced);
+    let mut affected = Vec::from_iter(table.iter().filter(is_affected).filter(is_visible));
+    affected.sort_by_key(|mount| &mount.mountpoint);
+    // The machine may have unmounted some since the table was read.
+    let open_top = |mount: &'_ MountEntry| {
+        let top = find(CWD, &mount.mountpoint).ok()?;
+        Some(top).filter(|top| DeviceNumber::of_file(top.as_fd()) == Ok(mount.device))
+    };
+    let affected = Vec::from_iter(affected.into_iter().filter_map(|mount| Some((mount, open_top(mount)?))));
+
+    // Before Linux 6.15 only a mount that is attached can be cloned.
+    attach(root, &home.mountpoint)?;
+    let mut grafts = Vec::new();
+    for (old, top) in affected {
+        let keep = |flags| anyhow::Ok(Graft { old, layers: vec![clone(top.as_fd())?], flags });
+        let graft = match is_replaced(old).then(|| counterpart(old, top.as_fd(), root)) {
+            None => keep(None),
+            // When the machine unmounts its own, that propagates and takes the lower of the two.
+            Some(Ok(new)) => [clone(new.as_fd()), clone(new.as_fd())]
+                .into_iter()
+                .collect::<Result<_>>()
+                .map(|layers| Graft { old, layers, flags: Some(old.flags | MountFlags::NOATIME) }),
+            Some(Err(error)) if old.id == home.id => Err(error),
+            // Nothing that is written there would be saved with the job's work.
+            Some(Err(_)) => keep(Some(old.flags | MountFlags::RDONLY)),
+        };
+        grafts.push(
+            graft.with_context(|| format!("cannot give the job its own {}", old.mountpoint.display()))?,
+        );
+    }
+    unmount(&home.mountpoint, UnmountFlags::DETACH)?;
+
+    // A copy of the machine's mount would keep that from ending.
+    for graft in grafts.iter().rev() {
+        let path = &graft.old.mountpoint;
+        let layers = table.lineage(graft.old).take_while(|it| it.mountpoint == *path).collect::<Vec<_>>();
+        let count = layers.iter().rposition(|it| is_replaced(it)).map_or(0, |lowest| lowest + 1);
+        for _ in 0..count {
+            unmount(path, UnmountFlags::DETACH)
+                .with_context(|| format!("cannot unmount {}", path.display()))?;
+        }
+    }
+    grafts.iter().try_for_each(Graft::attach)
+}
+
+impl Graft<'_> {
+    fn attach(&self) -> Result<()> {
+        let path = &self.old.mountpoint;
+        for layer in &self.layers {
+            attach(layer.as_fd(), path)?;
+            let top = format!("/proc/self/fd/{}", layer.as_raw_fd());
+            self.flags.map(|flags| mount_remount(top, MountFlags::BIND | flags, "")).transpose()?;
+        }
+        Ok(())
+    }
+}
+
+/// What `top`, the top of `old`, is in the job's mount.
+fn counterpart(old: &MountEntry, top: BorrowedFd<'_>, root: BorrowedFd<'_>) -> Result<OwnedFd> {
+    let path = old.root.strip_prefix("/")?;
+    if path.as_os_str().is_empty() {
+        return Ok(root.try_clone_to_owned()?);
+    }
+    let inode = |file| {
+        statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO).map(|it| it.stx_ino)
+    };
+    let moved = || format!("what it shows is no longer at {}", old.root.display());
+    let found = find(root, path).with_context(moved)?;
+    ensure!(inode(found.as_fd())? == inode(top)?, moved());
+    Ok(found)
+}
+
+fn clone(top: BorrowedFd<'_>) -> Result<OwnedFd> {
+    let flags =
+        OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_EMPTY_PATH;
+    Ok(open_tree(top, "", flags)?)
+}
+
+/// Another mount may have put a symbolic link into `path` by now.
+fn attach(mount: BorrowedFd<'_>, path: &Path) -> Result<()> {
+    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
+    let attached = find(CWD, path).and_then(|place| move_mount(mount, "", place, "", flags));
+    attached.with_context(|| format!("cannot mount on {}", path.display()))
+}
+
+fn find(start: BorrowedFd<'_>, path: &Path) -> rustix::io::Result<OwnedFd> {
+    openat2(start, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), ResolveFlags::NO_SYMLINKS)
+}

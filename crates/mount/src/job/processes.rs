@@ -1,0 +1,60 @@
+//! Finding a job's processes. Those in the daemon's session are the mount's own, and never count.
+
+use std::fs;
+use std::io;
+
+use nix::unistd::{self, getsid};
+use rustix::process::{Pid, Signal, getpid, kill_process};
+
+/// This process's, but for the children that are `strangers` and theirs. For a subreaper there is none only if none is left.
+pub(super) fn descendants(strangers: &[Pid], daemon: Pid) -> io::Result<Vec<Pid>> {
+    let mut own = children(getpid())?;
+    own.retain(|child| !strangers.contains(child));
+    Ok(with_descendants(own, daemon))
+}
+
+/// Those in the daemon's own mount namespace, with their descendants.
+pub(super) fn in_namespace() -> io::Result<Vec<Pid>> {
+    let own = fs::read_link("/proc/self/ns/mnt")?;
+    let is_inside =
+        |entry: &fs::DirEntry| fs::read_link(entry.path().join("ns/mnt")).is_ok_and(|it| it == own);
+    let inside = fs::read_dir("/proc")?.flatten().filter(is_inside);
+    Ok(with_descendants(inside.filter_map(|entry| parse(entry.file_name().to_str()?)).collect(), getpid()))
+}
+
+pub(super) fn signal(processes: &[Pid], signal: Signal) {
+    for &process in processes {
+        // It may have ended.
+        let _ = kill_process(process, signal);
+    }
+}
+
+fn with_descendants(mut unvisited: Vec<Pid>, daemon: Pid) -> Vec<Pid> {
+    let mut found = Vec::new();
+    while let Some(process) = unvisited.pop() {
+        // Not rustix's, which has no way to name a session outside this PID namespace.
+        let session = getsid(Some(unistd::Pid::from_raw(process.as_raw_pid())));
+        if session.map(unistd::Pid::as_raw) != Ok(daemon.as_raw_pid()) && !found.contains(&process) {
+            unvisited.extend(children(process).unwrap_or_default());
+            found.push(process);
+        }
+    }
+    found
+}
+
+pub(super) fn children(process: Pid) -> io::Result<Vec<Pid>> {
+    let (threads, mut lists) = (format!("/proc/{process}/task"), String::new());
+    for thread in fs::read_dir(&threads)?.flatten() {
+        match fs::read_to_string(thread.path().join("children")) {
+            Ok(list) => lists += &list,
+            Err(error) if thread.file_name() == *process.to_string() => return Err(error),
+            // The thread has ended, and another has its children.
+            Err(_) => {}
+        }
+    }
+    Ok(lists.split_whitespace().filter_map(parse).collect())
+}
+
+fn parse(number: &str) -> Option<Pid> {
+    Pid::from_raw(number.parse().ok()?)
+}

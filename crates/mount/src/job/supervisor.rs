@@ -1,0 +1,253 @@
+//! The parent of a job and of its mount's daemon, and the subreaper of all that the job starts.
+//!
+//! The job's work is saved only once its last process has gone, so nothing can follow the verdict.
+
+use std::fmt::Display;
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, WaitOptions, getpid, set_child_subreaper, setsid, wait};
+use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
+use signal_hook::iterator::exfiltrator::WithRawSiginfo;
+use signal_hook::iterator::{Handle, SignalsInfo};
+
+use super::link::{self, News, Order};
+use super::processes;
+use super::workplace::Workplace;
+use crate::control;
+use crate::kernel::DeviceNumber;
+use crate::task::Task;
+
+/// The status for lost work, and for every other failure that is not the command's. The next two are as in a shell.
+pub(super) const FAILURE: u8 = 125;
+const CANNOT_EXECUTE: u8 = 126;
+const NOT_FOUND: u8 = 127;
+const FORWARDED: [i32; 6] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
+/// How long the processes that outlive the command have between SIGTERM and SIGKILL. A signal that finds no command
+/// leaves twice as long to finish in, since it may be the very one that has ended the command.
+const GRACE: Duration = Duration::from_secs(2);
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// A save that takes this long is mentioned.
+const SLOW_SAVE: Duration = Duration::from_secs(10);
+/// A shell's status for a death by signal is this plus its number.
+const SIGNALLED: i32 = 128;
+
+enum Event {
+    ChildEnded,
+    Signal { number: i32, is_from_terminal: bool },
+    Loss,
+    Saved(Result<()>),
+}
+
+pub(super) struct Supervisor {
+    link: UnixStream,
+    events: Receiver<Event>,
+    sender: Sender<Event>,
+    signals: Handle,
+    /// The children that this process had before its `exec`, such as a shell makes for `> >(tee log)`.
+    strangers: Vec<Pid>,
+    daemon: Pid,
+    has_daemon: bool,
+    has_loss: bool,
+    /// Until it has been reaped.
+    command: Option<Pid>,
+    status: Option<u8>,
+    /// When a signal asked for the end, and no command was left to take it.
+    interruption: Option<Instant>,
+    saved: Option<Result<()>>,
+}
+
+impl Supervisor {
+    /// Returns once the mount is in place. Until the command starts, signals have their usual effect.
+    pub(super) fn start(mut daemon: Command) -> Result<(Supervisor, DeviceNumber)> {
+        let strangers = processes::children(getpid()).context("cannot list this process's children")?;
+        set_child_subreaper(Some(getpid()))?;
+        let (sender, events) = mpsc::channel();
+        let signals = watch_signals(sender.clone())?;
+        let (link, its_end) = UnixStream::pair()?;
+        daemon.stdin(OwnedFd::from(its_end)).stdout(Stdio::null());
+        let mut child = detach(&mut daemon).spawn().context("cannot start the job's mount")?;
+        drop(daemon);
+
+        let mut news = link::receive(&link)?;
+        let Some(News::Ready(device)) = news.next() else {
+            bail!("the job's mount did not start ({})", child.wait()?);
+        };
+        let losses = sender.clone();
+        thread::Builder::new()
+            .name("news".into())
+            .spawn(move || news.for_each(|_| _ = losses.send(Event::Loss)))?;
+        let (daemon, has_daemon) = (Pid::from_child(&child), true);
+        let (has_loss, command, status, interruption, saved) = Default::default();
+        let supervisor = Supervisor {
+            link,
+            events,
+            sender,
+            signals,
+            strangers,
+            daemon,
+            has_daemon,
+            has_loss,
+            command,
+            status,
+            interruption,
+            saved,
+        };
+        Ok((supervisor, device))
+    }
+
+    /// Returns the status to exit with.
+    pub(super) fn run(mut self, mut command: Command, workplace: Workplace) -> Result<u8> {
+        // One that is ignored, as under nohup, stays so for the command.
+        let ignored = Task(std::process::id()).ignored_signals();
+        for signal in FORWARDED.into_iter().filter(|signal| ignored & 1 << (signal - 1) == 0) {
+            self.signals.add_signal(signal)?;
+        }
+        match command.spawn() {
+            Ok(child) => self.command = Some(Pid::from_child(&child)),
+            Err(error) => {
+                say(format_args!("{}: {error}", command.get_program().display()));
+                self.status =
+                    Some(if error.kind() == ErrorKind::NotFound { NOT_FOUND } else { CANNOT_EXECUTE });
+            }
+        }
+        self.wait_until(None, |it| it.status.is_some() || it.is_doomed());
+        self.end_processes().context("cannot find the job's processes")?;
+
+        let workplace = Arc::new(workplace);
+        let saved = self.save(Arc::clone(&workplace));
+        if saved.is_err() && self.has_daemon && !self.is_interrupted() {
+            // The verdict stands without it.
+            let _ = control::loss::describe(&workplace.path(), &mut io::stderr());
+        }
+        self.dismiss_daemon();
+        saved.map(|()| self.status.unwrap_or(FAILURE))
+    }
+
+    /// It says goodbye to the servers, so that nobody waits for its rights.
+    pub(super) fn dismiss_daemon(&mut self) {
+        link::send(&self.link, &Order::Leave);
+        self.wait_until(None, |it| !it.has_daemon || it.is_interrupted());
+    }
+
+    fn is_doomed(&self) -> bool {
+        self.has_loss || !self.has_daemon
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.interruption.is_some_and(|it| it.elapsed() >= 2 * GRACE)
+    }
+
+    fn end_processes(&mut self) -> io::Result<()> {
+        let mut left = processes::descendants(&self.strangers, self.daemon)?;
+        if !left.is_empty() && !self.is_doomed() {
+            say("ending the processes that have outlived the command");
+            processes::signal(&left, Signal::TERM);
+            processes::signal(&left, Signal::CONT);
+        }
+        let deadline = Instant::now() + GRACE;
+        while !left.is_empty() && !self.is_interrupted() {
+            if self.is_doomed() || Instant::now() >= deadline {
+                processes::signal(&left, Signal::KILL);
+            }
+            self.handle_event(Some(LOOK_INTERVAL));
+            left = processes::descendants(&self.strangers, self.daemon)?;
+        }
+        Ok(())
+    }
+
+    fn save(&mut self, workplace: Arc<Workplace>) -> Result<()> {
+        let is_over = |it: &Supervisor| it.saved.is_some() || it.is_doomed() || it.is_interrupted();
+        if !is_over(self) {
+            let sender = self.sender.clone();
+            thread::Builder::new()
+                .name("save".into())
+                .spawn(move || sender.send(Event::Saved(workplace.save())).ok())?;
+            self.wait_until(Some(Instant::now() + SLOW_SAVE), is_over);
+        }
+        if !is_over(self) {
+            say("waiting for the job's work to be saved");
+            self.wait_until(None, is_over);
+        }
+        if let Some(saved) = self.saved.take() {
+            return saved;
+        }
+        ensure!(!self.has_loss, "the job has lost work");
+        ensure!(self.has_daemon, "the job's mount has died, and its unsaved work is lost");
+        bail!("interrupted before the job's work was known to be saved")
+    }
+
+    fn wait_until(&mut self, deadline: Option<Instant>, is_done: impl Fn(&Supervisor) -> bool) {
+        while !is_done(self) && deadline.is_none_or(|it| Instant::now() < it) {
+            self.handle_event((deadline.is_some() || self.interruption.is_some()).then_some(LOOK_INTERVAL));
+        }
+    }
+
+    fn handle_event(&mut self, patience: Option<Duration>) {
+        let Ok(event) = self.events.recv_timeout(patience.unwrap_or(Duration::MAX)) else { return };
+        match event {
+            Event::ChildEnded => self.reap(),
+            Event::Signal { number, is_from_terminal } => match self.command {
+                // The command is in the same process group, and has had it too.
+                Some(_) if is_from_terminal => {}
+                Some(command) => {
+                    processes::signal(&[command], Signal::from_named_raw(number).expect("it is forwarded"))
+                }
+                None if matches!(number, SIGUSR1 | SIGUSR2) => {}
+                None => _ = self.interruption.get_or_insert_with(Instant::now),
+            },
+            Event::Loss => self.has_loss = true,
+            Event::Saved(saved) => self.saved = Some(saved),
+        }
+    }
+
+    fn reap(&mut self) {
+        while let Ok(Some((child, status))) = wait(WaitOptions::NOHANG) {
+            self.strangers.retain(|&stranger| stranger != child);
+            self.has_daemon &= child != self.daemon;
+            if self.command.take_if(|command| *command == child).is_some() {
+                let status = status.exit_status().or(status.terminating_signal().map(|it| SIGNALLED + it));
+                self.status = status.map(|it| it as u8);
+            }
+        }
+    }
+}
+
+/// The standard error is the job's, and may be a closed pipe or a lost file. The status must not depend on it.
+pub(super) fn say(text: impl Display) {
+    let _ = writeln!(io::stderr(), "deputy: {text}");
+}
+
+fn watch_signals(events: Sender<Event>) -> io::Result<Handle> {
+    let mut signals = SignalsInfo::<WithRawSiginfo>::new([SIGCHLD])?;
+    let handle = signals.handle();
+    let event = |signal: libc::siginfo_t| match signal.si_signo {
+        SIGCHLD => Event::ChildEnded,
+        // A terminal's hang-up goes to the session's leader alone.
+        number => {
+            Event::Signal { number, is_from_terminal: signal.si_code == libc::SI_KERNEL && number != SIGHUP }
+        }
+    };
+    let watch = move || signals.forever().for_each(|signal| _ = events.send(event(signal)));
+    thread::Builder::new().name("signals".into()).spawn(watch)?;
+    Ok(handle)
+}
+
+/// Out of reach of the terminal and of signals to the job's group, and without the descriptors that are meant for the job.
+#[allow(unsafe_code)]
+fn detach(daemon: &mut Command) -> &mut Command {
+    let leave_the_job = || {
+        close_fds::set_fds_cloexec(3, &[]);
+        Ok(setsid().map(drop)?)
+    };
+    // SAFETY: both make only system calls, and neither allocate nor lock.
+    unsafe { daemon.pre_exec(leave_the_job) }
+}

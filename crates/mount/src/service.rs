@@ -1,0 +1,194 @@
+//! What the machine's mount and a job's have in common: a client core that serves a connection, not yet in any place.
+
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::sync::OnceLock;
+use std::time::Duration;
+use std::{io, thread};
+
+use anyhow::{Context, Result, ensure};
+use deputy_client::Config;
+use deputy_cluster::Cluster;
+use deputy_driver::{Driver, Notice};
+use deputy_net::{Credentials, Dialer, Role};
+use deputy_packs::{Packs, Store};
+use tracing::{error, warn};
+
+use crate::control::{self, Profile};
+use crate::kernel::{Connection, OwnCalls, Restrictions, Transport, choose_transport, hold_mount_namespace};
+use crate::loss::ledger::Ledger;
+use crate::new_servers;
+use crate::options::Options;
+use crate::serve::{Adapter, Departure, Linux, Mount};
+use crate::task::Task;
+use crate::view::View;
+
+/// What a mount is there for.
+pub(crate) struct Setting {
+    pub(crate) view: View,
+    pub(crate) label: String,
+    pub(crate) restrictions: Restrictions,
+    /// Whether only a job's processes can reach it, if this is one of them.
+    pub(crate) is_secluded: bool,
+    pub(crate) can_accept_losses: bool,
+    /// Called at each new loss, and when one can be accepted that could not be before. It must not wait.
+    pub(crate) on_loss: Box<dyn Fn() + Send + Sync>,
+}
+
+impl Setting {
+    fn advice_after_loss(&self) -> String {
+        let path = self.view.mountpoint().display();
+        match self.can_accept_losses {
+            true => format!(", and changes and syncs fail until that is accepted: see `deputy loss {path}`"),
+            false => String::new(),
+        }
+    }
+}
+
+/// Belongs to the thread that started it.
+pub(crate) struct Service {
+    pub(crate) mount: &'static Mount,
+    pub(crate) departure: &'static Departure,
+    pub(crate) ledger: &'static Ledger,
+    pub(crate) connection: Connection,
+    pub(crate) packs: Packs,
+    pub(crate) transport: Transport,
+    /// Whether every change is saved before it is answered.
+    pub(crate) synchronous: bool,
+    /// What the user should know.
+    pub(crate) caveat: Option<String>,
+}
+
+impl Service {
+    /// Talks to no server yet. `on_end` is called when the kernel ends the connection.
+    pub(crate) fn start(
+        options: &Options,
+        cluster: &Cluster,
+        setting: Setting,
+        on_end: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) -> Result<Service> {
+        ensure!(
+            Task::can_be_found(),
+            "/proc is missing or of another PID namespace, so callers can't be told apart"
+        );
+        hold_mount_namespace()?;
+        let setting: &'static Setting = Box::leak(Box::new(setting));
+        let path = setting.view.mountpoint();
+        // A mount that can't make `syncfs` fail for good must have nothing unsaved. No request answers a store through a mapping.
+        let hearing = choose_transport(setting.is_secluded);
+        let transport = *hearing.as_ref().unwrap_or(&Transport::Plain);
+        let (synchronous, allows_stores) = (options.sync || hearing.is_err(), hearing.is_ok());
+        let caveat = hearing.err().map(|why| {
+            format!(
+                "syncfs does not reach this mount, so it runs synchronously and refuses writable shared mappings; \
+                 before Linux 6.18 only the jobs of `deputy run` delegate ({why})"
+            )
+        });
+
+        let ledger: &'static Ledger = Box::leak(Box::new(Ledger::new(cluster.id, setting.view.clone())?));
+        let packs = Packs::new(Store::open(cluster)?, (options.cache_mib as usize) << 20);
+        let slot: &'static OnceLock<Mount> = Box::leak(Box::default());
+        let driver = Driver::start(
+            configure(options, cluster, &setting.label, synchronous),
+            dialer(options, cluster)?,
+            packs.clone(),
+            move |notice| heed(slot, setting, ledger, notice),
+            |stakes| ledger.set_stakes(stakes),
+        )?;
+        let host = Linux::new(driver, slot, path, allows_stores)?;
+        let mount = slot.get_or_init(|| Mount::new(host));
+
+        let departure: &'static Departure = Box::leak(Box::new(Departure::new(mount, options.save_timeout)));
+        let adapter = Adapter { server: mount, departure, has_xattrs: options.xattrs };
+        let (connection, session) = Connection::open(transport, setting.restrictions, adapter)?;
+        let superblock = connection.superblock(session.as_fd().try_clone_to_owned()?);
+        mount.host().connect(&session, OwnCalls::new(path.to_owned(), superblock))?;
+        let profile = Profile {
+            terms: terms(options, cluster, &setting.view, setting.restrictions),
+            cluster: cluster.id,
+            options: options.made_absolute()?,
+            can_accept_losses: setting.can_accept_losses,
+        };
+        control::serve(connection.device(), mount.host().driver.clone(), ledger, profile)?;
+        if !options.no_follow
+            && let Err(error) = mount.host().placement.start(mount.host().device().as_fd())
+        {
+            warn!(%error, "cannot follow programs to their cores, so each request will be slower");
+        }
+        thread::Builder::new().name("session".into()).spawn(move || on_end(session.run()))?;
+        let proof = mount.host().own_calls().prove(connection.root());
+        proof.context("cannot use open_by_handle_at, without which the kernel's caches could be stale")?;
+        Ok(Service { mount, departure, ledger, connection, packs, transport, synchronous, caveat })
+    }
+}
+
+pub(crate) fn default_label(path: &Path) -> String {
+    format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), path.display())
+}
+
+/// What programs could tell two mounts apart by.
+pub(crate) fn terms(options: &Options, cluster: &Cluster, view: &View, restrictions: Restrictions) -> String {
+    let subdir = view.subdir().unwrap_or("".as_ref()).display();
+    let switches =
+        restrictions.options().into_iter().chain([("sync", options.sync), ("xattrs", options.xattrs)]);
+    let given: String = switches.filter(|switch| switch.1).flat_map(|switch| [",", switch.0]).collect();
+    format!("cluster={},subdir=/{subdir}{given}", cluster.id)
+}
+
+fn configure(options: &Options, cluster: &Cluster, label: &str, synchronous: bool) -> Config {
+    let label = &label[..label.floor_char_boundary(deputy_proto::MAX_LABEL_BYTES)];
+    let config = Config {
+        synchronous,
+        has_kernel: true,
+        max_resident_bytes: cluster.small_write_bytes,
+        ..Config::new(cluster.shards, cluster.server_ids(), label.to_owned())
+    };
+    match options.hold_records.map(u32::from) {
+        Some(held) => Config {
+            batch_records: held,
+            min_backlog_records: 2 * held,
+            linger: Duration::from_secs(60),
+            ..config
+        },
+        None => config,
+    }
+}
+
+fn dialer(options: &Options, cluster: &Cluster) -> Result<Dialer> {
+    let path = options.credentials.clone().unwrap_or(cluster.client_credentials());
+    let credentials = Credentials::load(&path)?;
+    let role = credentials.role();
+    ensure!(role == Role::Client, "{}: these credentials are for {role}, not a client", path.display());
+    let mut dialer = Dialer::new(&credentials, new_servers::addresses(cluster), cluster.added_round_trip)?;
+    dialer.follow(new_servers::watch(options.cluster.clone(), cluster)?);
+    Ok(dialer)
+}
+
+fn heed(mount: &OnceLock<Mount>, setting: &Setting, ledger: &Ledger, notice: Notice) {
+    let view = &setting.view;
+    match notice {
+        Notice::Purge(purge) => mount.wait().begin_purge(purge),
+        Notice::PurgeOver { ino } => mount.wait().end_purge(ino),
+        Notice::DescriptorFailed { ino } => {
+            warn!(%ino, "another mount wrote or mapped a file while this one was silent; descriptors that run or map it fail");
+        }
+        Notice::Evicted { shard, loss } => match loss {
+            None => warn!(%shard, "evicted; no change was lost"),
+            Some(loss) => error!(
+                %shard,
+                lost_records = loss.changes,
+                lost_locks = loss.locks,
+                paths = ?Vec::from_iter(loss.paths.iter().map(|path| view.local_path(path))),
+                "evicted; locks or unsaved changes are lost{}",
+                setting.advice_after_loss()
+            ),
+        },
+        Notice::Losses(losses) => {
+            ledger.describe(&losses);
+            if losses.is_open() {
+                (setting.on_loss)();
+            }
+        }
+        Notice::Refused { server, refusal } => error!(%server, %refusal, "a server refused this mount"),
+    }
+}
