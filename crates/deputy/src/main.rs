@@ -159,7 +159,7 @@ impl Command {
                 memory::keep_for_reuse();
                 deputy_bench::run(args)
             }
-            Command::Check(args) => deputy_check::run(args),
+            Command::Check(args) => deputy_check::run(args, deputy_mount::job::prepare_for_mounts),
             Command::Completions { shell } => {
                 // Not straight to the output: the generator panics if a write fails.
                 let mut script = Vec::new();

@@ -42,11 +42,12 @@ struct JudgeArgs {
     show: Option<String>,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+/// `prepare_for_mounts` sees to it that `syncfs` reaches the mounts of a whole run, on any kernel.
+pub fn run(args: Args, prepare_for_mounts: fn() -> std::io::Result<()>) -> anyhow::Result<()> {
     match args.part {
         Some(Part::Record(args)) => record(args),
         Some(Part::Judge(args)) => judge_records(&args),
-        None => test_run::run(&args.test_run),
+        None => test_run::run(&args.test_run, prepare_for_mounts),
     }
 }
 

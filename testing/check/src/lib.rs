@@ -6,9 +6,12 @@
 //! - [`load`] makes system calls on a mount and writes down every answer;
 //! - [`faults`] harms a [`rig`], a cluster on one machine in which anything can be made to fail;
 //! - [`judge`] holds the records against the promises.
+//!
+//! A whole run also has [`jobs`] under `deputy run`, which are judged apart.
 
 mod command;
 mod faults;
+mod jobs;
 mod judge;
 mod load;
 mod record;

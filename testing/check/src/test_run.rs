@@ -13,6 +13,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::faults::{Injector, StormKind, Storms};
+use crate::jobs::Jobs;
 use crate::judge::{History, Verdict, judge};
 use crate::load::{Cues, Plan, ROUND, start_actor};
 use crate::record::{Actor, Clock, Role, SECOND, Time, Worker, write_faults};
@@ -67,11 +68,12 @@ struct TestRun {
     failures: Vec<String>,
 }
 
-pub(crate) fn run(args: &RunArgs) -> anyhow::Result<()> {
+pub(crate) fn run(args: &RunArgs, prepare_for_mounts: fn() -> std::io::Result<()>) -> anyhow::Result<()> {
     ensure!(
         rustix::process::geteuid().is_root(),
         "only root can make the mounts, disks and networks of a check"
     );
+    prepare_for_mounts().context("cannot have syncfs reach the mounts")?;
     let dir = new_directory(args.dir.as_deref().context("no directory was given")?)?;
     let report = Report::create(&dir)?;
     report.keep_panics();
@@ -147,10 +149,12 @@ impl TestRun {
         self.prepare()?;
         self.start_actors(Plan::roles)?;
         self.wait_until_actors_have_begun()?;
+        let mut jobs = Jobs::start(&self.rig, &self.plan, self.clock);
         self.weather(storms)?;
         self.report.say("Healing everything");
         self.injector.heal_everything(&mut self.rig)?;
         self.wait_for_actors()?;
+        jobs.wait(LONGEST_HANG)?;
         self.rig.wait_until_serving()?;
 
         self.report.say("Cutting all power, then reading everything back");
@@ -158,6 +162,9 @@ impl TestRun {
         self.rig.wait_until_serving()?;
         self.start_actors(|_, _| &[Role::Auditor])?;
         self.wait_for_actors()?;
+        let (summary, violations) = jobs.judge(&self.rig.mountpoint(2), &self.injector.log);
+        self.report.say(summary);
+        self.failures.extend(violations);
         let (is_sound, findings) = self.rig.operator.fsck()?;
         ensure!(is_sound, "fsck:\n{findings}");
         self.report.say(self.rig.store.look_at_shared_packs());
@@ -169,7 +176,7 @@ impl TestRun {
     fn prepare(&mut self) -> anyhow::Result<()> {
         let (plan, mountpoint) = (self.plan.clone(), self.rig.mountpoint(0));
         let (done, result) = std::sync::mpsc::channel();
-        thread::spawn(move || done.send(plan.prepare(&mountpoint)));
+        thread::spawn(move || done.send(Jobs::prepare(&mountpoint).and_then(|()| plan.prepare(&mountpoint))));
         result.recv_timeout(LONGEST_HANG).context("the first mkdir and syncfs hang")?
     }
 

@@ -90,6 +90,23 @@ impl Size {
     }
 }
 
+/// Where a mount runs, for starting jobs there.
+pub(crate) struct Machine {
+    pub mountpoint: PathBuf,
+    pub jobs_log: PathBuf,
+    namespace: PathBuf,
+    deputy: PathBuf,
+}
+
+impl Machine {
+    /// It ends with the thread that starts it.
+    pub(crate) fn deputy(&self) -> Command {
+        let mut command = network::enter(&self.namespace);
+        command.args(["setpriv", "--pdeathsig", "KILL"]).arg(&self.deputy).process_group(0);
+        command
+    }
+}
+
 /// Nodes end with the thread that started them, so one thread must own the rig for its whole life.
 pub(crate) struct Rig {
     pub size: Size,
@@ -184,6 +201,15 @@ impl Rig {
 
     pub(crate) fn mountpoint(&self, number: u16) -> PathBuf {
         mountpoint(&self.dir, number)
+    }
+
+    pub(crate) fn machine(&self, number: u16) -> Machine {
+        Machine {
+            mountpoint: self.mountpoint(number),
+            jobs_log: self.dir.join(format!("log/jobs-{number}.log")),
+            namespace: self.network.namespace(Some(Node::Mount(number))),
+            deputy: self.operator.deputy.clone(),
+        }
     }
 
     pub(crate) fn log(&self, node: Node) -> PathBuf {
