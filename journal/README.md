@@ -36,6 +36,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Locks that one mount uses are its own](locks.md), and waiters are woken in order
 - [Taking back half a batch](whole-batches.md)
 - [A client's parts, and waking a call by what it waits for](client-parts.md)
+- [Taking the shard's leader apart](leader-parts.md), and what one core for each server still needs
 - [The farm's speed](farm-speed.md)
 
 **Replication**
