@@ -48,4 +48,4 @@ That notices three of the five, and a test fails for `Crowd`. Nothing noticed `G
 ## The distant holder that pauses
 
 No rule here mends it. In its test the mount becomes distant just as it is asked, and its answer arrives after 2.9 s. Until then the shard gets from it what it would from a dead one, which may cost a reader 2.5 s.
-A mount that is *known* to be far could be given its round trip on top, but two dead ones would then cost over 7 s. So it is among the limits, with the daemon that gets no processor.
+A mount that is *known* to be far could be given its round trip on top, but two dead ones would then cost over 7 s. So it stays a known issue, with the daemon that gets no processor.

@@ -318,7 +318,7 @@ fn a_holder_that_is_cut_off_for_under_two_seconds_as_it_is_asked_keeps_its_work(
 
 /// The shard hears nothing for the pause and the round trip together, as it would of a dead holder.
 #[test]
-#[should_panic(expected = "limit: distance comes out of the patience")]
+#[should_panic(expected = "known issue: distance comes out of the patience")]
 fn a_distant_holder_that_pauses_for_under_two_seconds_as_it_is_asked_keeps_its_work() {
     let mut farm = Farm::new(1, 1, Duration::ZERO);
     let holder = farm.holders[0];
@@ -332,7 +332,7 @@ fn a_distant_holder_that_pauses_for_under_two_seconds_as_it_is_asked_keeps_its_w
     let mut world = farm.end_within(walk, RECALL_TIMEOUT).world;
     let synced = syncfs(&mut world, holder);
     world.audit();
-    assert!(synced.is_ok(), "limit: distance comes out of the patience");
+    assert!(synced.is_ok(), "known issue: distance comes out of the patience");
 }
 
 /// The first stall begins at that `moment` of the recall.
@@ -373,7 +373,7 @@ fn so_it_does_if_two_leaders_stall_earlier_or_for_longer() {
 
 /// The shard hears nothing for a whole patience, as it would of a dead holder.
 #[test]
-#[should_panic(expected = "limit: a starved daemon is evicted")]
+#[should_panic(expected = "known issue: a starved daemon is evicted")]
 fn a_holder_whose_daemon_gets_no_processor_for_three_seconds_keeps_its_work() {
     let mut farm = Farm::new(1, 2, Duration::ZERO);
     let holder = farm.holders[0];
@@ -385,5 +385,5 @@ fn a_holder_whose_daemon_gets_no_processor_for_three_seconds_keeps_its_work() {
     let mut world = farm.end_within(walk, RECALL_TIMEOUT).world;
     let synced = syncfs(&mut world, holder);
     world.audit();
-    assert!(synced.is_ok(), "limit: a starved daemon is evicted");
+    assert!(synced.is_ok(), "known issue: a starved daemon is evicted");
 }
