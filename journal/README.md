@@ -41,6 +41,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 **Replication**
 - [A starting replica asks first](start-up-rule.md)
+- [An override goes on with one copy](one-copy-goes-on.md)
 - [Marks and tickets are written once](marks-are-written-once.md)
 - [A dead server loses its vote](dead-voters.md)
 - [A leader that no client reaches](unreachable-leader.md)
@@ -110,7 +111,7 @@ Each says how it showed, its cause, its fix, its test and what the fix cost. The
 - [A crash leaked log files for good (P5)](bug-crash-leaks-log-files.md)
 - [After another mount's cut, a synced write can be saved as zeros (open)](bug-cut-zeroes-a-later-write.md)
 - [Two lying clients could make a cycle within one shard](bug-cycle-beside-a-prepared-move.md)
-- [Names that an override leaves dangling can't be removed (open)](bug-dangling-names-after-an-override.md)
+- [Names that an override leaves dangling could not be removed](bug-dangling-names-after-an-override.md)
 - [H5: one dead link between two servers left transactions in doubt](bug-dead-link-leaves-transactions-in-doubt.md)
 - [A leader that heard no client was replaced late](bug-deaf-leader-is-replaced-late.md)
 - [Open directories exhaust the mount's memory](bug-descriptors-exhaust-the-mount.md)

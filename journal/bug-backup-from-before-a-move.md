@@ -9,3 +9,5 @@
 **Tests.** `old_members::a_backup_from_before_a_move_goes_on_with_the_servers_that_it_led_to`, `it_does_so_whoever_restarts_meanwhile`, `a_blank_newcomer_is_not_left_waiting`. Earlier tests restored old disks only where nobody who knew of the move answered.
 
 **Cost.** Most of the servers that the move led to must run, if only with empty disks. Before, most of the backup's could do, if they were still members.
+
+**Since then,** [one rule](one-copy-goes-on.md) has changed much of this.

@@ -1,4 +1,4 @@
-# Names that an override leaves dangling can't be removed (open)
+# Names that an override leaves dangling could not be removed
 
 **How it showed.** Found by a tester of the operator's tools. An override took one shard back. Names on other shards pointed to inodes that it had lost. `ls -l` and `rm -rf` gave `ESTALE` there for good, and `fsck` kept failing.
 
@@ -13,6 +13,11 @@
 
 Only `fsck` sees all shards, so a cure belongs there, with the orphans and link counts that such an override leaves too.
 
-**The way round it.** Rename the parent aside.
+**Fix.** `deputy fsck --repair` has the shard that should hold the inode log a blank one under the same number, with as many links as names were found. For a directory that is whole on another shard it logs the forwarding note instead.
+Nobody holds a right on an inode that is not there, so nothing is recalled, and from then on every call works as on any other file. Applying replaces nothing, and refuses a number that could still be issued.
 
-**Test.** `recovery::a_name_can_be_removed_after_an_override_has_given_up_its_inode`, which is expected to fail.
+**Weighed.** Dropping the name, as `e2fsck` does, changes a directory that mounts may hold, so it would take a client with rights. Repairing at every override would put an empty file where a loud error was, unasked.
+
+**Test.** `recovery::a_name_can_be_removed_after_an_override_has_given_up_its_inode`.
+
+**What is left.** Orphans, wrong link counts and a directory that is on two shards are only reported.

@@ -26,3 +26,5 @@ Now all copies are read at once, and then all the others. Test: `gateway::the_ma
 
 **Weighed, and not built.** A write at each start brings back the cold start that hangs with the store's writes, and does nothing for servers that stay down.
 Two objects in turn outlast the late writes of one outage, but not of two. With new names alone, a listing that shows neither passes for no marks at all.
+
+**Since then,** [each write has a name of its own](marks-are-written-once.md), and the copies are gone.

@@ -30,3 +30,5 @@ So they do if the first start issued them faster than that, averaged until the s
 
 With the same disks, store and clock, the two starts have the same inputs, so no rule is sure to tell them apart. Chance would only make it rarer, and the second start may then draw the lower place, and grow into the first's ids later.
 Whole eras by chance or by the date are too dear as well: there are 65,536, and odds of 1 in 1,000 would leave 130 cold starts.
+
+**Since then,** [one rule](one-copy-goes-on.md) has changed much of this.

@@ -17,3 +17,5 @@
 That choice is no longer silent. `deputy override` sees all servers, so it refuses while such a copy is longer than every member's, and names the server. To give the copy up, the operator stops that server.
 Test: `servers::an_override_is_refused_while_a_server_that_the_shard_has_left_has_the_best_copy`.
 A status has no term for the last entry, so only lengths are compared. The kept disk of a history that was given up earlier can cause a needless refusal, and a member with a longer log of such a history can hide the copy.
+
+**Since then,** [one rule](one-copy-goes-on.md) has changed much of this.

@@ -18,3 +18,5 @@ If a move has brought two learners and the first is dead too, it must be started
 
 **What is left.** An override of *restored* disks passes over whoever holds the real ones. Those may be [a majority that runs](bug-passed-over-majority-goes-on.md).
 Overriding whoever asks for a stand-in, across random partitions of five, lost nothing (`stand_ins_among_five_...`).
+
+**Since then,** [one rule](one-copy-goes-on.md) has changed much of this.

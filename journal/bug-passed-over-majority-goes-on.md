@@ -23,3 +23,5 @@ Until it has them, for 3 s at most, it applies nothing as a leader (`replica/src
 
 *Without the store, it can't be mended.* Take a run in which the store is away, and three old servers that are no members are down. Small syncs must then be confirmed. In a second run the store and those three are only cut off, and they are overridden.
 The majority gets the same inputs in both, so it confirms in both. Nor can the other side refuse, since to it that majority looks just like one that is gone for good, which is what an override is for.
+
+**Since then,** [one rule](one-copy-goes-on.md) has changed much of this.

@@ -18,3 +18,5 @@ server that has been silent for 3 s, so it says that it must hear from that one.
 **Cost.** `status` has a new reason on the wire. If one of the two restarts in the second or so before the promotion, the override must be given again. If the voter's disk goes back in that second, the shard waits although the learner has everything.
 
 **A danger that the fix brought.** With more than one learner, both voters could be overridden apart, and [both led](bug-overrides-give-two-leaders.md).
+
+**Since then,** [one rule](one-copy-goes-on.md) has changed much of this.

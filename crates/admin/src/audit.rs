@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use deputy_fsck::{Entry, Violation, join};
 use deputy_proto::{ServerId, ShardId};
-use deputy_shard::{AuditId, Mark};
+use deputy_shard::{AuditId, Mark, Repair};
 
 use crate::{Admin, AdminError, Audit, Call, Declined, Examination, LeaderCall, ReplicaReport, ServerReport};
 
@@ -25,6 +25,7 @@ pub struct Findings {
     pub unsettled: usize,
     pub violations: Vec<Violation>,
     pub victims: Vec<Entry>,
+    pub repairs: Vec<(ShardId, Repair)>,
     /// Replicas that were not compared, and why.
     pub absent: Vec<(ShardId, AdminError)>,
 }
@@ -91,7 +92,7 @@ impl Admin {
         let verdict = join(&summaries);
         findings.violations.extend(verdict.violations);
         findings.replicas -= findings.absent.len() as u64;
-        Ok(Findings { unsettled: verdict.unsettled, ..findings })
+        Ok(Findings { unsettled: verdict.unsettled, repairs: verdict.repairs, ..findings })
     }
 }
 

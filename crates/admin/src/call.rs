@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use deputy_fsck::{Entry, Summary, Violation};
 use deputy_net::Roster;
 use deputy_proto::{Ino, Mode, Name, ServerId, SessionId, ShardId, Span};
-use deputy_shard::{AuditId, Mark};
+use deputy_replica::{Order, Position};
+use deputy_shard::{AuditId, Mark, Repair};
 use serde::{Deserialize, Serialize};
 
 pub const MAX_CALL_BYTES: usize = 1 << 20;
@@ -18,8 +19,10 @@ pub enum Call {
     Status,
     /// `()`, once the roster is on this server's disk or is known to be no news. The server passes it on.
     Adopt(Roster),
-    /// `bool`: whether the replica was waiting for its peers, and now goes on without them.
-    Override(ShardId),
+    /// The override's [`Mark`](deputy_replica::Mark), once the store has it. A repeat only takes a later era.
+    RecordOverride { shard: ShardId, known: deputy_replica::Mark, kept: Position },
+    /// `bool`: whether the replica has taken this step just now.
+    Override(ShardId, Order),
     /// Answered only by the shard's leader.
     Leader(ShardId, LeaderCall),
     /// [`ServerReport`], which may take minutes. A repeat finds the snapshots taken.
@@ -46,6 +49,8 @@ pub enum LeaderCall {
     Place(Vec<ServerId>),
     /// `()`. Puts a mark in the log and, if it is an audit's first, waits until it is applied.
     Mark(AuditId, Mark),
+    /// `()`. Puts it in the log. Only a later audit shows that it has been applied.
+    Repair(Repair),
 }
 
 /// Asks each server about the shards that it holds, as they were at the audit's second mark.

@@ -259,7 +259,7 @@ impl ReplicaHealth {
 /// `None` if nobody has to do anything.
 pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
     Some(match waiting {
-        Waiting::CatchingUp { .. } | Waiting::Fetching { .. } => return None,
+        Waiting::CatchingUp { .. } | Waiting::Fetching { .. } | Waiting::Majority => return None,
         Waiting::Notice => {
             "This ends by itself in 15 s and half a recall timeout, if the object store takes a small write"
         }
@@ -273,6 +273,8 @@ pub(crate) fn advice(waiting: &Waiting) -> Option<&'static str> {
         Waiting::Store => {
             "Bring the object store back; it may be full. If only an object in its marks/ can't be read: deputy override"
         }
+        Waiting::Era(_) => "Let the object store take a deletion or a small write; it may be full",
+        Waiting::Unfinished => "Run deputy override again",
         Waiting::Unformed => {
             "Check that the disks are mounted, and start the other servers. Only a new cluster takes --form"
         }

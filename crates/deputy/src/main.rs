@@ -102,7 +102,7 @@ enum Command {
     ReplaceServer(servers::ReplaceArgs),
     /// Move a server's shards to the others, and take it out
     RemoveServer(servers::RemoveArgs),
-    /// Let shards go on without a server that they are waiting to hear from
+    /// Let shards that would wait for good go on with a copy that is left
     Override(overrule::Args),
     /// Measure a cluster under the load of many sessions, with every answer checked
     Bench(deputy_bench::Args),

@@ -5,6 +5,7 @@
 
 mod ancestry;
 mod join;
+mod repairs;
 mod summary;
 mod tally;
 mod violation;

@@ -109,7 +109,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         hosts.push(Host::start(&dir, identity, SERVERS.to_vec(), Limits::default(), |_| pump.clone(), sink)?);
     }
     for host in &hosts {
-        host.handles().iter().for_each(|handle| handle.with(|replica| replica.on_mark(Default::default())));
+        host.handles().iter().for_each(|handle| handle.with(|replica| replica.do_without_a_store()));
     }
     let handles = HANDLES.get_or_init(|| hosts.iter().map(|host| host.handles().to_vec()).collect());
 

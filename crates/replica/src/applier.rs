@@ -24,7 +24,7 @@ pub(crate) struct Applier<M: Machine> {
     /// The committed entries that follow `applied`. The next round applies them.
     committed: Vec<Entry>,
     applied: Position,
-    /// The membership as of `applied`, which is the one that Raft goes by, but for an [opening](crate::opening).
+    /// The membership as of `applied`, which is the one that Raft goes by.
     members: Membership,
     cuts: Vec<Cut>,
     /// The entry after `applied` could not be applied, so no later one may be.
@@ -201,6 +201,10 @@ impl<M: Machine> Applier<M> {
         if !self.has_failed {
             self.committed.extend(entries);
         }
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.has_failed
     }
 
     pub(crate) fn has_panicked(&self) -> bool {

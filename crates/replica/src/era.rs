@@ -44,7 +44,7 @@ pub struct Mark {
     pub overrides: u64,
     /// No id of any later era has been issued.
     pub era: u64,
-    /// No later era has been begun. A cold start begins this one, so its server first sees that it has just been raised.
+    /// No later era has been begun. A cold start has this raised, and then begins that era.
     pub begun: u64,
     /// The number of the latest override that is known to have given up a committed entry.
     pub setback: u64,
@@ -84,9 +84,24 @@ impl Mark {
         overrides.max(era).max(begun) <= MAX_MARKED_ERA
     }
 
-    pub(crate) fn after_override(self) -> Mark {
-        let era = self.era.max(self.begun) + SKIPPED_BY_OVERRIDE;
-        Mark { overrides: self.overrides + 1, era, begun: era, ..self }
+    /// That of an override which goes on from the entry at `kept`. It begins past all that this shows to have been reached.
+    #[must_use]
+    pub fn after_override(self, kept: Position) -> Mark {
+        let (era, overrides) = (self.era.max(self.begun) + SKIPPED_BY_OVERRIDE, self.overrides + 1);
+        let setback = if self.commit > kept { overrides } else { self.setback };
+        Mark { overrides, era, begun: era, setback, ..self }
+    }
+
+    /// Whether this override's mark allows for all that is `known`, if it goes on from `kept`.
+    pub(crate) fn is_override_of(&self, known: Mark, kept: Position) -> bool {
+        known.first_term() <= self.first_term()
+            && known.commit.term < self.first_term()
+            && (known.commit <= kept || self.setback == self.overrides)
+    }
+
+    /// The era that a cold start must have recorded, if this is the first that it has read, and its disks would have it take `term`.
+    pub(crate) fn cold_era(&self, term: u64) -> u64 {
+        era(term).max(self.begun + 1).min(MAX_MARKED_ERA)
     }
 
     /// The term in which a cold start joins, if its disks alone would have it take `term`.

@@ -11,9 +11,10 @@
 //! | Part | What it owns |
 //! |---|---|
 //! | `recovery` | Whether the replica may vote and campaign yet, by `start_up_rule`, and in which `era` |
+//! | `overriding` | The operator's choice of a copy to go on with, where that rule would wait for good |
 //! | `notice`, `thaw` | For how long the store has shown an override to those whom it passed over; whether this replica may have slept through that |
 //! | `peers` | Which incarnation of each peer is the present one, by their `succession`, and what it has reported |
-//! | `raft_adapter` | Raft itself, and the log in memory. `admission` guards it, and a `stand_in` changes who counts in it |
+//! | `raft_adapter` | Raft itself, and the log in memory. `admission` guards it |
 //! | `writes` | The hard state, unsynced writes, and the messages that wait for them |
 //! | `applier` | The state machine, and how far it has applied the log |
 //! | `election`, `leadership` | When to campaign; when to transfer leadership or change the membership |
@@ -40,7 +41,7 @@ mod membership;
 mod memory_disk;
 mod message;
 mod notice;
-mod opening;
+mod overriding;
 mod panics;
 mod peers;
 mod placement;
@@ -49,7 +50,6 @@ mod raft_message;
 mod recovery;
 mod replica;
 mod shard;
-mod stand_in;
 mod start_up_rule;
 mod status;
 mod storage;
@@ -70,6 +70,7 @@ pub use machine::Machine;
 pub use membership::Membership;
 pub use memory_disk::MemoryDisk;
 pub use message::PeerMessage;
+pub use overriding::{Choice, Order, Override, Refusal, Servers, Survey};
 pub use panics::is_panic_contained;
 pub use placement::{initial_placement, rebalance};
 pub use replica::{Action, PlaceError, Replica};

@@ -76,10 +76,34 @@ impl Membership {
         self.voters.len() > 2 && (self.voters.len() - 1) / 2 >= self.placement.len() / 2
     }
 
-    /// The only learner that may [stand in](crate::stand_in) for a voter.
+    /// The learner with which an override would go on, if half of the voters were gone.
     pub(crate) fn understudy(&self) -> Option<ServerId> {
         let first = self.learners.iter().copied().find(|learner| self.placement.contains(learner));
         first.filter(|_| self.voters.len().is_multiple_of(2) && !self.can_spare_a_voter())
+    }
+
+    /// The first of an override's era, in which the others are to catch up with `voter`.
+    pub(crate) fn of_one(voter: ServerId, version: u64, placement: Vec<ServerId>) -> Membership {
+        let learners = placement.iter().copied().filter(|server| *server != voter).collect();
+        Membership { era: 0, version, voters: vec![voter], learners, placement }
+    }
+
+    /// Whether `counts` holds for most servers of the placement.
+    pub(crate) fn is_mostly(&self, counts: impl Fn(ServerId) -> bool) -> bool {
+        2 * self.placement.iter().filter(|server| counts(**server)).count() > self.placement.len()
+    }
+
+    /// Whether most of the placement vote, and a quorum is as many.
+    pub(crate) fn has_full_quorum(&self) -> bool {
+        self.is_mostly(|server| self.voters.contains(&server)) && self.majority() > self.placement.len() / 2
+    }
+
+    /// If most of the placement vote but a quorum is fewer, as with three of five: the same with one more, running or not.
+    pub(crate) fn with_a_full_quorum(&self) -> Option<Membership> {
+        let is_short = self.is_mostly(|server| self.voters.contains(&server)) && !self.has_full_quorum();
+        let (&promoted, learners) = self.learners.split_first().filter(|_| is_short)?;
+        let voters = [&self.voters[..], &[promoted]].concat();
+        Some(Membership { version: self.version + 1, voters, learners: learners.to_vec(), ..self.clone() })
     }
 
     pub(crate) fn placed(&self, placement: Vec<ServerId>) -> Membership {

@@ -15,9 +15,7 @@ use crate::config::Config;
 use crate::entry::{Entry, Payload, Position};
 use crate::log::Log;
 use crate::membership::Membership;
-use crate::opening::opening;
 use crate::raft_message::{Outgoing, RaftMessage};
-use crate::stand_in::StandIn;
 use crate::storage::HardState;
 
 const HEARTBEAT_TICKS: u64 = 2;
@@ -34,9 +32,6 @@ pub(crate) struct Raft {
     node: RawNode<Storage>,
     /// The last membership that was applied.
     applied: Membership,
-    /// The one that counts instead, [after an override](crate::opening).
-    known: Option<Membership>,
-    stand_in: Option<StandIn>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,7 +116,7 @@ impl Raft {
         let storage = Storage::new(RaftState::new(hard_state, conf_state), Log::new(base, entries));
         let node = RawNode::new(&raft_config, storage, &slog::Logger::root(slog::Discard, slog::o!()));
         let node = node.expect("a valid configuration");
-        Raft { server: config.server, node, applied: members.clone(), known: None, stand_in: None }
+        Raft { server: config.server, node, applied: members.clone() }
     }
 
     // Elections
@@ -186,22 +181,16 @@ impl Raft {
     /// Begins with a pre-vote.
     pub(crate) fn campaign(&mut self) {
         self.node.raft.election_elapsed = 0;
-        self.while_it_may_win(|node| node.campaign().expect("a campaign is never refused"));
+        self.node.campaign().expect("a campaign is never refused");
     }
 
-    /// The library opens a term with an empty entry. An [`opening`] takes its place before anybody has seen that.
-    fn while_it_may_win(&mut self, act: impl FnOnce(&mut RawNode<Storage>)) {
-        let was_leader = self.is_leader();
-        act(&mut self.node);
-        let Some(known) = self.known.as_ref().filter(|_| self.is_leader() && !was_leader) else { return };
-        let logged = self.log().memberships().filter(|later| later.version > self.applied.version);
-        let logged = Vec::from_iter([&self.applied].into_iter().chain(logged));
-        if let Some(members) = opening(self.server, self.is_voter(), known, &logged) {
-            let entry = Entry { position: self.last(), payload: Payload::Members(members.into()) };
-            let raft = &mut self.node.raft;
-            raft.pending_conf_index = raft.raft_log.append(&[entry_into_raft(entry)]);
-            raft.msgs.retain(|message| message.msg_type != MessageType::MsgAppend);
-        }
+    /// Ends the log with `members` in `term`, and takes all of it for committed. Only an override may do that.
+    pub(crate) fn decree(&mut self, term: u64, members: Membership) {
+        self.rejoin(term);
+        let position = Position { term, index: self.last().index + 1 };
+        let entry = Entry { position, payload: Payload::Members(members.into()) };
+        self.node.raft.raft_log.append(&[entry_into_raft(entry)]);
+        self.commit_to(position.index);
     }
 
     pub(crate) fn step_down(&mut self) {
@@ -297,44 +286,12 @@ impl Raft {
         proposed.expect("a leader that is not transferring takes every proposal");
     }
 
-    pub(crate) fn apply_members(&mut self, new: &Membership) {
-        let before = self.counted();
-        self.stand_in.take_if(|stand_in| stand_in.is_ended_by(new));
-        self.applied = new.clone();
-        self.change_members(&before);
-    }
-
-    /// While this is `Some`, it is in force, whatever has been applied.
-    pub(crate) fn set_known_members(&mut self, known: Option<&Membership>) {
-        if self.known.as_ref() != known {
-            let before = self.counted();
-            self.known = known.cloned();
-            self.change_members(&before);
-        }
-    }
-
     pub(crate) fn members(&self) -> &Membership {
-        self.known.as_ref().unwrap_or(&self.applied)
+        &self.applied
     }
 
-    pub(crate) fn stand_in(&self) -> Option<StandIn> {
-        self.stand_in
-    }
-
-    pub(crate) fn set_stand_in(&mut self, stand_in: StandIn) {
-        let before = self.counted();
-        self.stand_in = Some(stand_in);
-        self.change_members(&before);
-    }
-
-    /// Whose votes and acknowledgements count.
-    fn counted(&self) -> Membership {
-        let members = self.members();
-        self.stand_in.and_then(|stand_in| stand_in.applied_to(members)).unwrap_or_else(|| members.clone())
-    }
-
-    fn change_members(&mut self, old: &Membership) {
-        let new = self.counted();
+    pub(crate) fn apply_members(&mut self, new: &Membership) {
+        let old = std::mem::replace(&mut self.applied, new.clone());
         let voters = new.voters.iter().filter(|server| !old.voters.contains(server));
         let learners = new.learners.iter().filter(|server| !old.learners.contains(server));
         let removed = old.members().filter(|server| !new.contains(*server));
@@ -407,8 +364,7 @@ impl Raft {
     /// `message` must be well formed.
     pub(crate) fn step(&mut self, from: ServerId, term: u64, message: RaftMessage) {
         // The only refusal is of a reply from a server that is no longer a member.
-        let message = message_into_raft(message, from, self.server, term);
-        self.while_it_may_win(|node| _ = node.step(message));
+        _ = self.node.step(message_into_raft(message, from, self.server, term));
         // In raft 0.7, a late rejection can pull the next index down to one that is already matched.
         if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(from)) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);

@@ -1,6 +1,6 @@
 //! How far a replica takes part in Raft, from its start until it has caught up or left.
 //!
-//! A replica votes only after [`crate::start_up_rule`] has let it, or an operator has. It campaigns only once its synced
+//! A replica votes only after [`crate::start_up_rule`] has let it, or an override has chosen its copy. It campaigns only once its synced
 //! log has reached the floor.
 
 use std::collections::BTreeSet;
@@ -46,16 +46,13 @@ pub(crate) enum Phase {
 pub(crate) struct Recovery {
     server: ServerId,
     phase: Phase,
-    /// The operator has accepted the loss of whatever the replicas that answer don't hold.
-    is_overridden: bool,
-    /// A learner had more than the voters then, so its log counts and it may be elected.
-    heeds_learners: bool,
     /// Why it has stopped. With this it never joins again.
     failure: Option<Waiting>,
     /// What the object store has said since the start.
     mark: Option<Mark>,
-    /// It has said all that it has.
-    is_mark_whole: bool,
+    /// The same, when it first said all that it has.
+    first_whole_mark: Option<Mark>,
+    has_store: bool,
     /// The latest entry that it knows was committed, among those that the hard state leaves out.
     evidence: Position,
     /// The term in which to join if it is a cold start. It is fixed before the others can have gone on, so that all choose the same.
@@ -66,15 +63,14 @@ pub(crate) struct Recovery {
 
 impl Recovery {
     pub(crate) fn new(server: ServerId) -> Recovery {
-        let (is_overridden, failure, mark, is_mark_whole, evidence, cold_term, heard_at) = Default::default();
+        let (failure, mark, first_whole_mark, evidence, cold_term, heard_at) = Default::default();
         Recovery {
             server,
             phase: Phase::AwaitingPeers,
-            is_overridden,
-            heeds_learners: false,
             failure,
             mark,
-            is_mark_whole,
+            first_whole_mark,
+            has_store: true,
             evidence,
             cold_term,
             heard_at,
@@ -93,15 +89,17 @@ impl Recovery {
     }
 
     pub(crate) fn on_mark(&mut self, mark: Mark, is_whole: bool) {
-        self.is_mark_whole |= is_whole;
         self.mark = Some(mark.join(self.mark.unwrap_or_default()));
+        self.first_whole_mark = self.first_whole_mark.or(self.mark.filter(|_| is_whole));
         self.note_commit(mark.commit);
     }
 
+    pub(crate) fn do_without_a_store(&mut self) {
+        self.has_store = false;
+    }
+
     pub(crate) fn note_commit(&mut self, commit: Position) {
-        if !self.is_overridden {
-            self.evidence = self.evidence.max(commit);
-        }
+        self.evidence = self.evidence.max(commit);
     }
 
     pub(crate) fn phase(&self) -> Phase {
@@ -115,20 +113,7 @@ impl Recovery {
 
     /// Whether what others know to be committed should still raise its floor.
     pub(crate) fn heeds_reported_commits(&self) -> bool {
-        matches!(self.phase, Phase::AwaitingPeers | Phase::CatchingUp { .. }) && !self.is_overridden
-    }
-
-    pub(crate) fn is_overridden(&self) -> bool {
-        self.is_overridden
-    }
-
-    pub(crate) fn heeds_learners(&self) -> bool {
-        self.heeds_learners
-    }
-
-    /// It has applied an entry since the last override.
-    pub(crate) fn on_gone_on(&mut self) {
-        self.heeds_learners = false;
+        matches!(self.phase, Phase::AwaitingPeers | Phase::CatchingUp { .. })
     }
 
     pub(crate) fn may_vote_for(&self, last: Position) -> bool {
@@ -209,7 +194,7 @@ impl Recovery {
             }
             // The best log may have had a tail that was never synced, and is gone with its holder's crash. But then
             // the reports have changed, and must satisfy the rule again.
-            Phase::CatchingUp { .. } if reports.own.leader.is_none() && self.awaited(reports).is_none() => {
+            Phase::CatchingUp { .. } if reports.own.leader.is_none() && self.unmet(reports).is_none() => {
                 self.set_floor(reports);
                 None
             }
@@ -226,29 +211,21 @@ impl Recovery {
             && reports.others.iter().any(|(_, report)| report.is_current)
     }
 
-    /// Where an override would begin: past all that anybody is known to have reached.
-    pub(crate) fn override_mark(&self, reports: &Reports) -> Mark {
-        let terms = [reports.highest_term(), reports.own.commit.term, self.evidence.term];
-        let known = terms.map(Mark::of_term).into_iter().fold(self.mark.unwrap_or_default(), Mark::join);
-        let mark = known.after_override();
-        let gives_up = self.evidence.max(reports.own.commit) > reports.best_log_of_all();
-        if gives_up { Mark { setback: mark.overrides, ..mark } } else { mark }
+    /// All that anybody is known to have reached.
+    pub(crate) fn known(&self, reports: &Reports) -> Mark {
+        let commit = self.evidence.max(reports.own.commit);
+        let terms = [reports.highest_term(), commit.term].map(Mark::of_term);
+        terms.into_iter().chain(self.mark).fold(Mark { commit, ..Mark::default() }, Mark::join)
     }
 
-    /// Goes on with the best log among `reports`.
-    pub(crate) fn override_rule(&mut self, reports: &Reports) {
-        self.heeds_learners |= reports.has_learner_kept_more(self.evidence);
-        (self.is_overridden, self.evidence) = (true, Position::default());
-        self.set_floor(reports);
-    }
-
-    fn best_log(&self, reports: &Reports) -> Position {
-        if self.heeds_learners { reports.best_log_of_all() } else { reports.best_log() }
+    /// An override has made it the only voter, by the entry at `first`.
+    pub(crate) fn on_chosen(&mut self, first: Position) {
+        (self.phase, self.cold_term) = (Phase::CatchingUp { floor: first }, None);
     }
 
     fn set_floor(&mut self, reports: &Reports) {
         self.phase =
-            Phase::CatchingUp { floor: self.best_log(reports).max(reports.own.commit).max(self.evidence) };
+            Phase::CatchingUp { floor: reports.best_log().max(reports.own.commit).max(self.evidence) };
     }
 
     /// Its log is synced up to `last`. If that reaches the floor, it is current as soon as `make_intact` has succeeded.
@@ -262,43 +239,34 @@ impl Recovery {
     fn unmet(&self, reports: &Reports) -> Option<Waiting> {
         // Then an override has passed over all who answer, and their leader would go on with this replica's help.
         let is_passed_over = overrides(self.evidence.term) > overrides(reports.highest_term());
-        let awaits_store = !self.is_mark_whole && reports.needs_the_store();
+        let awaits_store = self.first_whole_mark.is_none() && reports.needs_the_store();
         // An override ends either wait, so the operator must be told of the worse.
         let is_lost = is_passed_over || awaits_store && self.evidence > reports.best_log();
         (reports.obstacle())
             .or(is_lost.then_some(Waiting::Lost { committed_index: self.evidence.index }))
             .or(awaits_store.then_some(Waiting::Store))
+            .or(self.unrecorded_era(reports).map(Waiting::Era))
     }
 
-    /// The same, unless the operator has waived it.
-    fn awaited(&self, reports: &Reports) -> Option<Waiting> {
-        self.unmet(reports).filter(|_| !self.is_overridden)
-    }
-
-    fn is_needed_as_learner(&self, reports: &Reports) -> bool {
-        !self.heeds_learners
-            && reports.own.leader.is_none()
-            && reports.own.members.learners.contains(&self.server)
-            && reports.are_voters_recovering()
-            && reports.has_learner_kept_more(self.evidence)
+    /// No other start, from these disks or older ones, may begin the same era, and issue the same ids.
+    fn unrecorded_era(&self, reports: &Reports) -> Option<u64> {
+        let term = self.cold_term.filter(|term| *term > 0 && self.has_store && reports.is_cold())?;
+        let recorded = self.mark?.begun;
+        Some(self.first_whole_mark?.cold_era(term)).filter(|era| *era > recorded)
     }
 
     /// Why a member that is not current is not.
     pub(crate) fn obstacle(&self, reports: &Reports) -> Option<Waiting> {
         match self.phase {
             Phase::AwaitingPeers => self.unmet(reports),
-            Phase::CatchingUp { floor } if reports.own.leader.is_none() && floor > self.best_log(reports) => {
-                self.awaited(reports).or(Some(Waiting::Lost { committed_index: floor.index }))
+            Phase::CatchingUp { floor } if reports.own.leader.is_none() && floor > reports.best_log() => {
+                self.unmet(reports).or(Some(Waiting::Lost { committed_index: floor.index }))
             }
             Phase::CatchingUp { floor } => {
                 Some(Waiting::CatchingUp { index: reports.own.last.index, goal: floor.index })
             }
             Phase::Diverged => Some(Waiting::Diverged),
             Phase::Stopped => self.failure.clone(),
-            // An override must reach it too, if it is to be elected.
-            Phase::Current if self.is_needed_as_learner(reports) => {
-                Some(Waiting::Lost { committed_index: self.evidence.max(reports.own.commit).index })
-            }
             Phase::Current | Phase::Spare => None,
         }
     }
@@ -377,6 +345,9 @@ mod tests {
         recovery.on_mark(Mark::default(), false);
         assert_eq!(recovery.review_reports(0, &reports(&others)), None);
         recovery.on_mark(Mark::default(), true);
+        assert_eq!(recovery.review_reports(0, &reports(&others)), None);
+        assert_eq!(recovery.obstacle(&reports(&others)), Some(Waiting::Era(1)));
+        recovery.on_mark(Mark { begun: 1, ..Mark::default() }, true);
         assert_eq!(recovery.review_reports(0, &reports(&others)), Some(term_after_cold_start(5)));
         assert!(recovery.may_vote_for(BEST) && !recovery.may_vote_for(short));
         recovery.on_synced(short, || true);
@@ -394,18 +365,9 @@ mod tests {
         for (tick, others, term) in [(8, &late, 4), (100, &early, term_after_cold_start(4))] {
             let mut recovery = Recovery::new(ServerId(0));
             recovery.on_mark(Mark::default(), true);
+            recovery.on_mark(Mark { begun: 1, ..Mark::default() }, true);
             assert_eq!(recovery.review_reports(5, &heard(&early)), None);
             assert_eq!(recovery.review_reports(tick, &heard(others)), Some(term));
         }
-    }
-
-    #[test]
-    fn an_override_skips_terms_and_ignores_later_news_of_commits() {
-        let mut recovery = Recovery::new(ServerId(0));
-        assert!(recovery.heeds_reported_commits());
-        let others = [report(4, BEST)];
-        assert_eq!(overrides(recovery.override_mark(&reports(&others)).first_term()), 1);
-        recovery.override_rule(&reports(&others));
-        assert!(recovery.has_joined() && !recovery.heeds_reported_commits());
     }
 }

@@ -128,9 +128,9 @@ impl Writes {
         self.state.commit = self.state.commit.max(commit);
     }
 
-    /// Forgets that anything after `commit` was committed. Only an override may do that.
-    pub(crate) fn lower_commit(&mut self, commit: Position) {
-        self.state.commit = commit;
+    /// The write that has the entry which says so will have this too.
+    pub(crate) fn note_members(&mut self, members: Membership) {
+        self.state.members = members;
     }
 
     /// Records that the disk has been made good. Returns whether that is synced.
@@ -258,10 +258,7 @@ impl Writes {
 fn is_changing_vote(server: ServerId, raft: &Raft) -> bool {
     let members = raft.members();
     let mut later = raft.log().memberships().filter(|later| later.version > members.version);
-    if raft.stand_in().is_some_and(|stand_in| stand_in.learner == server) {
-        // Nothing can be committed without it.
-        false
-    } else if members.voters.contains(&server) {
+    if members.voters.contains(&server) {
         later.any(|later| later.learners.contains(&server))
     } else {
         members.voters.len() < 3 && later.any(|later| later.voters.contains(&server))

@@ -51,11 +51,20 @@ impl Operator<'_> {
                     self.shared.membership.save().map_err(|error| Declined::Failed(format!("{error:#}"))),
                 )
             }
-            Call::Override(shard) => {
-                warn!(shard = shard.0, "an operator has told this replica to go on without its peers");
+            Call::RecordOverride { shard, known, kept } => {
                 let shared = self.shared;
-                let outcome = self.while_alive(|| shared.override_wait(shard))?;
+                let failed =
+                    |error| Declined::Failed(format!("an override must be recorded in the store: {error}"));
+                let record = || match shared.shard(shard) {
+                    Some(_) => shared.marks.record_override(shard, known, kept).map_err(failed),
+                    None => Err(Declined::NoSuchShard(shard)),
+                };
+                let outcome = self.while_alive(record)?;
                 self.answer(outcome)
+            }
+            Call::Override(shard, order) => {
+                warn!(shard = shard.0, ?order, "an operator overrides this replica");
+                self.answer(self.shared.on_replica(shard, move |replica| replica.obey(order)))
             }
             Call::Leader(shard, request) => self.on_leader_call(shard, request),
             Call::Audit(request) => {
@@ -86,6 +95,13 @@ impl Operator<'_> {
                 replica.machine_mut().evict(session).then_some(()).ok_or(Declined::NoSuchSession(session))
             })),
             LeaderCall::Mark(id, mark) => self.answer(audit::mark(self.shared, shard, id, mark)),
+            LeaderCall::Repair(repair) => {
+                warn!(shard = shard.0, ?repair, "an operator is repairing the tree");
+                self.answer(self.shared.on_leader(shard, move |replica| {
+                    replica.machine_mut().repair(repair);
+                    Ok(())
+                }))
+            }
             LeaderCall::Place(servers) => {
                 if let Some(gone) = servers.iter().find(|&&server| self.shared.membership.has_left(server)) {
                     // Not for good: of two rosters of one generation, this may be the one that gives way.

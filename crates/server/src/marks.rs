@@ -2,8 +2,8 @@
 //!
 //! Disks can all be restored from backups, and then agree with each other. The store is the witness outside them.
 //!
-//! It must also tell two cold starts from one backup apart, though it may be too full to take a mark. So a server first
-//! *spends a ticket*, which is to delete one of some empty objects that were put there before. Each counts as an era of every shard.
+//! It must also tell two cold starts from one backup apart, though it may be too full to take a mark. So a server records
+//! an era by *spending a ticket*, which is to delete one of some empty objects that were put there before. Each counts as an era of every shard.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use deputy_packs::{MarksName, MarksWriter, Store, StoreError};
 use deputy_proto::{ServerId, ShardId, decode, encode};
-use deputy_replica::{Limits, Mark, Replica, Role, Waiting};
+use deputy_replica::{Limits, Mark, Position, Replica, Role, Waiting};
 use deputy_replica_host::Handle;
 use deputy_shard::Shard;
 use serde::{Deserialize, Serialize};
@@ -26,8 +26,8 @@ const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// How soon servers that an override has passed over find that out, if they reach only the store.
 const READ_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// The cluster can start cold about so many times while the store stays full.
-const TICKETS_PER_FOUNDER: u64 = 3;
+/// The cluster can start cold at least so many times while the store takes not even an empty object.
+const TICKETS_PER_FOUNDER: u64 = 16;
 /// Any client can write to the store, and should not use up the eras with one false ticket.
 const MAX_SPENT_AT_ONCE: u64 = 256;
 
@@ -66,22 +66,22 @@ impl Record {
 }
 
 /// What one reading of the store has shown.
-pub(crate) struct Reading {
+struct Reading {
     /// All that it is known to have.
     stored: Record,
     has_own_object: bool,
     /// The objects that gave an error, and so may hold more.
     unreadable: Vec<(MarksName, StoreError)>,
-    /// This server had spent its ticket before.
-    has_spent: bool,
     /// The store lacks some of what it had.
     has_gone_back: bool,
+    /// How many spent tickets the marks themselves count.
+    marked_spent: u64,
 }
 
 impl Reading {
     /// What tells a replica of `shard`.
-    pub(crate) fn teller(&self, shard: ShardId) -> impl Fn(&mut Replica<Shard>) + Copy + Send + use<> {
-        let (mark, is_whole) = (self.stored.of(shard), self.unreadable.is_empty() && self.has_spent);
+    fn teller(&self, shard: ShardId) -> impl Fn(&mut Replica<Shard>) + Copy + Send + use<> {
+        let (mark, is_whole) = (self.stored.of(shard), self.unreadable.is_empty());
         move |replica| if is_whole { replica.on_mark(mark) } else { replica.on_partial_mark(mark) }
     }
 }
@@ -97,17 +97,15 @@ pub(crate) struct Marks {
     writer: Mutex<MarksWriter>,
     /// Those in the store, as far as is known.
     tickets: Mutex<Range<u64>>,
-    /// This process has spent one, or found that it can't.
-    has_spent: AtomicBool,
     /// Since when each write has failed, and the last one's error.
     failure: Mutex<Option<(Instant, String)>>,
 }
 
 impl Marks {
     pub(crate) fn new(store: Store, server: ServerId) -> Marks {
-        let (stored, knows_own_object, tickets, has_spent, failure) = Default::default();
+        let (stored, knows_own_object, tickets, failure) = Default::default();
         let writer = Mutex::new(MarksWriter::new(store.clone(), server));
-        Marks { store, server, stored, knows_own_object, writer, tickets, has_spent, failure }
+        Marks { store, server, stored, knows_own_object, writer, tickets, failure }
     }
 
     /// Why the store takes none of this server's writes, once that has lasted for a few tries.
@@ -118,13 +116,12 @@ impl Marks {
 
     fn read(&self) -> Result<Reading, StoreError> {
         let mut stored = self.stored.lock().unwrap();
-        let has_spent = self.has_spent.load(Relaxed);
         let (objects, tickets) = (self.store.marks(self.server)?, self.store.tickets()?);
         stored.count_spent(tickets.start);
         *self.tickets.lock().unwrap() = tickets;
         self.writer.lock().unwrap().on_read(&objects);
         let has_own_object = objects.iter().any(|(it, _)| it.server() == self.server);
-        let mut unreadable = Vec::new();
+        let (mut unreadable, mut marked_spent) = (Vec::new(), 0);
         let mut found = Record { spent: stored.spent, ..Record::default() };
         for (name, object) in objects {
             let Ok(bytes) = object.map_err(|error| unreadable.push((name, error))) else { continue };
@@ -134,6 +131,7 @@ impl Marks {
                 warn!(server = name.server().0, "ignoring a server's damaged marks in the object store");
                 continue;
             };
+            marked_spent = marked_spent.max(record.spent);
             record.count_spent(found.spent);
             found.count_spent(record.spent);
             found.add(record.shards);
@@ -145,19 +143,36 @@ impl Marks {
         stored.add(found.shards.clone());
         self.knows_own_object.fetch_or(unreadable.iter().all(|(it, _)| it.server() != self.server), Relaxed);
         let has_gone_back = self.knows_own_object.load(Relaxed) && stored.shards != found.shards;
-        Ok(Reading { stored: stored.clone(), has_own_object, unreadable, has_spent, has_gone_back })
+        Ok(Reading { stored: stored.clone(), has_own_object, unreadable, has_gone_back, marked_spent })
     }
 
-    /// The last ticket stays, since it keeps the count. A store that can only be read must do too.
-    fn spend_ticket(&self) -> Result<(), StoreError> {
-        let spent = self.read()?.stored.spent.saturating_add(1);
-        let tickets = self.tickets.lock().unwrap().clone();
-        if tickets.contains(&spent) {
-            let outcome = self.store.delete_tickets_below(spent);
-            _ = outcome.inspect_err(|error| warn!(%error, "cannot record a cold start in the object store"));
+    /// Sees that the store counts each of these `eras` as begun. It must take a deletion or a write.
+    fn record_eras(&self, eras: &[(ShardId, u64)]) -> Result<(), StoreError> {
+        let Reading { stored, marked_spent, .. } = self.read()?;
+        let lacking = eras.iter().map(|&(shard, era)| era.saturating_sub(stored.of(shard).begun)).max();
+        let Some(lacking) = lacking.filter(|&lacking| lacking > 0) else { return Ok(()) };
+        let spent = stored.spent.saturating_add(lacking);
+        let are_marked = eras.iter().all(|(shard, _)| stored.shards.contains_key(shard));
+        // A reader counts only so many tickets beyond a mark.
+        let would_count = spent - if are_marked { marked_spent } else { 0 } < MAX_SPENT_AT_ONCE;
+        if would_count
+            && self.spend_tickets(spent).inspect_err(|error| debug!(%error, "cannot spend a ticket")).is_ok()
+        {
+            return Ok(());
         }
-        self.has_spent.store(true, Relaxed);
-        Ok(())
+        self.write(|record| {
+            record.add(eras.iter().map(|&(shard, begun)| (shard, Mark { begun, ..Mark::default() })))
+        })
+    }
+
+    /// The last ticket stays, since it keeps the count.
+    fn spend_tickets(&self, mut spent: u64) -> Result<(), StoreError> {
+        if !self.tickets.lock().unwrap().contains(&spent) {
+            // It has no neighbour, or another server's late write of that would take the count back.
+            spent += spent % 2;
+            self.store.add_ticket(spent)?;
+        }
+        self.store.delete_tickets_below(spent)
     }
 
     /// One at a time, so that no mark waits long.
@@ -174,7 +189,7 @@ impl Marks {
         lacking(&tickets).map_or(Ok(()), |next| self.store.add_ticket(next))
     }
 
-    /// Call only after a read, or it could replace this server's object with an older one.
+    /// Call only after a read, whose objects of this server it then deletes.
     fn write(&self, change: impl FnOnce(&mut Record)) -> Result<(), StoreError> {
         let mut stored = self.stored.lock().unwrap();
         let mut new = stored.clone();
@@ -209,7 +224,7 @@ impl Marks {
     }
 
     /// For an override, which gives up what can't be read. So it tries twice.
-    pub(crate) fn read_patiently(&self) -> Result<Reading, StoreError> {
+    fn read_patiently(&self) -> Result<Reading, StoreError> {
         let reading = self.read()?;
         if reading.unreadable.is_empty() {
             return Ok(reading);
@@ -219,7 +234,7 @@ impl Marks {
     }
 
     /// Gives up whatever those objects have, for what the others have. Otherwise every cold start would wait for them.
-    pub(crate) fn replace_unreadable(&self, reading: &Reading) -> Result<(), StoreError> {
+    fn replace_unreadable(&self, reading: &Reading) -> Result<(), StoreError> {
         let stored = self.stored.lock().unwrap();
         reading.unreadable.iter().try_for_each(|&(name, _)| {
             warn!(server = name.server().0, "replacing a server's unreadable marks in the object store");
@@ -229,7 +244,24 @@ impl Marks {
         })
     }
 
-    pub(crate) fn write_shard(&self, shard: ShardId, mark: Mark) -> Result<(), StoreError> {
+    /// Adds the mark of an override that goes on from `kept`, and returns it.
+    pub(crate) fn record_override(
+        &self,
+        shard: ShardId,
+        known: Mark,
+        kept: Position,
+    ) -> Result<Mark, StoreError> {
+        let reading = self.read_patiently()?;
+        let mut mark = known;
+        self.write(|record| {
+            mark = record.of(shard).join(known).after_override(kept);
+            record.add([(shard, mark)]);
+        })?;
+        self.replace_unreadable(&reading).map(|()| mark)
+    }
+
+    #[cfg(test)]
+    fn write_shard(&self, shard: ShardId, mark: Mark) -> Result<(), StoreError> {
         self.write(|record| record.add([(shard, mark)]))
     }
 
@@ -254,10 +286,12 @@ impl Marks {
         let loaded = shards().map(|(shard, replica)| (shard, replica.status()));
         let loaded = loaded.filter(|(_, status)| status.role != Role::Loading);
         let known = Vec::from_iter(loaded);
-        let is_cold =
-            known.iter().any(|(_, it)| matches!(it.waiting, Some(Waiting::Store | Waiting::Lost { .. })));
-        if is_cold && !self.has_spent.load(Relaxed) {
-            self.spend_ticket().inspect_err(|error| debug!(%error, "cannot read the marks"))?;
+        let eras = Vec::from_iter(known.iter().filter_map(|(shard, status)| match status.waiting {
+            Some(Waiting::Era(era)) => Some((*shard, era)),
+            _ => None,
+        }));
+        if !eras.is_empty() {
+            self.record_eras(&eras).inspect_err(|error| debug!(%error, "cannot record a cold start"))?;
             *read_at = Instant::now();
         }
         if *read_at <= Instant::now() || known.iter().any(|(_, status)| status.mark.is_none()) {
@@ -275,14 +309,17 @@ impl Marks {
             }
         }
         // It serves nothing yet, and a write that hung would hold up the ticket.
-        if !self.has_spent.load(Relaxed)
-            && known.iter().all(|(_, it)| matches!(it.role, Role::Recovering | Role::Spare))
-        {
+        if known.iter().all(|(_, it)| matches!(it.role, Role::Recovering | Role::Spare)) {
             return Ok(());
         }
         let stored = self.stored.lock().unwrap().clone();
         let mut new = stored.clone();
         new.add(known.into_iter().filter_map(|(shard, status)| Some((shard, status.mark?))));
+        // First, since a store that takes no mark may still take a ticket.
+        if *stock_at <= Instant::now() && new.shards.values().any(Mark::has_served) {
+            let added = self.add_ticket(&new).inspect_err(|error| debug!(%error, "cannot write a ticket"));
+            *stock_at = Instant::now() + added.map_or(READ_INTERVAL, |()| Duration::ZERO);
+        }
         let is_news = |(shard, mark): (&ShardId, &Mark)| mark.has_served() && *mark != stored.of(*shard);
         let has_new_era = new.shards.iter().any(|(shard, mark)| mark.era > stored.of(*shard).era);
         let is_due = has_new_era || *write_at <= Instant::now();
@@ -294,10 +331,6 @@ impl Marks {
             if new.shards.iter().any(|(shard, mark)| mark.shows_an_override_since(&stored.of(*shard))) {
                 *read_at = Instant::now();
             }
-        }
-        if *stock_at <= Instant::now() && new.shards.values().any(Mark::has_served) {
-            let added = self.add_ticket(&new).inspect_err(|error| debug!(%error, "cannot write a ticket"));
-            *stock_at = Instant::now() + added.map_or(READ_INTERVAL, |()| Duration::ZERO);
         }
         Ok(())
     }
@@ -399,6 +432,22 @@ mod tests {
             (index % 7 == 0).then(|| marks.read().unwrap());
             assert_eq!(files_in(&dir).len(), if index == 2 { 1 } else { 2 });
             assert_eq!(found_at_a_cold_start(&store), at(index));
+        }
+    }
+
+    #[test]
+    fn each_cold_start_is_recorded_however_many_tickets_have_been_spent_since_the_last_mark() {
+        for (is_marked, spent) in
+            [false, true].into_iter().flat_map(|it| [0, 250, 1000].map(|spent| (it, spent)))
+        {
+            let (_guard, store, _) = store();
+            is_marked.then(|| started(&store).write_shard(SHARD, at(9)).unwrap());
+            store.add_ticket(spent).unwrap();
+            for _ in 0..10 {
+                let era = found_at_a_cold_start(&store).begun + 1;
+                started(&store).record_eras(&[(SHARD, era)]).unwrap();
+                assert!(found_at_a_cold_start(&store).begun >= era, "{is_marked} {spent}");
+            }
         }
     }
 

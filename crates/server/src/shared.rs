@@ -66,25 +66,6 @@ impl Shared {
         });
     }
 
-    /// The operator's override. Its era goes to the store first, since the disks may be restored once more. Blocks.
-    pub(crate) fn override_wait(&self, shard: ShardId) -> Result<bool, Declined> {
-        let failed = |error| Declined::Failed(format!("an override must be recorded in the store: {error}"));
-        let reading = self.marks.read_patiently().map_err(failed)?;
-        let (tell, mut recorded) = (reading.teller(shard), None);
-        loop {
-            let outcome = self.on_replica(shard, move |replica| {
-                tell(replica);
-                let unrecorded = replica.override_mark().filter(|mark| Some(*mark) != recorded);
-                unrecorded.map_or_else(|| Ok(replica.proceed_anyway()), Err)
-            })?;
-            match outcome {
-                Ok(false) => return Ok(false),
-                Ok(true) => return self.marks.replace_unreadable(&reading).map(|()| true).map_err(failed),
-                Err(mark) => self.marks.write_shard(shard, *recorded.insert(mark)).map_err(failed)?,
-            }
-        }
-    }
-
     pub(crate) fn on_leader<T: Send + 'static>(
         &self,
         shard: ShardId,

@@ -52,7 +52,7 @@ pub struct Policy {
     pub max_number_ranges: u32,
     /// For how long a shared pack may be of little use before it is withdrawn. It is retired a third of that later.
     pub shared_pack_grace: Duration,
-    /// When this server started. The cluster's first leader dates the root directory by it, and a new era skips ids by it.
+    /// When this server started. The cluster's first leader dates the root directory by it.
     pub started: Timestamp,
     /// A resident pack is shelved this long after it closed, or sooner while they all take more memory than that.
     pub shelve_after: Duration,

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Batch, EarlyGrant, Format, Handback, Ino, Instant, LockQuery, Name, Note, PackId, Principal, QueryId,
-    RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId, Span, Timestamp,
+    Batch, EarlyGrant, Format, Handback, Ino, Instant, Kind, LockQuery, Name, Note, PackId, Principal,
+    QueryId, RecallId, RecallKind, RecallTimer, Retired, Seen, Seq, SessionId, ShardId, Span, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -187,6 +187,16 @@ pub(crate) enum Command {
     },
     /// From here on the rules of this format apply.
     Upgrade(Format),
+    Repair(Repair),
+}
+
+/// What `fsck` has a shard put in the place of something that an override has given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Repair {
+    /// An empty inode that is root's, with no permissions. So many `names` point to it, the first of them in `parent`.
+    Blank { ino: Ino, kind: Kind, names: u32, parent: Ino },
+    /// The note of where a directory has gone.
+    Forward { dir: Ino, home: ShardId },
 }
 
 /// Drawn at random by the checker.

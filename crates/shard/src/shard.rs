@@ -15,7 +15,7 @@ use deputy_proto::{
 use crate::audit::{Audits, Capture, marks_in};
 use crate::config::Config;
 use crate::doubt::{Claims, Doubt};
-use crate::entry::{AuditId, Entry, Mark};
+use crate::entry::{AuditId, Entry, Mark, Repair};
 use crate::leader::{Headroom, Leader, View};
 use crate::outbox::Outbox;
 use crate::output::{ConnId, Output, StoreTest};
@@ -415,6 +415,13 @@ impl Shard {
     pub fn mark(&mut self, id: AuditId, mark: Mark) {
         if let Some(leader) = &mut self.leader {
             leader.mark(id, mark);
+        }
+    }
+
+    /// Puts a repair in the log, if this replica leads.
+    pub fn repair(&mut self, repair: Repair) {
+        if let Some(leader) = &mut self.leader {
+            leader.repair(repair);
         }
     }
 

@@ -17,6 +17,7 @@ mod pins;
 mod prepared;
 mod readers;
 mod recalls;
+mod repairs;
 mod residents;
 mod rights;
 mod sessions;
@@ -340,8 +341,9 @@ impl State {
                 if self.recalls.leader_number() == 0 {
                     self.tree.date_root(started);
                 }
-                let downtime = self.history.note_date(started, self.time);
-                self.enter_era(era, downtime);
+                let downtime =
+                    (self.format() == Format::V6).then(|| self.history.note_date(started, self.time));
+                self.enter_era(era, downtime.unwrap_or_default());
                 (self.leaders_build, self.limits) = (build, limits);
                 self.lease_bound.on_new_leader(self.time, patience);
                 self.recalls.skip_leaders(1);
@@ -399,6 +401,7 @@ impl State {
             Command::Retire(more) => self.retired = Arc::new(self.retired.union(&more)),
             Command::Shelved(pack) => self.residents.remove(pack),
             Command::Audit { mark: Mark::Capture, .. } => self.totals.dropped_since_audit = 0,
+            Command::Repair(repair) => self.repair(repair),
             Command::Upgrade(format) => self.format = self.format.max(format),
             Command::Lock { .. } | Command::Audit { .. } => {}
         }

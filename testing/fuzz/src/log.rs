@@ -64,9 +64,7 @@ fn damage(files: &mut [(PathBuf, Vec<u8>)], choices: &mut Unstructured) -> Resul
 fn start(dir: &Path, goal: u8) -> Result<Host<Counter>, DiskError> {
     Host::start(dir, IDENTITY, vec![IDENTITY.server], Limits::default(), |_| goal, |_| Box::new(Nowhere))
         .inspect(|host| {
-            host.handles()
-                .iter()
-                .for_each(|handle| handle.with(|replica| replica.on_mark(Default::default())))
+            host.handles().iter().for_each(|handle| handle.with(|replica| replica.do_without_a_store()))
         })
 }
 

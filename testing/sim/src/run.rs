@@ -46,6 +46,13 @@ pub fn run_seed(seed: u64) -> Outcome {
     if rng.u8(..4) == 0 {
         Drill { rng: rng.fork(), world: &mut world, crew: &mut crew }.run();
     }
+    if seed % 16 == 5 {
+        let lost = rng.choice(world.servers()).expect("there are servers");
+        crew.rouse(&mut world);
+        world.lose_a_server_and_override(lost);
+        crew.rouse(&mut world);
+        world.run_for(secs(2));
+    }
     crew.stop();
     world.audit();
     Outcome { fingerprint: world.fingerprint(), open_misses: world.open_misses().cloned().collect() }

@@ -1,4 +1,4 @@
-//! `deputy fsck`: checks a live cluster, and changes nothing.
+//! `deputy fsck`: checks a live cluster. It changes nothing unless it is asked to repair.
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use deputy_cluster::ClusterOption;
 use deputy_fsck::{Entry, MAX_VIOLATIONS, Violation};
 use serde::Serialize;
 
-use crate::Admin;
+use crate::{Admin, LeaderCall};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,6 +19,11 @@ pub struct Args {
     /// Read only the header of each pack. That finds missing and truncated packs, but not corrupt bytes
     #[arg(long)]
     pub quick: bool,
+    // Gains names that can be removed; nothing to measure. Off since an empty file then stands where a lost one gave an
+    // error. Turn it on after an override. See journal/bug-dangling-names-after-an-override.md.
+    /// Put an empty file or directory, with no permissions, behind each name whose inode is lost, so that it can be removed
+    #[arg(long)]
+    pub repair: bool,
     /// How long to keep trying while a shard has no leader or a replica is catching up
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     pub timeout: Duration,
@@ -38,12 +43,28 @@ struct Report {
     unsettled_inodes: usize,
     absent_replicas: Vec<String>,
     violations: Vec<String>,
+    repaired: Vec<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut admin = Admin::new(&args.cluster.load()?)?;
-    let findings = admin.audit(!args.quick, args.timeout).context("the check could not be completed")?;
+    let audit = |admin: &mut Admin| {
+        admin.audit(!args.quick, args.timeout).context("the check could not be completed")
+    };
+    let (mut findings, mut repaired) = (audit(&mut admin)?, Vec::new());
+    if args.repair && !findings.repairs.is_empty() {
+        for &(shard, repair) in &findings.repairs {
+            admin.call_leader::<()>(shard, LeaderCall::Repair(repair))?;
+        }
+        let before = std::mem::replace(&mut findings, audit(&mut admin)?).violations;
+        let is_mended = |it: &&Violation| {
+            matches!(it, Violation::Dangling(_) | Violation::Stray { .. })
+                && !findings.violations.contains(it)
+        };
+        repaired.extend(before.iter().filter(is_mended).map(|it| describe(&mut admin, it, &[])));
+    }
     let report = Report {
+        repaired,
         inodes: findings.inodes,
         entries: findings.entries,
         packs: findings.packs,
@@ -64,7 +85,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let count = report.violations.len();
     let more = if count >= MAX_VIOLATIONS { " or more" } else { "" };
-    ensure!(count == 0, "violations found: {count}{more}");
+    let hint = if args.repair || findings.repairs.is_empty() {
+        ""
+    } else {
+        ". --repair lets names without inodes be removed"
+    };
+    ensure!(count == 0, "violations found: {count}{more}{hint}");
     Ok(())
 }
 
@@ -83,7 +109,9 @@ fn describe(admin: &mut Admin, violation: &Violation, victims: &[Entry]) -> Stri
 }
 
 fn print(out: &mut impl Write, report: &Report) -> io::Result<()> {
-    let Report { inodes, entries, packs, replicas, unsettled_inodes, absent_replicas, violations } = report;
+    let Report { inodes, entries, packs, replicas, unsettled_inodes, absent_replicas, violations, repaired } =
+        report;
+    repaired.iter().try_for_each(|violation| writeln!(out, "Repaired: {violation}"))?;
     violations.iter().try_for_each(|violation| writeln!(out, "{violation}"))?;
     writeln!(out, "Checked {inodes} inodes, {entries} entries, {packs} packs and {replicas} replicas.")?;
     if *unsettled_inodes > 0 {

@@ -1,15 +1,14 @@
-//! `deputy override`: lets replicas start although they have not heard from all their peers.
+//! `deputy override`: has a shard that would wait for good go on with one of its copies.
 
-use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use deputy_cluster::ClusterOption;
 use deputy_proto::{ServerId, ShardId};
-use deputy_replica::{Role, Status, Waiting};
+use deputy_replica::{Choice, Mark, Order, Override, Position, Refusal, Servers, Survey, Waiting};
 
-use crate::{Admin, AdminError, Call, ClusterStatus};
+use crate::{Admin, AdminError, Call, ClusterStatus, ServerStatus};
 
 const GREETING_TIME: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -25,6 +24,12 @@ pub struct Args {
     /// Only this shard [default: every shard that waits]
     #[arg(long)]
     pub shard: Option<u16>,
+    /// Go on with this server's copy [default: the most complete]
+    #[arg(long, value_name = "SERVER")]
+    pub from: Option<u32>,
+    /// Every server that does not answer. Make sure first that none of them runs
+    #[arg(long, value_name = "SERVER,...", value_delimiter = ',')]
+    pub stopped: Vec<u32>,
     // Gains a shard that serves again though later work may exist; nothing to measure. Off since that work is then lost
     // for good. Turn it on only when the disks that `status` waits for will never return. See
     // journal/bug-restored-disks-go-back-in-time.md.
@@ -41,47 +46,41 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let mut admin = Admin::new(&cluster)?;
     let statuses = once_acquainted(&mut admin);
-    let mut waiting = Vec::new();
-    // Where there is a leader, a replica that waits will catch up by itself.
-    let stuck = |&shard: &ShardId| only.is_none_or(|only| only == shard) && statuses.leader(shard).is_none();
-    for shard in cluster.shard_ids().filter(stuck) {
-        for server in statuses.answers() {
-            if let Some(status) = server.shards.get(usize::from(shard.0))
-                && let Some(reason) = &status.replica.waiting
-            {
-                println!("Shard {shard} on server {}: {reason}", server.id);
-                waiting.extend(reason.can_be_overridden().then_some((server.id, shard)));
-            }
+    let asked =
+        Override { from: args.from.map(ServerId), stopped: args.stopped.into_iter().map(ServerId).collect() };
+    let (mut waiting, mut refusals) = (Vec::new(), Vec::new());
+    for shard in cluster.shard_ids().filter(|&shard| only.is_none_or(|only| only == shard)) {
+        let survey = survey(&statuses, shard);
+        match asked.plan(&survey) {
+            Err(Refusal::NotWaiting) => continue,
+            Err(refusal) => refusals.push(format!("Shard {shard}: {refusal}")),
+            Ok(_) => waiting.push(shard),
+        }
+        describe(shard, &survey);
+        if let Ok(Some(choice)) = asked.plan(&survey) {
+            println!("Shard {shard} would {}", going_on(&choice));
         }
     }
+    ensure!(refusals.is_empty(), "nothing was done.\n{}", refusals.join("\n"));
     ensure!(!waiting.is_empty(), "no shard waits for anything that an override can end");
-    for shard in BTreeSet::from_iter(waiting.iter().map(|(_, shard)| *shard)) {
-        let replicas =
-            statuses.answers().filter_map(|it| Some((it.id, &it.shards.get(usize::from(shard.0))?.replica)));
-        if let Some((server, has, others_have)) = better_copy_outside(replicas) {
-            bail!(
-                "nothing was done. Shard {shard} has left server {server}, whose copy reaches entry {has}. Its members \
-                 reach only entry {others_have}, and an override would go on without the rest. Restore a member's disk \
-                 that has as much. To give the rest up, stop server {server}, keep its disk, and run this again with \
-                 --shard {shard}"
-            );
-        }
-    }
     ensure!(
         args.accept_data_loss,
         "nothing was done. The safe way is to start the missing servers. Going on without them loses nothing if \
          the disks of the others are intact and current; otherwise it may lose saved changes. To go on, add \
          --accept-data-loss"
     );
-    let mut admin = admin.with_timeout(RECORDING_TIME);
-    for &(server, shard) in &waiting {
-        admin.call::<bool>(server, &Call::Override(shard))?;
+    for &shard in &waiting {
+        match asked.run(&mut ShardServers { admin: &mut admin, shard }) {
+            Ok(Some(choice)) => println!("Shard {shard} will {}", going_on(&choice)),
+            Ok(None) => println!("Shard {shard} will go on without the changes that this build refuses."),
+            Err(error) if error.downcast_ref() == Some(&Refusal::NotWaiting) => {}
+            Err(error) => return Err(error).with_context(|| format!("cannot override shard {shard}")),
+        }
     }
     println!(
-        "Told {} replicas to go on. Any servers that this passes over are given time to stop: 15 s, with the usual recall timeout.",
-        waiting.len()
+        "Any servers that this passes over are given time to stop: 15 s, with the usual recall timeout."
     );
-    let (shards, patience) = (waiting.iter().map(|(_, shard)| *shard), PATIENCE + cluster.recall_timeout / 2);
+    let (shards, patience) = (waiting.iter().copied(), PATIENCE + cluster.recall_timeout / 2);
     match await_leaders(&mut Admin::new(&cluster)?, shards, patience) {
         true => println!("The shards serve."),
         false => println!("Not every shard serves yet. `deputy status` says why."),
@@ -89,7 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// A replica that has yet to hear from one that runs may take its own log for the best, and so end all sessions. Those that
+/// A replica that has yet to hear from one that runs may need no override, or not know its members. Those that
 /// can't reach each other are not waited for long.
 fn once_acquainted(admin: &mut Admin) -> ClusterStatus {
     let began = Instant::now();
@@ -107,14 +106,52 @@ fn once_acquainted(admin: &mut Admin) -> ClusterStatus {
     }
 }
 
-/// A server that the shard has left, and whose log is longer than any member's, with the ends of both.
-fn better_copy_outside<'a>(
-    replicas: impl Iterator<Item = (ServerId, &'a Status)>,
-) -> Option<(ServerId, u64, u64)> {
-    let (spares, members): (Vec<_>, Vec<_>) = replicas.partition(|(_, it)| it.role == Role::Spare);
-    let best = members.iter().map(|(_, it)| it.last_index).max().unwrap_or_default();
-    let (server, spare) = spares.into_iter().max_by_key(|(_, it)| it.last_index)?;
-    (spare.last_index > best).then_some((server, spare.last_index, best))
+fn survey(statuses: &ClusterStatus, shard: ShardId) -> Survey {
+    let replica = |server: &ServerStatus| Some(server.shards.get(usize::from(shard.0))?.replica.clone());
+    statuses.servers.iter().map(|(id, answer)| (*id, answer.as_ref().ok().and_then(replica))).collect()
+}
+
+fn describe(shard: ShardId, survey: &Survey) {
+    for (server, status) in survey.iter().filter_map(|(server, status)| Some((server, status.as_ref()?))) {
+        let copy = match status.last_index {
+            0 if status.waiting.is_none() => continue,
+            0 => "no copy".to_owned(),
+            last => format!("a copy up to entry {last}"),
+        };
+        let reason = status.waiting.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+        println!("Shard {shard} on server {server}, which has {copy}{reason}");
+    }
+}
+
+fn going_on(choice: &Choice) -> String {
+    let Choice { from, last, placement, known } = choice;
+    let servers = Vec::from_iter(placement.iter().map(ServerId::to_string)).join(", ");
+    let loss = if known.commit > *last { " That is known to give up saved changes." } else { "" };
+    format!("go on with the copy of server {from}, up to entry {}, on servers {servers}.{loss}", last.index)
+}
+
+struct ShardServers<'a> {
+    admin: &'a mut Admin,
+    shard: ShardId,
+}
+
+impl Servers for ShardServers<'_> {
+    type Error = anyhow::Error;
+
+    fn survey(&mut self) -> Survey {
+        survey(&self.admin.cluster_status(), self.shard)
+    }
+
+    fn record(&mut self, server: ServerId, known: Mark, kept: Position) -> anyhow::Result<Mark> {
+        let usual = std::mem::replace(&mut self.admin.timeout, RECORDING_TIME);
+        let mark = self.admin.call(server, &Call::RecordOverride { shard: self.shard, known, kept });
+        self.admin.timeout = usual;
+        Ok(mark?)
+    }
+
+    fn order(&mut self, server: ServerId, order: Order) -> anyhow::Result<bool> {
+        Ok(self.admin.call(server, &Call::Override(self.shard, order))?)
+    }
 }
 
 /// What is given up is settled only when the `shards` serve. Returns whether they do.
@@ -132,7 +169,7 @@ fn await_leaders(
             return all_serve;
         }
         let mut replicas = statuses.answers().flat_map(|server| &server.shards);
-        if replicas.any(|it| it.replica.waiting == Some(Waiting::Notice)) {
+        if replicas.any(|it| matches!(it.replica.waiting, Some(Waiting::Notice | Waiting::Majority))) {
             last_hope = Instant::now();
         }
         sleep(POLL_INTERVAL);

@@ -71,7 +71,7 @@ fn may_recover_by_itself(health: &Health, paused: &[ServerId]) -> bool {
         match (replica.role, &replica.waiting) {
             (None, _) => false,
             (_, Some(Waiting::Peers { silent })) => !silent.iter().any(|server| paused.contains(server)),
-            (_, Some(Waiting::Notice)) => true,
+            (_, Some(Waiting::Notice | Waiting::Majority)) => true,
             (Some(Role::Candidate), _) | (_, Some(Waiting::Election)) => paused.is_empty(),
             (_, Some(waiting)) => health::advice(waiting).is_none(),
             (_, None) => true,

@@ -67,7 +67,7 @@ fn host<M: Machine>(cluster: &TestCluster, config: impl Fn(ShardId) -> M::Config
     let identity = Identity { cluster: description.id.as_u128(), server, shards: description.shards };
     let (disk, limits) = (cluster.layout.disk(0), Limits::default());
     let host = Host::start(&disk, identity, vec![server], limits, config, |_| Box::new(Nowhere)).unwrap();
-    host.handles().iter().for_each(|handle| handle.with(|replica| replica.on_mark(Default::default())));
+    host.handles().iter().for_each(|handle| handle.with(|replica| replica.do_without_a_store()));
     host
 }
 

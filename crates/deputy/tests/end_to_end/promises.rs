@@ -14,6 +14,20 @@ fn the_promises_hold_through_a_minute_of_faults() {
     }
 }
 
+#[test]
+fn the_promises_hold_through_an_override_of_current_disks() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut check = Command::new(env!("CARGO_BIN_EXE_deputy"));
+    check.arg("check").arg(dir.path()).args(["--seconds", "50", "--rate", "100", "--storms", "override"]);
+    let has_passed = check.status().unwrap().success();
+    let logs = (0..3).map(|server| dir.path().join(format!("run-1/log/server-{server}.log")));
+    let has_overridden =
+        logs.map(|log| std::fs::read_to_string(log).unwrap()).any(|log| log.contains("GoOn"));
+    if !(has_passed && has_overridden) {
+        panic!("the check failed; its logs and records are kept in {}", dir.keep().display());
+    }
+}
+
 /// The checker delays packets, so TCP notices. The relays of `patience` delay only the bytes of a stream.
 ///
 /// Whether a read is slow here is a matter of chance. `patience::misses` in the simulator's scenarios shows that known

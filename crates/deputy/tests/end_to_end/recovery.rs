@@ -72,17 +72,17 @@ fn survives<Harm: FnOnce(&Path)>(prepare: impl FnOnce(&TestCluster) -> Harm) {
 }
 
 #[test]
-fn an_empty_disk() {
+fn a_server_recovers_from_an_empty_disk() {
     survives(|_| |disk: &Path| drop(bash(disk, "rm -r ./*")));
 }
 
 #[test]
-fn an_old_copy_of_the_disk() {
+fn a_server_recovers_from_an_old_copy_of_its_disk() {
     survives(|cluster| copy_disk(cluster, 1));
 }
 
 #[test]
-fn a_torn_log() {
+fn a_server_recovers_from_a_torn_log() {
     survives(|_| {
         |disk: &Path| {
             let (log, length) = end_of_log(disk);
@@ -92,7 +92,7 @@ fn a_torn_log() {
 }
 
 #[test]
-fn a_log_damaged_in_the_middle() {
+fn a_server_recovers_from_a_log_damaged_in_the_middle() {
     survives(|_| {
         |disk: &Path| {
             let (log, length) = end_of_log(disk);
@@ -102,7 +102,7 @@ fn a_log_damaged_in_the_middle() {
 }
 
 #[test]
-fn a_damaged_checkpoint() {
+fn a_server_recovers_from_a_damaged_checkpoint() {
     survives(|_| {
         |disk: &Path| {
             let path = disk.join("checkpoints/0");
@@ -190,7 +190,7 @@ fn two_voters_that_are_both_restored_wait_for_the_third_server() {
 fn a_disk_that_an_override_passed_over_is_to_be_kept_and_its_numbers_are_not_reused() {
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     let ino = restore_both_former_voters(&cluster);
-    succeed(&mut cluster.command("override --accept-data-loss"));
+    succeed(&mut cluster.command("override --stopped 2 --accept-data-loss"));
     let numbers = bash(cluster.layout.root(), "touch mnt1/d/{1..100}; sync -f mnt1; stat -c %i mnt1/d/*");
     assert!(numbers.lines().all(|number| number.parse::<u64>().unwrap() > ino), "{numbers}");
 
@@ -313,6 +313,9 @@ fn one_backup_that_is_started_twice_beside_a_full_store_repeats_no_number() {
     bash(root, "mkdir backup; cp -a server-? backup; find store -name '*#*' -delete");
     fs::write(store.join("filler"), vec![1; 1 << 20]).unwrap_err();
     assert_two_starts_issue_different_numbers(&cluster);
+    // A store that has no room for a byte still takes an empty ticket.
+    store_of(&cluster).delete_tickets_below(store_of(&cluster).tickets().unwrap().end - 1).unwrap();
+    assert_two_starts_issue_different_numbers(&cluster);
 }
 
 fn assert_two_starts_issue_different_numbers(cluster: &TestCluster) {
@@ -329,7 +332,7 @@ fn assert_two_starts_issue_different_numbers(cluster: &TestCluster) {
 }
 
 #[test]
-fn nor_does_one_beside_a_store_that_can_only_be_read() {
+fn a_cold_start_waits_while_the_store_can_only_be_read() {
     let cluster = TestCluster::empty();
     let root = cluster.layout.root();
     let _own = Cover::new(root.join("store"), "size=1m");
@@ -337,8 +340,12 @@ fn nor_does_one_beside_a_store_that_can_only_be_read() {
     bash(root, "mkdir mnt0/d; sync -f mnt0");
     cluster.kill(&cluster.servers());
     cluster.kill(&[Mount(0)]);
-    bash(root, "mkdir backup; cp -a server-? backup; mount -o remount,ro store");
-    assert_two_starts_issue_different_numbers(&cluster);
+    bash(root, "mount -o remount,ro store");
+    let complaint = fail(&mut cluster.up_command());
+    assert!(complaint.contains("must record that in the object store"), "{complaint}");
+    bash(root, "mount -o remount,rw store");
+    cluster.revive();
+    bash(root, "mkdir mnt0/d/new; sync -f mnt0");
 }
 
 #[test]
@@ -358,9 +365,10 @@ fn the_operator_can_go_on_without_a_server_that_is_gone() {
     cluster.kill(&[Server(1), Server(2), Mount(0)]);
     fail(&mut cluster.up_command());
 
-    assert!(fail(&mut cluster.command("override")).contains("nothing was done"));
+    assert!(fail(&mut cluster.command("override --stopped 0")).contains("nothing was done"));
+    assert!(fail(&mut cluster.command("override --accept-data-loss")).contains("add --stopped 0"));
     assert_eq!(cluster.status()["available"], false);
-    succeed(&mut cluster.command("override --accept-data-loss"));
+    succeed(&mut cluster.command("override --stopped 0 --accept-data-loss"));
     tree.check_in(&cluster.mount(1));
 }
 
@@ -396,7 +404,6 @@ fn a_server_whose_sync_fails_stops_and_the_others_go_on() {
 
 /// Each shard has a server of its own, and only one goes back.
 #[test]
-#[should_panic(expected = "known issue: a name whose inode an override has given up")]
 fn a_name_can_be_removed_after_an_override_has_given_up_its_inode() {
     let cluster = TestCluster::up("--servers 2 --replicas 1 --shards 2 --mounts 2");
     let (root, [lost, kept]) = (cluster.layout.root(), directories_on_two_shards(&cluster));
@@ -404,7 +411,12 @@ fn a_name_can_be_removed_after_an_override_has_given_up_its_inode() {
     let shard = deputy_proto::Ino(inode(&cluster.mount(1).join(&lost).join("early"))).origin().0;
     let server = cluster.status()["shards"][usize::from(shard)]["leader"].as_u64().unwrap() as u32;
     let put_back = copy_disk(&cluster, server);
-    bash(&cluster.mount(1), &format!("cd {lost}; touch file; mkdir dir; mv file dir ../{kept}; sync -f ."));
+    bash(
+        &cluster.mount(1),
+        &format!(
+            "cd {lost}; touch file; mkdir dir; ln -s file link; mv file dir link ../{kept}; ln ../{kept}/{{file,twin}}; sync -f ."
+        ),
+    );
     await_marks(&cluster, server, || {
         drop(bash(&cluster.mount(1), &format!("touch {lost}/early; sync -f .")))
     });
@@ -415,12 +427,9 @@ fn a_name_can_be_removed_after_an_override_has_given_up_its_inode() {
     cluster.revive();
     assert!(fail(&mut cluster.command("fsck")).contains("which does not exist"));
 
-    let removal = Command::new("rm").arg("-rf").arg(cluster.mount(0).join(&kept)).output().unwrap();
-    // The way round it.
-    bash(&cluster.mount(0), &format!("[ ! -e {kept} ] || mv {kept} {lost}/aside; sync -f ."));
-    let complaint = String::from_utf8_lossy(&removal.stderr);
-    assert!(
-        removal.status.success(),
-        "known issue: a name whose inode an override has given up: {complaint}"
-    );
+    let report = succeed(&mut cluster.command("fsck --repair"));
+    assert!(report.contains(&format!("Repaired: /{kept}/twin")), "{report}");
+    bash(&cluster.mount(0), &format!("ls -lR {kept}; rm -r {kept}; sync -f ."));
+    assert!(!list(&cluster.mount(1)).contains(&kept));
+    succeed(&mut cluster.command("fsck"));
 }

@@ -12,7 +12,7 @@ use deputy_local::{Condition, Node, Signal, reserve_ports};
 use deputy_net::{BlockingLink, Credentials, LinkError, Outbox, Purpose, ToClient, ToServer};
 use deputy_proto::{Batch, Instant, MAX_REQUEST_BYTES, Reply, Request, Seq, ServerId, ShardId};
 
-use crate::harness::{TestCluster, bash, eventually, fail, succeed, syncfs};
+use crate::harness::{TestCluster, bash, eventually, succeed, syncfs};
 use crate::tree::Tree;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -178,7 +178,7 @@ fn a_mount_finds_servers_that_were_replaced_and_are_restored_from_a_backup() {
 }
 
 #[test]
-fn an_override_is_refused_while_a_server_that_the_shard_has_left_has_the_best_copy() {
+fn an_override_goes_on_with_the_best_copy_though_the_shard_has_left_its_server() {
     let cluster = TestCluster::up("--servers 5 --shards 4");
     let root = cluster.layout.root();
     // For each server that answers, who it knows to be the members of each shard.
@@ -195,7 +195,7 @@ fn an_override_is_refused_while_a_server_that_the_shard_has_left_has_the_best_co
         cluster.revive();
     }
     eventually("the cluster is healthy", || cluster.status()["healthy"] == true);
-    let before = views().remove(0);
+    let (before, backed_up) = (views().remove(0), cluster.status());
     let address = reserve_ports(root, 1).unwrap()[0];
     thread::scope(|scope| {
         scope.spawn(|| succeed(&mut cluster.command(&format!("add-server --address {address}"))));
@@ -210,6 +210,7 @@ fn an_override_is_refused_while_a_server_that_the_shard_has_left_has_the_best_co
         after.len() == 6 && after.iter().all(|view| *view == after[0])
     });
     let shard = after[0].iter().position(|voters| voters.contains(&ServerId(5))).unwrap();
+    let changes = backed_up["shards"][shard]["changes"].as_u64().unwrap();
     let left = *before[shard].iter().find(|it| !after[0][shard].contains(it)).unwrap();
 
     cluster.kill(&Vec::from_iter(before[shard].iter().map(|it| Node::Server(it.0)).chain([Node::Server(5)])));
@@ -219,17 +220,43 @@ fn an_override_is_refused_while_a_server_that_the_shard_has_left_has_the_best_co
         bash(root, &format!("rm -r server-{id}; mv {backup}/server-{id} ."));
     }
     succeed(cluster.up_command().arg("--no-wait"));
-    let refusal = format!("Shard {shard} has left server {left}");
-    let is_refused = |words: &str| fail(&mut cluster.command(words)).contains(&refusal);
-    eventually("the copy is named", || is_refused(&format!("override --shard {shard}")));
-    let go_ahead = format!("override --shard {shard} --accept-data-loss");
-    assert!(is_refused(&go_ahead));
-
-    cluster.kill(&[Node::Server(left.0)]);
-    eventually("the shard serves", || {
-        let _ = cluster.command(&go_ahead).output();
-        cluster.status()["shards"][shard]["changes"].is_u64()
+    let chosen = format!("Shard {shard} would go on with the copy of server {left}");
+    eventually("the copy is named", || {
+        let said = cluster.command(&format!("override --shard {shard}")).output().unwrap().stdout;
+        String::from_utf8_lossy(&said).contains(&chosen)
     });
+    let said = succeed(&mut cluster.command(&format!("override --shard {shard} --accept-data-loss")));
+    assert!(said.contains(&format!("will go on with the copy of server {left}")), "{said}");
+    assert!(cluster.status()["shards"][shard]["changes"].as_u64().unwrap() >= changes);
+}
+
+#[test]
+fn an_override_revives_shards_that_lose_a_second_server_during_a_replacement() {
+    let cluster = TestCluster::up("--shards 2");
+    let root = cluster.layout.root();
+    bash(root, "echo saved >mnt0/file; sync -f mnt0");
+    cluster.kill(&[Node::Server(2)]);
+    eventually("server 2 has lost every vote", || {
+        let statuses = Admin::new(&cluster.description()).unwrap().cluster_status();
+        statuses.answers().flat_map(|it| &it.shards).all(|it| it.replica.membership.voters.len() == 2)
+    });
+    let replacement = format!("replace-server 2 --address {}", reserve_ports(root, 1).unwrap()[0]);
+    thread::scope(|scope| {
+        scope.spawn(|| succeed(&mut cluster.command(&replacement)));
+        let is_announced = |status: &deputy_admin::ServerStatus| status.roster.addresses.len() == 4;
+        eventually("the newcomer is announced", || {
+            Admin::new(&cluster.description()).unwrap().cluster_status().answers().all(is_announced)
+        });
+        cluster.kill(&[Node::Server(1)]);
+        let mut server = cluster.command("server --id 3");
+        server.arg("--data").arg(cluster.layout.disk(3));
+        cluster.start(Node::Server(3), server);
+        eventually("every shard serves", || {
+            let _ = cluster.command("override --stopped 1,2 --accept-data-loss").output();
+            cluster.status()["available"] == true
+        });
+    });
+    assert_eq!(bash(root, "echo more >>mnt0/file; sync -f mnt0; cat mnt0/file").trim(), "saved\nmore");
 }
 
 #[test]

@@ -108,9 +108,7 @@ impl Hosts {
             |shard| Box::new(wire(shard)),
         )
         .inspect(|host| {
-            host.handles()
-                .iter()
-                .for_each(|handle| handle.with(|replica| replica.on_mark(Default::default())))
+            host.handles().iter().for_each(|handle| handle.with(|replica| replica.do_without_a_store()))
         })
     }
 

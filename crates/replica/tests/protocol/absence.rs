@@ -61,7 +61,7 @@ fn both_survivors_that_restart_at_once_wait_for_the_third_or_an_override() {
         (0..2).for_each(|number| cluster.start(number));
         assert_waits(&mut cluster, [0, 1], 2);
         if is_overridden {
-            assert!((0..2).all(|number| cluster.replica(number).proceed_anyway()));
+            cluster.override_all(&[0, 1]);
         } else {
             cluster.start(2);
         }
@@ -279,7 +279,7 @@ fn override_and_go_on(cluster: &mut Cluster, left: [usize; 2], gone: usize) {
             .is_some_and(|it| it.to_string().contains(&format!("must hear from server {gone}")))
     };
     assert!(left.iter().any(names_it), "{:?}", left.map(|number| cluster.status(number).waiting));
-    left.into_iter().for_each(|number| _ = cluster.replica(number).proceed_anyway());
+    cluster.override_all(&left);
     let leader = {
         cluster.until("it has a leader", |cluster| cluster.leader().is_some());
         cluster.leader().unwrap()
@@ -305,7 +305,7 @@ fn override_and_go_on(cluster: &mut Cluster, left: [usize; 2], gone: usize) {
 }
 
 #[test]
-fn an_override_lets_a_learner_stand_in_for_one_of_two_voters() {
+fn an_override_goes_on_with_one_of_two_voters_and_the_learner() {
     for (gone, variant) in (0..2).flat_map(|gone| (0..4).map(move |variant| (gone, variant))) {
         let (mut cluster, left) = (Cluster::of(3), [1 - gone, 2]);
         half_a_minute_without(&mut cluster, 2);
@@ -354,7 +354,7 @@ fn one_of_two_voters_that_returns_ends_the_wait_with_or_without_an_override() {
         cluster.run_ms(30_000);
         assert_eq!(cluster.status(1).waiting, Some(Waiting::Voter { silent: ServerId(0) }));
         if let Some(millis) = override_millis {
-            assert!((1..3).all(|number| cluster.replica(number).proceed_anyway()));
+            cluster.override_all(&[1, 2]);
             cluster.run_ms(millis);
         }
         cluster.cut.clear();
@@ -384,7 +384,7 @@ fn a_voter_whose_floor_died_with_the_leader_says_so_and_can_be_overridden() {
 
 /// The operator is as hasty as can be: the silent voter may only be cut off, and come back at any moment.
 #[test]
-fn a_stand_in_beside_a_current_voter_loses_nothing_whatever_else_happens() {
+fn an_override_beside_a_current_voter_loses_nothing_whatever_else_happens() {
     let mut overrides = 0;
     for seed in 0..90 {
         let mut cluster = Cluster::seeded(3, seed);
@@ -408,7 +408,7 @@ fn a_stand_in_beside_a_current_voter_loses_nothing_whatever_else_happens() {
             let voter = 3 - learner - absent;
             if matches!(cluster.status(voter).waiting, Some(Waiting::Voter { .. })) {
                 overrides += 1;
-                [voter, learner].into_iter().for_each(|number| _ = cluster.replica(number).proceed_anyway());
+                cluster.override_all(&[voter, learner]);
             }
             let millis = cluster.rng.u64(..1500);
             cluster.run_ms(millis);
@@ -432,7 +432,7 @@ fn a_stand_in_beside_a_current_voter_loses_nothing_whatever_else_happens() {
 
 /// The two were the only voters once, so the one that still believes that would vouch for the other.
 #[test]
-fn a_leader_that_a_stand_in_replaced_cannot_go_on_with_an_old_disk_of_the_other_voter() {
+fn a_leader_that_an_override_passed_over_cannot_go_on_with_an_old_disk_of_the_other_voter() {
     for is_store_late in [false, true] {
         let mut cluster = Cluster::of(3);
         half_a_minute_without(&mut cluster, 2);
@@ -483,13 +483,20 @@ fn cut_off(cluster: &mut Cluster, side: &[usize]) {
     cluster.cut.retain(|(from, to)| side.contains(from) != side.contains(to));
 }
 
+/// An operator on each side of a partition takes the other side for stopped. Returns how many of them go ahead.
+fn override_each_side(cluster: &mut Cluster) -> usize {
+    let running = Vec::from_iter(cluster.running().map(|(number, _)| number));
+    let (near, far): (Vec<_>, Vec<_>) =
+        running.iter().partition(|it| !cluster.cut.contains(&(running[0], **it)));
+    [near, far].iter().filter(|side| cluster.override_among(side).is_ok()).count()
+}
+
 /// Returns how many lead at once afterwards. The cluster fails by itself if they save different numbers.
 fn override_all(cluster: &mut Cluster) -> usize {
     cluster.run_ms(10_000);
-    let running = Vec::from_iter(cluster.running().map(|(number, _)| number));
-    running.into_iter().for_each(|number| _ = cluster.replica(number).proceed_anyway());
+    override_each_side(cluster);
     cluster.is_loaded = true;
-    cluster.run_ms(5000);
+    cluster.run_ms(5000 + cluster.limits.notice_ticks * 50);
     cluster.is_loaded = false;
     cluster.running().filter(|(_, replica)| replica.is_leading()).count()
 }
@@ -523,10 +530,14 @@ fn overrides_on_both_sides_of_a_partition_of_five_give_one_leader() {
     }
 }
 
+/// Each operator has falsely named the other side as stopped, so only the notice in the store keeps them apart.
 #[test]
-fn nor_do_they_give_two_if_a_move_has_brought_two_voters_a_second_learner() {
+fn overrides_on_both_sides_give_one_leader_if_a_move_has_brought_two_voters_a_second_learner() {
     for learner in [2, 3] {
-        let mut cluster = Cluster::of(4);
+        let mut cluster = Cluster::seeded(4, 0);
+        cluster.give_notice();
+        (0..4).for_each(|number| cluster.start(number));
+        cluster.settle();
         cluster.crash(3);
         half_a_minute_without(&mut cluster, 2);
         cluster.replica(0).place(ids(&[0, 2, 3])).unwrap();
@@ -539,9 +550,9 @@ fn nor_do_they_give_two_if_a_move_has_brought_two_voters_a_second_learner() {
     }
 }
 
-/// Whoever says that half of the voters are silent is overridden, and those are only cut off.
+/// Whatever can be overridden is, and those who are named as stopped are only cut off.
 #[test]
-fn stand_ins_among_five_lose_nothing_whatever_else_happens() {
+fn overrides_among_five_lose_nothing_whatever_else_happens() {
     let mut overrides = 0;
     for seed in 0..30 {
         let (mut cluster, mut order) = (five_without(&[]), [0, 1, 2, 3, 4]);
@@ -561,10 +572,10 @@ fn stand_ins_among_five_lose_nothing_whatever_else_happens() {
                 cluster.start(order[2]);
             }
             cluster.run_ms(5000);
-            for number in order {
-                if matches!(cluster.status(number).waiting, Some(Waiting::Voter { .. })) {
-                    overrides += u64::from(cluster.replica(number).proceed_anyway());
-                }
+            if override_each_side(&mut cluster) > 0 {
+                overrides += 1;
+                // Until then the chosen copy is alone with its log's end, and another override would pass that over.
+                cluster.until("it serves", |cluster| cluster.leader().is_some());
             }
         }
         cluster.cut.clear();

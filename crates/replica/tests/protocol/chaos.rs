@@ -1,8 +1,9 @@
 //! Random faults under load. `DEPUTY_REPLICA_SEEDS=N` runs more seeds than the usual few.
 
-use deputy_replica::{MemoryDisk, Role};
+use deputy_replica::{MemoryDisk, Role, Stored};
 
 use crate::cluster::{Cluster, ids};
+use crate::ledger::Ledger;
 
 const SERVERS: usize = 5;
 
@@ -86,6 +87,50 @@ fn run_with_marks(seed: u64, longest_ms: u64) -> Vec<u64> {
     cluster.history
 }
 
+/// Servers go down for long, and a hasty operator overrides whenever that is taken, truthfully naming those that are down.
+/// No disk is harmed. So nothing may be lost if a running server has the best log.
+fn run_with_overrides(seed: u64, longest_ms: u64) -> Vec<u64> {
+    let mut cluster = Cluster::seeded(SERVERS, seed);
+    cluster.mischief = [0.0, 0.01, 0.1][cluster.rng.usize(..3)];
+    (cluster.is_loaded, cluster.is_always_marked) = (true, true);
+    for _ in 0..80 {
+        let (number, other) = (cluster.rng.usize(..SERVERS), cluster.rng.usize(..SERVERS));
+        match cluster.rng.u32(..20) {
+            0..=3 => cluster.crash(number),
+            4..=6 => cluster.start(number),
+            7 => cluster.servers[number].is_log_stalled = true,
+            8 => cluster.isolate(number),
+            9 => drop(cluster.cut.insert((number, other))),
+            10 | 11 => place_anywhere(&mut cluster),
+            12..=17 => override_if_harmless(&mut cluster),
+            _ => heal(&mut cluster),
+        }
+        let millis = [10, 100, longest_ms][cluster.rng.usize(..3)];
+        let millis = cluster.rng.u64(..millis);
+        cluster.run_ms(millis);
+    }
+    heal(&mut cluster);
+    cluster.mischief = 0.0;
+    cluster.run_ms(10_000);
+    override_if_harmless(&mut cluster);
+    cluster.save(50);
+    cluster.history
+}
+
+/// Unless a server that is down has a better log than any that runs.
+fn override_if_harmless(cluster: &mut Cluster) {
+    let running = Vec::from_iter(cluster.running().map(|(number, _)| number));
+    let best = running.iter().map(|&number| cluster.status(number).last()).max();
+    let mut stored = cluster.servers.iter().map(|server| server.disk.load());
+    let is_better = |disk: Stored<Ledger>| {
+        let base = disk.checkpoint.map(|it| it.header.position);
+        disk.entries.last().map(|it| it.position).max(base).max(Some(disk.state.commit)) > best
+    };
+    if !stored.any(is_better) {
+        _ = cluster.override_among(&running);
+    }
+}
+
 fn place_anywhere(cluster: &mut Cluster) {
     let mut placement: Vec<_> = (0..SERVERS).collect();
     cluster.rng.shuffle(&mut placement);
@@ -117,13 +162,18 @@ fn nothing_applied_is_ever_lost_and_the_shard_always_recovers() {
 }
 
 #[test]
-fn nor_is_anything_lost_while_voters_are_demoted_and_promoted() {
+fn nothing_is_lost_while_voters_are_demoted_and_promoted() {
     run_seeds(run, 20, SLOW_MS);
 }
 
 #[test]
-fn nor_does_any_number_of_old_disks_lose_what_the_store_knows_of() {
+fn no_number_of_old_disks_loses_what_the_store_knows_of() {
     run_seeds(run_with_marks, 100, QUICK_MS);
+}
+
+#[test]
+fn no_override_loses_anything_if_the_best_log_is_on_a_running_server() {
+    run_seeds(run_with_overrides, 100, 3 * QUICK_MS);
 }
 
 fn run_seeds(run: fn(u64, u64) -> Vec<u64>, usual_count: u64, longest_ms: u64) {

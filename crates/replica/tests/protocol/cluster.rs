@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use deputy_proto::{Instant, ServerId, ShardId, decode, encode};
 use deputy_replica::{
-    Action, Config, Job, Limits, LogWrite, Machine, Mark, MemoryDisk, Replica, Role, Status,
+    Action, Choice, Config, Job, Limits, LogWrite, Machine, Mark, MemoryDisk, Order, Override, Position,
+    Refusal, Replica, Role, Servers, Status, Survey,
 };
 
 use crate::ledger::Ledger;
@@ -53,12 +54,35 @@ pub(crate) struct Cluster {
     pub confirmed: Vec<u64>,
     /// While this is `Some`, every message sent is added to it.
     pub recording: Option<Vec<(usize, usize, Vec<u8>)>>,
-    /// What the object store has, unless it is away. Only [`Cluster::write_marks`] and overrides add to it.
+    /// What the object store has, unless it is away. Only [`Cluster::write_marks`], cold starts and overrides add to it.
     pub store: Option<Mark>,
     /// Whether marks are written at every step, so that the store knows of all that was ever applied.
     pub is_always_marked: bool,
+    /// Whether the store takes a deletion or a write, and so can record a cold start.
+    pub records_eras: bool,
     in_flight: BTreeMap<(Instant, u64), (usize, usize, Vec<u8>)>,
     serial: u64,
+}
+
+/// The servers that an operator reaches.
+struct Reached<'a>(&'a mut Cluster, &'a [usize]);
+
+impl Servers for Reached<'_> {
+    type Error = Refusal;
+
+    fn survey(&mut self) -> Survey {
+        let status =
+            |number| (ServerId(number as u32), self.1.contains(&number).then(|| self.0.status(number)));
+        (0..self.0.servers.len()).map(status).collect()
+    }
+
+    fn record(&mut self, _: ServerId, known: Mark, kept: Position) -> Result<Mark, Refusal> {
+        Ok(*self.0.store.insert(self.0.store.unwrap().join(known).after_override(kept)))
+    }
+
+    fn order(&mut self, server: ServerId, order: Order) -> Result<bool, Refusal> {
+        Ok(self.0.replica(server.0 as usize).obey(order))
+    }
 }
 
 impl Cluster {
@@ -107,6 +131,7 @@ impl Cluster {
             recording: None,
             store: Some(Mark::default()),
             is_always_marked: false,
+            records_eras: true,
             in_flight: BTreeMap::new(),
             serial: 0,
         };
@@ -151,14 +176,24 @@ impl Cluster {
         self.store = self.running().filter_map(|(_, it)| it.mark()).chain(self.store).reduce(Mark::join);
     }
 
-    /// Overrides `numbers` as a server would.
+    /// Does what `deputy override` does, where only `numbers` answer it.
+    pub(crate) fn try_override(
+        &mut self,
+        numbers: &[usize],
+        asked: &Override,
+    ) -> Result<Option<Choice>, Refusal> {
+        asked.run(&mut Reached(self, numbers))
+    }
+
+    /// The same, with all others named as stopped, whether they are or not.
+    pub(crate) fn override_among(&mut self, numbers: &[usize]) -> Result<Option<Choice>, Refusal> {
+        let others = Vec::from_iter((0..self.servers.len()).filter(|number| !numbers.contains(number)));
+        self.try_override(numbers, &Override { from: None, stopped: ids(&others) })
+    }
+
+    /// The same, and it must be taken.
     pub(crate) fn override_all(&mut self, numbers: &[usize]) {
-        for &number in numbers {
-            let stored = self.store.unwrap();
-            self.replica(number).on_mark(stored);
-            self.store = Some(stored.join(self.replica(number).override_mark().unwrap()));
-            assert!(self.replica(number).proceed_anyway());
-        }
+        self.override_among(numbers).unwrap();
     }
 
     /// The same, and it takes what they go on with for the history.
@@ -268,6 +303,12 @@ impl Cluster {
     fn exchange_marks(&mut self, number: usize) {
         if let Some(mark) = self.store.filter(|_| self.replica(number).mark().is_none()) {
             self.replica(number).on_mark(mark);
+        }
+        if let Some(stored) = self.store.filter(|_| self.records_eras)
+            && let Some(era) = self.replica(number).unrecorded_era()
+        {
+            let stored = *self.store.insert(Mark { begun: era.max(stored.begun), ..stored });
+            self.replica(number).on_mark(stored);
         }
         let Some(stored) = self.store.filter(|_| self.limits.notice_ticks > 0) else { return };
         let news = self.replica(number).mark().filter(|mark| mark.shows_an_override_since(&stored));

@@ -63,7 +63,7 @@ fn an_override_of_a_doubt_covers_its_refusal_too() {
     let mut cluster = after_the_leaders_death(&[1, 2]);
     (1..3).for_each(|number| cluster.replica(number).machine_mut().refusal = Some(number as u64));
     cluster.run_ms(5000);
-    assert!((1..3).all(|number| cluster.replica(number).proceed_anyway()));
+    cluster.override_all(&[1, 2]);
     cluster.save(10);
 }
 
@@ -77,7 +77,7 @@ fn if_all_doubt_they_wait_for_the_leader_or_an_override() {
         }
         assert!((1..3).all(|number| cluster.status(number).waiting == Some(Waiting::Doubt)));
         if is_overridden {
-            assert!((1..3).all(|number| cluster.replica(number).proceed_anyway()));
+            cluster.override_all(&[1, 2]);
         } else {
             cluster.start(0);
         }
@@ -90,7 +90,7 @@ fn if_all_doubt_they_wait_for_the_leader_or_an_override() {
 fn an_override_covers_no_later_doubt() {
     let mut cluster = after_the_leaders_death(&[1, 2]);
     cluster.run_ms(5000);
-    assert!((1..3).all(|number| cluster.replica(number).proceed_anyway()));
+    cluster.override_all(&[1, 2]);
     cluster.start(0);
     cluster.save(10);
     cluster.until("0 leads again", |cluster| cluster.leader() == Some(0));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_proto::ServerId;
-use deputy_replica::{Machine, MemoryDisk, Replica, Role, Waiting};
+use deputy_replica::{Machine, MemoryDisk, Override, Refusal, Replica, Role, Waiting};
 
 use crate::cluster::{Cluster, ids};
 use crate::ledger::Ledger;
@@ -54,7 +54,7 @@ fn disks_that_are_all_old_wait_for_what_the_store_knows_of() {
 
 /// The advice for marks that can't be read is an override, which would give up more than the operator was told of.
 #[test]
-fn they_say_so_even_if_some_marks_cannot_be_read() {
+fn old_disks_say_what_is_lost_even_if_some_marks_cannot_be_read() {
     let mut cluster = Cluster::of(3);
     let old = back_up(&mut cluster, &[0, 1, 2]);
     let (_, real) = back_up(&mut cluster, &[1]).remove(0);
@@ -70,14 +70,14 @@ fn they_say_so_even_if_some_marks_cannot_be_read() {
 
 /// The disks and the store are just what a power cut at the time of the backup would have left.
 #[test]
-#[should_panic(expected = "known issue: a backup that is newer than the last mark")]
+#[should_panic(expected = "limit: a backup that is newer than the last mark")]
 fn disks_that_are_all_old_wait_for_what_the_store_does_not_know_of_yet() {
     let mut cluster = Cluster::of(3);
     let old = back_up(&mut cluster, &[0, 1, 2]);
     cluster.write_marks();
     cluster.save(10);
     restore(&mut cluster, &old);
-    assert!(cluster.leader().is_none(), "known issue: a backup that is newer than the last mark");
+    assert!(cluster.leader().is_none(), "limit: a backup that is newer than the last mark");
 }
 
 #[test]
@@ -156,7 +156,7 @@ fn a_running_majority_that_was_passed_over_confirms_nothing_from_the_override_on
 }
 
 #[test]
-fn the_wait_for_that_begins_when_the_store_has_been_told_and_no_restart_cuts_it_short() {
+fn the_notice_of_an_override_begins_when_the_store_has_been_told_and_no_restart_cuts_it_short() {
     let (mut cluster, _) = override_beside_a_running_majority(0);
     let stored = cluster.store.take();
     cluster.run_ms(30_000);
@@ -192,7 +192,7 @@ fn the_first_leader_after_an_override_is_told_if_that_gave_something_up() {
 
 /// The recall timeout has been lowered. Either the backup or the store knows what it was.
 #[test]
-fn the_wait_outlasts_the_longer_leases_of_earlier_leaders() {
+fn the_notice_of_an_override_outlasts_the_longer_leases_of_earlier_leaders() {
     for is_in_backup in [true, false] {
         let mut cluster = Cluster::of(3);
         let give_long_leases = |cluster: &mut Cluster| {
@@ -212,7 +212,7 @@ fn the_wait_outlasts_the_longer_leases_of_earlier_leaders() {
 }
 
 #[test]
-fn no_later_leader_waits_so() {
+fn only_the_first_leader_after_an_override_gives_notice() {
     let mut cluster = Cluster::of(3);
     cluster.give_notice();
     let current = back_up(&mut cluster, &[0, 1]);
@@ -242,7 +242,7 @@ fn a_majority_that_was_passed_over_while_it_was_frozen_confirms_nothing_when_it_
 }
 
 #[test]
-fn any_other_goes_on_as_soon_as_it_has_read_the_store_or_else_in_three_seconds() {
+fn a_thawed_leader_goes_on_as_soon_as_it_has_read_the_store_or_else_in_three_seconds() {
     for (store, limit_ms) in [(Some(Default::default()), 100), (None, 3100)] {
         let mut cluster = Cluster::of(3);
         let leader = cluster.leader().unwrap();
@@ -256,17 +256,15 @@ fn any_other_goes_on_as_soon_as_it_has_read_the_store_or_else_in_three_seconds()
     }
 }
 
-/// All that it sees is an outage of the store, through which it must go on.
+/// All that it would see is an outage of the store, through which it must go on. So only the operator can stop it.
 #[test]
-#[should_panic(expected = "known issue: a passed-over majority that cannot read the store")]
-fn nor_does_one_that_cannot_read_the_store() {
-    let (mut cluster, leader) = pass_over_a_running_majority();
-    cluster.store = None;
+fn no_override_passes_over_a_running_majority_that_is_not_named_as_stopped() {
+    let (mut cluster, leader) = restore_beside_a_running_majority(Cluster::of(6));
+    (3..6).for_each(|number| cluster.servers[number].reaches_store = false);
+    let refusal = Refusal::NotNamed(ids(&[3, 4, 5]));
+    assert_eq!(cluster.try_override(&[0, 1, 2], &Override::default()), Err(refusal));
     cluster.run_ms(30_000);
-    assert!(
-        !confirms_a_number(&mut cluster, leader),
-        "known issue: a passed-over majority that cannot read the store"
-    );
+    assert!(!serves(&cluster, 0..3) && confirms_a_number(&mut cluster, leader));
 }
 
 #[test]
@@ -319,7 +317,7 @@ fn the_memberships_of_a_history_that_was_given_up_count_for_nothing() {
         cluster.save(10);
         restore(&mut cluster, &old);
         if returns_at_once {
-            assert!((0..2).all(|number| cluster.replica(number).proceed_anyway()));
+            cluster.override_all(&[0, 1]);
             (2..5).for_each(|number| cluster.isolate(number));
             cluster.cut.retain(|&(from, to)| from.min(to) >= 2);
             cluster.history = cluster.replica(0).machine().numbers.clone();
@@ -402,7 +400,7 @@ fn a_server_that_thaws_after_a_stand_in_has_had_its_id_starts_again() {
 
 /// Server 1 has never known the frozen incarnation, so to it that is the newest.
 #[test]
-fn so_does_one_that_meets_only_a_server_that_has_restarted_since() {
+fn a_thawed_server_starts_again_beside_a_server_that_has_restarted_since() {
     let mut cluster = Cluster::of(3);
     let frozen = freeze(&mut cluster);
     cluster.settle();
@@ -440,7 +438,7 @@ fn freeze(cluster: &mut Cluster) -> (Option<Replica<Ledger>>, MemoryDisk<Ledger>
 }
 
 #[test]
-fn and_one_that_meets_only_a_server_that_answered_the_stand_in_and_heard_no_more() {
+fn a_thawed_server_starts_again_beside_a_server_that_answered_the_stand_in_and_heard_no_more() {
     let mut cluster = Cluster::of(3);
     let frozen = freeze(&mut cluster);
     cluster.run_ms(5);
@@ -450,7 +448,7 @@ fn and_one_that_meets_only_a_server_that_answered_the_stand_in_and_heard_no_more
 }
 
 #[test]
-fn and_one_that_meets_only_a_server_that_was_added_later_and_never_met_the_stand_in() {
+fn a_thawed_server_starts_again_beside_a_server_that_was_added_later_and_never_met_the_stand_in() {
     let mut cluster = Cluster::of(4);
     cluster.crash(3);
     let frozen = freeze(&mut cluster);
@@ -490,7 +488,7 @@ fn a_disk_that_a_cold_start_passed_over_is_not_replaced_by_a_checkpoint() {
 }
 
 #[test]
-fn nor_is_it_erased_because_the_old_disks_have_never_heard_of_it() {
+fn a_disk_that_a_cold_start_passed_over_is_not_erased_because_the_old_disks_have_never_heard_of_it() {
     let mut cluster = Cluster::of(6);
     let old = back_up(&mut cluster, &[0, 1, 2]);
     move_to(&mut cluster, &[3, 4, 5]);
@@ -519,14 +517,13 @@ fn a_server_that_was_only_behind_still_leaves_across_a_cold_start() {
     cluster.settle();
 }
 
-/// A backup of a stopped cluster is started from once before it is ever restored. The store is full, so only tickets count.
+/// A backup of a stopped cluster is started from once before it is ever restored. The store takes no mark, only eras.
 #[test]
 fn two_cold_starts_from_one_backup_begin_different_eras() {
     let mut cluster = Cluster::of(3);
     let old = back_up(&mut cluster, &[0, 1, 2]);
     let mut eras = Vec::new();
     for is_restored in [true, true, false, true] {
-        cluster.store.as_mut().unwrap().begun += 3;
         if is_restored {
             restore(&mut cluster, &old);
         } else {
@@ -536,4 +533,17 @@ fn two_cold_starts_from_one_backup_begin_different_eras() {
         eras.push(era(&mut cluster));
     }
     assert!(eras.is_sorted_by(|one, next| one < next), "{eras:?}");
+}
+
+#[test]
+fn a_cold_start_serves_only_once_the_store_has_recorded_its_era() {
+    let mut cluster = Cluster::of(3);
+    let current = back_up(&mut cluster, &[0, 1, 2]);
+    cluster.records_eras = false;
+    restore(&mut cluster, &current);
+    cluster.run_ms(30_000);
+    assert_eq!((cluster.leader(), cluster.status(0).waiting), (None, Some(Waiting::Era(1))));
+    cluster.records_eras = true;
+    cluster.save(10);
+    assert_eq!(era(&mut cluster), cluster.store.unwrap().begun);
 }

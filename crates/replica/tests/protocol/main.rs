@@ -12,4 +12,6 @@ mod garbage;
 mod ledger;
 mod moving;
 mod old_members;
+mod overriding;
 mod recovery;
+mod replacing;

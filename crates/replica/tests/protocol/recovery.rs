@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use deputy_proto::{ServerId, decode};
-use deputy_replica::{MemoryDisk, Role, Waiting};
+use deputy_replica::{MemoryDisk, Refusal, Role, Waiting};
 
 use crate::cluster::{Cluster, ids};
 use crate::ledger::Ledger;
@@ -174,11 +174,11 @@ fn with_one_server_dead_a_restart_waits_until_the_operator_overrides() {
     cluster.save(100);
     cluster.crash(2);
     cluster.save(100);
-    assert!(!cluster.replica(1).proceed_anyway(), "there is nothing to override");
+    assert_eq!(cluster.override_among(&[0, 1]), Err(Refusal::NotWaiting));
     (0..2).for_each(|number| cluster.start(number));
     cluster.run_ms(10_000);
     assert_eq!((cluster.leader(), cluster.status(0).waiting), (None, waits_for(&[2])));
-    assert!((0..2).all(|number| cluster.replica(number).proceed_anyway()));
+    cluster.override_all(&[0, 1]);
     cluster.save(100);
     cluster.start(2);
     cluster.settle();
@@ -192,7 +192,7 @@ fn a_server_whose_changes_were_given_up_stands_aside() {
         cluster.start_with(1, old);
         cluster.start(2);
         cluster.run_ms(1000);
-        assert!((1..3).all(|number| cluster.replica(number).proceed_anyway()));
+        cluster.override_all(&[1, 2]);
         cluster.until("they go on", |cluster| cluster.leader().is_some());
         let leader = cluster.leader().unwrap();
         cluster.history = cluster.replica(leader).machine().numbers.clone();
@@ -216,7 +216,7 @@ fn a_server_whose_changes_were_given_up_keeps_them_when_the_shard_moves_away() {
     cluster.start_with(1, old);
     cluster.start(2);
     cluster.run_ms(1000);
-    assert!((1..3).all(|number| cluster.replica(number).proceed_anyway()));
+    cluster.override_all(&[1, 2]);
     cluster.until("they go on", |cluster| cluster.leader().is_some());
     let leader = cluster.leader().unwrap();
     cluster.history = cluster.replica(leader).machine().numbers.clone();
@@ -250,7 +250,7 @@ fn a_shard_does_not_go_back_in_time_when_it_knows_of_a_loss() {
 }
 
 #[test]
-fn nor_when_disks_that_look_whole_know_of_a_loss() {
+fn a_shard_does_not_go_back_in_time_when_disks_that_look_whole_know_of_a_loss() {
     let mut cluster = Cluster::of(3);
     save_without_2_and_pause_0(&mut cluster, 100);
     (0..2).for_each(|number| cluster.servers[number].disk.tear_log(60));

@@ -94,11 +94,13 @@ fn a_shard_that_waits_for_a_dead_server_says_so_and_can_be_overruled() {
             .then_some(())
     });
 
-    let overrule = |accept_data_loss| {
-        overrule::run(overrule::Args { cluster: cluster.option.clone(), shard: None, accept_data_loss })
+    let overrule = |stopped: &[u32], accept_data_loss| {
+        let (cluster, stopped) = (cluster.option.clone(), stopped.to_vec());
+        overrule::run(overrule::Args { cluster, shard: None, from: None, stopped, accept_data_loss })
     };
-    assert!(overrule(false).unwrap_err().to_string().contains("--accept-data-loss"));
-    overrule(true).unwrap();
+    assert!(overrule(&[], true).unwrap_err().to_string().contains("add --stopped 2"));
+    assert!(overrule(&[2], false).unwrap_err().to_string().contains("--accept-data-loss"));
+    overrule(&[2], true).unwrap();
     writer.resume(&cluster);
     writer.mkdir(Ino::ROOT, "more");
 }

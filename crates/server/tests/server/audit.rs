@@ -20,7 +20,13 @@ fn audit(cluster: &TestCluster) -> Findings {
 }
 
 fn run_fsck(cluster: &TestCluster) -> anyhow::Result<()> {
-    fsck::run(fsck::Args { cluster: cluster.option.clone(), quick: false, timeout: PATIENCE, json: false })
+    fsck::run(fsck::Args {
+        cluster: cluster.option.clone(),
+        quick: false,
+        repair: false,
+        timeout: PATIENCE,
+        json: false,
+    })
 }
 
 /// Swaps a replica's core for one with a changed tree. The shard must be idle, and the replica up to date.

@@ -99,7 +99,13 @@ fn an_override_ends_the_wait_for_marks_that_cannot_be_read() {
         let replica = || cluster.status(FIRST).shards[0].replica.clone();
         eventually("it has read the rest", || replica().mark);
         assert_eq!(replica().waiting, Some(Waiting::Store));
-        let args = overrule::Args { cluster: cluster.option.clone(), shard: None, accept_data_loss: true };
+        let args = overrule::Args {
+            cluster: cluster.option.clone(),
+            shard: None,
+            from: None,
+            stopped: Vec::new(),
+            accept_data_loss: true,
+        };
         overrule::run(args).unwrap();
         await_leader(&cluster, ROOT_SHARD);
         cluster.stop(FIRST);

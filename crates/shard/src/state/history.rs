@@ -21,9 +21,9 @@ const COLD_ERAS: u64 = 32;
 pub(super) struct History {
     era: u64,
     now: Moment,
-    /// The date, less the log's time, which stands still while no leader runs. It is never more than a leader has shown.
+    /// Only for format 6: the date, less the log's time, which stands still while no leader runs.
     origin: Option<Timestamp>,
-    /// By so many eras, the ids that were skipped for downtime have run ahead of `era`.
+    /// By so many eras, the ids that format 6 skipped for downtime have run ahead of `era`.
     ahead: u64,
     /// What the latest eras skipped.
     gaps: VecDeque<(RangeInclusive<Moment>, RangeInclusive<SessionId>)>,
@@ -61,8 +61,8 @@ impl History {
         if eras > self.ahead + COLD_ERAS {
             eras -= std::mem::take(&mut self.ahead);
         }
-        self.ahead += Skip::new(0, downtime).of(1);
-        Skip::new(eras, downtime)
+        self.ahead += Skip::eras(0).and_format_6_downtime(downtime).of(1);
+        Skip::eras(eras).and_format_6_downtime(downtime)
     }
 
     pub(super) fn enter(&mut self, era: u64, skip: Skip, skipped: RangeInclusive<SessionId>) {

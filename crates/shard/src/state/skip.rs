@@ -1,15 +1,9 @@
-//! How many ids a new era skips.
-//!
-//! Two starts from one backup may begin the same era, if the store can record neither. Only the clock tells them apart.
-//! So an era also skips what could have been issued since the last entry, and the later start lands past the earlier one's ids.
+//! How many ids a new era skips: the same number for each era by which it is later. The store sees that no two starts share one.
 
 use std::time::Duration;
 
-/// The ids of one era are skipped for each 70 minutes: a million inode numbers and 16 session ids a second.
+/// Format 6 counted in time, and this much was an era.
 const ERA_MILLIS: u64 = 1 << 22;
-/// Time past this counts for much less, and for as much again at most. So a wrong clock can't use the ids up.
-const MONTH_MILLIS: u64 = 30 * 24 * 3600 * 1000;
-const SLOWING: u64 = 256;
 
 #[derive(Clone, Copy)]
 pub(super) struct Skip {
@@ -17,10 +11,16 @@ pub(super) struct Skip {
 }
 
 impl Skip {
-    pub(super) fn new(eras: u64, downtime: Duration) -> Skip {
+    pub(super) fn eras(eras: u64) -> Skip {
+        Skip { millis: eras.saturating_mul(ERA_MILLIS) }
+    }
+
+    /// With what format 6 added for the time that a shard was down. Only the replay of such a log has any.
+    pub(super) fn and_format_6_downtime(self, downtime: Duration) -> Skip {
+        const MONTH_MILLIS: u64 = 30 * 24 * 3600 * 1000;
         let down = u64::try_from(downtime.as_millis()).unwrap_or(u64::MAX);
-        let counted = down.min(MONTH_MILLIS) + (down / SLOWING).min(MONTH_MILLIS);
-        Skip { millis: eras.saturating_mul(ERA_MILLIS).saturating_add(counted) }
+        let counted = down.min(MONTH_MILLIS) + (down / 256).min(MONTH_MILLIS);
+        Skip { millis: self.millis.saturating_add(counted) }
     }
 
     /// How many of a kind of which an era has so many.

@@ -30,14 +30,14 @@ fn nothing_that_the_lost_entries_issued_is_issued_again() {
     assert!(given_up.may_yet_claim(PackId { shard: ShardId(0), session, batch: Seq(1) }));
 }
 
-/// What is issued when a backup that was taken at second 0 is started at `second` by the clock, always in the same era.
-fn issued_from_one_backup(second: i64) -> Vec<(Ino, SessionId)> {
+/// What is issued when a backup that was taken at second 0 is started at `second` by the clock, in `era`.
+fn issued_from_one_backup(second: i64, era: u64) -> Vec<(Ino, SessionId)> {
     let (mut rig, mut config) = (Rig::new(), config(5 * SECOND));
     let client = rig.join();
     rig.leave(client);
     config.policy.started = Timestamp(second.saturating_mul(1_000_000_000));
     rig.shard = Shard::restore(config, rig.shard.snapshot());
-    rig.shard.lead(Instant::default(), 1);
+    rig.shard.lead(Instant::default(), era);
     let work = |name| {
         let client = rig.join();
         rig.take_root(client);
@@ -48,28 +48,18 @@ fn issued_from_one_backup(second: i64) -> Vec<(Ino, SessionId)> {
     ["a", "b", "c"].map(work).into()
 }
 
-fn starts_are_apart(first: i64, second: i64) -> bool {
-    let (last, next) = (*issued_from_one_backup(first).last().unwrap(), issued_from_one_backup(second)[0]);
-    last.0 < next.0 && last.1 < next.1
-}
-
-/// The store can only be read, so it has recorded neither start.
 #[test]
-fn a_later_start_from_the_same_backup_issues_later_ids() {
-    const YEAR: i64 = 365 * 24 * 3600;
-    assert!(starts_are_apart(10, 11) && starts_are_apart(YEAR, YEAR + 60));
+fn a_later_era_from_the_same_backup_issues_later_ids_whatever_the_clock_says() {
+    for (first, second) in [(10, 11), (-20, -10), (i64::MAX, 0)] {
+        let (last, next) =
+            (*issued_from_one_backup(first, 1).last().unwrap(), issued_from_one_backup(second, 2)[0]);
+        assert!(last.0 < next.0 && last.1 < next.1, "{last:?} {next:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: one backup started twice by a clock that is behind it")]
-fn so_does_one_whose_clock_is_wrong() {
-    assert!(starts_are_apart(-20, -10), "known issue: one backup started twice by a clock that is behind it");
-}
-
-#[test]
-fn no_clock_takes_more_than_a_fiftieth_of_the_ids() {
-    let (ino, session) = issued_from_one_backup(i64::MAX)[0];
-    assert!(ino.0 < (1 << 48) / 50 && session.0 < u32::MAX / 50, "{ino} {session}");
+fn no_clock_takes_any_ids() {
+    assert_eq!(issued_from_one_backup(i64::MAX, 1), issued_from_one_backup(0, 1));
 }
 
 /// Whether a session is welcome again that only the lost entries had ended. Others may have had its locks since.
@@ -94,33 +84,9 @@ fn no_session_outlives_entries_that_were_given_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a loss that no mark shows revives a session")]
-fn nor_entries_that_were_lost_unnoticed() {
-    assert!(!is_revived(false), "known issue: a loss that no mark shows revives a session");
-}
-
-/// An override begins its era 64 past the one whose ids have been reached.
-#[test]
-fn time_that_has_been_skipped_once_is_not_skipped_again_by_each_override() {
-    let (mut rig, mut config) = (Rig::new(), config(5 * SECOND));
-    config.policy.started = Timestamp(i64::MAX);
-    let mut begin = |era| {
-        rig.join();
-        rig.shard = Shard::restore(config, rig.shard.snapshot());
-        rig.shard.lead(Instant::default(), era);
-        rig.join();
-        rig.shard.era_reached()
-    };
-    let after_downtime = begin(1);
-    assert!(after_downtime > 1000);
-    // Cold starts whose eras differ must still land apart.
-    let mut reached = begin(10);
-    assert_eq!(reached, after_downtime + 9);
-    for _ in 0..3 {
-        let era = reached + 64;
-        reached = begin(era);
-        assert!((era..=era + 1).contains(&reached), "{era} {reached}");
-    }
+#[should_panic(expected = "limit: a loss that no mark shows revives a session")]
+fn no_session_outlives_entries_that_were_lost_unnoticed() {
+    assert!(!is_revived(false), "limit: a loss that no mark shows revives a session");
 }
 
 fn moment(rig: &mut Rig, client: usize) -> Moment {

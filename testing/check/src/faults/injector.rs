@@ -164,6 +164,7 @@ impl Injector {
             }
             Action::FailStore(outage) => rig.store.fail(first.mount(), outage)?,
             Action::JumpClock { seconds } => rig.clocks.set(first, seconds)?,
+            Action::Override => rig.operator.override_without(first)?,
         }
         self.wounds.push(Wound {
             blow,
@@ -206,6 +207,8 @@ impl Injector {
             wound.blow.action == Action::Pause && wound.victims.contains(&(node, rig.pid(node)))
         };
         match action {
+            // With a disk that has yet to be made good, it could lose saved work.
+            Action::Override => rig.pid(node).is_none() && self.lookout.was_healthy_since(self.disk_lost_at),
             Action::FailStore(_) => !rig.store.is_out(node.mount()),
             Action::Impair { .. } => links(rig, action, node).next().is_some(),
             Action::Pause => rig.pid(node).is_some() && !self.wounds.iter().any(is_paused),
@@ -227,7 +230,7 @@ impl Injector {
                     rig.restart(node)?;
                 }
                 Action::Pause if rig.pid(node) == pid => rig.signal(node, Signal::CONT),
-                Action::Pause => {}
+                Action::Pause | Action::Override => {}
                 Action::Impair { how, .. } => {
                     links(rig, action, node).for_each(|(from, to)| rig.network.repair(from, to, how))
                 }
@@ -301,6 +304,7 @@ fn describe(blow: &Blow, nodes: &[Node]) -> String {
         Action::PowerCut => format!("power cut on {who}"),
         Action::EmptyDisk => format!("empty disk on {who}"),
         Action::OldDisk => format!("old disk on {who}"),
+        Action::Override => format!("override without {who}"),
         Action::Pause => format!("pause {who}"),
         Action::Impair { how, peers, sending, receiving } => {
             let arrow = format!("{}-{}", if receiving { "<" } else { "" }, if sending { ">" } else { "" });

@@ -34,6 +34,8 @@ pub(super) enum Action {
     JumpClock {
         seconds: i64,
     },
+    /// The operator has the shards go on without this server, which is dead.
+    Override,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -101,6 +103,8 @@ pub(crate) enum Kind {
     Elections,
     /// A server is dead for 30 s, and then another restarts.
     SecondRestart,
+    /// One server is dead, the others restart, and the operator overrides.
+    Override,
     /// Longer than the short reconnect window.
     Marathon,
 }
@@ -133,6 +137,7 @@ const DECK: [Kind; 21] = {
     ]
 };
 const DECKS_PER_SECOND_RESTART: u32 = 2;
+const DECKS_PER_OVERRIDE: u32 = 3;
 const DECKS_PER_MARATHON: u32 = 4;
 
 pub(crate) struct Storms {
@@ -155,6 +160,7 @@ impl Storms {
             if self.only.is_empty() {
                 self.deck.extend(DECK);
                 self.deck.extend((self.decks % DECKS_PER_SECOND_RESTART == 1).then_some(Kind::SecondRestart));
+                self.deck.extend(self.decks.is_multiple_of(DECKS_PER_OVERRIDE).then_some(Kind::Override));
                 self.deck.extend(self.decks.is_multiple_of(DECKS_PER_MARATHON).then_some(Kind::Marathon));
             }
             self.rng.shuffle(&mut self.deck);
@@ -220,6 +226,7 @@ impl Storms {
             Kind::Losses => (0..3).flat_map(|_| self.loss()).collect(),
             Kind::Elections => self.elections(),
             Kind::SecondRestart => self.second_restart(),
+            Kind::Override => self.overriding(),
             Kind::Marathon => {
                 let long = if self.rng.bool() {
                     self.on_mount()
@@ -246,6 +253,7 @@ impl Storms {
             | Kind::Distance
             | Kind::InTurn
             | Kind::HiddenLeader
+            | Kind::Override
             | Kind::SecondRestart => 5000..6000,
             _ => 2000..4500,
         });
@@ -427,6 +435,17 @@ impl Storms {
             [Action::Kill, Action::PowerCut, Action::EmptyDisk, Action::OldDisk][self.rng.usize(..4)];
         blows.push(Blow { after: self.millis(2000..3000), ..self.blow(action, second, 100..1500) });
         blows
+    }
+
+    fn overriding(&mut self) -> Vec<Blow> {
+        let (lost, action) = (Target::Node(Node::Server(self.rng.u16(..self.size.servers))), self.crash());
+        let death = Blow { aim: Some(Aim::At(Cue::Synced)), ..self.blow(Action::Kill, lost, 34_000..36_000) };
+        let restart = self.blow(action, Target::AllServers, 100..1500);
+        vec![
+            death,
+            restart,
+            Blow { after: self.millis(6000..7000), ..self.blow(Action::Override, lost, 0..1) },
+        ]
     }
 
     fn replay(&mut self) -> Vec<Blow> {

@@ -5,7 +5,7 @@ use std::process::{Output, Stdio};
 
 use serde::Deserialize;
 
-use super::network;
+use super::{Node, network};
 
 const TIMEOUT_SECONDS: &str = "120";
 
@@ -42,6 +42,17 @@ impl Operator {
 
     pub(crate) fn describe(&self) -> String {
         self.run(&["status"]).map_or_else(|error| error.to_string(), |output| text(&output))
+    }
+
+    /// Returns once the shards serve. It is no failure if none was waiting.
+    pub(crate) fn override_without(&self, stopped: Node) -> anyhow::Result<()> {
+        let Node::Server(number) = stopped else { anyhow::bail!("{stopped} is no server") };
+        let said = text(&self.run(&["override", "--accept-data-loss", "--stopped", &number.to_string()])?);
+        anyhow::ensure!(
+            said.contains("The shards serve") || said.contains("no shard waits"),
+            "the override failed: {said}"
+        );
+        Ok(())
     }
 
     /// Returns whether it found the cluster sound, and what it said.

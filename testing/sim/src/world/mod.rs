@@ -7,6 +7,7 @@ mod audit;
 mod clients;
 mod faults;
 mod mounts;
+mod overrides;
 mod servers;
 mod sharing;
 mod sweep;

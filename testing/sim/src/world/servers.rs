@@ -8,7 +8,7 @@ use deputy_proto::{
     Handback, Instant, Note, Principal, Record, Reply, Request, ServerId, ShardId, decode, encode, probe,
 };
 use deputy_replica::{
-    Action, Job, LogWrite, Machine as _, MemoryDisk, PeerMessage, Replica, Role, ShardInput,
+    Action, Job, LogWrite, Machine as _, Mark, MemoryDisk, PeerMessage, Replica, Role, ShardInput,
     initial_placement,
 };
 use deputy_shard::{Build, ConnId, EvictionReason, Headroom, Output, Policy, Shard};
@@ -292,6 +292,17 @@ impl World {
         input(self.hosted(server, shard).replica.machine_mut(), now)
     }
 
+    /// The same for the replica around it.
+    pub(super) fn with_replica<T>(
+        &mut self,
+        server: ServerId,
+        shard: ShardId,
+        input: impl FnOnce(&mut Replica<Shard>) -> T,
+    ) -> T {
+        self.wake(server, shard);
+        input(&mut self.hosted(server, shard).replica)
+    }
+
     pub(super) fn tally(&mut self, server: ServerId, shard: ShardId) -> &mut Tally {
         &mut self.hosted(server, shard).tally
     }
@@ -435,9 +446,24 @@ impl World {
     fn exchange_marks(&mut self, server: ServerId, shard: ShardId) {
         let (stored, written_at) = self.marks.get(&shard).copied().unwrap_or_default();
         let replica = &mut self.servers[server.0 as usize].hosted[usize::from(shard.0)].replica;
+        if !self.store.is_stalled
+            && let Some(era) = replica.unrecorded_era()
+        {
+            let stored = Mark { begun: era.max(stored.begun), ..stored };
+            self.marks.insert(shard, (stored, written_at));
+            return replica.on_mark(stored);
+        }
         match replica.mark() {
             _ if self.store.is_stalled => {}
             None => replica.on_mark(stored),
+            // A leader waits to hear that the store shows its override.
+            Some(mark)
+                if stored.shows_an_override_since(&Mark::default())
+                    || mark.shows_an_override_since(&stored) =>
+            {
+                self.marks.insert(shard, (stored.join(mark), written_at));
+                replica.on_mark(stored.join(mark));
+            }
             Some(mark) if self.writes_marks && self.agenda.now() >= written_at + secs(1) => {
                 if stored.join(mark) != stored {
                     self.marks.insert(shard, (stored.join(mark), self.now()));

@@ -44,6 +44,20 @@ fn an_outage_of_an_hour_loses_nothing_and_evicts_nobody() {
 }
 
 #[test]
+fn an_override_of_current_disks_loses_nothing_and_evicts_nobody() {
+    let (mut world, a, b) = cluster_with(sharded(2), |_| ());
+    must(&mut world, a, async |fs| fs.put("d/f", "unsaved").await);
+    world.servers().into_iter().for_each(|server| world.crash(server));
+    (1..3).for_each(|server| world.restart(ServerId(server)));
+    let reader = world.spawn(b, async |fs| fs.cat("d/f").await);
+    world.run_for(secs(30));
+    assert_eq!(world.override_without(&[ServerId(0)]), 2);
+    assert_eq!(world.join(reader).unwrap(), "unsaved");
+    assert_eq!((syncfs(&mut world, a), evictions(&mut world)), (Ok(()), 0));
+    world.audit();
+}
+
+#[test]
 fn a_removed_file_stays_for_as_long_as_it_is_open() {
     let (mut world, a, b) = cluster();
     let file = must(&mut world, a, async |fs| fs.open(fs.stat("d/old").await?.ino).await);

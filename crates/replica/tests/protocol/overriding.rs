@@ -1,0 +1,102 @@
+//! What an override refuses, which copy it takes, and when the shard then serves.
+
+use deputy_proto::ServerId;
+use deputy_replica::{MemoryDisk, Order, Override, Position, Refusal, Waiting};
+
+use crate::cluster::{Cluster, ids};
+
+/// Server 0 has twenty numbers more than server 1 has, and server 2 is gone. Returns how many server 1 has.
+fn with_an_older_and_a_newer_copy(servers: usize) -> (Cluster, usize) {
+    let mut cluster = Cluster::of(servers);
+    cluster.save(10);
+    cluster.settle();
+    cluster.run_ms(1000);
+    let (old, kept) = (cluster.servers[1].disk.clone(), cluster.history.len());
+    cluster.save(20);
+    cluster.run_ms(1000);
+    cluster.crash(2);
+    cluster.start(0);
+    cluster.start_with(1, old);
+    cluster.run_ms(5000);
+    (cluster, kept)
+}
+
+fn without_2(from: Option<u32>) -> Override {
+    Override { from: from.map(ServerId), stopped: ids(&[2]) }
+}
+
+#[test]
+fn an_override_passes_over_only_servers_that_are_named_as_stopped() {
+    let (mut cluster, _) = with_an_older_and_a_newer_copy(4);
+    let stored = cluster.store;
+    let mut refusal = |answering: &[usize], stopped: &[usize]| {
+        cluster.try_override(answering, &Override { from: None, stopped: ids(stopped) }).unwrap_err()
+    };
+    assert_eq!(refusal(&[0, 1, 3], &[]), Refusal::NotNamed(ids(&[2])));
+    // The disks that answer may be too old to know that the shard has moved to it.
+    assert_eq!(refusal(&[0, 1], &[2]), Refusal::NotNamed(ids(&[3])));
+    assert_eq!(refusal(&[0, 1, 3], &[1, 2]), Refusal::NotStopped(ServerId(1)));
+    assert_eq!(refusal(&[0], &[1, 2, 3]), Refusal::TooFew { needed: 2, able: ids(&[0]) });
+    assert_eq!(cluster.store, stored);
+    cluster.start(2);
+    cluster.save(10);
+}
+
+#[test]
+fn an_override_takes_the_most_complete_copy() {
+    let (mut cluster, _) = with_an_older_and_a_newer_copy(3);
+    let choice = cluster.try_override(&[0, 1], &without_2(None)).unwrap().unwrap();
+    assert_eq!(choice.from, ServerId(0));
+    cluster.save(10);
+    cluster.settle();
+    assert_eq!(cluster.replica(0).machine().setbacks, 0);
+}
+
+#[test]
+fn an_override_from_a_lesser_copy_keeps_the_disk_that_has_more() {
+    let (mut cluster, _) = with_an_older_and_a_newer_copy(3);
+    let refusal = Refusal::TooFew { needed: 2, able: ids(&[1]) };
+    assert_eq!(cluster.try_override(&[0, 1], &without_2(Some(1))), Err(refusal));
+
+    let (mut cluster, kept) = with_an_older_and_a_newer_copy(4);
+    assert_eq!(cluster.try_override(&[0, 1, 3], &without_2(Some(3))), Err(Refusal::NoCopyOn(ServerId(3))));
+    let last = cluster.status(0).last();
+    cluster.history.truncate(kept);
+    cluster.give_up(0);
+    cluster.try_override(&[0, 1, 3], &without_2(Some(1))).unwrap();
+    cluster.save(3000);
+    assert_eq!(cluster.replica(1).machine().setbacks, 1);
+    assert_eq!((cluster.status(0).waiting, cluster.status(0).last()), (Some(Waiting::Diverged), last));
+}
+
+#[test]
+fn the_chosen_copy_serves_only_once_most_of_the_placement_has_caught_up() {
+    let (mut cluster, _) = with_an_older_and_a_newer_copy(3);
+    cluster.start_with(1, MemoryDisk::blank());
+    cluster.run_ms(1000);
+    cluster.servers[1].is_log_stalled = true;
+    cluster.override_all(&[0, 1]);
+    cluster.run_ms(20_000);
+    assert_eq!((cluster.leader(), cluster.status(0).waiting), (None, Some(Waiting::Majority)));
+    cluster.crash(1);
+    cluster.run_ms(5000);
+    assert_eq!(cluster.status(0).waiting, Some(Waiting::Voter { silent: ServerId(1) }));
+    cluster.servers[1].is_log_stalled = false;
+    cluster.start(1);
+    cluster.save(10);
+    cluster.settle();
+}
+
+/// They would be a majority by the membership that they have applied.
+#[test]
+fn an_override_that_is_broken_off_after_the_fence_elects_nobody_until_it_is_given_again() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(10);
+    let mark = cluster.status(0).known.after_override(Position::default());
+    (0..3).for_each(|number| assert!(cluster.replica(number).obey(Order::Fence(mark))));
+    cluster.run_ms(20_000);
+    assert!((0..3).all(|number| cluster.status(number).waiting == Some(Waiting::Unfinished)));
+    cluster.override_all(&[0, 1, 2]);
+    cluster.save(10);
+    cluster.settle();
+}
