@@ -60,6 +60,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 **Contents**
 - [The format of packs](pack-format.md)
 - [Collecting packs](collection.md)
+- [One key for each try](one-key-for-each-try.md): why no object is written twice, and which may be deleted
 - [Contents for the farm's load generator](farm-contents.md)
 - [Storing equal bytes once](stored-once.md): the index, shared packs and their collection
 - [A store that is too slow](pacing.md): how writers are slowed, and syncs are not

@@ -87,6 +87,11 @@ impl Index {
         self.outputs.pop_front()
     }
 
+    /// Whether the job under way for `pack` is to write it.
+    pub fn is_writing(&self, pack: PackId) -> bool {
+        self.jobs.iter().any(|&(it, from)| it == pack && from.is_some())
+    }
+
     /// The server is short of memory.
     pub fn on_full(&mut self) {
         self.sightings.forget_if_many();

@@ -1,4 +1,4 @@
-//! What the two kinds of store have in common: the names of objects, and the results of listing and reading them.
+//! What the two kinds of store have in common: the names of objects, and the result of reading one.
 //!
 //! ```text
 //! <cluster>/deputy-store                  the marker
@@ -6,6 +6,7 @@
 //! <cluster>/<shard>/<session>-<batch>r    a remainder
 //! <cluster>/<shard>/<session>-<batch>s    a resident pack that has been shelved
 //! <cluster>/shared/<leader>-<number>      a shared pack; only servers write here
+//! <any of those>.tries/<rank>             a later try at writing it
 //! <cluster>/shared/0-<shard>              a shard's census of shared packs
 //! <cluster>/marks/<random>-<n>            how far the shards have got, as one server knows it; n has the server and a count
 //! <cluster>/marks/1-<n>                   a ticket, which a cold start deletes; n has its number and a random part
@@ -19,7 +20,6 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use deputy_proto::{PackId, Seq, SessionId, ShardId};
-use rustc_hash::FxHashMap;
 
 pub(crate) const MARKER: &str = "deputy-store";
 
@@ -28,36 +28,10 @@ pub(crate) const MARKS: ShardId = ShardId(u16::MAX - 1);
 
 pub(crate) const MARKER_TEXT: &str = "Packs of a Deputy file system. Without this file it waits.\n";
 
-/// What one shard has in the store. Whatever is not named like a pack is left out.
-#[derive(Default)]
-pub struct Listing {
-    /// Each with its size as stored.
-    pub packs: Vec<(PackId, u64)>,
-    pub temp_files: Vec<TempFile>,
-}
-
-impl Listing {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.packs.is_empty() && self.temp_files.is_empty()
-    }
-
-    /// A pack that a rewrite is replacing may show only as a temporary file, and must not be taken for dead.
-    pub(crate) fn sizes(&self) -> FxHashMap<PackId, u64> {
-        self.temp_files.iter().map(|it| (it.pack, 0)).chain(self.packs.iter().copied()).collect()
-    }
-}
-
-/// The temporary file of a write, `<pack>#<number>`. That write may or may not still be going on.
-pub struct TempFile {
-    pub(crate) pack: PackId,
-    pub(crate) name: String,
-}
-
-/// Part of an object, and what tells that object from a rewritten one.
+/// Part of an object.
 pub(crate) struct Slice {
     pub(crate) bytes: Bytes,
     pub(crate) object_bytes: u64,
-    pub(crate) tag: Option<String>,
 }
 
 pub(crate) fn dir_name(shard: ShardId) -> String {

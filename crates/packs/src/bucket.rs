@@ -11,15 +11,17 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 
-use crate::backend::{
-    Listing, MARKER, MARKER_TEXT, MARKS, Slice, dir_name, missing_marker, pack_name, pack_named,
-};
+use crate::backend::{MARKER, MARKER_TEXT, MARKS, Slice, dir_name, missing_marker};
 use crate::http::Connector;
+use crate::key::{Key, tries_dir};
+use crate::listing::Listing;
 
 type Result<T> = std::io::Result<T>;
 
 pub(crate) struct Bucket {
     service: AmazonS3,
+    /// The same, but it sends no request twice.
+    writer: AmazonS3,
     /// The cluster's own part of it.
     root: Path,
     /// After the latest upload.
@@ -39,8 +41,7 @@ impl Bucket {
             .with_region(region)
             .with_bucket_name(bucket)
             .with_allow_http(true)
-            .with_http_connector(Connector)
-            .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() });
+            .with_http_connector(Connector::new().map_err(std::io::Error::other)?);
         if let Some(endpoint) = endpoint {
             builder = builder.with_endpoint(endpoint);
         }
@@ -48,11 +49,15 @@ impl Bucket {
             builder =
                 builder.with_access_key_id(keys.access_key_id).with_secret_access_key(keys.secret_access_key);
         }
-        Ok(Bucket { service: builder.build()?, root: cluster.into(), has_seen_marker: false.into() })
+        let retries = |max_retries| RetryConfig { max_retries, ..RetryConfig::default() };
+        let service = builder.clone().with_retry(retries(2)).build()?;
+        let writer =
+            builder.with_credentials(service.credentials().clone()).with_retry(retries(0)).build()?;
+        Ok(Bucket { service, writer, root: cluster.into(), has_seen_marker: false.into() })
     }
 
     pub(crate) async fn create(&self) -> Result<()> {
-        self.service.put(&self.marker(), MARKER_TEXT.into()).await?;
+        self.writer.put(&self.marker(), MARKER_TEXT.into()).await?;
         Ok(())
     }
 
@@ -63,24 +68,24 @@ impl Bucket {
         }
     }
 
-    pub(crate) async fn put(&self, pack: PackId, parts: Vec<Bytes>) -> Result<()> {
+    pub(crate) async fn put(&self, key: Key, parts: Vec<Bytes>) -> Result<()> {
         if !self.has_seen_marker.load(Ordering::Relaxed) {
             self.probe().await?;
         }
-        self.service.put(&self.path(pack), parts.into_iter().collect()).await?;
+        self.writer.put(&self.path(key), parts.into_iter().collect()).await?;
         // The service may have started again without its disk, and made the bucket anew.
         let probed = self.probe().await;
         self.has_seen_marker.store(probed.is_ok(), Ordering::Relaxed);
         probed
     }
 
-    pub(crate) async fn get(&self, pack: PackId, range: Range<u64>) -> Result<Option<Slice>> {
-        let path = self.path(pack);
+    pub(crate) async fn get(&self, key: Key, range: Range<u64>) -> Result<Option<Slice>> {
+        let path = self.path(key);
         let read = async {
             let found =
                 self.service.get_opts(&path, GetOptions::new().with_range(Some(range.clone()))).await?;
-            let (object_bytes, tag) = (found.meta.size, found.meta.e_tag.clone());
-            Ok(Slice { bytes: found.bytes().await?, object_bytes, tag })
+            let object_bytes = found.meta.size;
+            Ok(Slice { bytes: found.bytes().await?, object_bytes })
         };
         match read.await {
             Ok(slice) => Ok(Some(slice)),
@@ -88,7 +93,7 @@ impl Bucket {
             // A range that starts past the end has no error of its own.
             Err(error) => match self.service.head(&path).await {
                 Ok(meta) if meta.size <= range.start => {
-                    Ok(Some(Slice { bytes: Bytes::new(), object_bytes: meta.size, tag: meta.e_tag }))
+                    Ok(Some(Slice { bytes: Bytes::new(), object_bytes: meta.size }))
                 }
                 _ => Err(error.into()),
             },
@@ -97,13 +102,21 @@ impl Bucket {
 
     pub(crate) async fn list(&self, shard: ShardId) -> Result<Listing> {
         self.probe().await?;
-        let packs = self.service.list(Some(&self.shard_path(shard))).try_filter_map(|object| {
-            let pack = object.location.filename().and_then(|name| pack_named(shard, name));
-            future::ok(
-                pack.filter(|&pack| self.path(pack) == object.location).map(|pack| (pack, object.size)),
-            )
+        Ok(Listing { objects: self.objects_in(shard, self.shard_path(shard)).await?, temp_files: Vec::new() })
+    }
+
+    pub(crate) async fn later_tries(&self, pack: PackId) -> Result<Vec<Key>> {
+        let objects = self.objects_in(pack.shard, self.shard_path(pack.shard).join(tries_dir(pack))).await?;
+        Ok(objects.into_iter().map(|(key, _)| key).filter(|key| key.pack == pack).collect())
+    }
+
+    async fn objects_in(&self, shard: ShardId, dir: Path) -> Result<Vec<(Key, u64)>> {
+        let prefix = format!("{}/", self.shard_path(shard));
+        let objects = self.service.list(Some(&dir)).try_filter_map(|object| {
+            let key = object.location.as_ref().strip_prefix(&prefix).and_then(|it| Key::named(shard, it));
+            future::ok(key.map(|key| (key, object.size)))
         });
-        Ok(Listing { packs: packs.try_collect().await?, temp_files: Vec::new() })
+        Ok(objects.try_collect().await?)
     }
 
     pub(crate) async fn has_packs(&self) -> Result<bool> {
@@ -115,7 +128,7 @@ impl Bucket {
     /// One object that cannot be deleted does not stop the others from being deleted.
     pub(crate) async fn delete(&self, shard: ShardId, names: Vec<String>) -> Result<()> {
         let dir = self.shard_path(shard);
-        let paths = stream::iter(names).map(move |name| Ok(dir.clone().join(name)));
+        let paths = stream::iter(names).map(move |name| Ok(Path::from(format!("{dir}/{name}"))));
         let mut results = self.service.delete_stream(paths.boxed());
         let mut failure = None;
         while let Some(result) = results.next().await {
@@ -127,8 +140,8 @@ impl Bucket {
         failure.map_or(Ok(()), Err)
     }
 
-    fn path(&self, pack: PackId) -> Path {
-        self.shard_path(pack.shard).join(pack_name(pack))
+    fn path(&self, key: Key) -> Path {
+        format!("{}/{key}", self.root).into()
     }
 
     fn shard_path(&self, shard: ShardId) -> Path {

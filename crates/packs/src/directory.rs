@@ -16,9 +16,9 @@ use rustc_hash::FxHashSet;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
-use crate::backend::{
-    Listing, MARKER, MARKER_TEXT, MARKS, Slice, TempFile, dir_name, missing_marker, pack_name, pack_named,
-};
+use crate::backend::{MARKER, MARKER_TEXT, MARKS, Slice, dir_name, missing_marker, pack_named};
+use crate::key::{Key, TRIES, tries_dir};
+use crate::listing::{Listing, TempFile};
 
 const READ_DIR: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 /// A pack has the bytes of files of any owner and mode, so only the user who runs the cluster may read it.
@@ -56,7 +56,7 @@ impl Directory {
 
     /// `None` if nothing has been written to that shard yet.
     fn open_shard(&self, root: &File, shard: ShardId) -> io::Result<Option<File>> {
-        let dir = unless_missing(openat(root, dir_name(shard), READ_DIR, Mode::empty()))?.map(File::from);
+        let dir = open_dir(root, &dir_name(shard))?;
         match &dir {
             Some(dir) if dir.metadata()?.dev() != root.metadata()?.dev() => {
                 Err(io::Error::other(format!("another file system is mounted on the packs of shard {shard}")))
@@ -65,49 +65,52 @@ impl Directory {
         }
     }
 
-    /// On success the pack is durable.
-    pub(crate) fn put(&self, pack: PackId, parts: &[Bytes]) -> io::Result<()> {
-        let root = self.open()?;
-        let is_new = match mkdirat(&root, dir_name(pack.shard), Mode::from_raw_mode(PRIVATE_DIR)) {
-            Err(Errno::EXIST) => false,
-            made => made.map(|()| true)?,
-        };
+    /// On success the object is durable.
+    pub(crate) fn put(&self, key: Key, parts: &[Bytes]) -> io::Result<()> {
+        let (root, pack) = (self.open()?, key.pack);
+        let is_new = make_dir(&root, &dir_name(pack.shard))?;
         // Whoever else made it may not have synced that yet.
         if is_new || !self.synced.lock().contains(&pack.shard) {
             root.sync_all()?;
             self.synced.lock().insert(pack.shard);
         }
-        publish(&self.open_shard(&root, pack.shard)?.ok_or(Errno::NOENT)?, &pack_name(pack), parts)?;
+        let dir = self.open_shard(&root, pack.shard)?.ok_or(Errno::NOENT)?;
+        if key.is_first() {
+            publish(&dir, &key.name(), parts)?;
+        } else {
+            let name = tries_dir(pack);
+            make_dir(&dir, &name)?;
+            let tries = open_dir(&dir, &name)?.ok_or(Errno::NOENT)?;
+            let published = publish(&tries, &key.id.to_string(), parts);
+            published.inspect_err(|_| _ = unlinkat(&dir, &name, AtFlags::REMOVEDIR))?;
+            dir.sync_all()?;
+        }
         // A copy that has taken the store's place meanwhile may lack the pack.
         let identity = |dir: File| dir.metadata().map(|dir| (dir.dev(), dir.ino()));
         let is_in_place = identity(self.open()?)? == identity(root)?;
         if is_in_place { Ok(()) } else { Err(io::Error::other("it was replaced during a write")) }
     }
 
-    pub(crate) fn get(&self, pack: PackId, range: Range<u64>) -> io::Result<Option<Slice>> {
-        let Some(dir) = self.open_shard(&self.open()?, pack.shard)? else { return Ok(None) };
-        let file = unless_missing(openat(dir, pack_name(pack), OFlags::CLOEXEC, Mode::empty()))?;
+    pub(crate) fn get(&self, key: Key, range: Range<u64>) -> io::Result<Option<Slice>> {
+        let Some(dir) = self.open_shard(&self.open()?, key.pack.shard)? else { return Ok(None) };
+        let file = unless_missing(openat(dir, key.name(), OFlags::CLOEXEC, Mode::empty()))?;
         let Some(file) = file.map(File::from) else { return Ok(None) };
         let stat = file.metadata()?;
         let mut bytes = vec![0; range.end.min(stat.len()).saturating_sub(range.start) as usize];
         file.read_exact_at(&mut bytes, range.start)?;
-        let tag = format!("{}-{}.{}-{}", stat.ino(), stat.mtime(), stat.mtime_nsec(), stat.len());
-        Ok(Some(Slice { bytes: bytes.into(), object_bytes: stat.len(), tag: Some(tag) }))
+        Ok(Some(Slice { bytes: bytes.into(), object_bytes: stat.len() }))
     }
 
     pub(crate) fn list(&self, shard: ShardId) -> io::Result<Listing> {
-        let mut listing = Listing::default();
-        let Some(dir) = self.open_shard(&self.open()?, shard)? else { return Ok(listing) };
-        for name in names(&dir)? {
-            if let Some(pack) = pack_named(shard, &name) {
-                let stat = unless_missing(statat(&dir, &name, AtFlags::empty()))?;
-                let file = stat.filter(|stat| FileType::from_raw_mode(stat.st_mode).is_file());
-                listing.packs.extend(file.map(|stat| (pack, stat.st_size as u64)));
-            } else if let Some(pack) = name.split_once('#').and_then(|(name, _)| pack_named(shard, name)) {
-                listing.temp_files.push(TempFile { pack, name });
-            }
-        }
-        Ok(listing)
+        let dir = self.open_shard(&self.open()?, shard)?;
+        dir.map_or_else(|| Ok(Listing::default()), |dir| list(&dir, shard))
+    }
+
+    /// So few names take one call to read, which shows one moment.
+    pub(crate) fn later_tries(&self, pack: PackId) -> io::Result<Vec<Key>> {
+        let Some(dir) = self.open_shard(&self.open()?, pack.shard)? else { return Ok(Vec::new()) };
+        let paths = paths_in(&dir, &tries_dir(pack))?;
+        Ok(paths.iter().filter_map(|path| Key::named(pack.shard, path)).collect())
     }
 
     /// With or without a marker.
@@ -120,7 +123,7 @@ impl Directory {
             names(&root)?.iter().filter_map(|name| name.parse().ok()).map(ShardId).chain([PackId::SHARED])
         {
             let Some(dir) = self.open_shard(&root, shard)? else { continue };
-            if names(&dir)?.iter().any(|name| pack_named(shard, name).is_some()) {
+            if !list(&dir, shard)?.objects.is_empty() {
                 return Ok(true);
             }
         }
@@ -130,14 +133,62 @@ impl Directory {
     /// One file that cannot be deleted does not stop the others from being deleted.
     pub(crate) fn delete(&self, shard: ShardId, names: &[String]) -> io::Result<()> {
         let Some(dir) = self.open_shard(&self.open()?, shard)? else { return Ok(()) };
-        let delete = |name| unless_missing(unlinkat(&dir, name, AtFlags::empty())).err();
+        let delete = |name: &String| {
+            let unlinked = if name.ends_with('/') { Ok(()) } else { unlinkat(&dir, name, AtFlags::empty()) };
+            if let Some((tries, _)) = name.split_once('/') {
+                // It goes with the last thing in it.
+                _ = unlinkat(&dir, tries, AtFlags::REMOVEDIR);
+            }
+            unless_missing(unlinked).err()
+        };
         names.iter().filter_map(delete).reduce(|first, _| first).map_or(Ok(()), Err)?;
         // A pack that comes back is deleted again, but a ticket would be spent twice.
         if shard == MARKS { dir.sync_all() } else { Ok(()) }
     }
 }
 
-/// Puts a whole, durable file in the place of `name`.
+fn list(dir: &File, shard: ShardId) -> io::Result<Listing> {
+    let (mut listing, mut paths) = (Listing::default(), Vec::new());
+    for name in names(dir)? {
+        match name.strip_suffix(TRIES).and_then(|name| pack_named(shard, name)) {
+            Some(pack) => match paths_in(dir, &name)? {
+                tries if tries.is_empty() => listing.temp_files.push(TempFile { pack, name: name + "/" }),
+                tries => paths.extend(tries),
+            },
+            None => paths.push(name),
+        }
+    }
+    for name in paths {
+        if let Some(key) = Key::named(shard, &name) {
+            let stat = unless_missing(statat(dir, &name, AtFlags::empty()))?;
+            let file = stat.filter(|stat| FileType::from_raw_mode(stat.st_mode).is_file());
+            listing.objects.extend(file.map(|stat| (key, stat.st_size as u64)));
+        } else if let Some(key) = name.split_once('#').and_then(|(name, _)| Key::named(shard, name)) {
+            listing.temp_files.push(TempFile { pack: key.pack, name });
+        }
+    }
+    Ok(listing)
+}
+
+/// Returns whether it is new.
+fn make_dir(parent: &File, name: &str) -> io::Result<bool> {
+    match mkdirat(parent, name, Mode::from_raw_mode(PRIVATE_DIR)) {
+        Err(Errno::EXIST) => Ok(false),
+        made => Ok(made.map(|()| true)?),
+    }
+}
+
+fn open_dir(parent: &File, name: &str) -> io::Result<Option<File>> {
+    Ok(unless_missing(openat(parent, name, READ_DIR, Mode::empty()))?.map(File::from))
+}
+
+/// What is in the directory `name`, as paths from its `parent`.
+fn paths_in(parent: &File, name: &str) -> io::Result<Vec<String>> {
+    let names = open_dir(parent, name)?.map_or(Ok(Vec::new()), |dir| names(&dir))?;
+    Ok(names.iter().filter(|it| !it.starts_with('.')).map(|it| format!("{name}/{it}")).collect())
+}
+
+/// Makes a whole, durable file called `name`.
 fn publish(dir: &File, name: &str, parts: &[Bytes]) -> io::Result<()> {
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
     let mut number = 1;
@@ -154,6 +205,7 @@ fn publish(dir: &File, name: &str, parts: &[Bytes]) -> io::Result<()> {
         _ = unlinkat(dir, &temporary, AtFlags::empty());
         return Err(error);
     }
+    debug_assert!(statat(dir, name, AtFlags::empty()).is_err(), "{name} is written twice");
     renameat(dir, &temporary, dir, name)?;
     dir.sync_all()
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use deputy_proto::PackId;
 
-use crate::StoreError;
 use crate::backend::Slice;
-use crate::format::{Block, Damage, Layout, blocks_of};
+use crate::format::{Block, ChecksumSeed, Damage, Layout, blocks_of, merge};
+use crate::key::{Key, TryId};
 use crate::store::Objects;
+use crate::tries::{Failure, Tries};
 
 /// Packs are fetched and cached a megabyte at a time.
 pub(crate) const SEGMENT_BLOCKS: u32 = 256;
@@ -37,11 +38,16 @@ pub(crate) struct Segment {
 
 impl Segment {
     /// `stored` is what the object has in the segment's place.
-    pub(crate) fn decode(objects: &Objects, id: SegmentId, layout: &Layout, stored: bytes::Bytes) -> Segment {
+    pub(crate) fn decode(
+        seed: ChecksumSeed,
+        id: SegmentId,
+        layout: &Layout,
+        stored: bytes::Bytes,
+    ) -> Segment {
         let blocks = id.blocks().start..id.blocks().end.min(layout.block_count());
         Segment {
             stored_bytes: stored.len(),
-            blocks: layout.decode_blocks(objects.checksum_seed(id.pack), blocks, stored),
+            blocks: layout.decode_blocks(seed, blocks, stored),
             segments_in_pack: blocks_of(0, layout.content_bytes()).end.div_ceil(SEGMENT_BLOCKS),
         }
     }
@@ -49,37 +55,75 @@ impl Segment {
     pub(crate) fn is_intact(&self) -> bool {
         !self.blocks.contains(&Block::Damaged)
     }
+
+    fn merged(mut self, other: Segment) -> Segment {
+        merge(&mut self.blocks, other.blocks);
+        self.segments_in_pack = self.segments_in_pack.max(other.segments_in_pack);
+        self.stored_bytes += other.stored_bytes;
+        self
+    }
 }
 
-#[derive(Clone, Debug)]
-pub(crate) enum Failure {
-    NotFound,
-    Damaged(Damage),
-    Store(StoreError),
+/// The try in which a pack is likely to be found, and what its header said, if that was ever read.
+#[derive(Clone, Default)]
+pub(crate) struct Place {
+    pub(crate) id: TryId,
+    pub(crate) layout: Option<Arc<Layout>>,
 }
 
-/// One attempt at a segment. `layout` is what the pack's header last said, if it was ever read, and is
-/// brought up to date. Blocks are called damaged only if they fail under the header of the same object.
+/// Which tries a fetch looks at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Scope {
+    /// For reading ahead, where the pack itself is a guess.
+    Likely,
+    /// As many as it takes to find the segment without damage.
+    Any,
+    /// After an override, one may have what is a hole in another.
+    All,
+}
+
+/// One attempt at a segment. Without a `likely` place it begins with a listing. Also returns where it first found it.
 pub(crate) async fn segment(
     objects: &Objects,
+    id: SegmentId,
+    scope: Scope,
+    likely: Option<Place>,
+) -> Result<(Segment, Place), Failure> {
+    let read = |key: Key| {
+        let mut layout = likely.as_ref().filter(|it| it.id == key.id).and_then(|it| it.layout.clone());
+        async move { Ok((segment_in(objects, key, id, &mut layout).await?, Place { id: key.id, layout })) }
+    };
+    let likely_id = likely.as_ref().map(|it| it.id);
+    if scope == Scope::Likely {
+        return read(Key { pack: id.pack, id: likely_id.unwrap_or_default() }).await;
+    }
+    let mut tries = Tries::new(objects, id.pack, likely_id);
+    let (mut segment, place) = tries.next(read).await?.ok_or(Failure::NotFound)?;
+    while (scope == Scope::All || !segment.is_intact())
+        && let Some((other, _)) = tries.next(read).await?
+    {
+        segment = segment.merged(other);
+    }
+    Ok((segment, place))
+}
+
+/// The segment as one try has it. `layout` is what its header last said, if that was ever read, and is brought up to date.
+pub(crate) async fn segment_in(
+    objects: &Objects,
+    key: Key,
     id: SegmentId,
     layout: &mut Option<Arc<Layout>>,
 ) -> Result<Segment, Failure> {
     let segment = match layout {
-        Some(known) => Some(segment_under(objects, id, known).await?.0),
-        None => segment_if_whole(objects, id).await?,
+        Some(known) => Some(segment_under(objects, key, id, known).await?),
+        None if key.is_first() => segment_if_whole(objects, key, id).await?,
+        None => None,
     };
     if let Some(segment) = segment.filter(Segment::is_intact) {
         return Ok(segment);
     }
-    // This repeats only if the pack is rewritten between two requests. Compactions halve it and late uploads are few, so that ends.
-    loop {
-        let (current, header) = self::layout(objects, id.pack).await?;
-        let (segment, slice) = segment_under(objects, id, layout.insert(Arc::new(current))).await?;
-        if segment.is_intact() || slice.is_none_or(|slice| slice.is_of_same_object(&header)) {
-            return Ok(segment);
-        }
-    }
+    let (current, _) = self::layout(objects, key).await?;
+    segment_under(objects, key, id, layout.insert(Arc::new(current))).await
 }
 
 /// The first damage that an attempt at segment `id` met.
@@ -94,13 +138,13 @@ pub(crate) fn damage_in(id: SegmentId, result: &Result<Arc<Segment>, Failure>) -
     }
 }
 
-/// Reads a pack's header.
-pub(crate) async fn layout(objects: &Objects, pack: PackId) -> Result<(Layout, Slice), Failure> {
+/// Reads a try's header. Also returns the size of the object.
+pub(crate) async fn layout(objects: &Objects, key: Key) -> Result<(Layout, u64), Failure> {
     let mut wanted = HEADER_GUESS_BYTES;
     loop {
-        let slice = get(objects, pack, 0..wanted).await?;
-        match Layout::parse(objects.checksum_seed(pack), &slice.bytes) {
-            Ok(layout) => return Ok((layout, slice)),
+        let slice = get(objects, key, 0..wanted).await?;
+        match Layout::parse(objects.checksum_seed(key), &slice.bytes) {
+            Ok(layout) => return Ok((layout, slice.object_bytes)),
             Err(Damage::Short { header_bytes }) if header_bytes as u64 > wanted => {
                 wanted = header_bytes as u64
             }
@@ -110,30 +154,23 @@ pub(crate) async fn layout(objects: &Objects, pack: PackId) -> Result<(Layout, S
 }
 
 /// Most packs are never compacted, and then one request does.
-async fn segment_if_whole(objects: &Objects, id: SegmentId) -> Result<Option<Segment>, Failure> {
-    let slice = get(objects, id.pack, Layout::whole(u32::MAX).locate(id.blocks())).await?;
+async fn segment_if_whole(objects: &Objects, key: Key, id: SegmentId) -> Result<Option<Segment>, Failure> {
+    let slice = get(objects, key, Layout::whole(u32::MAX).locate(id.blocks())).await?;
     let layout = Layout::guess(slice.object_bytes).filter(|_| !slice.bytes.is_empty());
-    Ok(layout.map(|layout| Segment::decode(objects, id, &layout, slice.bytes)))
+    Ok(layout.map(|layout| Segment::decode(objects.checksum_seed(key), id, &layout, slice.bytes)))
 }
 
-/// No slice comes with a segment that is all holes.
 async fn segment_under(
     objects: &Objects,
+    key: Key,
     id: SegmentId,
     layout: &Layout,
-) -> Result<(Segment, Option<Slice>), Failure> {
+) -> Result<Segment, Failure> {
     let place = layout.locate(id.blocks());
-    let slice = if place.is_empty() { None } else { Some(get(objects, id.pack, place).await?) };
-    let stored = slice.as_ref().map(|slice| slice.bytes.clone()).unwrap_or_default();
-    Ok((Segment::decode(objects, id, layout, stored), slice))
+    let stored = if place.is_empty() { Default::default() } else { get(objects, key, place).await?.bytes };
+    Ok(Segment::decode(objects.checksum_seed(key), id, layout, stored))
 }
 
-pub(crate) async fn get(objects: &Objects, pack: PackId, range: Range<u64>) -> Result<Slice, Failure> {
-    objects.get(pack, range).await.map_err(Failure::Store)?.ok_or(Failure::NotFound)
-}
-
-impl Slice {
-    fn is_of_same_object(&self, other: &Slice) -> bool {
-        (self.object_bytes, &self.tag) == (other.object_bytes, &other.tag)
-    }
+pub(crate) async fn get(objects: &Objects, key: Key, range: Range<u64>) -> Result<Slice, Failure> {
+    objects.get(key, range).await.map_err(Failure::Store)?.ok_or(Failure::NotFound)
 }

@@ -9,9 +9,9 @@
 //! if that leaves it empty: so a pack cannot be cut off unnoticed. Blocks in no run are holes, left by
 //! compaction, or where a resident pack had no live bytes.
 //!
-//! A block's checksum covers the cluster, the pack and the block's number. **Whatever passes it is the right
+//! A block's checksum covers the cluster, the key and the block's number. **Whatever passes it is the right
 //! bytes, however they were found.** Readers therefore guess the layout and read the header only when the
-//! guess fails, and a pack may be rewritten under them at any time.
+//! guess fails. No two tries are alike, so a store that places objects by their contents puts a repeat somewhere else.
 
 use std::ops::Range;
 
@@ -19,9 +19,9 @@ use bytes::{Buf, BufMut, Bytes};
 use deputy_proto::{PackId, Resident};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::BlockSet;
 use crate::blocks::CHECKSUM_BYTES;
 pub use crate::blocks::{BLOCK_BYTES, SLOT_BYTES, blocks_of};
+use crate::{BlockSet, Key};
 
 const MAGIC: &[u8; 4] = b"DPAK";
 const VERSION: u32 = 1;
@@ -42,13 +42,15 @@ pub enum Damage {
     Block(u32),
 }
 
-/// Seeds a pack's checksums, so that they pass only in that pack of that cluster.
+/// Seeds a pack's checksums, so that they pass only in that try at that pack of that cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct ChecksumSeed(u64);
 
 impl ChecksumSeed {
-    pub fn new(cluster: &str, PackId { shard, session, batch }: PackId) -> ChecksumSeed {
-        let identity = format!("{cluster}/{shard}/{session}/{batch}");
+    pub fn new(cluster: &str, key: Key) -> ChecksumSeed {
+        let PackId { shard, session, batch } = key.pack;
+        let later = if key.is_first() { String::new() } else { format!("/{}", key.id) };
+        let identity = format!("{cluster}/{shard}/{session}/{batch}{later}");
         ChecksumSeed(xxh3_64_with_seed(identity.as_bytes(), VERSION.into()))
     }
 
@@ -75,6 +77,18 @@ pub enum Block {
     /// Compacted away, or past the end.
     Hole,
     Damaged,
+}
+
+/// Takes the better of each block, from two tries. Those of a resident pack may end in different places.
+pub(crate) fn merge(blocks: &mut Vec<Block>, others: Vec<Block>) {
+    let worth = |block: &Block| match block {
+        Block::Hole => 0,
+        Block::Damaged => 1,
+        Block::Intact(bytes) => 2 + bytes.len(),
+    };
+    blocks.resize(blocks.len().max(others.len()), Block::Hole);
+    let pairs = blocks.iter_mut().zip(others);
+    pairs.filter(|(block, other)| worth(other) > worth(block)).for_each(|(block, other)| *block = other);
 }
 
 /// Which blocks an object holds, and so where each one is.
@@ -225,29 +239,55 @@ pub fn sparse(seed: ChecksumSeed, parts: &[Resident]) -> Vec<u8> {
     [layout.header(seed)].into_iter().chain(blocks).collect::<Vec<_>>().concat()
 }
 
-/// `object` with holes in place of all blocks but `keep`.
-///
-/// Fails if one of those is damaged: the fault may be in this copy alone, and must not be made permanent.
-pub fn compact(seed: ChecksumSeed, object: &[u8], keep: &BlockSet) -> Result<Vec<u8>, Damage> {
-    let old = Layout::parse(seed, object)?;
-    let mut runs: Vec<Range<u32>> = Vec::new();
-    let mut body = Vec::new();
-    let mut rest = &object[header_bytes(old.runs.len())..];
-    for block in old.runs.iter().cloned().flatten() {
-        let slot = rest.split_off(..old.block_bytes(block) + CHECKSUM_BYTES).ok_or(Damage::Block(block))?;
-        if !keep.contains(block) {
-            continue;
-        }
-        if !seed.has_valid_checksum(Some(block), slot) {
-            return Err(Damage::Block(block));
-        }
-        body.extend_from_slice(slot);
-        match runs.last_mut() {
-            Some(run) if run.end == block => run.end += 1,
-            _ => runs.push(block..block + 1),
-        }
+/// The best that some tries of a pack have of each block, from which to make another.
+#[derive(Default)]
+pub struct Salvage {
+    len: u32,
+    blocks: Vec<Block>,
+}
+
+impl Salvage {
+    pub fn of(seed: ChecksumSeed, object: Bytes) -> Result<Salvage, Damage> {
+        let layout = Layout::parse(seed, &object)?;
+        let stored = object.slice(header_bytes(layout.runs.len())..);
+        Ok(Salvage { len: layout.len, blocks: layout.decode_blocks(seed, 0..layout.block_count(), stored) })
     }
-    Ok([Layout { len: old.len, runs }.header(seed), body].concat())
+
+    pub fn add(&mut self, other: Salvage) {
+        self.len = self.len.max(other.len);
+        merge(&mut self.blocks, other.blocks);
+    }
+
+    pub fn has_all(&self, blocks: &BlockSet) -> bool {
+        let intact = (0..).zip(&self.blocks).filter(|(_, block)| matches!(block, Block::Intact(_)));
+        intact.filter(|&(number, _)| blocks.contains(number)).count() == blocks.count() as usize
+    }
+
+    /// An object with holes in place of all blocks but `keep`.
+    ///
+    /// Fails if one of those is damaged: the fault may be in these copies alone, and must not be made permanent.
+    pub fn compact(&self, seed: ChecksumSeed, keep: &BlockSet) -> Result<Vec<u8>, Damage> {
+        let (mut layout, mut body) = (Layout { len: self.len, runs: Vec::new() }, Vec::new());
+        for (number, block) in (0..).zip(&self.blocks).filter(|&(number, _)| keep.contains(number)) {
+            let bytes = match block {
+                Block::Hole => continue,
+                Block::Intact(bytes) if number < layout.block_count() => bytes,
+                // Or it follows the short block with which another try ends.
+                _ => return Err(Damage::Block(number)),
+            };
+            if bytes.len() < BLOCK_BYTES as usize {
+                layout.len = number * BLOCK_BYTES + bytes.len() as u32;
+            }
+            let start = body.len();
+            body.extend_from_slice(bytes);
+            seed.append_checksum(Some(number), &mut body, start);
+            match layout.runs.last_mut() {
+                Some(run) if run.end == number => run.end += 1,
+                _ => layout.runs.push(number..number + 1),
+            }
+        }
+        Ok([layout.header(seed), body].concat())
+    }
 }
 
 #[cfg(test)]
@@ -258,6 +298,12 @@ mod tests {
     use super::*;
 
     const PACK: PackId = PackId { shard: ShardId(1), session: SessionId(2), batch: Seq(3) };
+
+    const KEY: Key = Key { pack: PACK, id: crate::TryId::FIRST };
+
+    fn compact(seed: ChecksumSeed, object: &[u8], keep: &BlockSet) -> Result<Vec<u8>, Damage> {
+        Salvage::of(seed, Bytes::copy_from_slice(object))?.compact(seed, keep)
+    }
 
     fn contents(len: u32) -> Vec<u8> {
         (0..len).map(|at| (at % 251) as u8).collect()
@@ -285,7 +331,7 @@ mod tests {
     #[test]
     fn the_stored_bytes_are_pinned() {
         let hex: String =
-            object(ChecksumSeed::new("c", PACK), b"hi").iter().map(|b| format!("{b:02x}")).collect();
+            object(ChecksumSeed::new("c", KEY), b"hi").iter().map(|b| format!("{b:02x}")).collect();
         assert_eq!(
             hex,
             "4450414b01000000020000000100000000000000010000001aede4833c5d29ee68696bb989b8301e0c00"
@@ -294,7 +340,7 @@ mod tests {
 
     #[test]
     fn another_version_is_named() {
-        let seed = ChecksumSeed::new("c", PACK);
+        let seed = ChecksumSeed::new("c", KEY);
         let mut object = object(seed, b"hi").to_vec();
         object[4] = 2;
         assert_eq!(Layout::parse(seed, &object), Err(Damage::Version(2)));
@@ -302,19 +348,36 @@ mod tests {
 
     #[test]
     fn a_block_is_valid_only_in_its_own_place() {
-        let (seed, layout) = (ChecksumSeed::new("c", PACK), Layout::whole(2 * BLOCK_BYTES));
+        let (seed, layout) = (ChecksumSeed::new("c", KEY), Layout::whole(2 * BLOCK_BYTES));
         let object = object(seed, &[0; 2 * BLOCK_BYTES as usize]);
-        for other in [ChecksumSeed::new("d", PACK), ChecksumSeed::new("c", PackId { batch: Seq(4), ..PACK })]
+        let keys = [Key::first(PackId { batch: Seq(4), ..PACK }), Key { id: KEY.id.successor(1), ..KEY }];
+        for other in
+            keys.map(|key| ChecksumSeed::new("c", key)).into_iter().chain([ChecksumSeed::new("d", KEY)])
         {
             assert_eq!(read(other, &layout, &object, 0), Block::Damaged);
         }
         assert_eq!(layout.decode_blocks(seed, 1..2, object.slice(header_bytes(1)..)), [Block::Damaged]);
     }
 
+    #[test]
+    fn a_salvage_of_tries_that_end_in_different_places_makes_up_no_byte() {
+        let (seed, contents) = (ChecksumSeed::new("c", KEY), Bytes::from(contents(20_000)));
+        let part =
+            |offset: u32, end| Resident { pack: PACK, offset, bytes: contents.slice(offset as usize..end) };
+        let salvage_of = |part| Salvage::of(seed, sparse(seed, &[part]).into()).unwrap();
+        let mut salvage = salvage_of(part(16_384, 20_000));
+        salvage.add(salvage_of(part(0, 5000)));
+        let keep = |end| BlockSet::from_iter(std::iter::once(0..end));
+        assert_eq!(salvage.compact(seed, &keep(5000)).unwrap(), object(seed, &contents[..5000]));
+        assert_eq!(salvage.compact(seed, &keep(20_000)), Err(Damage::Block(4)));
+        salvage.add(salvage_of(part(4096, 16_384)));
+        assert_eq!(salvage.compact(seed, &keep(20_000)).unwrap(), object(seed, &contents));
+    }
+
     proptest! {
         #[test]
         fn compaction_keeps_offsets_and_a_stale_layout_is_never_wrong(len in lengths(), keep: [u16; 2]) {
-            let (seed, contents) = (ChecksumSeed::new("c", PACK), contents(len));
+            let (seed, contents) = (ChecksumSeed::new("c", KEY), contents(len));
             let mut object = object(seed, &contents);
             let mut stale = Layout::guess(object.len() as u64).unwrap();
             prop_assert_eq!(&stale, &Layout::parse(seed, &object).unwrap());
@@ -341,7 +404,7 @@ mod tests {
         fn a_sparse_pack_has_the_blocks_that_its_parts_fill_and_no_made_up_byte(
             pieces in prop::collection::vec((lengths(), any::<bool>()), 1..8),
         ) {
-            let (seed, contents) = (ChecksumSeed::new("c", PACK), contents(300_000));
+            let (seed, contents) = (ChecksumSeed::new("c", KEY), contents(300_000));
             let (mut parts, mut is_given) = (Vec::new(), Vec::new());
             for (len, is_part) in pieces.into_iter().filter(|it| it.0 > 0) {
                 let bytes = Bytes::copy_from_slice(&contents[is_given.len()..][..len as usize]);
@@ -364,7 +427,7 @@ mod tests {
 
         #[test]
         fn any_flipped_bit_or_cut_is_noticed(len in lengths(), at: prop::sample::Index, bit in 0..9u8) {
-            let seed = ChecksumSeed::new("c", PACK);
+            let seed = ChecksumSeed::new("c", KEY);
             let mut object = object(seed, &contents(len)).to_vec();
             let at = at.index(object.len());
             if bit == 8 { object.truncate(at) } else { object[at] ^= 1 << bit }

@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use crate::answers::Asked;
+use crate::key::TRIES;
 
 /// After this long with no progress, a request is given up and made anew.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
@@ -34,13 +35,19 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBES: u32 = 10;
 
+/// All who connect through it share its connections.
 #[derive(Debug)]
-pub(crate) struct Connector;
+pub(crate) struct Connector(HttpClient);
+
+impl Connector {
+    pub(crate) fn new() -> reqwest::Result<Connector> {
+        Service::new(PATIENCE, MAX_PATIENCE).map(HttpClient::new).map(Connector)
+    }
+}
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        let failed = |error| object_store::Error::Generic { store: "S3", source: Box::new(error) };
-        Service::new(PATIENCE, MAX_PATIENCE).map(HttpClient::new).map_err(failed)
+        Ok(self.0.clone())
     }
 }
 
@@ -103,7 +110,9 @@ impl Service {
 #[async_trait::async_trait]
 impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let (name, moved) = (format!("{} {}", request.method(), request.uri()), Arc::new(Notify::new()));
+        let (mut name, moved) = (format!("{} {}", request.method(), request.uri()), Arc::new(Notify::new()));
+        // The next try at a write has another key.
+        name.truncate(name.rfind(&format!("{TRIES}/")).unwrap_or(name.len()));
         let patience = self.given_up.lock().get(&name).copied().unwrap_or(self.patience);
         let stall = async {
             loop {
@@ -131,7 +140,7 @@ fn in_parts(bytes: Bytes) -> impl stream::Stream<Item = Result<Bytes, HttpError>
     stream::iter(starts.map(move |start| Ok(bytes.slice(start..bytes.len().min(start + PART_BYTES)))))
 }
 
-/// Each of our requests may be made twice, as after a connection that the store had closed.
+/// Any request but a write may be made twice, as after a connection that the store had closed.
 fn classify(error: reqwest::Error) -> HttpError {
     let kind = if error.is_builder() { HttpErrorKind::InvalidRequest } else { HttpErrorKind::Request };
     HttpError::new(kind, error.without_url())
@@ -178,7 +187,8 @@ mod tests {
         });
         let (service, body) = (Service::new(patience, max_patience).unwrap(), vec![0; BODY_BYTES as usize]);
         let (runtime, payload) = (tokio::runtime::Runtime::new().unwrap(), PutPayload::from(body));
-        (0..10).any(|_| {
+        (0..10).any(|number| {
+            let url = if number == 0 { url.clone() } else { format!("{url}{TRIES}/{number}") };
             let mut request = HttpRequest::new(payload.clone().into());
             (*request.method_mut(), *request.uri_mut()) = (reqwest::Method::PUT, url.parse().unwrap());
             request.headers_mut().insert("content-length", BODY_BYTES.into());

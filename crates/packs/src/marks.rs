@@ -4,7 +4,6 @@
 //! older objects once a newer one is confirmed, but for the one before that, which a listing just then may need.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -12,8 +11,9 @@ use deputy_proto::{PackId, Seq, ServerId, SessionId};
 use futures_util::future::join_all;
 
 use crate::backend::{MARKS, pack_name};
-use crate::fetch::Failure;
+use crate::key::{Key, NewKey, nonce};
 use crate::store::Objects;
+use crate::tries::Failure;
 use crate::whole::{self, Contents};
 use crate::{Store, StoreError};
 
@@ -61,10 +61,6 @@ impl MarksName {
 /// A damaged one is empty. An error may be the object's own, or the beginning of an outage.
 pub type MarksObject = (MarksName, Result<Bytes, StoreError>);
 
-pub(crate) fn random() -> u64 {
-    RandomState::new().hash_one(())
-}
-
 impl Objects {
     pub(crate) async fn delete_marks(&self, names: Vec<String>) -> Result<(), StoreError> {
         if names.is_empty() {
@@ -80,7 +76,7 @@ impl Objects {
             let began = Instant::now();
             let listing = self.list(MARKS).await?;
             let is_quick = began.elapsed() < QUICK_LISTING;
-            names.extend(listing.packs.iter().filter_map(|(pack, _)| MarksName::of(*pack)));
+            names.extend(listing.objects.iter().filter_map(|(key, _)| MarksName::of(key.pack)));
             let is_own = |pack| MarksName::of(pack).is_some_and(|it| it.server == reader);
             let left = listing.temp_files.into_iter().filter(|it| is_own(it.pack));
             // A store that can only be read will do.
@@ -94,7 +90,9 @@ impl Objects {
 
     /// `None` if some server's newest has gone since the listing.
     async fn read_marks(&self, names: &BTreeSet<MarksName>) -> Option<Vec<MarksObject>> {
-        let read = async |name: &MarksName| (*name, Contents::read(self, name.pack(), MAX_BYTES).await);
+        let read = async |name: &MarksName| {
+            (*name, Contents::of_try(self, Key::first(name.pack()), MAX_BYTES).await)
+        };
         let is_outdone =
             |name: MarksName| names.iter().any(|it| it.server == name.server && it.number > name.number);
         let mut found = Vec::new();
@@ -170,10 +168,10 @@ impl MarksWriter {
 
     pub fn write(&mut self, bytes: Bytes) -> Result<(), StoreError> {
         self.number = (self.number + 1) % NUMBERS;
-        let random = SessionId((random() as u32).max(TICKETS.0 + 1));
+        let random = SessionId((nonce() as u32).max(TICKETS.0 + 1));
         let (name, objects) =
             (MarksName { server: self.server, number: self.number, random }, &self.store.objects);
-        let write = objects.in_time(whole::write(objects, name.pack(), vec![bytes]));
+        let write = objects.in_time(whole::write(objects, NewKey::first(name.pack()), vec![bytes]));
         if let Err(error) = self.store.runtime().block_on(write).flatten() {
             self.failed.push_front(name);
             self.failed.truncate(MAX_FAILED_WRITES);

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,12 +23,15 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::Store;
 use crate::cache::{Ahead, Cache};
-use crate::fetch::{self, Failure, SEGMENT_BLOCKS, Segment, SegmentId};
-use crate::format::{BLOCK_BYTES, Block, Layout, blocks_of};
+use crate::fetch::{self, Place, SEGMENT_BLOCKS, Scope, Segment, SegmentId};
+use crate::format::{BLOCK_BYTES, Block, blocks_of};
 use crate::hedge::Hedge;
+use crate::key::{Key, NewKey, TryId};
 use crate::parts::{Parts, join};
 use crate::retry::Outage;
 use crate::store::Objects;
+use crate::tries::Failure;
+use crate::upload::Encoded;
 
 pub const DEFAULT_CACHE_BYTES: usize = 256 << 20;
 /// Uploads beyond this many wait their turn, and so do fetches.
@@ -37,8 +41,10 @@ const MAX_FETCHES: usize = 64;
 const MAX_URGENT_UPLOADS: usize = 48;
 /// An upload that has only just had its turn was slow for want of that, and is not repeated.
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
-/// Compacted packs whose headers are remembered.
-const MAX_LAYOUTS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+/// Packs whose places are remembered, unless they are whole in their first tries.
+const MAX_PLACES: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+/// Uploads whose confirmed tries are remembered. One that is forgotten is written again in a new era.
+const MAX_CONFIRMED: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
@@ -83,7 +89,8 @@ impl Packs {
             queued: BTreeMap::new(),
             fetching: FxHashMap::default(),
             cache: Cache::new(cache_bytes),
-            layouts: LruCache::new(MAX_LAYOUTS),
+            places: LruCache::new(MAX_PLACES),
+            confirmed: LruCache::new(MAX_CONFIRMED),
             counters: Counters::default(),
         };
         Packs::with_state(store, Arc::new(Mutex::new(state)))
@@ -120,7 +127,8 @@ impl Packs {
 
     /// Stores `parts`, end to end, and calls `done` once they are durable. Until then they are the caller's to read.
     ///
-    /// A pack that `was_stored`, with these bytes, is written only if it is not found whole.
+    /// A pack may come again, with the same bytes, only after that, and must say that it `was_stored`. It is then written
+    /// only if the try that was confirmed is not found whole.
     pub fn upload(
         &self,
         pack: PackId,
@@ -141,8 +149,8 @@ impl Packs {
 
     /// Writes a pack that is still uploading once more, beside the first try. Whichever ends first counts.
     ///
-    /// The other may land at any later time, even after the collector has compacted or deleted the pack. It has the
-    /// same bytes, so it only brings garbage back.
+    /// The other may land at any later time, even after the collector has compacted or deleted the pack. It has a
+    /// key of its own, so it is only garbage.
     pub fn upload_again(&self, pack: PackId) {
         self.inner.state.lock().uploading.get(&pack).iter().for_each(|repeat| repeat.notify_waiters());
     }
@@ -216,13 +224,15 @@ struct State {
     /// An attempt leaves here before anyone learns its result, so whoever tries again starts a new one.
     fetching: FxHashMap<SegmentId, Fetch>,
     cache: Cache,
-    layouts: LruCache<PackId, Arc<Layout>>,
+    places: LruCache<PackId, Place>,
+    confirmed: LruCache<PackId, TryId>,
     counters: Counters,
 }
 
 struct Fetch {
     result: Shared<BoxFuture<'static, Result<Arc<Segment>, Failure>>>,
     is_awaited: bool,
+    scope: Scope,
 }
 
 impl Inner {
@@ -240,53 +250,58 @@ impl Inner {
             .map(|either| either.factor_first().0)
             .await;
         self.state.lock().queued.remove(&pack);
-        let len = u32::try_from(parts.len()).expect("a batch's contents are far below 4 GiB");
-        let (layout, seed, mut contents) =
-            (Layout::whole(len), self.objects.checksum_seed(pack), parts.reader());
-        let ids = (0..layout.block_count().div_ceil(SEGMENT_BLOCKS)).map(|index| SegmentId { pack, index });
-        // Each segment has its own allocation, so that the cache can let go of one at a time.
-        let stored: Vec<Bytes> =
-            ids.clone().map(|id| layout.encode_blocks(seed, id.blocks(), &mut contents).into()).collect();
-        let object: Vec<Bytes> = [layout.header(seed).into()].into_iter().chain(stored.clone()).collect();
-        if !(was_stored && self.finds(pack, &object).await) {
-            select(pin!(self.put(pack, &object)), pin!(self.put_again(pack, &object, repeat))).await;
-        }
-        let segments: Vec<_> = ids
-            .zip(stored)
-            .map(|(id, stored)| (id, Segment::decode(&self.objects, id, &layout, stored)))
-            .collect();
+        // Any other that is found may be one that the store has yet to drop.
+        let confirmed = self.state.lock().confirmed.get(&pack).copied().filter(|_| was_stored);
+        let found = match confirmed {
+            Some(id) => Encoded::find(&self.objects, Key { pack, id }, &parts).await,
+            None => None,
+        };
+        let stored = match found {
+            Some(found) => found,
+            None => {
+                let new = if was_stored { NewKey::later(pack, &[]) } else { NewKey::first(pack) };
+                let (put, again) = (pin!(self.put(new, &parts)), pin!(self.put_again(pack, &parts, repeat)));
+                select(put, again).await.factor_first().0
+            }
+        };
+        let (key, segments) = (stored.key, stored.into_segments(&self.objects));
         let mut state = self.state.lock();
         segments.into_iter().for_each(|(id, segment)| state.cache.insert(id, Arc::new(segment), 0));
+        state.confirmed.put(pack, key.id);
         state.uploading.remove(&pack);
         state.counters.uploads += 1;
-        state.counters.uploaded_bytes += u64::from(len);
+        state.counters.uploaded_bytes += parts.len() as u64;
     }
 
-    /// Looks once whether the store has just that `object`.
-    async fn finds(&self, pack: PackId, object: &[Bytes]) -> bool {
-        let len = object.iter().map(|part| part.len() as u64).sum();
-        let found = self.objects.in_time(self.objects.get(pack, 0..len)).await.flatten();
-        matches!(found, Ok(Some(it)) if it.object_bytes == len && it.bytes == object.concat())
-    }
-
-    async fn put(&self, pack: PackId, object: &[Bytes]) {
-        for failures in 0.. {
-            let Err(error) = self.objects.put(pack, object.to_vec()).await else { break };
-            self.state.lock().counters.retries += 1;
-            self.outage.wait(failures, &error).await;
+    async fn put(&self, mut new: NewKey, parts: &Parts) -> Encoded {
+        let (pack, mut failures) = (new.key().pack, 0);
+        loop {
+            let mut result = match Encoded::put(&self.objects, new, parts).await {
+                Ok(stored) => return stored,
+                Err(error) => Err(error),
+            };
+            // Each try has to be encoded anew, so none is made while the store is away.
+            while let Err(error) = result {
+                self.state.lock().counters.retries += 1;
+                self.outage.wait(failures, &error).await;
+                (result, failures) = (self.objects.probe().await, failures.saturating_add(1));
+            }
+            new = NewKey::later(pack, &[]);
         }
     }
 
     /// Tries once each time that it is `asked`, if there is a free turn. Returns when one of those tries has worked.
-    async fn put_again(&self, pack: PackId, object: &[Bytes], asked: &Notify) {
+    async fn put_again(&self, pack: PackId, parts: &Parts, asked: &Notify) -> Encoded {
         tokio::time::sleep(REPEAT_AFTER).await;
         let try_once = |()| async {
-            let Ok(_turn) = self.urgent_turns.try_acquire() else { return false };
+            let _turn = self.urgent_turns.try_acquire().ok()?;
             self.state.lock().counters.repeats += 1;
-            self.objects.put(pack, object.to_vec()).await.is_ok()
+            Encoded::put(&self.objects, NewKey::later(pack, &[]), parts).await.ok()
         };
         let requests = stream::repeat(()).then(|()| asked.notified()).boxed();
-        requests.map(try_once).buffer_unordered(MAX_URGENT_UPLOADS).boxed().any(ready).await;
+        let mut stored =
+            requests.map(try_once).buffer_unordered(MAX_URGENT_UPLOADS).filter_map(ready).boxed();
+        stored.next().await.expect("requests never end")
     }
 
     fn cached(self: &Arc<Inner>, state: &mut State, id: SegmentId) -> Option<Arc<Segment>> {
@@ -294,35 +309,32 @@ impl Inner {
         let segment = state.cache.get(id, &mut ahead);
         for Ahead { id, window } in ahead {
             if state.fetching.len() < MAX_FETCHES && !state.uploading.contains_key(&id.pack) {
-                self.start_fetch(state, id, window);
+                self.start_fetch(state, id, window, Scope::Likely);
             }
         }
         segment
     }
 
     async fn read(self: &Arc<Inner>, pack: PackId, offset: u32, len: u32) -> Result<Bytes, ReadError> {
-        let segments = || try_join_all(segments_of(pack, offset, len).map(|id| self.segment(id)));
-        let result = assemble(&segments().await?, offset, len);
-        if result != Err(ReadError::Gone) {
-            return result;
+        let segments =
+            |scope| try_join_all(segments_of(pack, offset, len).map(move |id| self.segment(id, scope)));
+        match assemble(&segments(Scope::Any).await?, offset, len) {
+            Err(ReadError::Gone) => assemble(&segments(Scope::All).await?, offset, len),
+            result => result,
         }
-        // The hole, or the end, may be only in what is remembered of an earlier object.
-        self.state.lock().layouts.pop(&pack);
-        segments_of(pack, offset, len).for_each(|id| self.state.lock().cache.remove(id));
-        assemble(&segments().await?, offset, len)
     }
 
     /// Gets a segment that a file points into, however long that takes.
-    async fn segment(self: &Arc<Inner>, id: SegmentId) -> Result<Arc<Segment>, ReadError> {
+    async fn segment(self: &Arc<Inner>, id: SegmentId, scope: Scope) -> Result<Arc<Segment>, ReadError> {
         let mut failures = 0;
         let mut was_missing = false;
         loop {
-            let error = match self.attempt(id).await {
+            let Some(result) = self.attempt(id, scope).await else { continue };
+            let error = match result {
                 Ok(segment) => return Ok(segment),
                 Err(Failure::Damaged(_)) => return Err(ReadError::Damaged),
                 Err(Failure::Store(error)) => error,
-                // The first miss may have been a read-ahead's, from before the pack was written, or have come
-                // just before the store did. Only a miss between two good probes counts.
+                // The first miss may have come just before the store did. Only a miss between two good probes counts.
                 Err(Failure::NotFound) => match self.hedge.run(|| self.objects.probe()).await {
                     Ok(()) if was_missing => return Err(ReadError::Gone),
                     Ok(()) => {
@@ -339,50 +351,71 @@ impl Inner {
         }
     }
 
-    async fn attempt(self: &Arc<Inner>, id: SegmentId) -> Result<Arc<Segment>, Failure> {
-        let result = {
+    /// `None` if it has waited in vain for a fetch that did not look as far.
+    async fn attempt(
+        self: &Arc<Inner>,
+        id: SegmentId,
+        scope: Scope,
+    ) -> Option<Result<Arc<Segment>, Failure>> {
+        let (result, is_narrower) = {
             let mut state = self.state.lock();
-            if let Some(segment) = self.cached(&mut state, id) {
-                return Ok(segment);
+            if let Some(segment) = self.cached(&mut state, id).filter(|_| scope != Scope::All) {
+                return Some(Ok(segment));
             }
             let window = state.cache.window_after_miss(id);
-            let fetch = self.start_fetch(&mut state, id, window);
-            let (result, was_awaited) =
-                (fetch.result.clone(), std::mem::replace(&mut fetch.is_awaited, true));
+            let fetch = self.start_fetch(&mut state, id, window, scope);
+            let (joined, was_awaited) =
+                ((fetch.result.clone(), fetch.scope < scope), std::mem::replace(&mut fetch.is_awaited, true));
             state.counters.blocking_fetches += u64::from(!was_awaited);
-            result
+            joined
         };
-        let segment = result.await?;
+        let result = result.await;
         // This is the segment's first use, which sets off its read-ahead.
         self.cached(&mut self.state.lock(), id);
-        Ok(segment)
+        let will_do = scope == Scope::Any && result.as_ref().is_ok_and(|segment| segment.is_intact());
+        (will_do || !is_narrower).then_some(result)
     }
 
-    fn start_fetch<'a>(self: &Arc<Inner>, state: &'a mut State, id: SegmentId, window: u32) -> &'a mut Fetch {
+    fn start_fetch<'a>(
+        self: &Arc<Inner>,
+        state: &'a mut State,
+        id: SegmentId,
+        window: u32,
+        scope: Scope,
+    ) -> &'a mut Fetch {
         state.fetching.entry(id).or_insert_with(|| {
-            let task = self.runtime.spawn(self.clone().fetch(id, window));
+            let task = self.runtime.spawn(self.clone().fetch(id, window, scope));
             let objects = self.objects.clone();
             let result =
                 task.map(move |ended| ended.map_err(|error| Failure::Store(objects.error(error)))?);
-            Fetch { result: result.boxed().shared(), is_awaited: false }
+            Fetch { result: result.boxed().shared(), is_awaited: false, scope }
         })
     }
 
-    async fn fetch(self: Arc<Inner>, id: SegmentId, window: u32) -> Result<Arc<Segment>, Failure> {
+    async fn fetch(
+        self: Arc<Inner>,
+        id: SegmentId,
+        window: u32,
+        scope: Scope,
+    ) -> Result<Arc<Segment>, Failure> {
         let _turn = self.fetch_turns.acquire().await;
-        let read = || async {
-            let mut layout = self.state.lock().layouts.get(&id.pack).cloned();
-            (fetch::segment(&self.objects, id, &mut layout).await.map(Arc::new), layout)
+        let (place, is_repeat) = (self.state.lock().places.get(&id.pack).cloned(), AtomicBool::new(false));
+        let read = || {
+            // The likely try may be slow for the same reason as its upload was, and then there is another.
+            let lists = is_repeat.swap(true, Relaxed) && scope == Scope::Any || scope == Scope::All;
+            fetch::segment(&self.objects, id, scope, (!lists).then(|| place.clone().unwrap_or_default()))
         };
-        let (result, layout) = self.hedge.run(read).await;
+        let found = self.hedge.run(read).await;
+        let place = found.as_ref().ok().map(|(_, place)| place.clone());
+        let result = found.map(|(segment, _)| Arc::new(segment));
         if let Some(damage) = fetch::damage_in(id, &result) {
             tracing::error!(object = %self.objects.path(id.pack), %damage, "a pack is damaged");
         }
         let mut state = self.state.lock();
         state.fetching.remove(&id);
         state.counters.fetches += 1;
-        if let Some(layout) = layout {
-            state.layouts.put(id.pack, layout);
+        if let Some(place) = place.filter(|place| place.layout.is_some()) {
+            state.places.put(id.pack, place);
         }
         if let Ok(segment) = &result {
             state.counters.fetched_bytes += segment.stored_bytes as u64;

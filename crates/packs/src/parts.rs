@@ -1,6 +1,7 @@
 //! A pack that is still in memory, in the pieces that programs wrote.
 
 use bytes::{Buf, Bytes};
+use deputy_proto::BLOCK_BYTES;
 
 pub(crate) struct Parts {
     /// Each with the offset at which it ends. None is empty.
@@ -26,6 +27,8 @@ impl Parts {
 }
 
 /// `len` bytes of `pieces`, from `skip` bytes into the first. Copies only if they span several.
+///
+/// They are blocks. A short one is where some try ends, so no other may follow it.
 pub(crate) fn join<'a>(
     mut pieces: impl Iterator<Item = &'a Bytes>,
     skip: usize,
@@ -38,11 +41,11 @@ pub(crate) fn join<'a>(
     if skip + len <= first.len() {
         return Some(first.slice(skip..skip + len));
     }
-    let mut out = Vec::with_capacity(len);
+    let (mut out, mut last) = (Vec::with_capacity(len), first);
     out.extend_from_slice(first.get(skip..)?);
     while out.len() < len {
-        let piece = pieces.next()?;
-        out.extend_from_slice(&piece[..piece.len().min(len - out.len())]);
+        last = pieces.next().filter(|_| last.len() == BLOCK_BYTES as usize)?;
+        out.extend_from_slice(&last[..last.len().min(len - out.len())]);
     }
     Some(out.into())
 }

@@ -6,8 +6,8 @@
 //! A pack is touched only if the snapshot shows that its batch is applied or never will be. From then on the
 //! part of it that files use can only shrink. So *any* snapshot of committed state will do, however old, and
 //! collectors need not exclude each other: a deposed leader's, paused for an hour, still deletes only what is
-//! dead and keeps everything that is live. At worst it brings garbage back for the next round. So does an
-//! upload that was sent twice, if the slower write lands after a round.
+//! dead and keeps everything that is live. At worst it brings garbage back for the next round. So does a
+//! [try](crate::Key) that was given up, if it lands after a round.
 //!
 //! Shared packs need a [`Census`] of every shard, and the collectors exchange those through the store, unless it is full.
 //! The collector of the index's shard lists the shared packs, and its census tells the others which to count and which to retire.
@@ -18,8 +18,8 @@ use std::time::{Duration, Instant};
 use deputy_proto::{INDEX_SHARD, PackId, Reference, Retired, ShardId, Stock};
 use rustc_hash::FxHashMap;
 
-use crate::backend::{Listing, TempFile};
-use crate::{BlockSet, Census, Tally, Usage};
+use crate::listing::{Listing, Stored, TempFile};
+use crate::{BlockSet, Census, Key, Tally, Usage};
 
 /// What a round needs of the object store. The simulator has one of its own.
 pub trait Shelves {
@@ -27,12 +27,7 @@ pub trait Shelves {
 
     /// The packs of a shard, or those of [`PackId::SHARED`].
     fn list(&mut self, dir: ShardId) -> Result<Listing, Self::Error>;
-    fn delete(
-        &mut self,
-        dir: ShardId,
-        packs: Vec<PackId>,
-        temp_files: Vec<TempFile>,
-    ) -> Result<(), Self::Error>;
+    fn delete(&mut self, dir: ShardId, keys: Vec<Key>, temp_files: Vec<TempFile>) -> Result<(), Self::Error>;
     fn census(&mut self, shard: ShardId) -> Result<Option<Census>, Self::Error>;
     fn replace_census(&mut self, shard: ShardId, new: Option<&Census>) -> Result<(), Self::Error>;
 }
@@ -88,7 +83,7 @@ pub struct Round {
 
 /// A pack that no batch can point a file into any more, and the blocks that files use.
 pub struct Settled {
-    pub stored_bytes: u64,
+    pub stored: Stored,
     pub live: BlockSet,
 }
 
@@ -110,10 +105,10 @@ pub fn delete_dead_packs<S: Shelves>(
     let list_shared =
         || if shard == INDEX_SHARD { store.list(PackId::SHARED) } else { Ok(Listing::default()) };
     let shared = timed(&mut round.census_time, list_shared)?;
-    round.stored_bytes = private.packs.iter().chain(&shared.packs).map(|(_, bytes)| bytes).sum();
-    round.packs = (private.packs.len() + shared.packs.len()) as u64;
+    round.stored_bytes = private.objects.iter().chain(&shared.objects).map(|(_, bytes)| bytes).sum();
+    round.packs = (private.objects.len() + shared.objects.len()) as u64;
 
-    let mut to_count = Vec::from_iter(shared.sizes().into_keys());
+    let mut to_count = Vec::from_iter(shared.packs().into_keys());
     if let Some(first) = (shard != INDEX_SHARD).then(|| store.census(INDEX_SHARD)).transpose()?.flatten() {
         to_count.extend(first.packs());
         source.retire(first.retired());
@@ -127,7 +122,7 @@ pub fn delete_dead_packs<S: Shelves>(
         tally.add(snapshot.references(), !snapshot.is_whole());
         settled = match reach {
             Reach::All => {
-                timed(&mut round.listing_time, || mark(&snapshot, tally.on_listed(private.sizes()), tally))
+                timed(&mut round.listing_time, || mark(&snapshot, tally.on_listed(private.packs()), tally))
             }
             Reach::Shrunk => mark(&snapshot, tally.take_shrunk(), tally),
         };
@@ -155,9 +150,9 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
 }
 
 /// Those of `packs` that no batch can point a file into any more, with the blocks that files use.
-fn mark(snapshot: &impl ShardSnapshot, packs: Vec<(PackId, u64)>, tally: &Tally) -> SettledPacks {
+fn mark(snapshot: &impl ShardSnapshot, packs: Vec<(PackId, Stored)>, tally: &Tally) -> SettledPacks {
     let settled = packs.into_iter().filter(|(id, _)| !snapshot.may_yet_claim(*id));
-    settled.map(|(id, stored_bytes)| (id, Settled { stored_bytes, live: tally.live(id).collect() })).collect()
+    settled.map(|(id, stored)| (id, Settled { stored, live: tally.live(id).collect() })).collect()
 }
 
 /// Adds to `settled` the shared packs that every shard has retired. Returns how all are used, for the index.
@@ -168,35 +163,35 @@ fn settle_shared(
     round: &mut Round,
 ) -> Vec<Stock> {
     let mut stock = Vec::new();
-    for (pack, stored_bytes) in shared.sizes() {
+    for (pack, stored) in shared.packs() {
         let usage = Census::usage(censuses, pack);
-        let is_mostly_dead = usage.as_ref().is_some_and(|it| it.live.is_little_of(stored_bytes));
+        let is_mostly_dead = usage.as_ref().is_some_and(|it| it.live.is_little_of(stored.bytes));
         stock.push(Stock { pack, is_mostly_dead });
         match usage {
-            Some(Usage { live, is_settled: true }) => {
-                drop(settled.insert(pack, Settled { stored_bytes, live }))
-            }
+            Some(Usage { live, is_settled: true }) => drop(settled.insert(pack, Settled { stored, live })),
             _ => round.deferred += u64::from(is_mostly_dead),
         }
     }
     stock
 }
 
-/// Takes the packs that no file uses out of `settled`, and out of the store. They are all in `listing`, of `dir`.
+/// Takes the packs that no file uses out of `settled`, and out of the store. Later tries that are not in the `listing` of `dir`
+/// wait for one that has them.
 fn delete_unused<S: Shelves>(
     store: &mut S,
     (dir, listing): (ShardId, Listing),
     settled: &mut SettledPacks,
     round: &mut Round,
 ) -> Result<(), S::Error> {
-    // A live pack's temporary file stays: its name would be reused, and a rewrite that was only paused
-    // would then move another's half-written file into place.
     let dead: FxHashMap<_, _> = settled.extract_if(|_, pack| pack.live.is_empty()).collect();
     let temp_files = listing.temp_files.into_iter().filter(|it| dead.contains_key(&it.pack));
     if !dead.is_empty() {
-        store.delete(dir, dead.keys().copied().collect(), temp_files.collect())?;
+        let later = listing.objects.into_iter().map(|(key, _)| key).filter(|key| !key.is_first());
+        let keys =
+            dead.keys().map(|&pack| Key::first(pack)).chain(later.filter(|it| dead.contains_key(&it.pack)));
+        store.delete(dir, keys.collect(), temp_files.collect())?;
     }
     round.deleted += dead.len() as u64;
-    round.freed_bytes += dead.values().map(|pack| pack.stored_bytes).sum::<u64>();
+    round.freed_bytes += dead.values().map(|pack| pack.stored.bytes).sum::<u64>();
     Ok(())
 }

@@ -4,10 +4,12 @@ use deputy_proto::{Chunk, ChunkHash, PackId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
-use crate::fetch::{self, Failure, SEGMENT_BLOCKS, SegmentId};
+use crate::fetch::{self, SEGMENT_BLOCKS, SegmentId};
 use crate::format::{Block, Damage, Layout, blocks_of};
+use crate::key::{Key, TryId};
 use crate::sharer::list_in;
 use crate::store::Objects;
+use crate::tries::{Failure, Tries};
 use crate::whole::Contents;
 use crate::{Store, StoreError, shared};
 
@@ -33,8 +35,8 @@ pub enum Fault {
     WrongHash,
 }
 
-/// The state of one pack.
-pub struct Condition(Result<Readable, Fault>);
+/// The state of one pack: of each try that a reader may come to, and there is at least one.
+pub struct Condition(Result<Vec<Readable>, Fault>);
 
 struct Readable {
     layout: Layout,
@@ -46,27 +48,36 @@ struct Readable {
 
 impl Condition {
     pub fn is_sound(&self) -> bool {
-        self.0.as_ref().is_ok_and(|it| it.damaged.is_empty() && it.false_chunks.is_empty())
+        self.0.as_ref().is_ok_and(|tries| tries.iter().any(Readable::is_sound))
     }
 
     /// What stands in the way of reading `len` bytes from `offset`.
     pub fn fault(&self, offset: u32, len: u32) -> Option<Fault> {
-        match &self.0 {
-            Err(fault) => Some(*fault),
-            Ok(Readable { layout, .. }) if !layout.holds(offset, len) => Some(Fault::NoBytes),
-            Ok(Readable { false_chunks, .. })
-                if false_chunks.iter().any(|it| it.offset < offset + len && offset < it.offset + it.len) =>
-            {
-                Some(Fault::WrongHash)
-            }
-            Ok(Readable { damaged, .. }) => {
-                let blocks = blocks_of(offset, len);
-                let first = damaged.get(damaged.partition_point(|&block| block < blocks.start));
-                first
-                    .filter(|block| blocks.contains(block))
-                    .map(|&block| Fault::Damaged(Damage::Block(block)))
-            }
+        let faults = match &self.0 {
+            Ok(tries) => Vec::from_iter(tries.iter().map(|it| it.fault(offset, len))),
+            Err(fault) => return Some(*fault),
+        };
+        // A reader goes on to another try for anything but that.
+        let taken = faults.iter().find(|fault| matches!(fault, None | Some(Fault::WrongHash)));
+        *taken.or(faults.first())?
+    }
+}
+
+impl Readable {
+    fn is_sound(&self) -> bool {
+        self.damaged.is_empty() && self.false_chunks.is_empty()
+    }
+
+    fn fault(&self, offset: u32, len: u32) -> Option<Fault> {
+        if !self.layout.holds(offset, len) {
+            return Some(Fault::NoBytes);
         }
+        if self.false_chunks.iter().any(|it| it.offset < offset + len && offset < it.offset + it.len) {
+            return Some(Fault::WrongHash);
+        }
+        let (blocks, damaged) = (blocks_of(offset, len), &self.damaged);
+        let first = damaged.get(damaged.partition_point(|&block| block < blocks.start));
+        first.filter(|block| blocks.contains(block)).map(|&block| Fault::Damaged(Damage::Block(block)))
     }
 }
 
@@ -78,7 +89,7 @@ impl Store {
         depth: Depth,
     ) -> Result<FxHashMap<PackId, Condition>, StoreError> {
         let examine = async |pack| match self.objects.in_time(examine(&self.objects, pack, depth)).await? {
-            Ok(readable) => Ok((pack, Condition(Ok(readable)))),
+            Ok(tries) => Ok((pack, Condition(Ok(tries)))),
             Err(Failure::NotFound) => {
                 self.objects.probe().await.map(|()| (pack, Condition(Err(Fault::NoPack))))
             }
@@ -91,15 +102,29 @@ impl Store {
     }
 }
 
-async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Readable, Failure> {
-    let (layout, header) = fetch::layout(objects, pack).await?;
+async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Vec<Readable>, Failure> {
+    let (mut tries, mut found) = (Tries::new(objects, pack, Some(TryId::FIRST)), Vec::new());
+    // Only a resident pack's tries may end in different places.
+    let has_all = |it: &Readable| {
+        it.is_sound() && it.layout == Layout::whole(it.layout.content_bytes()) && !pack.is_resident()
+    };
+    while !found.last().is_some_and(has_all)
+        && let Some(readable) = tries.next(|key| examine_try(objects, key, depth)).await?
+    {
+        found.push(readable);
+    }
+    Ok(found)
+}
+
+async fn examine_try(objects: &Objects, key: Key, depth: Depth) -> Result<Readable, Failure> {
+    let ((layout, object_bytes), pack) = (fetch::layout(objects, key).await?, key.pack);
     let mut damaged = Vec::new();
     // An object of the wrong size is known to be damaged; reading it tells which files that hurts.
-    if depth == Depth::Contents || header.object_bytes != layout.object_bytes() {
+    if depth == Depth::Contents || object_bytes != layout.object_bytes() {
         let mut known = Some(layout.clone().into());
         for index in 0..layout.block_count().div_ceil(SEGMENT_BLOCKS) {
             let id = SegmentId { pack, index };
-            let segment = fetch::segment(objects, id, &mut known).await?;
+            let segment = fetch::segment_in(objects, key, id, &mut known).await?;
             damaged.extend(
                 id.blocks().zip(segment.blocks).filter(|(_, block)| *block == Block::Damaged).map(|(n, _)| n),
             );
@@ -107,7 +132,7 @@ async fn examine(objects: &Objects, pack: PackId, depth: Depth) -> Result<Readab
     }
     let mut false_chunks = Vec::new();
     if depth == Depth::Contents && pack.is_shared() {
-        let contents = Contents::read(objects, pack, shared::MAX_BYTES).await?;
+        let contents = Contents::of_try(objects, key, shared::MAX_BYTES).await?;
         let is_false = |chunk: &Chunk| {
             contents.slice(chunk.offset, chunk.len).is_some_and(|it| ChunkHash::of([&it[..]]) != chunk.hash)
         };

@@ -11,11 +11,13 @@ use deputy_cluster::Cluster;
 use deputy_proto::{PackId, ShardId};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::backend::{Listing, Slice};
+use crate::backend::Slice;
 use crate::bucket::Bucket;
 use crate::directory::Directory;
 use crate::format::ChecksumSeed;
 use crate::http::PATIENCE;
+use crate::key::{Key, NewKey};
+use crate::listing::Listing;
 
 /// They compute checksums and TLS. Waiting for files is done on other threads.
 const MAX_WORKER_THREADS: usize = 4;
@@ -97,7 +99,7 @@ impl Store {
     pub fn size(&self, shards: u16) -> Result<StoreSize, StoreError> {
         let mut size = StoreSize::default();
         for shard in (0..shards).map(ShardId).chain([PackId::SHARED]) {
-            let packs = self.runtime().block_on(self.objects.in_time(self.objects.list(shard)))??.packs;
+            let packs = self.runtime().block_on(self.objects.in_time(self.objects.list(shard)))??.objects;
             size.objects += packs.len() as u64;
             size.bytes += packs.iter().map(|(_, bytes)| bytes).sum::<u64>();
         }
@@ -145,8 +147,8 @@ enum Backend {
 }
 
 impl Objects {
-    pub(crate) fn checksum_seed(&self, pack: PackId) -> ChecksumSeed {
-        ChecksumSeed::new(&self.cluster, pack)
+    pub(crate) fn checksum_seed(&self, key: Key) -> ChecksumSeed {
+        ChecksumSeed::new(&self.cluster, key)
     }
 
     pub(crate) async fn probe(&self) -> Result<(), StoreError> {
@@ -156,28 +158,49 @@ impl Objects {
         })
     }
 
-    /// On success the object is durable.
-    pub(crate) async fn put(&self, pack: PackId, parts: Vec<Bytes>) -> Result<(), StoreError> {
-        self.name_in_error(match &self.backend {
-            Backend::Directory(directory) => in_thread(directory, move |it| it.put(pack, &parts)).await,
-            Backend::Bucket(bucket) => bucket.put(pack, parts).await,
-        })
+    /// On success the object is durable. On failure it may be there all the same, now or later, and for any length of time.
+    pub(crate) async fn put(&self, new: NewKey, parts: Vec<Bytes>) -> Result<Key, StoreError> {
+        let key = new.key();
+        let written = match &self.backend {
+            Backend::Directory(directory) => in_thread(directory, move |it| it.put(key, &parts)).await,
+            Backend::Bucket(bucket) => bucket.put(key, parts).await,
+        };
+        self.name_in_error(written.map(|()| key))
     }
 
     /// The same for an object that the collector may delete before it is in place, which is no failure.
-    pub(crate) async fn put_garbage(&self, pack: PackId, bytes: Bytes) -> Result<(), StoreError> {
-        let Backend::Directory(directory) = &self.backend else { return self.put(pack, vec![bytes]).await };
-        match in_thread(directory, move |it| it.put(pack, &[bytes])).await {
+    pub(crate) async fn put_garbage(&self, new: NewKey, bytes: Bytes) -> Result<(), StoreError> {
+        let Backend::Directory(directory) = &self.backend else {
+            return self.put(new, vec![bytes]).await.map(drop);
+        };
+        match in_thread(directory, move |it| it.put(new.key(), &[bytes])).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => self.name_in_error(result),
         }
     }
 
+    pub(crate) async fn delete_keys(&self, keys: &[Key]) -> Result<(), StoreError> {
+        for keys in keys.chunk_by(|key, next| key.pack.shard == next.pack.shard) {
+            self.delete(keys[0].pack.shard, keys.iter().map(|key| key.name()).collect()).await?;
+        }
+        Ok(())
+    }
+
+    /// All but the first, by rank. That there are none proves nothing unless a probe shows that the store is there.
+    pub(crate) async fn later_tries(&self, pack: PackId) -> Result<Vec<Key>, StoreError> {
+        let mut keys = self.name_in_error(match &self.backend {
+            Backend::Directory(directory) => in_thread(directory, move |it| it.later_tries(pack)).await,
+            Backend::Bucket(bucket) => bucket.later_tries(pack).await,
+        })?;
+        keys.sort();
+        Ok(keys)
+    }
+
     /// As much of `range` as the object has. `None` if it was not found, which proves nothing unless a probe shows that the store is there.
-    pub(crate) async fn get(&self, pack: PackId, range: Range<u64>) -> Result<Option<Slice>, StoreError> {
+    pub(crate) async fn get(&self, key: Key, range: Range<u64>) -> Result<Option<Slice>, StoreError> {
         self.name_in_error(match &self.backend {
-            Backend::Directory(directory) => in_thread(directory, move |it| it.get(pack, range)).await,
-            Backend::Bucket(bucket) => bucket.get(pack, range).await,
+            Backend::Directory(directory) => in_thread(directory, move |it| it.get(key, range)).await,
+            Backend::Bucket(bucket) => bucket.get(key, range).await,
         })
     }
 
@@ -188,7 +211,7 @@ impl Objects {
         })
     }
 
-    /// Deletes the packs and temporary files with these `names`.
+    /// Deletes the objects and temporary files with these `names`.
     pub(crate) async fn delete(&self, shard: ShardId, names: Vec<String>) -> Result<(), StoreError> {
         self.name_in_error(match &self.backend {
             Backend::Directory(directory) => in_thread(directory, move |it| it.delete(shard, &names)).await,

@@ -1,4 +1,4 @@
-//! Rounds of collection on a real store, each followed by the compaction of what is mostly dead.
+//! Rounds of collection on a real store, each followed by the compaction of what is mostly dead, or there more than once.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,12 +7,12 @@ use deputy_proto::{PackId, ShardId};
 use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashSet;
 
-use crate::backend::{Listing, TempFile, pack_name};
+use crate::listing::{Listing, TempFile};
+use crate::rewrite::{MAX_REWRITE_BYTES, rewrite};
 use crate::round::{Reach, Round, Settled, SettledPacks, Shelves, Source, delete_dead_packs};
-use crate::{Census, Noticeboard, Store, StoreError, Tally, format};
+use crate::tries::Failure;
+use crate::{Census, Key, Noticeboard, Store, StoreError, Tally};
 
-/// A rewrite holds the object in memory. No well-behaved client makes one this large.
-const MAX_REWRITE_BYTES: u64 = 128 << 20;
 const CONCURRENT_REWRITES: usize = 4;
 /// No rewrite starts later in a round than this, so that deleting never falls far behind.
 const REWRITING_TIME: Duration = Duration::from_secs(10);
@@ -28,14 +28,16 @@ pub struct Sweeper {
     sparse: FxHashSet<PackId>,
     /// Packs that are too damaged to compact. They go when their files do.
     damaged: FxHashSet<PackId>,
+    /// What rewrites have left. No more start until it is deleted, or a store that deletes nothing would fill up with them.
+    garbage: Vec<Key>,
 }
 
 impl Sweeper {
     /// For `shard`, which is one of `shards`.
     pub fn new(store: Store, shard: ShardId, shards: u16) -> Sweeper {
-        let (tally, sparse, damaged) = Default::default();
+        let (tally, sparse, damaged, garbage) = Default::default();
         let board = Arc::new(Noticeboard::new(|_, _, _| ()));
-        Sweeper { store, board, shard, shards, tally, sparse, damaged }
+        Sweeper { store, board, shard, shards, tally, sparse, damaged, garbage }
     }
 
     /// In place of one that no other collector sees.
@@ -69,40 +71,50 @@ impl Sweeper {
 
     fn compact(&mut self, sparse: &SettledPacks, round: &mut Round) -> Result<(), StoreError> {
         let before = std::mem::replace(&mut self.sparse, sparse.keys().copied().collect());
+        self.delete_garbage()?;
         let mut ripe: Vec<_> = sparse.iter().filter(|(id, _)| before.contains(id)).collect();
-        ripe.sort_by_cached_key(|(_, pack)| std::cmp::Reverse(pack.live.saving_bytes(pack.stored_bytes)));
+        ripe.sort_by_cached_key(|(_, pack)| std::cmp::Reverse(pack.live.saving_bytes(pack.stored.bytes)));
         let (objects, started) = (&self.store.objects, Instant::now());
+        // Each frees its room at once, for a store that is nearly full.
         let rewrite = async |(&id, pack): (&PackId, &Settled)| {
-            let Some(old) = objects.get(id, 0..MAX_REWRITE_BYTES).await? else { return Ok((id, Ok(0))) };
-            let new = match format::compact(objects.checksum_seed(id), &old.bytes, &pack.live) {
-                Ok(new) => new,
-                Err(damage) => return Ok((id, Err(damage))),
-            };
-            let saved_bytes = old.bytes.len().saturating_sub(new.len()) as u64;
-            objects.put(id, vec![new.into()]).await.map(|()| (id, Ok(saved_bytes)))
+            let mut garbage = Vec::new();
+            let result = rewrite(objects, id, &pack.live, &mut garbage).await;
+            let is_deleted = objects.delete_keys(&garbage).await.is_ok();
+            (id, result, if is_deleted { Vec::new() } else { garbage })
         };
         let in_time = ripe.into_iter().take_while(|_| started.elapsed() < REWRITING_TIME);
         let rewrites = stream::iter(in_time).map(rewrite).buffer_unordered(CONCURRENT_REWRITES);
-        for result in self.store.runtime().block_on(rewrites.collect::<Vec<Result<_, StoreError>>>()) {
-            match result? {
-                (id, Ok(saved_bytes)) => {
+        let mut outcome = Ok(());
+        for (id, result, garbage) in self.store.runtime().block_on(rewrites.collect::<Vec<_>>()) {
+            self.garbage.extend(garbage);
+            match result {
+                Ok(Some(freed_bytes)) => {
                     self.tally.forget_size(id);
                     round.compacted += 1;
-                    round.freed_bytes += saved_bytes;
+                    round.freed_bytes += freed_bytes;
                 }
-                (id, Err(damage)) => {
+                Ok(None) | Err(Failure::NotFound) => self.tally.forget_size(id),
+                Err(Failure::Store(error)) => outcome = Err(error),
+                Err(Failure::Damaged(damage)) => {
                     tracing::error!(object = %objects.path(id), %damage, "a pack is damaged");
                     self.damaged.insert(id);
                 }
             }
         }
         round.deferred += sparse.len() as u64 - round.compacted;
+        outcome
+    }
+
+    fn delete_garbage(&mut self) -> Result<(), StoreError> {
+        self.store.runtime().block_on(self.store.objects.delete_keys(&self.garbage))?;
+        self.garbage.clear();
         Ok(())
     }
 }
 
-fn is_worth_rewriting(pack: &Settled) -> bool {
-    pack.stored_bytes <= MAX_REWRITE_BYTES && pack.live.is_little_of(pack.stored_bytes)
+fn is_worth_rewriting(Settled { stored, live }: &Settled) -> bool {
+    let fits = stored.bytes / u64::from(stored.tries.max(1)) <= MAX_REWRITE_BYTES;
+    fits && (stored.tries > 1 || live.is_little_of(stored.bytes))
 }
 
 struct StoreAndBoard<'a> {
@@ -121,13 +133,8 @@ impl Shelves for StoreAndBoard<'_> {
         }
     }
 
-    fn delete(
-        &mut self,
-        dir: ShardId,
-        packs: Vec<PackId>,
-        temp_files: Vec<TempFile>,
-    ) -> Result<(), StoreError> {
-        let names = temp_files.into_iter().map(|it| it.name).chain(packs.into_iter().map(pack_name));
+    fn delete(&mut self, dir: ShardId, keys: Vec<Key>, temp_files: Vec<TempFile>) -> Result<(), StoreError> {
+        let names = temp_files.into_iter().map(|it| it.name).chain(keys.into_iter().map(Key::name));
         self.store.runtime().block_on(self.store.objects.delete(dir, names.collect()))
     }
 

@@ -10,12 +10,14 @@ use std::ops::Range;
 use deputy_proto::{PackId, PackRange, Reference};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::listing::Stored;
+
 #[derive(Default)]
 pub struct Tally {
     /// For each pack in use, by how much the count steps up at each offset. None is zero.
     steps: FxHashMap<PackId, BTreeMap<u32, i64>>,
     /// About the size of each private pack, as listed or first used.
-    sizes: FxHashMap<PackId, u64>,
+    sizes: FxHashMap<PackId, Stored>,
     /// Private packs that have lost a reference since they were last looked at.
     shrunk: FxHashSet<PackId>,
 }
@@ -62,7 +64,7 @@ impl Tally {
         if is_new && !pack.is_shared() && !pack.is_resident() {
             if step > 0 {
                 let size = self.sizes.entry(pack).or_default();
-                *size = u64::from(offset + len).max(*size);
+                size.bytes = u64::from(offset + len).max(size.bytes);
             } else {
                 self.shrunk.insert(pack);
             }
@@ -80,10 +82,10 @@ impl Tally {
     }
 
     /// Returns the packs to look at, which are those listed. One that is newer than the listing waits for the next round.
-    pub(crate) fn on_listed(&mut self, sizes: FxHashMap<PackId, u64>) -> Vec<(PackId, u64)> {
+    pub(crate) fn on_listed(&mut self, sizes: FxHashMap<PackId, Stored>) -> Vec<(PackId, Stored)> {
         self.shrunk.retain(|pack| !sizes.contains_key(pack) && self.sizes.contains_key(pack));
         self.sizes = sizes;
-        self.sizes.iter().map(|(&pack, &bytes)| (pack, bytes)).collect()
+        self.sizes.iter().map(|(&pack, &stored)| (pack, stored)).collect()
     }
 
     /// It has been deleted or compacted.
@@ -97,9 +99,9 @@ impl Tally {
     }
 
     /// Each with its size, or zero if that is unknown.
-    pub(crate) fn take_shrunk(&mut self) -> Vec<(PackId, u64)> {
+    pub(crate) fn take_shrunk(&mut self) -> Vec<(PackId, Stored)> {
         let shrunk = std::mem::take(&mut self.shrunk).into_iter();
-        shrunk.map(|pack| (pack, self.sizes.get(&pack).copied().unwrap_or(0))).collect()
+        shrunk.map(|pack| (pack, self.sizes.get(&pack).copied().unwrap_or_default())).collect()
     }
 }
 

@@ -8,8 +8,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use deputy_proto::{PackId, Seq};
 
-use crate::backend::{MARKS, pack_name};
-use crate::marks::{NUMBERS, TICKETS, random};
+use crate::backend::MARKS;
+use crate::key::{NewKey, nonce};
+use crate::marks::{NUMBERS, TICKETS};
 use crate::{Store, StoreError};
 
 fn number(pack: PackId) -> Option<u64> {
@@ -21,23 +22,25 @@ impl Store {
     /// The highest run of numbers. Any below that have landed late, and were spent before.
     pub fn tickets(&self) -> Result<Range<u64>, StoreError> {
         let listing = self.runtime().block_on(self.objects.in_time(self.objects.list(MARKS)))??;
-        let numbers = BTreeSet::from_iter(listing.packs.iter().filter_map(|(pack, _)| number(*pack)));
+        let numbers = BTreeSet::from_iter(listing.objects.iter().filter_map(|(key, _)| number(key.pack)));
         let end = numbers.last().map_or(0, |last| last + 1);
         Ok((0..end).rev().take_while(|it| numbers.contains(it)).last().unwrap_or(0)..end)
     }
 
     pub fn add_ticket(&self, number: u64) -> Result<(), StoreError> {
         let number = u32::try_from(number).map_err(|_| self.objects.error("its tickets have run out"))?;
-        let batch = Seq((random() % NUMBERS).max(1) << 32 | u64::from(number));
-        let put = self.objects.put(PackId { shard: MARKS, session: TICKETS, batch }, vec![Bytes::new()]);
-        self.runtime().block_on(self.objects.in_time(put))?
+        let batch = Seq((nonce() % NUMBERS).max(1) << 32 | u64::from(number));
+        let put = self
+            .objects
+            .put(NewKey::first(PackId { shard: MARKS, session: TICKETS, batch }), vec![Bytes::new()]);
+        self.runtime().block_on(self.objects.in_time(put))?.map(drop)
     }
 
     /// On success they stay deleted, even through a power cut. So does what crashes have left of them.
     pub fn delete_tickets_below(&self, limit: u64) -> Result<(), StoreError> {
         self.runtime().block_on(self.objects.in_time(async {
             let listing = self.objects.list(MARKS).await?;
-            let packs = listing.packs.into_iter().map(|(pack, _)| (pack, pack_name(pack)));
+            let packs = listing.objects.into_iter().map(|(key, _)| (key.pack, key.name()));
             let all = packs.chain(listing.temp_files.into_iter().map(|it| (it.pack, it.name)));
             let spent = all.filter(|(pack, _)| number(*pack).is_some_and(|it| it < limit));
             self.objects.delete_marks(spent.map(|(_, name)| name).collect()).await

@@ -113,7 +113,7 @@ impl Ino {
     }
 }
 
-/// An object that holds file contents.
+/// File contents in the object store, which may have several tries at writing them.
 ///
 /// A *private* pack is named for a batch, and only that batch can make a file point into it. Any batch can point into a
 /// [shared](PackId::shared) one, until that is [retired](crate::Retired). Either way there comes a time after which

@@ -82,6 +82,9 @@ pub enum Request {
     /// The early grants that the client has taken, and that may not be in the log. If there are any, this is the first
     /// request after each welcome. No reply comes.
     Restate(Vec<EarlyGrant>),
+    /// The batches up to this one were sent to an earlier era, which may have shelved their resident bytes. It comes ahead
+    /// of them after each welcome, until they are saved. No reply comes.
+    SentBefore(Seq),
     /// Answers a [`Reply::CheckLock`] with a piece of a lock that a program holds and that is in the way. If there is
     /// none, the unlock is the answer. No reply comes.
     LockStands {

@@ -80,6 +80,10 @@ pub enum Bug {
     TrustOfferedHash,
     /// A leader shelves a resident pack that can still grow.
     ShelveOpenPack,
+    /// Unique: a leader takes its try at shelving a pack for the first, though an earlier leader may have made one.
+    ShelveUnderUsedKey,
+    /// Saved: an index sends clients to a shared pack that it finds in the store, though its write was never confirmed.
+    ShareUnconfirmedPack,
     /// The extents that a batch adds to an existing file are left out of what the collector is told.
     HideGainedExtents,
     /// Saved: a shard applies a batch that points into a retired pack.
@@ -185,6 +189,8 @@ impl Bug {
         Bug::RefuseRemovals,
         Bug::TrustOfferedHash,
         Bug::ShelveOpenPack,
+        Bug::ShelveUnderUsedKey,
+        Bug::ShareUnconfirmedPack,
         Bug::HideGainedExtents,
         Bug::PointIntoRetiredPack,
         Bug::CollectBeforeAllRetire,

@@ -2,7 +2,7 @@
 //!
 //! An object costs the store far more than a few kilobytes do, and a sync would have to wait for it. So a session's small
 //! batches put their bytes, one after another, in a *resident* pack. The leader *shelves* that in the object store later,
-//! under the same name, unless its files have gone by then. No extent changes when it does.
+//! as the same pack, unless its files have gone by then. No extent changes when it does.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -98,8 +98,9 @@ impl Sink<Shard> for Router {
                 self.sharer
                     .inspect(inspection, self.report(move |health| ShardInput::Inspected { number, health }))
             }
-            Output::Shelve { pack, contents } => self.store.shelve(
+            Output::Shelve { pack, is_first, contents } => self.store.shelve(
                 pack,
+                is_first,
                 contents,
                 self.report(move |is_durable| ShardInput::Shelved { pack, is_durable }),
             ),

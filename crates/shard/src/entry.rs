@@ -188,6 +188,8 @@ pub(crate) enum Command {
     /// From here on the rules of this format apply.
     Upgrade(Format),
     Repair(Repair),
+    /// The store has confirmed this shared pack, so later leaders may send clients to it.
+    Shared(PackId),
 }
 
 /// What `fsck` has a shard put in the place of something that an override has given up.

@@ -25,7 +25,8 @@ pub enum Output {
     /// Try this once, with no cache, then call [`on_inspected`](crate::Shard::on_inspected).
     Inspect(Inspection),
     /// Try once to write these parts to the object store, with holes between them, then call [`on_shelved`](crate::Shard::on_shelved).
-    Shelve { pack: PackId, contents: Vec<Resident> },
+    /// At most one try at a pack `is_first`, among those of all leaders.
+    Shelve { pack: PackId, is_first: bool, contents: Vec<Resident> },
     /// For the operator's log. It `is_harmless` if the session was never used, and has only been silent.
     Evicted { session: SessionId, label: String, reason: EvictionReason, is_harmless: bool },
     /// For the operator's log: other shards have applied their batches of a transaction, and this one cannot.

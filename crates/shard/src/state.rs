@@ -4,6 +4,7 @@
 //! chooses. [`State`] joins parts that each keep one table. The rules that involve several of them are here (entries
 //! and sessions), in `stream` (a client's records), in `two_phase` (changes that span shards) and in `forfeit` (silent readers).
 
+mod confirmed;
 mod early_grants;
 mod events;
 mod footprint;
@@ -43,6 +44,7 @@ use deputy_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::confirmed::ConfirmedPacks;
 pub(crate) use self::events::{Closing, Event, Events};
 use self::history::History;
 use self::lease_bound::LeaseBound;
@@ -95,6 +97,8 @@ pub(crate) struct State {
     locks: Locks,
     txns: Txns,
     retired: Arc<Retired>,
+    #[serde(skip)]
+    confirmed_packs: Arc<ConfirmedPacks>,
     residents: Residents,
     totals: Totals,
     verdicts: Verdicts,
@@ -191,6 +195,10 @@ impl State {
         &self.txns
     }
 
+    pub(crate) fn confirmed_packs(&self) -> &ConfirmedPacks {
+        &self.confirmed_packs
+    }
+
     pub(crate) fn retired(&self) -> &Retired {
         &self.retired
     }
@@ -258,6 +266,7 @@ impl State {
             locks: Locks::default(),
             txns: Txns::default(),
             retired: Arc::default(),
+            confirmed_packs: Arc::default(),
             residents: Residents::default(),
             totals: Totals::default(),
             verdicts: Verdicts::default(),
@@ -398,11 +407,20 @@ impl State {
                 abandoned.into_iter().for_each(|id| self.void_recall(session, id, events));
             }
             Command::Note { from, note } => self.on_note(from, note, events),
-            Command::Retire(more) => self.retired = Arc::new(self.retired.union(&more)),
+            Command::Retire(more) => {
+                self.retired = Arc::new(self.retired.union(&more));
+                Arc::make_mut(&mut self.confirmed_packs).forget(&self.retired);
+            }
+            Command::Shared(pack) => Arc::make_mut(&mut self.confirmed_packs).insert(pack),
             Command::Shelved(pack) => self.residents.remove(pack),
             Command::Audit { mark: Mark::Capture, .. } => self.totals.dropped_since_audit = 0,
             Command::Repair(repair) => self.repair(repair),
-            Command::Upgrade(format) => self.format = self.format.max(format),
+            Command::Upgrade(format) => {
+                if self.format == Format::V6 {
+                    Arc::make_mut(&mut self.confirmed_packs).include_all_of(self.recalls.leader_number());
+                }
+                self.format = self.format.max(format);
+            }
             Command::Lock { .. } | Command::Audit { .. } => {}
         }
     }

@@ -167,6 +167,7 @@ impl TestRun {
         self.failures.extend(violations);
         let (is_sound, findings) = self.rig.operator.fsck()?;
         ensure!(is_sound, "fsck:\n{findings}");
+        self.report.say(self.rig.store.keys.check()?);
         self.report.say(self.rig.store.look_at_shared_packs());
         self.report.say(findings);
         Ok(())

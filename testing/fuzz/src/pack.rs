@@ -2,8 +2,8 @@
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
-use deputy_packs::BlockSet;
-use deputy_packs::format::{BLOCK_BYTES, Block, ChecksumSeed, Layout, compact};
+use deputy_packs::format::{BLOCK_BYTES, Block, ChecksumSeed, Layout, Salvage};
+use deputy_packs::{BlockSet, Key};
 use deputy_proto::{PackId, Seq, SessionId, ShardId};
 
 const MAX_BLOCKS: u32 = 6;
@@ -18,7 +18,8 @@ static CONTENTS: [u8; (MAX_BLOCKS * BLOCK_BYTES) as usize] = {
 };
 
 pub(crate) fn run(input: &[u8]) {
-    let seed = ChecksumSeed::new("fuzz", PackId { shard: ShardId(0), session: SessionId(1), batch: Seq(1) });
+    let pack = PackId { shard: ShardId(0), session: SessionId(1), batch: Seq(1) };
+    let seed = ChecksumSeed::new("fuzz", Key::first(pack));
     let _ = Layout::parse(seed, input);
     let _ = mangle(seed, &mut Unstructured::new(input));
 }
@@ -41,7 +42,8 @@ fn mangle(seed: ChecksumSeed, choices: &mut Unstructured) -> Result<()> {
             _ => {
                 let (mut keep, mask) = (BlockSet::default(), choices.arbitrary::<u8>()?);
                 (0..8).filter(|n| mask >> n & 1 == 1).for_each(|n| keep.insert_bytes(n * BLOCK_BYTES, 1));
-                object = compact(seed, &object, &keep).unwrap_or(object);
+                let salvage = Salvage::of(seed, object.clone().into());
+                object = salvage.and_then(|it| it.compact(seed, &keep)).unwrap_or(object);
                 layouts.extend(Layout::parse(seed, &object));
             }
         }

@@ -45,6 +45,7 @@ impl Cue {
             | Request::Damaged { .. }
             | Request::LockStands { .. }
             | Request::Withdraw { .. }
+            | Request::SentBefore(_)
             | Request::Restate(_) => None,
         }
     }

@@ -1,4 +1,7 @@
 //! The object store, and the collector that works on it.
+//!
+//! It takes no key twice. A try whose writer has had no confirmation can be listed and read by servers, but it could vanish at
+//! any moment, so no file's bytes count as being there.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -6,10 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use deputy_client::Piece;
 use deputy_packs::format::BLOCK_BYTES;
-use deputy_packs::{BlockSet, Census, shared};
+use deputy_packs::{BlockSet, Census, Key, TryId, shared};
 use deputy_proto::{
     Checkup, Chunk, ChunkHash, Extents, Health, Inspection, PackId, Record, Resident, Seq, SessionId,
-    ShardId, probe,
+    ShardId, probe, stable_hash,
 };
 use deputy_shard::Snapshot;
 
@@ -17,36 +20,60 @@ use crate::network::ClientId;
 use crate::oracle::broken;
 use crate::time::Time;
 
-struct Pack {
+/// One try at a pack.
+#[derive(Clone, Default)]
+struct Object {
     bytes: Bytes,
-    is_durable: bool,
+    is_confirmed: bool,
     /// For each byte, whether the collector has left it.
     kept: Vec<bool>,
 }
 
-impl Pack {
+impl Object {
+    fn whole(bytes: Bytes) -> Object {
+        Object { kept: vec![true; bytes.len()], bytes, is_confirmed: false }
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        self.kept.iter().filter(|&&is_kept| is_kept).count() as u64
+    }
+
+    fn merged(self, other: &Object) -> Object {
+        if self.bytes.is_empty() {
+            return other.clone();
+        }
+        let (mut bytes, mut kept) = (self.bytes.to_vec(), self.kept);
+        bytes.resize(bytes.len().max(other.bytes.len()), 0);
+        kept.resize(bytes.len(), false);
+        for at in (0..other.kept.len()).filter(|&at| other.kept[at]) {
+            (bytes[at], kept[at]) = (other.bytes[at], true);
+        }
+        Object { bytes: bytes.into(), kept, is_confirmed: false }
+    }
+
     fn has(&self, offset: u32, len: u32) -> bool {
         self.kept.get(offset as usize..(offset + len) as usize).is_some_and(|kept| !kept.contains(&false))
     }
 }
 
-/// A shared pack that a server has made, and has yet to write.
-pub(crate) struct SharedCopy(PackId, Bytes);
+/// A try that a server has sent, and that has yet to land.
+pub(crate) struct Write(Key, Object);
 
 #[derive(Default)]
 pub(crate) struct Store {
-    packs: BTreeMap<PackId, Pack>,
-    /// The bytes of each pack that is being written, and how many writes of it are under way.
-    writes: BTreeMap<PackId, (Bytes, usize)>,
-    /// The packs whose clients wait for a write to end.
-    awaited: BTreeSet<PackId>,
+    objects: BTreeMap<Key, Object>,
+    /// Every key that has ever been sent.
+    sent: BTreeSet<Key>,
+    /// The bytes of each try that a client has under way.
+    uploads: BTreeMap<Key, Bytes>,
+    untimed: Vec<Key>,
+    /// The packs whose clients wait for any one of these tries.
+    awaited: BTreeMap<PackId, Vec<Key>>,
     /// The eras in which each session has been welcomed.
     eras: BTreeMap<(ShardId, SessionId), BTreeSet<u64>>,
     /// The packs whose sessions have been welcomed since their last upload began, and have known more than one era.
     doubted: BTreeSet<PackId>,
     pub censuses: BTreeMap<ShardId, Option<Census>>,
-    /// Every shared pack that has ever been written.
-    shared_names: BTreeSet<PackId>,
     forgeries: Seq,
     /// The packs that some batch has pointed into as it was sent. Any other remainder is uploaded only for the index.
     pointed_into: BTreeSet<PackId>,
@@ -66,46 +93,85 @@ impl Store {
         let eras = self.eras.entry((shard, session)).or_default();
         eras.insert(era);
         if eras.len() > 1 {
-            self.doubted.extend(self.packs.keys().filter(|it| (it.shard, it.session) == (shard, session)));
+            self.doubted.extend(
+                self.objects
+                    .keys()
+                    .chain(self.uploads.keys())
+                    .map(|key| key.pack)
+                    .filter(|it| (it.shard, it.session) == (shard, session)),
+            );
         }
+    }
+
+    /// The lowest in rank comes first.
+    fn tries(&self, pack: PackId) -> impl Iterator<Item = (Key, &Object)> {
+        let tries = self.objects.range(Key::first(pack)..).take_while(move |(key, _)| key.pack == pack);
+        tries.map(|(&key, object)| (key, object))
+    }
+
+    /// Takes a key for a try at `pack`. A later one outranks the `known` tries, and has a rank by chance beside others.
+    fn send(&mut self, pack: PackId, is_first: bool, known: &[Key]) -> Key {
+        let highest = known.iter().map(|key| key.id).max().unwrap_or_default();
+        let later = || highest.successor(stable_hash(&self.sent.len().to_le_bytes()));
+        let key = Key { pack, id: if is_first { TryId::FIRST } else { later() } };
+        if !self.sent.insert(key) {
+            broken!(Unique, "{key} was written twice");
+        }
+        key
     }
 
     /// Only a new era lets a client write a pack once more, with the same bytes.
-    pub(crate) fn begin_upload(&mut self, id: PackId, parts: &[Bytes]) {
+    pub(crate) fn begin_upload(&mut self, id: PackId, parts: &[Bytes], was_stored: bool) {
         let (bytes, is_doubted) = (Bytes::from(parts.concat()), self.doubted.remove(&id));
-        if self.packs.get(&id).is_some_and(|old| !is_doubted || old.bytes != bytes) {
-            broken!(Unique, "{id:?} was written twice");
+        if self.tries(id).any(|(_, old)| !is_doubted || old.bytes != bytes) {
+            broken!(Unique, "{id:?} was uploaded twice");
         }
-        self.awaited.insert(id);
-        self.writes.entry(id).or_insert((bytes.clone(), 0)).1 += 1;
-        self.packs.entry(id).or_insert(Pack { kept: vec![true; bytes.len()], bytes, is_durable: false });
+        let key = self.send(id, !was_stored, &[]);
+        self.awaited.insert(id, vec![key]);
+        self.uploads.insert(key, bytes);
+        self.untimed.push(key);
+    }
+
+    /// The try at `pack` that began first, of those that have yet to be given a time to end.
+    pub(crate) fn next_to_time(&mut self, pack: PackId) -> Key {
+        self.untimed.remove(self.untimed.iter().position(|key| key.pack == pack).expect("one has begun"))
     }
 
     /// How much longer than usual the upload that has just begun takes.
-    pub(crate) fn queueing(&mut self, now: Time, id: PackId) -> Duration {
+    pub(crate) fn queueing(&mut self, now: Time, key: Key) -> Duration {
         let Some((rate, free_at)) = &mut self.throttle else { return Duration::ZERO };
-        *free_at = now.max(*free_at) + Duration::from_secs(self.writes[&id].0.len() as u64) / *rate;
+        *free_at = now.max(*free_at) + Duration::from_secs(self.uploads[&key].len() as u64) / *rate;
         *free_at - now
     }
 
     pub(crate) fn repeat_upload(&mut self, id: PackId) {
         self.repeats += 1;
-        self.writes.get_mut(&id).expect("only an upload that is under way is repeated").1 += 1;
+        let key = self.send(id, false, &[]);
+        let tries = self.awaited.get_mut(&id).expect("only an upload that is under way is repeated");
+        tries.push(key);
+        self.uploads.insert(key, self.uploads[&tries[0]].clone());
+        self.untimed.push(key);
     }
 
-    /// Returns whether this write was the first to end. A later one undoes whatever the collector has done since.
-    pub(crate) fn end_write(&mut self, id: PackId) -> bool {
-        let (is_first, (bytes, under_way)) =
-            (self.awaited.remove(&id), self.writes.remove(&id).expect("it began"));
-        self.writes.extend((under_way > 1).then(|| (id, (bytes.clone(), under_way - 1))));
-        if self.packs.insert(id, Pack { kept: vec![true; bytes.len()], bytes, is_durable: true }).is_none() {
+    /// Returns whether this try was the first to end. The client has hung up on any other.
+    pub(crate) fn end_upload(&mut self, key: Key) -> bool {
+        let is_awaited = self.awaited.get(&key.pack).is_some_and(|tries| tries.contains(&key));
+        if is_awaited {
+            self.awaited.remove(&key.pack);
+        } else if self.tries(key.pack).next().is_none() {
             probe::reached("sim: a late write brought a collected pack back");
         }
-        is_first
+        let bytes = self.uploads.remove(&key).expect("it began");
+        self.land(Write(key, Object::whole(bytes)), is_awaited);
+        is_awaited
+    }
+
+    pub(crate) fn land(&mut self, Write(key, object): Write, is_confirmed: bool) {
+        self.objects.insert(key, Object { is_confirmed, ..object });
     }
 
     pub(crate) fn is_uploading(&self, id: PackId) -> bool {
-        self.packs.get(&id).is_some_and(|pack| !pack.is_durable)
+        self.awaited.contains_key(&id) && !self.tries(id).any(|(_, it)| it.is_confirmed)
     }
 
     pub(crate) fn note_sent(&mut self, batch: &deputy_proto::Batch) {
@@ -119,8 +185,29 @@ impl Store {
             || self.is_uploading(own.remainder()) && self.pointed_into.contains(&own.remainder())
     }
 
-    pub(crate) fn durable(&self) -> impl Iterator<Item = PackId> {
-        self.packs.iter().filter(|(_, pack)| pack.is_durable).map(|(id, _)| *id)
+    /// Each with its size.
+    pub(crate) fn listing(&self, is_wanted: impl Fn(PackId) -> bool) -> Vec<(Key, u64)> {
+        let wanted = self.objects.iter().filter(|(key, _)| is_wanted(key.pack));
+        wanted.map(|(&key, object)| (key, object.stored_bytes())).collect()
+    }
+
+    /// Those of which it has any try.
+    pub(crate) fn packs(&self) -> BTreeSet<PackId> {
+        self.objects.keys().map(|key| key.pack).collect()
+    }
+
+    /// From whichever try has them.
+    fn read(&self, id: PackId, offset: u32, len: u32, counts: impl Fn(&Object) -> bool) -> Option<Bytes> {
+        let (_, object) = self.tries(id).find(|(_, it)| counts(it) && it.has(offset, len))?;
+        Some(object.bytes.slice(offset as usize..(offset + len) as usize))
+    }
+
+    fn read_confirmed(&self, id: PackId, offset: u32, len: u32) -> Option<Bytes> {
+        self.read(id, offset, len, |it| it.is_confirmed)
+    }
+
+    fn read_any(&self, id: PackId, offset: u32, len: u32) -> Option<Bytes> {
+        self.read(id, offset, len, |_| true)
     }
 
     /// The bytes that `pieces` stand for. A right covers a read, so they must be there as it returns.
@@ -131,11 +218,10 @@ impl Store {
                 Piece::Bytes(ref bytes) => data.extend_from_slice(bytes),
                 Piece::Zeros(len) => data.resize(data.len() + len as usize, 0),
                 Piece::Packed { pack, offset, len } => {
-                    let readable = |it: &&Pack| it.is_durable && it.has(offset, len);
-                    let Some(pack) = self.packs.get(&pack).filter(readable) else {
+                    let Some(bytes) = self.read_confirmed(pack, offset, len) else {
                         broken!(Saved, "{client:?} was sent to read {piece:?}, which is not in the store");
                     };
-                    data.extend_from_slice(&pack.bytes[offset as usize..][..len as usize]);
+                    data.extend_from_slice(&bytes);
                 }
             }
         }
@@ -146,45 +232,23 @@ impl Store {
     pub(crate) fn contents(&self, extents: &Extents, size: u64) -> Vec<u8> {
         let mut data = vec![0; size as usize];
         for extent in extents.iter() {
-            let pack = self.packs.get(&extent.pack).filter(|pack| pack.has(extent.pack_offset, extent.len));
-            let Some(pack) = pack.filter(|_| extent.end() <= size) else {
+            let bytes = self.read_confirmed(extent.pack, extent.pack_offset, extent.len);
+            let Some(bytes) = bytes.filter(|_| extent.end() <= size) else {
                 broken!(Saved, "{extent:?} is outside its pack, or its file of {size} bytes");
             };
-            let bytes = &pack.bytes[extent.pack_offset as usize..][..extent.len as usize];
-            data[extent.offset as usize..extent.end() as usize].copy_from_slice(bytes);
+            data[extent.offset as usize..extent.end() as usize].copy_from_slice(&bytes);
         }
         data
     }
 
-    pub(crate) fn stored_bytes(&self, id: PackId) -> u64 {
-        self.packs[&id].kept.iter().filter(|&&is_kept| is_kept).count() as u64
-    }
-
-    fn read_durable(&self, id: PackId, offset: u32, len: u32) -> Option<Bytes> {
-        let pack = self.packs.get(&id).filter(|pack| pack.is_durable && pack.has(offset, len))?;
-        Some(pack.bytes.slice(offset as usize..(offset + len) as usize))
-    }
-
-    pub(crate) fn copy(
-        &self,
-        from: PackId,
-        to: PackId,
-        chunks: &[Chunk],
-    ) -> Option<(SharedCopy, Vec<Chunk>)> {
-        let (parts, list) = shared::compose(chunks, |it| self.read_durable(from, it.offset, it.len))?;
-        Some((SharedCopy(to, parts.concat().into()), list))
-    }
-
-    pub(crate) fn write_shared(&mut self, SharedCopy(id, bytes): SharedCopy) {
+    pub(crate) fn copy(&mut self, from: PackId, to: PackId, chunks: &[Chunk]) -> Option<(Write, Vec<Chunk>)> {
+        let (parts, list) = shared::compose(chunks, |it| self.read_any(from, it.offset, it.len))?;
         probe::reached("sim: pack shared");
-        if !self.shared_names.insert(id) {
-            broken!(Unique, "{id} was written twice");
-        }
-        self.write(id, bytes);
+        Some((Write(self.send(to, true, &[]), Object::whole(parts.concat().into())), list))
     }
 
-    /// Keeps only the blocks that `parts` fill.
-    pub(crate) fn shelve(&mut self, id: PackId, parts: &[Resident]) {
+    /// It has only the blocks that `parts` fill.
+    pub(crate) fn shelve(&mut self, id: PackId, is_first: bool, parts: &[Resident]) -> Write {
         let (mut bytes, mut kept) = (Vec::new(), Vec::new());
         for part in parts {
             bytes.resize(part.offset as usize, 0);
@@ -195,16 +259,13 @@ impl Store {
         kept.chunks_mut(BLOCK_BYTES as usize)
             .filter(|block| block.contains(&false))
             .for_each(|it| it.fill(false));
-        self.packs.insert(id, Pack { kept, bytes: bytes.into(), is_durable: true });
-    }
-
-    fn write(&mut self, id: PackId, bytes: Bytes) {
-        self.packs.insert(id, Pack { kept: vec![true; bytes.len()], bytes, is_durable: true });
+        Write(self.send(id, is_first, &[]), Object { kept, bytes: bytes.into(), is_confirmed: false })
     }
 
     /// Changes a pack's last byte.
     pub(crate) fn damage(&mut self, id: PackId) {
-        let pack = self.packs.get_mut(&id).expect("it is in the store");
+        let (key, _) = self.tries(id).next().expect("it is in the store");
+        let pack = self.objects.get_mut(&key).expect("just seen");
         let (last, rest) = pack.bytes.split_last().expect("no pack is empty");
         pack.bytes = [rest, &[!last]].concat().into();
     }
@@ -212,7 +273,7 @@ impl Store {
     /// What `deputy_packs::Sharer::inspect` does.
     pub(crate) fn inspect(&self, Inspection { pack, chunks, .. }: &Inspection) -> Health {
         let is_true = |chunk: &Chunk| {
-            self.read_durable(*pack, chunk.offset, chunk.len).is_some_and(|bytes| {
+            self.read_any(*pack, chunk.offset, chunk.len).is_some_and(|bytes| {
                 ChunkHash::of([&bytes[..]]) == chunk.hash || probe::planted(probe::Bug::TrustOfferedHash)
             })
         };
@@ -226,19 +287,20 @@ impl Store {
     /// What `deputy_packs::Sharer::check` does.
     pub(crate) fn check(&mut self, Checkup { pack, list, spares }: Checkup) -> Health {
         let list = if list.is_empty() { self.list(pack).unwrap_or_default() } else { list };
-        let own = |chunk: &Chunk| self.read_durable(pack, chunk.offset, chunk.len);
+        let own = |chunk: &Chunk| self.read_any(pack, chunk.offset, chunk.len);
         let spare = |chunk: &Chunk| match spares.iter().find(|(_, it)| it.hash == chunk.hash) {
-            Some((source, it)) => self.read_durable(*source, it.offset, it.len),
+            Some((source, it)) => self.read_any(*source, it.offset, it.len),
             None => own(chunk),
         };
         if self.is_stalled {
             Health::Unknown
-        } else if self.packs.get(&pack).is_some_and(|it| it.kept.contains(&false))
-            || shared::recompose(&list, own).is_some()
-        {
+        } else if self.merged(pack).kept.contains(&false) || shared::recompose(&list, own).is_some() {
             Health::Sound
         } else if let Some(bytes) = shared::recompose(&list, spare).map(|parts| Bytes::from(parts.concat())) {
-            self.write(pack, bytes);
+            let old = self.keys(pack);
+            let key = self.send(pack, false, &old);
+            self.land(Write(key, Object::whole(bytes)), true);
+            self.delete(&old);
             Health::Sound
         } else {
             Health::Damaged(list)
@@ -251,12 +313,12 @@ impl Store {
         let id = PackId { shard: ShardId(0), session: SessionId(0), batch: self.forgeries };
         let bytes = Bytes::from("forged".repeat(1000));
         let len = bytes.len();
-        self.packs.insert(id, Pack { kept: vec![true; len], bytes, is_durable: true });
+        self.land(Write(Key::first(id), Object::whole(bytes)), true);
         (id, len as u32)
     }
 
     pub(crate) fn list(&self, id: PackId) -> Option<Vec<Chunk>> {
-        let pack = self.packs.get(&id)?;
+        let pack = self.merged(id);
         shared::list(&pack.bytes[..pack.kept.iter().take_while(|&&is_kept| is_kept).count()])
     }
 
@@ -264,39 +326,64 @@ impl Store {
         self.censuses.get(&shard).cloned().flatten()
     }
 
-    /// Drops all blocks of a pack but the `live` ones.
-    pub(crate) fn reclaim(&mut self, id: PackId, live: &BlockSet) {
-        if live.is_empty() {
-            if self.packs.remove(&id).is_some() {
-                probe::reached(if id.is_shared() {
+    fn keys(&self, id: PackId) -> Vec<Key> {
+        self.tries(id).map(|(key, _)| key).collect()
+    }
+
+    fn merged(&self, id: PackId) -> Object {
+        self.tries(id).fold(Object::default(), |all, (_, it)| all.merged(it))
+    }
+
+    /// What `deputy_packs::rewrite` sends, if that would free anything, and the tries that it then replaces.
+    pub(crate) fn rewrite(&mut self, id: PackId, live: &BlockSet) -> Option<(Write, Vec<Key>)> {
+        let (old, mut object) = (self.keys(id), self.merged(id));
+        let mut frees = old.len() > 1;
+        for (_, block) in
+            (0..).zip(object.kept.chunks_mut(BLOCK_BYTES as usize)).filter(|it| !live.contains(it.0))
+        {
+            frees |= block.contains(&true);
+            block.fill(false);
+        }
+        let key = frees.then(|| self.send(id, false, &old))?;
+        Some((Write(key, object), Vec::from_iter(old.into_iter().filter(|&it| key.outranks(it)))))
+    }
+
+    pub(crate) fn delete(&mut self, keys: &[Key]) {
+        for key in keys {
+            if self.objects.remove(key).is_some() && self.tries(key.pack).next().is_none() {
+                probe::reached(if key.pack.is_shared() {
                     "sim: shared pack collected"
                 } else {
                     "sim: pack collected"
                 });
             }
-        } else if let Some(pack) = self.packs.get_mut(&id) {
-            (0..).zip(&mut pack.kept).for_each(|(at, is_kept)| *is_kept &= live.contains(at / BLOCK_BYTES));
         }
     }
 
     /// Drops every byte of a private pack that `snapshot` shows to be dead. It may be old, or a follower's.
     pub(crate) fn collect(&mut self, shard: ShardId, snapshot: &Snapshot) {
         let settled = |id: &PackId| id.shard == shard && !snapshot.may_yet_claim(*id);
-        let mut live: BTreeMap<_, _> = self.durable().filter(settled).map(|id| (id, Vec::new())).collect();
+        let mut live: BTreeMap<_, _> =
+            self.packs().into_iter().filter(settled).map(|id| (id, Vec::new())).collect();
         for extent in snapshot.extents() {
             let range = extent.pack_offset as usize..(extent.pack_offset + extent.len) as usize;
             live.entry(extent.pack).and_modify(|ranges| ranges.push(range));
         }
         for (id, ranges) in live {
+            let keys = self.keys(id);
             if ranges.is_empty() {
-                probe::reached("sim: pack collected");
-                self.packs.remove(&id);
-            } else if let Some(pack) = self.packs.get_mut(&id) {
-                if ranges.iter().any(|range| range.end > pack.bytes.len()) {
-                    broken!(Saved, "a file points beyond the end of {id}");
-                }
-                let old = std::mem::replace(&mut pack.kept, vec![false; pack.bytes.len()]);
-                ranges.into_iter().for_each(|range| pack.kept[range.clone()].copy_from_slice(&old[range]));
+                self.delete(&keys);
+                continue;
+            }
+            let len = self.tries(id).map(|(_, it)| it.bytes.len()).max().unwrap_or(0);
+            if ranges.iter().any(|range| range.end > len) {
+                broken!(Saved, "a file points beyond the end of {id}");
+            }
+            let mut is_live = vec![false; len];
+            ranges.into_iter().for_each(|range| is_live[range].fill(true));
+            for key in keys {
+                let kept = &mut self.objects.get_mut(&key).expect("just listed").kept;
+                kept.iter_mut().zip(&is_live).for_each(|(is_kept, is_live)| *is_kept &= is_live);
             }
         }
     }

@@ -196,6 +196,16 @@ fn shelving_a_pack_too_soon_is_caught() {
 }
 
 #[test]
+fn shelving_under_a_key_that_an_earlier_leader_has_used_is_caught() {
+    assert_caught(Bug::ShelveUnderUsedKey, Promise::Unique);
+}
+
+#[test]
+fn sharing_a_pack_that_the_store_never_confirmed_is_caught() {
+    assert_caught(Bug::ShareUnconfirmedPack, Promise::Saved);
+}
+
+#[test]
 fn a_collector_that_misses_an_extent_is_caught() {
     assert_caught(Bug::HideGainedExtents, Promise::Saved);
 }

@@ -19,7 +19,7 @@ pub enum Event {
     /// Run this on a thread that serves no calls, then call `on_hashed`.
     Hash(HashJob),
     /// Store these bytes, end to end, then call `on_uploaded`. Keep trying until it works.
-    /// If the pack `was_stored` before, it is enough to find it whole, so that a full store holds up nothing.
+    /// A pack comes again only after it `was_stored`. Then it is enough to find it whole, so that a full store holds up nothing.
     Upload { pack: PackId, parts: Vec<Bytes>, was_stored: bool },
     /// Write a pack that is still uploading once more, beside the first try. Call `on_uploaded` when either has worked.
     UploadAgain { pack: PackId },

@@ -377,6 +377,9 @@ impl Session {
         if !self.early_grants.is_empty() {
             self.send(rt, Request::Restate(self.early_grants.clone()));
         }
+        if let Some(through) = self.stream.sent_to_earlier_era() {
+            self.tell(rt, Request::SentBefore(through));
+        }
         if self.stream.rewind() {
             probe::reached("replayed a stream");
         }

@@ -203,7 +203,8 @@ fn upload_a_batch(sessions: &mut Sessions, rt: &mut Runtime) -> PackId {
 }
 
 fn resume_in(era: u64, sessions: &mut Sessions, rt: &mut Runtime) {
-    sessions.on_reply(rt, ServerId(0), SHARD, redirect(Some(2), None));
+    let old = sessions[SHARD].link.server();
+    sessions.on_reply(rt, old, SHARD, redirect(Some((old.0 + 2) % 3), None));
     sessions.poll(rt, SHARD, Progress::Done);
     let [(server, Request::Hello { sent, .. })] = sent(rt)[..] else { panic!("no hello") };
     let (session, saved, lease) = (SessionId(1), Seq(0), LEASE);
@@ -246,6 +247,28 @@ fn a_pack_that_the_store_has_confirmed_need_only_be_found_in_a_new_era() {
     assert_eq!(outgoing(rt), ["batch Update"]);
     resume_in(1, sessions, rt);
     assert!(matches!(rt.poll_event(), Some(Event::Upload { was_stored: true, .. })));
+}
+
+/// The era that is gone may have shelved their pack, under the key of its first try.
+#[test]
+fn each_leader_after_a_new_era_hears_which_resident_bytes_were_sent_before() {
+    let (sessions, rt) =
+        (&mut Sessions::new(&Config { max_resident_bytes: 9, ..config() }), &mut Runtime::default());
+    rt.set_now(at(0));
+    _ = sessions.ensure_attached(rt, SHARD);
+    welcome(sessions, rt, 0);
+    let stream = sessions[SHARD].append(rt);
+    stream.push(update(FILE));
+    stream.open_batch().pack_mut().append("data".into());
+    sessions[SHARD].flush(rt);
+    assert_eq!(outgoing(rt), ["batch Resident Update"]);
+    resume_in(0, sessions, rt);
+    assert_eq!(outgoing(rt), ["batch Resident Update"]);
+    for millis in [500, 1000] {
+        rt.set_now(at(millis));
+        resume_in(1, sessions, rt);
+        assert!(matches!(sent(rt)[..], [(_, Request::SentBefore(Seq(1))), (_, Request::Batch(_))]));
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags};
 
 use crate::harness::{Cover, TestCluster, bash, eventually, fail, fsync, list, succeed, syncfs, under_load};
+use crate::store_files::{objects, pack_of};
 use crate::tree::{Tree, contents};
 
 const KIB: usize = 1 << 10;
@@ -24,13 +25,7 @@ fn store(cluster: &TestCluster) -> PathBuf {
 }
 
 fn packs(cluster: &TestCluster) -> Vec<PathBuf> {
-    let shards = fs::read_dir(store(cluster).join(cluster.description().id.to_string())).unwrap();
-    shards
-        .flat_map(|shard| fs::read_dir(shard.unwrap().path()))
-        .flatten()
-        .map(|it| it.unwrap().path())
-        .filter(|it| !it.parent().unwrap().ends_with("marks"))
-        .collect()
+    objects(cluster).into_keys().collect()
 }
 
 fn stored_bytes(cluster: &TestCluster) -> usize {
@@ -119,7 +114,7 @@ fn a_pack_waits_for_its_replay_but_not_for_a_dead_client() {
     cluster.revive();
 
     // No file points into the first batch's pack, so its going shows that the collector has been round.
-    let garbage = packs(&cluster)[0].with_file_name("1-1");
+    let garbage = pack_of(&packs(&cluster)[0]).with_file_name("1-1");
     fs::write(&garbage, "").unwrap();
     eventually("the garbage is collected", || !garbage.exists());
     assert!(stored_bytes(&cluster) > 200 * KIB);

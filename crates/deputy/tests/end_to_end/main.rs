@@ -46,6 +46,7 @@ mod signals;
 mod sizes;
 mod small_writes;
 mod space;
+mod store_files;
 mod stress;
 mod subdir;
 mod syncfs;

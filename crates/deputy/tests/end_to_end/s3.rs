@@ -11,7 +11,7 @@ use crate::tree::Tree;
 
 #[test]
 fn contents_outlive_the_cluster_and_the_store_and_a_stalled_store_evicts_nobody() {
-    let mut garage = Garage::start();
+    let mut garage = Garage::of_nodes(3, 3);
     let cluster = TestCluster::empty();
     let mut up = cluster.up_command();
     up.args(["--mounts", "2", "--shards", "2", "--recall-timeout", "3s", "--reconnect-window", "3s"]);

@@ -10,6 +10,7 @@ use deputy_cluster::Cluster;
 use deputy_local::Node;
 
 use crate::harness::{TestCluster, bash, eventually, fail, succeed, syncfs, under_load};
+use crate::store_files::{objects, pack_of};
 use crate::tree::contents;
 
 const FILES: u64 = 1500;
@@ -36,16 +37,16 @@ fn job(cluster: &TestCluster, mount: u32, name: &str, script: &str) {
 
 const UNTAR: &str = "tar -cC $SRC . | tar -x";
 
-fn objects(cluster: &TestCluster) -> BTreeMap<PathBuf, u64> {
-    let root = cluster.layout.root().join("store").join(cluster.description().id.to_string());
-    let objects = fs::read_dir(root).unwrap().flat_map(|dir| fs::read_dir(dir.unwrap().path())).flatten();
-    let objects = objects.flatten().filter(|it| !it.path().parent().unwrap().ends_with("marks"));
-    objects.filter_map(|it| Some((it.path(), it.metadata().ok()?.len()))).collect()
+fn is_in(object: &Path, dir: &str) -> bool {
+    pack_of(object).parent().unwrap().ends_with(dir)
+}
+
+fn is_census(object: &Path) -> bool {
+    is_in(object, "shared") && pack_of(object).file_name().unwrap().to_str().unwrap().starts_with("0-")
 }
 
 fn is_shared(object: &Path) -> bool {
-    let name = object.file_name().unwrap().to_str().unwrap();
-    object.parent().unwrap().ends_with("shared") && !name.starts_with("0-") && !name.contains('#')
+    is_in(object, "shared") && !is_census(object) && !object.to_str().unwrap().contains('#')
 }
 
 fn shared_bytes(cluster: &TestCluster) -> u64 {
@@ -137,7 +138,10 @@ fn damage_is_mended_after(find: impl Fn(&TestCluster)) {
         let mut diff = Command::new("diff");
         diff.arg("-r").arg(&source).arg(cluster.mount(2).join(&victim)).output().unwrap().status.success()
     });
-    assert!(sound.iter().any(|(path, bytes)| fs::read(path).is_ok_and(|it| it == *bytes)));
+    let is_whole = |(object, len): (PathBuf, u64)| {
+        pack_of(&object) != object && sound.get(&pack_of(&object)).is_some_and(|it| it.len() as u64 == len)
+    };
+    assert!(objects(&cluster).into_iter().any(is_whole), "no pack has been written again");
     eventually("fsck finds nothing", || {
         unpack();
         cluster.command("fsck --timeout 3m").output().unwrap().status.success()
@@ -188,8 +192,7 @@ fn shared_packs_leave_a_store_that_is_full_to_its_last_block() {
     bash(&cluster.mount(0), "rm -r first second; sync -f .");
     cluster.kill(&cluster.servers());
     // Nothing that a collector could delete is left to make room, not even an old census.
-    let is_private = |it: &PathBuf| ["0", "1"].iter().any(|shard| it.parent().unwrap().ends_with(shard));
-    let is_census = |it: &PathBuf| ["shared/0-0", "shared/0-1"].iter().any(|name| it.ends_with(name));
+    let is_private = |it: &PathBuf| ["0", "1"].iter().any(|shard| is_in(it, shard));
     let others = objects(&cluster).into_keys().filter(|it| is_private(it) || is_census(it));
     others.for_each(|it| fs::remove_file(it).unwrap());
     assert!(fs::write(store.join("filler"), vec![1; 128 << 20]).is_err());

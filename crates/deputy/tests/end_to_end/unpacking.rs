@@ -10,6 +10,7 @@ use deputy_local::Node;
 use fastrand::Rng;
 
 use crate::harness::{TestCluster, bash, eventually, succeed, syncfs};
+use crate::store_files::{self, pack_of};
 use crate::tree::contents;
 
 const FILES: usize = 6000;
@@ -65,9 +66,7 @@ impl Sources {
 
 /// The size of each pack.
 fn objects(cluster: &TestCluster) -> BTreeMap<PathBuf, u64> {
-    let store = cluster.layout.root().join("store").join(cluster.description().id.to_string());
-    let files = fs::read_dir(store).unwrap().flat_map(|dir| fs::read_dir(dir.unwrap().path())).flatten();
-    files.flatten().filter_map(|file| Some((file.path(), file.metadata().ok()?.len()))).collect()
+    store_files::objects(cluster).into_iter().map(|(object, len)| (pack_of(&object), len)).collect()
 }
 
 /// Runs `unpack` in a new directory of one mount. Returns the larger of what that mount uploads, and what the store gains.

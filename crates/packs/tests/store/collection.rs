@@ -11,14 +11,23 @@ use deputy_proto::{PackId, PackRange, Reference, Retired, ShardId, Stock};
 
 use crate::site::{MIB, SHARD, SHARDS, Shard, Site, eventually, pack, read};
 
-crate::on_both_stores!(
+crate::on_each_store!(
     only_packs_that_nothing_can_need_are_deleted,
     a_mostly_dead_pack_shrinks_under_its_readers,
-    readers_and_rival_collectors_never_lose_a_live_byte,
     a_damaged_pack_is_not_rewritten,
     packs_are_deleted_and_compacted_with_no_walk_and_no_listing,
     another_cluster_in_the_same_store_is_left_alone,
 );
+
+#[test]
+fn readers_and_rival_collectors_never_lose_a_live_byte_in_a_directory() {
+    readers_and_rival_collectors_never_lose_a_live_byte(Site::directory());
+}
+
+#[test]
+fn readers_and_rival_collectors_never_lose_a_live_byte_in_three_copies_in_garage() {
+    readers_and_rival_collectors_never_lose_a_live_byte(Site::garage_cluster(3));
+}
 
 struct LateLeader {
     is_leading: bool,
@@ -115,7 +124,7 @@ fn readers_and_rival_collectors_never_lose_a_live_byte(site: Site) {
         for n in 1..=127 {
             dead.store(n, Ordering::SeqCst);
             if n % 4 == 0 {
-                site.write(pack(1), 128 * 20_000);
+                site.write_again(pack(1), 128 * 20_000);
             }
             collect(&mut sweeper, n);
         }

@@ -8,10 +8,10 @@ use deputy_packs::{DEFAULT_CACHE_BYTES, Depth, Fault, Packs, ReadError, Store, S
 use deputy_proto::{PackId, ServerId, ShardId};
 
 use crate::site::{
-    MIB, SHARD, SHARDS, Shard, Site, contents, eventually, pack, read, start_read, start_upload, wait,
+    MIB, SHARD, SHARDS, Shard, Site, eventually, pack, read, start_read, start_upload, upload_again, wait,
 };
 
-crate::on_both_stores!(
+crate::on_each_store!(
     uploads_and_reads_wait_out_an_outage,
     a_pack_that_was_stored_is_written_again_unless_it_is_whole,
     a_store_that_was_never_created_takes_nothing,
@@ -40,31 +40,28 @@ fn tickets_are_counted_apart_from_marks_and_packs_and_not_in_an_outage(mut site:
     assert!(store.tickets().is_err() && store.delete_tickets_below(3).is_err());
 }
 
-/// Uploads a pack of a mebibyte, and says that it was stored before.
-fn renew(packs: &Packs, pack: PackId) {
-    let (done, is_durable) = std::sync::mpsc::channel();
-    packs.upload(pack, vec![contents(pack, 0, MIB)], true, move || done.send(()).unwrap());
-    wait(is_durable);
-}
-
 fn a_pack_that_was_stored_is_written_again_unless_it_is_whole(site: Site) {
-    (1..=2).for_each(|batch| site.write(pack(batch), MIB));
+    let writer = site.client();
+    (1..=4).for_each(|batch| wait(start_upload(&writer, pack(batch), MIB)));
     site.tamper(pack(1), |object| object[9000] ^= 1);
     site.tamper(pack(2), |object| object.truncate(9000));
-    for pack in [1, 2, 3].map(pack) {
-        renew(&site.client(), pack);
+    site.drop_object(&site.name(pack(3)));
+    for pack in [1, 2, 3, 4].map(pack) {
+        upload_again(&writer, pack, MIB);
         assert_eq!(read(&site.client(), pack, 0, MIB), Ok(()));
     }
+    assert_eq!(site.tries(pack(4)).len(), 1);
 }
 
 #[test]
 fn a_pack_that_is_still_whole_takes_no_room_in_the_store() {
     let site = Site::directory();
-    site.write(pack(1), MIB);
+    let writer = site.client();
+    wait(start_upload(&writer, pack(1), MIB));
     let file = || std::fs::metadata(site.root().join(site.name(pack(1)))).unwrap().ino();
     let before = file();
-    renew(&site.client(), pack(1));
-    assert_eq!(file(), before);
+    upload_again(&writer, pack(1), MIB);
+    assert_eq!((file(), site.tries(pack(1)).len()), (before, 1));
 }
 
 fn uploads_and_reads_wait_out_an_outage(mut site: Site) {
@@ -202,7 +199,9 @@ fn other_users_can_read_nothing_in_a_directory_store() {
 
     let site = Site::directory();
     site.write(pack(1), 10);
-    for path in site.root().join(site.name(pack(1))).ancestors().take_while(|path| *path != site.root()) {
+    site.write_again(pack(1), 10);
+    let objects = Vec::from_iter(site.tries(pack(1)).iter().map(|name| site.root().join(name)));
+    for path in objects.iter().flat_map(|it| it.ancestors().take_while(|path| *path != site.root())) {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
     }
 }
@@ -213,10 +212,11 @@ fn a_test_of_the_store_takes_as_much_room_as_a_pack() {
     let site = Site::directory();
     let tester = deputy_packs::StoreTester::new(site.store(), crate::site::SHARD, deputy_proto::ServerId(1));
     let name = deputy_proto::PackId { session: deputy_proto::SessionId(0), ..pack(1) };
-    let path = site.root().join(site.name(name));
+    let path = site.root().join(site.name(name) + ".tries");
     let [first, second] = [(); 2].map(|()| {
-        let ((done, written), object) = (std::sync::mpsc::channel(), path.clone());
-        tester.test(MIB, move |_| done.send(std::fs::read(object).unwrap()).unwrap());
+        let ((done, written), dir) = (std::sync::mpsc::channel(), path.clone());
+        let object = move || dir.read_dir().unwrap().next().unwrap().unwrap().path();
+        tester.test(MIB, move |_| done.send(std::fs::read(object()).unwrap()).unwrap());
         let written = wait(written);
         crate::site::eventually(|| !path.exists());
         written

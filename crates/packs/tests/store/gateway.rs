@@ -16,10 +16,13 @@ const ERROR: &str = "<?xml version=\"1.0\"?><Error><Code>InternalError</Code></E
 const PAGE: &str = "<html><body>Back soon</body></html>";
 
 /// Passes a request on to the service, and returns the answer.
-type Service<'a> = &'a dyn Fn() -> Vec<u8>;
+pub(crate) type Service<'a> = &'a dyn Fn() -> Vec<u8>;
 
 /// The store of `site` through a gateway, which has `answer` say what to reply to the first line of each request.
-fn behind(site: &Site, answer: impl Fn(&str, Service<'_>) -> Vec<u8> + Send + Sync + 'static) -> Store {
+pub(crate) fn behind(
+    site: &Site,
+    answer: impl Fn(&str, Service<'_>) -> Vec<u8> + Send + Sync + 'static,
+) -> Store {
     let (listener, mut cluster) = (TcpListener::bind("127.0.0.1:0").unwrap(), site.cluster.clone());
     let deputy_cluster::Store::S3 { endpoint: Some(endpoint), .. } = &mut cluster.store else { panic!() };
     let service = std::mem::replace(endpoint, format!("http://{}", listener.local_addr().unwrap()));
@@ -45,7 +48,7 @@ fn behind(site: &Site, answer: impl Fn(&str, Service<'_>) -> Vec<u8> + Send + Sy
     Store::open(&cluster).unwrap()
 }
 
-fn reply(status: &str, body: &str) -> Vec<u8> {
+pub(crate) fn reply(status: &str, body: &str) -> Vec<u8> {
     let headers = format!("etag: \"1\"\r\nconnection: close\r\ncontent-length: {}", body.len());
     format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}").into_bytes()
 }

@@ -1,4 +1,4 @@
-//! Packs in a real store. Each scenario runs against a directory and against Garage.
+//! Packs in a real store. Each scenario runs against a directory, and against a Garage of one node and of three.
 
 mod collection;
 mod faults;
@@ -6,9 +6,10 @@ mod gateway;
 mod reading;
 mod sharing;
 mod site;
+mod tries;
 
-/// Makes two tests of each function named.
-macro_rules! on_both_stores {
+/// Makes three tests of each function named. Some count what is listed, so the three nodes keep two copies.
+macro_rules! on_each_store {
     ($($scenario:ident),* $(,)?) => {
         mod in_a_directory {
             $(#[test] fn $scenario() { super::$scenario(crate::site::Site::directory()) })*
@@ -16,6 +17,9 @@ macro_rules! on_both_stores {
         mod in_garage {
             $(#[test] fn $scenario() { super::$scenario(crate::site::Site::garage()) })*
         }
+        mod in_garage_on_three_nodes {
+            $(#[test] fn $scenario() { super::$scenario(crate::site::Site::garage_cluster(2)) })*
+        }
     };
 }
-pub(crate) use on_both_stores;
+pub(crate) use on_each_store;

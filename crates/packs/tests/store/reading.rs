@@ -5,7 +5,7 @@ use deputy_proto::Resident;
 
 use crate::site::{MIB, Site, contents, eventually, pack, read, start_read, start_upload, wait};
 
-crate::on_both_stores!(
+crate::on_each_store!(
     any_range_of_a_pack_of_any_size_comes_back,
     a_writer_reads_its_own_packs_without_fetching,
     small_files_cost_a_fetch_a_megabyte,
@@ -83,7 +83,7 @@ fn a_pack_that_is_shelved_again_with_more_parts_has_them_for_an_old_reader(site:
     let shelve = |offset, len| {
         let (done, is_durable) = std::sync::mpsc::channel();
         let part = Resident { pack, offset, bytes: contents(pack, offset, len) };
-        store.shelve(pack, vec![part], move |it| done.send(it).unwrap());
+        store.shelve(pack, offset > 0, vec![part], move |it| done.send(it).unwrap());
         assert!(wait(is_durable));
     };
     shelve(8000, 1000);
@@ -106,10 +106,10 @@ fn readers_share_a_fetch(site: Site) {
 }
 
 fn the_cache_keeps_to_its_size(site: Site) {
-    for cache_bytes in [0, 5 * MIB] {
+    for (cache_bytes, batches) in [(0, 1..=4), (5 * MIB, 5..=8)] {
         let packs = Packs::new(site.store(), cache_bytes as usize);
-        (1..=4).for_each(|batch| wait(start_upload(&packs, pack(batch), 3 * MIB)));
-        for batch in 1..=4 {
+        batches.clone().for_each(|batch| wait(start_upload(&packs, pack(batch), 3 * MIB)));
+        for batch in batches {
             assert_eq!(read(&packs, pack(batch), 0, 3 * MIB), Ok(()));
             assert!(packs.counters().cached_bytes <= cache_bytes.into());
         }

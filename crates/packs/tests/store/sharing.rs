@@ -3,12 +3,12 @@
 use std::sync::mpsc::channel;
 
 use deputy_packs::format::{ChecksumSeed, Layout};
-use deputy_packs::{Depth, Fault, ReadError, Sharer, Sweeper};
+use deputy_packs::{Depth, Fault, Key, ReadError, Sharer, Sweeper};
 use deputy_proto::{Checkup, Chunk, ChunkHash, Extent, Health, Inspection, PackId, Retired, ShardId};
 
 use crate::site::{MIB, Shard, Site, contents, pack, start_upload, wait};
 
-crate::on_both_stores!(
+crate::on_each_store!(
     only_chunks_that_have_their_hashes_are_shared,
     a_shared_pack_is_collected_only_by_what_every_shard_says_after_retiring_it,
     a_census_of_a_history_that_was_given_up_deletes_nothing,
@@ -150,7 +150,7 @@ fn scrubbing_finds_bytes_that_do_not_have_their_hash(site: Site) {
     site.write(pack(1), 100);
     let list = share(&site, &[chunk(0, 10), chunk(10, 10)]).unwrap();
     site.tamper(shared(), |object| {
-        let seed = ChecksumSeed::new(&site.cluster.id.to_string(), shared());
+        let seed = ChecksumSeed::new(&site.cluster.id.to_string(), Key::first(shared()));
         let layout = Layout::parse(seed, object).unwrap();
         let mut bytes = object.split_off(layout.locate(0..1).start as usize);
         bytes[list[1].offset as usize] ^= 1;
@@ -173,19 +173,18 @@ fn a_damaged_pack_is_mended_only_when_all_of_it_can_be(site: Site) {
         sharer.check(Checkup { pack: shared(), list, spares }, move |health| done.send(health).unwrap());
         wait(health)
     };
-    let object = || {
-        let mut copy = Vec::new();
-        site.tamper(shared(), |object| copy = object.clone());
-        copy
-    };
-    let (sound, damaged) = (object(), Health::Damaged(list.clone()));
+    let is_whole =
+        || list.iter().all(|&chunk| check(&site, chunk).is_ok()) && site.tries(shared()).len() == 1;
+    let damaged = Health::Damaged(list.clone());
     assert_eq!(checkup(&[], &[]), Health::Sound);
 
     site.tamper(shared(), |object| *object.last_mut().unwrap() ^= 1);
     assert_eq!((checkup(&[], &[]), checkup(&list, &spares[1..])), (Health::Damaged(list.clone()), damaged));
-    assert_eq!((checkup(&list, &spares[..1]), object()), (Health::Sound, sound.clone()));
+    assert_eq!((checkup(&list, &spares[..1]), is_whole()), (Health::Sound, true));
 
     site.tamper(shared(), Vec::clear);
-    assert_eq!((checkup(&list, &spares[..2]), object()), (Health::Damaged(list.clone()), Vec::new()));
-    assert_eq!((checkup(&list, &spares), object()), (Health::Sound, sound));
+    let before = site.tries(shared());
+    assert_eq!((checkup(&list, &spares[..2]), site.tries(shared())), (Health::Damaged(list.clone()), before));
+    assert_eq!((checkup(&list, &spares), is_whole()), (Health::Sound, true));
+    assert_eq!(checkup(&[], &[]), Health::Sound, "its own list is back too");
 }

@@ -12,6 +12,7 @@ use deputy_cluster::Cluster;
 use deputy_garage::Garage;
 use deputy_packs::{DEFAULT_CACHE_BYTES, Packs, ReadError, ShardSnapshot, Source, Store};
 use deputy_proto::{Extent, PackId, Reference, Retired, Seq, SessionId, ShardId, Stock};
+use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -38,6 +39,10 @@ impl Site {
         Site::new(Some(Garage::start()))
     }
 
+    pub(crate) fn garage_cluster(copies: usize) -> Site {
+        Site::new(Some(Garage::of_nodes(3, copies)))
+    }
+
     fn new(garage: Option<Garage>) -> Site {
         let dir = tempfile::tempdir().unwrap();
         let mut cluster = Cluster::new(dir.path().to_owned(), Vec::new());
@@ -61,6 +66,11 @@ impl Site {
         wait(start_upload(&self.client(), pack, len));
     }
 
+    /// Adds a whole try of it, as a client does that has forgotten which one was confirmed.
+    pub(crate) fn write_again(&self, pack: PackId, len: u32) {
+        upload_again(&self.client(), pack, len);
+    }
+
     /// Where the store is, if it is a directory.
     pub(crate) fn root(&self) -> PathBuf {
         self.dir.path().join("store")
@@ -71,9 +81,8 @@ impl Site {
         format!("{}/{pack}", self.cluster.id)
     }
 
-    /// Changes the stored form of `pack` behind everyone's back.
-    pub(crate) fn tamper(&self, pack: PackId, edit: impl FnOnce(&mut Vec<u8>)) {
-        let backend: Box<dyn ObjectStore> = match &self.garage {
+    fn back_door(&self) -> Box<dyn ObjectStore> {
+        match &self.garage {
             None => Box::new(LocalFileSystem::new_with_prefix(self.root()).unwrap()),
             Some(garage) => Box::new(
                 AmazonS3Builder::new()
@@ -86,12 +95,35 @@ impl Site {
                     .build()
                     .unwrap(),
             ),
-        };
-        let path = self.name(pack).into();
-        tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let mut object = backend.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
+        }
+    }
+
+    /// The names under the root of the tries of `pack`, by rank.
+    pub(crate) fn tries(&self, pack: PackId) -> Vec<String> {
+        let (name, store) = (self.name(pack), self.back_door());
+        let dir = name.rsplit_once('/').unwrap().0.into();
+        let objects: Vec<_> = block_on(async { store.list(Some(&dir)).try_collect().await.unwrap() });
+        let mut names = Vec::from_iter(objects.into_iter().map(|it| it.location.to_string()));
+        names.retain(|it| *it == name || it.starts_with(&format!("{name}.tries/")));
+        names.retain(|it| block_on(self.back_door().head(&it.as_str().into())).is_ok());
+        names.sort();
+        names
+    }
+
+    /// As a store does with a write that it has never confirmed.
+    pub(crate) fn drop_object(&self, name: &str) {
+        block_on(self.back_door().delete(&name.into())).unwrap();
+    }
+
+    /// Changes the stored form of the lowest try of `pack` behind everyone's back.
+    pub(crate) fn tamper(&self, pack: PackId, edit: impl FnOnce(&mut Vec<u8>)) {
+        let (store, name) = (self.back_door(), self.tries(pack).remove(0));
+        self.garage.iter().for_each(|garage| garage.excuse(&name));
+        let path = name.into();
+        block_on(async {
+            let mut object = store.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
             edit(&mut object);
-            backend.put(&path, object.into()).await.unwrap();
+            store.put(&path, object.into()).await.unwrap();
         });
     }
 
@@ -112,6 +144,10 @@ impl Site {
             None => fs::rename(self.dir.path().join("away"), self.root()).expect("nothing was put there"),
         }
     }
+}
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Runtime::new().unwrap().block_on(future)
 }
 
 /// A shard whose one session has had its batches up to `saved` applied.
@@ -210,6 +246,13 @@ pub(crate) fn start_upload(packs: &Packs, pack: PackId, len: u32) -> Receiver<()
     let (done, receiver) = channel();
     packs.upload(pack, parts, false, move || done.send(()).unwrap());
     receiver
+}
+
+/// Says that it was stored before.
+pub(crate) fn upload_again(packs: &Packs, pack: PackId, len: u32) {
+    let (done, is_durable) = channel();
+    packs.upload(pack, vec![contents(pack, 0, len)], true, move || done.send(()).unwrap());
+    wait(is_durable);
 }
 
 /// Yields no bytes: they are compared here, so that no test can overlook wrong ones.

@@ -62,6 +62,10 @@ impl Leader {
                 self.arbiter.on_restated(state, session, grants);
                 return None;
             }
+            (Request::SentBefore(through), Some(session)) => {
+                self.shelving.on_sent_before(session, through);
+                return None;
+            }
             (Request::Withdraw { ino, query }, Some(session)) => {
                 self.lock_queues.withdraw(self.liveness.now(), ino, (session, query));
                 self.advance_lock_queues(vec![ino], state, out);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use deputy_index::{Event, Index};
+use deputy_proto::probe::{self, Bug};
 use deputy_proto::{INDEX_SHARD, Note, PackId, Reply, Retired, Whereabouts};
 
 use super::Leader;
@@ -22,7 +23,17 @@ impl Leader {
 
     pub(crate) fn tell_index(&mut self, event: Event<'_>, state: &State, out: &mut VecDeque<Output>) {
         match (&mut self.index, event) {
-            (Some(index), event) => {
+            (Some(index), mut event) => {
+                if let Event::Listed { pack, list: Some(list) } = &mut event {
+                    if index.is_writing(*pack) {
+                        self.intake.push(Command::Shared(*pack));
+                    } else if !state.confirmed_packs().contains(*pack)
+                        && !probe::planted(Bug::ShareUnconfirmedPack)
+                    {
+                        probe::reached("passed over a shared pack that was never confirmed");
+                        list.clear();
+                    }
+                }
                 index.handle(self.liveness.now(), event);
                 self.obey_index(state, out);
             }

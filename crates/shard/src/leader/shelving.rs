@@ -1,10 +1,13 @@
 //! Moving resident packs to the object store, the oldest first, when they have stayed long or take much memory.
+//!
+//! A pack's first try has a key that readers find without a listing, and no key may be written twice. So that try belongs to
+//! the leader that the pack's first batch was first sent to. No other can know whether it has been made.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Instant, PackId};
+use deputy_proto::{Instant, PackId, Seq, SessionId};
 
 use super::intake::Intake;
 use crate::config::Policy;
@@ -15,14 +18,32 @@ use crate::state::State;
 const MAX_AT_ONCE: usize = 32;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(super) struct Shelving {
     /// Being written, or written and on their way through the log.
     under_way: BTreeSet<PackId>,
+    /// Those for which this leader or an earlier one may have made a try.
+    tried: BTreeSet<PackId>,
+    /// The last batch that each session has sent to an era before this one. That may have shelved the packs that they begin.
+    sent_before: BTreeMap<SessionId, Seq>,
     paused_until: Instant,
 }
 
 impl Shelving {
+    pub(super) fn new(state: &State) -> Shelving {
+        let inherited = state.residents().by_closing().map(|(pack, ..)| pack);
+        Shelving {
+            under_way: BTreeSet::new(),
+            tried: inherited.filter(|_| !probe::planted(Bug::ShelveUnderUsedKey)).collect(),
+            sent_before: BTreeMap::new(),
+            paused_until: Instant::default(),
+        }
+    }
+
+    pub(super) fn on_sent_before(&mut self, session: SessionId, through: Seq) {
+        let last = self.sent_before.entry(session).or_default();
+        *last = through.max(*last);
+    }
+
     /// Returns whether it waits for a pack to close, which takes the log's time.
     pub(super) fn tick(
         &mut self,
@@ -33,6 +54,9 @@ impl Shelving {
     ) -> bool {
         let residents = state.residents();
         self.under_way.retain(|&pack| residents.has(pack));
+        self.tried.retain(|&pack| residents.has(pack));
+        self.sent_before
+            .retain(|&session, _| state.sessions().is_live(session) || residents.has_any_of(session));
         let mut staying_bytes = residents.memory_bytes();
         for (pack, closes_at, bytes) in residents.by_closing() {
             let closes_at = if probe::planted(Bug::ShelveOpenPack) { Instant::default() } else { closes_at };
@@ -47,7 +71,11 @@ impl Shelving {
             if self.under_way.insert(pack) {
                 match state.resident_contents(pack) {
                     contents if contents.is_empty() => intake.push(Command::Shelved(pack)),
-                    contents => out.push_back(Output::Shelve { pack, contents }),
+                    contents => {
+                        let is_resent = self.sent_before.get(&pack.session) >= Some(&pack.whole().batch);
+                        let is_first = self.tried.insert(pack) && !is_resent;
+                        out.push_back(Output::Shelve { pack, is_first, contents })
+                    }
                 }
             }
         }

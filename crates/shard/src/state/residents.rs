@@ -1,7 +1,7 @@
 //! The [resident](deputy_proto::Resident) packs of a shard.
 //!
 //! A pack grows by a *part* for each batch until it closes. After that its live part only shrinks, so any leader may
-//! write it to the object store at any time, and a late write does no harm. A part knows which files were pointed
+//! write it to the object store at any time, and a late try does no harm. A part knows which files were pointed
 //! at it. No others ever will be, so finding that it is dead takes no walk.
 //!
 //! An override can bring a dead part back to life, so nothing but its own bytes may ever be stored in its place. Those
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use deputy_proto::probe;
 use deputy_proto::{
     BLOCK_BYTES, Extent, FULL_RESIDENT_PACK, Ino, Instant, MAX_RESIDENT_BYTES, PackId, PackRange, Residence,
-    Resident, Seq,
+    Resident, Seq, SessionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +124,12 @@ impl Residents {
         self.packs.contains_key(&pack)
     }
 
+    pub(crate) fn has_any_of(&self, session: SessionId) -> bool {
+        let Some(&PackId { shard, .. }) = self.packs.keys().next() else { return false };
+        let pack = |batch| PackId { shard, session, batch: Seq(batch) };
+        self.packs.range(pack(0)..=pack(u64::MAX)).next().is_some()
+    }
+
     /// Each with the time at which it closes and the memory that it takes, the earliest first.
     pub(crate) fn by_closing(&self) -> impl Iterator<Item = (PackId, Instant, usize)> {
         self.by_closing.iter().map(|&(at, id)| (id, at, self.packs[&id].memory_bytes()))
@@ -218,7 +224,7 @@ impl Residents {
 
 #[cfg(test)]
 mod tests {
-    use deputy_proto::{SessionId, ShardId};
+    use deputy_proto::ShardId;
 
     use super::*;
 

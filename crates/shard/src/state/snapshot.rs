@@ -12,6 +12,7 @@ use deputy_proto::{
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use super::confirmed::ConfirmedPacks;
 use super::readers::Page;
 use super::residents::Pack;
 use super::split::Split;
@@ -44,6 +45,7 @@ enum Item<'a> {
     Resident(PackId, Arc<Pack>),
     End { inodes: u64 },
     Format(Format),
+    ConfirmedPacks(Arc<ConfirmedPacks>),
 }
 
 impl Snapshot {
@@ -134,6 +136,7 @@ impl Snapshot {
                     (Item::Split(dir, split), Some(state)) => {
                         state.rights.restore_split(dir, split, &state.sessions)
                     }
+                    (Item::ConfirmedPacks(packs), Some(state)) => state.confirmed_packs = packs,
                     (Item::Resident(id, pack), Some(state)) => state.residents.insert(id, pack),
                     (Item::End { inodes }, Some(state)) if inodes == state.tree.usage().inodes => {
                         return Ok(Snapshot(state.clone()));
@@ -164,6 +167,7 @@ impl Snapshot {
             .chain(tree.forwards().map(|(dir, home)| Item::Forward(dir, home)))
             .chain(rights.all_readers().map(|(number, page)| Item::Readers(number, Cow::Borrowed(page))))
             .chain(rights.all_splits().map(|(dir, split)| Item::Split(dir, Arc::clone(split))))
+            .chain([Item::ConfirmedPacks(self.0.confirmed_packs.clone())])
             .chain(residents.iter().map(|(id, pack)| Item::Resident(id, Arc::clone(pack))))
             .chain([Item::End { inodes: tree.usage().inodes }])
     }

@@ -49,7 +49,7 @@ pub(crate) struct Rig {
     /// While this is `None`, each finds its chunks sound at once.
     pub(crate) inspections: Option<Vec<deputy_proto::Inspection>>,
     pub(crate) checkups: Vec<Checkup>,
-    pub(crate) to_shelve: Vec<PackId>,
+    pub(crate) to_shelve: Vec<(PackId, bool)>,
     pub(crate) now: Instant,
     clients: Vec<Client>,
     pub(crate) shares_a_certificate: bool,
@@ -268,8 +268,8 @@ impl Rig {
                     self.jobs.push(job);
                     continue;
                 }
-                Output::Shelve { pack, .. } => {
-                    self.to_shelve.push(pack);
+                Output::Shelve { pack, is_first, .. } => {
+                    self.to_shelve.push((pack, is_first));
                     continue;
                 }
                 _ => continue,

@@ -34,6 +34,7 @@ fn copy(rig: &mut Rig, original: PackId, works: bool) -> PackId {
     };
     assert_eq!(from, original);
     rig.shard.on_listed(to, works.then_some(chunks));
+    rig.commit();
     to
 }
 
@@ -126,6 +127,25 @@ fn a_new_leader_calls_nothing_new_until_it_has_read_the_lists_or_given_up() {
             rig.wait(11 * SECOND, &[0]);
         }
         assert_eq!(find(&mut rig, private(3), 7), Whereabouts::Unknown);
+    }
+}
+
+/// It may be listed, and read, and then vanish.
+#[test]
+fn no_leader_sends_anybody_to_a_shared_pack_whose_write_was_not_confirmed() {
+    for has_new_leader in [false, true] {
+        let mut rig = rig();
+        offer(&mut rig, private(1), &[0]);
+        find(&mut rig, private(2), 0);
+        let pack = copy(&mut rig, private(1), false);
+        if has_new_leader {
+            rig.restart(config(5 * SECOND));
+            rig.greet(0);
+        }
+        take_stock(&mut rig, pack, true);
+        assert!(matches!(rig.jobs.pop(), Some(IndexJob::ReadList(it)) if it == pack));
+        rig.shard.on_listed(pack, Some(vec![chunk(0)]));
+        assert!(matches!(find(&mut rig, private(2), 0), Whereabouts::Unknown | Whereabouts::Wanted));
     }
 }
 

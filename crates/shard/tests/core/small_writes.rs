@@ -1,7 +1,7 @@
 //! What a shard accepts as resident bytes.
 
 use deputy_proto::{
-    Edit, Extent, Ino, MAX_RESIDENT_BYTES, PackId, Record, Refusal, Reply, Resident, Seq, SessionId,
+    Edit, Extent, Ino, MAX_RESIDENT_BYTES, PackId, Record, Refusal, Reply, Request, Resident, Seq, SessionId,
     Settings, ShardId, Timestamp,
 };
 use deputy_shard::Headroom;
@@ -71,7 +71,25 @@ fn a_shard_on_small_servers_is_crowded_and_shelves_sooner() {
     assert!(matches!(rig.replies(0), [Reply::Saved { .. }, Reply::Crowded]));
     assert!(rig.shard.resident_bytes() > 3000);
     rig.wait(20 * SECOND, &[]);
-    assert_eq!(rig.to_shelve, [pack(1, 2)]);
+    assert_eq!(rig.to_shelve, [(pack(1, 2), true)]);
+}
+
+/// Whether each try is the first, when the pack of batch 2 is shelved twice after `prelude`.
+fn tries_at_shelving(prelude: fn(&mut Rig)) -> Vec<bool> {
+    let (mut rig, _) = rig(usize::MAX);
+    prelude(&mut rig);
+    rig.wait(400 * SECOND, &[]);
+    rig.shard.on_shelved(pack(1, 2), false);
+    rig.wait(2 * SECOND, &[]);
+    rig.to_shelve.iter().map(|&(_, is_first)| is_first).collect()
+}
+
+#[test]
+fn only_a_leader_that_knows_that_nobody_has_tried_to_shelve_a_pack_makes_the_first_try() {
+    assert_eq!(tries_at_shelving(|_| ()), [true, false]);
+    assert_eq!(tries_at_shelving(|rig| _ = rig.send(0, Request::SentBefore(Seq(1)))), [true, false]);
+    assert_eq!(tries_at_shelving(|rig| _ = rig.send(0, Request::SentBefore(Seq(2)))), [false, false]);
+    assert_eq!(tries_at_shelving(|rig| rig.restart(config(5 * SECOND))), [false, false]);
 }
 
 #[test]

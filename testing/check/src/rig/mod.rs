@@ -6,6 +6,7 @@
 mod clock;
 mod disk;
 mod janitor;
+mod keys;
 mod network;
 mod operator;
 mod shared_packs;

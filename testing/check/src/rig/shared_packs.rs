@@ -1,15 +1,14 @@
 //! What has become of the shared packs, as seen in the store. It shows whether a run has put them to the test.
 
 use std::collections::BTreeMap;
-use std::ffi::OsString;
 use std::path::Path;
 use std::{fmt, fs};
 
 /// Each shard's census has a name that begins so.
-const CENSUS_PREFIX: &[u8] = b"0-";
+const CENSUS_PREFIX: &str = "0-";
 
 #[derive(Default)]
-pub(crate) struct SharedPacks(BTreeMap<OsString, Sizes>);
+pub(crate) struct SharedPacks(BTreeMap<String, Sizes>);
 
 struct Sizes {
     first: u64,
@@ -22,13 +21,19 @@ impl SharedPacks {
         let entries = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten();
         self.0.values_mut().for_each(|sizes| sizes.latest = None);
         for object in entries(store).flat_map(|cluster| entries(&cluster.path().join("shared"))) {
-            let name = object.file_name();
-            let bytes = name.as_encoded_bytes();
-            if !bytes.starts_with(CENSUS_PREFIX)
-                && !bytes.contains(&b'#')
-                && let Ok(size) = object.metadata().map(|metadata| metadata.len())
+            let name = object.file_name().to_string_lossy().into_owned();
+            let (pack, tries) = match name.strip_suffix(".tries") {
+                Some(pack) => (pack, entries(&object.path()).collect()),
+                None => (&name[..], vec![object]),
+            };
+            let whole = tries.iter().filter(|it| !it.file_name().as_encoded_bytes().contains(&b'#'));
+            for size in whole
+                .flat_map(|it| it.metadata())
+                .map(|it| it.len())
+                .filter(|_| !pack.starts_with(CENSUS_PREFIX))
             {
-                self.0.entry(name).or_insert(Sizes { first: size, latest: None }).latest = Some(size);
+                let sizes = self.0.entry(pack.into()).or_insert(Sizes { first: size, latest: None });
+                sizes.latest = sizes.latest.max(Some(size));
             }
         }
     }

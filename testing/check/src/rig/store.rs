@@ -18,6 +18,7 @@ use nix::sys::fanotify::{
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::mount::{self, MountFlags, MountPropagationFlags, UnmountFlags};
 
+use super::keys::Keys;
 use super::shared_packs::SharedPacks;
 use super::{Disk, run};
 
@@ -44,6 +45,7 @@ pub(crate) struct Store {
     roots: Vec<(PathBuf, File)>,
     disk: Disk,
     shared_packs: SharedPacks,
+    pub(crate) keys: Keys,
 }
 
 impl Store {
@@ -63,7 +65,8 @@ impl Store {
         let disk = Disk::new(&home, INODES)?;
         run(Command::new("mv").arg(dir.join("store")).arg(disk.data()))?;
         let roots = vec![(home.clone(), File::open(&home)?)];
-        let mut store = Store { outages: BTreeMap::new(), roots, disk, shared_packs: SharedPacks::default() };
+        let (keys, shared_packs) = (Keys::watch(&roots[0].1)?, SharedPacks::default());
+        let mut store = Store { outages: BTreeMap::new(), roots, disk, shared_packs, keys };
         for view in (0..mounts).map(|number| Store::root(dir, Some(number))) {
             fs::create_dir(&view)?;
             mount::mount_bind(&home, &view).with_context(|| format!("cannot bind {}", view.display()))?;
@@ -199,6 +202,22 @@ mod tests {
             assert_eq!(who_can_write(), [true; 3]);
         }
         assert!(Store::path(dir.path(), Some(0)).join("0").exists());
+    }
+
+    #[test]
+    fn a_key_that_is_written_twice_is_noticed_even_if_it_was_deleted_between() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("store")).unwrap();
+        let store = Store::new(dir.path(), 1).unwrap();
+        let write = |mount, key: &str| {
+            let path = Store::path(dir.path(), mount).join(key);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path.with_extension("half"), "bytes").unwrap();
+            fs::rename(path.with_extension("half"), &path).and_then(|()| fs::remove_file(path)).unwrap();
+            store.keys.check().map(drop).map_err(|error| error.to_string())
+        };
+        assert_eq!(["0/1-1", "0/1-2", "1/1-1"].map(|key| write(None, key)), [Ok(()), Ok(()), Ok(())]);
+        assert_eq!(write(Some(0), "0/1-2"), Err("keys in the store were written twice: [\"1-2\"]".into()));
     }
 
     #[test]

@@ -121,17 +121,19 @@ impl World {
     fn check_store(&mut self) {
         let mut needed = BTreeSet::new();
         for shard in self.shards() {
-            let snapshot = self.shard(shard).snapshot();
-            self.store.collect(shard, &snapshot);
-            needed.extend(snapshot.extents().map(|extent| extent.pack));
+            needed.extend(self.shard(shard).snapshot().extents().map(|extent| extent.pack));
         }
         let deadline = self.now() + secs(600);
         while self.shared_packs().iter().any(|pack| !needed.contains(pack)) && self.now() < deadline {
             self.sweep_all();
             self.run_for(millis(100));
         }
-        if !self.store.durable().eq(needed.iter().copied()) {
-            broken!(Tidy, "the store should hold {needed:?}, not {:?}", Vec::from_iter(self.store.durable()));
+        for shard in self.shards() {
+            let snapshot = self.shard(shard).snapshot();
+            self.store.collect(shard, &snapshot);
+        }
+        if self.store.packs() != needed {
+            broken!(Tidy, "the store should hold {needed:?}, not {:?}", self.store.packs());
         }
     }
 

@@ -198,11 +198,11 @@ impl World {
     }
 
     pub(super) fn on_client_event(&mut self, client: ClientId, event: ClientEvent) {
-        if let ClientEvent::Uploaded(pack) = event {
+        if let ClientEvent::Uploaded(key) = event {
             if self.store.is_stalled || self.store.cut_off.contains(&client) {
                 return self.agenda.after(millis(self.rng.u64(50..400)), Event::Client(client, event));
             }
-            if !self.store.end_write(pack) {
+            if !self.store.end_upload(key) {
                 return;
             }
         }
@@ -223,7 +223,7 @@ impl World {
             }
             ClientEvent::Hashed(hashed) => self.drive(client, |core, now| core.on_hashed(now, hashed)),
             ClientEvent::Purged(purge) => self.drive(client, |core, now| core.on_purged(now, purge)),
-            ClientEvent::Uploaded(pack) => self.drive(client, |core, now| core.on_uploaded(now, pack)),
+            ClientEvent::Uploaded(key) => self.drive(client, |core, now| core.on_uploaded(now, key.pack)),
             ClientEvent::Timer | ClientEvent::Interrupt(..) => {}
         }
     }
@@ -401,7 +401,9 @@ impl World {
         }
         for event in &events {
             match event {
-                deputy_client::Event::Upload { pack, parts, .. } => self.store.begin_upload(*pack, parts),
+                deputy_client::Event::Upload { pack, parts, was_stored } => {
+                    self.store.begin_upload(*pack, parts, *was_stored)
+                }
                 deputy_client::Event::UploadAgain { pack } => self.store.repeat_upload(*pack),
                 _ => {}
             }
@@ -434,8 +436,9 @@ impl World {
             Upload { pack, .. } | UploadAgain { pack } => {
                 trace!(self, "{client:?} uploads {pack}");
                 self.give_cue(client, Cue::Upload);
-                let delay = self.store_delay() + self.store.queueing(self.now(), pack);
-                self.agenda.after(delay, Event::Client(client, ClientEvent::Uploaded(pack)));
+                let key = self.store.next_to_time(pack);
+                let delay = self.store_delay() + self.store.queueing(self.now(), key);
+                self.agenda.after(delay, Event::Client(client, ClientEvent::Uploaded(key)));
             }
             Purge(purge) if self.machine(client).mount.is_none() => {
                 self.agenda.at(self.now(), Event::Client(client, ClientEvent::Purged(purge)));

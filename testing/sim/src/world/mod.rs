@@ -73,7 +73,7 @@ enum ClientEvent {
     Interrupt(CallId, Signal),
     Hashed(Hashed),
     Purged(Purge),
-    Uploaded(PackId),
+    Uploaded(deputy_packs::Key),
 }
 
 enum ReplicaEvent {
@@ -85,7 +85,7 @@ enum ReplicaEvent {
     ListSharedPacks,
     Check(Checkup),
     Inspect(Inspection),
-    Shelve(PackId, Vec<Resident>),
+    Shelve { pack: PackId, is_first: bool, contents: Vec<Resident> },
 }
 
 macro_rules! trace {
@@ -178,7 +178,7 @@ impl World {
 
     /// How many packs the object store holds.
     pub fn packs(&self) -> usize {
-        self.store.durable().count()
+        self.store.packs().len()
     }
 
     /// How often a pack has been sent again beside an earlier write.

@@ -388,8 +388,8 @@ impl World {
                 let packs = if is_stalled { Vec::new() } else { self.shared_packs() };
                 return self.with_shard(id, shard, |shard, _| shard.on_shared_packs(packs));
             }
-            ReplicaEvent::Shelve(pack, contents) => {
-                let is_durable = self.shelve(pack, contents);
+            ReplicaEvent::Shelve { pack, is_first, contents } => {
+                let is_durable = self.shelve(pack, is_first, &contents);
                 return self.with_shard(id, shard, |shard, _| shard.on_shelved(pack, is_durable));
             }
             ReplicaEvent::Check(checkup) => {
@@ -542,9 +542,9 @@ impl World {
             Output::ListSharedPacks => {
                 self.plan(server, shard, self.now() + self.settings.upload, ReplicaEvent::ListSharedPacks);
             }
-            Output::Shelve { pack, contents } => {
+            Output::Shelve { pack, is_first, contents } => {
                 let due = self.now() + self.store_delay();
-                self.plan(server, shard, due, ReplicaEvent::Shelve(pack, contents));
+                self.plan(server, shard, due, ReplicaEvent::Shelve { pack, is_first, contents });
             }
             Output::Inspect(inspection) => {
                 let scripted = self.store.script.pop_front();

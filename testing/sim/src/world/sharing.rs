@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use deputy_packs::{BlockSet, Census};
+use deputy_packs::{BlockSet, Census, Key};
 use deputy_proto::{
     Chunk, ChunkHash, INDEX_SHARD, PackId, Principal, Request, Resident, ServerId, ShardId, probe,
 };
 use deputy_shard::{ConnId, IndexJob};
 
 use super::{Event, World, trace};
-use crate::store::SharedCopy;
+use crate::store::Write;
 use crate::time::{any_span, millis, secs};
 
 /// The connection that lies come on. Nobody listens there.
@@ -19,20 +19,26 @@ pub(super) const LIAR: ConnId = ConnId(u64::MAX);
 pub(super) enum Step {
     /// A round of some collector.
     Round,
-    Write(SharedCopy),
-    Shelve(PackId, Vec<Resident>),
+    /// Its writer has given up, or died.
+    Land(Write),
+    /// The store confirms it, and then the `old` tries are deleted.
+    Replace {
+        write: Write,
+        old: Vec<Key>,
+        may_pause: bool,
+    },
     Publish(ShardId, Option<Census>),
-    Reclaim(PackId, BlockSet),
+    Delete(Vec<Key>),
 }
 
 impl World {
     pub fn shared_packs(&self) -> Vec<PackId> {
-        self.store.durable().filter(|pack| pack.is_shared()).collect()
+        self.store.packs().into_iter().filter(|pack| pack.is_shared()).collect()
     }
 
     /// The bytes of all packs, private and shared.
     pub fn stored_bytes(&self) -> u64 {
-        self.store.durable().map(|pack| self.store.stored_bytes(pack)).sum()
+        self.store.listing(|_| true).iter().map(|(_, bytes)| bytes).sum()
     }
 
     /// From now on the store takes only so many bytes a second, from all clients together.
@@ -52,21 +58,37 @@ impl World {
             IndexJob::ReadList(pack) => (pack, self.store.list(pack).filter(|_| !self.store.is_stalled)),
             IndexJob::Copy { from, to, chunks } => {
                 let Some((copy, list)) = self.store.copy(from, to, &chunks) else { return (to, None) };
-                // A write that has timed out may land all the same.
-                if self.store.is_stalled {
-                    self.take_step(Step::Write(copy), true);
-                    return (to, None);
-                }
-                self.store.write_shared(copy);
-                (to, Some(list))
+                (to, self.write(copy).then_some(list))
             }
         }
     }
 
-    /// Returns whether the pack is durable. If not, the write may land all the same.
-    pub(super) fn shelve(&mut self, pack: PackId, contents: Vec<Resident>) -> bool {
-        self.take_step(Step::Shelve(pack, contents), self.store.is_stalled);
+    /// Returns whether the pack is durable.
+    pub(super) fn shelve(&mut self, pack: PackId, is_first: bool, contents: &[Resident]) -> bool {
+        let write = self.store.shelve(pack, is_first, contents);
+        self.write(write)
+    }
+
+    /// Returns whether the store confirms it. A write that has timed out lands all the same.
+    fn write(&mut self, write: Write) -> bool {
+        if self.store.is_stalled {
+            self.take_step(Step::Land(write), true);
+        } else {
+            self.store.land(write, true);
+        }
         !self.store.is_stalled
+    }
+
+    /// A collector that `may_pause` may also die at either step.
+    pub(super) fn rewrite(&mut self, pack: PackId, live: &BlockSet, may_pause: bool) {
+        let Some((write, old)) = self.store.rewrite(pack, live) else { return };
+        trace!(self, "collector leaves {} blocks of {pack}, in place of {old:?}", live.count());
+        let step = match may_pause.then(|| self.rng.u8(..8)) {
+            Some(0) => Step::Land(write),
+            Some(1) => Step::Replace { write, old: Vec::new(), may_pause },
+            _ => Step::Replace { write, old, may_pause },
+        };
+        self.take_step(step, may_pause);
     }
 
     /// Just before `server` is asked for `hashes`, a liar tells it that some other bytes have them.
@@ -90,12 +112,15 @@ impl World {
                 let pause = any_span(&mut self.rng, millis(400));
                 self.agenda.after(millis(20) + pause, Event::Sharing(Step::Round));
             }
-            Step::Write(copy) => self.store.write_shared(copy),
-            Step::Shelve(pack, contents) => self.store.shelve(pack, &contents),
+            Step::Land(write) => self.store.land(write, false),
+            Step::Replace { write, old, may_pause } => {
+                self.store.land(write, true);
+                self.take_step(Step::Delete(old), may_pause);
+            }
             Step::Publish(shard, census) => drop(self.store.censuses.insert(shard, census)),
-            Step::Reclaim(pack, live) => {
-                trace!(self, "collector leaves {} blocks of {pack}", live.count());
-                self.store.reclaim(pack, &live);
+            Step::Delete(keys) => {
+                trace!(self, "collector deletes {keys:?}");
+                self.store.delete(&keys);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::convert::Infallible;
 
 use deputy_packs::{
-    Census, Listing, Reach, Round, ShardSnapshot, Shelves, Source, TempFile, delete_dead_packs,
+    Census, Key, Listing, Reach, Round, ShardSnapshot, Shelves, Source, TempFile, delete_dead_packs,
 };
 use deputy_proto::{PackId, Reference, Retired, ServerId, ShardId, Stock};
 use deputy_shard::Survey;
@@ -48,7 +48,7 @@ impl World {
         );
         *world.borrow_mut().tally(server, shard) = tally;
         for (pack, settled) in settled.into_iter().flatten() {
-            world.borrow_mut().take_step(Step::Reclaim(pack, settled.live), may_pause && pack.is_shared());
+            world.borrow_mut().rewrite(pack, &settled.live, may_pause);
         }
     }
 }
@@ -63,13 +63,12 @@ impl Shelves for Collector<'_, '_> {
     type Error = Infallible;
 
     fn list(&mut self, dir: ShardId) -> Result<Listing, Infallible> {
-        let store = &self.world.borrow().store;
-        let packs = store.durable().filter(|pack| pack.shard == dir);
-        Ok(Listing { packs: packs.map(|it| (it, store.stored_bytes(it))).collect(), temp_files: Vec::new() })
+        let objects = self.world.borrow().store.listing(|pack| pack.shard == dir);
+        Ok(Listing { objects, temp_files: Vec::new() })
     }
 
-    fn delete(&mut self, _: ShardId, packs: Vec<PackId>, _: Vec<TempFile>) -> Result<(), Infallible> {
-        packs.into_iter().for_each(|pack| self.take_step(Step::Reclaim(pack, Default::default())));
+    fn delete(&mut self, _: ShardId, keys: Vec<Key>, _: Vec<TempFile>) -> Result<(), Infallible> {
+        keys.into_iter().for_each(|key| self.take_step(Step::Delete(vec![key])));
         Ok(())
     }
 

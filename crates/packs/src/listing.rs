@@ -1,0 +1,44 @@
+//! What a listing of the store shows.
+
+use deputy_proto::PackId;
+use rustc_hash::FxHashMap;
+
+use crate::key::Key;
+
+/// What one shard has in the store. Whatever is not named like a pack is left out.
+#[derive(Default)]
+pub struct Listing {
+    /// Each with its size as stored.
+    pub objects: Vec<(Key, u64)>,
+    pub temp_files: Vec<TempFile>,
+}
+
+/// What all tries of one pack take up.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stored {
+    pub bytes: u64,
+    pub tries: u32,
+}
+
+impl Listing {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.objects.is_empty() && self.temp_files.is_empty()
+    }
+
+    /// A pack that shows only as a temporary file is among them, so that the file goes when the pack is dead.
+    pub(crate) fn packs(&self) -> FxHashMap<PackId, Stored> {
+        let mut packs = FxHashMap::from_iter(self.temp_files.iter().map(|it| (it.pack, Stored::default())));
+        for &(key, bytes) in &self.objects {
+            let stored = packs.entry(key.pack).or_default();
+            *stored = Stored { bytes: stored.bytes + bytes, tries: stored.tries + 1 };
+        }
+        packs
+    }
+}
+
+/// The temporary file of a write, `<key>#<number>`, or a directory for tries with nothing in it. That write may or may not
+/// still be going on.
+pub struct TempFile {
+    pub(crate) pack: PackId,
+    pub(crate) name: String,
+}

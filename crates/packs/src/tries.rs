@@ -1,0 +1,94 @@
+//! Going through the [tries](crate::key) of a pack, while others add and delete some.
+
+use deputy_proto::PackId;
+
+use crate::StoreError;
+use crate::format::Damage;
+use crate::key::{Key, TryId};
+use crate::store::Objects;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Failure {
+    NotFound,
+    Damaged(Damage),
+    Store(StoreError),
+}
+
+/// It ends only when none has been missed since the last listing, or a new listing shows nothing else. So a try that is
+/// deleted meanwhile leads to the one that has outranked it.
+pub(crate) struct Tries<'a> {
+    objects: &'a Objects,
+    pack: PackId,
+    /// The next is last.
+    queue: Vec<Key>,
+    listed: Option<Vec<Key>>,
+    must_list: bool,
+    /// It outranks none, so once it is missing there is no use in asking again.
+    has_asked_for_first: bool,
+    /// Those that were there, even if damaged.
+    pub(crate) met: Vec<Key>,
+    has_read_any: bool,
+    /// The first that was in a header.
+    pub(crate) damage: Option<Damage>,
+    error: Option<StoreError>,
+}
+
+impl<'a> Tries<'a> {
+    /// Begins with the `likely` one, which takes no listing. The others follow by rank, the highest first.
+    pub(crate) fn new(objects: &'a Objects, pack: PackId, likely: Option<TryId>) -> Tries<'a> {
+        Tries {
+            objects,
+            pack,
+            queue: Vec::from_iter(likely.map(|id| Key { pack, id })),
+            listed: None,
+            must_list: true,
+            has_asked_for_first: false,
+            met: Vec::new(),
+            has_read_any: false,
+            damage: None,
+            error: None,
+        }
+    }
+
+    /// What `read` makes of the next try that it can read. It fails, rather than ends, if there was none, or if the store
+    /// would not say of one.
+    pub(crate) async fn next<T, F: Future<Output = Result<T, Failure>>>(
+        &mut self,
+        read: impl Fn(Key) -> F,
+    ) -> Result<Option<T>, Failure> {
+        while let Some(key) = self.next_key().await.map_err(Failure::Store)? {
+            match read(key).await {
+                Ok(found) => {
+                    self.met.push(key);
+                    self.has_read_any = true;
+                    return Ok(Some(found));
+                }
+                Err(Failure::Damaged(damage)) => {
+                    self.met.push(key);
+                    self.damage.get_or_insert(damage);
+                }
+                Err(Failure::NotFound) => self.must_list = true,
+                Err(Failure::Store(error)) => self.error = Some(error),
+            }
+        }
+        match self.error.take() {
+            Some(error) => Err(Failure::Store(error)),
+            None if self.has_read_any => Ok(None),
+            None => Err(self.damage.map_or(Failure::NotFound, Failure::Damaged)),
+        }
+    }
+
+    async fn next_key(&mut self) -> Result<Option<Key>, StoreError> {
+        let first = Key::first(self.pack);
+        if self.queue.is_empty() && std::mem::take(&mut self.must_list) {
+            let listed = self.objects.later_tries(self.pack).await?;
+            if self.listed.as_ref() != Some(&listed) {
+                let first = (!self.has_asked_for_first).then_some(first);
+                self.queue.extend(first.iter().chain(&listed).filter(|key| !self.met.contains(key)));
+                self.listed = Some(listed);
+            }
+        }
+        self.has_asked_for_first |= self.queue.last() == Some(&first);
+        Ok(self.queue.pop())
+    }
+}

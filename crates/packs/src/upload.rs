@@ -1,0 +1,49 @@
+//! One try at writing a client's pack.
+
+use bytes::Bytes;
+
+use crate::StoreError;
+use crate::fetch::{SEGMENT_BLOCKS, Segment, SegmentId};
+use crate::format::Layout;
+use crate::key::{Key, NewKey};
+use crate::parts::Parts;
+use crate::store::Objects;
+
+/// A whole pack, as it is stored under one key.
+pub(crate) struct Encoded {
+    pub(crate) key: Key,
+    layout: Layout,
+    /// The header, and then the segments. Each has its own allocation, so that the cache can let go of one at a time.
+    object: Vec<Bytes>,
+}
+
+impl Encoded {
+    fn new(objects: &Objects, key: Key, parts: &Parts) -> Encoded {
+        let len = u32::try_from(parts.len()).expect("a batch's contents are far below 4 GiB");
+        let (layout, seed, mut contents) = (Layout::whole(len), objects.checksum_seed(key), parts.reader());
+        let ids = (0..layout.block_count().div_ceil(SEGMENT_BLOCKS))
+            .map(|index| SegmentId { pack: key.pack, index });
+        let segments = ids.map(|id| layout.encode_blocks(seed, id.blocks(), &mut contents).into());
+        let object = [layout.header(seed).into()].into_iter().chain(segments).collect();
+        Encoded { key, layout, object }
+    }
+
+    pub(crate) async fn put(objects: &Objects, new: NewKey, parts: &Parts) -> Result<Encoded, StoreError> {
+        let encoded = Encoded::new(objects, new.key(), parts);
+        objects.put(new, encoded.object.clone()).await.and(Ok(encoded))
+    }
+
+    /// Looks once whether the store has just these `parts` under `key`.
+    pub(crate) async fn find(objects: &Objects, key: Key, parts: &Parts) -> Option<Encoded> {
+        let encoded = Encoded::new(objects, key, parts);
+        let len = encoded.layout.object_bytes();
+        let found = objects.in_time(objects.get(key, 0..len)).await.flatten().ok()??;
+        (found.object_bytes == len && found.bytes == encoded.object.concat()).then_some(encoded)
+    }
+
+    pub(crate) fn into_segments(self, objects: &Objects) -> Vec<(SegmentId, Segment)> {
+        let (seed, pack) = (objects.checksum_seed(self.key), self.key.pack);
+        let stored = (0..).map(|index| SegmentId { pack, index }).zip(self.object.into_iter().skip(1));
+        stored.map(|(id, stored)| (id, Segment::decode(seed, id, &self.layout, stored))).collect()
+    }
+}

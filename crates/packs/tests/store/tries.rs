@@ -1,0 +1,270 @@
+//! Each try at writing a pack has a key of its own. Readers find one, and collectors leave one that the store has confirmed.
+
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+
+use deputy_packs::{DEFAULT_CACHE_BYTES, Depth, Packs, Store, Sweeper};
+use deputy_proto::Resident;
+
+use crate::gateway::{behind, reply};
+use crate::site::{
+    MIB, SHARD, SHARDS, Shard, Site, contents, eventually, pack, read, start_read, start_upload,
+    upload_again, wait,
+};
+
+crate::on_each_store!(
+    spare_tries_go_once_their_batch_is_applied_and_not_before,
+    a_reader_whose_try_has_gone_finds_another,
+    tries_that_are_damaged_in_different_places_make_one_that_is_whole,
+    the_blocks_of_every_shelving_survive_a_rewrite,
+);
+
+const LEN: u32 = 200_000;
+
+/// Two rounds, since a pack is rewritten only if it was worth that in the last one too.
+fn collect(store: Store, shard: &Shard) -> bool {
+    let mut sweeper = Sweeper::new(store, SHARD, SHARDS);
+    (0..2).all(|_| sweeper.sweep(&mut shard.clone()).is_ok())
+}
+
+fn using(len: u32) -> Shard {
+    Shard::new(1, &[(1, 0, len)])
+}
+
+fn is_put(request: &str) -> bool {
+    request.starts_with("PUT")
+}
+
+fn is_deletion(request: &str) -> bool {
+    request.starts_with("POST") || request.starts_with("DELETE")
+}
+
+/// It stores what it is sent, but says of so many writes that they have failed.
+fn losing_receipts(site: &Site, count: u32) -> Store {
+    let puts = AtomicU32::new(0);
+    behind(site, move |request, service| match service() {
+        _ if is_put(request) && puts.fetch_add(1, SeqCst) < count => reply("503 Slow Down", ""),
+        answer => answer,
+    })
+}
+
+fn spare_tries_go_once_their_batch_is_applied_and_not_before(site: Site) {
+    site.write(pack(1), LEN);
+    (0..2).for_each(|_| site.write_again(pack(1), LEN));
+    let before = site.tries(pack(1));
+    assert!(collect(site.store(), &Shard::new(0, &[])));
+    assert_eq!((before.len(), site.tries(pack(1))), (3, before.clone()));
+
+    assert!(collect(site.store(), &using(LEN)));
+    let [left] = &site.tries(pack(1))[..] else { panic!("one should be left") };
+    assert!(before.iter().all(|old| old < left), "no listing shows which of the old was confirmed");
+    assert_eq!(read(&site.client(), pack(1), 0, LEN), Ok(()));
+
+    assert!(collect(site.store(), &Shard::new(1, &[])));
+    assert!(!site.store().has_packs().unwrap());
+    assert!(!site.root().join(site.name(pack(1)) + ".tries").exists());
+}
+
+fn a_reader_whose_try_has_gone_finds_another(site: Site) {
+    site.write(pack(1), LEN);
+    (0..2).for_each(|_| site.write_again(pack(1), LEN));
+    let (reader, tries) = (Packs::new(site.store(), 0), site.tries(pack(1)));
+    for name in [&tries[0], &tries[2]] {
+        assert_eq!(read(&reader, pack(1), 0, LEN), Ok(()));
+        site.drop_object(name);
+    }
+    assert_eq!(read(&reader, pack(1), 0, LEN), Ok(()));
+    assert!(site.store().scrub([pack(1)], Depth::Contents).unwrap()[&pack(1)].is_sound());
+}
+
+fn tries_that_are_damaged_in_different_places_make_one_that_is_whole(site: Site) {
+    site.write_again(pack(1), LEN);
+    site.tamper(pack(1), |object| object[50_000] ^= 1);
+    site.write(pack(1), LEN);
+    site.tamper(pack(1), |object| object[100] ^= 1);
+    assert_eq!(read(&site.client(), pack(1), 0, LEN), Ok(()));
+    assert!(collect(site.store(), &using(LEN)));
+    assert_eq!((site.tries(pack(1)).len(), read(&site.client(), pack(1), 0, LEN)), (1, Ok(())));
+}
+
+/// As after an override, which brings dead parts back to life. Either try may be the higher.
+fn the_blocks_of_every_shelving_survive_a_rewrite(site: Site) {
+    let (pack, store, parts) = (pack(1).resident(), site.store(), [(0, 8192), (16_384, 1000)]);
+    for (offset, len) in parts {
+        let (done, is_durable) = std::sync::mpsc::channel();
+        let part = Resident { pack, offset, bytes: contents(pack, offset, len) };
+        store.shelve(pack, false, vec![part], move |it| done.send(it).unwrap());
+        assert!(wait(is_durable));
+    }
+    let shard = Shard::new(u64::MAX, &parts.map(|(offset, len)| (pack.batch.0, offset, len)));
+    for tries in [2, 1] {
+        assert_eq!(site.tries(pack).len(), tries);
+        let condition = &site.store().scrub([pack], Depth::Contents).unwrap()[&pack];
+        for (offset, len) in parts {
+            assert_eq!(
+                (read(&site.client(), pack, offset, len), condition.fault(offset, len)),
+                (Ok(()), None)
+            );
+        }
+        assert!(collect(site.store(), &shard));
+    }
+}
+
+#[test]
+fn an_upload_and_a_read_that_meet_no_trouble_list_nothing() {
+    let site = Site::garage();
+    let (writer, garage) = (site.client(), site.garage.as_ref().unwrap());
+    wait(start_upload(&writer, pack(9), 10));
+    let before = garage.requests().len();
+    wait(start_upload(&writer, pack(1), 2 * MIB));
+    let reader = site.client();
+    (0..2).for_each(|segment| read(&reader, pack(1), segment * MIB, MIB).unwrap());
+    // It also reads ahead, into a pack that is not there.
+    eventually(|| reader.counters().fetches == 3);
+    let methods = Vec::from_iter(garage.requests().split_off(before).into_iter().map(|(method, _)| method));
+    assert!(methods == ["PUT", "HEAD", "GET", "GET", "GET"] || reader.counters().repeats > 0, "{methods:?}");
+}
+
+#[test]
+#[should_panic(expected = "keys were written twice")]
+fn the_test_store_notices_a_second_write_to_a_key() {
+    let site = Site::garage();
+    (0..2).for_each(|_| site.write(pack(1), 10));
+}
+
+#[test]
+fn an_upload_whose_receipts_are_lost_rests_on_none_of_those_tries() {
+    let site = Site::garage_cluster(3);
+    let writer = Packs::new(losing_receipts(&site, 3), DEFAULT_CACHE_BYTES);
+    wait(start_upload(&writer, pack(1), LEN));
+    let mut puts = site.garage.as_ref().unwrap().requests();
+    puts.retain(|(method, key)| method == "PUT" && key.starts_with(&site.name(pack(1))));
+    assert_eq!((puts.len(), site.tries(pack(1)).len()), (4, 4));
+
+    // A new era has collected the one that was confirmed. The others are whole, for now.
+    site.drop_object(&puts[3].1);
+    upload_again(&writer, pack(1), LEN);
+    puts[..3].iter().for_each(|(_, key)| site.drop_object(key));
+    assert_eq!(read(&site.client(), pack(1), 0, LEN), Ok(()));
+}
+
+#[test]
+fn a_repeat_has_another_key_and_other_bytes_and_is_found_while_the_first_try_hangs() {
+    let site = Site::garage_cluster(3);
+    let first = format!("{} ", site.name(pack(1)));
+    let store = behind(&site, move |request, service| {
+        let answer = service();
+        while request.contains(&first) {
+            std::thread::park();
+        }
+        answer
+    });
+    let writer = Packs::new(store.clone(), DEFAULT_CACHE_BYTES);
+    let upload = start_upload(&writer, pack(1), LEN);
+    eventually(|| !site.tries(pack(1)).is_empty());
+    eventually(|| {
+        writer.upload_again(pack(1));
+        upload.try_recv().is_ok()
+    });
+    let began = std::time::Instant::now();
+    assert_eq!(read(&Packs::new(store, DEFAULT_CACHE_BYTES), pack(1), 0, LEN), Ok(()));
+    assert!(began.elapsed().as_secs() < 55, "it has waited for the request to be given up");
+
+    let mut last_words = Vec::new();
+    for name in &site.tries(pack(1))[..2] {
+        site.tamper(pack(1), |object| last_words.push(*object.last_chunk::<8>().unwrap()));
+        site.drop_object(name);
+    }
+    assert_ne!(last_words[0], last_words[1]);
+}
+
+#[test]
+fn a_rewrite_that_is_not_confirmed_deletes_no_other_try() {
+    let site = Site::garage_cluster(3);
+    site.write(pack(1), MIB);
+    assert!(!collect(losing_receipts(&site, u32::MAX), &using(10)));
+    assert_eq!(site.tries(pack(1)), [site.name(pack(1))]);
+}
+
+/// Its collector has died before the receipt came. The next one sees a small try that has all that files need.
+#[test]
+fn a_try_that_was_left_by_a_crash_is_not_relied_on() {
+    let site = Site::garage_cluster(3);
+    site.write(pack(1), MIB);
+    let dying = behind(&site, |request, service| match request {
+        _ if is_deletion(request) => reply("403 Forbidden", ""),
+        _ if is_put(request) => (service(), reply("503 Slow Down", "")).1,
+        _ => service(),
+    });
+    assert!(!collect(dying, &using(10)));
+    let [_, unconfirmed] = &site.tries(pack(1))[..] else { panic!("there should be two") };
+    assert!(collect(site.store(), &using(10)));
+    site.drop_object(unconfirmed);
+    assert_eq!((site.tries(pack(1)).len(), read(&site.client(), pack(1), 0, 10)), (1, Ok(())));
+}
+
+/// Garage does that for a moment, if it keeps three copies.
+#[test]
+fn a_try_that_is_listed_though_it_has_been_deleted_causes_no_rewrite() {
+    let (site, stale) = (Site::garage(), Mutex::new(None));
+    site.write(pack(1), LEN);
+    site.write_again(pack(1), LEN);
+    let store = behind(&site, move |request, service| {
+        match request.contains("list-type") && !request.contains("tries") {
+            true => stale.lock().unwrap().get_or_insert_with(service).clone(),
+            false => service(),
+        }
+    });
+    assert!(collect(store.clone(), &using(LEN)));
+    let rewritten = site.tries(pack(1));
+    assert!(collect(store, &using(LEN)));
+    assert_eq!((rewritten.len(), site.tries(pack(1))), (1, rewritten));
+}
+
+#[test]
+fn a_store_that_deletes_nothing_is_not_filled_with_rewrites() {
+    let (site, is_refusing) = (Site::garage(), Arc::new(AtomicBool::new(true)));
+    site.write(pack(1), MIB);
+    let refuses = is_refusing.clone();
+    let store = behind(&site, move |request, service| match request {
+        _ if is_deletion(request) && refuses.load(SeqCst) => reply("403 Forbidden", ""),
+        _ => service(),
+    });
+    let mut sweeper = Sweeper::new(store, SHARD, SHARDS);
+    (0..8).for_each(|_| _ = sweeper.sweep(&mut using(10)));
+    assert_eq!(site.tries(pack(1)).len(), 2);
+    is_refusing.store(false, SeqCst);
+    sweeper.sweep(&mut using(10)).unwrap();
+    assert_eq!(site.tries(pack(1)).len(), 1);
+}
+
+/// Whatever the reader is about to ask for has just been replaced, five times in a row.
+#[test]
+fn a_reader_follows_a_pack_that_is_rewritten_between_each_listing_and_its_fetch() {
+    let site = Arc::new(Site::garage());
+    site.write(pack(1), LEN);
+    let (rewrites, shared) = (Arc::new(Mutex::new(0)), Arc::downgrade(&site));
+    let count = rewrites.clone();
+    let store = behind(&site, move |request, service| {
+        let mut count = count.lock().unwrap();
+        if request.starts_with("GET") && !request.contains("list-type") && *count < 5 {
+            let site = shared.upgrade().unwrap();
+            site.write_again(pack(1), LEN);
+            assert!(collect(site.store(), &using(LEN)));
+            *count += 1;
+        }
+        service()
+    });
+    assert_eq!(wait(start_read(&Packs::new(store, DEFAULT_CACHE_BYTES), pack(1), 0, LEN)), Ok(()));
+    assert_eq!(*rewrites.lock().unwrap(), 5);
+}
+
+#[test]
+fn an_empty_directory_for_tries_goes_with_its_pack() {
+    let site = Site::directory();
+    site.write(pack(1), 10);
+    let left = site.root().join(site.name(pack(1)) + ".tries");
+    std::fs::create_dir(&left).unwrap();
+    assert!(collect(site.store(), &Shard::new(1, &[])));
+    assert!(!left.exists());
+}
