@@ -17,6 +17,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The farm at full size](full-size.md): 4,000 processes on 200 machines, and 40,000 on paper
 
 **The protocol**
+- [Only mappings use the page cache](only-mappings-use-pages.md)
 - [One way to change the tree](one-way-to-change-the-tree.md): the server never executes a request
 - [Queries go through the log](questions-through-the-log.md), and what replaced that: [a log of decisions](log-of-decisions.md)
 - [The verdict on the last entry](last-verdict.md)

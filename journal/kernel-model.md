@@ -26,8 +26,9 @@ It was written from `fs/fuse`, `fs/namei.c` and `fs/dcache.c`, and its comments 
 - After a removal the kernel lowers the link count of the inode that it looked up, and marks a directory as dead, whatever the daemon removed.
 - Dentries and inodes are reclaimed at any time, and the daemon hears of that later. Callers are killed while they wait.
 - Threads in the kernel go on while the daemon is paused. One thread of the daemon may stall for seconds, before it makes a reply or before it sends it.
+- Descriptors bypass the page cache. A store dirties the page, a drop or an `msync` writes it back, and a new size cuts it at any later time, stores and all.
 
-**Left out:** stores through mappings, symbolic links, `..`, locks, `fallocate`, callers outside the PID namespace, and files of more than one page, so also readahead.
+**Left out:** symbolic links, `..`, locks, `fallocate`, callers outside the PID namespace, and files of more than one page, so also readahead.
 
 ## What passes that is not true
 

@@ -3,7 +3,6 @@
 use std::ops::BitOrAssign;
 
 use deputy_client::Stat;
-use deputy_proto::probe::Defence;
 use deputy_proto::{AclDigest, Attr, Instant, Kind};
 use rustc_hash::FxHashMap;
 
@@ -52,8 +51,6 @@ pub struct Write {
     pub offset: u64,
     pub len: u64,
     pub appends: bool,
-    /// Its bytes may be in the page cache now.
-    pub may_be_cached: bool,
 }
 
 /// What a descriptor is open for.
@@ -82,17 +79,15 @@ struct Inode {
     ends: Ends,
     /// Another mount has changed it since the kernel's essentials were last known to be right.
     has_news: bool,
-    /// The least size that it has had since then.
-    least_size: Option<u64>,
     may_have_pages: bool,
-    /// This mount has changed the mtime, and the pages are right. The kernel would drop them all if it took that.
-    hides_mtime: bool,
-    /// Its last write made the file longer. A reply that shows that size must not be discarded, as the write's may be unfiled.
-    has_grown: bool,
+    /// The client core keeps other mounts from changing its bytes.
+    is_reserved: bool,
     /// Only a read brings a page of a hole into the cache.
     has_read_pages: bool,
     /// Open descriptors that can write.
     writers: u32,
+    /// Those of them that can read too, and so be mapped for stores.
+    storers: u32,
     /// The others.
     readers: u32,
 }
@@ -136,7 +131,10 @@ impl Inodes {
         let (inode, essentials) = (self.0.entry(node).or_default(), Essentials::from(&stat.attr));
         let doubts = Doubts {
             essentials: inode.essentials != essentials || inode.acl != stat.acl,
-            pages: inode.may_have_pages && inode.version != stat.version,
+            // A write of this mount's may have made it longer, and have yet to drop the last page.
+            pages: inode.may_have_pages
+                && !inode.is_reserved
+                && (inode.version != stat.version || inode.essentials.size != essentials.size),
         };
         if inode.essentials.size != essentials.size {
             inode.ends.add(if stat.version >= inode.version {
@@ -146,10 +144,6 @@ impl Inodes {
             });
         }
         inode.has_news |= stat.version != inode.version;
-        if inode.has_news {
-            let least = inode.essentials.size.min(essentials.size);
-            inode.least_size = Some(inode.least_size.map_or(least, |it| it.min(least)));
-        }
         if stat.version > inode.version {
             inode.version_since = Some(now);
         }
@@ -168,14 +162,7 @@ impl Inodes {
     }
 
     pub(crate) fn forget_news(&mut self, node: NodeId) {
-        self.0
-            .get_mut(&node)
-            .into_iter()
-            .for_each(|inode| (inode.has_news, inode.least_size) = (false, None));
-    }
-
-    pub(crate) fn least_size(&self, node: NodeId) -> Option<u64> {
-        self.0.get(&node)?.least_size
+        self.0.get_mut(&node).into_iter().for_each(|inode| inode.has_news = false);
     }
 
     pub(crate) fn size(&self, node: NodeId) -> Option<u64> {
@@ -225,17 +212,8 @@ impl Inodes {
         }
     }
 
-    /// A write that bypasses the page cache leaves old pages there. So can one that goes through it: the kernel fills the
-    /// page before it sends the request, and in between the page may be dropped and read again.
-    ///
     /// The kernel raises its size to the write's end, even if another mount has cut the file since the write `began`.
-    pub(crate) fn written(
-        &mut self,
-        node: NodeId,
-        write: Write,
-        is_shielded: bool,
-        began: Instant,
-    ) -> Doubts {
+    pub(crate) fn written(&mut self, node: NodeId, write: Write, began: Instant) -> Doubts {
         let Some(inode) = self.0.get_mut(&node) else { return Doubts::NONE };
         let size = &mut inode.essentials.size;
         let offset = if write.appends { *size } else { write.offset };
@@ -244,14 +222,8 @@ impl Inodes {
         if offset != write.offset {
             inode.ends.add(*size);
         }
-        inode.has_grown = end > *size || write.appends;
         *size = end.max(*size);
-        let pages = inode.may_have_pages
-            && !(is_shielded && offset == write.offset)
-            && Defence::DistrustWrittenPages.is_on();
-        inode.hides_mtime |= is_shielded;
-        inode.may_have_pages |= write.may_be_cached;
-        Doubts { essentials: offset != write.offset || may_be_cut, pages }
+        Doubts { essentials: offset != write.offset || may_be_cut, pages: false }
     }
 
     /// The kernel has the right size, and no write is on its way that began with another.
@@ -297,10 +269,6 @@ impl Inodes {
         self.0.get(&node).is_some_and(|inode| inode.writers > 0)
     }
 
-    pub(crate) fn has_readers(&self, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|inode| inode.readers > 0)
-    }
-
     pub(crate) fn fill_pages(&mut self, node: NodeId) {
         self.0
             .get_mut(&node)
@@ -313,22 +281,30 @@ impl Inodes {
     }
 
     pub(crate) fn may_hide_data(&self, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|inode| inode.has_read_pages && inode.writers > 0)
+        self.0.get(&node).is_some_and(|inode| inode.has_read_pages && inode.storers > 0)
     }
 
     pub(crate) fn drop_pages(&mut self, node: NodeId) {
+        self.0.get_mut(&node).into_iter().for_each(|inode| inode.may_have_pages = false);
+    }
+
+    pub(crate) fn set_reserved(&mut self, node: NodeId, is_reserved: bool) {
         self.0
             .get_mut(&node)
             .into_iter()
-            .for_each(|inode| (inode.may_have_pages, inode.hides_mtime) = (false, false));
+            .for_each(|inode| inode.is_reserved = is_reserved && inode.storers > 0);
     }
 
-    pub(crate) fn hide_mtime(&mut self, node: NodeId) {
-        self.0.get_mut(&node).into_iter().for_each(|inode| inode.hides_mtime = true);
+    pub(crate) fn is_reserved(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|inode| inode.is_reserved)
     }
 
-    pub(crate) fn hides_mtime(&self, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|inode| inode.hides_mtime && !inode.has_grown && inode.writers > 0)
+    pub(crate) fn has_storers(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|inode| inode.storers > 0)
+    }
+
+    pub(crate) fn is_open(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|inode| inode.readers + inode.writers > 0)
     }
 
     /// The kernel takes the end of a short read for the end of the file, unless it discards that too.
@@ -337,16 +313,19 @@ impl Inodes {
         Doubts { essentials, pages: false }
     }
 
-    pub(crate) fn open(&mut self, node: NodeId, Access { writes, .. }: Access) {
+    pub(crate) fn open(&mut self, node: NodeId, Access { reads, writes }: Access) {
         if let Some(inode) = self.0.get_mut(&node) {
             *inode.descriptors(writes) += 1;
+            inode.storers += u32::from(reads && writes);
         }
     }
 
-    pub(crate) fn close(&mut self, node: NodeId, Access { writes, .. }: Access) {
+    pub(crate) fn close(&mut self, node: NodeId, Access { reads, writes }: Access) {
         if let Some(inode) = self.0.get_mut(&node) {
             let count = inode.descriptors(writes);
             *count = count.saturating_sub(1);
+            inode.storers = inode.storers.saturating_sub(u32::from(reads && writes));
+            inode.is_reserved &= inode.storers > 0;
         }
     }
 }

@@ -65,6 +65,8 @@ struct State {
     pending: Option<(Doubts, Serial)>,
     /// The same time, for the round that is under way.
     running: Option<Serial>,
+    /// Whether the last round to begin drops pages.
+    drops_pages: bool,
     /// What the mount's own requests can be answered, if the client core need not be asked again.
     latest: Option<Stat>,
     /// What the last of them in this round was answered.
@@ -87,6 +89,10 @@ impl Unsettled {
     /// The essentials are in doubt, and no round is under way.
     pub(crate) fn awaits_round(&self, node: NodeId) -> bool {
         self.doubts_essentials(node) && self.0[&node].running.is_none()
+    }
+
+    pub(crate) fn is_dropping_pages(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|state| state.running.is_some() && state.drops_pages)
     }
 
     /// A round has yet to drop the pages and then give the kernel new essentials.
@@ -131,6 +137,7 @@ impl Unsettled {
             (Some(since), _) if since <= serial => Hold::Lasts,
             (None, Some((Doubts { essentials, pages }, since))) if since <= serial => {
                 (state.running, state.pending, state.told) = (Some(since), None, None);
+                state.drops_pages = pages;
                 let overwriters = Vec::new();
                 Hold::Needs(Settle {
                     node,

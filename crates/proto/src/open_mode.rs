@@ -1,7 +1,7 @@
 //! The ways of having a file open that exclude each other between clients.
 //!
 //! A running program reads its file a page at a time, so nobody may write it. And each kernel has its own copy of a
-//! mapped page, so a file that one client can store into through a mapping may be mapped by no other.
+//! mapped page. So a client whose pages can take stores *reserves* the file, and no other may change it.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ use crate::Mode;
 pub struct OpenMode {
     pub writes: bool,
     pub executes: bool,
-    /// The shared mappings that it allows. The kernel does not say whether any are made.
+    /// In a pin, `Write` says that the file is reserved. An `open` asks for the shared mappings that it allows, and reserves nothing.
     pub maps: Option<Mode>,
 }
 
@@ -39,14 +39,17 @@ impl OpenMode {
         }
     }
 
-    /// Whether one writes what the other executes.
-    pub fn is_text_busy(self, other: OpenMode) -> bool {
-        self.writes && other.executes || self.executes && other.writes
+    pub fn reserves(self) -> bool {
+        self.maps == Some(Mode::Write)
     }
 
-    /// Whether two clients may not have a file open in these two modes.
+    /// Whether this would write what `other` runs or has reserved, or run what it writes.
+    pub fn is_text_busy(self, other: OpenMode) -> bool {
+        self.writes && (other.executes || other.reserves()) || self.executes && other.writes
+    }
+
+    /// Whether a client may not take this mode while another has `other`.
     pub fn conflicts_with(self, other: OpenMode) -> bool {
-        let both_map = self.maps.is_some() && other.maps.is_some();
-        self.is_text_busy(other) || both_map && self.maps.max(other.maps) == Some(Mode::Write)
+        self.is_text_busy(other) || self.maps.is_some() && other.reserves()
     }
 }

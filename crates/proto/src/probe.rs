@@ -30,6 +30,8 @@ pub enum Bug {
     IgnoreOpenModes,
     /// Fresh: a client writes a mapped page back over what another has written since it was read.
     WriteBackStalePage,
+    /// A write-back undoes what its own client has written since the page was filled.
+    WriteBackOverWrite,
     /// Fresh: a client goes on using read rights that it has forfeited.
     KeepForfeitedRights,
     /// Fresh: a shard gives a lease to a session that has yet to hear of its forfeit.
@@ -110,8 +112,10 @@ pub enum Defence {
     SettleAtOpen,
     AwaitOverwriters,
     UpdateOvertakenAnswers,
-    DistrustWrittenPages,
-    DistrustFailedWrites,
+    DropBypassedPages,
+    AwaitSizeForPages,
+    AwaitCuts,
+    AwaitReaders,
     InvalidateAliases,
     OneMovePerSystemCall,
     NoMoveWhileNaming,
@@ -131,8 +135,8 @@ impl Defence {
     pub const ALL: &[Defence] = {
         use Defence::*;
         &[
-            SettleEssentials, SettlePages, SettleAtOpen, AwaitOverwriters, DistrustWrittenPages,
-            DistrustFailedWrites, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename, NoMoveIntoItself,
+            SettleEssentials, SettlePages, SettleAtOpen, AwaitOverwriters, DropBypassedPages, AwaitSizeForPages,
+            AwaitCuts, AwaitReaders, InvalidateAliases, OneMovePerSystemCall, NoMoveDuringRename, NoMoveIntoItself,
             LookAgainAfterRename, SpareMovedVictims, DecoyTargets, UpdateOvertakenAnswers, NoMoveWhileNaming,
             NoMoveBeforeFiling, RecountLinks, HideTargets, PurgePages,
         ]
@@ -144,7 +148,6 @@ impl Defence {
         use Defence::*;
         &[
             SettleAtOpen, NoMoveBeforeFiling, NoMoveDuringRename, LookAgainAfterRename, InvalidateAliases,
-            DistrustFailedWrites,
         ]
     };
 
@@ -167,6 +170,7 @@ impl Bug {
         Bug::StaleDirTimes,
         Bug::IgnoreOpenModes,
         Bug::WriteBackStalePage,
+        Bug::WriteBackOverWrite,
         Bug::KeepForfeitedRights,
         Bug::LeaseWhileLapsed,
         Bug::RunRewrittenProgram,
@@ -205,6 +209,8 @@ impl Bug {
 /// A core's report of when something took effect. It tells the simulator which order of events to check.
 #[derive(Clone, Copy, Debug)]
 pub enum Witness {
+    /// A read has taken its bytes for the page cache.
+    Filled { call: u64 },
     /// A client has a new session.
     Joined { shard: ShardId, session: SessionId },
     /// A client has stopped using its session.

@@ -4,6 +4,7 @@
 
 #![expect(async_fn_in_trait, reason = "whether a future can move between threads is for each host to say")]
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -14,7 +15,6 @@ use deputy_kernel_cache::{Essentials, NodeId, Settle, Tid};
 use deputy_proto::{Ino, Instant, Name};
 
 use crate::errno::Result;
-use crate::shields::Suspects;
 
 pub trait Host: Runtime + ClientCore + Kernel + Callers {}
 
@@ -35,7 +35,10 @@ pub trait Runtime {
 #[derive(Debug)]
 pub enum Job {
     Settle(Settle),
-    DropPages(Suspects, Arc<OnceLock<Tid>>),
+    /// Gives the kernel a file's size, after raising its own to the one here. The token is dropped when that is over.
+    BringSize(NodeId, Option<NonZeroU64>, Arc<()>),
+    /// After a truncation that may have been made without the kernel's knowing.
+    DropPages(NodeId),
     Purge(Purge),
     WatchRecipients,
 }
@@ -55,6 +58,9 @@ pub trait Kernel {
     /// Whether it may be let map files for writing.
     fn allows_stores(&self) -> bool;
 
+    /// Whether a descriptor that only reads must use the page cache, as the one way to allow its shared mappings and no writable ones.
+    fn caches_reads(&self) -> bool;
+
     /// Whether a revalidation that fails has it drop the dentry at once, and detach what is mounted there or below.
     fn drops_names_at_once(&self) -> bool;
 
@@ -68,12 +74,10 @@ pub trait Kernel {
     async fn invalidate_attributes(&self, node: NodeId);
 
     /// The same, and has the pages that hold `range` written back and dropped. It waits for those that are being read.
-    /// The thread that does so puts its id in `dropper`.
-    async fn drop_pages(&self, node: NodeId, range: Range<u64>, dropper: Arc<OnceLock<Tid>>);
+    async fn drop_pages(&self, node: NodeId, range: Range<u64>);
 
-    /// Whether the page at `offset`, whose read has yet to be answered, has stores. They are then written back once it has been.
-    /// It also says so if it may have some, and there is no way to look.
-    async fn reads_over_stores(&self, node: NodeId, offset: u64) -> bool;
+    /// Makes the size that it has at least `size`, at once and with no cut. It returns only when the last page is not locked.
+    async fn raise_size(&self, node: NodeId, size: NonZeroU64);
 
     /// Stats an inode from a thread of the daemon's own, which sends it a getattr. Then returns what the kernel has cached.
     /// Fails with `ESTALE` if the kernel has no such inode.
@@ -147,8 +151,8 @@ pub trait Callers {
     /// The same, if it waits in `io_submit`. This takes much longer.
     async fn submitted_flag(&self, thread: Tid) -> AppendFlag;
 
-    /// Those of the write that it waits in, which begins at `offset`. If it goes through the page cache, it has `copied` so many bytes.
-    async fn pieces(&self, thread: Tid, offset: u64, copied: Option<u64>) -> Pieces;
+    /// Those of the write that it waits in, which begins at `offset`.
+    async fn pieces(&self, thread: Tid, offset: u64) -> Pieces;
 
     /// The range of the `fcntl` that it waits in, if that is seen to count from the end of the file.
     async fn lock_from_end(&self, thread: Tid) -> Option<FromEnd>;
@@ -162,17 +166,14 @@ pub trait Callers {
     /// Whether it sleeps as for a lock, and not as for a reply.
     fn awaits_lock(&self, thread: Tid) -> bool;
 
-    /// Whether it is seen to sleep until a page has been written back. It has that page's lock then.
-    fn awaits_write_back(&self, thread: Tid) -> bool;
+    /// Whether it is awake, or is seen to sleep in the cutting of a file's pages.
+    fn may_be_cutting(&self, thread: Tid) -> bool;
 
     /// What it has besides the `uid` that its request names.
     fn credentials(&self, thread: Tid, uid: u32) -> Credentials;
 
     /// Whether it is the daemon's own, in [`Kernel::own_stat`] or [`Kernel::own_setattr`].
     fn is_own(&self, thread: Tid) -> bool;
-
-    /// Returns when no `read` that has a page of `node` now has yet to look at the size.
-    async fn let_readers_pass(&self, node: NodeId);
 
     /// How long it has run in all. `None` if it has gone, or sleeps as no thread does that is filing a reply.
     fn run_time(&self, thread: Tid) -> Option<Duration>;

@@ -12,7 +12,6 @@ mod host;
 mod purges;
 mod reply;
 mod server;
-mod shields;
 
 pub use errno::{Errno, Result};
 pub use host::{AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, Pieces, Runtime};

@@ -86,6 +86,11 @@ fn open_modes_that_conflict_are_caught() {
 }
 
 #[test]
+fn a_write_back_that_undoes_its_own_clients_write_is_caught() {
+    assert_caught(Bug::WriteBackOverWrite, Promise::Fresh);
+}
+
+#[test]
 fn the_write_back_of_a_stale_page_is_caught() {
     assert_caught(Bug::WriteBackStalePage, Promise::Fresh);
 }

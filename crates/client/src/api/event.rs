@@ -43,8 +43,6 @@ pub enum Event {
 pub struct Purge {
     pub ino: Ino,
     pub number: u64,
-    /// Whether dirty pages can be written back before the right goes.
-    pub may_write: bool,
 }
 
 /// Totals since the client started, and a few gauges.

@@ -97,8 +97,6 @@ operations! {
     } -> Vec<Piece>;
     /// Writes all of `data`, which may be at most a few megabytes.
     Write { handle: Handle, position: Position, data: Bytes } -> ();
-    /// The host can't write a mapped page back. Declares the loss, and fails with `StalePage`.
-    LoseStores { handle: Handle } -> ();
     /// `None` if the file ends first.
     Seek { handle: Handle, offset: u64, sought: args::Sought } -> Option<u64>;
     Allocate { handle: Handle, offset: u64, len: u64, how: Allocation } -> ();

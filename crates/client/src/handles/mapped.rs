@@ -1,7 +1,10 @@
-//! Which bytes of a mapped file other clients have changed under the kernel's pages.
+//! Which bytes of a mapped file have changed under the kernel's pages.
 //!
-//! The kernel writes a mapped page back whole. If another client has written to that page since the kernel read it,
-//! the write-back would undo that, and must be refused. Packs never change, so comparing extents finds the bytes.
+//! The kernel writes a mapped page back whole. What this client has written since the kernel read the page is left out: the
+//! page is dropped before such a write returns, so a store to those bytes came before its end.
+//!
+//! Another client can write only while the file is not reserved, as after an eviction. A write-back would undo that, and must be
+//! refused. Packs never change, so comparing extents finds the bytes.
 
 use std::ops::Range;
 
@@ -14,6 +17,8 @@ pub(crate) struct MappedFile {
     last_held: Option<(Extents, u64)>,
     /// It has no more ranges than the file has had extents and pages.
     stale: RangeSet<u64>,
+    /// What this client has written past the pages. It is absent until one has been filled.
+    bypassed: Option<RangeSet<u64>>,
 }
 
 impl MappedFile {
@@ -30,11 +35,24 @@ impl MappedFile {
         self.stale.extend(changes(&old, extents).chain((size < old_size).then_some(size..old_size)));
     }
 
-    /// The kernel's pages have been read from these bytes, or written to them.
+    /// The kernel's pages have been read from these bytes.
     pub(crate) fn mark_fresh(&mut self, range: Range<u64>) {
         if !range.is_empty() {
-            self.stale.remove(range);
+            self.stale.remove(range.clone());
+            self.bypassed.get_or_insert_default().remove(range);
         }
+    }
+
+    /// This client has changed these bytes, and not through the pages.
+    pub(crate) fn bypass(&mut self, range: Range<u64>) {
+        if let Some(bypassed) = self.bypassed.as_mut().filter(|_| !range.is_empty()) {
+            bypassed.insert(range);
+        }
+    }
+
+    /// The parts of a write-back that count.
+    pub(crate) fn parts(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        self.bypassed.as_ref().unwrap_or(&RangeSet::new()).gaps(range).collect()
     }
 
     pub(crate) fn is_stale(&self, range: &Range<u64>) -> bool {
@@ -106,5 +124,15 @@ mod tests {
         assert_eq!([0..40, 45..46, 50..100].map(|range| mapped.is_stale(&range)), [false, true, false]);
         mapped.mark_fresh(0..64);
         assert!(!mapped.is_stale(&(0..100)));
+    }
+
+    #[test]
+    fn a_write_back_leaves_a_write_out_until_its_page_is_filled_again() {
+        let (mut mapped, page) = (MappedFile::default(), 0..8);
+        mapped.mark_fresh(page.clone());
+        mapped.bypass(2..4);
+        assert_eq!(mapped.parts(&page), [0..2, 4..8]);
+        mapped.mark_fresh(page.clone());
+        assert_eq!(mapped.parts(&page), [page]);
     }
 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use deputy_proto::probe::{self, Bug};
-use deputy_proto::{Extents, Ino, Instant, LockOwner, Mode, OpenMode, ShardId};
+use deputy_proto::{Extents, Ino, Instant, LockOwner, OpenMode, ShardId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -43,7 +43,11 @@ pub(crate) struct Descriptor {
     pub(crate) ino: Ino,
     pub(crate) is_dir: bool,
     /// Whether it allows stores through a mapping.
-    may_store: bool,
+    pub(crate) may_store: bool,
+    /// Whether it allows mappings that only read.
+    only_loads: bool,
+    /// Another client had reserved the file when it was opened, and is not known to have let go.
+    pub(crate) is_barred: bool,
     /// Whether it was opened to run a program. Its mode says so only while that keeps writers out.
     runs: bool,
     /// It is a file's, and was open when the file lost changes or locks, or its mode was violated. That is final.
@@ -78,6 +82,13 @@ pub(crate) enum Closed {
     },
 }
 
+impl Descriptor {
+    fn new(ino: Ino) -> Descriptor {
+        let (is_dir, may_store, only_loads, is_barred, runs, has_lost) = Default::default();
+        Descriptor { ino, is_dir, may_store, only_loads, is_barred, runs, has_lost }
+    }
+}
+
 impl OpenFile {
     /// Of all its descriptors together.
     fn mode(&self) -> OpenMode {
@@ -92,11 +103,13 @@ impl OpenFile {
 
 impl Handles {
     pub(crate) fn open_file(&mut self, ino: Ino, mode: OpenMode) -> Handle {
-        let may_store = mode.maps == Some(Mode::Write);
-        let handle =
-            self.add(Descriptor { ino, is_dir: false, may_store, runs: mode.executes, has_lost: false });
+        let (may_store, runs) = (mode.reserves(), mode.executes);
+        let only_loads = !mode.writes && !runs;
+        let handle = self.add(Descriptor { may_store, only_loads, runs, ..Descriptor::new(ino) });
         let file = self.files.entry(ino).or_default();
-        file.modes.push((handle, mode));
+        // Nothing is reserved until a page is filled.
+        let maps = mode.maps.filter(|_| may_store && file.mode().reserves());
+        file.modes.push((handle, OpenMode { maps, ..mode }));
         if may_store {
             self.storing += 1;
             file.mapped.get_or_insert_default();
@@ -105,7 +118,21 @@ impl Handles {
     }
 
     pub(crate) fn open_dir(&mut self, ino: Ino) -> Handle {
-        self.add(Descriptor { ino, is_dir: true, may_store: false, runs: false, has_lost: false })
+        self.add(Descriptor { is_dir: true, ..Descriptor::new(ino) })
+    }
+
+    pub(crate) fn is_reserved(&self, ino: Ino) -> bool {
+        self.files.get(&ino).is_some_and(|file| file.mode().reserves())
+    }
+
+    /// Its pages can take stores from now on, and until no descriptor is left that allows those. Takes the right to write.
+    pub(crate) fn reserve(&mut self, ino: Ino) {
+        let modes = self.files.get_mut(&ino).into_iter().flat_map(|file| &mut file.modes);
+        modes.filter(|(it, _)| self.descriptors[it].may_store).for_each(|(_, it)| *it = OpenMode::MAP_WRITE);
+    }
+
+    pub(crate) fn set_barred(&mut self, handle: Handle, is_barred: bool) {
+        self.descriptors.entry(handle).and_modify(|it| it.is_barred = is_barred);
     }
 
     fn add(&mut self, descriptor: Descriptor) -> Handle {
@@ -147,6 +174,21 @@ impl Handles {
     /// Whether it is open for anything but to be run. A program must keep the bytes that it began with.
     pub(crate) fn needs_fresh_pages(&self, ino: Ino) -> bool {
         self.files.get(&ino).is_some_and(|file| file.modes.iter().any(|(it, _)| !self.descriptors[it].runs))
+    }
+
+    /// Whether it does so even under a lease. Nobody changes a reserved file, but a reader's pages may outlast the reservation.
+    pub(crate) fn needs_right_for_pages(&self, ino: Ino) -> bool {
+        match self.files.get(&ino).filter(|file| file.mode().reserves()) {
+            Some(file) => file.modes.iter().any(|(it, _)| self.descriptors[it].only_loads),
+            None => self.needs_fresh_pages(ino),
+        }
+    }
+
+    /// Whether any of its descriptors allows stores through a mapping.
+    pub(crate) fn may_have_stores_in(&self, ino: Ino) -> bool {
+        self.files
+            .get(&ino)
+            .is_some_and(|file| file.modes.iter().any(|(it, _)| self.descriptors[it].may_store))
     }
 
     pub(crate) fn open_files(&self) -> impl Iterator<Item = Ino> {
@@ -355,7 +397,7 @@ fn through_any(owner: LockOwner) -> RangeInclusive<(LockOwner, Handle)> {
 
 #[cfg(test)]
 mod tests {
-    use deputy_proto::{Lock, LockFamily};
+    use deputy_proto::{Lock, LockFamily, Mode};
 
     use super::*;
     use crate::fixtures::*;
@@ -374,6 +416,22 @@ mod tests {
         assert_eq!(handles.take_locks_of(reader, true), [(OWNER, 0..=u64::MAX)]);
         assert_eq!(handles.close(reader), Some((FILE, Closed::Last { was_pinned: true })));
         assert!(!handles.is_open(FILE));
+    }
+
+    #[test]
+    fn a_reservation_begins_with_a_page_and_ends_with_the_last_descriptor_that_can_store() {
+        let mut handles = Handles::default();
+        let first = handles.open_file(FILE, OpenMode::MAP_WRITE);
+        assert_eq!((handles.pin(FILE), handles.needs_right_for_pages(FILE)), (Some(OpenMode::WRITE), true));
+        handles.reserve(FILE);
+        assert_eq!(
+            (handles.pin(FILE), handles.needs_right_for_pages(FILE)),
+            (Some(OpenMode::MAP_WRITE), false)
+        );
+        let [second, _] = [OpenMode::MAP_WRITE, OpenMode::MAP_READ].map(|it| handles.open_file(FILE, it));
+        assert!(handles.needs_right_for_pages(FILE));
+        assert_eq!(handles.close(first), Some((FILE, Closed::Shared { new_pin: None })));
+        assert_eq!(handles.close(second), Some((FILE, Closed::Shared { new_pin: Some(OpenMode::READ) })));
     }
 
     #[test]

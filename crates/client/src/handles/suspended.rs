@@ -12,7 +12,7 @@ use crate::api::Handle;
 pub(super) struct Suspended(BTreeMap<Handle, OpenMode>);
 
 impl Suspended {
-    /// Takes out the modes that run or map the file, and don't write it. `None` if there are none.
+    /// Takes out the modes that run the file. `None` if there are none.
     pub(super) fn take(modes: &mut [(Handle, OpenMode)]) -> Option<Suspended> {
         let affected = modes.iter_mut().filter(|(_, mode)| !mode.writes && *mode != OpenMode::READ);
         let taken = BTreeMap::from_iter(affected.map(|(handle, mode)| (*handle, std::mem::take(mode))));
@@ -20,8 +20,6 @@ impl Suspended {
     }
 
     /// Puts back the modes that nobody has violated, and returns the descriptors of the others.
-    ///
-    /// Another client's writes violate only a running program. A mapping has never kept those out.
     pub(super) fn resume(
         self,
         modes: &mut [(Handle, OpenMode)],
@@ -32,7 +30,7 @@ impl Suspended {
         let mut violated = Vec::new();
         for (handle, mode) in modes {
             match self.0.get(handle) {
-                Some(&was) if was.conflicts_with(elsewhere) || was.executes && is_rewritten => {
+                Some(&was) if was.conflicts_with(elsewhere) || is_rewritten => {
                     probe::reached("failed a descriptor whose mode was violated during a silence");
                     violated.push(*handle);
                 }

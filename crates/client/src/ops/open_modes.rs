@@ -62,20 +62,35 @@ fn confirmations(at: &Attempt<'_>, ino: Ino) -> usize {
     at.call.answers_about(ino).filter(|it| matches!(it, Answer::OpenElsewhere(_))).count()
 }
 
-/// Makes sure of that right too. Returns `mode`, without its mappings if those would conflict.
+/// Makes sure of that right too. Returns `mode`, without its mappings if it only reads what another client has reserved.
 pub(super) fn ensure_open_mode(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -> OpResult<OpenMode> {
-    let elsewhere = ensure_right_to_open(at, ino, mode)?.open_elsewhere();
+    // To be refused takes no right. On a busy file each would be gone again by the time that the answer comes.
+    let mode_in = |answer: &Answer| if let Answer::OpenElsewhere(mode) = *answer { Some(mode) } else { None };
+    let confirmed = at.call.answers_about(ino).filter_map(mode_in).last();
+    let confirmed =
+        confirmed.filter(|_| at.wb.sessions.queries().find_open_modes(at.call.ticket()).is_none());
+    let elsewhere = match confirmed
+        .filter(|&it| mode.is_text_busy(it) && at.wb.cache.get(ino).is_none_or(|it| !it.holds(Mode::Write)))
+    {
+        Some(confirmed) if !probe::planted(Bug::IgnoreOpenModes) => {
+            at.call.also_wake_on(Wait::Inode(ino));
+            confirmed
+        }
+        _ => ensure_right_to_open(at, ino, mode)?.open_elsewhere(),
+    };
     if !mode.conflicts_with(elsewhere) || probe::planted(Bug::IgnoreOpenModes) {
         return Ok(mode);
     }
     let grace_ends = at.call.began() + CLOSE_GRACE;
     match (confirmations(at, ino), mode.is_text_busy(elsewhere)) {
         (1.., false) => {
-            probe::reached("refused a mapping");
+            probe::reached("opened a file that another client had reserved");
             Ok(OpenMode { maps: None, ..mode })
         }
         (2.., true) => {
-            probe::reached("refused to write a running program, or to run one being written");
+            probe::reached(
+                "refused to write a running program or a reserved file, or to run one being written",
+            );
             Err(FsError::TextBusy.into())
         }
         (1, true) if at.now() < grace_ends => Err(Wait::Time(grace_ends).into()),

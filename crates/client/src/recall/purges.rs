@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deputy_proto::{Ino, Instant, Mode, ShardId};
+use deputy_proto::{Ino, Instant, ShardId};
 
 use crate::api::{Event, Purge};
 use crate::cache::Node;
@@ -34,15 +34,14 @@ impl Purges {
     /// of what is left gets nobody evicted.
     pub(super) fn ensure(&mut self, wb: &mut Writeback<'_>, shard: ShardId, ino: Ino) -> Instant {
         let now = wb.rt.now();
-        let may_write = wb.cache[ino].holds(Mode::Write);
         let wait = MAX_WAIT.min(wb.sessions[shard].lease_expires_at().since(now) / 2);
-        self.begin(wb.rt, ino, may_write, now + wait)
+        self.begin(wb.rt, ino, now + wait)
     }
 
-    fn begin(&mut self, rt: &mut Runtime, ino: Ino, may_write: bool, until: Instant) -> Instant {
+    fn begin(&mut self, rt: &mut Runtime, ino: Ino, until: Instant) -> Instant {
         let new = || {
             self.last += 1;
-            rt.emit(Event::Purge(Purge { ino, number: self.last, may_write }));
+            rt.emit(Event::Purge(Purge { ino, number: self.last }));
             (self.last, until)
         };
         let (_, end) = self.open.entry(ino).or_insert_with(new);
@@ -59,8 +58,12 @@ impl Purges {
         // After an eviction, the pages of a removed file may be all that is left of it.
         let may_change = |node: &Node| node.attr().nlink > 0 || node.open_elsewhere().writes;
         for ino in wb.handles.open_files() {
-            if wb.handles.needs_fresh_pages(ino) && wb.cache.get_from(shard, ino).is_some_and(may_change) {
-                self.begin(wb.rt, ino, false, until);
+            // A file that was reserved has kept its pages without a right.
+            let has_kept_pages = || ino.origin() == shard && wb.handles.may_have_stores_in(ino);
+            if wb.handles.needs_fresh_pages(ino)
+                && wb.cache.get_from(shard, ino).map_or_else(has_kept_pages, may_change)
+            {
+                self.begin(wb.rt, ino, until);
             }
         }
     }

@@ -55,7 +55,7 @@ fn with_an_open_file() -> Rig {
     rig
 }
 
-const PURGE: Purge = Purge { ino: FILE, number: 1, may_write: false };
+const PURGE: Purge = Purge { ino: FILE, number: 1 };
 
 /// The lease ends after 60 s.
 #[test]

@@ -1,5 +1,6 @@
 //! Making a change in the cache and recording it in the open batch. The caller holds every right that it takes.
 
+use std::iter::once;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -95,15 +96,27 @@ impl Writeback<'_> {
         self.put(call, ino, offset, data)
     }
 
+    /// Writes each part at its offset, all in one batch.
+    pub(crate) fn write_parts(&mut self, call: CallId, ino: Ino, parts: &[(u64, Bytes)]) {
+        let shard = self.cache[ino].home();
+        if self.stream(shard).is_batch_ripe(self.rt.now()) {
+            self.flush(shard);
+        }
+        let written = parts.iter().map(|(offset, data)| *offset..offset + data.len() as u64);
+        self.record_edit(call, ino, written, |node, time| {
+            parts.iter().for_each(|(offset, data)| node.write(*offset, data.clone(), time))
+        })
+    }
+
     fn put(&mut self, call: CallId, ino: Ino, offset: u64, data: Bytes) {
         let written = offset..offset + data.len() as u64;
-        self.record_edit(call, ino, written, |node, time| node.write(offset, data, time))
+        self.record_edit(call, ino, once(written), |node, time| node.write(offset, data, time))
     }
 
     /// Changes a node's attributes or contents with `edit`, which writes no bytes.
     #[inline]
     pub(crate) fn modify(&mut self, call: CallId, ino: Ino, edit: impl FnOnce(&mut Node, Timestamp)) {
-        self.record_edit(call, ino, 0..0, edit)
+        self.record_edit(call, ino, once(0..0), edit)
     }
 
     #[inline]
@@ -111,15 +124,17 @@ impl Writeback<'_> {
         &mut self,
         call: CallId,
         ino: Ino,
-        written: Range<u64>,
+        written: impl Iterator<Item = Range<u64>>,
         edit: impl FnOnce(&mut Node, Timestamp),
     ) {
         let node = self.cache.node_mut(ino);
         edit(node, self.rt.wall_time());
         let shard = node.home();
         let stream = self.sessions[shard].append(self.rt);
-        let modification = node.note_modified(ino, stream.open_seq(), written, self.rt.now());
-        stream.open_batch().note_modified(modification);
+        for range in written {
+            let modification = node.note_modified(ino, stream.open_seq(), range, self.rt.now());
+            stream.open_batch().note_modified(modification);
+        }
         if let Some(within) = node.within().filter(|_| node.is_remote()) {
             self.sessions.note_remote_change(self.rt, shard, within);
         }

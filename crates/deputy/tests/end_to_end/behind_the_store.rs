@@ -27,6 +27,13 @@ fn sleeps_in(thread: Pid, words: &[&str]) -> bool {
     words.iter().any(|word| place.contains(word))
 }
 
+/// It loads from a mapping of `path`. A `read` would keep no page locked.
+fn start_loader(path: &Path) -> std::process::Child {
+    let script =
+        "import mmap, sys; file = open(sys.argv[1]); mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)[0]";
+    Command::new("python3").args(["-c", script]).arg(path).spawn().unwrap()
+}
+
 /// A copy of each descriptor that the process has of `/dev/fuse`.
 fn devices_of(pid: i32) -> Vec<OwnedFd> {
     let process = pidfd_open(Pid::from_raw(pid).unwrap(), PidfdFlags::empty()).unwrap();
@@ -47,7 +54,7 @@ fn a_mount_that_is_killed_while_it_drops_a_page_that_is_being_read_lets_its_prog
     let start = |program| Command::new(program).arg(here.join("f")).stdout(Stdio::null()).spawn().unwrap();
     let waits_for_a_page = |pid| ["folio", "page"].iter().any(|word| is_waiting(pid, word));
     without_store(&cluster, || {
-        let reader = start("cat");
+        let reader = start_loader(&here.join("f"));
         eventually("the read waits", || cluster.metric(Mount(0), "deputy_mount_store_retries_total") > 0.0);
         // At a new size or mtime, the next lookup would wait for the page by itself.
         bash(&there, "chmod 600 f");
@@ -67,7 +74,7 @@ fn a_mount_that_is_killed_while_it_drops_a_page_that_is_being_read_lets_its_prog
 fn a_page_fault_that_waits_for_the_store_holds_up_no_directory() {
     let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|k| cluster.mount(k));
-    bash(&there, "mkdir lib; echo old > lib/saved; head -c 1M /dev/urandom > program; sync -f .");
+    bash(&there, "mkdir lib; echo old > lib/saved; head -c 100K /dev/urandom > program; sync -f .");
     // Rights to cache come only once the writer has been idle.
     for _ in 0..2 {
         thread::sleep(Duration::from_secs(3));
@@ -154,14 +161,14 @@ fn a_user_who_may_not_search_a_directory_waits_for_no_name_in_it() {
     assert_eq!(answers, [Ok(Err(Errno::ACCESS)); 2]);
 }
 
-/// Whether a `stat` of `f` ends within `patience`, after a `cat` of it has begun to wait for the store, and `change` has run on that mount.
+/// Whether a `stat` of `f` ends within `patience`, after a fault on it has begun to wait for the store, and `change` has run on that mount.
 fn stat_passes_a_read(kills_reader: bool, (mount, change): (u32, &str), patience: Duration) -> bool {
     let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 {NO_TIMEOUTS}"));
-    bash(&cluster.mount(1), "head -c 1M /dev/urandom > f; sync -f .");
+    bash(&cluster.mount(1), "head -c 100K /dev/urandom > f; sync -f .");
     let (path, (answer, answered)) = (cluster.mount(0).join("f"), channel());
     thread::scope(|scope| {
         let (mut reader, was_in_time) = without_store(&cluster, || {
-            let mut reader = Command::new("cat").arg(&path).stdout(Stdio::null()).spawn().unwrap();
+            let mut reader = start_loader(&path);
             eventually("the read waits", || {
                 cluster.metric(Mount(0), "deputy_mount_store_retries_total") > 0.0
             });
@@ -188,7 +195,7 @@ fn the_read_ahead_of_a_program_that_has_gone_holds_up_no_stat() {
 
 #[test]
 #[should_panic(expected = "known issue: a stat waits behind a read")]
-fn nor_does_a_read_that_a_program_waits_for() {
+fn a_page_that_a_program_waits_for_holds_up_no_stat() {
     let was_in_time = stat_passes_a_read(false, (1, "chmod 600 f"), Duration::from_secs(15));
     assert!(was_in_time, "known issue: a stat waits behind a read");
 }

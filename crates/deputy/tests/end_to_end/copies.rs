@@ -90,7 +90,8 @@ fn a_mapping_and_sendfile_show_what_another_mount_has_written() {
 fn so_they_do_while_other_threads_read_and_write_an_earlier_page() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     fs::write(cluster.mount(1).join("f"), [0; 2 * PAGE]).unwrap();
-    let file = open_both_ways(&cluster.mount(0).join("f"));
+    let (own_writer, file) =
+        (open_both_ways(&cluster.mount(0).join("f")), File::open(cluster.mount(0).join("f")).unwrap());
     let writer = File::options().write(true).open(cluster.mount(1).join("f")).unwrap();
     let (mapping, stop) = (Mapping::new(&file, ProtFlags::READ).unwrap(), AtomicBool::new(false));
     let busily = |work: &dyn Fn()| {
@@ -104,7 +105,7 @@ fn so_they_do_while_other_threads_read_and_write_an_earlier_page() {
             let own = Mapping::new(&file, ProtFlags::READ).unwrap();
             busily(&|| _ = own.load(0));
         });
-        scope.spawn(|| busily(&|| file.write_all_at(b"x", 1).unwrap()));
+        scope.spawn(|| busily(&|| own_writer.write_all_at(b"x", 1).unwrap()));
         let stale = (1..=250).find(|&round| {
             writer.write_all_at(&[round], PAGE as u64).is_err() || mapping.load(PAGE) != round
         });
@@ -122,11 +123,13 @@ fn so_they_do_behind_a_page_with_stores_that_must_wait() {
     fs::write(&there, [b'.'; 2 * PAGE]).unwrap();
     let (writer, file) = (File::options().write(true).open(&there).unwrap(), open_both_ways(&here));
     let mapping = Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap();
-    assert_eq!(mapping.load(PAGE), b'.');
+    // Pages that are filled through a reader reserve nothing.
+    let view = Mapping::new(&File::open(&here).unwrap(), ProtFlags::READ).unwrap();
+    assert_eq!([view.load(0), view.load(PAGE)], [b'.'; 2]);
     mapping.store(0, b's');
     fs::read(&there).unwrap();
     writer.write_all_at(b"w", PAGE as u64).unwrap();
-    assert_eq!((mapping.load(PAGE), mapping.load(0), mapping.sync()), (b'w', b's', Ok(())));
+    assert_eq!((view.load(PAGE), mapping.load(0), mapping.sync()), (b'w', b's', Ok(())));
 }
 
 #[test]

@@ -103,25 +103,68 @@ fn await_closes(cluster: &TestCluster, mount: u32) {
     syncfs(&cluster.mount(mount)).unwrap();
 }
 
+fn errno_of<T>(outcome: std::io::Result<T>) -> Option<Errno> {
+    outcome.err().and_then(|error| Errno::from_io_error(&error))
+}
+
 #[test]
-fn a_file_that_one_mount_can_store_into_is_mapped_by_no_other() {
+fn a_file_that_one_mount_has_mapped_for_stores_can_be_read_but_not_changed_by_another() {
     let cluster = TestCluster::up("--mounts 2");
     let [here, there] = shared_file(&cluster);
-    let map = |file: &File, access| Mapping::new(file, access).map(drop);
+    let (first, early) = (open_both_ways(&here), open_both_ways(&there));
+    early.write_all_at(b"e", 1).unwrap();
+    let mapping = Mapping::new(&first, ProtFlags::READ | ProtFlags::WRITE).unwrap();
+    assert_eq!(mapping.load(1), b'e');
 
-    let first = open_both_ways(&here);
-    assert_eq!(map(&open_both_ways(&there), ProtFlags::WRITE), Err(Errno::NODEV));
-    assert_eq!(map(&File::open(&there).unwrap(), ProtFlags::READ), Err(Errno::NODEV));
-    assert_eq!(map(&open_both_ways(&here), ProtFlags::WRITE), Ok(()));
-    drop(first);
-    await_closes(&cluster, 0);
+    let refusals = [
+        errno_of(early.write_at(b"x", 0)),
+        errno_of(early.set_len(1)),
+        errno_of(File::options().append(true).open(&there)),
+        rustix::fs::fallocate(&early, rustix::fs::FallocateFlags::empty(), 0, 1 << 20).err(),
+    ];
+    assert_eq!(refusals, [Some(Errno::TXTBSY); 4]);
+    let reader = File::open(&there).unwrap();
+    let lock = || rustix::fs::fcntl_lock(&reader, rustix::fs::FlockOperation::NonBlockingLockShared);
+    assert_eq!(lock(), Err(Errno::NOLCK));
+    let view = Mapping::new(&reader, ProtFlags::READ).unwrap();
+    for round in 1..=5 {
+        mapping.store(0, round);
+        mapping.sync().unwrap();
+        assert_eq!([view.load(0), fs::read(&there).unwrap()[0]], [round; 2]);
+    }
 
-    let readers = [&here, &there].map(|path| File::open(path).unwrap());
-    assert_eq!(readers.each_ref().map(|file| map(file, ProtFlags::READ)), [Ok(()); 2]);
-    assert_eq!(map(&open_both_ways(&there), ProtFlags::WRITE), Err(Errno::NODEV));
-    drop(readers);
+    drop((mapping, first));
     await_closes(&cluster, 0);
-    assert_eq!(map(&open_both_ways(&there), ProtFlags::WRITE), Ok(()));
+    early.write_all_at(b"x", 0).unwrap();
+    assert_eq!((lock(), view.load(0)), (Ok(()), b'x'));
+}
+
+#[test]
+fn a_mapping_that_only_reads_follows_a_writer_that_has_yet_to_close_its_file() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_file(&cluster);
+    let writer = open_both_ways(&here);
+    let views =
+        [&here, &there].map(|path| Mapping::new(&File::open(path).unwrap(), ProtFlags::READ).unwrap());
+    for round in 1..=20 {
+        writer.write_all_at(&[round], 5000).unwrap();
+        assert_eq!(views.each_ref().map(|view| view.load(5000)), [round; 2]);
+    }
+}
+
+/// The reader's page is older than the reservation's end, and its mount has had no right on the file since the `chmod`.
+#[test]
+fn a_mapping_that_only_reads_shows_a_write_that_follows_the_end_of_a_reservation() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_file(&cluster);
+    let view = Mapping::new(&File::open(&here).unwrap(), ProtFlags::READ).unwrap();
+    let mapping = Mapping::new(&open_both_ways(&here), ProtFlags::READ).unwrap();
+    assert_eq!([mapping.load(0), view.load(0)], [0; 2]);
+    fs::set_permissions(&there, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
+    drop(mapping);
+    await_closes(&cluster, 0);
+    File::options().write(true).open(&there).unwrap().write_all(b"x").unwrap();
+    assert_eq!(view.load(0), b'x');
 }
 
 #[test]
@@ -151,35 +194,33 @@ fn a_stale_mapped_page_does_not_undo_another_mounts_write() {
         let file = open_both_ways(&here);
         (Mapping::new(&file, ProtFlags::READ | ProtFlags::WRITE).unwrap(), file)
     };
-    let (mut mapping, mut file) = map();
     let writer = File::options().write(true).open(&there).unwrap();
     let mut saved = 0;
     for round in 1..=20 {
+        let view = Mapping::new(&File::open(&here).unwrap(), ProtFlags::READ).unwrap();
+        let (mapping, file) = map();
         // Only with the right to write can the page be written back ahead of the other mount's write.
         if round % 2 == 0 {
             file.write_all_at(&[0], 100).unwrap();
         }
+        // A page that is filled through a reader reserves nothing.
+        let before = view.load(100);
         mapping.store(0, round);
-        writer.write_all_at(&[round], 100).unwrap();
+        let written = writer.write_all_at(&[round], 100);
         // If the store is lost, the mapping gives SIGBUS from now on.
         let synced = mapping.sync();
         let bytes = fs::read(&there).unwrap();
-        assert_eq!(bytes[100], round);
+        match errno_of(written) {
+            None => assert_eq!(bytes[100], round),
+            refusal => assert_eq!((refusal, bytes[100], synced), (Some(Errno::TXTBSY), before, Ok(()))),
+        }
         assert!(synced == Err(Errno::IO) || synced.is_ok() && bytes[0] == round, "{synced:?}");
         saved += u32::from(synced.is_ok());
+        drop((view, mapping, file));
         if synced.is_err() {
-            drop((mapping, file));
             assert!(accept_loss(&cluster.mount(0)).contains("stores through a mapping"));
-            (mapping, file) = map();
         }
-
-        // A write to one page is no harm to another.
-        assert_eq!(mapping.load(100), round);
-        writer.write_all_at(&[round], PAGE as u64).unwrap();
-        mapping.store(2, round);
-        mapping.sync().unwrap();
-        let bytes = fs::read(&there).unwrap();
-        assert_eq!([bytes[2], bytes[100], bytes[PAGE]], [round; 3]);
+        await_closes(&cluster, 0);
     }
     assert_ne!(saved, 0);
 }
@@ -193,13 +234,13 @@ fn an_evicted_mounts_stores_fail_once_another_has_mapped_the_file() {
     evicted.store(0, 1);
     evicted.sync().unwrap();
 
+    evicted.store(1, 2);
     cluster.pause(&[Node::Mount(0)]);
     let successor = Mapping::new(&open_both_ways(&there), ProtFlags::WRITE).unwrap();
+    successor.store(2, 3);
     cluster.resume(&[Node::Mount(0)]);
     eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
-    evicted.store(1, 2);
     assert_eq!(evicted.sync(), Err(Errno::IO));
-    successor.store(2, 3);
     successor.sync().unwrap();
     assert_eq!(fs::read(&there).unwrap()[..3], [1, 0, 3]);
 }
@@ -331,19 +372,20 @@ fn a_paused_mount_that_only_read_what_another_writes_keeps_its_work_and_its_open
 }
 
 #[test]
-fn a_descriptor_that_could_map_a_file_fails_if_another_mount_began_to_store_into_it_during_a_pause() {
+fn a_reader_sees_what_another_mount_began_to_store_during_a_pause() {
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     bash(cluster.layout.root(), "echo cached > mnt1/f; sync -f mnt1; sleep 2");
     let [here, there] = [0, 1].map(|mount| cluster.mount(mount).join("f"));
     let reader = File::open(&here).unwrap();
-    reader.read_exact_at(&mut [0; 6], 0).unwrap();
-    cluster.pause(&[Node::Mount(0)]);
-    let _storing = File::options().read(true).write(true).open(there).unwrap();
+    let view = Mapping::new(&reader, ProtFlags::READ).unwrap();
+    view.pause_with_first_page(&cluster);
+    let storing = Mapping::new(&open_both_ways(&there), ProtFlags::WRITE).unwrap();
+    storing.store(0, b'C');
+    storing.sync().unwrap();
     cluster.resume(&[Node::Mount(0)]);
 
-    assert_eq!(fs::read(&here).unwrap(), b"cached\n");
-    let error = reader.read_exact_at(&mut [0; 6], 0).unwrap_err();
-    assert_eq!(Errno::from_io_error(&error), Some(Errno::IO));
+    assert_eq!(read_to_string(&reader).unwrap(), "Cached\n");
+    assert_eq!(view.load(0), b'C');
     syncfs(&cluster.mount(0)).unwrap();
 }
 

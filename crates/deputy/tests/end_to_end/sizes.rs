@@ -228,7 +228,9 @@ fn a_write_after_another_mounts_cut_is_not_zeroed_beside_a_reader() {
         let [here, there] = [0, 1].map(|k| cluster.mount(k).join(round.to_string()));
         std::fs::write(&here, [b'a'; 1000]).unwrap();
         let file = File::options().read(true).write(true).open(&here).unwrap();
-        let mapping = || crate::open_files::Mapping::new(&file, rustix::mm::ProtFlags::READ).unwrap();
+        // A mapping of the writer's descriptor would keep the cut out.
+        let reader = File::open(&here).unwrap();
+        let mapping = || crate::open_files::Mapping::new(&reader, rustix::mm::ProtFlags::READ).unwrap();
         let load = |_| {
             let mapping = mapping();
             (0..100_000).for_each(|_| _ = mapping.load(0));
@@ -250,8 +252,10 @@ fn a_store_into_room_that_is_allocated_after_another_mounts_cut_is_saved() {
         let file = File::create_new(&here).unwrap();
         file.write_all_at(&[b'a'; 1000], 0).unwrap();
         let map = || Mapping::new(&file, rustix::mm::ProtFlags::READ | rustix::mm::ProtFlags::WRITE).unwrap();
+        // A mapping of the writer's descriptor would keep the cut out.
+        let reader = File::open(&here).unwrap();
         let load = |_| {
-            let mapping = map();
+            let mapping = Mapping::new(&reader, rustix::mm::ProtFlags::READ).unwrap();
             (0..100_000).for_each(|_| _ = mapping.load(0));
         };
         under_load(1, load, || {

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use rustix::mm::ProtFlags;
 
 use crate::coherence::shared_directory;
-use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, eventually, fsync, list, syncfs};
+use crate::harness::{Cover, NO_TIMEOUTS, TestCluster, bash, fsync, list, syncfs};
 use crate::locks::{at_end, grown_elsewhere};
 use crate::loss::{assert_lost, cluster_with, lose};
 use crate::open_files::Mapping;
@@ -103,7 +103,6 @@ fn the_offset_after_an_append_is_where_that_ended() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: split append")]
 fn a_hidden_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
     let cluster = TestCluster::up_with_hidden_calls(&format!("--mounts 3 {NO_TIMEOUTS}"));
     let [here, there] = shared_directory(&cluster).map(|dir| dir.join("log"));
@@ -117,11 +116,12 @@ fn a_hidden_append_is_whole_on_a_descriptor_that_got_the_flag_later() {
     cluster.pause(&[Node::Mount(2)]);
     thread::scope(|scope| {
         scope.spawn(|| assert_eq!(log.write_vectored(&parts).unwrap(), 4096));
-        eventually("the first page is written", || fs::metadata(&there).unwrap().len() == 4096);
+        // The test holds however far it gets.
+        thread::sleep(std::time::Duration::from_millis(500));
         File::options().append(true).open(&there).unwrap().write_all(b"B;").unwrap();
         cluster.resume(&[Node::Mount(2)]);
     });
-    assert!(!fs::read(&there).unwrap().ends_with(b"aB;\0\0"), "known issue: split append");
+    assert_eq!(fs::read(&there).unwrap(), [&b"0;B;"[..], &start, &[0; 2]].concat());
 }
 
 #[test]

@@ -120,9 +120,15 @@ def append(file, data):
     count = os.write(file, data)
     expected.extend(data[:count])
     return count
+def append_as_rival(data):
+    global log
+    # Its mappings have reserved the file.
+    os.close(log)
+    append(rival, data)
+    log = opened()
 random.seed(1)
 for _ in range(150):
-    if random.random() < .2: append(rival, b'rival')
+    if random.random() < .2: append_as_rival(b'rival')
     size = random.choice([1, 100, 4096, 5000, 13000, 128 << 10, 140000])
     assert append(log, random.choice([random.randbytes, bytes])(size)) == size
     if random.random() < .5:
@@ -139,7 +145,7 @@ check()
 source = mmap.mmap(-1, 3 * 4096)
 start = c.addressof(c.c_char.from_buffer(source))
 assert c.CDLL(None).mprotect(c.c_long(start + 8192), c.c_long(4096), 0) == 0
-append(rival, b'.' * (1 + -len(expected) % 4096))
+append_as_rival(b'.' * (1 + -len(expected) % 4096))
 expected.extend(bytes(c.CDLL(None).write(opened(), c.c_long(start), c.c_long(3 * 4096))))
 check()
 END"#;

@@ -1,9 +1,11 @@
-//! The replies that fuser can't make, since it takes an entry's node id to be its inode's number. An alias has another.
+//! The messages that fuser can't make. It takes an entry's node id to be its inode's number. An alias has another.
 
 use std::fs::File;
 use std::io::Write;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::num::NonZeroU64;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
+use deputy_kernel_cache::NodeId;
 use deputy_proto::Kind;
 use deputy_serve::{AttrReply, EntryReply};
 use fuser::{Errno, RequestId};
@@ -16,6 +18,9 @@ const NANOS_PER_SECOND: i64 = 1_000_000_000;
 const HEADER_BYTES: usize = 16;
 /// `struct fuse_entry_out`
 const ENTRY_BYTES: usize = 128;
+/// `struct fuse_notify_store_out`
+const STORE_BYTES: usize = 24;
+const NOTIFY_STORE: u32 = 4;
 
 /// The connection's device, for writing.
 pub(crate) struct Device(File);
@@ -40,6 +45,19 @@ impl Device {
         }
         // fuser tracks a request until it has answered it. The kernel refuses a second answer, which is no news.
         with_default(NoSubscriber::new(), || refuse(Errno::EIO));
+    }
+
+    /// `FUSE_NOTIFY_STORE` of the byte before `size`, from an address that can't be read. The kernel raises the file's size first,
+    /// then waits for that byte's page, and then fails. A byte that it could read might land on a later store through a mapping.
+    #[allow(unsafe_code)]
+    pub(crate) fn raise_size(&self, node: NodeId, size: NonZeroU64) {
+        let mut message = Message(Vec::new());
+        message.put(&[], &[(HEADER_BYTES + STORE_BYTES + 1) as u32, NOTIFY_STORE]);
+        message.put(&[0, node.0, size.get() - 1], &[1, 0]);
+        let parts = [(message.0.as_mut_ptr(), message.0.len()), (std::ptr::null_mut(), 1)]
+            .map(|(start, len)| libc::iovec { iov_base: start.cast(), iov_len: len });
+        // SAFETY: the kernel only reads the parts, and checks each address.
+        unsafe { libc::writev(self.0.as_raw_fd(), parts.as_ptr(), 2) };
     }
 }
 

@@ -99,25 +99,6 @@ impl OwnCalls {
         self.with_pages(top, node, flags, File::sync_all)
     }
 
-    /// Starts the write-back of the page at `offset`. That takes its lock, but only if it is dirty. `begin` is called just before.
-    #[allow(unsafe_code)]
-    pub(crate) fn start_write_back(
-        &self,
-        top: OwnedFd,
-        node: NodeId,
-        offset: u64,
-        begin: impl FnOnce(),
-    ) -> io::Result<()> {
-        // Whoever has a lease on the file may be waiting for this.
-        self.with_pages(top, node, libc::O_NONBLOCK, |file| {
-            begin();
-            let (file, offset) = (file.as_raw_fd(), offset.cast_signed());
-            // SAFETY: it takes no pointer.
-            let result = unsafe { libc::sync_file_range(file, offset, 1, libc::SYNC_FILE_RANGE_WRITE) };
-            if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
-        })
-    }
-
     fn with_pages(
         &self,
         top: OwnedFd,

@@ -1,11 +1,13 @@
 //! The real clock, client and kernel behind a [`Server`].
 
 use std::io;
+use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -22,13 +24,11 @@ use futures_timer::Delay;
 use futures_util::future::{Either, select};
 use rustc_hash::FxHashSet;
 
-use super::gaps::Gaps;
 use super::mappable::MappableFiles;
 use super::overdue::Overdue;
 use super::peeks::Peeks;
 use super::read_ahead::ReadAhead;
 use super::reader::Reader;
-use super::readers::Readers;
 use super::system_call::{Batch, Flock, Vector, append_flag, is_ftruncate, paths_to_change};
 use super::tasks::{Pool, run};
 use crate::kernel::{Device, Errand, OwnCalls};
@@ -41,14 +41,7 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
 const PATIENCE_WITH_MEMORY: Duration = Duration::from_secs(2);
 /// The same for a batch of `io_submit`, whose write may be refused if that can't be read.
 const PATIENCE_WITH_BATCH: Duration = Duration::from_secs(10);
-/// A private mount waits for any `syncfs`, which may be waiting for the page that it is wanted for.
-const PATIENCE_WITH_SYNCFS: Duration = Duration::from_secs(1);
-const PAGE_INTERVAL: Duration = Duration::from_millis(2);
-/// A thread waits for a page's lock once it has been seen to this many times in a row.
-const PAGE_LOOKS: u32 = 5;
-/// The first Linux that is known to keep a dirty page after a write to it has failed.
-const KEEPS_DIRTY_PAGES: [u32; 2] = [7, 3];
-/// The first that is known to detach no mount when a revalidation races a rename or a `chmod`.
+/// The first Linux that is known to detach no mount when a revalidation races a rename or a `chmod`.
 const KEEPS_RACED_NAMES: [u32; 2] = [7, 3];
 /// The first whose `munmap` waits until its write-backs have been answered.
 const AWAITS_WRITE_BACKS: [u32; 2] = [6, 16];
@@ -61,18 +54,17 @@ pub(crate) struct Linux {
     pub(crate) placement: Placement,
     reader: OnceLock<Reader>,
     pub(super) mappable_files: MappableFiles,
-    pub(super) gaps: Gaps,
     pub(super) read_ahead: ReadAhead,
     allows_stores: bool,
+    /// It is set before the first request.
+    pub(super) caches_reads: AtomicBool,
     top_name: Option<Name>,
-    may_read_over_stores: bool,
     drops_names_at_once: bool,
     pub(super) writes_back_copies: bool,
     mount: &'static OnceLock<Mount>,
     pool: Arc<Pool>,
     peeks: Peeks,
     overdue: Overdue,
-    pub(super) readers: Readers,
     channel: OnceLock<Arc<Channel>>,
 }
 
@@ -97,11 +89,10 @@ impl Linux {
             driver,
             placement: Placement::new()?,
             mappable_files: MappableFiles::default(),
-            gaps: Gaps::default(),
             read_ahead: ReadAhead::default(),
             allows_stores,
+            caches_reads: AtomicBool::new(false),
             top_name: mountpoint.file_name().and_then(|name| Name::new(name.as_bytes())),
-            may_read_over_stores: kernel_version() < KEEPS_DIRTY_PAGES,
             drops_names_at_once: kernel_version() < KEEPS_RACED_NAMES,
             writes_back_copies: kernel_version() < AWAITS_WRITE_BACKS,
             reader: OnceLock::new(),
@@ -109,7 +100,6 @@ impl Linux {
             pool: Pool::start()?,
             peeks: Peeks::default(),
             overdue: Overdue::default(),
-            readers: Readers::default(),
             channel: OnceLock::new(),
         })
     }
@@ -152,7 +142,7 @@ impl Linux {
                     self.unblock(move |channel| channel.own_calls.await_pages(node, libc::O_NONBLOCK));
                 // A drop writes them back too, breaks no lease, and works wherever the mount is.
                 if leased.contains(&node.0) || opened.await.is_err() {
-                    self.drop_pages(node, 0..u64::MAX, Arc::default()).await;
+                    self.drop_pages(node, 0..u64::MAX).await;
                 }
             }
         });
@@ -162,18 +152,6 @@ impl Linux {
             }
         }
         Ok(())
-    }
-
-    /// The top of the mount, even if that has been moved or covered.
-    async fn top(&self) -> Option<OwnedFd> {
-        if let Ok(Some(top)) = self.unblock(|channel| Ok(channel.own_calls.top_in_place())).await {
-            return Some(top);
-        }
-        let private = self.unblock(|channel| channel.own_calls.private_top());
-        match select(pin!(private), Delay::new(PATIENCE_WITH_SYNCFS)).await {
-            Either::Left((top, _)) => top.ok(),
-            Either::Right(_) => None,
-        }
     }
 
     /// The kernel names it only once the thread has gone to sleep, as it is about to.
@@ -274,6 +252,10 @@ impl Kernel for Linux {
         self.allows_stores
     }
 
+    fn caches_reads(&self) -> bool {
+        self.caches_reads.load(Ordering::Relaxed)
+    }
+
     fn drops_names_at_once(&self) -> bool {
         self.drops_names_at_once
     }
@@ -291,39 +273,22 @@ impl Kernel for Linux {
         let _ = self.channel.wait().notifier.inval_inode(INodeNo(node.0), -1, 0);
     }
 
-    async fn drop_pages(&self, node: NodeId, range: Range<u64>, dropper: Arc<OnceLock<Tid>>) {
+    async fn drop_pages(&self, node: NodeId, range: Range<u64>) {
         // No length means all the rest.
         let len = i64::try_from(range.end).map_or(0, |end| end - range.start.cast_signed());
         let drop = move |channel: &Channel| {
-            dropper.get_or_init(this_thread);
             channel.notifier.inval_inode(INodeNo(node.0), range.start.cast_signed(), len)
         };
         // It fails only if the kernel has no such inode, or the connection has ended.
         let _ = self.unblock(drop).await;
     }
 
-    async fn reads_over_stores(&self, node: NodeId, offset: u64) -> bool {
-        // Only a write through a descriptor that can be mapped goes into the pages.
-        if !self.may_read_over_stores
-            || !self.gaps.has_one_since(self.mappable_files.since(node).unwrap_or(0))
-        {
-            return false;
-        }
-        let Some(top) = self.top().await else { return true };
-        let writer = Arc::<OnceLock<Tid>>::default();
-        let its_own = Arc::clone(&writer);
-        let begin = move || _ = its_own.set(this_thread());
-        let mut started =
-            pin!(self.unblock(move |channel| channel.own_calls.start_write_back(top, node, offset, begin)));
-        // Its thread goes on to other work, so a look counts only if the next turn finds it still at this.
-        let mut looks = 0;
-        while let Either::Right(_) = select(started.as_mut(), pin!(self.sleep(PAGE_INTERVAL))).await {
-            if looks == PAGE_LOOKS {
-                return true;
-            }
-            looks = if writer.get().is_some_and(|&it| Task::from(it).awaits_page()) { looks + 1 } else { 0 };
-        }
-        false
+    async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
+        let raise = move |channel: &Channel| {
+            channel.device.raise_size(node, size);
+            Ok(())
+        };
+        let _ = self.unblock(raise).await;
     }
 
     async fn own_stat(&self, node: NodeId) -> Result<Cached> {
@@ -390,15 +355,13 @@ impl Callers for Linux {
         self.overdue.read(&self.pool, || task.belonging(), PATIENCE_WITH_MEMORY, read).await
     }
 
-    async fn pieces(&self, thread: Tid, offset: u64, copied: Option<u64>) -> Pieces {
-        let Some(vector) = Vector::of(&self.system_call(thread).await, copied) else {
+    async fn pieces(&self, thread: Tid, offset: u64) -> Pieces {
+        let Some(vector) = Vector::of(&self.system_call(thread).await) else {
             return Pieces::NotSought;
         };
         let task = Task::from(thread);
         let read = move || vector.join(task, task.longest_file()?.saturating_sub(offset));
-        // The bytes may be in a mapping of the very page that this write has locked.
-        let patience = if copied.is_some() { PATIENCE_WITH_MEMORY } else { PATIENCE_WITH_BATCH };
-        let pieces = self.peeks.peek(&self.pool, thread, patience, read).await;
+        let pieces = self.peeks.peek(&self.pool, thread, PATIENCE_WITH_BATCH, read).await;
         pieces.flatten().unwrap_or(Pieces::Unreadable)
     }
 
@@ -414,8 +377,8 @@ impl Callers for Linux {
         Task::from(thread).state() == Some('D')
     }
 
-    fn awaits_write_back(&self, thread: Tid) -> bool {
-        Task::from(thread).awaits_write_back()
+    fn may_be_cutting(&self, thread: Tid) -> bool {
+        self.is_awake(thread) || Task::from(thread).is_cutting()
     }
 
     fn credentials(&self, thread: Tid, uid: u32) -> Credentials {
@@ -424,11 +387,6 @@ impl Callers for Linux {
 
     fn is_own(&self, thread: Tid) -> bool {
         self.own_calls().errand(thread) == Some(Errand::Inode)
-    }
-
-    async fn let_readers_pass(&self, node: NodeId) {
-        // One that waits for a page has none in hand, and may be waiting for us.
-        self.readers.let_pass(node, |thread| self.run_time(thread).filter(|_| self.is_awake(thread))).await
     }
 
     fn run_time(&self, thread: Tid) -> Option<Duration> {

@@ -20,23 +20,17 @@ struct State {
     files: FxHashMap<NodeId, Mappable>,
 }
 
+#[derive(Default)]
 struct Mappable {
     handles: usize,
-    since: u64,
 }
 
 impl MappableFiles {
-    pub(super) fn opened(
-        &self,
-        (request, thread): (u64, Task),
-        handle: Handle,
-        node: NodeId,
-        flags: OpenFlags,
-    ) {
+    pub(super) fn opened(&self, thread: Task, handle: Handle, node: NodeId, flags: OpenFlags) {
         if flags.0 & libc::O_ACCMODE == libc::O_RDWR {
             let mut state = self.0.lock();
             state.handles.insert(handle, (node, thread));
-            state.files.entry(node).or_insert(Mappable { handles: 0, since: request }).handles += 1;
+            state.files.entry(node).or_default().handles += 1;
         }
     }
 
@@ -50,11 +44,6 @@ impl MappableFiles {
                 file.remove();
             }
         }
-    }
-
-    /// The request since which `node` has been among them without a break.
-    pub(super) fn since(&self, node: NodeId) -> Option<u64> {
-        self.0.lock().files.get(&node).map(|file| file.since)
     }
 
     /// Of the files that have one handle. No other can have a lease.

@@ -1,7 +1,6 @@
 //! The shell around `deputy-serve`, which decides what each request is answered.
 
 mod dispatch;
-mod gaps;
 mod host;
 mod leaving;
 mod mappable;
@@ -9,7 +8,6 @@ mod overdue;
 mod peeks;
 mod read_ahead;
 mod reader;
-mod readers;
 mod replies;
 mod system_call;
 mod tasks;

@@ -189,13 +189,9 @@ impl Batch {
 }
 
 /// The pieces that a thread has given to `write`, `writev` or their like.
-pub(super) enum Vector {
-    /// Its address and length.
-    Piece([u64; 2]),
-    List {
-        address: u64,
-        len: u64,
-    },
+pub(super) struct Vector {
+    address: u64,
+    len: u64,
 }
 
 impl Vector {
@@ -204,33 +200,20 @@ impl Vector {
     /// The longest append that is promised to be whole.
     const MAX_BYTES: u64 = 128 << 10;
 
-    /// Only if the kernel may split it. That goes for any append of which it has `copied` a part into the page cache.
-    pub(super) fn of(call: &str, copied: Option<u64>) -> Option<Vector> {
-        let (number, address, len) = (number(call)?, argument(call, 1)?, argument(call, 2)?);
-        if [libc::SYS_write, libc::SYS_pwrite64].contains(&number) {
-            return (copied? < len && len <= Vector::MAX_BYTES).then_some(Vector::Piece([address, len]));
-        }
+    /// Only if the kernel may split it.
+    pub(super) fn of(call: &str) -> Option<Vector> {
+        let (number, address, len) =
+            (number(call)?, argument(call, 1)?, u64::from(argument(call, 2)? as u32));
         [libc::SYS_writev, libc::SYS_pwritev, libc::SYS_pwritev2].contains(&number).then_some(())?;
-        let len = u64::from(len as u32);
-        let may_be_split = match copied {
-            // Within the file, a write-back could undo a part that has yet to reach its page.
-            Some(_) => append_flag(call) != AppendFlag::Waived,
-            None => len > Vector::MAX_UNSPLIT_LEN,
-        };
-        (may_be_split && len <= libc::UIO_MAXIOV as u64).then_some(Vector::List { address, len })
+        (len > Vector::MAX_UNSPLIT_LEN && len <= libc::UIO_MAXIOV as u64).then_some(Vector { address, len })
     }
 
     /// The kernel writes no more than there is `room` for.
     pub(super) fn join(&self, caller: Task, room: u64) -> Option<Pieces> {
-        let pieces = match *self {
-            Vector::Piece(piece) => vec![piece],
-            Vector::List { address, len } => {
-                let mut list = vec![0; 16 * len as usize];
-                caller.read_as_itself(address, &mut list)?;
-                let words = Vec::from_iter(list.as_chunks().0.iter().copied().map(u64::from_ne_bytes));
-                words.as_chunks().0.to_vec()
-            }
-        };
+        let mut list = vec![0; 16 * self.len as usize];
+        caller.read_as_itself(self.address, &mut list)?;
+        let words = Vec::from_iter(list.as_chunks().0.iter().copied().map(u64::from_ne_bytes));
+        let pieces: Vec<[u64; 2]> = words.as_chunks().0.to_vec();
         if pieces.iter().fold(0, |sum: u64, &[_, len]| sum.saturating_add(len)) > Vector::MAX_BYTES {
             return Some(Pieces::NotSought);
         }

@@ -6,7 +6,7 @@ use deputy_proto::Space;
 
 use super::{Origin, Server};
 use crate::errno::{Errno, Result};
-use crate::host::Host;
+use crate::host::{Host, Job};
 use crate::reply::{AttrReply, Cacheable};
 
 /// What a typical file adds to the servers' tree.
@@ -65,6 +65,7 @@ impl<H: Host> Server<H> {
         }
         self.keep_if_fifo(origin, &stat).await?;
         if let Some(handle) = handle {
+            self.cached_reads.begin(stat.ino, handle, origin.request.thread);
             // The read may be served from cached pages, so this is the last chance to fail it.
             self.call(origin, op::Flush { handle }).await?;
         }
@@ -98,10 +99,15 @@ impl<H: Host> Server<H> {
             }
             stat
         } else {
+            self.await_cuts(origin, ino, set.size.unwrap_or(0)).await;
             // One that fails may have taken effect all the same.
             let stat = self.call(origin, op::SetAttr { ino, handle, set }).await;
+            if stat.is_err() && set.size.is_some() && self.inspect_cache(|cache| cache.may_have_pages(ino)) {
+                self.host.start(Job::DropPages(node));
+            }
             stat.inspect_err(|_| self.changed(origin, ino))?
         };
+        Box::pin(self.let_readers_pass(ino)).await;
         let say = |cache: &mut Reply<'_>| {
             let stat = cache.up_to_date(node, stat);
             cache.setattr(node, &stat);

@@ -65,10 +65,8 @@ impl<H: Host> Server<H> {
     pub(super) async fn settle(&self, round: Settle) {
         let node = round.node;
         if round.drops_pages {
-            self.host.drop_pages(node, 0..u64::MAX, Default::default()).await;
-            if round.sets_essentials {
-                self.host.let_readers_pass(node).await;
-            }
+            self.host.drop_pages(node, 0..u64::MAX).await;
+            self.let_readers_pass(self.ino(node)).await;
         }
         self.await_recipients(&round.overwriters).await;
         if round.sets_essentials && !self.stat_is_taken(node).await {

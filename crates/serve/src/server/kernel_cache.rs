@@ -16,7 +16,8 @@ impl<H: Host> Server<H> {
     pub async fn run(&self, job: Job) {
         match job {
             Job::Settle(round) => self.settle(round).await,
-            Job::DropPages(suspects, dropper) => self.drop_pages(suspects, dropper).await,
+            Job::BringSize(node, larger, _token) => self.bring_size_for_pages(node, larger).await,
+            Job::DropPages(node) => self.host.drop_pages(node, 0..u64::MAX).await,
             Job::Purge(purge) => self.purge(purge).await,
             Job::WatchRecipients => self.watch_recipients().await,
         }

@@ -1,188 +1,188 @@
-//! Changing a file that may be mapped, and writing its pages back: see [`Shields`](crate::shields::Shields).
+//! Filling pages and writing them back. Mappings use the page cache, and `read` and `write` go past it.
+//!
+//! A page that is filled or written back through an `O_RDWR` descriptor *reserves* the file: the client core then keeps other
+//! mounts from changing it. This mount's own changes drop the pages that they have passed, before they return.
+//!
+//! The kernel crops a page to the size that it has. And a thread that files another size *cuts* the pages to that, stores and
+//! all, with no lock and at any later time. So a page is filled only once the kernel has the true size, and no such cut is to come.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
-use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use deputy_client::{Handle, Position, op};
-use deputy_kernel_cache::{NodeId, Tid};
-use deputy_proto::Ino;
-use deputy_proto::probe::Defence;
-use futures_util::future::select;
+use deputy_client::{Piece, Position, op};
+use deputy_kernel_cache::{NodeId, Recipient, Tid};
+use deputy_proto::probe::{self, Defence};
+use deputy_proto::{Ino, Instant};
 
+use super::files::{WriteRequest, total_length};
 use super::{Origin, Server};
 use crate::errno::{Errno, Result};
 use crate::host::{Host, Job};
-use crate::shields::{Landing, Shields, Suspects, Work};
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(1);
-/// A drop is stuck once it has been found asleep this many times in a row, with nothing of ours to wait for.
-const LOOKS: u32 = 10;
-/// The same for pages that a write is not known ever to hold locked. A kernel that joined pages into larger units might.
-const MANY_LOOKS: u32 = 60_000;
+const LOOK_INTERVAL: Duration = Duration::from_micros(200);
+const LONGEST_INTERVAL: Duration = Duration::from_millis(5);
+/// Whoever has been asleep for so long may be waiting for the request that waits for it.
+const PATIENCE: Duration = Duration::from_millis(50);
+/// The same, for a request that holds no page.
+const PATIENCE_WITH_CUTS: Duration = Duration::from_secs(1);
+/// The kernel discards every size during a change of its own, which may be waiting for the page too.
+const MAX_STATS: u32 = 16;
+/// A `stat` that takes longer may have brought an older size, and be waiting for the page.
+const STAT_PATIENCE: Duration = Duration::from_millis(250);
 
 impl<H: Host> Server<H> {
-    /// Makes a change from `offset` on, with no write-back of those bytes beside it. The kernel has put `copied` in its pages already.
-    pub(super) async fn shield<T>(
-        &self,
-        origin: Origin,
-        ino: Ino,
-        offset: u64,
-        copied: Option<Range<u64>>,
-        change: impl Future<Output = Result<(T, Landing)>>,
-    ) -> (Result<T>, Option<Suspects>) {
-        // Should the wait be cut short, the change is made or fails like any other.
-        let _ = self.follow_write_backs(origin).await;
-        let range = offset..u64::MAX;
-        self.shields.lock().begin_change(ino, origin.id, range.clone());
-        self.when(|shields| (!shields.is_under_way(ino, Work::WriteBack, &range)).then_some(())).await;
-        let (outcome, landing) = match change.await {
-            Ok((made, landing)) => (Ok(made), Some(landing)),
-            // Only a signal that ends its caller interrupts a change.
-            Err(Errno::INTR) => (Err(Errno::INTR), copied.map(Landing::Unconfirmed)),
-            Err(errno) => (Err(errno), copied.map(Landing::Failed)),
+    /// A read into the page cache. `reserves` says that its descriptor is open for writing.
+    pub async fn fill(&self, origin: Origin, ino: Ino, call: op::Read, reserves: bool) -> Result<Vec<Piece>> {
+        let op::Read { handle, offset, len, fills_pages } = call;
+        self.with(|cache| cache.begin_read(ino)).await;
+        let (pages, reserves) = (self.pages(offset, len.into()), reserves && self.host.allows_stores());
+        let end = pages.end;
+        let read = || async {
+            let pieces = self.call(origin, op::Read { handle, offset, len, fills_pages }).await?;
+            self.purges.lock().note_bytes(ino, origin.id);
+            self.await_size(origin, ino, end).await.map(|()| pieces)
         };
-        let suspects = landing.and_then(|landing| self.shields.lock().landed(ino, landing));
-        self.end_work(origin, ino);
-        (outcome, suspects)
+        let pieces = self.between_purges(origin, (ino, pages), reserves, read).await?;
+        let got = total_length(&pieces);
+        if got < len.into() {
+            self.with(|cache| cache.read_short(ino, offset + got)).await;
+        }
+        Ok(pieces)
     }
 
-    /// Returns when the change may. The cache must have noted it, so that a later `open` drops the pages by itself.
-    pub(super) async fn drop_suspects(&self, suspects: Suspects, data: Bytes) {
-        if !self.shields.lock().may_be_mapped(suspects.ino) {
-            self.shields.lock().forget(&suspects);
-            // It does early what these two do at the next getattr, and so would hide the lack of either.
-            let is_defended = Defence::SettlePages.is_on() && Defence::DistrustWrittenPages.is_on();
-            // The change has bypassed them. Linux 6.1 leaves them as they are, and later ones may read them again too soon.
-            if !suspects.may_be_locked
-                && is_defended
-                && self.inspect_cache(|cache| cache.may_show_pages(suspects.ino))
-            {
-                self.host.drop_pages(NodeId::of(suspects.ino), suspects.range, Arc::default()).await;
+    /// For pages up to `end`. A failure unlocks them for whoever they hold up. The kernel asks several times before a `SIGBUS`.
+    async fn await_size(&self, origin: Origin, ino: Ino, end: u64) -> Result<()> {
+        let (node, thread) = (NodeId::of(ino), origin.request.thread);
+        let (mut stuck, mut pause) = (Duration::ZERO, LOOK_INTERVAL);
+        let (mut stats, mut last_stat) = (0, None::<(Arc<()>, u64, Instant)>);
+        let mut has_invalidated = false;
+        while stuck < PATIENCE && stats <= MAX_STATS {
+            let is_copied_to = self.copy_targets.lock().contains(&ino);
+            let stat = self.call(origin, op::GetAttr { ino }).await?;
+            let may_lack =
+                self.with(|cache| cache.may_lack_size(self.host.now(), origin.request, &stat)).await;
+            if may_lack && !std::mem::replace(&mut has_invalidated, true) {
+                // A reply that is on its way could bring a size that the file no longer has.
+                self.host.invalidate_attributes(node).await;
             }
-            return;
+            let known = match may_lack && Defence::AwaitSizeForPages.is_on() {
+                true => self.host.cached_size(node).await?,
+                false => stat.attr.size,
+            };
+            // A size that is too small only hides bytes, unless it crops stores.
+            let is_wrong = known > stat.attr.size
+                || known < stat.attr.size && self.inspect_cache(|cache| cache.has_storers(ino));
+            let lacks_size = is_wrong && end > known.min(stat.attr.size);
+            let mut cutters = self.inspect_cache(|cache| cache.cutters(ino, thread, stat.attr.size.min(end)));
+            if !self.keep_cutters(&mut cutters).await && !lacks_size && !is_copied_to {
+                return Ok(());
+            }
+            let is_on_its_way = last_stat.as_ref().is_some_and(|(token, size, began)| {
+                Arc::strong_count(token) > 1
+                    && *size == stat.attr.size
+                    && self.host.now().since(*began) < STAT_PATIENCE
+            });
+            if lacks_size && !is_on_its_way {
+                let (token, ..) = last_stat.insert((Arc::new(()), stat.attr.size, self.host.now()));
+                let larger = NonZeroU64::new(stat.attr.size).filter(|size| size.get() > known);
+                self.host.start(Job::BringSize(node, larger, Arc::clone(token)));
+                stats += 1;
+            }
+            stuck = if self.are_stuck(&cutters) { stuck + pause } else { Duration::ZERO };
+            self.host.sleep(pause).await;
+            pause = LONGEST_INTERVAL.min(2 * pause);
         }
-        let dropped = self.when(|shields| (!shields.stands(&suspects)).then_some(()));
-        if !suspects.may_be_locked {
-            self.host.start(Job::DropPages(suspects.clone(), Arc::default()));
-            return dropped.await;
-        }
-        let run_times = Vec::from_iter(suspects.readers.iter().map(|&it| (it, self.host.run_time(it))));
-        // Only a write's last page can be locked, if it fills a part of that. A slow drop of the others must not pass for it.
-        let (start, page_bytes) = (suspects.range.start, self.host.page_bytes());
-        let end = start + data.len() as u64;
-        let last = start.max(end.saturating_sub(1) / page_bytes * page_bytes);
-        if start < last {
-            let dropper = Arc::default();
-            let dropped = self.host.drop_pages(NodeId::of(suspects.ino), start..last, Arc::clone(&dropper));
-            select(pin!(dropped), pin!(self.until_stuck(&suspects, &dropper, &[], MANY_LOOKS))).await;
-        }
-        let (rest, dropper) =
-            (Suspects { range: last..suspects.range.end, ..suspects.clone() }, Arc::default());
-        self.host.start(Job::DropPages(rest, Arc::clone(&dropper)));
-        let needed = if end - last < page_bytes { LOOKS } else { MANY_LOOKS };
-        select(pin!(dropped), pin!(self.until_stuck(&suspects, &dropper, &run_times, needed))).await;
-        self.shields.lock().outlast(&suspects, data);
-    }
-
-    async fn until_stuck(
-        &self,
-        Suspects { ino, range, .. }: &Suspects,
-        dropper: &OnceLock<Tid>,
-        readers: &[(Tid, Option<Duration>)],
-        needed: u32,
-    ) {
-        let is_ours = |work| self.shields.lock().is_under_way(*ino, work, range);
-        // It may have to run before the page that it has read is unlocked.
-        let is_starved = |&(reader, run_time): &(Tid, Option<Duration>)| {
-            self.host.is_awake(reader) && self.host.run_time(reader) == run_time
-        };
-        let mut looks = 0;
-        while looks < needed {
-            self.host.sleep(LOOK_INTERVAL).await;
-            let may_go_on =
-                dropper.get().is_none_or(|&it| self.host.is_awake(it) || self.host.awaits_write_back(it))
-                    || is_ours(Work::Read)
-                    || is_ours(Work::WriteBack)
-                    || readers.iter().any(is_starved);
-            looks = if may_go_on { 0 } else { looks + 1 };
-        }
-    }
-
-    pub(super) async fn drop_pages(&self, suspects: Suspects, dropper: Arc<OnceLock<Tid>>) {
-        self.host.drop_pages(NodeId::of(suspects.ino), suspects.range.clone(), dropper).await;
-        self.shields.lock().dropped(&suspects);
-        self.shield_waiters.wake_all();
-    }
-
-    /// A write that is killed before its request is read leaves its pages marked for reading again, one by one, stores or not.
-    /// A read that fails leaves its page as it is, and a fault then tries once more.
-    pub(super) async fn spare_stores(&self, origin: Origin, ino: Ino, range: Range<u64>) -> Result<()> {
-        if range.end - range.start > self.host.page_bytes() || !self.shields.lock().may_be_mapped(ino) {
-            return Ok(());
-        }
-        self.shields.lock().await_read(ino, origin.id, range.clone());
-        if !Box::pin(self.host.reads_over_stores(NodeId::of(ino), range.start)).await {
-            return Ok(());
-        }
-        tracing::warn!(%ino, offset = range.start, "refusing to read a page over its stores");
-        self.end_work(origin, ino);
+        probe::reached("mount: a page was refused for want of the size");
+        tracing::warn!(%ino, stats, "refusing a page for now, since the kernel has yet to take the file's size");
         Err(Errno::IO)
     }
 
-    pub(super) async fn write_back(
-        &self,
-        origin: Origin,
-        ino: Ino,
-        handle: Handle,
-        offset: u64,
-        data: Bytes,
-    ) -> Result<()> {
-        let range = offset..offset + data.len() as u64;
-        let begin = |shields: &mut Shields| {
-            let is_clear = !shields.is_under_way(ino, Work::Change, &range);
-            is_clear.then(|| shields.begin_write_back(ino, origin.id, offset, &data))
-        };
-        let outcome = match self.when(begin).await {
-            Some(parts) => self.write_parts(origin, handle, offset, &data, parts).await,
-            None => self.call(origin, op::LoseStores { handle }).await,
-        };
-        self.end_work(origin, ino);
-        outcome
-    }
-
-    async fn write_parts(
-        &self,
-        origin: Origin,
-        handle: Handle,
-        offset: u64,
-        data: &Bytes,
-        parts: Vec<Range<u64>>,
-    ) -> Result<()> {
-        for part in parts {
-            let data = data.slice((part.start - offset) as usize..(part.end - offset) as usize);
-            self.call(origin, op::Write { handle, position: Position::Mapped(part.start), data }).await?;
+    /// A `stat` would not do for a `larger` size: newer kernels first wait for the last page, which a fill may have locked.
+    pub(super) async fn bring_size_for_pages(&self, node: NodeId, larger: Option<NonZeroU64>) {
+        if let Some(size) = larger {
+            self.cache.lock().doubt_size(node, size.get());
+            self.host.raise_size(node, size).await;
+            // It may have come after a truncation.
+            self.cache.lock().doubt_size(node, size.get());
         }
-        Ok(())
+        let _ = self.host.own_stat(node).await;
     }
 
-    pub(super) fn end_work(&self, origin: Origin, ino: Ino) {
-        self.shields.lock().end(ino, origin.id);
-        self.shield_waiters.wake_all();
-    }
-
-    async fn when<T>(&self, try_now: impl Fn(&mut Shields) -> Option<T>) -> T {
-        loop {
-            let progress = {
-                let mut shields = self.shields.lock();
-                match try_now(&mut shields) {
-                    Some(result) => return result,
-                    None => self.shield_waiters.next_progress(),
-                }
-            };
-            let _ = progress.await;
+    /// Before a change that may make the file reach `end`. A later fill would wait too, but might be in the cutter's way.
+    /// Returns what the change adds to the file, where the pages may have stores that must not show.
+    pub(super) async fn await_cuts(&self, origin: Origin, ino: Ino, end: u64) -> Range<u64> {
+        let (size, has_pages) = self.inspect_cache(|cache| (cache.size(ino), cache.may_have_pages(ino)));
+        if has_pages && end > size {
+            Box::pin(self.await_cutters(ino, origin.request.thread, end)).await;
         }
+        size..end
+    }
+
+    /// For the threads other than `thread` that may cut the pages to less than `size`. One may be waiting for the caller.
+    pub(super) async fn await_cutters(&self, ino: Ino, thread: Tid, size: u64) {
+        let mut cutters = self.inspect_cache(|cache| cache.cutters(ino, thread, size));
+        let (mut stuck, mut pause) = (Duration::ZERO, LOOK_INTERVAL);
+        while stuck < PATIENCE_WITH_CUTS && self.keep_cutters(&mut cutters).await {
+            stuck += if self.are_stuck(&cutters) { pause } else { Duration::ZERO };
+            self.host.sleep(pause).await;
+            pause = LONGEST_INTERVAL.min(2 * pause);
+        }
+    }
+
+    pub(super) fn has_stuck_cutter(&self, ino: Ino, thread: Tid) -> bool {
+        let cutters = self.inspect_cache(|cache| cache.cutters(ino, thread, u64::MAX));
+        cutters.into_iter().any(|it| self.are_stuck(&[it]) && self.host.may_be_cutting(it.thread))
+    }
+
+    fn are_stuck(&self, cutters: &[Recipient]) -> bool {
+        let is_stuck = |&it: &Recipient| {
+            self.inspect_cache(|cache| cache.can_check(it)) && !self.host.is_awake(it.thread)
+        };
+        !cutters.is_empty() && cutters.iter().all(is_stuck)
+    }
+
+    /// Returns whether any is left. One that waits for a page may have gone on to a fault.
+    async fn keep_cutters(&self, cutters: &mut Vec<Recipient>) -> bool {
+        self.keep_unfiled(cutters).await;
+        cutters.retain(|&it| {
+            !self.inspect_cache(|cache| cache.can_check(it)) || self.host.may_be_cutting(it.thread)
+        });
+        !cutters.is_empty() && Defence::AwaitCuts.is_on()
+    }
+
+    pub(super) async fn write_back(&self, origin: Origin, request: WriteRequest) -> Result<()> {
+        let WriteRequest { ino, handle, offset, data, .. } = request;
+        let len = data.len() as u64;
+        self.purges.lock().enter_write_back(ino, origin.id, self.pages(offset, len));
+        let outcome = self.call(origin, op::Write { handle, position: Position::Mapped(offset), data }).await;
+        self.purges.lock().leave(ino, origin.id);
+        if let Err(errno) = outcome {
+            // The program may never call msync.
+            tracing::error!(%ino, offset, len, %errno, "stores through a mapping are lost");
+        }
+        self.with(|cache| cache.changed_unseen(self.host.now(), ino)).await;
+        self.write_backs.end(origin.id);
+        // `msync` passes this on, and it is a loss.
+        outcome.map_err(|errno| if errno == Errno::TXTBSY { Errno::IO } else { errno })
+    }
+
+    /// Before a change is answered. It holds no page's lock, so this can't wait for it.
+    pub(super) async fn drop_bypassed(&self, ino: Ino, range: Range<u64>) {
+        let has_pages = self.inspect_cache(|cache| cache.may_have_pages(ino));
+        if !range.is_empty() && has_pages && Defence::DropBypassedPages.is_on() {
+            self.host.drop_pages(NodeId::of(ino), range).await;
+            Box::pin(self.let_readers_pass(ino)).await;
+        }
+    }
+}
+
+/// The least range that has both.
+pub(super) fn hull(first: Range<u64>, second: Range<u64>) -> Range<u64> {
+    match (first.is_empty(), second.is_empty()) {
+        (true, _) => second,
+        (_, true) => first,
+        _ => first.start.min(second.start)..first.end.max(second.end),
     }
 }

@@ -33,7 +33,7 @@ impl<H: Host> Server<H> {
     }
 
     /// Takes one look at each.
-    async fn keep_unfiled(&self, recipients: &mut Vec<Recipient>) {
+    pub(super) async fn keep_unfiled(&self, recipients: &mut Vec<Recipient>) {
         for &recipient in &*recipients {
             if self.inspect_cache(|cache| cache.can_check(recipient)) {
                 let run_time = self.host.run_time(recipient.thread);

@@ -1,5 +1,4 @@
-//! An append that the kernel sends in parts, between which another mount could append. It has very many pieces, or it goes
-//! through the page cache, where a request ends with any page that it only partly fills.
+//! An append that the kernel sends in parts, between which another mount could append. It has very many pieces.
 //!
 //! The first part takes the rest with it, from the caller's memory. The later ones then have nothing left to do. No reply
 //! is ever ahead of the file, as it would be if parts were kept back for a last one that may never come.
@@ -50,14 +49,7 @@ impl Vectors {
 
 impl<H: Host> Server<H> {
     /// For a write on a descriptor with `O_APPEND`.
-    pub(super) async fn part_of_append(
-        &self,
-        caller: Tid,
-        handle: Handle,
-        at: u64,
-        data: &Bytes,
-        is_direct: bool,
-    ) -> Part {
+    pub(super) async fn part_of_append(&self, caller: Tid, handle: Handle, at: u64, data: &Bytes) -> Part {
         let rest = self.vectors.0.lock().remove(&handle);
         match rest {
             Some(Rest::Written { thread, offset, bytes }) if (thread, offset) == (caller, at) => {
@@ -68,8 +60,8 @@ impl<H: Host> Server<H> {
                 }
             }
             Some(Rest::Unknown) => {}
-            _ if is_direct && data.len() < PAGES_OF_A_REQUEST => return Part::Brings(data.clone()),
-            _ => match self.host.pieces(caller, at, (!is_direct).then_some(data.len() as u64)).await {
+            _ if data.len() < PAGES_OF_A_REQUEST => return Part::Brings(data.clone()),
+            _ => match self.host.pieces(caller, at).await {
                 Pieces::NotSought => return Part::Brings(data.clone()),
                 Pieces::Joined(whole) if whole.starts_with(data) => return Part::Brings(whole),
                 Pieces::Joined(_) | Pieces::Unreadable => {}

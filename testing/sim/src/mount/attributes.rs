@@ -33,12 +33,18 @@ impl Thread {
 
     /// `fuse_change_attributes`, for a request that was sent at version `sent`. One that makes a name notes none.
     pub(super) async fn file_attributes(&mut self, inode: &Inode, reply: &AttrReply, sent: Option<u64>) {
+        if reply.attr.size > inode.attr().size && self.machine.linux.drops_last_page_before_growing() {
+            self.drop_page(inode).await;
+        }
         if self.is_overtaken(inode, sent) || inode.attributes.borrow().is_size_unstable {
             self.trace(|| format!("discards the attributes of {:?}", inode.node));
             return probe::reached("mount: the kernel discarded a reply");
         }
         let old = self.store_attributes(inode, reply);
-        if old.kind == Kind::File && (old.size, old.mtime) != (reply.attr.size, reply.attr.mtime) {
+        if old.kind == Kind::File && old.size != reply.attr.size {
+            self.cut_page(inode, reply.attr.size).await;
+        }
+        if self.machine.linux.caches_reads() && (old.size, old.mtime) != (reply.attr.size, reply.attr.mtime) {
             self.drop_page(inode).await;
         }
     }
@@ -62,24 +68,25 @@ impl Thread {
         set: SetAttr,
     ) -> Result<()> {
         let _lock = self.lock(&inode.lock).await;
+        let no_write_backs = match set.size {
+            Some(_) => Some(self.lock(&inode.page.write_backs).await),
+            None => None,
+        };
         inode.attributes.borrow_mut().is_size_unstable = set.size.is_some();
-        inode.is_changed_here.update(|is_changed| is_changed || set.size.is_some());
+        set.size.inspect(|_| inode.page.begin_change(0..0));
         let result = self.fuse_setattr(inode.node, handle, set).await;
-        if let Ok(reply) = &result
-            && self.store_attributes(inode, reply).size != reply.attr.size
-        {
-            self.drop_page(inode).await;
+        let sizes = result.as_ref().map(|reply| (self.store_attributes(inode, reply).size, reply.attr.size));
+        drop(no_write_backs);
+        match sizes {
+            Ok((old, new)) if old != new => {
+                self.cut_page(inode, old.min(new)).await;
+                self.drop_page(inode).await;
+            }
+            Err(_) if set.size.is_some() => inode.page.is_in_doubt.set(true),
+            _ => {}
         }
+        set.size.inspect(|_| inode.page.end_change(0..0));
         inode.attributes.borrow_mut().is_size_unstable = false;
         result.map(drop)
-    }
-
-    /// `invalidate_inode_pages2`. It takes its time, and waits for a page that is being read or written.
-    pub(super) async fn drop_page(&mut self, inode: &Inode) {
-        self.may_preempt().await;
-        if inode.has_page() {
-            let _lock = self.lock_page(inode).await;
-            inode.page.take();
-        }
     }
 }

@@ -1,5 +1,6 @@
 //! The model kernel's system calls on open files. The comments name functions in `fs/fuse` and `mm/filemap.c`.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -11,12 +12,13 @@ use super::inode::Inode;
 use super::thread::Thread;
 use super::vfs::Dentry;
 use super::walk::{Lookup, Path};
-use crate::oracle::{Read, Sighting, Write};
+use crate::oracle::{Read, Sighting};
 
 pub(super) struct File {
     dentry: Rc<Dentry>,
     flags: Opening,
-    open: OpenReply,
+    pub open: OpenReply,
+    pub is_mapped: Cell<bool>,
 }
 
 impl File {
@@ -45,7 +47,7 @@ impl Thread {
         };
         let Some(open) = created else { return self.open_dentry(dentry, flags).await };
         let checked = self.check_permission(dentry.inode()).await;
-        self.keep_if(checked, File { dentry, flags, open }).await
+        self.keep_if(checked, File { dentry, flags, open, is_mapped: false.into() }).await
     }
 
     async fn keep_if(&mut self, result: Result<()>, file: File) -> Result<File> {
@@ -55,11 +57,11 @@ impl Thread {
         result.map(|()| file)
     }
 
-    async fn open_dentry(&mut self, dentry: Rc<Dentry>, flags: Opening) -> Result<File> {
+    pub(super) async fn open_dentry(&mut self, dentry: Rc<Dentry>, flags: Opening) -> Result<File> {
         self.check_permission(dentry.inode()).await?;
         let open =
             self.fuse_open(dentry.inode().ino, Opening(flags.0 & !(libc::O_CREAT | libc::O_TRUNC))).await?;
-        let file = File { dentry, flags, open };
+        let file = File { dentry, flags, open, is_mapped: false.into() };
         self.finish_open(file.inode(), open).await;
         if flags.0 & libc::O_TRUNC == 0 {
             return Ok(file);
@@ -122,119 +124,62 @@ impl Thread {
     /// Of the whole file.
     pub(super) async fn read(&mut self, file: &File) -> Result<()> {
         if file.open.is_direct {
-            return self.fuse_read(file.inode().ino, file.open).await.map(drop);
+            self.write_and_wait(file.inode()).await;
+            return self.fuse_read(file.inode().ino, file.handle()).await.map(drop);
         }
         let returned = file.inode().writes.borrow().1;
         self.refresh(file.inode(), Some(file.handle())).await?;
-        self.read_page(file, returned).await
-    }
-
-    /// Opens a file and reads it through a mapping, as `exec` does. A fault asks for no attributes.
-    pub(super) async fn map(&mut self, path: &Path) -> Result<File> {
-        let dentry = self.resolve(path).await?;
-        let returned = dentry.inode().writes.borrow().1;
-        let file = self.open_dentry(dentry, Opening(libc::O_RDONLY)).await?;
-        if !file.open.is_direct {
-            let _ = self.read_page(&file, returned).await;
-        }
-        Ok(file)
-    }
-
-    /// `filemap_splice_read`, or a load through a mapping. It asks for nothing if the page is cached.
-    ///
-    /// It is judged only against other mounts' changes, and not while a purge is late.
-    pub(super) async fn splice(&mut self, file: &File) -> Result<()> {
-        let inode = file.inode();
-        self.may_preempt().await;
-        let Some(bytes) = inode.page.borrow().clone().filter(|_| !inode.is_changed_here.get()) else {
-            return if file.open.is_direct { Ok(()) } else { self.fill_page(file).await.map(drop) };
-        };
-        if !self.machine.purges.borrow().iter().any(|&(purge, is_late)| is_late && purge.ino == inode.ino) {
-            self.relies_on(Sighting::Page(inode.ino, bytes));
-        }
-        Ok(())
+        self.read_page(file, returned, false).await
     }
 
     /// `filemap_read`. So many of the file's writes had `returned` when the read began.
-    async fn read_page(&mut self, file: &File, returned: usize) -> Result<()> {
+    pub(super) async fn read_page(&mut self, file: &File, returned: usize, is_mapped: bool) -> Result<()> {
         let (inode, mut bytes) = (file.inode(), Vec::new());
         self.may_preempt().await;
         if inode.attr().size > 0 {
-            let cached = inode.page.borrow().clone().inspect(|_| probe::reached("mount: read a cached page"));
-            bytes = if let Some(page) = cached { page } else { self.fill_page(file).await? }.to_vec();
+            let cached =
+                inode.page.bytes.borrow().clone().inspect(|_| probe::reached("mount: read a cached page"));
+            bytes = if let Some(page) = cached { page } else { self.fault(file).await? };
+            if inode.page.dirtier.get().is_some() || inode.page.failed_write_backs.get() > 0 {
+                // It may have stores, which the oracle has yet to hear of.
+                return Ok(());
+            }
             self.may_preempt().await;
             bytes.resize(inode.attr().size as usize, 0);
         }
-        let writes = inode.writes.borrow().0[returned..].to_vec();
-        self.relies_on(Sighting::Read(Read {
-            handle: file.handle(),
-            ino: inode.ino,
-            bytes: bytes.into(),
-            writes,
-        }));
+        let write_ends = inode.writes.borrow().0[returned..].to_vec();
+        let (handle, ino, bytes) = (file.handle(), inode.ino, bytes.into());
+        self.relies_on(Sighting::Read(Read { handle, ino, bytes, write_ends, is_mapped }));
         Ok(())
     }
 
-    /// `fuse_do_readpage` and `fuse_short_read`.
-    async fn fill_page(&mut self, file: &File) -> Result<Bytes> {
-        let (machine, inode) = (Rc::clone(&self.machine), file.inode());
-        let _lock = self.lock_page(inode).await;
-        if let Some(page) = &*inode.page.borrow() {
-            return Ok(page.clone());
-        }
-        let sent = machine.vfs.attr_version();
-        inode.is_changed_here.update(|is_changed| is_changed && !inode.lock.is_free());
-        let bytes = self.fuse_read(inode.ino, file.open).await?;
-        let is_stable = !self.is_overtaken(inode, Some(sent)) && !inode.attributes.borrow().is_size_unstable;
-        if is_stable && (bytes.len() as u64) < inode.attr().size {
-            machine.vfs.modify(inode, |cached| cached.attr.size = bytes.len() as u64);
-        }
-        Ok(inode.page.borrow_mut().insert(bytes).clone())
-    }
-
-    /// `fuse_perform_write`, or `fuse_direct_write_iter`. The bytes of a write that fails stay in the page, for mappings to see.
+    /// `fuse_direct_write_iter`
     pub(super) async fn write(&mut self, file: &File, offset: u64, data: Bytes) -> Result<()> {
         let (machine, inode) = (Rc::clone(&self.machine), file.inode());
         let _lock = self.lock(&inode.lock).await;
-        inode.is_changed_here.set(true);
-        let offset = if file.flags.0 & libc::O_APPEND != 0 { inode.attr().size } else { offset };
-        let (end, drops_page) =
-            (offset + data.len() as u64, file.open.is_direct && machine.linux.drops_pages_at_direct_write());
-        let in_page = if file.open.is_direct { Bytes::new() } else { data.clone() };
-        inode.writes.borrow_mut().0.push(Write { end, in_page });
-        let mut page_lock = None;
+        let appends = file.flags.0 & libc::O_APPEND != 0;
+        let offset = if appends { inode.attr().size } else { offset };
+        let (end, drops_page) = (offset + data.len() as u64, machine.linux.drops_pages_at_direct_write());
+        inode.page.begin_change(offset..end);
+        inode.writes.borrow_mut().0.push(end);
         if drops_page {
             self.drop_page(inode).await;
-        } else if !file.open.is_direct {
-            let is_extending = end > inode.attr().size;
-            inode.attributes.borrow_mut().is_size_unstable = is_extending;
-            let lock = self.lock_page(inode).await;
-            page_lock = (!inode.write_page(offset, &data)).then_some(lock);
         }
         let (ino, handle, flags) = (inode.ino, file.handle(), file.flags);
-        let write = WriteRequest {
-            ino,
-            handle,
-            offset,
-            data,
-            flags,
-            is_mapped_page: false,
-            is_direct: file.open.is_direct,
-            drops_privileges: false,
-        };
-        self.set(|status| status.appends_at = (flags.0 & libc::O_APPEND != 0).then_some((ino, offset)));
+        let write =
+            WriteRequest { ino, handle, offset, data, flags, is_mapped_page: false, drops_privileges: false };
+        self.set(|status| status.appends_at = appends.then_some((ino, offset)));
         let result = self.fuse_write(write).await;
         self.set(|status| status.appends_at = None);
-        drop(page_lock);
         if drops_page && result.is_ok() {
             self.drop_page(inode).await;
         }
         // `fuse_write_update_attr`
         machine.vfs.modify(inode, |cached| {
             cached.attr.size = cached.attr.size.max(if result.is_ok() { end } else { 0 });
-            cached.is_size_unstable = false;
         });
         inode.writes.borrow_mut().1 += 1;
+        inode.page.end_change(offset..end);
         result
     }
 }

@@ -1,5 +1,6 @@
 //! What the daemon's serving code asks of its surroundings, answered by the simulator.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
@@ -92,14 +93,18 @@ impl Kernel for Daemon {
     }
 
     fn allows_stores(&self) -> bool {
-        true
+        self.machine().linux.allows_stores()
     }
 
-    /// The model drops all of a file's pages or none.
+    fn caches_reads(&self) -> bool {
+        self.machine().linux.caches_reads()
+    }
+
     fn top_name(&self) -> Option<Name> {
         None
     }
 
+    /// A file has one page.
     fn page_bytes(&self) -> u64 {
         u64::MAX
     }
@@ -111,10 +116,9 @@ impl Kernel for Daemon {
         machine.vfs.invalidate_attributes(node);
     }
 
-    async fn drop_pages(&self, node: NodeId, _: Range<u64>, dropper: Arc<OnceLock<Tid>>) {
+    async fn drop_pages(&self, node: NodeId, _: Range<u64>) {
         self.machine().trace(|| format!("drops the pages of {node:?}"));
         self.in_kernel(async move |thread| {
-            dropper.get_or_init(|| thread.id);
             if let Some(inode) = thread.machine.vfs.invalidate_attributes(node) {
                 thread.drop_page(&inode).await;
             }
@@ -122,8 +126,15 @@ impl Kernel for Daemon {
         .await;
     }
 
-    async fn reads_over_stores(&self, _: NodeId, _: u64) -> bool {
-        false
+    async fn raise_size(&self, node: NodeId, size: NonZeroU64) {
+        self.in_kernel(async move |thread| {
+            let Some(inode) = thread.machine.vfs.inode(node).filter(|it| it.attr().size < size.get()) else {
+                return;
+            };
+            thread.machine.vfs.modify(&inode, |cached| cached.attr.size = size.get());
+            thread.lock_page(&inode).await;
+        })
+        .await;
     }
 
     async fn own_stat(&self, node: NodeId) -> Result<Cached> {
@@ -192,7 +203,7 @@ impl Callers for Daemon {
         if is_hidden { AppendFlag::Hidden } else { AppendFlag::Absent }
     }
 
-    async fn pieces(&self, _: Tid, _: u64, _: Option<u64>) -> Pieces {
+    async fn pieces(&self, _: Tid, _: u64) -> Pieces {
         Pieces::NotSought
     }
 
@@ -204,7 +215,7 @@ impl Callers for Daemon {
         None
     }
 
-    /// The model has no direct writes, so it undoes none.
+    /// The model undoes no write that fails.
     async fn is_truncating(&self, _: Tid) -> bool {
         true
     }
@@ -218,8 +229,8 @@ impl Callers for Daemon {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_asleep)
     }
 
-    fn awaits_write_back(&self, _: Tid) -> bool {
-        false
+    fn may_be_cutting(&self, thread: Tid) -> bool {
+        self.is_awake(thread) || self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_cutting)
     }
 
     /// The model kernel refuses nothing either.
@@ -230,9 +241,6 @@ impl Callers for Daemon {
     fn is_own(&self, thread: Tid) -> bool {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_own)
     }
-
-    /// The oracle allows the zeros that such a read gets, since the mount can't know of every reader.
-    async fn let_readers_pass(&self, _: NodeId) {}
 
     fn run_time(&self, thread: Tid) -> Option<Duration> {
         self.machine().threads.borrow().get(&thread).filter(|it| !it.is_asleep).map(|it| it.run_time)

@@ -60,6 +60,8 @@ pub(super) struct ThreadStatus {
     /// It waits for a reply, a timer or an inode's lock. A wait for a page does not count.
     pub is_asleep: bool,
     pub awaits_page: bool,
+    /// It is in `truncate_pagecache`.
+    pub is_cutting: bool,
     /// The kernel's work is too quick to count.
     pub run_time: Duration,
 }
@@ -100,7 +102,11 @@ impl Mount {
     pub(crate) fn new(clock: Clock, mut rng: Rng, is_traced: bool) -> Mount {
         let (scheduler, programs, requests, calls, threads) = Default::default();
         let (purges, last_number, outputs) = Default::default();
-        let linux = if rng.u8(..4) == 0 { Linux::V6_1 } else { Linux::V7 };
+        let linux = match rng.u8(..4) {
+            0 => Linux::V6_1,
+            1 => Linux::V7WithoutSyncfs,
+            _ => Linux::V7,
+        };
         Mount(Rc::new_cyclic(|machine| Machine {
             vfs: Vfs::new(),
             server: Server::new(Daemon(Weak::clone(machine))),

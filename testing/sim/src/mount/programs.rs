@@ -44,6 +44,7 @@ enum Step {
     Create,
     Overwrite,
     Write,
+    Store,
     Truncate,
     SetTimeBack,
     Chmod,
@@ -67,6 +68,7 @@ const ALL_CHANGES: &[Step] = &[
     Create,
     Overwrite,
     Write,
+    Store,
     Truncate,
     SetTimeBack,
     Chmod,
@@ -94,7 +96,7 @@ pub(crate) struct Mix {
 
 impl Mix {
     pub(crate) fn draw(rng: &mut Rng) -> Mix {
-        let (changes, depth): (&[Step], _) = match rng.u8(..10) {
+        let (changes, depth): (&[Step], _) = match rng.u8(..12) {
             0 => (&[Create, Write, Write, Write], 0),
             1 => (&[Create, Overwrite, Write, Write, Write, SetTimeBack, Truncate, Chmod], 0),
             2 => (&[Create, Write, Write, Chmod, Chmod, Chown, ChmodDir, Mkdir], 0),
@@ -103,6 +105,7 @@ impl Mix {
             5 | 6 => (&[Mkdir, MoveDir, MoveDir, MoveDir, Create, Unlink], 2),
             7 => (&[Create, Link, Link, Unlink, Unlink, Rename, Chmod], 0),
             8 => (&[Mkdir, Mkdir, MoveDir, MoveDir, MoveDir, Rmdir], 1),
+            9 | 10 => (&[Create, Write, Write, Store, Store, Truncate, Chmod], 0),
             _ => (ALL_CHANGES, 2),
         };
         let mut pick = |odds: [u32; 4]| odds[rng.usize(..4)];
@@ -189,9 +192,14 @@ impl Program {
         let open = (0..self.files.len()).filter(|&index| match step {
             Read | Splice => self.files[index].can_read(),
             Write | Truncate => self.files[index].can_write(),
+            Store => {
+                self.files[index].can_read()
+                    && self.files[index].can_write()
+                    && self.thread.machine.linux.allows_stores()
+            }
             _ => true,
         });
-        let by_descriptor = matches!(step, Read | Splice | SeekEnd | Fstat | Write)
+        let by_descriptor = matches!(step, Read | Splice | SeekEnd | Fstat | Write | Store)
             || matches!(step, Truncate | SetTimeBack | Chmod) && self.thread.rng.bool();
         let file = self.thread.rng.choice(Vec::from_iter(open)).filter(|_| by_descriptor);
         self.thread.trace(|| match file {
@@ -244,6 +252,10 @@ impl Program {
             Splice => thread.splice(file).await,
             SeekEnd => thread.seek_end(file).await,
             Fstat => thread.stat(file.inode()).await,
+            Store => {
+                let byte = thread.rng.alphanumeric() as u8;
+                thread.store(file, byte).await
+            }
             Write => {
                 let data =
                     Bytes::from_iter((0..thread.rng.usize(1..4)).map(|_| thread.rng.alphanumeric() as u8));
@@ -263,6 +275,7 @@ impl Program {
             Open | Read | Splice | SeekEnd | Fstat => {
                 self.files.push(thread.open(path, Opening(O_RDONLY)).await?)
             }
+            Store => self.files.push(thread.open(path, Opening(O_RDWR | O_CREAT)).await?),
             Map => self.files.push(thread.map(path).await?),
             Create | Write | Overwrite => {
                 let flags = self.mix.write_flags[thread.rng.usize(..self.mix.write_flags.len())];

@@ -36,6 +36,11 @@ fn cacheable<T>(outcome: impl Into<Cacheable<Result<T>>>) -> Answer<T> {
     (reply, Some(receipt))
 }
 
+fn joined(pieces: Vec<Piece>) -> Bytes {
+    let [Piece::Bytes(bytes)] = &pieces[..] else { unreachable!("the world joins the pieces") };
+    bytes.clone()
+}
+
 impl Thread {
     pub(super) async fn fuse_lookup(&mut self, dentry: Dentry) -> Result<LookupReply> {
         self.request(async |server, origin| cacheable(server.lookup(origin, dentry).await)).await
@@ -92,12 +97,19 @@ impl Thread {
     }
 
     /// Of the whole file.
-    pub(super) async fn fuse_read(&mut self, ino: Ino, open: OpenReply) -> Result<Bytes> {
-        let call = op::Read { handle: open.handle, offset: 0, len: 1 << 20, fills_pages: !open.is_direct };
-        let pieces =
-            self.request(async move |server, origin| plain(server.read(origin, ino, call).await)).await?;
-        let [Piece::Bytes(bytes)] = &pieces[..] else { unreachable!("the world joins the pieces") };
-        Ok(bytes.clone())
+    pub(super) async fn fuse_read(&mut self, ino: Ino, handle: Handle) -> Result<Bytes> {
+        let call = op::Read { handle, offset: 0, len: 1 << 20, fills_pages: false };
+        self.request(async move |server, origin| plain(server.read(origin, ino, call).await))
+            .await
+            .map(joined)
+    }
+
+    pub(super) async fn fuse_fill(&mut self, ino: Ino, handle: Handle, can_write: bool) -> Result<Bytes> {
+        let call = op::Read { handle, offset: 0, len: 1 << 20, fills_pages: true };
+        let fill = async move |server: &Server<Daemon>, origin| {
+            plain(server.fill(origin, ino, call, can_write).await)
+        };
+        self.request(fill).await.map(joined)
     }
 
     pub(super) async fn fuse_write(&mut self, write: WriteRequest) -> Result<()> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use deputy_client::SetAttr;
 use deputy_kernel_cache::Tid;
 use deputy_proto::{Ino, Name};
-use deputy_serve::{Errno, Opening, Result, WriteRequest};
+use deputy_serve::{Errno, Opening, Result};
 
 use super::machine::{Machine, Output};
 use super::scheduler::Side;
@@ -465,60 +465,38 @@ enum News {
     Chmod,
 }
 
-/// Another client appends. The mount reads the page again and stores `!` in its first byte, and a second thread writes at the old end.
-/// The model has no stores, so the program sends the write-back of that page itself. If that `is_early`, it comes between the write's
-/// copy into the page and its request. Returns the results of the write and of the write-back, and what is in the file.
-fn store_beside_a_write_at_the_old_end(
-    hides_flags: bool,
-    news: News,
-    is_early: bool,
-) -> (Result<()>, Result<()>, Vec<u8>) {
+/// Another client appends. The mount stores `!` in the first byte, and a second thread writes at the old end before that is synced.
+/// Returns the result of the write, and what is in the file.
+fn store_beside_a_write_at_the_old_end(hides_flags: bool, news: News) -> (Result<()>, Vec<u8>) {
     let written = Rc::new(Cell::new(Ok(())));
     let its_own = Rc::clone(&written);
-    let mut race = Race::new(
-        async |fs| fs.put("f", "0;").await,
-        async move |thread, root| {
-            let (machine, flags) = (Rc::clone(&thread.machine), Opening(libc::O_RDWR));
-            let file = thread.open(&path(&root, "f"), flags).await?;
+    let program = move |its_own: Rc<Cell<_>>| {
+        async move |thread: &mut Thread, root: Rc<Dentry>| {
+            let machine = Rc::clone(&thread.machine);
+            let file = thread.open(&path(&root, "f"), Opening(libc::O_RDWR)).await?;
             machine.scheduler.sleep(secs(2)).await;
             next_call(thread);
             match news {
                 News::Read => thread.read(&file).await?,
                 News::Lookup => drop(thread.resolve(&path(&root, "f")).await?),
                 News::Chmod => {
-                    thread
-                        .set_attr(file.inode(), None, SetAttr { perm: Some(0o666), ..SetAttr::default() })
-                        .await?
+                    let set = SetAttr { perm: Some(0o666), ..SetAttr::default() };
+                    thread.set_attr(file.inode(), None, set).await?
                 }
             }
-            if news != News::Read {
-                thread.splice(&file).await?;
-            }
-            assert_eq!(file.inode().page.borrow().as_deref(), Some(&b"0;B;"[..]));
-            // The page is written back before a refusal is sent, as far as the file then goes for the kernel.
-            let size = file.inode().attr().size as usize;
-            let write_back = WriteRequest {
-                ino: file.inode().ino,
-                handle: file.handle(),
-                offset: 0,
-                data: "!;A;"[..size].into(),
-                flags,
-                is_mapped_page: true,
-                is_direct: false,
-                drops_privileges: false,
-            };
-            if is_early {
-                thread.fuse_write(write_back.clone()).await?;
-            }
-
+            thread.store_at(&file, 0, b'!').await?;
             let mut writer = Thread::new(machine, Odds::default());
             next_call(&mut writer);
             writer.set(|status| status.hides_flags = hides_flags);
             its_own.set(writer.write(&file, 2, "A;".into()).await);
             writer.machine.output(Output::Leave(writer.id));
-            if is_early { Ok(()) } else { thread.fuse_write(write_back).await }
-        },
-    );
+            thread.write_and_wait(file.inode()).await;
+            Ok(())
+        }
+    };
+    let set_up = async |fs: Fs| fs.put("f", "0;").await;
+    let mut races = (0..).map(|seed| Race::with_seed(seed, set_up, program(Rc::clone(&its_own))));
+    let mut race = races.find(|race| race.machine.linux.allows_stores()).unwrap();
     race.world.run_for(millis(1000));
     let append = async |fs: Fs| {
         let file = fs.open(fs.stat("f").await?.ino).await?;
@@ -527,46 +505,18 @@ fn store_beside_a_write_at_the_old_end(
     race.world.run(race.other, append).unwrap();
     race.world.await_that("the program ended", |_| race.result.get().is_some());
     let contents = race.world.run(race.other, async |fs| fs.cat("f").await).unwrap();
-    assert!(matches!(written.get(), Ok(()) | Err(Errno::STALE)), "{written:?}");
-    (written.get(), race.end().0, AsRef::<[u8]>::as_ref(&contents).to_vec())
-}
-
-fn store_outlives_the_write(hides_flags: bool, news: News) -> bool {
-    let (_, written_back, contents) = store_beside_a_write_at_the_old_end(hides_flags, news, false);
-    assert_eq!(written_back.is_ok(), contents[0] == b'!', "a loss is loud");
-    written_back.is_ok()
+    assert_eq!(race.end().0, Ok(()));
+    (written.get(), AsRef::<[u8]>::as_ref(&contents).to_vec())
 }
 
 #[test]
-fn a_store_outlives_an_asynchronous_write_to_its_page_at_the_old_end() {
-    assert_eq!([false, true].map(|hides_flags| store_outlives_the_write(hides_flags, News::Read)), [true; 2]);
-}
-
-/// No fence follows a lookup. If the kernel took its size, a write that gets `ESTALE` could have covered a store.
-#[test]
-fn a_store_outlives_it_too_if_only_a_lookup_has_brought_the_new_size() {
-    assert_eq!(
-        [false, true].map(|hides_flags| store_outlives_the_write(hides_flags, News::Lookup)),
-        [true; 2]
-    );
-}
-
-/// The kernel can't be made to discard that answer.
-#[test]
-#[should_panic(expected = "known issue: a refused write makes its page's stores a loss")]
-fn and_if_only_a_chmod_has_brought_it() {
-    assert!(store_outlives_the_write(false, News::Chmod));
-    assert!(
-        store_outlives_the_write(true, News::Chmod),
-        "known issue: a refused write makes its page's stores a loss"
-    );
-}
-
-/// The mount takes its bytes for stores.
-#[test]
-#[should_panic(expected = "known issue: a write-back saves a write that fails")]
-fn a_write_that_fails_has_no_effect_though_its_page_was_written_back_as_it_began() {
-    let (written, _, contents) = store_beside_a_write_at_the_old_end(true, News::Chmod, true);
-    assert!(written.is_err(), "this needs a write that fails");
-    assert_eq!(contents, b"!;B;", "known issue: a write-back saves a write that fails");
+fn a_store_outlives_a_write_to_its_page_at_the_old_end_and_one_that_fails_has_no_effect() {
+    for news in [News::Read, News::Lookup, News::Chmod] {
+        for hides_flags in [false, true] {
+            match store_beside_a_write_at_the_old_end(hides_flags, news) {
+                (Err(Errno::STALE), contents) if hides_flags => assert_eq!(contents, b"!;B;"),
+                outcome => assert_eq!(outcome, (Ok(()), b"!;A;".to_vec())),
+            }
+        }
+    }
 }

@@ -113,7 +113,7 @@ impl Thread {
     pub(super) async fn lock_page(&mut self, inode: &Inode) -> Guard {
         self.may_preempt().await;
         self.set(|status| status.awaits_page = true);
-        let guard = inode.page_lock.exclusive().await;
+        let guard = inode.page.lock.exclusive().await;
         self.set(|status| status.awaits_page = false);
         guard
     }

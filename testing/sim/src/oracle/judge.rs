@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use deputy_client::{Call, CallId, Created, Done, Found, FsError, Handle, Opened, Piece, Position, Standing};
-use deputy_proto::{Ino, Kind, Lock, OpenMode, PackId, probe};
+use deputy_client::{Call, CallId, Created, Done, Found, FsError, Handle, Opened, Position, Standing};
+use deputy_proto::{Ino, Kind, Lock, LockFamily, OpenMode, PackId, probe};
 
 use super::answers::{fits_change, fits_failure, fits_success, stat_in};
 use super::dir_times::shows_the_present;
 use super::history::Change;
 use super::losses::is_write_back;
 use super::open_modes::mode_of;
+use super::tree::Tree;
 use super::{Descriptor, Oracle, Pending, broken};
 use crate::process::{FsResult, Signal};
 use crate::time::{Clock, Time, millis, secs};
@@ -23,7 +24,6 @@ pub(super) fn handle_of(call: &Call) -> Option<Handle> {
         Call::Read { handle, .. }
         | Call::Write { handle, .. }
         | Call::Allocate { handle, .. }
-        | Call::LoseStores { handle }
         | Call::Flush { handle }
         | Call::Fsync { handle }
         | Call::Lock { handle, .. }
@@ -143,6 +143,14 @@ impl Oracle {
             | (Call::Flush { .. }, Done::Unit)
             | (Call::OpenDir { .. }, Done::OpenedDir(_))
             | (Call::StatFs, Done::Space(_)) => true,
+            (&Call::Write { position: Position::Mapped(offset), ref data, .. }, Done::Unit)
+                if pending.recorded.is_none() =>
+            {
+                let counts = |tree: &Tree| {
+                    self.open_modes.written_back(*client, tree, op.inos()[0], offset, data).is_some()
+                };
+                !self.history.since(pending.moment).all(counts)
+            }
             // What comes of it is judged as a sighting.
             (Call::Departed { .. }, Done::Departed(_)) => true,
             _ => match pending.recorded {
@@ -188,44 +196,47 @@ impl Oracle {
         {
             self.open_modes.read(*client, ino, *handle, &file.data);
         }
-        match (&op.call, done) {
-            (&Call::Read { offset, len, fills_pages: true, .. }, Done::Data(pieces)) => {
-                let [Piece::Bytes(bytes)] = &pieces[..] else { unreachable!("the pieces have been joined") };
-                self.open_modes.fill(*client, op.inos()[0], offset, len as usize, bytes);
+        if let (
+            &(Call::Open { mode: asked, .. } | Call::Create { mode: asked, .. }),
+            &(Done::Opened(Opened { stat, handle, mode })
+            | Done::Created(Created { found: Found { stat, .. }, handle, mode })),
+        ) = (&op.call, done)
+        {
+            let is_cut_down =
+                mode == OpenMode { maps: None, ..asked } && self.has_had_rival(pending, stat.ino);
+            if mode != asked && !is_cut_down {
+                broken!(Fair, "{client:?} {op:?} was allowed only {mode:?}");
             }
-            (
-                &(Call::Open { mode: asked, .. } | Call::Create { mode: asked, .. }),
-                &(Done::Opened(Opened { stat, handle, mode })
-                | Done::Created(Created { found: Found { stat, .. }, handle, mode })),
-            ) => {
-                let is_cut_down =
-                    mode == OpenMode { maps: None, ..asked } && self.has_had_rival(pending, stat.ino);
-                if mode != asked && !is_cut_down {
-                    broken!(Fair, "{client:?} {op:?} was allowed only {mode:?}");
-                }
-                let evicted = self.account(*client).evicted.get(&stat.ino.origin()).copied();
-                // Only an open that waits for its change to be saved can return after the session that it was made in.
-                let has_ended = |(batch, _): (PackId, _)| self.history.has_ended(batch.shard, batch.session);
-                let ended = evicted.filter(|at| at > stamp && pending.recorded.is_some_and(has_ended));
-                let forfeited = self.account(*client).forfeited.get(&stat.ino.origin()).map(|&(at, ..)| at);
-                let forfeited = forfeited.filter(|at| at > stamp && matches!(op.call, Call::Create { .. }));
-                self.open_modes.open(*client, stat.ino, handle, mode, (ended, forfeited));
-                if pending.recorded.is_some() {
-                    self.open_modes.backdate(*client, stat.ino, *stamp);
-                }
+            let evicted = self.account(*client).evicted.get(&stat.ino.origin()).copied();
+            // Only an open that waits for its change to be saved can return after the session that it was made in.
+            let has_ended = |(batch, _): (PackId, _)| self.history.has_ended(batch.shard, batch.session);
+            let ended = evicted.filter(|at| at > stamp && pending.recorded.is_some_and(has_ended));
+            let forfeited = self.account(*client).forfeited.get(&stat.ino.origin()).map(|&(at, ..)| at);
+            let forfeited = forfeited.filter(|at| at > stamp && matches!(op.call, Call::Create { .. }));
+            self.open_modes.open(*client, stat.ino, handle, mode, (ended, forfeited));
+            if pending.recorded.is_some() {
+                self.open_modes.backdate(*client, stat.ino, *stamp);
             }
-            _ => {}
         }
     }
 
     /// Whether another client had `ino` open in a conflicting mode during the call, or may have been opening it so.
     fn has_had_rival(&self, pending: &Pending, ino: Ino) -> bool {
-        let mode = mode_of(&pending.op.call);
+        let mode = match pending.op.call {
+            Call::Read { handle, fills_pages: true, .. }
+                if self.open_modes.may_store(pending.client, ino, handle) =>
+            {
+                OpenMode::MAP_WRITE
+            }
+            ref call => mode_of(call),
+        };
         // A synchronous client opens a file some time before it says so.
         let is_opening = |other: &Pending| {
             let Call::Create { place, mode: theirs, .. } = &other.op.call else { return false };
             let mut found = self.history.since(other.moment).filter_map(|tree| tree.entry(place));
-            other.client != pending.client && theirs.conflicts_with(mode) && found.any(|it| it.ino == ino)
+            other.client != pending.client
+                && mode.conflicts_with(OpenMode { maps: None, ..*theirs })
+                && found.any(|it| it.ino == ino)
         };
         self.open_modes.has_had_rival(pending.client, ino, mode, pending.stamp)
             || self.calls.values().chain(self.abandoned.values()).any(is_opening)
@@ -289,17 +300,26 @@ impl Oracle {
             }
             (FsError::TextBusy, _) => self.has_had_rival(pending, op.inos()[0]),
             (FsError::StalePage, Call::Write { position: Position::Mapped(_), .. }) => {
-                self.has_had_rival(pending, op.inos()[0])
-                    || self.open_modes.may_be_stale(*client, op.inos()[0])
+                self.open_modes.may_be_stale(*client, op.inos()[0])
             }
             (
                 FsError::NotAtEnd,
                 Call::Write { position: Position::IfEnd { .. } | Position::IfVacant(_), .. },
             ) => true,
-            (FsError::StalePage, Call::LoseStores { .. }) => true,
             (FsError::Unidentified, _) => op.caller.standing == Standing::Unknown,
             (FsError::Interrupted, _) => pending.signal.is_some(),
             (FsError::NoSpace, call) => may_add(call) && pending.began < self.full_until,
+            (FsError::Exhausted, Call::Lock { lock, .. } | Call::TestLock { lock, .. })
+                if lock.owner.family == LockFamily::Fcntl
+                    && self.open_modes.has_had_rival(
+                        *client,
+                        op.inos()[0],
+                        OpenMode::MAP_READ,
+                        pending.stamp,
+                    ) =>
+            {
+                true
+            }
             (FsError::Exhausted, Call::Lock { .. } | Call::Unlock { first: 1.., .. }) => {
                 self.locks.may_be_at_limit(*client)
             }

@@ -63,7 +63,7 @@ pub(crate) struct Losses {
 }
 
 pub(super) fn is_write_back(call: &Call) -> bool {
-    matches!(call, Call::Write { position: Position::Mapped(_), .. } | Call::LoseStores { .. })
+    matches!(call, Call::Write { position: Position::Mapped(_), .. })
 }
 
 /// What is lost.

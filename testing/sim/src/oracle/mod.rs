@@ -23,14 +23,14 @@ mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deputy_client::{Call, CallId, Caller, Handle};
+use deputy_client::{Call, CallId, Caller, Handle, Position};
 use deputy_proto::probe::{self, Witness};
 use deputy_proto::{Ino, PackId, SessionId, ShardId, Timestamp};
 use deputy_shard::Shard;
 
 pub(crate) use answers::lists;
 pub(crate) use health::{PATROL, RECALL_TIMEOUT};
-pub(crate) use sightings::{Read, Sighting, Write};
+pub(crate) use sightings::{Read, Sighting};
 pub(crate) use tree::Tree;
 pub use turns::OpenMiss;
 
@@ -297,6 +297,20 @@ impl Oracle {
     pub(crate) fn witness_client(&mut self, now: Time, client: ClientId, wall: Timestamp, witness: Witness) {
         match witness {
             Witness::Recorded { call, made, batch } => self.record(CallId(call), made, batch, wall),
+            Witness::Filled { call } => {
+                let op = &self.calls[&CallId(call)].op;
+                let Call::Read { handle, offset, len, .. } = op.call else {
+                    unreachable!("only a read fills pages")
+                };
+                let ino = op.inos()[0];
+                let data = self.history.current().get(ino).map(|it| it.data.clone()).unwrap_or_default();
+                self.open_modes.fill(
+                    client,
+                    (ino, handle),
+                    offset as usize..offset as usize + len as usize,
+                    &data,
+                );
+            }
             Witness::Spans { call, batch, other } => {
                 self.txns.join([batch, other]);
                 self.calls.entry(CallId(call)).and_modify(|pending| pending.spans.push(other));
@@ -370,7 +384,8 @@ impl Oracle {
             .get_mut(&call)
             .or(self.abandoned.get_mut(&call))
             .expect("a call is recorded before it ends");
-        let (client, op, others) = (pending.client, pending.op.clone(), std::mem::take(&mut pending.spans));
+        let (client, mut op, others) =
+            (pending.client, pending.op.clone(), std::mem::take(&mut pending.spans));
         if pending.recorded.is_some() {
             broken!(Unique, "{op:?} was carried out twice");
         }
@@ -382,6 +397,14 @@ impl Oracle {
         }
         let guards = self.locks.guards(client);
         let before = self.history.current().clone();
+        if let (Call::Write { position: Position::Mapped(offset), data, .. }, Some(ino)) =
+            (&mut op.call, op.open)
+        {
+            let counts = self.open_modes.written_back(client, &before, ino, *offset, data);
+            *data = counts.unwrap_or_else(|| {
+                broken!(Fresh, "a write-back to {ino} has undone its own client's change")
+            });
+        }
         let (print, returned) = Default::default();
         let change = self.history.record(Change {
             client,

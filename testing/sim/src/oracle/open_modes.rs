@@ -1,16 +1,17 @@
 //! Who has had each file open in what mode, and what their kernels' pages hold of the files that they can map.
 //!
 //! Modes that conflict must never be allowed together, and none may be refused unless another client had the file open
-//! in a conflicting one at some time during the call.
+//! in a conflicting one at some time during the call. A descriptor that can store has its full mode only once a page has reserved the file.
 //!
 //! A forfeit suspends the modes that don't write. Such a descriptor may fail if another client has violated its mode since,
 //! and must not be read from while that shows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use deputy_client::{Call, Handle, Position, SetAttr};
-use deputy_proto::{Ino, Mode, OpenMode, ShardId};
+use deputy_proto::{Ino, OpenMode, ShardId};
 
 use super::broken;
 use super::history::{Change, Stamp};
@@ -56,10 +57,21 @@ pub(crate) struct OpenModes {
 /// Of a file that a client has opened for stores.
 #[derive(Default)]
 struct Pages {
-    /// What it has read or written since, by offset.
+    storers: BTreeSet<Handle>,
+    /// What it has read or written back since, by offset.
     bytes: BTreeMap<usize, u8>,
+    has_been_filled: bool,
+    /// The bytes that it has changed past the pages since those were filled.
+    bypassed: BTreeSet<usize>,
     /// Another client has changed the file since, or a change to it has been lost.
     is_overtaken: bool,
+}
+
+impl Pages {
+    fn bypass(&mut self, range: Range<usize>) {
+        self.bytes.retain(|at, _| !range.contains(at));
+        self.bypassed.extend(range.filter(|_| self.has_been_filled));
+    }
 }
 
 /// The mode that a call asks for, or acts in.
@@ -67,7 +79,6 @@ pub(crate) fn mode_of(call: &Call) -> OpenMode {
     match *call {
         Call::Create { mode, truncate: true, .. } => mode.union(OpenMode::WRITE),
         Call::Open { mode, .. } | Call::Create { mode, .. } => mode,
-        Call::Write { position: Position::Mapped(_), .. } => OpenMode::MAP_WRITE,
         Call::Write { .. }
         | Call::Allocate { .. }
         | Call::SetAttr { set: SetAttr { size: Some(_), .. }, .. } => OpenMode::WRITE,
@@ -79,7 +90,7 @@ impl OpenModes {
     /// An open by another client that conflicts with `mode`, and had not ended by `since`.
     fn rival(&self, client: ClientId, ino: Ino, mode: OpenMode, since: Stamp) -> Option<&Open> {
         self.files.get(&ino).into_iter().flatten().find(|open| {
-            open.client != client && open.mode.conflicts_with(mode) && open.ended.is_none_or(|at| at > since)
+            open.client != client && mode.conflicts_with(open.mode) && open.ended.is_none_or(|at| at > since)
         })
     }
 
@@ -90,7 +101,7 @@ impl OpenModes {
     fn check_allowed(&self, client: ClientId, ino: Ino, mode: OpenMode) {
         let mut opens = self.files.get(&ino).into_iter().flatten().filter(|open| open.ended.is_none());
         if let Some(rival) =
-            opens.find(|it| it.client != client && it.suspended.is_none() && it.mode.conflicts_with(mode))
+            opens.find(|it| it.client != client && it.suspended.is_none() && mode.conflicts_with(it.mode))
         {
             broken!(Fresh, "{client:?} was allowed {mode:?} on {ino} in spite of {rival:?}");
         }
@@ -105,15 +116,50 @@ impl OpenModes {
         mode: OpenMode,
         (ended, forfeited): (Option<Stamp>, Option<Stamp>),
     ) {
-        let mut open = Open { client, handle, mode, ended, suspended: None };
+        let mut opens = self.files.get(&ino).into_iter().flatten();
+        let is_reserved = opens.any(|it| it.client == client && it.ended.is_none() && it.mode.reserves());
+        let maps = mode.maps.filter(|_| mode.reserves() && is_reserved);
+        let mut open = Open { client, handle, mode: OpenMode { maps, ..mode }, ended, suspended: None };
         forfeited.into_iter().for_each(|since| open.suspend(since, true));
         if ended.is_none() && open.suspended.is_none() {
             self.check_allowed(client, ino, mode);
         }
         self.files.entry(ino).or_default().push(open);
-        if mode.maps == Some(Mode::Write) {
-            self.pages.entry((client, ino)).or_default();
+        if mode.reserves() {
+            self.pages.entry((client, ino)).or_default().storers.insert(handle);
         }
+    }
+
+    pub(crate) fn may_store(&self, client: ClientId, ino: Ino, handle: Handle) -> bool {
+        self.pages.get(&(client, ino)).is_some_and(|pages| pages.storers.contains(&handle))
+    }
+
+    fn reserve(&mut self, client: ClientId, ino: Ino) {
+        let mode = OpenMode::MAP_WRITE;
+        self.check_allowed(client, ino, mode);
+        let opens = self.files.entry(ino).or_default();
+        for &handle in self.pages.get(&(client, ino)).into_iter().flat_map(|pages| &pages.storers) {
+            match opens.iter_mut().find(|it| (it.client, it.handle, it.ended) == (client, handle, None)) {
+                Some(open) => open.mode = mode,
+                None => opens.push(Open { client, handle, mode, ended: None, suspended: None }),
+            }
+        }
+    }
+
+    /// What a write-back of `data` must leave from `offset` on, unless none of it counts.
+    pub(crate) fn written_back(
+        &self,
+        client: ClientId,
+        tree: &Tree,
+        ino: Ino,
+        offset: u64,
+        data: &[u8],
+    ) -> Option<Bytes> {
+        let pages = self.pages.get(&(client, ino));
+        let counts = |at: usize| pages.is_none_or(|pages| !pages.bypassed.contains(&at));
+        let both = (offset as usize..).zip(data.iter().zip(tree.get(ino)?.data.get(offset as usize..)?));
+        let merged = both.clone().map(|(at, (&new, &old))| if counts(at) { new } else { old });
+        both.clone().any(|(at, _)| counts(at)).then(|| merged.collect())
     }
 
     /// `client` has had `ino` open `since` then, though the call has only now returned.
@@ -128,6 +174,7 @@ impl OpenModes {
         for open in opens.filter(|open| (open.client, open.handle) == (client, handle)) {
             open.ended.get_or_insert(now);
         }
+        self.pages.entry((client, ino)).and_modify(|pages| _ = pages.storers.remove(&handle));
         if was_last {
             self.pages.remove(&(client, ino));
         }
@@ -142,7 +189,7 @@ impl OpenModes {
         for ino in lost.iter().filter_map(|change| change.print.subject) {
             self.pages
                 .entry((client, ino))
-                .and_modify(|it| *it = Pages { is_overtaken: true, ..Pages::default() });
+                .and_modify(|it| (it.is_overtaken, it.bytes) = (true, BTreeMap::new()));
         }
     }
 
@@ -173,11 +220,22 @@ impl OpenModes {
         self.check_allowed(client, ino, mode);
     }
 
-    /// `client` has been given `bytes` for its pages, or has written them, in place of the `len` bytes at `offset`.
-    pub(crate) fn fill(&mut self, client: ClientId, ino: Ino, offset: u64, len: usize, bytes: &[u8]) {
+    /// `client` has read `range` of a file that holds `data` into its pages.
+    pub(crate) fn fill(
+        &mut self,
+        client: ClientId,
+        (ino, handle): (Ino, Handle),
+        range: Range<usize>,
+        data: &[u8],
+    ) {
+        if self.may_store(client, ino, handle) {
+            self.reserve(client, ino);
+        }
         if let Some(pages) = self.pages.get_mut(&(client, ino)) {
-            pages.bytes.retain(|&at, _| !(offset as usize..offset as usize + len).contains(&at));
-            pages.bytes.extend((offset as usize..).zip(bytes.iter().copied()));
+            pages.bytes.retain(|at, _| !range.contains(at));
+            pages.bytes.extend(data.iter().copied().enumerate().filter(|(at, _)| range.contains(at)));
+            pages.bypassed.retain(|at| !range.contains(at));
+            pages.has_been_filled = true;
         }
     }
 
@@ -199,23 +257,25 @@ impl OpenModes {
                 _ => {}
             }
         }
-        let Call::Write { position, data, .. } = &change.op.call else {
-            self.check_allowed(client, ino, OpenMode::WRITE);
-            self.pages.entry((client, ino)).and_modify(|pages| pages.bytes.clear());
-            return;
-        };
-        self.check_allowed(client, ino, mode);
-        let (start, current) = (change.print.offset as usize, &before.get(ino).expect("it was written").data);
-        let mut cached = self
-            .pages
-            .get(&(client, ino))
-            .into_iter()
-            .flat_map(|it| it.bytes.range(start..start + data.len()));
-        if matches!(position, Position::Mapped(_)) && cached.any(|(&at, byte)| current.get(at) != Some(byte))
-        {
-            broken!(Fresh, "a stale page has undone another client's write: {change:?}");
+        self.check_allowed(client, ino, OpenMode::WRITE);
+        let Some(pages) = self.pages.get_mut(&(client, ino)) else { return };
+        let start = change.print.offset as usize;
+        match change.op.call {
+            Call::Write { position: Position::Mapped(_), ref data, .. } => {
+                let current = &before.get(ino).expect("it was written").data;
+                let mut cached = pages.bytes.range(start..start + data.len());
+                if cached.any(|(&at, byte)| current.get(at) != Some(byte) && !pages.bypassed.contains(&at)) {
+                    broken!(Fresh, "a stale page has undone another client's write: {change:?}");
+                }
+                pages.bytes.extend((start..).zip(data.iter().copied()));
+                self.reserve(client, ino);
+            }
+            Call::Write { ref data, .. } => pages.bypass(start..start + data.len()),
+            Call::Allocate { offset, len, how, .. } if how.zero => {
+                pages.bypass(offset as usize..(offset + len) as usize)
+            }
+            _ => pages.bytes.clear(),
         }
-        self.fill(client, ino, change.print.offset, data.len(), data);
     }
 
     /// Whether `client` has no mapping of `ino`, or its pages may be behind the file.

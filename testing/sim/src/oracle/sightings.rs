@@ -28,6 +28,12 @@ pub(crate) enum Sighting {
     Read(Read),
     /// A cached page, used with no request.
     Page(Ino, Bytes),
+    /// A store through a mapping has been synced, and no other call on its mount has touched that byte meanwhile.
+    Stored {
+        ino: Ino,
+        at: u64,
+        byte: u8,
+    },
     /// The kernel has marked this directory as removed. Nothing undoes that, not even an eviction that takes the removal back.
     Removed {
         ino: Ino,
@@ -53,16 +59,10 @@ pub(crate) struct Read {
     pub handle: Handle,
     pub ino: Ino,
     pub bytes: Bytes,
-    /// The same mount's writes that overlapped it.
-    pub writes: Vec<Write>,
-}
-
-/// A write, as the kernel sees it.
-#[derive(Clone, Debug)]
-pub(crate) struct Write {
-    pub end: u64,
-    /// The bytes up to `end`, unless they bypass the page cache. As on ext4, they are in the page before the write has ended.
-    pub in_page: Bytes,
+    /// Where the kernel took the same mount's writes to end, of those that overlapped it.
+    pub write_ends: Vec<u64>,
+    /// A mapping has zeros past the end.
+    pub is_mapped: bool,
 }
 
 /// The system calls in progress on all mounts.
@@ -178,12 +178,23 @@ impl Oracle {
             Sighting::Size(ino, size) => contents(ino).any(|data| data.len() as u64 == size),
             // As on ext4, the size and the page may be from two moments of the call.
             Sighting::Read(ref read) => {
-                (contents(read.ino).any(|data| data.len() == read.bytes.len()) || read.ends_with_a_write())
+                // But only a cut or a hole excuses zeros where a `read` has gone past the end of its page.
+                let explains =
+                    |at: usize| contents(read.ino).any(|data| data.get(at) == Some(&read.bytes[at]));
+                let has_only_grown =
+                    contents(read.ino).map(Bytes::len).is_sorted_by(|later, earlier| later >= earlier);
+                let is_lax = read.is_mapped || !has_only_grown || !read.write_ends.is_empty();
+                (is_lax || (0..read.bytes.len()).all(explains))
+                    && (contents(read.ino).any(|data| data.len() == read.bytes.len())
+                        || read.ends_with_a_write())
                     && contents(read.ino).any(|data| read.shows(data))
+            }
+            Sighting::Stored { ino, at, byte } => {
+                contents(ino).any(|data| data.get(at as usize).is_none_or(|&it| it == byte))
             }
             // A mount that was stopped could not drop it when its rights were taken.
             Sighting::Page(ino, ref bytes) => {
-                contents(ino).any(|data| data[..] == bytes[..]) || {
+                contents(ino).any(|data| without_zeros(data) == without_zeros(bytes)) || {
                     let account = self.account(caller.0);
                     !account.evicted.is_empty() || !account.forfeited.is_empty()
                 }
@@ -210,17 +221,16 @@ impl Read {
     /// The kernel raises its size to the end of each write. It has chosen an append's offset before it asks, so that end is
     /// off if another mount has changed the size, and no reply can say so.
     fn ends_with_a_write(&self) -> bool {
-        self.writes.iter().any(|write| write.end == self.bytes.len() as u64)
+        self.write_ends.contains(&(self.bytes.len() as u64))
     }
 
     /// Whether its bytes are those of a page that holds `data`.
     fn shows(&self, data: &[u8]) -> bool {
-        self.bytes.iter().enumerate().all(|(at, byte)| {
-            let written = |Write { end, in_page }: &Write| {
-                in_page.get((at + in_page.len()).checked_sub(*end as usize)?).copied()
-            };
-            data.get(at).unwrap_or(&0) == byte
-                || self.writes.iter().any(|write| written(write) == Some(*byte))
-        })
+        self.bytes.iter().enumerate().all(|(at, byte)| data.get(at).unwrap_or(&0) == byte)
     }
+}
+
+/// Without those at its end, which a page has in any case.
+fn without_zeros(bytes: &[u8]) -> &[u8] {
+    &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
 }

@@ -215,19 +215,19 @@ impl Worker {
         self.fs.close(handle).await
     }
 
-    /// Writes to the first bytes of one file. Whoever gets to map it stores through pages that the others make stale.
+    /// Writes to the first bytes of one file. Whoever fills a page first reserves it, and stores beside their own writes.
     async fn share_a_page(&mut self) -> FsResult<()> {
         let (place, mode) = (place(self.top("logs").await?, "header"), OpenMode::MAP_WRITE);
         let call = Call::Create { place, perm: 0o666, exclusive: false, truncate: false, mode };
-        let Done::Created(Created { handle, mode, .. }) = self.fs.call(call).await? else {
+        let Done::Created(Created { handle, .. }) = self.fs.call(call).await? else {
             unreachable!("that is how a create ends")
         };
         while self.goes_on().await && !self.one_in(10) {
             let (offset, data) = (self.rng.u64(..8), self.data());
-            let call = match mode.maps {
-                None => Call::Write { handle, position: Position::At(offset), data },
-                Some(_) if self.one_in(2) => Call::Read { handle, offset: 0, len: 64, fills_pages: true },
-                Some(_) => Call::Write { handle, position: Position::Mapped(offset), data },
+            let call = match self.rng.u8(..4) {
+                0 | 1 => Call::Write { handle, position: Position::At(offset), data },
+                2 => Call::Read { handle, offset: 0, len: 64, fills_pages: true },
+                _ => Call::Write { handle, position: Position::Mapped(offset), data },
             };
             let _ = self.fs.call(call).await;
             self.fs.sleep(any_span(&mut self.rng, millis(100))).await;

@@ -39,9 +39,7 @@ fn the_write_back_of_a_stale_page_is_caught() {
             async move |fs: Fs| fs.call(op::Write { handle, position, data: "new".into() }).await
         };
         let (handle, _) = must(&mut world, mapper, open(OpenMode::MAP_WRITE));
-        must(&mut world, mapper, async move |fs| {
-            fs.call(op::Read { handle, offset: 0, len: 3, fills_pages: true }).await
-        });
+        must(&mut world, mapper, async |fs| fill_through_a_reader(&fs).await);
         let (other, _) = must(&mut world, writer, open(OpenMode::WRITE));
         must(&mut world, writer, write(other, Position::At(0)));
         assert_eq!(world.run(mapper, write(handle, Position::Mapped(0))), Err(FsError::StalePage));

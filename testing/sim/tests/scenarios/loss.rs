@@ -24,11 +24,11 @@ fn evict(world: &mut World, (holder, rival): (ClientId, ClientId)) {
     readmit(world, holder);
 }
 
-/// Has `mapper` map `d/old`, and `writer` write over the page that it has read.
+/// Has `mapper` map `d/old`, and `writer` write over the page that it has read. That was through a descriptor which reserves nothing.
 fn map_stale_page(world: &mut World, (mapper, writer): (ClientId, ClientId)) -> Handle {
     let handle = must(world, mapper, async |fs| {
         let (handle, _) = fs.open_in(OpenMode::MAP_WRITE, fs.stat("d/old").await?.ino).await?;
-        fs.call(Call::Read { handle, offset: 0, len: 3, fills_pages: true }).await.and(Ok(handle))
+        fill_through_a_reader(&fs).await.and(Ok(handle))
     });
     must(world, writer, async |fs| {
         let handle = open_old(&fs).await?;

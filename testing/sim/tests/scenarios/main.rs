@@ -158,3 +158,15 @@ fn remote_dir(world: &mut World, (user, maker): (ClientId, ClientId)) -> String 
     };
     (0..100).map(|number| format!("remote{number}")).find(is_remote).expect("directories spread")
 }
+
+/// Has the first page of `d/old` read, in the one way that reserves nothing.
+async fn fill_through_a_reader(fs: &Fs) -> FsResult<()> {
+    let (handle, _) = fs.open_in(deputy_proto::OpenMode::MAP_READ, fs.stat("d/old").await?.ino).await?;
+    fs.call(Call::Read { handle, offset: 0, len: 3, fills_pages: true }).await.and(fs.close(handle).await)
+}
+
+/// Opens `d/old` for stores, and has its first page read.
+async fn reserve_old(fs: &Fs) -> FsResult<deputy_client::Handle> {
+    let (handle, _) = fs.open_in(deputy_proto::OpenMode::MAP_WRITE, fs.stat("d/old").await?.ino).await?;
+    fs.call(Call::Read { handle, offset: 0, len: 3, fills_pages: true }).await.and(Ok(handle))
+}

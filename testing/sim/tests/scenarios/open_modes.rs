@@ -1,7 +1,7 @@
 //! Running programs and shared mappings.
 
 use deputy_client::{Handle, Position, op};
-use deputy_proto::{OpenMode, Reply};
+use deputy_proto::{Lock, LockFamily, LockOwner, Mode, OpenMode, Reply};
 
 use super::*;
 
@@ -48,12 +48,47 @@ fn a_program_can_be_written_the_moment_that_it_has_ended_though_the_file_is_stil
 #[test]
 fn a_dead_clients_mapping_costs_the_next_one_a_wait_and_no_refusal() {
     let (mut world, a, b) = cluster();
-    open(&mut world, a, OpenMode::MAP_WRITE).unwrap();
-    assert_eq!(open(&mut world, b, OpenMode::MAP_WRITE).unwrap().1, OpenMode::WRITE);
+    must(&mut world, a, async |fs| reserve_old(&fs).await);
+    assert_eq!(open(&mut world, b, OpenMode::MAP_WRITE), Err(FsError::TextBusy));
     world.crash_client(a);
     let began = world.now();
     assert_eq!(open(&mut world, b, OpenMode::MAP_WRITE).unwrap().1, OpenMode::MAP_WRITE);
     assert!(world.now() - began < secs(6));
+}
+
+#[test]
+fn a_reserved_file_can_be_read_but_not_changed_or_locked_until_its_descriptor_is_closed() {
+    let (mut world, a, b) = cluster();
+    let (early, _) = open(&mut world, b, OpenMode::MAP_WRITE).unwrap();
+    let reserving = must(&mut world, a, async |fs| reserve_old(&fs).await);
+    let (reader, _) = open(&mut world, b, OpenMode::MAP_READ).unwrap();
+    let owner = LockOwner { family: LockFamily::Fcntl, token: 1 };
+    let lock = Lock { owner, mode: Mode::Read, first: 0, last: 0, pid: 1 };
+    let try_all = |world: &mut World| {
+        let calls = [
+            Call::Lock { handle: reader, lock, wait: false },
+            Call::Write { handle: early, position: Position::End, data: "!".into() },
+            Call::Read { handle: early, offset: 0, len: 3, fills_pages: true },
+        ];
+        calls.map(|call| world.run(b, async move |fs| fs.call(call).await).err())
+    };
+    assert_eq!(try_all(&mut world), [FsError::Exhausted, FsError::TextBusy, FsError::TextBusy].map(Some));
+    assert_eq!(must(&mut world, b, async move |fs| fs.read(reader).await), "old");
+    must(&mut world, a, async move |fs| fs.close(reserving).await);
+    assert_eq!(try_all(&mut world), [None; 3]);
+    world.audit();
+}
+
+#[test]
+fn a_write_back_undoes_no_write_of_its_own_client_and_makes_no_file_longer() {
+    let (mut world, a, b) = cluster();
+    must(&mut world, a, async |fs| {
+        let handle = reserve_old(&fs).await?;
+        fs.call(op::Write { handle, position: Position::At(1), data: "w".into() }).await?;
+        fs.call(op::Write { handle, position: Position::Mapped(0), data: "OlD..".into() }).await
+    });
+    assert_eq!(must(&mut world, b, async |fs| fs.cat("d/old").await), "OwD");
+    world.audit();
 }
 
 /// Seed 1601574 at dd06846. The oracle took the refusal for needless.

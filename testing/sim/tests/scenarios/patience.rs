@@ -546,7 +546,7 @@ fn an_open_waits_out_a_dead_holder_and_a_dead_mounts_pin_together() {
     let (mut world, mapper, holder) = cluster();
     let opener = world.add_client();
     let ino = must(&mut world, opener, async |fs| fs.stat("d/old").await).ino;
-    must(&mut world, mapper, async move |fs| fs.open_in(OpenMode::MAP_READ, ino).await);
+    must(&mut world, mapper, async |fs| reserve_old(&fs).await);
     must(&mut world, holder, async |fs| fs.chmod("d/old", 0o666).await);
     [mapper, holder].into_iter().for_each(|it| world.crash_client(it));
     let open = world.spawn(opener, async move |fs| fs.open_in(OpenMode::MAP_WRITE, ino).await);

@@ -109,9 +109,9 @@ fn an_open_keeps_its_file_while_it_asks_whether_that_is_still_mapped() {
     let (mut world, a, b) = cluster();
     let ino = must(&mut world, a, async |fs| fs.stat("d/old").await).ino;
     let mapper = world.add_client();
-    must(&mut world, mapper, async move |fs| fs.open_in(OpenMode::MAP_READ, ino).await);
+    must(&mut world, mapper, async |fs| reserve_old(&fs).await);
     must(&mut world, b, async move |fs| fs.call(chmod(ino)).await);
     world.set_distance(mapper, millis(300));
-    let open = Call::Open { ino, mode: OpenMode::MAP_WRITE };
+    let open = Call::Open { ino, mode: OpenMode::MAP_READ };
     assert_eq!(queries_beside(&mut world, (b, open), (a, chmod(ino))), 1);
 }

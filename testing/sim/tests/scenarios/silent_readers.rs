@@ -188,16 +188,12 @@ fn a_program_that_was_not_written_is_protected_again_without_a_call() {
 }
 
 #[test]
-fn a_mapping_fails_if_another_client_can_now_store_into_the_file() {
-    for is_pinned in [false, true] {
-        let (mut world, _, reader, file) =
-            open_through_a_silence((OpenMode::MAP_READ, is_pinned), async |fs| {
-                open_old_in(&fs, OpenMode::MAP_WRITE)
-                    .await
-                    .map(|(_, mode)| assert_eq!(mode, OpenMode::MAP_WRITE))
-            });
-        assert_eq!(world.run(reader, async move |fs| fs.read(file).await), Err(FsError::Lost));
-    }
+fn a_reader_that_was_silent_sees_what_another_client_has_stored_meanwhile() {
+    let (mut world, _, reader, file) = open_through_a_silence((OpenMode::MAP_READ, false), async |fs| {
+        let (handle, position) = (reserve_old(&fs).await?, deputy_client::Position::Mapped(0));
+        fs.call(Call::Write { handle, position, data: "new".into() }).await
+    });
+    assert_eq!(must(&mut world, reader, async move |fs| fs.read(file).await), "new");
 }
 
 #[test]

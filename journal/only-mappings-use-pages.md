@@ -1,0 +1,53 @@
+# Only mappings use the page cache
+
+## The problem
+
+A dozen known issues had one cause. A cached `write` copies into its page before any request is sent, and any reply that brings a size cuts the pages later, with no lock. The daemon can order neither.
+Shields, gaps, the last page's zeros and the watching of readers each closed one race and opened another. At 46539c7 a write just after another mount's cut was saved as zeros in 22 of 3,337 aimed tries.
+
+## The options
+
+| | Verdict |
+|---|---|
+| Direct I/O everywhere | A direct write holds no page, so the daemon can make it wait, or drop pages around it. Alone, it can't refuse a second mapper |
+| One kernel owns a file's bytes, and the others ship changes to it | Two kernels each hold their inode's lock while waiting for the other, and a stopped owner blocks everybody |
+| A kernel node for each version | An open descriptor can't move to a new node, so `tail -f` needs direct I/O anyway |
+| Passthrough | The mode is per inode and `mmap` sends no request, so every open would need a full local copy |
+
+We took the first, with a little of the second:
+
+1. Every descriptor is direct, with `FUSE_DIRECT_IO_ALLOW_MMAP`.
+2. Programs and large libraries are cached, and keep other mounts' writers out. Each `mmap` of a direct descriptor drops all of the file's pages.
+3. A page that is filled or written back through `O_RDWR` reserves the file.
+4. A write-back leaves out what was written since its page was filled.
+5. A page is filled only once the kernel has the true size. A smaller one will do if no descriptor can store.
+
+## What the prototype had wrong
+
+- It kept the reservation twice, in the core and in the server, and an eviction ended only one. Now each purge ends the server's copy, and the end of a lease purges reserved files too.
+- A reader's pages outlasted the reservation with no right to cover them. So a reserved file is purged as ever while it has a descriptor that only reads.
+- One flag allows both kinds of shared mapping, so a mount without `syncfs` lost the read-only ones. Its `O_RDONLY` descriptors are cached instead, and drops wait for their readers, now with no limit of time or number.
+- A purge waited behind a slow fetch until the right went, and old pages stayed. Now it overtakes such a read after 100 ms, and that is made again.
+- `copy_file_range` ignored `O_SYNC`, and could discard a store to its target's first or last page.
+
+## Wrong guesses
+
+- That a fill could wait without limit for the size, but for two known deadlocks. A random test of two mounts hung within seconds: the `stat` that brings a size blocks on the very page, and a truncation discards every size while it waits for that page.
+  A fill that can't go on must fail, which unlocks the page.
+- That the kernel's retries would hide those failures. The retry locks the page again before the woken cutter runs, so on busy cores about half of the refused pages ended in an error.
+  So cutters are now kept from growing old: a purge and an extending write wait for them, and a fill that has its bytes is not overtaken.
+- That a `stat` sets the size before it waits for a page. Linux 7.3 waits for the last page first if the file has grown, so the fill and the `stat` waited for each other until the fill failed.
+  `FUSE_NOTIFY_STORE` raises the size at once and cuts nothing, but only if it is to store a byte, which could land on a later store. So that byte is given at an address that can't be read.
+
+## What it costs
+
+[The semantics](../docs/SEMANTICS.md#mappings) list what is refused. These times are the prototype's, in seconds: the median of five alternating runs on five cores of a busy machine, with the store in memory.
+
+| | Before | After |
+|---|---|---|
+| `tar x` and sync, 9,876 files | 2.30 | 2.42 (the ranges overlap) |
+| `grep -r`: first; again | 1.18; 0.92 | 0.94; 0.97 |
+| Write 512 MiB | 0.78 | 0.73 |
+| Read it: first; again | 0.76; 0.20 | 0.40; 0.39 |
+| Map 128 MiB five times | 0.80 | 1.07 |
+| Load libLLVM 50 times | 1.11 | 1.10 |

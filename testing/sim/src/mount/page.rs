@@ -1,0 +1,53 @@
+//! A file's one page in the model kernel's cache, and what the oracle needs to know of this mount's changes beside it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use deputy_client::Handle;
+
+use super::lock::Lock;
+
+#[derive(Default)]
+pub(super) struct Page {
+    /// Zeros follow.
+    pub bytes: RefCell<Option<Vec<u8>>>,
+    pub lock: Lock,
+    /// If it is dirty, the descriptor that it will be written back through.
+    pub dirtier: Cell<Option<Handle>>,
+    /// A truncation has this to itself: `fuse_set_nowrite`.
+    pub write_backs: Lock,
+    pub failed_write_backs: Cell<u32>,
+    /// This mount's changes of the contents that have yet to return.
+    pub changes: Cell<u32>,
+    /// A change has failed, which may have been made all the same, and the page has not been read since.
+    pub is_in_doubt: Cell<bool>,
+    /// For each byte, how many writes and stores have begun, and how many have ended.
+    touches: RefCell<BTreeMap<u64, (u32, u32)>>,
+}
+
+impl Page {
+    /// One that is being read counts.
+    pub(super) fn exists(&self) -> bool {
+        self.bytes.borrow().is_some() || !self.lock.is_free()
+    }
+
+    /// Whether it must have just what the file has.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.changes.get() == 0 && !self.is_in_doubt.get()
+    }
+
+    pub(super) fn begin_change(&self, bytes: Range<u64>) {
+        self.changes.update(|count| count + 1);
+        bytes.for_each(|at| self.touches.borrow_mut().entry(at).or_default().0 += 1);
+    }
+
+    pub(super) fn end_change(&self, bytes: Range<u64>) {
+        self.changes.update(|count| count - 1);
+        bytes.for_each(|at| self.touches.borrow_mut().entry(at).or_default().1 += 1);
+    }
+
+    pub(super) fn touches(&self, at: u64) -> (u32, u32) {
+        self.touches.borrow().get(&at).copied().unwrap_or_default()
+    }
+}
