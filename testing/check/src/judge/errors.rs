@@ -10,6 +10,8 @@ use crate::record::{Call, Kind, SECOND, Time};
 
 /// After this long, a file that was looked up but not opened may be gone.
 const LOOKUP_LIFETIME: i64 = 10 * SECOND;
+/// A mount that has not heard of a `close` after this long has been evicted.
+const RELEASE_TIME: i64 = 10 * SECOND;
 
 pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option<Violation> {
     let error = op.error?;
@@ -63,6 +65,9 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
             was_evicted_since(op.last_settled) || was_killed_since(op.last_settled),
             "EIO on a mount that was neither killed nor away long enough to be evicted, since its last syncfs",
         ),
+        (Errno::TXTBSY, _) => {
+            (may_be_reserved(round, op), "ETXTBSY, though no other mount had the file mapped")
+        }
         (Errno::CANCELED, Call::AcceptLoss) => {
             (was_killed(), "`deputy loss --accept` failed on a live mount")
         }
@@ -70,6 +75,24 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
         _ => (false, "an error that nothing in the documents allows"),
     };
     (!is_allowed).then(|| Violation::about(Promise::NothingFails, claim, op))
+}
+
+/// Whether another mount had mapped the call's file, and may not have heard of its last `close`.
+fn may_be_reserved(round: &Round, call: &Op) -> bool {
+    let end = call.end + round.history.uncertainty;
+    round.ops.iter().any(|map| {
+        let Call::Map { file } = map.call else { return false };
+        let is_its_name = |at| round.tree.names(file, Time::NEVER).any(|name| name == at);
+        let is_long_closed = |op: &Op| {
+            op.actor == map.actor
+                && matches!(op.call, Call::Close { file: closed, .. } if closed == file)
+                && op.end + RELEASE_TIME < call.start
+        };
+        map.actor.worker != call.actor.worker
+            && map.start <= end
+            && (call.call.open_file() == Some(file) || call.call.entries().any(is_its_name))
+            && !round.ops.iter().any(is_long_closed)
+    })
 }
 
 /// Whether the call is on a descriptor of a file that may have lost changes or locks.

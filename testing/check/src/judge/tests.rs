@@ -471,6 +471,18 @@ fn after_an_eviction_only_reads_of_what_the_mount_changed_may_fail() {
 }
 
 #[test]
+fn only_another_mounts_mapping_excuses_etxtbsy() {
+    let open = || Call::Lookup { at: at(0), ino: None };
+    let broken = |script: Script, worker| script.fails(worker, open(), Errno::TXTBSY).syncs(A).broken();
+    let mapped = || created().ok(A, Call::Map { file: FILE });
+    assert_eq!(broken(mapped(), B), HELD);
+    assert_eq!(broken(mapped(), A2), [NothingFails]);
+    assert_eq!(broken(created(), B), [NothingFails]);
+    let closed = mapped().ok(A, Call::Close { file: FILE, descriptor: 0 });
+    assert_eq!(broken(closed.at_second(20), B), [NothingFails]);
+}
+
+#[test]
 fn a_reader_waits_for_servers_but_not_for_a_dead_mount() {
     let wait =
         |harm, worker, ms| Script::new().fault(harm, worker, 20.0).event(B, list(&[]), None, ms).broken();

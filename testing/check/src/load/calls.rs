@@ -1,7 +1,7 @@
 //! System calls that write themselves down. Each is timed from before its first system call to after its last.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -9,8 +9,10 @@ use rustix::fs::{
     self, AtFlags, FileType, FlockOperation, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags,
 };
 use rustix::io::Errno;
+use rustix::mm::ProtFlags;
 
 use super::contents::{self, append_size, cell_size};
+use super::mapping::Mapping;
 use crate::record::{CELLS, Call, Cell, Clock, Entry, Event, Ino, Kind, Name, SECOND, Stamp, Time, Writer};
 
 /// A call failed in a way that no race between actors explains. The actor gives up what it was doing.
@@ -54,6 +56,9 @@ pub(super) struct Calls {
 }
 
 const FILE_MODE: u32 = 0o600;
+/// One read in about so many goes through a mapping.
+const MAPPED_READS: u64 = 8;
+const PAGE_BYTES: usize = 4096;
 /// More than a log usually gets in its round.
 const USUAL_APPENDS: usize = 256;
 
@@ -271,6 +276,24 @@ impl Calls {
         })
     }
 
+    /// Maps the first cell, if that is saved in one piece and the mount allows stores. The file must have it already.
+    pub(super) fn map(&mut self, file: &Open) -> Answer<Mapping> {
+        let size = cell_size(file.ino);
+        let map = || Mapping::new(&file.fd, size, ProtFlags::READ | ProtFlags::WRITE).ok();
+        let (times, mapping) = self.timed(|| (size <= PAGE_BYTES).then(map).flatten());
+        mapping.map_or(Ok(None), |mapping| {
+            self.note(file.round, times, Call::Map { file: file.ino }, Ok(mapping))
+        })
+    }
+
+    /// A write of that cell, as far as the judge is concerned.
+    pub(super) fn store(&mut self, file: &Open, mapping: &mut Mapping) -> Answer<()> {
+        let stamp = self.stamp();
+        let bytes = contents::bytes(file.ino, 0, stamp, cell_size(file.ino));
+        let call = Call::Write { file: file.ino, descriptor: file.serial, cell: 0, stamp, replaces: None };
+        self.perform(file.round, call, || mapping.store(&bytes))
+    }
+
     pub(super) fn truncate(&mut self, file: &Open, cells: u8) -> Answer<()> {
         let size = u64::from(cells) * cell_size(file.ino) as u64;
         self.perform(file.round, Call::Truncate { file: file.ino, cells }, || fs::ftruncate(&file.fd, size))
@@ -299,8 +322,11 @@ impl Calls {
 
     /// Returns the first cell.
     pub(super) fn read(&mut self, file: &Open) -> Answer<Cell> {
-        let size = cell_size(file.ino);
-        let (times, bytes) = self.timed(|| read_all(&file.fd, CELLS * size));
+        let (size, tries_mapping) = (cell_size(file.ino), self.count.is_multiple_of(MAPPED_READS));
+        let (times, bytes) = self.timed(|| match tries_mapping.then(|| load_all(&file.fd)).flatten() {
+            Some(bytes) => Ok(bytes),
+            None => read_all(&file.fd, CELLS * size),
+        });
         let found = bytes.as_deref().unwrap_or_default().chunks(size).zip(0..=u8::MAX);
         let cells: Vec<_> =
             found.map(|(found, cell)| contents::recognise(file.ino, cell, found, size)).collect();
@@ -406,6 +432,14 @@ fn read_to_short_read(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u
         rustix::io::pread(fd, rustix::buffer::spare_capacity(&mut bytes), offset)?;
     }
     Ok(bytes)
+}
+
+/// Through a descriptor that reserves nothing. `None` if that is refused in any way, so that a `read` can say why.
+fn load_all(fd: &OwnedFd) -> Option<Vec<u8>> {
+    let reader =
+        fs::open(format!("/proc/self/fd/{}", fd.as_raw_fd()), OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let size = fs::fstat(&reader).ok()?.st_size as usize;
+    Mapping::new(&reader, size, ProtFlags::READ).ok()?.load()
 }
 
 fn read_all(fd: &OwnedFd, expected: usize) -> rustix::io::Result<Vec<u8>> {

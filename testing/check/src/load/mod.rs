@@ -19,6 +19,7 @@ mod contents;
 mod cue;
 mod job;
 mod job_tree;
+mod mapping;
 mod plan;
 mod probe;
 mod publisher;

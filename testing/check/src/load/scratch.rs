@@ -121,8 +121,13 @@ impl Acting {
                 let name = self.random_name();
                 if let Some(file) = self.calls.create(dir, name, true)? {
                     let ino = file.ino;
-                    self.fill(&file)?;
-                    self.put_down(file)?;
+                    if self.one_in(2) {
+                        self.fill(&file)?;
+                        self.put_down(file)?;
+                    } else {
+                        self.fill_through_a_mapping(&file)?;
+                        self.calls.close(file)?;
+                    }
                     self.calls.rename((dir, name), (dir, hot), (Kind::File, Some(ino)), true)?;
                 }
             }
@@ -136,6 +141,18 @@ impl Acting {
             66..88 => self.publish(job, (dir, hot))?,
             88..94 => drop(self.calls.make(dir, gate, Kind::Directory)?),
             _ => drop(self.calls.rmdir(dir, gate, None)?),
+        }
+        Ok(())
+    }
+
+    /// As a linker does. Stores take turns with writes, which mostly share their page.
+    fn fill_through_a_mapping(&mut self, file: &Open) -> Step {
+        self.calls.write(file, 1, None)?;
+        let Some(mut mapping) = self.calls.map(file)? else { return Ok(()) };
+        for _ in 0..self.rng.u32(1..4) {
+            self.calls.store(file, &mut mapping)?;
+            self.cue(Cue::Changed);
+            self.calls.write(file, self.rng.u8(..2), None)?;
         }
         Ok(())
     }

@@ -181,6 +181,10 @@ pub(crate) enum Call {
     Peek {
         slot: u8,
     },
+    /// For stores, which are recorded as writes. Until it is closed, other mounts may be refused the file.
+    Map {
+        file: Ino,
+    },
 }
 
 impl Call {
@@ -367,6 +371,7 @@ impl fmt::Display for Call {
             Call::Append { file, stamp } => write!(f, "append {stamp} to {file}"),
             Call::ReadLog { file, cells } => write!(f, "read {file}: {} appends", cells.len()),
             Call::Lock { file } => write!(f, "lock {file}"),
+            Call::Map { file } => write!(f, "mmap {file}"),
             Call::Close { file, .. } => write!(f, "close {file}"),
             Call::Fsync { ino } => write!(f, "fsync {ino}"),
             Call::Syncfs => f.write_str("syncfs"),
