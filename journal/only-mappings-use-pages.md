@@ -30,6 +30,13 @@ We took the first, with a little of the second:
 - A purge waited behind a slow fetch until the right went, and old pages stayed. Now it overtakes such a read after 100 ms, and that is made again.
 - `copy_file_range` ignored `O_SYNC`, and could discard a store to its target's first or last page.
 
+## Reads into mappings
+
+A direct read pins its buffer's pages, and fills them later. Rule 1 makes every `read` direct, and every `mmap` a drop, which the kernel makes unasked and with no regard for pins.
+Holding write-backs and retrieving the page (`FUSE_NOTIFY_RETRIEVE`) would miss a read that has pinned but not yet asked, and a page that is clean when it is dropped. To refuse such reads would break linkers.
+So while a mount has any mapping that can store, it looks up each read's buffer in `/proc`, and writes the bytes to the mapped file itself. That costs those reads a few more system calls, and a read into a mapping a write and a drop.
+A read that the mount can't see is still lost at a drop: no request tells of a pin.
+
 ## Wrong guesses
 
 - That a fill could wait without limit for the size, but for two known deadlocks. A random test of two mounts hung within seconds: the `stat` that brings a size blocks on the very page, and a truncation discards every size while it waits for that page.

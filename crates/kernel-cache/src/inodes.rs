@@ -299,10 +299,6 @@ impl Inodes {
         self.0.get(&node).is_some_and(|inode| inode.is_reserved)
     }
 
-    pub(crate) fn has_storers(&self, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|inode| inode.storers > 0)
-    }
-
     pub(crate) fn is_open(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|inode| inode.readers + inode.writers > 0)
     }

@@ -170,7 +170,7 @@ fn heed(mount: &OnceLock<Mount>, setting: &Setting, ledger: &Ledger, notice: Not
         Notice::Purge(purge) => mount.wait().begin_purge(purge),
         Notice::PurgeOver { ino } => mount.wait().end_purge(ino),
         Notice::DescriptorFailed { ino } => {
-            warn!(%ino, "another mount wrote or mapped a file while this one was silent; descriptors that run or map it fail");
+            warn!(%ino, "another mount wrote a program while this one was silent; descriptors that run it fail");
         }
         Notice::Evicted { shard, loss } => match loss {
             None => warn!(%shard, "evicted; no change was lost"),

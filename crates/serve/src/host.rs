@@ -166,6 +166,9 @@ pub trait Callers {
     /// Whether it sleeps as for a lock, and not as for a reply.
     fn awaits_lock(&self, thread: Tid) -> bool;
 
+    /// The parts of its buffers that are to get the bytes `read` of a file, and are seen to lie in this mount's shared mappings.
+    async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Vec<MappedBuffer>;
+
     /// Whether it is awake, or is seen to sleep in the cutting of a file's pages.
     fn may_be_cutting(&self, thread: Tid) -> bool;
 
@@ -177,4 +180,12 @@ pub trait Callers {
 
     /// How long it has run in all. `None` if it has gone, or sleeps as no thread does that is filing a reply.
     fn run_time(&self, thread: Tid) -> Option<Duration>;
+}
+
+/// Where some `bytes` of a reply are to go.
+#[derive(Debug, PartialEq)]
+pub struct MappedBuffer {
+    pub bytes: Range<usize>,
+    pub ino: Ino,
+    pub offset: u64,
 }

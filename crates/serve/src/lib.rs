@@ -14,7 +14,9 @@ mod reply;
 mod server;
 
 pub use errno::{Errno, Result};
-pub use host::{AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, Pieces, Runtime};
+pub use host::{
+    AppendFlag, Cached, Callers, ClientCore, FromEnd, Host, Job, Kernel, MappedBuffer, Pieces, Runtime,
+};
 pub use reply::{AttrReply, Cacheable, EntryReply, LookupReply, OpenReply, Receipt};
 pub use server::{
     DirEntry, LAST_BYTE, LockRequest, Opening, Origin, Server, SetAttrRequest, StatFs, WriteRequest,

@@ -30,6 +30,7 @@ mod operator;
 mod order;
 mod ordinary_user;
 mod others_work;
+mod page_cache;
 mod patience;
 mod permissions;
 mod posix;

@@ -24,6 +24,7 @@ use crate::loss::{assert_stores_are_lost, without_store};
 use crate::open_files::{Mapping, open_both_ways};
 use crate::space::{SMALL, assert_no_space, await_refusal, with_a_disk_of};
 
+/// Has the kernel send the write-backs that it has held back.
 fn read_ahead(path: &Path) {
     let _ = File::open(path).map(|file| fadvise(file, 0, None, Advice::WillNeed));
 }
@@ -153,7 +154,6 @@ fn a_store_over_a_write_stands_while_an_earlier_page_is_slow_to_be_dropped() {
             // Only a write that returns too soon gets that far.
             let _ = has_stored.recv_timeout(Duration::from_millis(500));
             limit.write_all(b"1024").unwrap();
-            // The read-ahead has the kernel send what it has held back.
             read_ahead(&other);
         });
         let bytes = fs::read(&path).unwrap();
@@ -162,7 +162,7 @@ fn a_store_over_a_write_stands_while_an_earlier_page_is_slow_to_be_dropped() {
     syncfs(&cluster.mount(0)).unwrap();
 }
 
-/// The page's write-back is slow to come. The drop that waits for it must not pass for one that is stuck behind the write's own lock.
+/// The page's write-back is slow to come.
 #[test]
 fn a_store_to_the_last_page_of_a_write_under_way_is_no_loss() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
@@ -183,21 +183,15 @@ fn a_store_to_the_last_page_of_a_write_under_way_is_no_loss() {
         // Only a write that returns too soon gets that far.
         let _ = has_written.recv_timeout(Duration::from_secs(3));
         limit.write_all(b"1024").unwrap();
-        // The read-ahead has the kernel send what it has held back.
         read_ahead(&cluster.mount(0).join("other"));
     });
     mapping.sync().unwrap();
     assert_eq!(fs::read(cluster.mount(1).join("f")).unwrap()[1..8], [1; 7]);
 }
 
-/// Its lock is with a third thread, whose store waits for that write-back. The drop then sleeps as behind the write's own lock.
+/// Its lock is with a third thread, whose store waits for that page's write-back.
 #[test]
-fn nor_is_it_one_while_another_thread_has_that_page_locked() {
-    // On a starved machine the store has once come through.
-    (0..5).for_each(|_| store_while_another_thread_has_the_page_locked());
-}
-
-fn store_while_another_thread_has_the_page_locked() {
+fn a_store_beside_a_write_is_no_loss_while_another_thread_has_their_page_locked() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     bash(&cluster.mount(0), "head -c 8192 /dev/zero >f; echo >other; sync -f .");
     let path = cluster.mount(0).join("f");
@@ -219,11 +213,12 @@ fn store_while_another_thread_has_the_page_locked() {
         // Only a write that returns too soon gets that far.
         let _ = has_written.recv_timeout(Duration::from_secs(1) * slowdown().unwrap_or(1));
         limit.write_all(b"1024").unwrap();
-        // The read-ahead has the kernel send what it has held back.
         read_ahead(&cluster.mount(0).join("other"));
     });
     storer.wait().unwrap();
-    assert!(syncfs(&cluster.mount(0)).is_ok(), "known issue: a store to a write's last page is a loss");
+    syncfs(&cluster.mount(0)).unwrap();
+    let bytes = fs::read(cluster.mount(1).join("f")).unwrap();
+    assert_eq!((&bytes[1..8], bytes[100]), (&[1; 7][..], 3));
     succeed(&mut loss(&cluster.mount(0)));
 }
 
@@ -254,7 +249,7 @@ fn with_full_servers<T>(fail: impl FnOnce(&File) -> T, check: impl FnOnce(&TestC
     drop(small);
 }
 
-/// Linux 6.1 and 6.12 would read the page again over the store, for the second mapping.
+/// The kernel writes the page back before it sends the write.
 #[test]
 fn a_write_that_fails_on_a_page_with_stores_has_no_effect_and_they_are_a_loss() {
     let fail = |file: &File| {
@@ -277,7 +272,6 @@ fn a_write_that_fails_on_a_page_with_stores_has_no_effect_and_they_are_a_loss() 
     });
 }
 
-/// Each write ends in a page that the kernel lacks, and so keeps locked, or in one that it has.
 #[test]
 fn a_write_that_fails_on_pages_without_stores_leaves_nothing_in_them() {
     let fail = |file: &File| {
@@ -346,13 +340,6 @@ fn a_write_that_is_killed_on_a_page_with_stores_is_no_loss() {
     syncfs(&cluster.mount(0)).unwrap();
 }
 
-/// The kernel takes back a request that the mount has yet to read. So nothing has that page dropped.
-/// This is expected to fail on the kernels where it is known to. Linux 7.3 drops a clean page by itself.
-#[test]
-fn a_write_that_is_killed_before_the_mount_reads_it_stays_in_an_old_kernels_page() {
-    kill_a_write_unread();
-}
-
 fn is_old_kernel() -> bool {
     let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     ["6.1.", "6.12."].iter().any(|it| release.starts_with(it))
@@ -365,7 +352,9 @@ fn fail_on_old_kernels(test: fn(), issue: &str) {
     }
 }
 
-fn kill_a_write_unread() {
+/// The kernel takes back a request that the mount has yet to read.
+#[test]
+fn a_write_that_is_killed_before_the_mount_reads_it_leaves_nothing_in_its_page() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let path = cluster.mount(0).join("f");
     fs::write(&path, [0; 8192]).unwrap();
@@ -376,7 +365,7 @@ fn kill_a_write_unread() {
     cluster.resume(&[Node::Mount(0)]);
     writer.wait().unwrap();
     let (here, there) = (mapping.load(100), fs::read(cluster.mount(1).join("f")).unwrap()[100]);
-    assert_eq!(here, there, "known issue: a write that is killed unread stays in its page");
+    assert_eq!(here, there);
 }
 
 /// Stops the first mount, and kills `writer` in its write.
@@ -396,7 +385,7 @@ fn a_store_outlives_a_write_that_is_killed_before_the_mount_reads_it() {
 }
 
 #[test]
-fn it_does_so_too_on_a_mount_that_is_covered() {
+fn a_store_outlives_a_killed_write_on_a_mount_that_is_covered() {
     assert_store_outlives_a_killed_write(true);
 }
 
@@ -444,7 +433,6 @@ sys.exit(fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)";
     start_python(&cluster.mount(0).join("f"), first, &format!("{meanwhile}{then}"))
 }
 
-/// Before Linux 7.3 the mount would open the file to look for stores. No request that it answers at once may pass for a killed one.
 #[test]
 fn a_read_of_one_page_keeps_its_readers_own_lease() {
     const REQUESTS: &str = r#"
@@ -463,13 +451,8 @@ subprocess.run('stat other; touch new; rm new; fallocate -c -l 1 other', shell=T
     assert!(reader.wait().unwrap().success());
 }
 
-/// The killed call may have been a write to that page. This is expected to fail on the kernels where the mount then looks.
 #[test]
-fn it_breaks_that_lease_on_an_old_kernel_after_a_call_was_killed_unread() {
-    read_under_a_lease_after_a_kill();
-}
-
-fn read_under_a_lease_after_a_kill() {
+fn a_read_keeps_its_readers_own_lease_after_a_call_was_killed_unread() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let mut reader = start_leaseholder(&cluster, "");
     let mut victim = start_python(&cluster.mount(0).join("other"), "", "os.fstat(file)");
@@ -480,8 +463,7 @@ fn read_under_a_lease_after_a_kill() {
     eventually("it has left its call", || fs::read_link(format!("/proc/{}/exe", victim.id())).is_err());
     cluster.resume(&[Node::Mount(0)]);
     victim.wait().unwrap();
-    let status = reader.wait().unwrap();
-    assert!(status.success(), "known issue: a read breaks its reader's lease: {status}");
+    assert!(reader.wait().unwrap().success());
 }
 
 /// The first mount maps a file of 100 bytes, and the second appends 900. Returns what that reads after `use_it` and a sync.
@@ -501,11 +483,7 @@ fn after_an_append(cluster: &TestCluster, use_it: impl FnOnce(&File, &Mapping)) 
 #[test]
 fn a_store_into_what_another_mount_has_appended_to_its_page_is_saved() {
     let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
-    assert_eq!(
-        after_an_append(&cluster, |_, mapping| mapping.store(500, b'S'))[499..502],
-        *b"bSb",
-        "known issue: a store past the old end"
-    );
+    assert_eq!(after_an_append(&cluster, |_, mapping| mapping.store(500, b'S'))[499..502], *b"bSb");
 }
 
 #[test]
@@ -538,7 +516,7 @@ fn syncfs_keeps_a_write_lease_and_saves_the_holders_stores() {
 
 #[test]
 #[should_panic(expected = "known issue: syncfs breaks a lease")]
-fn it_keeps_one_whose_opener_has_ended() {
+fn syncfs_keeps_a_write_lease_whose_opener_has_ended() {
     const REOPEN: &str = "
 import threading, time
 os.close(file)
@@ -656,7 +634,7 @@ ctypes.memset(at, 0, 1)";
 /// No request of the program's waits, so nothing can. This is expected to fail on the kernels where it is known to.
 #[test]
 fn munmap_returns_before_an_old_kernel_has_written_its_stores_back() {
-    fail_on_old_kernels(read_after_munmap, "known issue: munmap does not wait");
+    fail_on_old_kernels(read_after_munmap, "limit: munmap does not wait");
 }
 
 fn read_after_munmap() {
@@ -672,48 +650,73 @@ fn read_after_munmap() {
     drop(mapping);
     let byte = fs::read(cluster.mount(1).join("f")).unwrap()[0];
     limit.write_all(b"1024").unwrap();
-    // The read-ahead has the kernel send what it has held back.
     read_ahead(&cluster.mount(0).join("other"));
-    assert_eq!(byte, 1, "known issue: munmap does not wait");
+    assert_eq!(byte, 1, "limit: munmap does not wait");
 }
 
-/// Whether the bytes are saved that a direct read puts into a mapping of `f`, if it waits for a third mount while `meanwhile` runs.
-fn keeps_a_direct_read(meanwhile: impl FnOnce(&TestCluster, &File)) -> bool {
+/// Whether the bytes are saved that a read on `mount` puts into a mapping of `f`, if it waits while `meanwhile` runs.
+fn keeps_a_read(mount: u32, read: &str, meanwhile: impl FnOnce(&TestCluster, &File)) -> bool {
     let cluster = TestCluster::up(&format!("--mounts 3 --shards 1 {NO_TIMEOUTS}"));
-    bash(&cluster.mount(0), "mkdir in out; truncate -s 64K out/f; printf %-4096s y >in/source; sync -f .");
-    let (path, source) = (cluster.mount(0).join("out/f"), cluster.mount(2).join("in/source"));
-    // Such a descriptor bypasses the page cache.
+    bash(&cluster.mount(0), "mkdir in out; truncate -s 3M out/f; sync -f .");
+    bash(&cluster.mount(2), "seq 400000 >in/source; sync -f .");
+    let (path, source) = (cluster.mount(0).join("out/f"), cluster.mount(mount).join("in/source"));
     let first = format!(
-        "source = os.open({source:?}, os.O_RDWR | os.O_APPEND); pages = mmap.mmap(file, 4096); pages[0] = 0"
+        "source = os.open({source:?}, os.O_RDONLY); pages = mmap.mmap(file, 0); view = memoryview(pages); pages[0] = 0"
     );
     let file = open_both_ways(&path);
-    let mut reader = start_python(&path, &first, "assert os.readv(source, [pages]) == 4096; pages.flush()");
+    let mut reader = start_python(&path, &first, &format!("assert {read} == 2500000; pages.flush()"));
+    // Whoever reads the source must now wait for the third mount.
+    bash(&cluster.mount(2), "touch in/source; sync -f .");
     cluster.pause_every_thread(Node::Mount(2));
     drop(reader.stdin.take());
-    eventually("the read waits", || is_in(&reader, "fuse"));
+    eventually("the read waits", || is_in(&reader, "fuse_direct_io") && is_in(&reader, "request_wait"));
     meanwhile(&cluster, &file);
     cluster.resume(&[Node::Mount(2)]);
     assert!(reader.wait().unwrap().success());
     file.sync_all().unwrap();
-    fs::read(cluster.mount(1).join("out/f")).unwrap()[0] == b'y'
+    let [saved, source] = ["out/f", "in/source"].map(|name| fs::read(cluster.mount(1).join(name)).unwrap());
+    saved[100..2_500_100] == source[..2_500_000]
+}
+
+const READ: &str = "os.readv(source, [view[100:2500100]])";
+const READ_IN_PIECES: &str = "os.preadv(source, [view[100:5000], view[5000:2500100]], 0)";
+
+fn map_again(_: &TestCluster, file: &File) {
+    Mapping::new(file, ProtFlags::READ).unwrap();
 }
 
 #[test]
-fn a_direct_read_into_a_mapping_outlasts_its_mounts_write_to_another_page() {
-    assert!(keeps_a_direct_read(|cluster, file| {
+fn a_read_into_a_mapping_outlasts_a_write_to_one_of_its_pages() {
+    assert!(keeps_a_read(0, READ, |_, file| file.write_all_at(b"progress", 0).unwrap()));
+}
+
+#[test]
+fn a_read_into_a_mapping_outlasts_another_mmap_of_that_file() {
+    let plain = "open(source, 'rb', 0).readinto(view[100:2500100])";
+    assert_eq!([READ, READ_IN_PIECES, plain].map(|read| keeps_a_read(0, read, map_again)), [true; 3]);
+}
+
+#[test]
+fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_a_write_to_another_page() {
+    assert!(keeps_a_read(1, READ, |cluster, file| {
         for _ in 0..3 {
-            file.write_all_at(b"progress", 60_000).unwrap();
+            file.write_all_at(b"progress", 3_000_000).unwrap();
             file.metadata().unwrap();
             fs::metadata(cluster.mount(0).join("out/f")).unwrap();
         }
     }));
 }
 
-/// The mount must drop the pages before its right goes, and nothing shows that a read has hold of one.
 #[test]
-fn so_it_does_another_mounts_chmod() {
-    let is_kept = keeps_a_direct_read(|cluster, _| drop(bash(&cluster.mount(1), "chmod 600 out/f")));
-    assert!(is_kept, "known issue: a direct read into a mapping is lost");
+fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_another_mounts_chmod() {
+    assert!(keeps_a_read(1, READ, |cluster, _| drop(bash(&cluster.mount(1), "chmod 600 out/f"))));
+}
+
+/// The mapping's mount hears nothing of that read, and the kernel drops the pages unasked.
+#[test]
+#[should_panic(expected = "known issue: a direct read into a mapping is lost")]
+fn a_direct_read_from_elsewhere_into_a_mapping_outlasts_another_mmap_of_that_file() {
+    assert!(keeps_a_read(1, READ, map_again), "known issue: a direct read into a mapping is lost");
 }
 
 /// As [`after_an_append`], but the first mount has also written through its descriptor.
@@ -742,4 +745,28 @@ fn a_store_beside_a_writer_undoes_neither_an_append_nor_a_cut() {
     });
     assert_eq!((bytes[0], &bytes[100..1000]), (b'S', &[b'b'; 900][..]));
     assert_eq!(after_a_write_and(|file| file.set_len(3).unwrap(), |_, it| it.store(0, b'S')), b"Saa");
+}
+
+/// That fetch keeps the first page locked.
+#[test]
+fn a_mapping_shows_another_mounts_write_while_an_earlier_page_waits_for_the_store() {
+    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let [here, there] = [0, 1].map(|k| cluster.mount(k).join("f"));
+    bash(&cluster.mount(1), "head -c 1M /dev/urandom >f; sync -f .");
+    let (writer, last) = (File::options().write(true).open(&there).unwrap(), 64 << 20);
+    writer.write_all_at(b"old", last).and_then(|()| writer.sync_all()).unwrap();
+    let first = format!(
+        "pages = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ); pages[{last}]"
+    );
+    let mut slow = start_python(&here, &first, "pages[0]");
+    let mut looker = start_python(&here, &first, &format!("assert pages[{last}:] == b'new'"));
+    without_store(&cluster, || {
+        drop(slow.stdin.take());
+        eventually("the read waits", || {
+            cluster.metric(Node::Mount(0), "deputy_mount_store_retries_total") > 0.0
+        });
+        writer.write_all_at(b"new", last).unwrap();
+        assert!(looker.wait().unwrap().success());
+    });
+    assert!(slow.wait().unwrap().success());
 }

@@ -343,6 +343,42 @@ fn a_program_that_another_mount_runs_can_be_replaced_but_not_overwritten() {
 }
 
 #[test]
+fn linkers_make_programs_that_both_mounts_run_while_the_other_lists_them() {
+    let cluster = TestCluster::up(&format!("--mounts 2 {NO_TIMEOUTS}"));
+    let script = r"
+        echo 'char big[1 << 22] = {7}; int main() { return big[0] - 7; }' >mnt0/main.c
+        while :; do ls -l mnt1 >/dev/null 2>&1 || :; done & trap 'kill $!' EXIT
+        for linker in bfd gold bfd gold; do gcc -fuse-ld=$linker mnt0/main.c -o mnt0/main; mnt0/main; mnt1/main; done";
+    bash(cluster.layout.root(), script);
+}
+
+/// The head of an ELF shared object, and then zeros.
+fn write_library(path: &Path, len: usize) {
+    let mut bytes = vec![0; len];
+    bytes[..4].copy_from_slice(b"\x7fELF");
+    bytes[16] = 3;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_library_that_another_mount_has_open_can_be_overwritten_only_if_it_is_small() {
+    let cluster = TestCluster::up("--mounts 2");
+    let [here, there] = shared_directory(&cluster).map(|dir| dir.join("library"));
+    for (len, refusal) in [((128 << 10) - 1, None), (128 << 10, Some(Errno::TXTBSY))] {
+        write_library(&here, len);
+        let library = File::open(&here).unwrap();
+        assert_eq!(errno_of(File::options().write(true).open(&there)), refusal);
+        drop(library);
+        [0, 1].into_iter().for_each(|mount| await_closes(&cluster, mount));
+    }
+    let writer = File::options().write(true).open(&there).unwrap();
+    let view = Mapping::new(&File::open(&here).unwrap(), ProtFlags::READ).unwrap();
+    assert_eq!(view.load(100), 0);
+    writer.write_all_at(b"x", 100).unwrap();
+    assert_eq!(view.load(100), b'x');
+}
+
+#[test]
 fn a_paused_mount_that_only_read_what_another_writes_keeps_its_work_and_its_open_files() {
     let cluster = TestCluster::up("--mounts 2 --shards 1");
     let root = cluster.layout.root();
@@ -407,16 +443,26 @@ fn an_open_fifo_outlives_its_name_whichever_mount_removes_that() {
 /// Its pages go when the lease ends, and the shard can't tell the mount from a dead one, whose files must not be kept for ever.
 #[test]
 #[should_panic(expected = "known issue: a removed library gives SIGBUS")]
-fn a_mapped_library_outlives_its_name_while_its_mount_is_evicted_and_away() {
+fn a_small_mapped_library_outlives_its_name_while_its_mount_is_evicted_and_away() {
+    load_from_a_removed_library(4096);
+}
+
+#[test]
+fn a_large_mapped_library_outlives_its_name_while_its_mount_is_evicted_and_away() {
+    load_from_a_removed_library(128 << 10);
+}
+
+fn load_from_a_removed_library(len: usize) {
     const SCRIPT: &str = "
 import mmap, os, resource, sys
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 pages = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
 print(pages[0], flush=True)
 sys.stdin.read()
-assert pages[0] == ord('c')";
+assert pages[0] == 0x7f";
     let cluster = TestCluster::up("--mounts 2 --shards 1");
-    bash(&cluster.mount(0), "echo code >library; sync -f .");
+    write_library(&cluster.mount(0).join("library"), len);
+    syncfs(&cluster.mount(0)).unwrap();
     let mut python = Command::new("python3");
     python.args(["-c", SCRIPT]).arg(cluster.mount(0).join("library"));
     let mut program = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
@@ -430,10 +476,10 @@ assert pages[0] == ord('c')";
     eventually("it has been freed", || inodes() == 1);
     cluster.resume(&[Node::Mount(0)]);
     eventually("the mount knows", || cluster.log(Node::Mount(0)).contains("evicted"));
-    eventually("the page has been dropped", || {
+    eventually("a small one's page has been dropped", || {
         let maps = fs::read_to_string(format!("/proc/{}/smaps", program.id())).unwrap();
         let mut lines = maps.lines().skip_while(|line| !line.contains("/library"));
-        lines.find(|line| line.starts_with("Rss:")).unwrap().ends_with(" 0 kB")
+        len >= 128 << 10 || lines.find(|line| line.starts_with("Rss:")).unwrap().ends_with(" 0 kB")
     });
     let status = program.wait().unwrap();
     assert_ne!(status.signal(), Some(nix::libc::SIGBUS), "known issue: a removed library gives SIGBUS");
@@ -447,11 +493,11 @@ fn a_read_of_a_file_whose_making_was_lost_gives_eio() {
 
 /// Its request names no descriptor.
 #[test]
-#[should_panic(expected = "known issue: fstat of a lost file")]
-fn so_does_an_fstat_of_that_file() {
+#[should_panic(expected = "limit: fstat of a lost file")]
+fn an_fstat_of_a_file_whose_making_was_lost_gives_eio() {
     with_a_lost_file(|file| {
         let errno = rustix::fs::fstat(file).err();
-        assert_ne!(errno, Some(rustix::io::Errno::STALE), "known issue: fstat of a lost file");
+        assert_ne!(errno, Some(rustix::io::Errno::STALE), "limit: fstat of a lost file");
         assert_eq!(errno, Some(rustix::io::Errno::IO));
     });
 }

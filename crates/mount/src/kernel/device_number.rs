@@ -19,7 +19,7 @@ impl fmt::Display for DeviceNumber {
 }
 
 impl DeviceNumber {
-    pub(super) fn new(major: u32, minor: u32) -> DeviceNumber {
+    pub(crate) fn new(major: u32, minor: u32) -> DeviceNumber {
         DeviceNumber(major << 20 | minor)
     }
 

@@ -48,6 +48,10 @@ impl OwnCalls {
         OwnCalls { mountpoint, superblock, anchor: Mutex::default(), errands: Mutex::default() }
     }
 
+    pub(crate) fn device_number(&self) -> DeviceNumber {
+        self.superblock.number()
+    }
+
     pub(crate) fn errand(&self, thread: Tid) -> Option<Errand> {
         self.errands.lock().get(&thread).copied()
     }

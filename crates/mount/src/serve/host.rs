@@ -16,7 +16,8 @@ use deputy_driver::Driver;
 use deputy_kernel_cache::{NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
 use deputy_serve::{
-    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, Pieces, Result, Runtime, Server,
+    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, MappedBuffer, Pieces, Result,
+    Runtime, Server,
 };
 use fuser::{Filesystem, INodeNo, Notifier, Session};
 use futures_channel::oneshot;
@@ -28,6 +29,7 @@ use super::mappable::MappableFiles;
 use super::overdue::Overdue;
 use super::peeks::Peeks;
 use super::read_ahead::ReadAhead;
+use super::read_call::ReadCall;
 use super::reader::Reader;
 use super::system_call::{Batch, Flock, Vector, append_flag, is_ftruncate, paths_to_change};
 use super::tasks::{Pool, run};
@@ -375,6 +377,16 @@ impl Callers for Linux {
 
     fn awaits_lock(&self, thread: Tid) -> bool {
         Task::from(thread).state() == Some('D')
+    }
+
+    async fn mapped_buffers(&self, thread: Tid, read: Range<u64>) -> Vec<MappedBuffer> {
+        let Some(call) = ReadCall::of(&self.system_call(thread).await) else { return Vec::new() };
+        let (task, mount) = (Task::from(thread), self.own_calls().device_number());
+        let look = move || call.mapped_buffers(task, read, mount);
+        self.overdue
+            .read(&self.pool, || task.belonging(), PATIENCE_WITH_MEMORY, look)
+            .await
+            .unwrap_or_default()
     }
 
     fn may_be_cutting(&self, thread: Tid) -> bool {

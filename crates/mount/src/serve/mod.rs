@@ -7,6 +7,7 @@ mod mappable;
 mod overdue;
 mod peeks;
 mod read_ahead;
+mod read_call;
 mod reader;
 mod replies;
 mod system_call;

@@ -69,7 +69,7 @@ const OPENS: &[(libc::c_long, &[usize])] = &[
     (libc::SYS_openat, &[1]),
 ];
 
-fn argument(call: &str, index: usize) -> Option<u64> {
+pub(super) fn argument(call: &str, index: usize) -> Option<u64> {
     u64::from_str_radix(call.split(' ').nth(1 + index)?.strip_prefix("0x")?, 16).ok()
 }
 
@@ -83,7 +83,7 @@ pub(super) fn paths_to_change(call: &str) -> Vec<u64> {
     paths.iter().filter_map(|&index| argument(call, index)).collect()
 }
 
-fn number(call: &str) -> Option<libc::c_long> {
+pub(super) fn number(call: &str) -> Option<libc::c_long> {
     // A worker of io_uring has no place in the program, and shows the call of the thread that made it.
     let mut words = call.split_whitespace();
     words.next_back().filter(|&place| place != "0x0")?;

@@ -37,6 +37,7 @@ impl<H: Host> Server<H> {
     pub async fn fill(&self, origin: Origin, ino: Ino, call: op::Read, reserves: bool) -> Result<Vec<Piece>> {
         let op::Read { handle, offset, len, fills_pages } = call;
         self.with(|cache| cache.begin_read(ino)).await;
+        self.storers.fill(ino);
         let (pages, reserves) = (self.pages(offset, len.into()), reserves && self.host.allows_stores());
         let end = pages.end;
         let read = || async {
@@ -72,8 +73,7 @@ impl<H: Host> Server<H> {
                 false => stat.attr.size,
             };
             // A size that is too small only hides bytes, unless it crops stores.
-            let is_wrong = known > stat.attr.size
-                || known < stat.attr.size && self.inspect_cache(|cache| cache.has_storers(ino));
+            let is_wrong = known > stat.attr.size || known < stat.attr.size && self.storers.has(ino);
             let lacks_size = is_wrong && end > known.min(stat.attr.size);
             let mut cutters = self.inspect_cache(|cache| cache.cutters(ino, thread, stat.attr.size.min(end)));
             if !self.keep_cutters(&mut cutters).await && !lacks_size && !is_copied_to {

@@ -10,7 +10,8 @@ use deputy_client::{Call, CallId, Caller, Credentials, Done, Handle, Purge, SetA
 use deputy_kernel_cache::{Essentials, NodeId, Tid};
 use deputy_proto::{Ino, Instant, Name};
 use deputy_serve::{
-    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, Pieces, Result, Runtime,
+    AppendFlag, Cached, Callers, ClientCore, Errno, FromEnd, Job, Kernel, MappedBuffer, Pieces, Result,
+    Runtime,
 };
 use futures_channel::oneshot;
 
@@ -227,6 +228,11 @@ impl Callers for Daemon {
     /// It is asked only of threads that wait for nothing else.
     fn awaits_lock(&self, thread: Tid) -> bool {
         self.machine().threads.borrow().get(&thread).is_some_and(|it| it.is_asleep)
+    }
+
+    /// The model's reads have no buffers.
+    async fn mapped_buffers(&self, _: Tid, _: Range<u64>) -> Vec<MappedBuffer> {
+        Vec::new()
     }
 
     fn may_be_cutting(&self, thread: Tid) -> bool {
