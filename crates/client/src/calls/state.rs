@@ -49,6 +49,8 @@ pub(crate) struct CallState {
     earlier_work: Option<Vec<(ShardId, Seq)>>,
     /// The file for whose locks it may have an ask in line.
     locking: Option<Ino>,
+    /// How many answers about others' open modes it had when it first asked after their grace.
+    pub(crate) answers_within_grace: Option<usize>,
     /// Its caller has been killed, and answered already.
     is_abandoned: bool,
     has_blocked: bool,
@@ -105,6 +107,7 @@ impl CallState {
             barrier: None,
             earlier_work: None,
             locking: None,
+            answers_within_grace: None,
             is_abandoned: false,
             has_blocked: false,
             retries: Retries::default(),

@@ -55,6 +55,10 @@ pub(super) fn ensure_right_to_open<'a>(
 
 fn ask_about_pins(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -> OpError {
     at.call.note_lacking_an_answer();
+    if at.now() >= at.call.began() + CLOSE_GRACE {
+        let so_far = confirmations(at, ino);
+        at.call.answers_within_grace.get_or_insert(so_far);
+    }
     at.query(ino, Intent::Open(mode))
 }
 
@@ -87,13 +91,13 @@ pub(super) fn ensure_open_mode(at: &mut Attempt<'_>, ino: Ino, mode: OpenMode) -
             probe::reached("opened a file that another client had reserved");
             Ok(OpenMode { maps: None, ..mode })
         }
-        (2.., true) => {
+        (count, true) if at.call.answers_within_grace.is_some_and(|early| count > early) => {
             probe::reached(
                 "refused to write a running program or a reserved file, or to run one being written",
             );
             Err(FsError::TextBusy.into())
         }
-        (1, true) if at.now() < grace_ends => Err(Wait::Time(grace_ends).into()),
+        (1.., true) if at.now() < grace_ends => Err(Wait::Time(grace_ends).into()),
         _ => Err(ask_about_pins(at, ino, mode)),
     }
 }

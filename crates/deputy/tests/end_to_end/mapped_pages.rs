@@ -661,7 +661,7 @@ fn keeps_a_read(mount: u32, read: &str, meanwhile: impl FnOnce(&TestCluster, &Fi
     bash(&cluster.mount(2), "seq 400000 >in/source; sync -f .");
     let (path, source) = (cluster.mount(0).join("out/f"), cluster.mount(mount).join("in/source"));
     let first = format!(
-        "source = os.open({source:?}, os.O_RDONLY); pages = mmap.mmap(file, 0); view = memoryview(pages); pages[0] = 0"
+        "source = os.open({source:?}, os.O_RDONLY); raw = open(source, 'rb', 0); pages = mmap.mmap(file, 0); view = memoryview(pages); pages[0] = 0"
     );
     let file = open_both_ways(&path);
     let mut reader = start_python(&path, &first, &format!("assert {read} == 2500000; pages.flush()"));
@@ -692,7 +692,7 @@ fn a_read_into_a_mapping_outlasts_a_write_to_one_of_its_pages() {
 
 #[test]
 fn a_read_into_a_mapping_outlasts_another_mmap_of_that_file() {
-    let plain = "open(source, 'rb', 0).readinto(view[100:2500100])";
+    let plain = "raw.readinto(view[100:2500100])";
     assert_eq!([READ, READ_IN_PIECES, plain].map(|read| keeps_a_read(0, read, map_again)), [true; 3]);
 }
 
@@ -750,7 +750,7 @@ fn a_store_beside_a_writer_undoes_neither_an_append_nor_a_cut() {
 /// That fetch keeps the first page locked.
 #[test]
 fn a_mapping_shows_another_mounts_write_while_an_earlier_page_waits_for_the_store() {
-    let cluster = TestCluster::up(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
+    let cluster = TestCluster::up_uploading_all(&format!("--mounts 2 --shards 1 {NO_TIMEOUTS}"));
     let [here, there] = [0, 1].map(|k| cluster.mount(k).join("f"));
     bash(&cluster.mount(1), "head -c 1M /dev/urandom >f; sync -f .");
     let (writer, last) = (File::options().write(true).open(&there).unwrap(), 64 << 20);

@@ -80,6 +80,7 @@ pub(super) fn check(round: &Round, op: &Op, excuses: Option<&Excuses>) -> Option
 /// Whether another mount had mapped the call's file, and may not have heard of its last `close`.
 fn may_be_reserved(round: &Round, call: &Op) -> bool {
     let end = call.end + round.history.uncertainty;
+    let opened = if let Call::Lookup { at, .. } = call.call { Some(at) } else { None };
     round.ops.iter().any(|map| {
         let Call::Map { file } = map.call else { return false };
         let is_its_name = |at| round.tree.names(file, Time::NEVER).any(|name| name == at);
@@ -90,7 +91,8 @@ fn may_be_reserved(round: &Round, call: &Op) -> bool {
         };
         map.actor.worker != call.actor.worker
             && map.start <= end
-            && (call.call.open_file() == Some(file) || call.call.entries().any(is_its_name))
+            && (call.call.open_file() == Some(file)
+                || opened.into_iter().chain(call.call.entries()).any(is_its_name))
             && !round.ops.iter().any(is_long_closed)
     })
 }
