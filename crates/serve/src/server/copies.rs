@@ -1,11 +1,10 @@
 //! `copy_file_range`. The daemon copies by itself where it can, since the kernel's way may go through the source's pages.
 
-use bytes::Bytes;
-use deputy_client::{Handle, Piece, Position, op};
+use deputy_client::{Handle, Position, op};
 use deputy_kernel_cache::Write;
 use deputy_proto::Ino;
 
-use super::files::total_length;
+use super::pieces::join;
 use super::{Origin, Server};
 use crate::errno::{Errno, Result};
 use crate::host::Host;
@@ -72,16 +71,4 @@ impl<H: Host> Server<H> {
         self.copies.lock().remove(&origin.id);
         outcome
     }
-}
-
-pub(super) fn join(pieces: Vec<Piece>) -> Bytes {
-    let mut data = Vec::with_capacity(total_length(&pieces) as usize);
-    for piece in pieces {
-        match piece {
-            Piece::Bytes(bytes) => data.extend_from_slice(&bytes),
-            Piece::Zeros(len) => data.resize(data.len() + len as usize, 0),
-            Piece::Packed { .. } => unreachable!("the host fetches contents"),
-        }
-    }
-    data.into()
 }

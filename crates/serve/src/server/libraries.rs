@@ -9,7 +9,7 @@ use deputy_client::{Opened, op};
 use deputy_proto::OpenMode;
 use futures_util::future::{Either, select};
 
-use super::copies::join;
+use super::pieces::join;
 use super::{Origin, Server};
 use crate::host::Host;
 

@@ -11,12 +11,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deputy_client::{Piece, Position, op};
+use bytes::Bytes;
+use deputy_client::{Handle, Piece, Position, op};
 use deputy_kernel_cache::{NodeId, Recipient, Tid};
 use deputy_proto::probe::{self, Defence};
 use deputy_proto::{Ino, Instant};
 
-use super::files::{WriteRequest, total_length};
+use super::pieces::total_length;
 use super::{Origin, Server};
 use crate::errno::{Errno, Result};
 use crate::host::{Host, Job};
@@ -152,8 +153,14 @@ impl<H: Host> Server<H> {
         !cutters.is_empty() && Defence::AwaitCuts.is_on()
     }
 
-    pub(super) async fn write_back(&self, origin: Origin, request: WriteRequest) -> Result<()> {
-        let WriteRequest { ino, handle, offset, data, .. } = request;
+    pub(super) async fn write_back(
+        &self,
+        origin: Origin,
+        ino: Ino,
+        handle: Handle,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<()> {
         let len = data.len() as u64;
         self.purges.lock().enter_write_back(ino, origin.id, self.pages(offset, len));
         let outcome = self.call(origin, op::Write { handle, position: Position::Mapped(offset), data }).await;

@@ -11,8 +11,7 @@ use deputy_proto::Ino;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::copies::join;
-use super::files::total_length;
+use super::pieces::{join, total_length};
 use super::{Origin, Server};
 use crate::errno::Result;
 use crate::host::Host;
