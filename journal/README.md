@@ -33,6 +33,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A silent reader keeps its session](silent-readers.md)
 - [Spreading directories over shards](spreading-over-shards.md)
 - [Changes across shards, answered at once](changes-across-shards.md)
+- [Shards take no client's word for each other](vetting.md): votes, and a climb for cycles
 - [Order across shards](order-across-shards.md), and two faults in locks
 - [Locks that one mount uses are its own](locks.md), and waiters are woken in order
 - [Taking back half a batch](whole-batches.md)

@@ -15,7 +15,7 @@ where others can then hold it and move it, while this shard has yet to hear. Now
 
 **Cost.** A look in the table of prepared batches for each ancestor of a moved directory.
 
-**Still open.** A shard sees only its own directories, so a client that lies can make a cycle through another shard: `a_move_into_a_child_on_another_shard_makes_no_cycle`.
+**Open until [vetting](vetting.md).** A shard sees only its own directories, so a client that lied could make a cycle through another shard: `a_move_into_a_child_on_another_shard_makes_no_cycle`.
 
 **An attempt** had a shard, whose walk up had left it, search the moved directory's own subtree for the one at which it had left. That refused the move in this test, but not the same move one step deeper:
 `nor_does_one_into_a_grandchild`. It stopped no liar, and would have cost honest moves a search of the subtree, so it was not kept.

@@ -159,7 +159,9 @@ pub(crate) fn outgoing(rt: &mut Runtime) -> Vec<String> {
     };
     let describe = |event| match event {
         Event::Upload { parts, .. } => format!("upload {}", parts.concat().len()),
-        Event::Send { request: Request::Batch(batch), .. } => format!("batch {}", kinds(batch)),
+        Event::Send { request: Request::Batch(batch) | Request::BatchToVet(batch), .. } => {
+            format!("batch {}", kinds(batch))
+        }
         Event::Send { request: Request::Handback(handback), .. } => {
             format!("handback {}", kinds(handback.batch))
         }

@@ -206,7 +206,7 @@ impl Pool {
                     Output::Send {
                         server,
                         shard,
-                        request: batch @ (Request::Batch(_) | Request::Handback(_)),
+                        request: batch @ (Request::Batch(_) | Request::BatchToVet(_) | Request::Handback(_)),
                     },
                     Muzzle::Batches(held),
                 ) => {

@@ -111,7 +111,12 @@ impl Liveness {
 
     /// Evicts a session once its lease has run out. False if there is no such session.
     pub fn evict(&mut self, session: SessionId) -> bool {
-        self.leases.get_mut(&session).map(|lease| lease.doom(EvictionReason::Operator)).is_some()
+        self.evict_for(session, EvictionReason::Operator)
+    }
+
+    /// The same, but not on an operator's word.
+    pub fn evict_for(&mut self, session: SessionId, reason: EvictionReason) -> bool {
+        self.leases.get_mut(&session).map(|lease| lease.doom(reason)).is_some()
     }
 
     /// Ends an [`Output::Forfeit`].

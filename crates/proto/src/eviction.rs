@@ -41,6 +41,7 @@ pub enum EvictionReason {
     Operator,
     Overstepped(String),
     Setback,
+    Unvouched(String),
 }
 
 impl fmt::Display for EvictionReason {
@@ -52,6 +53,7 @@ impl fmt::Display for EvictionReason {
             Self::Silent => f.write_str("it was silent for the whole reconnect window"),
             Self::Operator => f.write_str("an operator asked for it"),
             Self::Setback => f.write_str("this shard has lost a part of its past"),
+            Self::Unvouched(why) => write!(f, "its work rests on what another shard lacks: {why}"),
             Self::Overstepped(how) => write!(f, "it overstepped its rights: {how}"),
         }
     }

@@ -25,6 +25,7 @@ mod resident;
 mod right;
 mod sharing;
 mod time;
+mod vetting;
 mod xattrs;
 
 pub use acl::Acl;
@@ -64,4 +65,5 @@ pub use sharing::{
     Whereabouts,
 };
 pub use time::{Instant, Timestamp};
+pub use vetting::{Ancestry, Finding, PartDigest, Question, QuestionId, Vote};
 pub use xattrs::{AclDigest, MAX_XATTR_BYTES, Xattrs};

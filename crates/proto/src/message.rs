@@ -2,15 +2,17 @@
 
 use std::iter::Sum;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attr, Bulk, Chunk, ChunkHash, DecodeError, EarlyGrant, EarlyGrantId, Entries, Grant, Ino, Inquiry,
-    Instant, Intent, Lock, LockCheck, LockQuery, Moment, OpenMode, PackId, PackRange, Part, QueryId, Recall,
-    Record, Residence, Seq, ServerId, SessionId, ShardId, TxnId, Whereabouts, Xattrs,
+    Attr, Bulk, Chunk, ChunkHash, DecodeError, EarlyGrant, EarlyGrantId, Entries, Finding, Grant, Ino,
+    Inquiry, Instant, Intent, Lock, LockCheck, LockQuery, Moment, OpenMode, PackId, PackRange, Part, QueryId,
+    Question, QuestionId, Recall, Record, Residence, Seq, ServerId, SessionId, ShardId, TxnId, Vote,
+    Whereabouts, Xattrs,
 };
 
 /// Inode numbers are granted in multiples of this.
@@ -43,6 +45,8 @@ pub enum Request {
         distance: Distance,
     },
     Batch(Batch),
+    /// One that [needs vetting](Record::need_vetting). The leader decodes no other before it is in the log.
+    BatchToVet(Batch),
     Handback(Handback),
     /// It travels outside the stream, since it may wait for other clients. The shard drops it at the next `Hello`,
     /// and it is safe to send again.
@@ -102,6 +106,14 @@ pub enum Request {
         query: QueryId,
         parts: u32,
     },
+}
+
+impl Request {
+    /// The right kind of request for a batch of these `records`.
+    pub fn for_batch(seq: Seq, records: &[Record]) -> Request {
+        let batch = Batch { seq, records: crate::encode(&records).into() };
+        if Record::need_vetting(records) { Request::BatchToVet(batch) } else { Request::Batch(batch) }
+    }
 }
 
 /// The latest that a shard has told a client. One that has less has gone back in time.
@@ -423,25 +435,57 @@ pub enum Refusal {
 pub struct MountKey(pub u64);
 
 /// From one shard to another. Notes may be lost, repeated or reordered; senders repeat them until they are acknowledged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Note {
     /// From a coordinator to a participant.
-    Decided { txn: TxnId, committed: bool },
+    Decided {
+        txn: TxnId,
+        committed: bool,
+    },
     /// The participant has saved the decision.
-    Finished { txn: TxnId },
+    Finished {
+        txn: TxnId,
+    },
     /// The participant can't learn the decision from the client. If it `hears_clients`, the network is working.
     /// If it `has_evicted` that client for its silence, the coordinator need not wait for it as long again.
-    InDoubt { txn: TxnId, hears_clients: bool, has_evicted: bool },
+    InDoubt {
+        txn: TxnId,
+        hears_clients: bool,
+        has_evicted: bool,
+    },
     /// A directory that had moved away is removed, so its origin can stop forwarding.
-    Removed { dir: Ino },
+    Removed {
+        dir: Ino,
+    },
     /// The origin has stopped forwarding.
-    Unforwarded { dir: Ino },
+    Unforwarded {
+        dir: Ino,
+    },
     /// The sender has evicted a mount that was silent for its whole patience. It is sent once, and its loss costs only time.
-    GaveUp { mount: MountKey },
+    GaveUp {
+        mount: MountKey,
+    },
     /// A holder says that it is waiting for the receiver.
     Ping,
     /// The answer to that, from a shard that can commit. Requests `wait` so long in its queues.
-    Serving { wait: Duration },
+    Serving {
+        wait: Duration,
+    },
     /// To the index: somebody could not read the shared `pack`. It is sent once, since whoever fails next says so again.
-    Damaged { pack: PackId },
+    Damaged {
+        pack: PackId,
+    },
+    /// From a participant to the coordinator. It is sent once, since the coordinator can ask.
+    Prepared {
+        txn: TxnId,
+        vote: Arc<Vote>,
+    },
+    Question {
+        id: QuestionId,
+        question: Question,
+    },
+    Finding {
+        id: QuestionId,
+        finding: Finding,
+    },
 }

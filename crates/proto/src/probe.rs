@@ -16,7 +16,7 @@ pub enum Bug {
     ReorderReplay,
     /// Prefix: a client sends a change without waiting for those on other shards that it must follow.
     OvertakeOtherShard,
-    /// Prefix: a client commits a transaction without waiting for its participants.
+    /// Prefix: a client commits a transaction without waiting for its participants, and its coordinator asks none.
     CommitUnprepared,
     /// Prefix: a client that relocates a directory forgets that the files in it have become remote.
     ForgetFilesLeftBehind,

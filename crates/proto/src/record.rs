@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Attr, Extent, Ino, Lock, LockOwner, Name, OpenMode, PackId, RecallId, Resident, Seq, Settings, ShardId,
-    Span, Target, Timestamp, TxnId, Xattrs,
+    Attr, Extent, Ino, Kind, Lock, LockOwner, Name, OpenMode, PackId, RecallId, Resident, Seq, Settings,
+    ShardId, Span, Target, Timestamp, TxnId, Xattrs,
 };
 
 /// The longest target that a symlink may have.
@@ -116,13 +116,22 @@ pub enum Record {
     Commit {
         participants: Vec<ShardId>,
     },
-    /// Tells a participant that the transaction of its prepared `batch` has committed.
+    /// Only in logs of format 6, where a participant took the client's word that its prepared `batch` had committed.
     Finish {
         batch: Seq,
     },
 }
 
 impl Record {
+    /// Whether a batch of these can be judged only with other shards' help. Its coordinator sees to one that is prepared.
+    pub fn need_vetting(records: &[Record]) -> bool {
+        let concerns_others = |record: &Record| match record {
+            Record::Change(change) => change.moves_dir(),
+            _ => matches!(record, Record::Part(..) | Record::Commit { .. }),
+        };
+        !matches!(records.last(), Some(Record::Prepare { .. })) && records.iter().any(concerns_others)
+    }
+
     /// The packs that its [`Edit::Point`]s name.
     pub fn packs_pointed_into(&self) -> impl Iterator<Item = PackId> {
         self.edits()
@@ -212,6 +221,11 @@ pub enum Change {
 }
 
 impl Change {
+    /// Whether a directory gets another parent.
+    pub fn moves_dir(&self) -> bool {
+        matches!(self, Change::Rename { from, to, target, .. } if target.kind == Kind::Dir && from.dir != to.dir)
+    }
+
     /// The inode that gets a name, if any, and that name.
     pub fn named(&self) -> Option<(&Place, Target)> {
         match self {

@@ -133,7 +133,7 @@ impl Machine for Shard {
         match input {
             ShardInput::Request { conn, who, request } => self.on_request(now, conn, who, request),
             ShardInput::Note { from, note, may_relay } => {
-                self.on_note(now, from, note);
+                self.on_note(now, from, note.clone());
                 if may_relay {
                     self.relay(from, note);
                 }

@@ -70,10 +70,10 @@ impl Peers {
     /// Sends `notes` to every other server. The one that leads their shard heeds them, and the rest pass them on to it.
     pub(crate) fn broadcast(&self, from: ShardId, notes: &[(ShardId, Note)]) {
         for senders in self.senders.read().unwrap().values() {
-            senders.urgent.send(notes.iter().map(|&(to, note)| PeerFrame::Note {
+            senders.urgent.send(notes.iter().map(|(to, note)| PeerFrame::Note {
                 from,
-                to,
-                note,
+                to: *to,
+                note: note.clone(),
                 may_relay: true,
             }));
         }

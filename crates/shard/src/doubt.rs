@@ -34,10 +34,7 @@ pub(crate) struct Claims {
 impl Claims {
     pub(crate) fn of(entry: &Entry, state: &State, own: Build, is_leading: bool) -> Claims {
         let commands = if is_leading { &[] } else { &entry.commands[..] };
-        let batches = commands.iter().filter_map(|command| match command {
-            Command::Batch { session, batch } => Some((*session, batch.seq)),
-            _ => None,
-        });
+        let batches = commands.iter().filter_map(Command::batch).map(|(session, batch)| (session, batch.seq));
         Claims { basis: entry.basis, is_own_build: state.leaders_build() == own, batches: batches.collect() }
     }
 }

@@ -190,6 +190,11 @@ pub(crate) enum Command {
     Repair(Repair),
     /// The store has confirmed this shared pack, so later leaders may send clients to it.
     Shared(PackId),
+    /// A batch for which other shards have vouched, as far as it concerns them.
+    Vetted {
+        session: SessionId,
+        batch: Batch,
+    },
 }
 
 /// What `fsck` has a shard put in the place of something that an override has given up.
@@ -213,14 +218,30 @@ pub enum Mark {
 }
 
 impl Command {
+    /// The session in whose stream it is, in either lane.
+    pub(crate) fn stream(&self) -> Option<SessionId> {
+        if let Command::Handback { session, .. } = self {
+            Some(*session)
+        } else {
+            self.batch().map(|it| it.0)
+        }
+    }
+
+    pub(crate) fn batch(&self) -> Option<(SessionId, &Batch)> {
+        let (Command::Batch { session, batch } | Command::Vetted { session, batch }) = self else {
+            return None;
+        };
+        Some((*session, batch))
+    }
+
     /// Roughly the memory that this takes, for bounding queues and entries.
     pub(crate) fn weight(&self) -> usize {
         size_of::<Command>()
             + match self {
                 Command::Hello { label, .. } => label.len(),
-                Command::Batch { batch, .. } | Command::Handback { handback: Handback { batch, .. }, .. } => {
-                    batch.records.len()
-                }
+                Command::Batch { batch, .. }
+                | Command::Vetted { batch, .. }
+                | Command::Handback { handback: Handback { batch, .. }, .. } => batch.records.len(),
                 Command::Goodbye { unused, .. } => size_of_val(&unused[..]),
                 Command::Extend { abandoned, .. } => size_of_val(&abandoned[..]),
                 _ => 0,

@@ -49,7 +49,14 @@ impl Outbox {
             }
             Output::Reply { .. } | Output::Shelve { .. } => true,
             Output::Note { note, .. } => {
-                matches!(note, Note::Decided { .. } | Note::Finished { .. } | Note::Removed { .. })
+                matches!(
+                    note,
+                    Note::Decided { .. }
+                        | Note::Finished { .. }
+                        | Note::Removed { .. }
+                        | Note::Prepared { .. }
+                        | Note::Finding { .. }
+                )
             }
             _ => false,
         }

@@ -136,6 +136,14 @@ impl State {
         self.format
     }
 
+    pub(crate) fn id(&self) -> ShardId {
+        self.id
+    }
+
+    pub(crate) fn shards(&self) -> u16 {
+        self.shards
+    }
+
     pub(crate) fn time(&self) -> Instant {
         self.time
     }
@@ -371,7 +379,11 @@ impl State {
             Command::Goodbye { conn, who, session, unused } => {
                 self.on_goodbye(conn, who, session, &unused, events)
             }
-            Command::Batch { session, batch } => self.on_batch(session, &batch, events),
+            Command::Batch { session, batch } => self.on_batch(session, &batch, false, events),
+            Command::Vetted { session, batch } => {
+                self.on_batch(session, &batch, true, events);
+                events.push(|| Event::VettedApplied(session));
+            }
             Command::Handback { session, handback } => self.on_handback(session, &handback, events),
             Command::Numbers { session, query, count } => {
                 let Some(asker) = self.sessions.get_mut(session) else { return };

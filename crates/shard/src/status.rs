@@ -25,7 +25,7 @@ pub struct Status {
     /// Times that a silent session has lost its read rights, and nothing else.
     pub forfeits: u64,
     pub evictions: u64,
-    /// Batches whose transactions had committed, and that did not fit the tree. It takes a client that lies, or a bug.
+    /// Batches whose transactions had committed, and that did not fit the tree. It takes a bug.
     pub dropped_commits: u64,
     /// Those of them that `fsck` has not looked into.
     pub dropped_since_audit: u64,

@@ -28,7 +28,9 @@ pub(crate) fn run(input: &[u8]) {
 
 fn read(frame: &[u8]) {
     let _ = (Greeting::read(frame), GreetingReply::read(frame));
-    if let Some(ToServer { request: Request::Batch(batch), .. }) = round_trip(frame) {
+    if let Some(ToServer { request: Request::Batch(batch) | Request::BatchToVet(batch), .. }) =
+        round_trip(frame)
+    {
         round_trip::<Vec<Record>>(&batch.records);
     }
     round_trip::<ToClient>(frame);

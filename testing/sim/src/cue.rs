@@ -31,7 +31,7 @@ impl Cue {
         match request {
             Request::Hello { .. } => Some(Cue::Greeting),
             Request::Query { .. } | Request::NextPart { .. } => Some(Cue::Query),
-            Request::Batch(batch) => {
+            Request::Batch(batch) | Request::BatchToVet(batch) => {
                 decode::<Vec<Record>>(&batch.records).ok()?.into_iter().find_map(of_record)
             }
             Request::Renew { .. }

@@ -215,7 +215,7 @@ impl Cluster {
         let (mut detail, mut text) = match &message {
             Message::Request { request, .. } => self.paths.request(request),
             Message::Reply { reply, .. } => self.paths.reply(reply),
-            Message::Note { note, .. } => (Detail::Messages, self.paths.note(*note)),
+            Message::Note { note, .. } => (Detail::Messages, self.paths.note(note.clone())),
             Message::Upload { pack, .. } => {
                 (Detail::Messages, format!("upload the pack of batch {}", pack.batch))
             }

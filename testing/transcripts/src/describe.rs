@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use deputy_proto::{
-    Answer, Batch, Change, Edit, Grant, Ino, Intent, Lock, LockPurpose, Mode, NameRange, Note, OpenMode,
-    Place, Progress, Query, Recall, RecallKind, Record, Reply, Request, Span,
+    Answer, Batch, Change, Edit, Finding, Grant, Ino, Intent, Lock, LockPurpose, Mode, NameRange, Note,
+    OpenMode, Place, Progress, Query, Question, Recall, RecallKind, Record, Reply, Request, Span,
 };
 
 use crate::transcript::{Detail, span};
@@ -81,7 +81,9 @@ impl Paths {
                 };
                 return (Detail::Renewals, text);
             }
-            Request::Batch(batch) => format!("batch {}:{}", batch.seq, self.records(batch)),
+            Request::Batch(batch) | Request::BatchToVet(batch) => {
+                format!("batch {}:{}", batch.seq, self.records(batch))
+            }
             Request::Handback(handback) if handback.after.0 == 0 => {
                 format!("handback:{}", self.records(&handback.batch))
             }
@@ -270,6 +272,15 @@ impl Paths {
             Note::Finished { .. } => "finished".to_owned(),
             Note::GaveUp { .. } => "gave up on a mount".to_owned(),
             Note::Damaged { pack } => format!("{pack} may be damaged"),
+            Note::Prepared { .. } | Note::Finding { finding: Finding::Vote(Some(_)), .. } => {
+                "vote".to_owned()
+            }
+            Note::Question { question: Question::Vote(_), .. } => "what has been prepared?".to_owned(),
+            Note::Question { question: Question::HasBegun(_), .. } => "has that move begun?".to_owned(),
+            Note::Question { question: Question::Above { dirs, .. }, .. } => {
+                format!("what is above {}?", Vec::from_iter(dirs.iter().map(|&it| self.path(it))).join(", "))
+            }
+            Note::Finding { .. } => "finding".to_owned(),
             Note::Ping => "ping".to_owned(),
             Note::Serving { .. } => "serving".to_owned(),
             Note::InDoubt { .. } => "in doubt".to_owned(),

@@ -77,6 +77,7 @@ pub(super) struct SealedBatch {
     pub(super) summary: Summary,
     /// Handbacks may follow it though it could bounce.
     pub(super) is_trusted: bool,
+    pub(super) needs_vetting: bool,
 }
 
 impl OpenBatch {
@@ -217,6 +218,7 @@ impl OpenBatch {
             delivery,
             summary,
             is_trusted: false,
+            needs_vetting: Record::need_vetting(&records),
         }
     }
 

@@ -10,9 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deputy_proto::{
-    Answer, Attr, Batch, Change, Edit, Handback, Ino, Instant, Intent, Kind, Mode, Name, Place, Principal,
-    Query, QueryId, Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, TxnId,
-    encode,
+    Answer, Attr, Change, Edit, Ino, Instant, Intent, Kind, Mode, Name, Note, Place, Principal, Query,
+    QueryId, Record, Reply, Request, Seq, SessionId, Settings, ShardId, Target, Timestamp, TxnId,
 };
 use deputy_shard::{Config, ConnId, Output, Shard, Snapshot};
 
@@ -24,7 +23,8 @@ pub(crate) struct Farm {
     pub(crate) shards: [Shard; 2],
     sent: [Seq; 2],
     next_ino: [Ino; 2],
-    finished: Seq,
+    /// On its way to shard 1.
+    decision: Option<Note>,
     pub(crate) a: Target,
     pub(crate) b: Target,
     pub(crate) a_file: Target,
@@ -64,7 +64,7 @@ impl Farm {
             shards: [0, 1].map(shard),
             sent: Default::default(),
             next_ino: Default::default(),
-            finished: Seq(0),
+            decision: None,
             a: root,
             b: root,
             a_file: root,
@@ -154,10 +154,9 @@ impl Farm {
                 self.send(0, vec![self.part(0, change), Record::Commit { participants: vec![ShardId(1)] }])
             }
             Step::Finish => {
-                self.finished = self.finished.next();
-                let records = encode(&vec![Record::Finish { batch: self.sent[1] }]).into();
-                let batch = Batch { seq: self.finished, records };
-                self.request(1, Request::Handback(Handback { after: Seq(0), batch }))
+                let decision = self.decision.take().expect("a transaction has committed");
+                self.shards[1].on_note(Instant(0), ShardId(0), decision);
+                self.commit(1);
             }
         }
     }
@@ -168,10 +167,7 @@ impl Farm {
 
     fn send(&mut self, shard: usize, records: Vec<Record>) {
         self.sent[shard] = self.sent[shard].next();
-        self.request(
-            shard,
-            Request::Batch(Batch { seq: self.sent[shard], records: encode(&records).into() }),
-        );
+        self.request(shard, Request::for_batch(self.sent[shard], &records));
     }
 
     fn ask(&mut self, shard: usize, query: Query) {
@@ -188,10 +184,16 @@ impl Farm {
             self.shards[shard].apply(Instant(0), &entry).unwrap();
         }
         while let Some(output) = self.shards[shard].poll_output() {
-            let Output::Reply { reply, .. } = output else { continue };
-            match reply {
-                Reply::Answer { answer: Answer::Numbers(range), .. } => self.next_ino[shard] = range.start,
-                Reply::Refused(refusal) => panic!("{refusal}"),
+            match output {
+                Output::Note { note: note @ Note::Decided { .. }, .. } => self.decision = Some(note),
+                Output::Note { note, .. } => {
+                    self.shards[1 - shard].on_note(Instant(0), ShardId(shard as u16), note);
+                    self.commit(1 - shard);
+                }
+                Output::Reply { reply: Reply::Answer { answer: Answer::Numbers(range), .. }, .. } => {
+                    self.next_ino[shard] = range.start
+                }
+                Output::Reply { reply: Reply::Refused(refusal), .. } => panic!("{refusal}"),
                 _ => {}
             }
         }

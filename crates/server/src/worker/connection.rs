@@ -200,7 +200,11 @@ impl Connection {
 /// At least the memory that `request` takes, now that it has been decoded from so many bytes.
 fn weight(request: &Request, encoded_bytes: usize) -> usize {
     let growth = match request {
-        Request::Hello { .. } | Request::Renew { .. } | Request::Batch(_) | Request::Handback(_) => 1,
+        Request::Hello { .. }
+        | Request::Renew { .. }
+        | Request::Batch(_)
+        | Request::BatchToVet(_)
+        | Request::Handback(_) => 1,
         Request::Stranded | Request::Ping | Request::Reached { .. } | Request::Damaged { .. } => 1,
         Request::LockStands { .. } | Request::Withdraw { .. } | Request::NextPart { .. } => 1,
         Request::SentBefore(_) => 1,

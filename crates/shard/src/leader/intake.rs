@@ -70,14 +70,16 @@ impl Intake {
     pub(crate) fn push(&mut self, command: Command) {
         self.bytes += command.weight();
         let is_bulk = |session: &SessionId| match &command {
-            Command::Batch { batch, .. } | Command::Handback { handback: Handback { batch, .. }, .. }
+            Command::Batch { batch, .. }
+            | Command::Vetted { batch, .. }
+            | Command::Handback { handback: Handback { batch, .. }, .. }
                 if batch.records.len() > EXPRESS_BYTES =>
             {
                 true
             }
             _ => self.has_bulk_from(*session),
         };
-        match batch_of(&command).filter(is_bulk) {
+        match command.stream().filter(is_bulk) {
             Some(session) => {
                 *self.in_bulk.entry(session).or_default() += 1;
                 self.bulk_senders.insert(session);
@@ -91,18 +93,21 @@ impl Intake {
         self.in_bulk.contains_key(&session)
     }
 
+    pub(crate) fn has_any_from(&self, session: SessionId) -> bool {
+        self.has_bulk_from(session) || self.express.iter().any(|(_, it)| it.stream() == Some(session))
+    }
+
     /// The commands for one entry.
     pub(crate) fn take(&mut self) -> Vec<Command> {
         let mut commands = Vec::new();
         let mut taken = fill(&mut commands, &mut self.express, |_| true);
         // A batch in bulk may be the successor of one that is still in the express lane.
-        let held_back: FxHashSet<SessionId> =
-            self.express.iter().filter_map(|(_, it)| batch_of(it)).collect();
+        let held_back: FxHashSet<SessionId> = self.express.iter().filter_map(|(_, it)| it.stream()).collect();
         let first_bulk = commands.len();
         taken += fill(&mut commands, &mut self.bulk, |next| {
-            !batch_of(next).is_some_and(|id| held_back.contains(&id))
+            !next.stream().is_some_and(|id| held_back.contains(&id))
         });
-        for session in commands[first_bulk..].iter().filter_map(batch_of) {
+        for session in commands[first_bulk..].iter().filter_map(Command::stream) {
             match self.in_bulk.get_mut(&session) {
                 Some(count) if *count > 1 => *count -= 1,
                 _ => drop(self.in_bulk.remove(&session)),
@@ -128,14 +133,6 @@ impl Intake {
             (self.previous_bulk_senders, self.bulk_senders_since) =
                 (std::mem::take(&mut self.bulk_senders), now);
         }
-    }
-}
-
-fn batch_of(command: &Command) -> Option<SessionId> {
-    if let Command::Batch { session, .. } | Command::Handback { session, .. } = command {
-        Some(*session)
-    } else {
-        None
     }
 }
 

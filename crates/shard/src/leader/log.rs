@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use deputy_proto::{Answer, Instant, Space};
+use deputy_proto::{Answer, Instant, Reply, Space};
 
 use super::arbiter::Arbiter;
 use super::{Leader, answer};
@@ -40,15 +40,9 @@ impl Leader {
         self.with_liveness(state, out, |liveness, shard| {
             recalls.iter_mut().for_each(|it| it.is_given_up = liveness.is_given_up(it.holder, shard))
         });
-        Some(Entry {
-            time,
-            basis: state.basis(),
-            queries,
-            recalls,
-            early_grants,
-            commands: self.intake.take(),
-            decisions,
-        })
+        let commands = self.intake.take();
+        self.on_proposing(&commands, state, out);
+        Some(Entry { time, basis: state.basis(), queries, recalls, early_grants, commands, decisions })
     }
 
     /// Acts on the oldest proposal having been applied.
@@ -72,15 +66,25 @@ impl Leader {
             arbiter.on_applied(round);
             arbiter.arbitrate(round);
         });
+        self.vet_after_entry(state, out);
         self.renew(renewals, is_prompt, state, out);
         self.with_liveness(state, out, |liveness, shard| liveness.on_applied(now, shard));
     }
 
     fn on_event(&mut self, event: Event, state: &State, out: &mut VecDeque<Output>) {
         match event {
-            Event::Reply(session, reply) => self.clients.send(session, reply, out),
+            Event::Reply(session, reply) => {
+                match reply {
+                    Reply::Prepared { .. } => self.send_vote(session, state, out),
+                    Reply::Bounced { .. } => self.vetting.on_rewound(session),
+                    _ => {}
+                }
+                self.clients.send(session, reply, out)
+            }
+            Event::VettedApplied(session) => self.vetting.on_vetted_applied(session),
             Event::Output(output) => out.push_back(output),
             Event::Attached { conn, session, sent, saved } => {
+                self.vetting.on_rewound(session);
                 self.on_attached(conn, session, sent, saved, state, out)
             }
             Event::Saved { session, through } => self.send_saved(session, through, out),
@@ -117,6 +121,7 @@ impl Leader {
             Event::Ended(session) => {
                 self.arbiter.on_ended(self.liveness.now(), session);
                 self.with_liveness(state, out, |liveness, _| liveness.on_ended(session));
+                self.vetting.on_ended(session);
                 self.clients.remove(session);
                 self.lock_queues.drop_session(session);
                 self.advance_lock_queues(self.lock_queues.files(), state, out);

@@ -21,12 +21,20 @@ impl Leader {
         state: &State,
         out: &mut VecDeque<Output>,
     ) {
-        if self.with_liveness(state, out, |liveness, shard| liveness.on_note(now, from, note, shard)) {
+        // Whoever waits for this shard may really be waiting for a third, and must not be blamed.
+        if note == Note::Ping && self.vetting.held_up(self.liveness.now(), state).next().is_some() {
+            return;
+        }
+        if self.with_liveness(state, out, |liveness, shard| liveness.on_note(now, from, note.clone(), shard))
+        {
             return;
         }
         match note {
             Note::Damaged { pack } => self.suspect(pack, state, out),
-            _ if self.intake.is_full() || !self.recent_notes.insert((from, note)) => {}
+            Note::Prepared { .. } | Note::Question { .. } | Note::Finding { .. } => {
+                self.on_vetting_note(from, note, state, out)
+            }
+            _ if self.intake.is_full() || !self.recent_notes.insert((from, note.clone())) => {}
             _ => self.intake.push(Command::Note { from, note }),
         }
     }

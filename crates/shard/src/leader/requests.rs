@@ -24,10 +24,15 @@ impl Leader {
         now: Instant,
         conn: ConnId,
         who: Principal,
-        request: Request,
+        mut request: Request,
         state: &State,
         out: &mut VecDeque<Output>,
     ) -> Option<Reply> {
+        if let Request::Renew { progress, .. } = &mut request
+            && let Some(session) = self.clients.session_on(conn)
+        {
+            *progress = self.vetting.explain(self.liveness.now(), session, *progress, state);
+        }
         self.with_liveness(state, out, |liveness, shard| {
             liveness.on_request(now, (conn, who), &request, shard)
         });
@@ -53,10 +58,13 @@ impl Leader {
                 return None;
             }
             (_, None) => return Some(Reply::NotLeader { leader: None, hello: None }),
-            (Request::Batch(batch), Some(session)) if self.clients.admit(session, &batch) => {
-                Command::Batch { session, batch }
+            (Request::Batch(batch) | Request::BatchToVet(batch), Some(session))
+                if !self.clients.admit(session, &batch) =>
+            {
+                return self.refuse(conn, "the servers are full");
             }
-            (Request::Batch(_), Some(_)) => return self.refuse(conn, "the servers are full"),
+            (Request::Batch(batch), Some(session)) => Command::Batch { session, batch },
+            (Request::BatchToVet(batch), Some(session)) => Command::Vetted { session, batch },
             (Request::Handback(handback), Some(session)) => Command::Handback { session, handback },
             (Request::Restate(grants), Some(session)) => {
                 self.arbiter.on_restated(state, session, grants);
@@ -84,8 +92,10 @@ impl Leader {
             }
             (Request::Renew { .. }, Some(_)) => return None,
         };
-        self.intake.push(command);
-        None
+        match self.take_in(command, state, out) {
+            true => None,
+            false => self.refuse(conn, "too much is waiting for other shards"),
+        }
     }
 
     fn refuse(&mut self, conn: ConnId, limit: &str) -> Option<Reply> {

@@ -63,6 +63,8 @@ pub(crate) enum Event {
     },
     /// The session is lapsed, whether or not it was already.
     Forfeited(SessionId),
+    /// A [`Command::Vetted`](crate::entry::Command::Vetted) has been applied, whether or not its batch was taken.
+    VettedApplied(SessionId),
     /// A transaction that was in doubt no longer is.
     Resolved,
     /// The session is about to end for leaving a recall unanswered.

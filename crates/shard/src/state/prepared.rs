@@ -29,6 +29,11 @@ impl Prepared {
         self.batch.decode().expect("it was decoded when it was prepared")
     }
 
+    /// Whether it may give `dir` a parent.
+    pub(crate) fn may_place(&self, dir: Ino) -> bool {
+        self.footprint.changes_whole(dir) || self.footprint.brings(dir)
+    }
+
     /// If it moves `dir`, the nearest directory above its new place that it does not bring.
     fn ancestor_for(&self, dir: Ino) -> Option<Ino> {
         let parent_in = |record| match record {

@@ -28,7 +28,7 @@ impl Txns {
         self.outbox_len() + self.in_doubt.len()
     }
 
-    pub(super) fn prepared(&self) -> &PreparedTable {
+    pub(crate) fn prepared(&self) -> &PreparedTable {
         &self.prepared
     }
 
@@ -67,7 +67,7 @@ impl Txns {
     }
 
     pub(crate) fn notes_for(&self, to: ShardId) -> impl Iterator<Item = Note> {
-        self.outbox.get(&to).into_iter().flatten().copied()
+        self.outbox.get(&to).into_iter().flatten().cloned()
     }
 
     pub(super) fn has_room_for(&self, records: &[Record], limits: &Limits) -> bool {

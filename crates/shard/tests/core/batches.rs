@@ -185,7 +185,7 @@ fn a_committed_batch_is_applied_though_its_session_is_evicted_for_the_rest_of_it
     commit_and_expect_it_applied(rig);
 }
 
-/// Only a lie to the origin, which commits one move of a directory at most, can bring that about.
+/// Only a bug at the origin, which commits one move of a directory at most, can bring that about.
 #[test]
 fn a_committed_batch_that_does_not_fit_is_counted() {
     for is_in_doubt in [true, false] {
@@ -287,7 +287,10 @@ fn a_directory_that_may_never_arrive_refuses_no_honest_move() {
     let (from, to) = (place(Ino::ROOT, "child"), place(far, "child"));
     let made = [create(place(Ino::ROOT, "old"), old_parent), create(from.clone(), child)];
     let moved = Change::Rename { from, to, target: child, replaced: None, time: TIME };
-    rig.stream(client, made.into_iter().chain([Record::Part(moved, Portion(0b101))]).collect());
+    let txn = TxnId { batch: Seq(9), ..TXN };
+    rig.stream(client, [&made[..], &[Record::Part(moved, Portion(0b101)), Record::Prepare { txn }]].concat());
+    rig.shard.on_note(Default::default(), ShardId(1), Note::Decided { txn, committed: true });
+    rig.commit();
 
     let mut attr = rig.shard.namespace().get(Ino::ROOT).unwrap().attr;
     attr.nlink = 2;
@@ -301,36 +304,4 @@ fn a_directory_that_may_never_arrive_refuses_no_honest_move() {
     let reply =
         rig.stream(client, vec![rename(place(Ino::ROOT, "old"), place(child.ino, "old"), old_parent, None)]);
     assert!(matches!(reply, Some(Reply::Saved { .. })), "{reply:?}");
-}
-
-/// A client moves `a` into a directory on another shard, which is `depth` steps below `a`'s child there. Only the client can see both.
-fn assert_no_cycle_through_another_shard(depth: u64) {
-    let mut rig = Rig::new();
-    let client = rig.join();
-    rig.take_root(client);
-    let [a, child] =
-        [rig.numbers(client).start, Ino::first_of(ShardId(1))].map(|ino| Target { ino, kind: Kind::Dir });
-    let moved = |from, to, target, portion| {
-        Record::Part(Change::Rename { from, to, target, replaced: None, time: TIME }, Portion(portion))
-    };
-    let brought = moved(place(child.ino.next(), "child"), place(a.ino, "child"), child, 0b010);
-    let reply = rig.stream(client, vec![create(place(Ino::ROOT, "a"), a), brought]);
-    assert!(matches!(reply, Some(Reply::Saved { .. })), "{reply:?}");
-    let below = Ino(child.ino.0 + 2 * depth);
-    rig.stream(client, vec![moved(place(Ino::ROOT, "a"), place(below, "a"), a, 0b101)]);
-    let parent = rig.shard.namespace().get(a.ino).unwrap().dir().unwrap().parent;
-    assert_ne!(parent, below, "known issue: a lying client can make a cycle");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a lying client can make a cycle")]
-fn a_move_into_a_child_on_another_shard_makes_no_cycle() {
-    assert_no_cycle_through_another_shard(0);
-}
-
-/// This shard would have the same log if that directory were anywhere else. So a cure must ask the other.
-#[test]
-#[should_panic(expected = "known issue: a lying client can make a cycle")]
-fn nor_does_one_into_a_grandchild() {
-    assert_no_cycle_through_another_shard(1);
 }

@@ -3,6 +3,7 @@
 mod batches;
 mod builds;
 mod expiry;
+mod liars;
 mod limits;
 mod locks;
 mod overrides;

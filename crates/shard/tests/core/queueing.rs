@@ -118,7 +118,11 @@ fn a_holder_that_waits_for_an_overloaded_shard_gets_five_passes_through_its_queu
     other.commit();
     let at = eviction(&mut recalled(), 5 * wait + 4 * SECOND, |rig, age| {
         report(rig, Progress::AwaitingShard { shard: OTHER_SHARD, age });
-        other.last_note.into_iter().for_each(|answer| rig.shard.on_note(rig.now(), OTHER_SHARD, answer));
+        other
+            .last_note
+            .clone()
+            .into_iter()
+            .for_each(|answer| rig.shard.on_note(rig.now(), OTHER_SHARD, answer));
     });
     assert!(at > Some(5 * wait), "{at:?}");
 }

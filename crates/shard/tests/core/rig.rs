@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deputy_proto::{
-    Answer, Batch, Bulk, Checkup, Distance, Edits, Ino, Instant, Intent, Kind, Mode, Name, Note, PackId,
-    Place, Principal, Progress, Query, QueryId, Record, Reply, Request, Seq, SessionId, Settings, ShardId,
-    Target, Timestamp, encode,
+    Ancestry, Answer, Bulk, Checkup, Distance, Edits, Finding, Ino, Instant, Intent, Kind, Mode, Name, Note,
+    PackId, Place, Principal, Progress, Query, QueryId, Question, Record, Reply, Request, Seq, SessionId,
+    Settings, ShardId, Target, Timestamp, encode,
 };
 use deputy_shard::{Build, Config, ConnId, IndexJob, Output, Shard, Snapshot, StoreTest};
 
@@ -34,12 +34,25 @@ pub(crate) fn create(place: Place, target: Target) -> Record {
     Record::Create { place, target, time, settings, edits: Edits::new(), link: Default::default() }
 }
 
+fn vouch(question: &Question) -> Finding {
+    let in_root = Ancestry::Parents { present: Some(Ino::ROOT), intended: Vec::new() };
+    match question {
+        Question::Vote(_) => Finding::Vote(Some(Default::default())),
+        Question::Above { dirs, .. } => {
+            Finding::Above(dirs.iter().map(|&it| (it, in_root.clone())).collect())
+        }
+        Question::HasBegun(_) => Finding::HasBegun(true),
+    }
+}
+
 pub(crate) struct Rig {
     pub(crate) shard: Shard,
     pub(crate) log: Vec<Vec<u8>>,
     /// How many notes have been sent to other shards.
     pub(crate) notes: usize,
     pub(crate) last_note: Option<Note>,
+    /// While this is `None`, other shards have prepared empty batches, and all their directories are in the root.
+    pub(crate) notes_on_their_way: Option<Vec<(ShardId, Note)>>,
     /// How many evictions the operator has been warned of.
     pub(crate) warnings: u64,
     pub(crate) store_tests: Vec<StoreTest>,
@@ -65,12 +78,17 @@ struct Client {
 
 impl Rig {
     pub(crate) fn new() -> Rig {
-        let shard = Shard::new(config(5 * SECOND));
+        Rig::with(config(5 * SECOND))
+    }
+
+    pub(crate) fn with(config: Config) -> Rig {
+        let shard = Shard::new(config);
         let mut rig = Rig {
             shard,
             log: Vec::new(),
             notes: 0,
             last_note: None,
+            notes_on_their_way: None,
             warnings: 0,
             store_tests: Vec::new(),
             entries_at_a_time: usize::MAX,
@@ -175,8 +193,15 @@ impl Rig {
     }
 
     pub(crate) fn stream(&mut self, client: usize, records: Vec<Record>) -> Option<Reply> {
-        let batch = Batch { seq: self.clients[client].saved.next(), records: encode(&records).into() };
-        self.send(client, Request::Batch(batch))
+        self.send(client, Request::for_batch(self.next_batch(client), &records))
+    }
+
+    pub(crate) fn next_batch(&self, client: usize) -> Seq {
+        self.clients[client].saved.next()
+    }
+
+    pub(crate) fn session(&self, client: usize) -> SessionId {
+        self.clients[client].session.unwrap()
     }
 
     pub(crate) fn numbers(&mut self, client: usize) -> Range<Ino> {
@@ -241,6 +266,15 @@ impl Rig {
         while let Some(output) = self.shard.poll_output() {
             let (conn, reply) = match output {
                 Output::Reply { conn, reply } => (conn, reply),
+                Output::Note { to, note } if self.notes_on_their_way.is_some() => {
+                    self.notes_on_their_way.get_or_insert_default().push((to, note));
+                    continue;
+                }
+                Output::Note { to, note: Note::Question { id, question } } => {
+                    self.shard.on_note(self.now, to, Note::Finding { id, finding: vouch(&question) });
+                    self.commit();
+                    continue;
+                }
                 Output::Note { note, .. } => {
                     (self.notes, self.last_note) = (self.notes + 1, Some(note));
                     continue;

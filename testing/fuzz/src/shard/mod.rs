@@ -32,12 +32,19 @@ impl Arena {
         let actor = choices.choose_index(SHARDS * CLIENTS * 8)?;
         let (shard, client, is_pipelined) =
             (actor % SHARDS, actor / SHARDS % CLIENTS, actor / SHARDS / CLIENTS == 7);
-        let mut forge =
-            Forge { choices, arena: self, shard, client, has_transacted: false, named: Vec::new() };
+        let mut forge = Forge {
+            choices,
+            arena: self,
+            shard,
+            client,
+            has_transacted: false,
+            spans: false,
+            named: Vec::new(),
+        };
         match forge.choices.choose_index(32)? {
-            0..=26 => {
+            24..=26 => forge.transact()?,
+            0..=23 => {
                 let request = forge.request()?;
-                self.has_transacted |= forge.has_transacted;
                 self.send(shard, client, request);
             }
             27 => {

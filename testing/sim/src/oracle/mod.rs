@@ -265,6 +265,10 @@ impl Oracle {
         sessions.any(|(&shard, &session)| !self.history.has_ended(shard, session))
     }
 
+    pub(crate) fn sessions_of(&mut self, client: ClientId) -> BTreeMap<ShardId, SessionId> {
+        self.account(client).sessions.clone()
+    }
+
     /// Returns the session that an operator is about to evict.
     pub(crate) fn banish(&mut self, client: ClientId, shard: ShardId) -> Option<SessionId> {
         let account = self.account(client);

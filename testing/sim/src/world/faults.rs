@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deputy_proto::{Reply, ServerId};
+use deputy_proto::{Note, Reply, ServerId};
 
 use super::{World, trace};
 use crate::network::{ClientId, Node};
@@ -94,8 +94,22 @@ impl World {
     /// Drops all that shards tell each other about transactions.
     pub fn set_notes_lost(&mut self, are_lost: bool) {
         trace!(self, "FAULT notes lost: {are_lost}");
-        self.loses_notes = are_lost;
+        self.loses_notes = are_lost.then(|| Box::new(|_: &Note| true) as _);
         self.note_troubles();
+    }
+
+    pub fn lose_notes(&mut self, is_lost: impl Fn(&Note) -> bool + 'static) {
+        trace!(self, "FAULT some notes lost");
+        self.loses_notes = Some(Box::new(is_lost));
+        self.note_troubles();
+    }
+
+    /// Its transactions commit, but their participants don't hear of that.
+    pub fn lose_decisions_for(&mut self, client: ClientId) {
+        let sessions = self.oracle.sessions_of(client);
+        self.lose_notes(move |note| {
+            matches!(note, Note::Decided { txn, .. } if sessions.get(&txn.coordinator) == Some(&txn.session))
+        });
     }
 
     pub fn set_store_stalled(&mut self, is_stalled: bool) {
@@ -151,7 +165,7 @@ impl World {
         self.network.lags.clear();
         self.network.distances.clear();
         self.store.cut_off.clear();
-        (self.store.is_stalled, self.store.has_long_tail, self.loses_notes) = (false, false, false);
+        (self.store.is_stalled, self.store.has_long_tail, self.loses_notes) = (false, false, None);
         self.clients.iter_mut().flatten().for_each(|machine| machine.deafness = None);
         self.clients.iter_mut().flatten().for_each(|machine| machine.timer_lag = Duration::ZERO);
         for node in Vec::from_iter(self.paused.keys().copied()) {
@@ -199,7 +213,7 @@ impl World {
         if self.store.is_stalled {
             self.oracle.health.note_store_outage(now);
         }
-        if self.loses_notes || self.servers.iter().any(|server| !server.is_well()) {
+        if self.loses_notes.is_some() || self.servers.iter().any(|server| !server.is_well()) {
             self.oracle.health.note_outage(now);
         }
     }

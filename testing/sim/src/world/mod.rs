@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use deputy_client::{CallId, Hashed, Purge};
 use deputy_net::redial_interval;
-use deputy_proto::{Checkup, Inspection, PackId, Resident, ServerId, ShardId};
+use deputy_proto::{Checkup, Inspection, Note, PackId, Resident, ServerId, ShardId};
 use deputy_shard::{IndexJob, StoreTest};
 use fastrand::Rng;
 use rustc_hash::FxHasher;
@@ -97,12 +97,15 @@ macro_rules! trace {
 }
 use trace;
 
+type NoteFilter = Box<dyn Fn(&Note) -> bool>;
+
 pub struct World {
     settings: Settings,
     rng: Rng,
     agenda: Agenda<Event>,
     network: Network,
-    loses_notes: bool,
+    /// Which notes between shards are lost, if any.
+    loses_notes: Option<NoteFilter>,
     store: Store,
     /// What the store knows of each shard, and when that was written.
     marks: BTreeMap<ShardId, (deputy_replica::Mark, Time)>,
@@ -136,7 +139,7 @@ impl World {
         let mut world = World {
             agenda: Agenda::new(),
             network: Network::new(rng.fork(), settings.latency),
-            loses_notes: false,
+            loses_notes: None,
             store: Store::default(),
             marks: BTreeMap::new(),
             writes_marks: seed.is_multiple_of(2),

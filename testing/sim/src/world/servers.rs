@@ -94,7 +94,9 @@ impl Server {
 
 pub(super) fn describe(request: &Request) -> String {
     match request {
-        Request::Batch(batch) => format!("batch {} {:?}", batch.seq, decode::<Vec<Record>>(&batch.records)),
+        Request::Batch(batch) | Request::BatchToVet(batch) => {
+            format!("batch {} {:?}", batch.seq, decode::<Vec<Record>>(&batch.records))
+        }
         Request::Handback(Handback { after, batch }) => {
             format!("handback {} after {after} {:?}", batch.seq, batch.decode())
         }
@@ -324,7 +326,7 @@ impl World {
         match (self.network.ends(pipe).0, packet) {
             (Node::Client(client), Packet::Frame(frame)) => {
                 let (shard, request): (ShardId, Request) = decode(&frame).expect("requests decode");
-                if let Request::Batch(batch) = &request {
+                if let Request::Batch(batch) | Request::BatchToVet(batch) = &request {
                     self.store.note_sent(batch);
                 }
                 if let Request::Find { hashes, .. } = &request
@@ -555,12 +557,17 @@ impl World {
                 let due = self.now() + self.about(self.settings.upload);
                 self.plan(server, shard, due, ReplicaEvent::Check(checkup));
             }
-            Output::Note { .. } if self.loses_notes => {}
+            Output::Note { note, .. } if self.loses_notes.as_ref().is_some_and(|is_lost| is_lost(&note)) => {}
             Output::Note { to, note } => {
                 trace!(self, "{shard}@{server} -> {to} {note:?}");
                 for peer in self.servers() {
                     let may_relay = peer != server;
-                    self.send_to_peer(server, peer, to, PeerFrame::Note { from: shard, note, may_relay });
+                    self.send_to_peer(
+                        server,
+                        peer,
+                        to,
+                        PeerFrame::Note { from: shard, note: note.clone(), may_relay },
+                    );
                 }
             }
             Output::Relay { leader, from, note } => {

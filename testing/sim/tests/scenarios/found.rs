@@ -91,7 +91,8 @@ fn a_participant_commits_though_another_of_the_directories_has_moved_to_it() {
         let remote = remote_dir(world, (a, b));
         must(world, a, async |fs| fs.mkdir("d/from").await);
         must(world, a, async move |fs| fs.rename(&remote, "d/from/moved").await);
-        world.set_notes_lost(true);
+        assert_eq!(syncfs(world, a), Ok(()));
+        world.lose_decisions_for(a);
         must(world, a, async |fs| fs.rename("d/from/moved", "d/moved").await);
         must(world, b, async |fs| fs.touch("d/from/f").await).origin() == ShardId(1)
     });
@@ -107,7 +108,7 @@ fn a_participant_commits_though_the_clients_rights_have_been_cleared_away() {
             let path = format!("{remote}/{round}");
             must(&mut world, client, async move |fs| fs.touch(&path).await);
         }
-        world.set_notes_lost(true);
+        world.lose_decisions_for(a);
         let target = format!("{remote}/moved");
         world.spawn(a, async move |fs| fs.rename("d/old", &target).await);
         world.run_for(moment);
@@ -295,7 +296,7 @@ fn a_call_that_needs_several_busy_rights_queues_only_once() {
 fn the_old_parent_of_a_directory_that_has_left_makes_no_cycle() {
     with_each_number(|world, a, b| {
         assert_eq!(world.run(b, async |fs| fs.unlink("d/absent").await), Err(FsError::NotFound));
-        world.set_notes_lost(true);
+        world.lose_notes(|note| matches!(note, deputy_proto::Note::Finished { .. }));
         let file = must(world, b, async |fs| fs.mkdir("d/new").await.and(fs.touch("d/new/f").await));
         assert_eq!(syncfs(world, b), Ok(()));
         world.isolate(b);

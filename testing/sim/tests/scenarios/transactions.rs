@@ -203,7 +203,7 @@ pub(super) fn a_committed_rename_is_applied_though_its_source_has_come_to_the_pa
     for is_in_doubt in [false, true] {
         with_an_inbox_that_moves(|world, (a, b), inbox| {
             must(world, a, async |fs| fs.rename("d/n0", "inbox/x").await.and(fs.syncfs().await));
-            world.set_notes_lost(true);
+            world.lose_decisions_for(a);
             SERVERS[0].into_iter().for_each(|server| world.cut(a, server));
             must(world, a, async |fs| fs.rename("inbox/x", "far/x").await);
             world.await_that("it was prepared", |world| world.shard(ShardId(1)).leftovers().prepared == 1);
@@ -231,7 +231,6 @@ fn committed_renames_are_applied_though_a_directory_that_has_come_since_makes_on
             must(world, a, async |fs| {
                 fs.mkdir("far/sub").await.and(fs.rename("inbox", "d/inbox").await).and(fs.syncfs().await)
             });
-            world.set_notes_lost(true);
             let changes = |world: &World| world.shard(ShardId(1)).status().changes;
             let before = changes(world);
             must(world, a, async |fs| {
@@ -244,6 +243,7 @@ fn committed_renames_are_applied_though_a_directory_that_has_come_since_makes_on
             world.await_that("they were prepared", |world| {
                 changes(world) > before && world.shard(ShardId(1)).leftovers().prepared == 1
             });
+            world.lose_decisions_for(a);
             SERVERS[0].into_iter().for_each(|server| world.cut(a, server));
             world.run_for(millis(20));
             world.reconnect(a);
