@@ -83,3 +83,9 @@ So most of it seems to be older than the deletion at 093f832, but those numbers 
 
 **60,000 fresh mount seeds at daa708a,** ten thousand from each of 141000000, 141100000 and so on, gave no wrong answer and no eviction. Fifteen failed, and none is traced.
 Thirteen had a slow call, most of them an `open` for writing, such as 141117459. In 141129255 and 141516299 a rename slept until its shard's next confirmation, though it could have gone on. That kind is new.
+
+**The rename that slept** could not have gone on. It was waiting for its own release of the directory, and had [asked ahead](fights.md) for the directory that it would replace. That had moved to a shard with which the client had no session.
+Nothing waits for such an answer, but every retry until the call's own first query asked ahead again. So the audit's retry greeted that shard, and was reported. A real call lost at most the overlap of one greeting.
+A call now asks ahead at its first miss and with its first query, and at no retry between: `an_answer_to_a_query_that_was_sent_ahead…`. The audit is as it was.
+
+As a backstop, a renewal has all waiting calls retried, at most once a second. Seven seeds in eight and all scenarios run without it, and so still report a lost wake-up.

@@ -53,6 +53,9 @@ pub struct Config {
     pub cache_items: usize,
     /// A tree in which the client has made this many entries is worth moving to another shard.
     pub busy_entries: u32,
+    /// Whether waiting calls are retried at renewals of a lease, so that a lost wake-up costs a second or two and no more.
+    /// Tests turn it off to find those.
+    pub retries_at_renewals: bool,
 }
 
 impl Config {
@@ -75,6 +78,7 @@ impl Config {
             max_backlog_bytes: 128 << 20,
             cache_items: 1_000_000,
             busy_entries: 64,
+            retries_at_renewals: true,
         }
     }
 }

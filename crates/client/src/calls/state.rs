@@ -72,6 +72,7 @@ pub(crate) struct Retries {
     pub(crate) crowded_into: Option<QueryId>,
     /// The last query for a right that it has waited for.
     pub(crate) awaited: Option<(Ino, QueryId)>,
+    pub(crate) has_foreseen: bool,
     pub(crate) shortage: Option<Shortage>,
 }
 

@@ -31,6 +31,8 @@ pub struct Client {
     spreading: Spreading,
     reclaimer: Reclaimer,
     is_synchronous: bool,
+    /// From when a renewal has all waiting calls retried, if ever.
+    retries_all_from: Option<Instant>,
 }
 
 /// The parts that a [`Writeback`] borrows.
@@ -67,6 +69,7 @@ impl Client {
             spreading: Spreading::new(&config),
             reclaimer: Reclaimer::default(),
             is_synchronous: config.synchronous,
+            retries_all_from: config.retries_at_renewals.then(Instant::default),
         }
     }
 

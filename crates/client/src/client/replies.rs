@@ -13,6 +13,9 @@ use crate::session::{Inbound, OpenQuery, Subject};
 
 impl Client {
     pub(super) fn route_reply(&mut self, server: ServerId, shard: ShardId, reply: Reply) {
+        if matches!(reply, Reply::Renewed { .. }) {
+            self.wake_all_now_and_then();
+        }
         let inbound = self.base.sessions.on_reply(&mut self.base.rt, server, shard, reply);
         let diversions = self.base.sessions[shard].take_saved_diversions();
         self.base.writeback().repoint(diversions);

@@ -1,5 +1,7 @@
 //! What follows each input: retrying the calls that it woke, and acknowledging the recalls that it unblocked.
 
+use std::time::Duration;
+
 use super::Client;
 use crate::api::{Done, Event, FsError};
 use crate::calls::PendingCall;
@@ -9,8 +11,19 @@ use crate::runtime::{OpError, OpResult, Wait};
 
 /// For one input. However many calls wait, and whatever wakes them, the client goes on hearing its shards.
 const MAX_RETRIES: usize = 4096;
+/// However many shards renew its leases.
+const RETRY_ALL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {
+    /// A backstop for lost wake-ups.
+    pub(super) fn wake_all_now_and_then(&mut self) {
+        let now = self.base.rt.now();
+        if let Some(from) = self.retries_all_from.as_mut().filter(|from| **from <= now) {
+            *from = now + RETRY_ALL_INTERVAL;
+            self.base.rt.waiters_mut().wake_all();
+        }
+    }
+
     /// Calls go before recalls, so that a call always gets to use the right that it waited for.
     pub(super) fn resume_waiters(&mut self) {
         self.base.writeback().seal_due_txns();
@@ -120,15 +133,13 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use deputy_proto::{
-        Answer, Lock, LockFamily, LockOwner, Mode, OpenMode, QueryId, Reply, Request, Seq, ServerId,
-        SessionId,
+        Answer, Lock, LockFamily, LockOwner, Mode, OpenMode, QueryId, Record, Reply, Request, Seq, ServerId,
+        SessionId, ShardId, Span,
     };
 
     use super::*;
-    use crate::api::{Call, CallId, Caller};
+    use crate::api::{Call, CallId, Caller, Config};
     use crate::fixtures::*;
 
     #[test]
@@ -141,6 +152,44 @@ mod tests {
         let welcome =
             Reply::Welcome { sent: ms(0), session: SessionId(1), saved: Seq(0), lease, term: 1, era: 0 };
         client.base.sessions.on_reply(&mut client.base.rt, ServerId(0), SHARD, welcome);
+        client.audit_waits();
+    }
+
+    fn welcome() -> Reply {
+        let lease = Duration::from_secs(5);
+        Reply::Welcome { sent: ms(0), session: SessionId(1), saved: Seq(0), lease, term: 1, era: 0 }
+    }
+
+    #[test]
+    fn a_renewal_makes_up_for_a_lost_wake_up_unless_tests_turn_that_off() {
+        for retries_at_renewals in [true, false] {
+            let mut client = Client::new(Config { retries_at_renewals, ..config() });
+            client.call(at(0), CallId(1), Caller::default(), Call::GetAttr { ino: FILE });
+            let ticket = client.calls.tickets()[0];
+            let (call, _) = client.calls.take(&mut client.base.rt, ticket);
+            client.calls.sleep(&mut client.base.rt, call, Wait::Relocation);
+            client.on_reply(at(0), ServerId(0), SHARD, welcome());
+            assert_eq!(client.counters().queries, 0);
+            let renewed = Reply::Renewed { sent: ms(0), lease: Duration::from_secs(5) };
+            client.on_reply(at(1), ServerId(0), SHARD, renewed);
+            assert_eq!(client.counters().queries, u64::from(retries_at_renewals));
+        }
+    }
+
+    /// The call waits for its own release of the name, and has asked ahead for an inode that turns out to be on another shard.
+    #[test]
+    fn an_answer_to_a_query_that_was_sent_ahead_leaves_no_call_asleep_with_something_to_do() {
+        let mut client = Client::new(Config { shards: 2, ..config() });
+        client.base.rt.set_now(at(0));
+        client.base.sessions.ensure_attached(&mut client.base.rt, SHARD).unwrap_err();
+        client.on_reply(at(0), ServerId(0), SHARD, welcome());
+        let release = Record::Release { ino: DIR, span: Span::Whole };
+        client.base.sessions[SHARD].append(&mut client.base.rt).push(release);
+        client.call(at(0), CallId(1), Caller::default(), Call::Link { ino: FILE, place: place(DIR, "name") });
+        assert_eq!(client.counters().queries, 1);
+        let (saved, answer) = (Seq(0), Answer::Moved(ShardId(1)));
+        let moved = Reply::Answer { id: QueryId(1), saved, at: Default::default(), parts: 0, answer };
+        client.on_reply(at(1), ServerId(0), SHARD, moved);
         client.audit_waits();
     }
 

@@ -9,7 +9,7 @@ use deputy_proto::{Ino, Intent, Mode, Place};
 use super::attempt::Attempt;
 use crate::api::Call;
 
-/// For a call that lacks a right, and had asked for none before this attempt.
+/// For a call that lacks a right for the first time, and again when its own first query leaves.
 pub(super) fn ask_for_the_rest(at: &mut Attempt<'_>, call: &Call) {
     match call {
         Call::Unlink { place } | Call::Rmdir { place, .. } => ask_for_target(at, place),

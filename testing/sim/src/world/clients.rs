@@ -80,6 +80,7 @@ impl World {
         let mut config =
             Config::new(self.settings.shards, self.settings.server_ids(), format!("client-{}", id.0));
         config.max_resident_bytes = self.settings.max_resident_bytes;
+        config.retries_at_renewals = self.retries_at_renewals;
         adjust(&mut config);
         trace!(self, "{config:?}");
         let clock = Clock::new(&mut self.rng, self.settings.clocks_drift);

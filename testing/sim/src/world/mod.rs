@@ -128,6 +128,8 @@ pub struct World {
     is_traced: bool,
     /// Whether clients look for missed wake-ups after each input. Odd seeds don't, and so run as the product does.
     audits_waits: bool,
+    /// That would hide lost wake-ups, so only a few of the seeds without audits have it.
+    retries_at_renewals: bool,
     watcher: Option<clients::Watcher>,
 }
 
@@ -155,6 +157,7 @@ impl World {
             fingerprint: FxHasher::default(),
             is_traced: std::env::var_os(TRACE_VARIABLE).is_some(),
             audits_waits: seed.is_multiple_of(2),
+            retries_at_renewals: seed % 8 == 5,
             watcher: None,
             settings,
             rng,
