@@ -28,5 +28,10 @@ because nobody was asked for anything until its first round had ended. Both caus
 **Cost.** Two messages and a field (wire version 5). A flush for each holder of a large inode. A round trip for each part, so a mount that is a second away gets 1 MiB a second. Entries are inserted one by one at both ends. A transfer starts again after an election or a lost connection.
 A directory of over 1 MiB goes by names until a client has missed several times, where the limit was 65,536 entries. A file's extents take one more allocation for each leaf.
 
+**Many at once.** Each query was limited, but not a session's 256 together: `many_large_queries_of_one_session_take_turns` had 64 MiB ahead of the next recall. Taking turns among transfers alone would not do, since an answer just short
+of a part, what is read ahead, and resident bytes have no parts, and nothing acknowledged them. So the leader counts all that it sends a session, and a *bookmark* follows each 512 KiB, which the client returns (`shard/src/leader/unread.rs`).
+With 2 MiB unread, queries about inodes of over 8 KiB wait their turn, oldest first, and nothing is read ahead. Such a query keeps no place in its queue, so a client that stops reading holds up nobody.
+It costs a mount that is a second away all but 2 to 4 MiB a second from each shard. The limit is for each shard, though a server's shards share a connection.
+
 **What is left.** [Some waits are long](bug-parts-keep-others-waiting.md). After five rounds, the rest goes at once. It takes a mount whose own changes to that directory outrun its link, or one that keeps pausing beside a busy writer.
 Taking a grant into the cache, and dropping it, are still a pass over its leaves, and over its extents if the file is mapped.

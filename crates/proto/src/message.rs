@@ -106,6 +106,8 @@ pub enum Request {
         query: QueryId,
         parts: u32,
     },
+    /// Returns a [`Reply::Bookmark`].
+    Bookmark(u64),
 }
 
 impl Request {
@@ -316,6 +318,8 @@ pub enum Reply {
         query: QueryId,
         part: Box<Part>,
     },
+    /// The client sends it straight back, so that the shard knows how much it has read. Further large answers wait for that.
+    Bookmark(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

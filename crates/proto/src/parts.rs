@@ -53,7 +53,11 @@ impl Cursor {
 
 impl Part {
     pub fn is_empty(&self) -> bool {
-        self.removed.wire_bytes() + self.added.wire_bytes() == 0
+        self.wire_bytes() == 0
+    }
+
+    pub fn wire_bytes(&self) -> usize {
+        self.removed.wire_bytes() + self.added.wire_bytes()
     }
 }
 

@@ -108,6 +108,17 @@ pub enum Body {
     Special,
 }
 
+impl Body {
+    pub fn wire_bytes(&self) -> usize {
+        match self {
+            Body::File(extents) => extents.wire_bytes(),
+            Body::Dir { entries, .. } => entries.wire_bytes(),
+            Body::Symlink(link) => link.len(),
+            Body::Special => 0,
+        }
+    }
+}
+
 /// How much a recall asks of the holder, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RecallKind {

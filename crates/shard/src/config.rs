@@ -40,6 +40,8 @@ pub struct Policy {
     pub max_entries_unasked: usize,
     /// Entries or extents that take more than this go ahead of their answer, in parts. The first has this size.
     pub part_bytes: usize,
+    /// With this much of its answers unread, a session gets only small ones.
+    pub unread_bytes: usize,
     /// With more readers than this, a writer gets only a name, since the readers will be back for the rest.
     pub few_readers: usize,
     /// The most that the recalls for one query suggest between them, of what the waiter might want next.
@@ -69,6 +71,7 @@ impl Default for Policy {
             contention_period: Duration::from_secs(1),
             max_entries_unasked: 1 << 16,
             part_bytes: PART_BYTES / 4,
+            unread_bytes: 2 * PART_BYTES,
             few_readers: 2,
             max_suggestions: 1 << 18,
             spare_entries: 4096,

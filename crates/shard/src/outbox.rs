@@ -44,9 +44,10 @@ impl Outbox {
                 reply: Reply::Renewed { .. } | Reply::Delayed | Reply::Pong | Reply::Hail,
                 ..
             } => false,
-            Output::Reply { conn, reply: Reply::Recall(_) | Reply::Inquiry(_) | Reply::Part { .. } } => {
-                self.last_held.contains_key(conn)
-            }
+            Output::Reply {
+                conn,
+                reply: Reply::Recall(_) | Reply::Inquiry(_) | Reply::Part { .. } | Reply::Bookmark(_),
+            } => self.last_held.contains_key(conn),
             Output::Reply { .. } | Output::Shelve { .. } => true,
             Output::Note { note, .. } => {
                 matches!(

@@ -39,6 +39,7 @@ impl Cue {
             | Request::Goodbye { .. }
             | Request::Stranded
             | Request::Ping
+            | Request::Bookmark(_)
             | Request::Reached { .. }
             | Request::Find { .. }
             | Request::Offer { .. }

@@ -106,6 +106,7 @@ impl Settings {
             counts_open_misses: true,
         };
         settings.policy.part_bytes = draw_part_bytes(rng);
+        settings.policy.unread_bytes = draw_unread_bytes(rng);
         settings
     }
 
@@ -135,6 +136,11 @@ fn draw_limits(rng: &mut Rng) -> Limits {
 /// From one entry or extent to a dozen. It takes nothing from `rng`.
 fn draw_part_bytes(rng: &Rng) -> usize {
     pick(&mut Rng::with_seed(!rng.get_seed()), &[1, 40, 40, 100, 200])
+}
+
+/// The least is a few grants. It takes nothing from `rng`.
+fn draw_unread_bytes(rng: &Rng) -> usize {
+    pick(&mut Rng::with_seed(rng.get_seed().rotate_left(17)), &[500, 5000, Policy::default().unread_bytes])
 }
 
 /// No limit is so low that a correct client would meet it.

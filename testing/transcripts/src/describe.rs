@@ -96,6 +96,7 @@ impl Paths {
                 format!("restate: {}", shorten(names.collect()).join("; "))
             }
             Request::LockStands { .. } => "that lock stands".to_owned(),
+            Request::Bookmark(_) => "bookmark".to_owned(),
             Request::NextPart { .. } => "next part".to_owned(),
             Request::Withdraw { .. } => "answer that query now".to_owned(),
             Request::Goodbye { .. } => "goodbye".to_owned(),
@@ -210,6 +211,7 @@ impl Paths {
             Reply::Part { .. } => "a part of the answer".to_owned(),
             Reply::Prepared { batch, .. } => format!("prepared batch {batch}"),
             Reply::CheckLock(_) => "does your lock stand?".to_owned(),
+            Reply::Bookmark(_) => "bookmark".to_owned(),
             Reply::Crowded => "bring no more resident bytes".to_owned(),
             Reply::Hail => "can you hear me?".to_owned(),
             Reply::Recall(recall) => self.recall(recall),

@@ -373,6 +373,7 @@ impl Sessions {
                 }
                 return Some(Inbound::TimersChanged);
             }
+            Reply::Bookmark(read) => session.send(rt, Request::Bookmark(read)),
             Reply::Hail => {
                 session.lease.renew_now(rt.now());
                 return Some(Inbound::TimersChanged);

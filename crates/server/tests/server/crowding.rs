@@ -152,6 +152,8 @@ fn a_client_that_asks_and_never_reads_is_dropped() {
         }
     }
     eventually("it is refused and gone", || {
+        // It claims to have read everything, or the shard would send it too little for that.
+        writer.wire.0.send(&ToServer { shard: ROOT_SHARD, request: Request::Bookmark(u64::MAX) }).ok();
         let status = cluster.status(FIRST);
         assert!(status.buffered_bytes < (BUDGET + MAX_REQUEST_BYTES) as u64);
         (status.refusals == 1 && status.connections == 0).then_some(())

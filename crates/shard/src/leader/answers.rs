@@ -3,7 +3,8 @@
 use deputy_namespace::Inode;
 use deputy_proto::probe;
 use deputy_proto::{
-    Answer, EarlyGrantId, Entries, Glimpse, Grant, Ino, Intent, Mode, Name, SessionId, Target,
+    Answer, EarlyGrantId, Entries, Glimpse, Grant, Ino, Intent, Mode, Name, PackRange, Residence, SessionId,
+    Span, Target,
 };
 
 use super::policy::Chooser;
@@ -27,6 +28,35 @@ fn grant(state: &State, session: SessionId, Right { ino, mode, span }: Right) ->
     let open_elsewhere = state.pins().elsewhere(ino, session);
     let (xattrs, is_remote) = (state.tree().xattrs(ino), inode.access.is_remote);
     Grant { ino, mode, attr: inode.attr, xattrs, body: inode.body(&span), span, open_elsewhere, is_remote }
+}
+
+pub(super) fn resident(state: &State, ranges: Vec<PackRange>) -> Answer {
+    Answer::Resident(match ranges[..] {
+        [range] => vec![state.residents().read_around(range)],
+        _ => ranges.into_iter().map(|range| (range, state.residents().read(range))).collect(),
+    })
+}
+
+/// About what an inode's attributes take on the wire.
+const ATTR_BYTES: usize = 64;
+
+/// About what a grant of `rights` will take. Of the first, no more than one part counts.
+pub(super) fn bytes_of_rights(state: &State, rights: &[Right], part_bytes: usize) -> usize {
+    let body = |right: &Right| state.tree().get(right.ino).map_or(0, Inode::body_bytes);
+    let ahead = rights.iter().skip(1).filter(|it| it.span == Span::Whole).map(body);
+    ahead.chain(rights.first().map(|it| body(it).min(part_bytes))).sum::<usize>() + rights.len() * ATTR_BYTES
+}
+
+/// About what it takes on the wire.
+pub(super) fn bytes_of(answer: &Answer) -> usize {
+    let of_grant = |grant: &Grant| ATTR_BYTES + grant.xattrs.bytes() + grant.body.wire_bytes();
+    let of_read = |(_, it): &(_, Residence)| if let Residence::Here(bytes) = it { bytes.len() } else { 0 };
+    match answer {
+        Answer::Granted(grants) => grants.iter().map(of_grant).sum(),
+        Answer::Glimpse(glimpse) => glimpse.entries.wire_bytes(),
+        Answer::Resident(reads) => reads.iter().map(of_read).sum(),
+        _ => 0,
+    }
 }
 
 pub(super) fn name_in(intent: &Intent) -> Option<&Name> {

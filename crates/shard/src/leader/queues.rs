@@ -48,6 +48,10 @@ pub(super) struct Waiter {
     pub(super) may_have_died: bool,
     /// What it has been sent ahead of its answer.
     pub(super) transfer: Option<Box<Transfer>>,
+    /// Its client has too much to read for its answer to be sent now.
+    pub(super) awaits_turn: bool,
+    /// About the size of its pending grant.
+    pub(super) promised_bytes: usize,
 }
 
 pub(super) enum Stage {
@@ -70,9 +74,16 @@ pub(super) fn is_for_reader(intent: &Intent) -> bool {
 }
 
 impl Waiter {
-    /// Whether it waits for nothing but its own client, to take the parts of its answer.
+    /// Whether it waits for nothing but its own client, to take the parts of its answer, or earlier answers.
     pub(super) fn is_loading(&self) -> bool {
-        self.transfer.as_deref().is_some_and(Transfer::is_under_way)
+        self.awaits_turn || self.transfer.as_deref().is_some_and(Transfer::is_under_way)
+    }
+
+    /// For one that is about to wait for its client. Writers may get in meanwhile, and a glimpse would then not show one moment.
+    pub(super) fn forget_flushes_for_listing(&mut self) {
+        if self.intent == Intent::List && matches!(self.stage, Stage::Flushing(_)) {
+            self.stage = Stage::Glimpsing;
+        }
     }
 
     /// A lookup waits for a right only to save itself the next query, which is not worth a long wait.
@@ -243,6 +254,8 @@ mod tests {
             awaits_roll_call: false,
             may_have_died: false,
             transfer: None,
+            awaits_turn: false,
+            promised_bytes: 0,
         }
     }
 

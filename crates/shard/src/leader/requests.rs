@@ -83,6 +83,10 @@ impl Leader {
                 self.arbiter.on_parts_arrived(ino, (session, query), parts);
                 return None;
             }
+            (Request::Bookmark(read), Some(session)) => {
+                self.arbiter.on_bookmark(session, read);
+                return None;
+            }
             (Request::LockStands { check, held }, Some(session)) => {
                 self.on_lock_stands(check, (session, held), state, out);
                 return None;
@@ -142,6 +146,8 @@ impl Leader {
                     awaits_roll_call: false,
                     may_have_died: false,
                     transfer: None,
+                    awaits_turn: false,
+                    promised_bytes: 0,
                 };
                 let is_queued = self.arbiter.enqueue(ino, waiter);
                 return (!is_queued).then(|| answer(id, saved, Answer::Exhausted));
@@ -155,16 +161,11 @@ impl Leader {
                 self.on_lock_query(session, id, wants, state, out);
                 return None;
             }
-            Query::Resident(ranges) if ranges.len() == 1 => {
-                return Some(answer(
-                    id,
-                    saved,
-                    Answer::Resident(vec![state.residents().read_around(ranges[0])]),
-                ));
-            }
             Query::Resident(ranges) => {
-                let found = ranges.into_iter().map(|range| (range, state.residents().read(range)));
-                return Some(answer(id, saved, Answer::Resident(found.collect())));
+                self.with_arbiter(state, out, |arbiter, round| {
+                    arbiter.read_resident(round, session, id, ranges)
+                });
+                return None;
             }
             Query::Space => Command::Usage { session, query: id },
         };

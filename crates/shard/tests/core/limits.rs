@@ -1,5 +1,7 @@
 //! What a hostile client can leave behind in the replicated state.
 
+use std::collections::VecDeque;
+
 use deputy_proto::{
     Answer, Body, Change, Edit, Ino, Intent, Kind, Lock, LockFamily, LockOwner, LockPurpose, MAX_NAME_BYTES,
     MAX_QUERIES, Mode, Name, NameRange, Place, Portion, QueryId, Record, Refusal, Removal, Reply, Request,
@@ -243,9 +245,8 @@ fn what_is_read_ahead_is_small_whatever_its_symlinks_hold() {
     assert!(deputy_proto::encode(&reply).len() < 4 << 20);
 }
 
-/// Recalls wait behind them all. And each query keeps a snapshot, whatever is removed, until its client has taken that.
+/// Recalls would wait behind them all. And each query keeps a snapshot, whatever is removed, until its client has taken that.
 #[test]
-#[should_panic(expected = "known issue: a session's transfers are not limited")]
 fn many_large_queries_of_one_session_take_turns() {
     let mut rig = Rig::new();
     let (writer, lister) = (rig.join(), rig.join());
@@ -256,13 +257,32 @@ fn many_large_queries_of_one_session_take_turns() {
     };
     rig.stream(writer, (first..first + 1000).map(record).collect());
     rig.leave(writer);
+    rig.returns_bookmarks = false;
     let ask = |id| {
         let (also, prefetch, call_age) = Default::default();
         let query =
             deputy_proto::Query::Right { ino: Ino::ROOT, intent: Intent::List, also, prefetch, call_age };
         rig.send(lister, Request::Query { id: QueryId(id), query });
-        deputy_proto::encode(&rig.replies(lister)).len()
+        rig.replies(lister).to_vec()
     };
-    let unread: usize = (0..MAX_QUERIES as u64).map(ask).sum();
-    assert!(unread < 16 << 20, "known issue: a session's transfers are not limited");
+    let mut unread = VecDeque::from_iter((0..MAX_QUERIES as u64).flat_map(ask));
+    let (mut parts, mut answers) = ([0; MAX_QUERIES], 0);
+    while let Some(reply) = unread.pop_front() {
+        let request = match reply {
+            Reply::Bookmark(read) => Request::Bookmark(read),
+            Reply::Part { query, .. } => {
+                parts[query.0 as usize] += 1;
+                Request::NextPart { ino: Ino::ROOT, query, parts: parts[query.0 as usize] }
+            }
+            _ => {
+                answers += 1;
+                continue;
+            }
+        };
+        let bytes = deputy_proto::encode(&unread).len();
+        assert!(bytes < 4 << 20, "{bytes}");
+        rig.send(lister, request);
+        unread.extend(rig.replies(lister).iter().cloned());
+    }
+    assert_eq!(answers, MAX_QUERIES);
 }

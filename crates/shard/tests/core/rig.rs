@@ -66,6 +66,7 @@ pub(crate) struct Rig {
     pub(crate) now: Instant,
     clients: Vec<Client>,
     pub(crate) shares_a_certificate: bool,
+    pub(crate) returns_bookmarks: bool,
 }
 
 #[derive(Default)]
@@ -99,6 +100,7 @@ impl Rig {
             now: Instant::default(),
             clients: Vec::new(),
             shares_a_certificate: false,
+            returns_bookmarks: true,
         };
         rig.shard.lead(rig.now, 0);
         rig
@@ -265,6 +267,11 @@ impl Rig {
         }
         while let Some(output) = self.shard.poll_output() {
             let (conn, reply) = match output {
+                Output::Reply { conn, reply: Reply::Bookmark(read) } if self.returns_bookmarks => {
+                    self.shard.on_request(self.now, conn, Principal(conn.0.into()), Request::Bookmark(read));
+                    self.commit();
+                    continue;
+                }
                 Output::Reply { conn, reply } => (conn, reply),
                 Output::Note { to, note } if self.notes_on_their_way.is_some() => {
                     self.notes_on_their_way.get_or_insert_default().push((to, note));

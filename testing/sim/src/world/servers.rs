@@ -142,6 +142,7 @@ impl World {
                 shared_pack_grace,
                 shelve_after,
                 part_bytes: self.settings.policy.part_bytes,
+                unread_bytes: self.settings.policy.unread_bytes,
                 ..policy
             };
             if self.settings.cramps_residents {
