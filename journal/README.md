@@ -21,6 +21,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [One way to change the tree](one-way-to-change-the-tree.md): the server never executes a request
 - [Queries go through the log](questions-through-the-log.md), and what replaced that: [a log of decisions](log-of-decisions.md)
 - [The verdict on the last entry](last-verdict.md)
+- [Replicas notice when their effects differ](comparing-replicas.md)
 - [A reader has the writer flush](read-recall.md)
 - [A name that nobody can predict](early-grants.md) costs one round trip, and no disk
 - [What is fought over](fights.md): one round of recalls for a system call, and no timers

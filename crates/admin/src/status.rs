@@ -6,6 +6,7 @@ use std::time::Duration;
 use deputy_net::{Roster, Traffic};
 use deputy_proto::{ServerId, ShardId};
 use deputy_replica::Role;
+use deputy_shard::AuditId;
 use serde::{Deserialize, Serialize};
 
 use crate::AdminError;
@@ -71,6 +72,8 @@ pub struct ShardStatus {
     pub core: Option<deputy_shard::Status>,
     /// It takes no requests for now, and they wait in their connections.
     pub full: bool,
+    /// Of its whole state at the latest marks in the log, newest first.
+    pub digests: Vec<(AuditId, u64)>,
 }
 
 /// What every server said at about one moment.
@@ -91,6 +94,18 @@ impl ClusterStatus {
             .filter_map(|server| Some((server.id, server.shards.get(usize::from(shard.0))?)))
             .filter(|(_, shard)| shard.replica.role == Role::Leader)
             .max_by_key(|(_, shard)| shard.replica.term)
+    }
+
+    /// The pairs of servers whose replicas of `shard` differed when they were last compared.
+    pub fn differences(&self, shard: ShardId) -> Vec<[ServerId; 2]> {
+        let replicas = self.answers().filter_map(|it| Some((it.id, it.shards.get(usize::from(shard.0))?)));
+        let members = Vec::from_iter(replicas.filter(|(_, it)| it.replica.role != Role::Spare));
+        let differ = |one: &ShardStatus, other: &ShardStatus| {
+            let others = |id| other.digests.iter().find(|it| it.0 == id).map(|it| it.1);
+            one.digests.iter().find_map(|&(id, digest)| Some(others(id)? != digest)) == Some(true)
+        };
+        let pairs = members.iter().flat_map(|one| members.iter().map(move |other| (one, other)));
+        pairs.filter(|(a, b)| a.0 < b.0 && differ(a.1, b.1)).map(|(a, b)| [a.0, b.0]).collect()
     }
 
     /// The newest roster, if membership has ever changed.

@@ -190,6 +190,11 @@ impl Health {
             let advice = "Check the network between them. Another server leads meanwhile, if they reach one";
             self.report(format!("clients cannot reach server {server}"), Some(id), advice);
         }
+        for [one, other] in statuses.differences(id) {
+            let advice =
+                "Keep both disks, and run deputy fsck. See \"When replicas disagree\" in OPERATIONS.md";
+            self.report(format!("the replicas on servers {one} and {other} differ"), Some(id), advice);
+        }
         let load = leader.and_then(|(_, leader)| leader.core);
         load.inspect(|core| self.assess_core(id, core));
         self.shards.push(ShardHealth { id, leader: leader.map(|(server, _)| server), load, replicas });

@@ -18,6 +18,9 @@ use crate::{Access, CowMap, Effect, Inode, Scope};
 /// How far up a move is checked for a cycle. The client checks all the way, across shards.
 const MAX_ANCESTORS: usize = 4096;
 
+/// Odd, so that multiplying by it loses nothing.
+const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
+
 /// Why a record does not fit the tree. A correct client never causes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidChange {
@@ -53,6 +56,9 @@ pub struct Namespace {
     undo: UndoLog,
     usage_at_savepoint: Usage,
     trail: Trail,
+    /// A digest of what changes have left in the inodes that they touched, since it was last taken.
+    effects: u64,
+    effects_at_savepoint: u64,
 }
 
 impl Namespace {
@@ -67,6 +73,8 @@ impl Namespace {
             undo: UndoLog::default(),
             usage_at_savepoint: Usage::default(),
             trail: Trail::default(),
+            effects: 0,
+            effects_at_savepoint: 0,
         }
     }
 
@@ -111,7 +119,7 @@ impl Namespace {
     pub fn savepoint(&mut self) {
         self.undo.open();
         self.trail.savepoint();
-        self.usage_at_savepoint = self.usage;
+        (self.usage_at_savepoint, self.effects_at_savepoint) = (self.usage, self.effects);
     }
 
     pub fn commit(&mut self) {
@@ -120,8 +128,13 @@ impl Namespace {
 
     pub fn roll_back(&mut self) {
         self.undo.unwind().for_each(|step| self.restore(step).expect("later steps have been undone"));
-        self.usage = self.usage_at_savepoint;
+        (self.usage, self.effects) = (self.usage_at_savepoint, self.effects_at_savepoint);
         self.trail.roll_back();
+    }
+
+    /// A digest of the attributes that changes have left since the last call. Logs depend on it, so it may change only with the format.
+    pub fn take_effects(&mut self) -> u64 {
+        std::mem::take(&mut self.effects)
     }
 
     /// How the extents have changed since the last call. `None` the first time, or if that is too much to keep.
@@ -195,6 +208,7 @@ impl Namespace {
     pub fn remove(&mut self, ino: Ino) {
         if let Some(old) = self.inodes.remove(ino) {
             self.uncount(&old);
+            note_effect(&mut self.effects, ino, &old);
             self.undo.push(|| Undo::Inode(ino, Some(old)));
             self.put_xattrs(ino, Xattrs::default());
         }
@@ -278,6 +292,7 @@ impl Namespace {
         if target.kind == Kind::File {
             inode.edit(edits, pack, |_, _| ());
         }
+        note_effect(&mut self.effects, target.ino, &inode);
         self.insert(target.ino, inode);
         self.apply_effect(&entry, pack.session);
         Ok(())
@@ -308,6 +323,7 @@ impl Namespace {
             self.usage.tree_bytes += inode.tree_bytes();
             self.usage.bytes = self.usage.bytes.wrapping_sub(old.size).wrapping_add(settings.size);
         }
+        note_effect(&mut self.effects, ino, inode);
         Ok(())
     }
 
@@ -411,6 +427,7 @@ impl Namespace {
                 let mut inode = Inode::new(*attr, access, parent, &Bytes::new());
                 let arrived = inode.dir_mut().expect("checked to be a directory");
                 entries.iter().for_each(|(name, target)| arrived.set_entry(name, Some(*target)));
+                note_effect(&mut self.effects, dir, &inode);
                 self.insert(dir, inode);
                 if !probe::planted(Bug::RelocateWithoutXattrs) {
                     self.put_xattrs(dir, xattrs.clone());
@@ -449,7 +466,22 @@ impl Namespace {
             }
             Effect::Relocated { .. } => unreachable!("handled above"),
         }
+        note_effect(&mut self.effects, ino, inode);
     }
+}
+
+/// The products don't depend on each other, so this takes a few nanoseconds.
+#[inline]
+fn note_effect(digest: &mut u64, ino: Ino, inode: &Inode) {
+    let Attr { kind, perm, uid, gid, nlink, size, atime, mtime, ctime } = inode.attr;
+    let (parent, entries) = inode.dir().map_or((0, 0), |dir| (dir.parent.0, dir.entries.len() as u64));
+    let mode = u64::from(nlink) << 32 | u64::from(perm) << 16 | kind as u64;
+    let [atime, mtime, ctime] = [atime, mtime, ctime].map(|it| it.0.cast_unsigned());
+    let words =
+        [ino.0, mode, u64::from(uid) << 32 | u64::from(gid), size, atime, mtime, ctime, parent, entries];
+    let weighted =
+        words.into_iter().zip(0..).map(|(word, nth)| word.wrapping_mul(MIXER.wrapping_pow(nth + 1)));
+    *digest = weighted.fold(digest.rotate_left(23).wrapping_mul(MIXER), u64::wrapping_add);
 }
 
 fn require(condition: bool, otherwise: InvalidChange) -> Result<(), InvalidChange> {

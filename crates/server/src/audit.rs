@@ -26,7 +26,7 @@ pub(crate) fn mark(shared: &Shared, shard: ShardId, id: AuditId, mark: Mark) -> 
     })?;
     match mark {
         Mark::Watch => poll(shared, shard, Instant::now(), move |core| core.is_watching(id).then_some(())),
-        Mark::Capture => Ok(()),
+        Mark::Capture | Mark::Compare => Ok(()),
     }
 }
 

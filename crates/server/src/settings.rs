@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::thread;
+use std::time::Duration;
 
 use deputy_proto::ServerId;
 use deputy_replica::Limits;
@@ -23,6 +24,8 @@ pub struct Settings {
     /// Makes the program's allocator give its free pages back to the kernel.
     pub release_free_memory: fn(),
     pub limits: Limits,
+    /// About how often the replicas of a small shard are compared.
+    pub compare_interval: Duration,
 }
 
 impl Settings {
@@ -38,6 +41,7 @@ impl Settings {
             disk_bytes: None,
             release_free_memory: || (),
             limits: Limits::default(),
+            compare_interval: Duration::from_secs(600),
         }
     }
 

@@ -24,7 +24,7 @@ pub(crate) fn gather(shared: &Shared) -> ServerStatus {
     let shards = shared.shards.iter().zip(pending).map(|(shard, answered)| {
         let answer = answered.recv_timeout(deadline.saturating_duration_since(Instant::now()));
         let (replica, core) = answer.unwrap_or_else(|_| (shard.status(), None));
-        ShardStatus { replica, core, full: shard.is_full() }
+        ShardStatus { digests: shared.digests.of(replica.shard), replica, core, full: shard.is_full() }
     });
     let counters = &shared.counters;
     ServerStatus {

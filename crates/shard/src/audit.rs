@@ -31,7 +31,11 @@ pub struct Capture {
 
 /// A replica's own notes. They are no part of the replicated state, so a restart may lose them.
 #[derive(Default)]
-pub(crate) struct Audits(VecDeque<Audit>);
+pub(crate) struct Audits {
+    open: VecDeque<Audit>,
+    /// From the latest [`Mark::Compare`], until it is taken or expires.
+    comparison: Option<(AuditId, Snapshot, Instant)>,
+}
 
 struct Audit {
     id: AuditId,
@@ -49,8 +53,9 @@ enum Stage {
 impl Audits {
     /// Takes in what applying an entry with these `marks` has left in `state`.
     pub(crate) fn after_entry(&mut self, state: &State, marks: &[(AuditId, Mark)]) {
-        self.0.retain(|audit| state.time() < audit.expiry);
-        for audit in &mut self.0 {
+        self.open.retain(|audit| state.time() < audit.expiry);
+        self.comparison.take_if(|(.., expiry)| *expiry <= state.time());
+        for audit in &mut self.open {
             match &mut audit.stage {
                 Stage::Watching(moved) if moved.len() > MAX_MOVED => audit.stage = Stage::Over,
                 Stage::Watching(moved) => moved.extend(state.moved()),
@@ -60,18 +65,21 @@ impl Audits {
         for &(id, mark) in marks {
             match (mark, self.stage(id)) {
                 (Mark::Watch, None) => {
-                    self.0.push_front(Audit {
+                    self.open.push_front(Audit {
                         id,
                         expiry: state.time() + LIFETIME,
                         stage: Stage::Watching(BTreeSet::new()),
                     });
-                    self.0.truncate(MAX_AUDITS);
+                    self.open.truncate(MAX_AUDITS);
                 }
                 (Mark::Capture, Some(stage)) => {
                     if let Stage::Watching(moved) = stage {
                         let capture = Capture { snapshot: Snapshot::of(state), moved: mem::take(moved) };
                         *stage = Stage::Captured(Box::new(capture));
                     }
+                }
+                (Mark::Compare, _) => {
+                    self.comparison = Some((id, Snapshot::of(state), state.time() + LIFETIME))
                 }
                 (Mark::Watch, Some(_)) | (Mark::Capture, None) => {}
             }
@@ -88,8 +96,12 @@ impl Audits {
         Some(*capture)
     }
 
+    pub(crate) fn take_comparison(&mut self) -> Option<(AuditId, Snapshot)> {
+        self.comparison.take().map(|(id, snapshot, _)| (id, snapshot))
+    }
+
     fn stage(&mut self, id: AuditId) -> Option<&mut Stage> {
-        self.0.iter_mut().find(|audit| audit.id == id).map(|audit| &mut audit.stage)
+        self.open.iter_mut().find(|audit| audit.id == id).map(|audit| &mut audit.stage)
     }
 }
 

@@ -210,11 +210,13 @@ pub enum Repair {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditId(pub u64);
 
-/// An audit's two marks in the log.
+/// An audit's marks in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mark {
     Watch,
     Capture,
+    /// On its own, when replicas are only to be compared.
+    Compare,
 }
 
 impl Command {

@@ -434,4 +434,9 @@ impl Shard {
     pub fn take_capture(&mut self, id: AuditId) -> Option<Capture> {
         self.audits.take_capture(id)
     }
+
+    /// Its state at the latest [`Mark::Compare`], for the first to ask.
+    pub fn take_comparison(&mut self) -> Option<(AuditId, Snapshot)> {
+        self.audits.take_comparison()
+    }
 }

@@ -286,6 +286,7 @@ impl State {
     pub(crate) fn apply(&mut self, entry: Entry, events: &mut Events) -> Result<(), ApplyError> {
         self.verdicts.check(entry.basis)?;
         self.moved.clear();
+        self.tree.take_effects();
         self.advance_to(entry.time);
         self.totals.queries += u64::from(entry.queries);
         for recall in entry.recalls {
@@ -306,7 +307,9 @@ impl State {
         self.history.on_entry_applied();
         let Totals { changes, records, grants, evictions, dropped_commits, .. } = self.totals;
         let sessions = self.sessions.iter().len() as u64;
-        self.verdicts.record([changes, records, grants, evictions, sessions, dropped_commits]);
+        let counts = [changes, records, grants, evictions, sessions, dropped_commits];
+        let effects = (self.format >= Format::V7).then(|| self.tree.take_effects());
+        self.verdicts.record(counts.into_iter().chain(effects));
         Ok(())
     }
 

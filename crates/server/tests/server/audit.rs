@@ -147,3 +147,18 @@ fn a_server_that_was_added_later_is_never_formed() {
     Server::form(&grown, &cluster.settings(newcomer)).unwrap();
     assert!(!cluster.settings(newcomer).data.exists());
 }
+
+#[test]
+fn replicas_are_compared_by_themselves_and_status_names_the_one_that_differs() {
+    let cluster = TestCluster::start_with(3, 1, |settings| settings.compare_interval = PATIENCE / 200);
+    let dir = Writer::open(&cluster).mkdir(Ino::ROOT, "dir");
+    let status = || cluster.admin().cluster_status();
+    eventually("all have digests", || {
+        status().answers().all(|it| it.shards[0].digests.len() > 1).then_some(())
+    });
+    assert!(status().differences(ROOT_SHARD).is_empty());
+
+    damage(&cluster, ServerId(2), move |tree| tree.postdate(dir));
+    let pairs = [[FIRST, ServerId(2)], [ServerId(1), ServerId(2)]];
+    eventually("the difference shows", || (status().differences(ROOT_SHARD) == pairs).then_some(()));
+}

@@ -2,7 +2,7 @@
 //!
 //! Applying refuses some commands, such as a batch that oversteps. If a bug or a changed rule made one replica refuse
 //! what the leader had confirmed, saved changes would vanish without a word. So each entry says what the leader's
-//! verdicts were, and a replica that finds its own to differ stops. `doubt.rs` covers the entries that no later one has checked.
+//! verdicts were, and what attributes they left, and a replica that finds its own to differ stops. `doubt.rs` covers the entries that no later one has checked.
 
 use deputy_proto::DecodeError;
 use serde::{Deserialize, Serialize};

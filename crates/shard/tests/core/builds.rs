@@ -130,3 +130,16 @@ fn a_survey_that_a_deposed_leader_held_is_followed_by_a_whole_one() {
     rig.shard.lead(rig.now, 0);
     assert!(await_survey(&mut rig).is_whole());
 }
+
+#[test]
+fn a_replica_whose_changes_leave_other_attributes_stops() {
+    let mut rig = Rig::new();
+    let client = rig.join();
+    rig.take_root(client);
+    let (mut snapshot, applied) = (rig.shard.snapshot(), rig.log.len());
+    snapshot.namespace_mut().date_root(deputy_proto::Timestamp(1));
+    let mut replica = Shard::restore(config(5 * SECOND), snapshot);
+    rig.create(client, "accepted by both");
+    let outcome = rig.log[applied..].iter().try_for_each(|entry| replica.apply(Instant::default(), entry));
+    assert!(matches!(outcome, Err(deputy_shard::ApplyError::Diverged(_))), "{outcome:?}");
+}
