@@ -10,4 +10,7 @@
 
 **Test.** `operator::status_says_so_while_the_store_takes_no_writes`
 
-**Cost.** A field in a server's status. A store that still takes small objects, or one beside a cluster where nothing changes, is not found out.
+**Cost.** A field in a server's status.
+
+**The rest.** That missed a store which still takes small objects, and one beside a cluster where nothing changes. So `status` now has one server write 8 MiB that can't be compressed, and delete them: `status_says_so_while_an_idle_clusters_store…`.
+Each `status` costs the store that write. A store that needs longer for it than `--timeout` counts as full, since a full S3 store may only keep asking for retries.

@@ -2,6 +2,7 @@
 //! the call names. Every call is safe to repeat.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use deputy_fsck::{Entry, Summary, Violation};
 use deputy_net::Roster;
@@ -27,6 +28,8 @@ pub enum Call {
     Leader(ShardId, LeaderCall),
     /// [`ServerReport`], which may take minutes. A repeat finds the snapshots taken.
     Audit(Audit),
+    /// `bool`: whether the object store took an object as large as a pack within this time. The server then deletes it.
+    TestStore(Duration),
 }
 
 /// These look at what the leader has applied. They recall nothing, so they disturb no client and miss what

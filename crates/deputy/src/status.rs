@@ -1,5 +1,6 @@
 //! `deputy status`: the cluster at a glance.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::mpsc;
 use std::thread;
@@ -7,8 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use deputy_admin::{Admin, Room};
+use deputy_admin::{Admin, Call, ClusterStatus, Room};
 use deputy_cluster::{Cluster, ClusterOption};
+use deputy_proto::ServerId;
 use tabwriter::TabWriter;
 
 use crate::health::{Health, ReplicaHealth};
@@ -34,20 +36,26 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
-    let statuses = Admin::new(&cluster)?.with_timeout(args.timeout).cluster_status();
+    let mut admin = Admin::new(&cluster)?.with_timeout(args.timeout);
+    let statuses = admin.cluster_status();
     let mut health = Health::assess(&cluster, &statuses);
-    if !args.no_store
-        && let Err(error) = probe_store(&cluster, args.timeout)
-    {
-        let advice = "Writes and syncs wait, and lose nothing, until it is back. \
-                      If only this machine cannot reach it, use --no-store";
-        health.report(error.to_string(), None, advice);
-    }
-    for status in statuses.servers.values().flatten() {
-        if let Some(error) = &status.store_failure {
-            let advice = "If it is full or read-only, syncs of new contents wait, and lose nothing, until that is mended";
-            health.report(format!("server {} cannot write to the store: {error}", status.id), None, advice);
+    let mut failures =
+        BTreeMap::from_iter(statuses.answers().filter_map(|it| Some((it.id, it.store_failure.clone()?))));
+    if !args.no_store {
+        match probe_store(&cluster, args.timeout) {
+            Err(error) => {
+                let advice = "Writes and syncs wait, and lose nothing, until it is back. \
+                              If only this machine cannot reach it, use --no-store";
+                health.report(error.to_string(), None, advice);
+            }
+            Ok(()) if failures.is_empty() => failures.extend(test_store(admin, &statuses, args.timeout)),
+            Ok(()) => {}
         }
+    }
+    for (server, error) in failures {
+        let advice =
+            "If it is full or read-only, syncs of new contents wait, and lose nothing, until that is mended";
+        health.report(format!("server {server} cannot write to the store: {error}"), None, advice);
     }
 
     let mut out = io::stdout().lock();
@@ -67,6 +75,13 @@ fn probe_store(cluster: &Cluster, timeout: Duration) -> Result<()> {
         .spawn(move || sender.send(deputy_packs::Store::open(&cluster).and_then(|it| it.probe())))?;
     let result = result.recv_timeout(timeout);
     Ok(result.map_err(|_| anyhow::anyhow!("the object store has not answered in {timeout:?}"))??)
+}
+
+/// A store that is full may still take the servers' own small objects, and an idle cluster writes none.
+fn test_store(admin: Admin, statuses: &ClusterStatus, timeout: Duration) -> Option<(ServerId, String)> {
+    let server = statuses.answers().next()?.id;
+    let has_passed: bool = admin.with_timeout(2 * timeout).call(server, &Call::TestStore(timeout)).ok()?;
+    (!has_passed).then(|| (server, format!("it has not taken an object of a pack's size in {timeout:?}")))
 }
 
 pub(crate) fn verdict(health: &Health) -> &'static str {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use deputy_admin::{Call, Declined, Holder, LeaderCall, MAX_CALL_BYTES};
 use deputy_namespace::{Dir, Inode};
 use deputy_net::{BlockingLink, Link, LinkError};
+use deputy_packs::StoreTester;
 use deputy_proto::{Ino, Name, ShardId};
 use deputy_replica::{PlaceError, Replica};
 use deputy_shard::Shard;
@@ -19,6 +20,8 @@ use crate::shared::Shared;
 use crate::{audit, status};
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// What a busy mount puts in one.
+const PACK_BYTES: u32 = 8 << 20;
 
 pub(crate) fn serve(shared: &Shared, link: Link) {
     let mut operator = Operator { shared, link: BlockingLink::new(link) };
@@ -67,6 +70,13 @@ impl Operator<'_> {
                 self.answer(self.shared.on_replica(shard, move |replica| replica.obey(order)))
             }
             Call::Leader(shard, request) => self.on_leader_call(shard, request),
+            Call::TestStore(timeout) => {
+                let (done, result) = mpsc::channel();
+                let tester = StoreTester::new(self.shared.store.clone(), ShardId(0), self.shared.id);
+                tester.test(PACK_BYTES, move |has_passed| _ = done.send(has_passed));
+                let has_passed = self.while_alive(move || result.recv_timeout(timeout) == Ok(true))?;
+                self.answer(Ok(has_passed))
+            }
             Call::Audit(request) => {
                 let shared = self.shared;
                 let report = self.while_alive(|| audit::report(shared, &request))?;
