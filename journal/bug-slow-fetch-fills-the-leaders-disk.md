@@ -12,4 +12,8 @@ That also covers a follower that is slowly being sent the log. No judge saw it b
 
 **The tests.** `a_leader_that_is_short_of_disk_keeps_no_longer_log…`, which also shows the long log on a disk with room, and `a_disk_of_the_planned_size_is_short_before…`.
 
-**The cost.** On a tight disk a slow fetch starts over sooner, so it may need a lull in the load to end. A disk that is already too full for its checkpoint still needs room from the operator, or its files removed.
+**The cost.** On a tight disk a slow fetch starts over sooner, so it may need a lull in the load to end.
+
+**Room for the next checkpoint.** A disk that something else had filled could still never free its log. Now a server allocates a file of each shard's size ahead of time, four times a second, and the next checkpoint or fetch is written into that
+(`replica-host/src/disk/checkpoints.rs`). The plan for the disk had counted that room already, but `du` now shows it. One shared file that is given up when needed was not chosen, since whatever filled the disk would take that too.
+A file system that can't allocate ahead, or that copies on write, gains nothing. Test: `a_checkpoint_is_saved_in_its_room…`

@@ -11,7 +11,7 @@ mod runner;
 mod sink;
 mod workers;
 
-pub use disk::{DiskError, Identity, disk_usage, format};
+pub use disk::{DiskError, Identity, disk_usage, format, reserve_checkpoint};
 pub use handle::Handle;
 pub use host::Host;
 pub use sink::Sink;

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use deputy_admin::Room;
-use deputy_proto::ServerId;
+use deputy_proto::{ServerId, ShardId};
 use deputy_replica::{Role, Status};
 use deputy_replica_host::Handle;
 use deputy_shard::{Headroom, Shard};
@@ -41,8 +41,10 @@ pub(crate) struct Report {
 pub(crate) struct Capacity {
     measured: Mutex<(Memory, DiskHistory)>,
     reports: Mutex<BTreeMap<ServerId, (Report, Instant)>>,
-    /// By shard.
-    sizes: Arc<[Mutex<Size>]>,
+    /// By shard, once it is loaded.
+    sizes: Arc<[Mutex<Option<Size>>]>,
+    /// What is allocated for the next checkpoints.
+    reserved_bytes: AtomicU64,
     /// Shards write checkpoints sooner while their logs would crowd the disk.
     checkpoint_after_bytes: AtomicU64,
     is_disk_short: AtomicBool,
@@ -56,6 +58,7 @@ impl Capacity {
             reports: Mutex::default(),
             sizes: (0..shards).map(|_| Mutex::default()).collect(),
             checkpoint_after_bytes: AtomicU64::new(u64::MAX),
+            reserved_bytes: AtomicU64::new(0),
             is_disk_short: AtomicBool::new(false),
             room: Mutex::default(),
         })
@@ -73,6 +76,15 @@ impl Capacity {
     /// `None` in the server's first moment.
     pub(crate) fn room(&self) -> Option<Room> {
         *self.room.lock().unwrap()
+    }
+
+    /// Keeps room for each shard's next checkpoint. On a disk that can't allocate ahead, those take their chance.
+    pub(crate) fn reserve(&self, data: &Path) {
+        let reserve = |(size, shard): (&Mutex<Option<Size>>, _)| {
+            let size = (*size.lock().unwrap())?;
+            deputy_replica_host::reserve_checkpoint(data, ShardId(shard), size.checkpoint_bytes()).ok()
+        };
+        self.reserved_bytes.store(self.sizes.iter().zip(0..).filter_map(reserve).sum(), Relaxed);
     }
 
     /// This blocks if the disk hangs.
@@ -105,14 +117,15 @@ impl Capacity {
         let disk_limit =
             settings.disk_bytes.map_or(history.share(&others), |bytes| bytes.min(history.share(&[])));
         let kept = replicas.iter().zip(self.sizes.iter()).filter(|(it, _)| it.role != Role::Spare);
-        let shards: Vec<Size> = kept.map(|(_, size)| *size.lock().unwrap()).collect();
+        let shards: Vec<Size> = kept.map(|(_, size)| size.lock().unwrap().unwrap_or_default()).collect();
         let resident_bytes = trimmer.trim(shards.iter().map(Size::bytes).sum(), memory_limit);
         let checkpoint_after_bytes =
             room::checkpoint_threshold(settings.limits.checkpoint_after_bytes, disk_limit, shards.len());
         self.checkpoint_after_bytes.store(checkpoint_after_bytes, Relaxed);
         let footprint = Footprint { shards, resident_bytes, checkpoint_after_bytes };
         let room = footprint.room(memory_limit, disk_limit, disk.free_bytes());
-        self.is_disk_short.store(footprint.is_disk_short(disk_limit, disk.unused_bytes(disk_limit)), Relaxed);
+        let unused_bytes = disk.unused_bytes(disk_limit) + self.reserved_bytes.load(Relaxed);
+        self.is_disk_short.store(footprint.is_disk_short(disk_limit, unused_bytes), Relaxed);
         let was_full = self.room.lock().unwrap().replace(room).is_some_and(|old| old.is_full());
         match (was_full, room.is_full()) {
             (false, true) => warn!(?room, "this server is full, so creates and writes fail"),
@@ -142,7 +155,7 @@ impl Capacity {
             replica.machine_mut().set_headroom(headroom);
             let shard = replica.machine();
             *sizes[index].lock().unwrap() =
-                Size { tree: shard.namespace().usage().tree_bytes, packs: shard.resident_bytes() };
+                Some(Size { tree: shard.namespace().usage().tree_bytes, packs: shard.resident_bytes() });
         });
     }
 }

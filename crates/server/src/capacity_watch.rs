@@ -20,6 +20,7 @@ pub(crate) fn measure(shared: &Shared, data: &Path) {
     let mut was_saved = true;
     while !shared.is_stopping() {
         thread::sleep(MEASURING_INTERVAL);
+        shared.capacity.reserve(data);
         shared.capacity.measure(data);
         let outcome = shared.membership.save();
         if let (true, Err(error)) = (std::mem::replace(&mut was_saved, outcome.is_ok()), outcome) {

@@ -1,4 +1,6 @@
 //! One shard's checkpoint files. A checkpoint takes the place of the last only when it is whole and synced.
+//!
+//! Only a checkpoint frees the log. So the next one's *room* is allocated ahead of time, as a file that it is then written into.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Write};
@@ -9,11 +11,13 @@ use bytes::Bytes;
 use deputy_proto::ShardId;
 use deputy_replica::checkpoint::{self, Checkpoint, Header};
 use deputy_replica::{Machine, Position};
+use rustix::fs::FallocateFlags;
 
 use super::error::{At, DiskError};
 use super::{files, log};
 
 pub(super) const DIR: &str = "checkpoints";
+const ROOM: &str = "room";
 /// A long file is synced this often. One large sync at its end would hold up the log's for as long as it took.
 const SYNC_BYTES: u64 = 4 << 20;
 /// A checkpoint gives up before it takes the space that the log needs to go on.
@@ -28,10 +32,22 @@ pub(super) fn prepare(disk: &Path) -> Result<(), DiskError> {
     for entry in fs::read_dir(&dir).at(&dir)? {
         let path = entry.at(&dir)?.path();
         if path.extension().is_some_and(|extension| extension == "new" || extension == "incoming") {
-            files::remove(&path)?;
+            give_back(&path)?;
         }
     }
     Ok(())
+}
+
+/// An unfinished file becomes its shard's room again.
+fn give_back(unfinished: &Path) -> Result<(), DiskError> {
+    rename_if_there(unfinished, &unfinished.with_extension(ROOM))
+}
+
+fn rename_if_there(from: &Path, to: &Path) -> Result<(), DiskError> {
+    match fs::rename(from, to) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome.at(from),
+    }
 }
 
 #[derive(Clone)]
@@ -50,6 +66,39 @@ impl Checkpoints {
         self.path.exists()
     }
 
+    /// Keeps room for a checkpoint of so many `bytes`, as far as the disk has it to spare. Returns how much is kept.
+    pub(super) fn reserve(&self, bytes: u64) -> Result<u64, DiskError> {
+        let (_lock, path) = (self.lock()?, self.path.with_extension(ROOM));
+        if self.incoming.exists() || self.path.with_extension("new").exists() {
+            return Ok(0);
+        }
+        let file = File::options().write(true).create(true).truncate(false).open(&path).at(&path)?;
+        let (kept, wanted) = (file.metadata().at(&path)?.len(), bytes + bytes / 8);
+        if kept > bytes + bytes / 4 {
+            file.set_len(wanted).at(&path)?;
+        } else if kept < bytes && files::has_room(&file, wanted - kept + 2 * RESERVE_BYTES) {
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, wanted)
+                .map_err(io::Error::from)
+                .at(&path)?;
+        }
+        Ok(file.metadata().at(&path)?.len())
+    }
+
+    /// Opens `path`, which takes over the room unless it is there already. It may have anything in it.
+    fn open_in_room(&self, path: &Path) -> Result<File, DiskError> {
+        let _lock = self.lock()?;
+        if !path.exists() {
+            rename_if_there(&self.path.with_extension(ROOM), path)?;
+        }
+        File::options().write(true).create(true).truncate(false).open(path).at(path)
+    }
+
+    /// The room must not change its size once it is becoming a checkpoint.
+    fn lock(&self) -> Result<File, DiskError> {
+        let dir = self.path.parent().unwrap_or(&self.path);
+        File::open(dir).and_then(|file| file.lock().map(|()| file)).at(dir)
+    }
+
     pub(super) fn load<M: Machine>(&self) -> Result<Option<Checkpoint<M>>, DiskError> {
         match File::open(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -59,20 +108,23 @@ impl Checkpoints {
 
     pub(super) fn save<M: Machine>(&self, header: &Header, snapshot: &M::Snapshot) -> Result<u64, DiskError> {
         let new = self.path.with_extension("new");
-        let file = File::create(&new).at(&new)?;
-        let mut out = BufWriter::new(Paced { file: &file, path: &new, offset: 0 });
+        let file = self.open_in_room(&new)?;
+        let mut out = BufWriter::new(Paced::new(&file, &new, 0)?);
         let written =
             checkpoint::write::<M>(&mut out, header, snapshot).and_then(|bytes| out.flush().map(|()| bytes));
-        let saved =
-            written.at(&new).and_then(|bytes| files::publish(&file, &new, &self.path).map(|()| bytes));
-        files::remove(&new).ok();
+        let cut = written.and_then(|bytes| file.set_len(bytes).map(|()| bytes));
+        let saved = cut.at(&new).and_then(|bytes| files::publish(&file, &new, &self.path).map(|()| bytes));
+        if saved.is_err() {
+            // Nothing that is left in the buffer may make it grow again.
+            file.set_len(out.into_parts().0.allocated).ok();
+            give_back(&new).ok();
+        }
         saved
     }
 
     pub(super) fn receive(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
         let path = &self.incoming;
-        let file = File::options().write(true).create(true).truncate(false).open(path).at(path)?;
-        Paced { file: &file, path, offset }.write_all(bytes).at(path)
+        Paced::new(&self.open_in_room(path)?, path, offset)?.write_all(bytes).at(path)
     }
 
     pub(super) fn install<M: Machine>(
@@ -112,12 +164,22 @@ struct Paced<'a> {
     file: &'a File,
     path: &'a Path,
     offset: u64,
+    /// Up to here the file takes no more of the disk.
+    allocated: u64,
+}
+
+impl<'a> Paced<'a> {
+    fn new(file: &'a File, path: &'a Path, offset: u64) -> Result<Paced<'a>, DiskError> {
+        Ok(Paced { file, path, offset, allocated: file.metadata().at(path)?.len() })
+    }
 }
 
 impl Write for Paced<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let reserve = if self.offset < SMALL_BYTES { log::RESERVE_BYTES } else { RESERVE_BYTES };
-        if !files::has_room(self.file, reserve + bytes.len() as u64) {
+        if self.offset + bytes.len() as u64 > self.allocated
+            && !files::has_room(self.file, reserve + bytes.len() as u64)
+        {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let start = self.offset;
@@ -131,5 +193,49 @@ impl Write for Paced<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deputy_proto::ServerId;
+    use deputy_replica::Membership;
+    use deputy_shard::{Build, Config, Shard};
+
+    use super::*;
+    use crate::disk::tmpfs::Tmpfs;
+
+    #[test]
+    fn a_checkpoint_is_saved_in_its_room_though_the_disk_has_filled_up_and_the_server_has_restarted() {
+        let root = tempfile::tempdir().unwrap();
+        let disk = Tmpfs::mount(root.path().join("disk"), "200m");
+        prepare(&disk.0).unwrap();
+        let checkpoints = Checkpoints::new(&disk.0, ShardId(0));
+        assert!(checkpoints.reserve(1 << 20).unwrap() >= 1 << 20);
+        io::copy(&mut io::repeat(1), &mut File::create(disk.0.join("filler")).unwrap()).unwrap_err();
+        prepare(&disk.0).unwrap();
+
+        let (recall_timeout, reconnect_window, policy) = Default::default();
+        let config = Config {
+            id: ShardId(0),
+            shards: 1,
+            build: Build::THIS,
+            recall_timeout,
+            reconnect_window,
+            policy,
+        };
+        let header = Header {
+            position: Position::default(),
+            members: Membership {
+                voters: vec![ServerId(0)],
+                placement: vec![ServerId(0)],
+                ..Default::default()
+            },
+            cuts: Vec::new(),
+        };
+        let snapshot = Shard::new(config).snapshot();
+        let bytes = checkpoints.save::<Shard>(&header, &snapshot).unwrap();
+        assert_eq!(fs::metadata(&checkpoints.path).unwrap().len(), bytes);
+        assert!(checkpoints.load::<Shard>().unwrap().is_some());
     }
 }

@@ -41,6 +41,11 @@ pub fn disk_usage(dir: &Path) -> u64 {
     files.flat_map(|file| file.metadata()).map(|file| 512 * file.blocks()).sum()
 }
 
+/// Keeps room on the disk in `dir` for the next checkpoint of `shard`, if that can be spared. Returns how much is kept.
+pub fn reserve_checkpoint(dir: &Path, shard: ShardId, bytes: u64) -> Result<u64, DiskError> {
+    Checkpoints::new(dir, shard).reserve(bytes)
+}
+
 /// Makes `dir` the disk of one of a new cluster's first servers, unless it has been used before.
 ///
 /// Each of them must be given the same `servers` and `replicas`. The caller must make sure that the cluster

@@ -39,6 +39,11 @@ impl Size {
     pub(super) fn bytes(&self) -> u64 {
         self.tree + self.packs
     }
+
+    /// With something for its sessions and rights.
+    pub(super) fn checkpoint_bytes(&self) -> u64 {
+        self.bytes() + (256 << 10)
+    }
 }
 
 pub(super) struct Footprint {

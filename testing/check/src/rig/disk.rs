@@ -116,7 +116,7 @@ impl Disk {
     /// Whether a checkpoint is being written or fetched: it has a suffix until it is renamed into place.
     pub(crate) fn is_checkpointing(&self) -> bool {
         let mut files = fs::read_dir(self.data().join("checkpoints")).into_iter().flatten().flatten();
-        files.any(|file| file.path().extension().is_some())
+        files.any(|file| file.path().extension().is_some_and(|it| it == "new" || it == "incoming"))
     }
 
     pub(super) fn files(&self) -> [PathBuf; 2] {
