@@ -14,4 +14,4 @@ Setting the allocator's purge delay to 0 did nothing.
 **The tests.** `a_trickle_of_calls_does_not_keep_the_threads_of_a_burst_alive` and `a_full_server_forgets_them_only_if…`. The test of a small memory had a follower, and no contents.
 
 **The cost.** A call to a directory store after a pause starts a thread. Bytes that were seen once before a shortage are uploaded once more before they are shared.
-The copies themselves are not scaled to the limit, so on a server this small a burst still gives `ENOSPC` while it lasts.
+The copies themselves are not scaled to the limit, so on a server this small a burst still gives `ENOSPC` while it lasts. So `--memory-bytes` now refuses less than 1 GiB.

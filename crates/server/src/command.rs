@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use deputy_cluster::ClusterOption;
 use deputy_net::serve_metrics;
 use deputy_proto::ServerId;
@@ -17,6 +17,8 @@ use tracing::{info, warn};
 use crate::{Server, Settings};
 
 const STOP_SIGNALS: [i32; 2] = [SIGTERM, SIGINT];
+/// A burst of writes takes hundreds of megabytes, whatever the limit.
+const MIN_MEMORY_BYTES: u64 = 1 << 30;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,10 +46,14 @@ pub struct Args {
     #[arg(long, value_name = "BYTES", env = "DEPUTY_BUFFER_BYTES")]
     #[arg(value_parser = clap::value_parser!(u64).range(16 << 20..))]
     buffer_bytes: Option<u64>,
-    /// The memory that it may use; creates fail before that is reached [default: its share of RAM, or of its cgroup's limit]
+    /// The memory that it may use, 1 GiB at least; creates fail before that is reached [default: its share of RAM, or of its cgroup's limit]
     #[arg(long, value_name = "BYTES", env = "DEPUTY_MEMORY_BYTES")]
     #[arg(value_parser = clap::value_parser!(u64).range(64 << 20..))]
     memory_bytes: Option<u64>,
+    // Gains tests that fill a server's memory sooner. Off since a burst of writes then gives a needless ENOSPC. Turn it
+    // on only in a test. See journal/bug-idle-threads-keep-memory.md.
+    #[arg(long, hide = true, env = "DEPUTY_TEST_SMALL_MEMORY")]
+    test_small_memory: bool,
     /// The same for logs and checkpoints [default: what they take, and its share of the disk's free space]
     #[arg(long, value_name = "BYTES", env = "DEPUTY_DISK_BYTES")]
     #[arg(value_parser = clap::value_parser!(u64).range(300 << 20..))]
@@ -58,6 +64,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args, release_free_memory: fn()) -> anyhow::Result<()> {
+    ensure!(
+        args.test_small_memory || args.memory_bytes.is_none_or(|bytes| bytes >= MIN_MEMORY_BYTES),
+        "--memory-bytes must be at least {MIN_MEMORY_BYTES} (1 GiB)"
+    );
     let mut signals = Signals::new(STOP_SIGNALS)?;
     // Starting and stopping wait for the disk. Whoever asks twice need not.
     let was_asked = Arc::new(AtomicBool::new(false));

@@ -110,13 +110,22 @@ fn a_follower_that_is_short_of_memory_stops_creates_and_stays_within_its_limit()
     let cluster = TestCluster::up(OPTIONS);
     let file = cluster.layout.environment_file(Node::Server(SMALL));
     fs::create_dir_all(file.parent().unwrap()).unwrap();
-    fs::write(file, format!("DEPUTY_MEMORY_BYTES={}\n", LIMIT_KIB << 10)).unwrap();
+    fs::write(file, format!("DEPUTY_TEST_SMALL_MEMORY=true\nDEPUTY_MEMORY_BYTES={}\n", LIMIT_KIB << 10))
+        .unwrap();
     cluster.revive();
 
     fill_and_empty(&cluster, "memory");
     let script = format!("awk '/VmHWM/ {{print $2}}' /proc/$(<run/server-{SMALL}.pid)/status");
     let peak_kib: u64 = bash(cluster.layout.root(), &script).trim().parse().unwrap();
     assert!(peak_kib < LIMIT_KIB, "{peak_kib}");
+}
+
+#[test]
+fn a_server_refuses_a_memory_limit_under_one_gibibyte() {
+    let cluster = TestCluster::up("--mounts 0 --shards 1");
+    let mut server = cluster.command("server");
+    server.args(["--id", "0", "--memory-bytes", "1073741823", "--data"]).arg(cluster.scratch().join("disk"));
+    assert!(fail(&mut server).contains("1 GiB"));
 }
 
 fn with_a_small_disk() -> (TestCluster, Cover) {
